@@ -1,0 +1,174 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+// A Role is what a node does.
+type Role string
+
+// The five roles.
+const (
+	Gateway    Role = "gateway"
+	Sequencer  Role = "sequencer"
+	Rollup     Role = "chain"
+	Settlement Role = "settlement"
+	Oracle     Role = "oracle"
+)
+
+// Roles lists them in the order in which a request meets them.
+var Roles = []Role{Gateway, Sequencer, Rollup, Settlement, Oracle}
+
+// The files of a configuration directory.
+const (
+	GenesisFile  = "genesis.json"
+	TopologyFile = "network.toml"
+)
+
+// A Node is one process. A chain's node has the chain's name.
+type Node struct {
+	Name string `toml:"name"`
+	Role Role   `toml:"role"`
+	HTTP string `toml:"http"`           // host:port for JSON-RPC, status and metrics
+	Peer string `toml:"peer,omitempty"` // host:port for other nodes; oracles have none
+}
+
+// URL returns the node's HTTP address, without a trailing slash.
+func (n Node) URL() string { return "http://" + n.HTTP }
+
+// Tuning holds what an operator may change at any restart. Safety depends on none of it.
+type Tuning struct {
+	// Election is how long a sequencer waits for a silent leader: between one and two times this.
+	Election time.Duration `toml:"election"`
+	// Cutoff is how long before its seal a block closes, on top of the chain's measured delay.
+	Cutoff time.Duration `toml:"cutoff"`
+	// LagLimit is the delay beyond which a chain gets no promises.
+	LagLimit time.Duration `toml:"lag_limit"`
+	// A replicated log is checkpointed, and pruned, whenever it has grown by CheckpointMiB.
+	CheckpointMiB int64 `toml:"checkpoint_mib"`
+	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
+	RetainMiB int64         `toml:"retain_mib"`
+	RetainFor time.Duration `toml:"retain_for"`
+}
+
+// DefaultTuning suits nodes within a few milliseconds of each other.
+func DefaultTuning() Tuning {
+	return Tuning{
+		Election: 150 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
+		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour,
+	}
+}
+
+// Topology is the content of network.toml.
+type Topology struct {
+	Tuning Tuning `toml:"tuning"`
+	Nodes  []Node `toml:"node"`
+}
+
+// Of returns the nodes of one role, in the order of the file. A replica's place in that order is its identity in
+// the replicated log, so replicas may change address but not place.
+func (t *Topology) Of(role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.Role != role })
+}
+
+// Names returns the names of Of(role).
+func (t *Topology) Names(role Role) (names []string) {
+	for _, n := range t.Of(role) {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// Node finds a node by name.
+func (t *Topology) Node(name string) (Node, bool) {
+	if i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return t.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+// A Network is a loaded configuration directory.
+type Network struct {
+	Dir     string
+	Genesis *Genesis
+	Topology
+}
+
+// Load reads and checks the configuration directory dir.
+func Load(dir string) (*Network, error) {
+	n := &Network{Dir: dir, Genesis: new(Genesis), Topology: Topology{Tuning: DefaultTuning()}}
+	path := filepath.Join(dir, GenesisFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; make a configuration with keelhaul init", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(n.Genesis); err == nil {
+		err = n.Genesis.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	path = filepath.Join(dir, TopologyFile)
+	meta, err := toml.DecodeFile(path, &n.Topology)
+	if err == nil && len(meta.Undecoded()) > 0 {
+		err = fmt.Errorf("unknown setting %s; remove or correct it", meta.Undecoded()[0])
+	}
+	if err == nil {
+		err = n.Topology.Validate(n.Genesis)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return n, nil
+}
+
+// Validate reports the first reason why these nodes could not run the network g.
+func (t *Topology) Validate(g *Genesis) error {
+	seen := map[string]bool{}
+	for _, n := range t.Nodes {
+		if n.Name == "" || seen[n.Name] {
+			return fmt.Errorf("give each node a name of its own; %q is empty or repeated", n.Name)
+		}
+		seen[n.Name] = true
+		if !slices.Contains(Roles, n.Role) {
+			return fmt.Errorf("%s has role %q; use one of %v", n.Name, n.Role, Roles)
+		}
+		if _, _, err := net.SplitHostPort(n.HTTP); err != nil {
+			return fmt.Errorf("set %s's http to host:port: %w", n.Name, err)
+		}
+		if _, _, err := net.SplitHostPort(n.Peer); err != nil && n.Role != Oracle {
+			return fmt.Errorf("set %s's peer to host:port: %w", n.Name, err)
+		}
+		if n.Role == Rollup && g.ChainByName(n.Name) < 0 {
+			return fmt.Errorf("%s is no chain of the genesis; name a chain's node after the chain", n.Name)
+		}
+	}
+	for _, role := range Roles {
+		if len(t.Of(role)) == 0 {
+			return fmt.Errorf("add a node with role %q", role)
+		}
+	}
+	if len(t.Of(Rollup)) != len(g.Chains) {
+		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))
+	}
+	switch u := t.Tuning; {
+	case u.Election < 20*time.Millisecond:
+		return fmt.Errorf("set tuning.election to at least 20ms")
+	case u.LagLimit <= 0 || u.LagLimit >= u.Cutoff:
+		return fmt.Errorf("set tuning.lag_limit above zero and below tuning.cutoff, so that a chain is refused before it can miss a block")
+	case u.CheckpointMiB < 1 || u.RetainMiB < 1 || u.RetainFor <= 0:
+		return fmt.Errorf("set tuning.checkpoint_mib, retain_mib and retain_for above zero")
+	}
+	return nil
+}

@@ -1,0 +1,244 @@
+// Package ethtx reads signed Ethereum transactions in place. A transaction is read by a gateway, by every
+// sequencer and by its chain, and go-ethereum's decoder, which allocates for every field and encodes again to
+// hash, would cost more than all the rest of admission. The tests hold this reader against that decoder.
+package ethtx
+
+import (
+	"bytes"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+// Limits on one transaction.
+const (
+	MaxBytes = 128 << 10
+	MaxGas   = 1 << 24
+)
+
+var (
+	curveOrder     = uint256.MustFromBig(crypto.S256().Params().N)
+	halfCurveOrder = new(uint256.Int).Rsh(curveOrder, 1)
+)
+
+// A Tx is a view of Raw. Parse fills all but Hash and From.
+type Tx struct {
+	Raw            []byte
+	Hash           common.Hash
+	From           common.Address
+	ChainID        uint64
+	Nonce, Gas     uint64
+	TipCap, FeeCap uint256.Int
+	Value          uint256.Int
+	To             common.Address // the zero address for a creation: with no EVM, its value is burned
+	Creation       bool
+
+	kind             byte
+	data, accessList []byte
+	unsigned         []byte // the fields before the signature
+	parity           uint64
+	r, s             uint256.Int
+}
+
+// Decode parses raw, hashes it and recovers its sender.
+func Decode(raw []byte) (tx Tx, err error) {
+	if err = tx.Parse(raw); err == nil {
+		err = tx.Recover()
+	}
+	return tx, err
+}
+
+// Parse reads raw, which must be canonical, with no cryptography and no allocation.
+func (tx *Tx) Parse(raw []byte) error {
+	if len(raw) > MaxBytes {
+		return refusal.TooLarge.Because("a transaction has %d bytes", len(raw))
+	}
+	*tx = Tx{Raw: raw}
+	outer := fields{rest: raw}
+	if len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType) {
+		tx.kind, outer.rest = raw[0], raw[1:]
+	}
+	all := outer.list()
+	f := fields{rest: all}
+	if tx.kind != types.LegacyTxType {
+		tx.ChainID = f.uint()
+	}
+	tx.Nonce, tx.TipCap = f.uint(), f.amount()
+	tx.FeeCap = tx.TipCap
+	if tx.kind == types.DynamicFeeTxType {
+		tx.FeeCap = f.amount()
+	}
+	tx.Gas = f.uint()
+	to := f.bytes()
+	tx.Creation = len(to) == 0
+	copy(tx.To[:], to)
+	tx.Value, tx.data = f.amount(), f.bytes()
+	if tx.kind != types.LegacyTxType {
+		tx.accessList = f.list()
+	}
+	tx.unsigned = all[:len(all)-len(f.rest)]
+	tx.parity, tx.r, tx.s = f.uint(), f.amount(), f.amount()
+	if !outer.done() || !f.done() || !tx.Creation && len(to) != common.AddressLength {
+		return refusal.Malformed.Because("not a signed EIP-1559, EIP-2930 or legacy transaction")
+	}
+	if tx.kind == types.LegacyTxType {
+		if tx.parity < 35 {
+			return refusal.UnknownChain.Because("a legacy transaction must name its chain, as in EIP-155")
+		}
+		tx.ChainID, tx.parity = (tx.parity-35)/2, (tx.parity-35)%2
+	}
+	return nil
+}
+
+// Check applies the rules that need no state, for a chain with that base fee.
+func (tx *Tx) Check(baseFee uint64) error {
+	intrinsic, ok := tx.intrinsicGas()
+	switch {
+	case !ok:
+		return refusal.Malformed.Because("the access list is not a list of addresses with storage keys")
+	case tx.Gas > MaxGas:
+		return refusal.TooLarge.Because("a transaction asks for %d gas", tx.Gas)
+	case tx.Gas < intrinsic:
+		return refusal.GasTooLow.Because("the gas limit is %d, and the intrinsic gas %d", tx.Gas, intrinsic)
+	case tx.FeeCap.LtUint64(baseFee):
+		return refusal.FeeTooLow.Because("the fee cap is %s wei, and the base fee %d", tx.FeeCap.Dec(), baseFee)
+	case tx.TipCap.Gt(&tx.FeeCap):
+		return refusal.Malformed.Because("maxPriorityFeePerGas exceeds maxFeePerGas")
+	}
+	return nil
+}
+
+// Recover fills Hash and From. It is the expensive step: about as much as everything else that a request needs.
+func (tx *Tx) Recover() error {
+	if tx.parity > 1 || tx.r.IsZero() || tx.s.IsZero() || !tx.r.Lt(curveOrder) || tx.s.Gt(halfCurveOrder) {
+		return refusal.BadSignature.Because("v, r or s is out of range")
+	}
+	var sig [65]byte
+	tx.r.PutUint256(sig[:32])
+	tx.s.PutUint256(sig[32:64])
+	sig[64] = byte(tx.parity)
+	digest := tx.signingHash()
+	key, err := crypto.Ecrecover(digest[:], sig[:])
+	if err != nil {
+		return refusal.BadSignature.Because("no key made this signature")
+	}
+	keyHash := crypto.Keccak256Hash(key[1:])
+	tx.Hash, tx.From = crypto.Keccak256Hash(tx.Raw), common.Address(keyHash[12:])
+	return nil
+}
+
+// GasPrice returns min(maxFeePerGas, baseFee + maxPriorityFeePerGas).
+func (tx *Tx) GasPrice(baseFee uint64) (price uint256.Int) {
+	if _, overflow := price.AddOverflow(&tx.TipCap, uint256.NewInt(baseFee)); overflow || price.Gt(&tx.FeeCap) {
+		return tx.FeeCap
+	}
+	return price
+}
+
+// Cost returns the fee, which is for the whole gas limit, and the fee plus the value. Both saturate, at a sum
+// that no balance reaches.
+func (tx *Tx) Cost(baseFee uint64) (fee, debit uint256.Int) {
+	price := tx.GasPrice(baseFee)
+	if price.BitLen() > 160 || tx.Value.BitLen() > 160 {
+		fee.Lsh(uint256.NewInt(1), 160)
+		return fee, fee
+	}
+	fee.Mul(&price, uint256.NewInt(tx.Gas))
+	debit.Add(&fee, &tx.Value)
+	return fee, debit
+}
+
+func (tx *Tx) signingHash() common.Hash {
+	var head, tail []byte
+	if tx.kind == types.LegacyTxType {
+		tail = append(rlp.AppendUint64(nil, tx.ChainID), 0x80, 0x80)
+	} else {
+		head = append(make([]byte, 0, 8), tx.kind)
+	}
+	size := uint64(len(tx.unsigned) + len(tail))
+	if size < 56 {
+		head = append(head, 0xc0+byte(size))
+	} else {
+		length := uint256.NewInt(size).Bytes()
+		head = append(append(head, 0xf7+byte(len(length))), length...)
+	}
+	return crypto.Keccak256Hash(head, tx.unsigned, tail)
+}
+
+func (tx *Tx) intrinsicGas() (gas uint64, ok bool) {
+	gas = IntrinsicGas(tx.data, tx.Creation)
+	list := fields{rest: tx.accessList}
+	for len(list.rest) > 0 {
+		tuple := fields{rest: list.list()}
+		address, keys := tuple.bytes(), fields{rest: tuple.list()}
+		gas += params.TxAccessListAddressGas
+		for len(keys.rest) > 0 {
+			if len(keys.bytes()) != common.HashLength {
+				return 0, false
+			}
+			gas += params.TxAccessListStorageKeyGas
+		}
+		if len(address) != common.AddressLength || !tuple.done() {
+			return 0, false
+		}
+	}
+	return gas, list.done()
+}
+
+// IntrinsicGas returns Ethereum's intrinsic gas (EIP-2028 and EIP-3860) for a transaction with no access list.
+func IntrinsicGas(data []byte, creation bool) uint64 {
+	size, zeros := uint64(len(data)), uint64(bytes.Count(data, []byte{0}))
+	gas := zeros*params.TxDataZeroGas + (size-zeros)*params.TxDataNonZeroGasEIP2028
+	if creation {
+		return gas + params.TxGasContractCreation + (size+31)/32*params.InitCodeWordGas
+	}
+	return gas + params.TxGas
+}
+
+// fields reads the items of an RLP list in turn, and remembers a failure.
+type fields struct {
+	rest []byte
+	bad  bool
+}
+
+func (f *fields) done() bool { return !f.bad && len(f.rest) == 0 }
+
+func (f *fields) advance(rest []byte, err error) {
+	if f.rest = rest; err != nil {
+		f.rest, f.bad = nil, true
+	}
+}
+
+func (f *fields) list() []byte {
+	content, rest, err := rlp.SplitList(f.rest)
+	f.advance(rest, err)
+	return content
+}
+
+func (f *fields) bytes() []byte {
+	content, rest, err := rlp.SplitString(f.rest)
+	f.advance(rest, err)
+	return content
+}
+
+func (f *fields) uint() uint64 {
+	n, rest, err := rlp.SplitUint64(f.rest)
+	f.advance(rest, err)
+	return n
+}
+
+func (f *fields) amount() (n uint256.Int) {
+	b := f.bytes()
+	if len(b) > 32 || len(b) > 0 && b[0] == 0 {
+		f.advance(nil, rlp.ErrCanonInt)
+		return n
+	}
+	n.SetBytes(b)
+	return n
+}

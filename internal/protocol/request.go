@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// An Ask is what a Request wants. Queries go through the log like promises, so a deposed leader cannot answer them.
+type Ask uint8
+
+// The kinds of request.
+const (
+	AskPromise Ask = iota // with Txs, Salt, MaxBlocksAhead and MinPenalty
+	AskReceipt            // with ID
+	AskNonce              // with Chain and Sender: the next nonce, counting open promises
+)
+
+// A Request is what a gateway submits. Its bytes go into the log as they are.
+type Request struct {
+	Ask            Ask
+	Txs            []ethtx.Tx // checked and recovered
+	Salt           common.Hash
+	MaxBlocksAhead uint64 // 1 to config.MaxBlocksAhead
+	MinPenalty     uint256.Int
+	ID             common.Hash // for AskPromise, ReadRequest derives it
+	Chain          uint8
+	Sender         common.Address
+}
+
+// AppendRequest appends r. Of each transaction it adds only what took cryptography to find: the hash and sender.
+func AppendRequest(b []byte, r *Request) []byte {
+	b = append(b, byte(r.Ask))
+	switch r.Ask {
+	case AskReceipt:
+		return append(b, r.ID[:]...)
+	case AskNonce:
+		return append(wire.AppendUint(b, uint64(r.Chain)), r.Sender[:]...)
+	}
+	b = wire.AppendAmount(b, new(uint256.Int).SetBytes32(r.Salt[:]))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendAmount(b, &r.MinPenalty), r.MaxBlocksAhead), uint64(len(r.Txs)))
+	for i := range r.Txs {
+		tx := &r.Txs[i]
+		b = wire.AppendBytes(append(append(b, tx.Hash[:]...), tx.From[:]...), tx.Raw)
+	}
+	return b
+}
+
+// ReadRequest reads what AppendRequest wrote into r, reusing r.Txs. The transactions point into the input.
+func ReadRequest(in *wire.Reader, r *Request) {
+	*r = Request{Ask: Ask(in.UpTo(uint64(AskNonce))), Txs: r.Txs[:0]}
+	switch r.Ask {
+	case AskReceipt:
+		r.ID = in.Hash()
+		return
+	case AskNonce:
+		r.Chain, r.Sender = uint8(in.UpTo(config.MaxChains-1)), in.Address()
+		return
+	}
+	salt := in.Amount()
+	r.Salt, r.MinPenalty, r.MaxBlocksAhead = salt.Bytes32(), in.Amount(), in.UpTo(config.MaxBlocksAhead)
+	var hashes [promise.MaxLegs]common.Hash
+	for i := range in.UpTo(promise.MaxLegs) {
+		r.Txs = append(r.Txs, ethtx.Tx{})
+		tx, hash, from := &r.Txs[i], in.Hash(), in.Address()
+		if tx.Parse(in.Bytes()) != nil {
+			in.Fail()
+		}
+		tx.Hash, tx.From, hashes[i] = hash, from, hash
+	}
+	if len(r.Txs) == 0 || r.MaxBlocksAhead == 0 {
+		in.Fail()
+	}
+	r.ID = promise.RequestID(hashes[:len(r.Txs)], r.Salt)
+}

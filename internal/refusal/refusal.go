@@ -1,0 +1,97 @@
+// Package refusal lists every documented reason for which Keelhaul says no, with its JSON-RPC code and what the
+// caller should do next. The set is fixed, so reasons are safe as metric labels.
+package refusal
+
+import "fmt"
+
+// A Reason is one byte between nodes, and a name in error.data.reason. It is an error, so errors.Is finds it.
+type Reason uint8
+
+// The order is part of the format between nodes: add at the end.
+const (
+	None Reason = iota
+	Malformed
+	BadSignature
+	UnknownChain
+	TooLarge
+	FeeTooLow
+	GasTooLow
+	InvalidReceipt
+	ClaimExpired
+	NoConflict
+	NonceTooLow
+	NonceTooHigh
+	InsufficientFunds
+	BlockFull
+	AccountBusy
+	SenderRecovering
+	ChainLagging
+	CollateralExhausted
+	ExposureLimit
+	PenaltyTooLow
+	RateLimited
+	Overloaded
+	Unavailable
+	OutcomeUnknown
+	Pruned
+	Count // of reasons, None included
+)
+
+var reasons = [Count]struct {
+	name   string
+	code   int
+	advice string
+}{
+	None:                {"none", 0, ""},
+	Malformed:           {"malformed", -32602, "correct the request and send it again"},
+	BadSignature:        {"bad_signature", -32602, "sign the transaction again, with a low s"},
+	UnknownChain:        {"unknown_chain", -32602, "use a chain id that keelhaul_network lists"},
+	TooLarge:            {"too_large", -32602, "send at most 16 transactions, each within 128 KiB and 2^24 gas"},
+	FeeTooLow:           {"fee_too_low", -32602, "offer at least the chain's base fee"},
+	GasTooLow:           {"gas_too_low", -32602, "raise the gas limit to at least the intrinsic gas"},
+	InvalidReceipt:      {"invalid_receipt", -32602, "send the receipt exactly as this network's gateway returned it"},
+	ClaimExpired:        {"claim_expired", -32602, "a receipt must be claimed by its deadline plus the claim window"},
+	NoConflict:          {"no_conflict", -32602, "send two receipts that give one position or sequence number to different promises"},
+	NonceTooLow:         {"nonce_too_low", -32003, "that nonce is spent or promised; sign again with expectedNonce"},
+	NonceTooHigh:        {"nonce_too_high", -32003, "send the transaction with expectedNonce first"},
+	InsufficientFunds:   {"insufficient_funds", -32003, "the sender's final balance, less its open promises, does not cover value and fee; send less or wait for credits to be final"},
+	BlockFull:           {"block_full", -32003, "there is no room within maxBlocksAhead; raise it, or try again in a slot"},
+	AccountBusy:         {"account_busy", -32003, "the recipient has used its share of the block; try again in a slot"},
+	SenderRecovering:    {"sender_recovering", -32003, "an earlier transaction of the sender may have missed its block; wait a slot or two, then go on from the chain's nonce"},
+	ChainLagging:        {"chain_lagging", -32003, "the chain is behind; try again when keelhaul_slots shows it accepting"},
+	CollateralExhausted: {"collateral_exhausted", -32003, "all of the escrow backs open promises; try again in a slot"},
+	ExposureLimit:       {"exposure_limit", -32003, "open penalties for this chain or beneficiary are at their cap; try again in a slot"},
+	PenaltyTooLow:       {"penalty_too_low", -32003, "the penalty would be below minPenalty; pay a higher fee or ask for less"},
+	RateLimited:         {"rate_limited", -32005, "slow down and try again"},
+	Overloaded:          {"overloaded", -32005, "try again shortly, or at another gateway"},
+	Unavailable:         {"unavailable", -32002, "this attempt was not admitted; try again shortly"},
+	OutcomeUnknown:      {"outcome_unknown", -32002, "send the same request again, to any gateway"},
+	Pruned:              {"pruned", -32001, "this node no longer holds that history; replay it from an archive"},
+}
+
+func (r Reason) String() string { return reasons[r].name }
+func (r Reason) Error() string  { return reasons[r].name + ": " + reasons[r].advice }
+
+// Code returns the JSON-RPC error code.
+func (r Reason) Code() int { return reasons[r].code }
+
+// Because returns an error that wraps r, with the particulars of one case.
+func (r Reason) Because(format string, args ...any) error {
+	return &Error{Reason: r, Detail: fmt.Sprintf(format, args...)}
+}
+
+// An Error is a Reason with particulars. ChainID and ExpectedNonce go with the two nonce reasons.
+type Error struct {
+	Reason                 Reason
+	Detail                 string
+	ChainID, ExpectedNonce uint64
+}
+
+func (e *Error) Unwrap() error { return e.Reason }
+
+func (e *Error) Error() string {
+	if e.Detail == "" {
+		return e.Reason.Error()
+	}
+	return e.Reason.String() + ": " + e.Detail + "; " + reasons[e.Reason].advice
+}

@@ -1,0 +1,118 @@
+// Package wire encodes the few things that exist once per request, where RLP's reflection and copies would cost
+// more than admitting the request does. Everything else between nodes is RLP.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// ErrMalformed is the error of a Reader that met bytes which no Append function writes.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUint appends n as a varint.
+func AppendUint(b []byte, n uint64) []byte { return binary.AppendUvarint(b, n) }
+
+// AppendBytes appends p with its length.
+func AppendBytes(b, p []byte) []byte { return append(AppendUint(b, uint64(len(p))), p...) }
+
+// AppendAmount appends n without leading zeros.
+func AppendAmount(b []byte, n *uint256.Int) []byte {
+	full := n.Bytes32()
+	return AppendBytes(b, full[32-n.ByteLen():])
+}
+
+// AppendStatement appends p without its sequence number, which follows from the statement's place in a run.
+func AppendStatement(b []byte, p *promise.Promise) []byte {
+	b = append(append(b, p.RequestID[:]...), p.Beneficiary[:]...)
+	b = AppendUint(AppendUint(AppendAmount(b, &p.Penalty), p.Deadline), uint64(len(p.Legs)))
+	for i := range p.Legs {
+		leg := &p.Legs[i]
+		b = AppendUint(AppendUint(AppendUint(b, leg.ChainID), leg.BlockNumber), uint64(leg.Position))
+		b = append(b, leg.TxHash[:]...)
+	}
+	return b
+}
+
+// A Reader takes values off the front of Rest, without copying. After an error it returns zeros, so callers
+// check Err once, at the end.
+type Reader struct {
+	Rest []byte
+	Err  error
+}
+
+// More reports whether there is anything left to read.
+func (r *Reader) More() bool { return len(r.Rest) > 0 }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.Rest, r.Err = nil, ErrMalformed }
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	n, size := binary.Uvarint(r.Rest)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.Rest = r.Rest[size:]
+	return n
+}
+
+// UpTo reads a varint that may not exceed limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
+	n := r.Uint()
+	if n > limit {
+		r.Fail()
+		return 0
+	}
+	return n
+}
+
+// Take reads n bytes.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.Rest)) {
+		r.Fail()
+		return nil
+	}
+	p := r.Rest[:n:n]
+	r.Rest = r.Rest[n:]
+	return p
+}
+
+// Bytes reads what AppendBytes wrote.
+func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
+
+// Hash reads 32 bytes.
+func (r *Reader) Hash() (h common.Hash) {
+	copy(h[:], r.Take(common.HashLength))
+	return h
+}
+
+// Address reads 20 bytes.
+func (r *Reader) Address() (a common.Address) {
+	copy(a[:], r.Take(common.AddressLength))
+	return a
+}
+
+// Amount reads what AppendAmount wrote.
+func (r *Reader) Amount() (n uint256.Int) {
+	n.SetBytes(r.Take(r.UpTo(32)))
+	return n
+}
+
+// Statement reads what AppendStatement wrote into p, reusing p.Legs.
+func (r *Reader) Statement(p *promise.Promise, sequence uint64) {
+	p.Sequence, p.RequestID, p.Beneficiary, p.Penalty, p.Deadline = sequence, r.Hash(), r.Address(), r.Amount(), r.Uint()
+	p.Legs = p.Legs[:0]
+	for range r.UpTo(promise.MaxLegs) {
+		p.Legs = append(p.Legs, promise.Leg{ChainID: r.Uint(), BlockNumber: r.Uint(), Position: uint32(r.UpTo(1<<32 - 1)), TxHash: r.Hash()})
+	}
+	if len(p.Legs) == 0 {
+		r.Fail()
+	}
+}

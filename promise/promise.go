@@ -1,0 +1,133 @@
+// Package promise defines what Keelhaul signs: the statement of where a request will land, the batch that
+// carries it, and the receipt that proves both. It has no I/O, so a receipt can be verified anywhere, offline.
+//
+// A promise is known by its EIP-712 hash. The hashes of a batch are the leaves of a Merkle tree with sorted
+// pairs, and one EIP-712 signature over the root covers every receipt of the batch.
+package promise
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+)
+
+// MaxLegs is the most transactions that one promise covers.
+const MaxLegs = 16
+
+// A Leg says where one transaction will land.
+type Leg struct {
+	ChainID     uint64
+	BlockNumber uint64
+	Position    uint32
+	TxHash      common.Hash
+}
+
+// A Promise is the statement that the oracle judges: every leg is at its position in a block that is final by
+// settlement block Deadline, or Beneficiary is paid Penalty.
+type Promise struct {
+	Sequence    uint64
+	RequestID   common.Hash
+	Beneficiary common.Address
+	Penalty     uint256.Int
+	Deadline    uint64
+	Legs        []Leg
+}
+
+// A Batch is what a sequencer signs: Count consecutive promises, admitted in Epoch, under one Merkle root.
+type Batch struct {
+	Epoch         uint64
+	FirstSequence uint64
+	Count         uint32
+	Root          common.Hash
+}
+
+// A Domain ties signatures to one network: settlement's chain id and the hash of the genesis file.
+type Domain struct {
+	ChainID uint64
+	Salt    common.Hash
+}
+
+const (
+	domainName    = "Keelhaul"
+	domainVersion = "1"
+	legType       = "Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)"
+)
+
+var (
+	legTypeHash     = hashOf(legType)
+	promiseTypeHash = hashOf("Promise(uint64 sequence,bytes32 requestId,address beneficiary,uint256 penalty,uint64 deadline,Leg[] legs)" + legType)
+	batchTypeHash   = hashOf("Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)")
+	domainTypeHash  = hashOf("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)")
+	nameHash        = hashOf(domainName)
+	versionHash     = hashOf(domainVersion)
+)
+
+// RequestID names a request by its transactions' hashes and its salt.
+func RequestID(txHashes []common.Hash, salt common.Hash) common.Hash {
+	h := newHasher()
+	defer h.release()
+	for _, hash := range txHashes {
+		h.word(hash)
+	}
+	return h.word(salt).sum(0)
+}
+
+// Hash returns the promise's EIP-712 hashStruct, by which settlement and the oracle know it.
+func (p *Promise) Hash() common.Hash {
+	h := newHasher()
+	defer h.release()
+	for _, leg := range p.Legs {
+		start := len(h.buf)
+		h.word(h.word(legTypeHash).uint(leg.ChainID).uint(leg.BlockNumber).uint(uint64(leg.Position)).word(leg.TxHash).sum(start))
+	}
+	legs := h.sum(0)
+	h.word(promiseTypeHash).uint(p.Sequence).word(p.RequestID).word(common.BytesToHash(p.Beneficiary[:]))
+	return h.word(p.Penalty.Bytes32()).uint(p.Deadline).word(legs).sum(0)
+}
+
+// Digest returns the EIP-712 digest that a sequencer signs for b.
+func (d Domain) Digest(b Batch) common.Hash {
+	h := newHasher()
+	defer h.release()
+	h.buf = append(h.buf, 0x19, 0x01)
+	h.word(h.word(domainTypeHash).word(nameHash).word(versionHash).uint(d.ChainID).word(d.Salt).sum(2))
+	h.word(h.word(batchTypeHash).uint(b.Epoch).uint(b.FirstSequence).uint(uint64(b.Count)).word(b.Root).sum(34))
+	return h.sum(0)
+}
+
+func hashOf(s string) common.Hash { return crypto.Keccak256Hash([]byte(s)) }
+
+// A hasher is a stack of 32-byte words. It is pooled, because every promise is hashed by several nodes.
+type hasher struct {
+	buf    []byte
+	out    common.Hash
+	keccak crypto.KeccakState
+}
+
+var hashers = sync.Pool{New: func() any { return &hasher{keccak: crypto.NewKeccakState()} }}
+
+func newHasher() *hasher   { return hashers.Get().(*hasher) }
+func (h *hasher) release() { hashers.Put(h) }
+
+func (h *hasher) word(w common.Hash) *hasher {
+	h.buf = append(h.buf, w[:]...)
+	return h
+}
+
+func (h *hasher) uint(n uint64) *hasher {
+	var w common.Hash
+	binary.BigEndian.PutUint64(w[24:], n)
+	return h.word(w)
+}
+
+// sum pops the bytes from start on, and returns their hash.
+func (h *hasher) sum(start int) common.Hash {
+	h.keccak.Reset()
+	h.keccak.Write(h.buf[start:])
+	h.keccak.Read(h.out[:])
+	h.buf = h.buf[:start]
+	return h.out
+}

@@ -1,0 +1,84 @@
+package promise
+
+import (
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// ErrInvalidReceipt is wrapped by every error that says a receipt does not bind the operator.
+var ErrInvalidReceipt = errors.New("invalid receipt")
+
+// MaxProofLength is enough for the largest batch that Batch.Count can describe.
+const MaxProofLength = 32
+
+// A Signature is r ‖ s ‖ v, with low s, and v 27 or 28.
+type Signature [65]byte
+
+// A Receipt proves, alone, that a signer made a promise.
+type Receipt struct {
+	Promise   Promise
+	Batch     Batch
+	Proof     []common.Hash
+	Signature Signature
+}
+
+// Verify checks that one of signers made the promise on the network d.
+func (r *Receipt) Verify(d Domain, signers []common.Address) error {
+	if err := r.VerifyProof(); err != nil {
+		return err
+	}
+	signer, err := d.Signer(r.Batch, r.Signature)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(signers, signer) {
+		return fmt.Errorf("%w: not signed by a signer of this network", ErrInvalidReceipt)
+	}
+	return nil
+}
+
+// VerifyProof checks that the promise belongs to the batch. It is half of Verify, for callers who have already
+// checked the batch's signature for another receipt.
+func (r *Receipt) VerifyProof() error {
+	p, b := &r.Promise, r.Batch
+	switch {
+	case len(p.Legs) == 0 || len(p.Legs) > MaxLegs:
+		return fmt.Errorf("%w: a promise has 1 to %d legs, not %d", ErrInvalidReceipt, MaxLegs, len(p.Legs))
+	case p.Sequence < b.FirstSequence || p.Sequence-b.FirstSequence >= uint64(b.Count):
+		return fmt.Errorf("%w: sequence %d lies outside its batch", ErrInvalidReceipt, p.Sequence)
+	case len(r.Proof) > MaxProofLength || Fold(p.Hash(), r.Proof) != b.Root:
+		return fmt.Errorf("%w: the proof does not lead from the promise to the batch's root", ErrInvalidReceipt)
+	}
+	return nil
+}
+
+// Sign signs b for the network d.
+func (d Domain) Sign(b Batch, key *ecdsa.PrivateKey) (Signature, error) {
+	digest := d.Digest(b)
+	sig, err := crypto.Sign(digest[:], key)
+	if err != nil {
+		return Signature{}, err
+	}
+	sig[64] += 27
+	return Signature(sig), nil
+}
+
+// Signer returns who signed b. Any well-formed signature has some signer: the caller checks that it is registered.
+func (d Domain) Signer(b Batch, sig Signature) (common.Address, error) {
+	sig[64] -= 27
+	if !crypto.ValidateSignatureValues(sig[64], new(big.Int).SetBytes(sig[:32]), new(big.Int).SetBytes(sig[32:64]), true) {
+		return common.Address{}, fmt.Errorf("%w: a signature needs a low s, and v 27 or 28", ErrInvalidReceipt)
+	}
+	digest := d.Digest(b)
+	key, err := crypto.Ecrecover(digest[:], sig[:])
+	if err != nil {
+		return common.Address{}, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	return common.BytesToAddress(crypto.Keccak256(key[1:])), nil
+}
