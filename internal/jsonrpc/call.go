@@ -1,0 +1,130 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2 * maxRunning, IdleConnTimeout: 30 * time.Second}}
+
+// Call calls a method at url, and decodes its result into result, unless that is nil. An error is an *Error if
+// the server sent it. After any other, the call may or may not have run.
+func Call(ctx context.Context, url string, result any, method string, params ...any) error {
+	body, err := encodeCall(method, params)
+	if err != nil {
+		return err
+	}
+	text, err := post(ctx, url, body)
+	if err != nil {
+		return err
+	}
+	return decodeResult(text, result)
+}
+
+func encodeCall(method string, params []any) ([]byte, error) {
+	return json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": append([]any{}, params...)})
+}
+
+func decodeResult(text json.RawMessage, result any) error {
+	if result == nil {
+		return nil
+	}
+	return json.Unmarshal(text, result)
+}
+
+func post(ctx context.Context, url string, body []byte) (json.RawMessage, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(response.Body, 2*maxResultBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read the answer of %s: %w", url, err)
+	}
+	var answer struct {
+		Result json.RawMessage
+		Error  *Error
+	}
+	switch err := json.Unmarshal(text, &answer); {
+	case err == nil && answer.Error != nil:
+		return nil, answer.Error
+	case err != nil || answer.Result == nil:
+		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", url, response.Status)
+	}
+	return answer.Result, nil
+}
+
+// A Group is servers of which any one can answer, for calls that are safe to repeat.
+type Group struct {
+	urls      []string
+	patience  time.Duration
+	preferred atomic.Int32 // the last one that answered
+}
+
+// NewGroup returns a group of one or more servers that waits patience for one before it also asks the next.
+func NewGroup(patience time.Duration, urls ...string) *Group {
+	return &Group{urls: urls, patience: patience}
+}
+
+// Inconclusive reports whether err leaves a call worth repeating: the server was not reached, or could not say.
+func Inconclusive(err error) bool {
+	_, answered := errors.AsType[*Error](err)
+	return err != nil && !answered || errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.OutcomeUnknown)
+}
+
+// Call is like the function Call, and returns the first conclusive answer. It asks each server at most once. If
+// none is conclusive, it returns all their errors, joined.
+func (g *Group) Call(ctx context.Context, result any, method string, params ...any) error {
+	body, err := encodeCall(method, params)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		server int
+		text   json.RawMessage
+		err    error
+	}
+	answers, first := make(chan answer, len(g.urls)), int(g.preferred.Load())
+	var failures []error
+	for asked := 0; len(failures) < len(g.urls); {
+		var impatient <-chan time.Time
+		if asked < len(g.urls) {
+			server := (first + asked) % len(g.urls)
+			go func() {
+				text, err := post(ctx, g.urls[server], body)
+				answers <- answer{server, text, err}
+			}()
+			asked, impatient = asked+1, time.After(g.patience)
+		}
+		select {
+		case <-impatient:
+		case a := <-answers:
+			if Inconclusive(a.err) {
+				failures = append(failures, a.err)
+				continue
+			}
+			if g.preferred.Store(int32(a.server)); a.err != nil {
+				return a.err
+			}
+			return decodeResult(a.text, result)
+		}
+	}
+	return errors.Join(failures...)
+}

@@ -1,0 +1,153 @@
+package jsonrpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fastjson"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+// Limits on one client: an HTTP request or a WebSocket.
+const (
+	maxUnwritten   = 16 * MaxBatch // calls; about a second of all that one connection can send
+	maxRunning     = 128           // Methods
+	maxResultBytes = 64 << 20      // of Methods' results that wait to be written
+	writeTimeout   = 10 * time.Second
+)
+
+const (
+	callsPerWorker = 8         // fewer are not worth a goroutine
+	maxPooledBytes = 256 << 10 // one large message must not keep its buffers alive
+)
+
+var parsers fastjson.ParserPool
+
+// A dispatcher starts the calls of one client.
+type dispatcher struct {
+	server    *Server
+	ctx       context.Context
+	done      func(*message)
+	unwritten *semaphore.Weighted
+	running   chan struct{}
+	held      atomic.Int64 // the sum of its messages' held
+}
+
+// newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
+func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
+	return &dispatcher{server: s, ctx: ctx, done: done, unwritten: semaphore.NewWeighted(maxUnwritten), running: make(chan struct{}, maxRunning)}
+}
+
+// dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
+func (d *dispatcher) dispatch(text []byte) error {
+	parser := parsers.Get()
+	if len(text) <= maxPooledBytes {
+		defer parsers.Put(parser)
+	}
+	m := parse(parser, text)
+	if err := d.unwritten.Acquire(d.ctx, int64(len(m.calls))); err != nil {
+		return err
+	}
+	m.done = d.done
+	m.waiting.Store(int32(len(m.calls)))
+	d.prepareAll(m.calls)
+	for i := range m.calls {
+		c := &m.calls[i]
+		start := c.start
+		c.message, c.method, c.params, c.start = m, nil, nil, nil
+		if c.err != nil {
+			c.reply(nil, c.err)
+		} else {
+			start(c.reply)
+		}
+	}
+	return nil
+}
+
+// written frees the room that a message took.
+func (d *dispatcher) written(m *message) {
+	d.unwritten.Release(int64(len(m.calls)))
+	d.held.Add(-m.held.Load())
+	if d.server.Written != nil {
+		d.server.Written(time.Since(m.answered))
+	}
+}
+
+func (d *dispatcher) prepareAll(calls []call) {
+	if len(calls) < 2*callsPerWorker {
+		for i := range calls {
+			d.prepare(&calls[i])
+		}
+		return
+	}
+	var taken atomic.Int32
+	var workers sync.WaitGroup
+	for range min(len(calls)/callsPerWorker, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for n := int(taken.Add(1)); n <= len(calls); n = int(taken.Add(1)) {
+				d.prepare(&calls[n-1])
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// prepare gives a call its start, or an error.
+func (d *dispatcher) prepare(c *call) {
+	if c.err != nil {
+		return
+	}
+	if ordered, ok := d.server.Ordered[string(c.method)]; ok {
+		c.start, c.err = ordered(c.params)
+		return
+	}
+	method, ok := d.server.Methods[string(c.method)]
+	if !ok {
+		c.err = &Error{Code: CodeNoMethod, Message: fmt.Sprintf("the method %.64s does not exist here; check its name and the URL", c.method)}
+		return
+	}
+	params := make(Params, len(c.params))
+	for i, v := range c.params {
+		params[i] = v.MarshalTo(nil)
+	}
+	c.start = func(reply Reply) {
+		d.running <- struct{}{}
+		go func() {
+			reply(d.run(c.message, method, params))
+			<-d.running
+		}()
+	}
+}
+
+// run calls a Method, and encodes its result at once to learn its size.
+func (d *dispatcher) run(m *message, method Method, params Params) (result any, err error) {
+	defer func() { // As net/http would: no stranger's input may end the node.
+		if cause := recover(); cause != nil {
+			slog.Error("a method panicked", "cause", cause, "stack", string(debug.Stack()))
+			result, err = nil, &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
+		}
+	}()
+	if result, err = method(d.ctx, params); err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(result)
+	if err != nil {
+		return nil, err
+	}
+	size := int64(len(text))
+	if d.held.Add(size) > maxResultBytes {
+		d.held.Add(-size)
+		return nil, refusal.Overloaded.Because("over %d MiB of results wait for this client, which should ask for less at once", maxResultBytes>>20)
+	}
+	m.held.Add(size)
+	return encoded(text), nil
+}

@@ -1,0 +1,94 @@
+package jsonrpc
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// The codes of JSON-RPC itself. Package refusal has Keelhaul's own.
+const (
+	CodeParse          = -32700
+	CodeInvalidRequest = -32600
+	CodeNoMethod       = -32601
+	CodeInternal       = -32603
+)
+
+// An Error is JSON-RPC's error object. Call returns one when the server does, and a method that returns one has it
+// sent as it is. errors.Is finds its refusal.Reason, and errors.As its *refusal.Error.
+type Error struct {
+	Code    int       `json:"code"`
+	Message string    `json:"message"`
+	Data    ErrorData `json:"data"`
+}
+
+// ErrorData says why, for programs. ChainID and ExpectedNonce go with the two nonce reasons.
+type ErrorData struct {
+	Reason        string         `json:"reason"`
+	ChainID       hexutil.Uint64 `json:"chainId"`
+	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func (e *Error) Unwrap() error {
+	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
+		if reason.String() == e.Data.Reason {
+			return &refusal.Error{Reason: reason, ChainID: uint64(e.Data.ChainID), ExpectedNonce: uint64(e.Data.ExpectedNonce)}
+		}
+	}
+	return nil
+}
+
+func newError(code int, reason refusal.Reason, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...), Data: ErrorData{Reason: reason.String()}}
+}
+
+func tooLarge(format string, args ...any) *Error {
+	return newError(refusal.TooLarge.Code(), refusal.TooLarge, format, args...)
+}
+
+// errorObject returns what a client is told of a method's error.
+func errorObject(err error) Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return *e
+	}
+	object := Error{Code: CodeInternal, Message: err.Error()}
+	reason, ok := errors.AsType[refusal.Reason](err)
+	if !ok && errors.Is(err, promise.ErrInvalidReceipt) {
+		reason, ok = refusal.InvalidReceipt, true
+	}
+	if ok {
+		object.Code, object.Data.Reason = reason.Code(), reason.String()
+	}
+	if e, ok := errors.AsType[*refusal.Error](err); ok {
+		object.Data.ChainID, object.Data.ExpectedNonce = hexutil.Uint64(e.ChainID), hexutil.Uint64(e.ExpectedNonce)
+	}
+	return object
+}
+
+// appendError is written by hand because in a rush there are as many refusals as receipts.
+func appendError(b []byte, err error) []byte {
+	e := errorObject(err)
+	b = strconv.AppendInt(append(b, `{"code":`...), int64(e.Code), 10)
+	b = appendString(append(b, `,"message":`...), e.Message)
+	if e.Data.Reason != "" {
+		b = appendString(append(b, `,"data":{"reason":`...), e.Data.Reason)
+		if e.Data.Reason == refusal.NonceTooLow.String() || e.Data.Reason == refusal.NonceTooHigh.String() {
+			b = fmt.Appendf(b, `,"chainId":"%s","expectedNonce":"%s"`, e.Data.ChainID, e.Data.ExpectedNonce)
+		}
+		b = append(b, '}')
+	}
+	return append(b, '}')
+}
+
+func appendString(b []byte, s string) []byte {
+	quoted, _ := json.Marshal(s) // cannot fail for a string
+	return append(b, quoted...)
+}

@@ -1,0 +1,174 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"encoding/json"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+const (
+	maxDepth   = 16             // a batch of receipts is 7 deep
+	maxValues  = 256 * MaxBatch // enough for two receipts in every call
+	maxIDBytes = 256
+)
+
+// A message is one call or one batch, from its arrival until its answer is written.
+type message struct {
+	calls    []call
+	batch    bool
+	waiting  atomic.Int32 // calls without a reply
+	held     atomic.Int64 // bytes of encoded results
+	answered time.Time
+	done     func(*message) // called after the last reply
+}
+
+type call struct {
+	message *message
+	id      []byte // nil for a notification
+
+	// These two point into a parser, and are dropped when the call starts.
+	method []byte
+	params []*fastjson.Value
+
+	start  Start
+	result any
+	err    error
+}
+
+var null = []byte("null")
+
+// failure returns a message that could not be read at all.
+func failure(err error) *message { return &message{calls: []call{{id: null, err: err}}} }
+
+// parse reads a message. A call that is not well formed has its err set.
+func parse(parser *fastjson.Parser, text []byte) *message {
+	if !modest(text) {
+		return failure(tooLarge("the message is nested too deeply or has too many values; send less at once"))
+	}
+	root, err := parser.ParseBytes(text)
+	if err != nil || fastjson.ValidateBytes(text) != nil { // The parser alone lets bad numbers and escapes through.
+		return failure(newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch"))
+	}
+	m, items := &message{batch: root.Type() == fastjson.TypeArray}, []*fastjson.Value{root}
+	if m.batch {
+		items = root.GetArray()
+	}
+	if len(items) == 0 {
+		return failure(newError(CodeInvalidRequest, refusal.Malformed, "the batch is empty; send at least one call"))
+	}
+	if len(items) > MaxBatch {
+		return failure(tooLarge("the batch has %d calls; send at most %d at once", len(items), MaxBatch))
+	}
+	m.calls = make([]call, len(items))
+	for i, item := range items {
+		m.calls[i].err = m.calls[i].read(item)
+	}
+	return m
+}
+
+// modest reports whether text is shallow and has few values. The parser takes 80 bytes for a value of two, and
+// copies the text into its error at every level.
+func modest(text []byte) bool {
+	depth, values := 0, 0
+	for i := 0; i < len(text) && depth <= maxDepth && values <= maxValues; i++ {
+		switch text[i] {
+		case '[', '{':
+			depth, values = depth+1, values+1
+		case ']', '}':
+			depth--
+		case ',':
+			values++
+		case '"':
+			i += 1 + stringLength(text[i+1:])
+		}
+	}
+	return depth <= maxDepth && values <= maxValues
+}
+
+// stringLength returns how many bytes come before the first quote that is not escaped.
+func stringLength(text []byte) int {
+	for from := 0; ; {
+		i := bytes.IndexByte(text[from:], '"')
+		if i < 0 {
+			return len(text)
+		}
+		end := from + i
+		if backslashes := end - len(bytes.TrimRight(text[:end], `\`)); backslashes%2 == 0 {
+			return end
+		}
+		from = end + 1
+	}
+}
+
+func (c *call) read(v *fastjson.Value) error {
+	if id := v.Get("id"); id != nil && v.Type() == fastjson.TypeObject {
+		c.id = id.MarshalTo(nil) // before Type, which would undo a string's escapes
+		if t := id.Type(); t != fastjson.TypeString && t != fastjson.TypeNumber && t != fastjson.TypeNull || len(c.id) > maxIDBytes {
+			c.id = null
+			return newError(CodeInvalidRequest, refusal.Malformed, "make the id a number or a string, of at most %d bytes", maxIDBytes)
+		}
+	}
+	if c.method = v.GetStringBytes("method"); len(c.method) == 0 || string(v.GetStringBytes("jsonrpc")) != "2.0" {
+		if c.id == nil {
+			c.id = null
+		}
+		return newError(CodeInvalidRequest, refusal.Malformed, `send an object with "jsonrpc": "2.0" and a "method"`)
+	}
+	params := v.Get("params")
+	if params != nil && params.Type() != fastjson.TypeArray && params.Type() != fastjson.TypeNull {
+		return refusal.Malformed.Because("parameters are positional, so params is an array")
+	}
+	c.params = params.GetArray()
+	return nil
+}
+
+func (c *call) reply(result any, err error) {
+	c.result, c.err = result, err
+	if m := c.message; m.waiting.Add(-1) == 0 {
+		m.answered = time.Now()
+		m.done(m)
+	}
+}
+
+// appendAnswer appends nothing if the message held only notifications.
+func (m *message) appendAnswer(b []byte) []byte {
+	start, separator := len(b), byte('[')
+	for i := range m.calls {
+		if c := &m.calls[i]; c.id != nil {
+			if m.batch {
+				b, separator = append(b, separator), ','
+			}
+			b = c.appendAnswer(b)
+		}
+	}
+	if m.batch && len(b) > start {
+		b = append(b, ']')
+	}
+	return b
+}
+
+type appender interface{ AppendJSON([]byte) []byte }
+
+// encoded is a result that is JSON already.
+type encoded []byte
+
+func (e encoded) AppendJSON(b []byte) []byte { return append(b, e...) }
+
+func (c *call) appendAnswer(b []byte) []byte {
+	b = append(append(b, `{"jsonrpc":"2.0","id":`...), c.id...)
+	result, ok := c.result.(appender)
+	if !ok && c.err == nil {
+		var text encoded
+		text, c.err = json.Marshal(c.result)
+		result = text
+	}
+	if c.err != nil {
+		return append(appendError(append(b, `,"error":`...), c.err), '}')
+	}
+	return append(result.AppendJSON(append(b, `,"result":`...)), '}')
+}

@@ -1,0 +1,139 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+// flushBytes is how many bytes of answers share one write, at most, if more are waiting.
+const flushBytes = 64 << 10
+
+// A socket is one WebSocket, with a goroutine that reads and one that writes.
+type socket struct {
+	*dispatcher
+	conn net.Conn
+	wake chan struct{}
+
+	mu       sync.Mutex
+	answered []*message // bounded by maxUnwritten
+}
+
+func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
+	hijacked := &hijacker{ResponseWriter: w}
+	ws, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // any origin
+	if err != nil {
+		return // Accept has told the client.
+	}
+	ws.SetReadLimit(MaxMessageBytes)
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
+
+	k := &socket{conn: hijacked.conn, wake: make(chan struct{}, 1)}
+	k.dispatcher = s.newDispatcher(ctx, k.enqueue)
+	go func() {
+		defer cancel()
+		k.writeAnswers()
+	}()
+	for k.readMessage(ws) == nil {
+	}
+}
+
+func (k *socket) readMessage(ws *websocket.Conn) error {
+	// With a context that can end, the library would register and remove a callback for every read.
+	_, reader, err := ws.Reader(context.Background())
+	if err != nil {
+		return err
+	}
+	text := buffers.Get().(*bytes.Buffer)
+	defer release(text)
+	if _, err := text.ReadFrom(reader); err != nil {
+		return err
+	}
+	return k.dispatch(text.Bytes())
+}
+
+func (k *socket) enqueue(m *message) {
+	k.mu.Lock()
+	k.answered = append(k.answered, m)
+	k.mu.Unlock()
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (k *socket) writeAnswers() {
+	var messages []*message
+	for {
+		select {
+		case <-k.wake:
+		case <-k.ctx.Done():
+			return
+		}
+		k.mu.Lock()
+		messages, k.answered = k.answered, messages[:0]
+		k.mu.Unlock()
+		if k.write(messages) != nil {
+			return
+		}
+		for _, m := range messages {
+			k.written(m)
+		}
+		clear(messages)
+	}
+}
+
+// write frames the answers itself, because the library makes a system call for each. Its own frames (pong and
+// close) cannot land inside ours, since a net.Conn does not interleave two writes.
+func (k *socket) write(messages []*message) error {
+	answer, frames := buffers.Get().(*bytes.Buffer), buffers.Get().(*bytes.Buffer)
+	defer release(answer)
+	defer release(frames)
+	answer.Grow(4 << 10) // the largest receipt, nearly
+	for i, m := range messages {
+		if text := m.appendAnswer(answer.AvailableBuffer()); len(text) > 0 {
+			frames.Write(appendFrameHeader(frames.AvailableBuffer(), len(text)))
+			frames.Write(text)
+		}
+		if frames.Len() >= flushBytes || i == len(messages)-1 {
+			_ = k.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if this fails, so does the write
+			if _, err := frames.WriteTo(k.conn); err != nil {
+				return err
+			}
+		}
+	}
+	return k.conn.SetWriteDeadline(time.Time{})
+}
+
+// appendFrameHeader appends the header of a final, unmasked text frame (RFC 6455, section 5.2).
+func appendFrameHeader(b []byte, size int) []byte {
+	const finalText = 0x81
+	switch {
+	case size < 126:
+		return append(b, finalText, byte(size))
+	case size <= math.MaxUint16:
+		return binary.BigEndian.AppendUint16(append(b, finalText, 126), uint16(size))
+	}
+	return binary.BigEndian.AppendUint64(append(b, finalText, 127), uint64(size))
+}
+
+// A hijacker remembers the connection that the library takes over.
+type hijacker struct {
+	http.ResponseWriter
+	conn net.Conn
+}
+
+func (h *hijacker) Hijack() (conn net.Conn, buffered *bufio.ReadWriter, err error) {
+	h.conn, buffered, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	return h.conn, buffered, err
+}

@@ -1,0 +1,162 @@
+package promise
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+	"github.com/valyala/fastjson"
+)
+
+// MarshalJSON returns the receipt as a gateway sends it.
+func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
+
+// UnmarshalJSON reads the receipt as a gateway sends it. It does not verify it.
+func (r *Receipt) UnmarshalJSON(text []byte) error {
+	v, err := fastjson.ParseBytes(text)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
+	}
+	return r.FromJSON(v)
+}
+
+// AppendJSON is MarshalJSON without allocation, for those who handle every receipt of a network.
+func (r *Receipt) AppendJSON(b []byte) []byte {
+	p := &r.Promise
+	b = appendQuantity(b, `{"promise":{"sequence":`, p.Sequence)
+	b = appendData(b, `,"requestId":`, p.RequestID[:])
+	b = appendData(b, `,"beneficiary":`, p.Beneficiary[:])
+	b = appendAmount(b, `,"penalty":`, &p.Penalty)
+	b = appendQuantity(b, `,"deadline":`, p.Deadline)
+	b = append(b, `,"legs":[`...)
+	for i := range p.Legs {
+		leg := &p.Legs[i]
+		b = appendQuantity(append(b, separator(i)...), `{"chainId":`, leg.ChainID)
+		b = appendQuantity(b, `,"blockNumber":`, leg.BlockNumber)
+		b = appendQuantity(b, `,"position":`, uint64(leg.Position))
+		b = append(appendData(b, `,"txHash":`, leg.TxHash[:]), '}')
+	}
+	b = appendQuantity(b, `]},"batch":{"epoch":`, r.Batch.Epoch)
+	b = appendQuantity(b, `,"firstSequence":`, r.Batch.FirstSequence)
+	b = appendQuantity(b, `,"count":`, uint64(r.Batch.Count))
+	b = appendData(b, `,"root":`, r.Batch.Root[:])
+	b = append(b, `},"proof":[`...)
+	for i := range r.Proof {
+		b = appendData(b, separator(i), r.Proof[i][:])
+	}
+	return append(appendData(b, `],"signature":`, r.Signature[:]), '}')
+}
+
+func separator(index int) string {
+	if index == 0 {
+		return ""
+	}
+	return ","
+}
+
+func appendQuantity(b []byte, prefix string, n uint64) []byte {
+	return append(strconv.AppendUint(append(append(b, prefix...), `"0x`...), n, 16), '"')
+}
+
+func appendAmount(b []byte, prefix string, n *uint256.Int) []byte {
+	if n.IsUint64() {
+		return appendQuantity(b, prefix, n.Uint64())
+	}
+	return strconv.AppendQuote(append(b, prefix...), n.Hex())
+}
+
+func appendData(b []byte, prefix string, data []byte) []byte {
+	return append(hex.AppendEncode(append(append(b, prefix...), `"0x`...), data), '"')
+}
+
+// FromJSON is UnmarshalJSON for a value that is already parsed. The receipt keeps nothing of v.
+func (r *Receipt) FromJSON(v *fastjson.Value) error {
+	var in jsonReader
+	*r = Receipt{}
+	p, statement, batch := &r.Promise, v.Get("promise"), v.Get("batch")
+	p.Sequence, p.Deadline = in.quantity(statement, "sequence", 64), in.quantity(statement, "deadline", 64)
+	in.data(statement.Get("requestId"), "requestId", p.RequestID[:])
+	in.data(statement.Get("beneficiary"), "beneficiary", p.Beneficiary[:])
+	in.need(p.Penalty.SetFromHex(string(statement.GetStringBytes("penalty"))) == nil, "penalty")
+	legs := in.list(statement, "legs", MaxLegs)
+	p.Legs = make([]Leg, len(legs))
+	for i, v := range legs {
+		leg := &p.Legs[i]
+		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), in.quantity(v, "blockNumber", 64)
+		leg.Position = uint32(in.quantity(v, "position", 32))
+		in.data(v.Get("txHash"), "txHash", leg.TxHash[:])
+	}
+	r.Batch.Epoch, r.Batch.FirstSequence = in.quantity(batch, "epoch", 64), in.quantity(batch, "firstSequence", 64)
+	r.Batch.Count = uint32(in.quantity(batch, "count", 32))
+	in.data(batch.Get("root"), "root", r.Batch.Root[:])
+	proof := in.list(v, "proof", MaxProofLength)
+	r.Proof = make([]common.Hash, len(proof))
+	for i, v := range proof {
+		in.data(v, "proof", r.Proof[i][:])
+	}
+	in.data(v.Get("signature"), "signature", r.Signature[:])
+	return in.err
+}
+
+// A jsonReader remembers the first field that it could not read.
+type jsonReader struct{ err error }
+
+func (in *jsonReader) need(ok bool, name string) {
+	if !ok && in.err == nil {
+		in.err = fmt.Errorf("%w: %s is missing or malformed", ErrInvalidReceipt, name)
+	}
+}
+
+func (in *jsonReader) quantity(object *fastjson.Value, name string, bits int) uint64 {
+	var n hexutil.Uint64
+	text := object.GetStringBytes(name)
+	in.need(len(text) > 0 && n.UnmarshalText(text) == nil && n>>bits == 0, name)
+	return uint64(n)
+}
+
+func (in *jsonReader) data(v *fastjson.Value, name string, into []byte) {
+	text := v.GetStringBytes()
+	ok := len(text) == 2+2*len(into) && string(text[:2]) == "0x"
+	if ok {
+		_, err := hex.Decode(into, text[2:])
+		ok = err == nil
+	}
+	in.need(ok, name)
+}
+
+func (in *jsonReader) list(object *fastjson.Value, name string, limit int) []*fastjson.Value {
+	v := object.Get(name)
+	items := v.GetArray()
+	in.need(v != nil && v.Type() == fastjson.TypeArray && len(items) <= limit, name)
+	return items[:min(len(items), limit)]
+}
+
+// jsonDomain is a Domain as EIP-712 libraries take it.
+type jsonDomain struct {
+	Name    string         `json:"name"`
+	Version string         `json:"version"`
+	ChainID hexutil.Uint64 `json:"chainId"`
+	Salt    common.Hash    `json:"salt"`
+}
+
+// MarshalJSON returns the domain as keelhaul_network shows it.
+func (d Domain) MarshalJSON() ([]byte, error) {
+	return json.Marshal(jsonDomain{domainName, domainVersion, hexutil.Uint64(d.ChainID), d.Salt})
+}
+
+// UnmarshalJSON reads the domain as keelhaul_network shows it.
+func (d *Domain) UnmarshalJSON(text []byte) error {
+	var in jsonDomain
+	if err := json.Unmarshal(text, &in); err != nil {
+		return err
+	}
+	if in.Name != domainName || in.Version != domainVersion {
+		return fmt.Errorf("the domain is %q version %q, and this package knows only %s version %s", in.Name, in.Version, domainName, domainVersion)
+	}
+	*d = Domain{ChainID: uint64(in.ChainID), Salt: in.Salt}
+	return nil
+}
