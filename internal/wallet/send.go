@@ -1,0 +1,165 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	blocksAhead = 3 // keelhaul_promise's default
+	// maxSending bounds the transactions of one chain that wait for an answer: over a second of the whole load.
+	maxSending = 1 << 16
+)
+
+// phrases holds go-ethereum's words for some refusals. Wallets search an error's message for them.
+var phrases = map[refusal.Reason]string{
+	refusal.NonceTooLow:       "nonce too low",
+	refusal.NonceTooHigh:      "nonce too high",
+	refusal.InsufficientFunds: "insufficient funds for gas * price + value",
+	refusal.GasTooLow:         "intrinsic gas too low",
+	refusal.FeeTooLow:         "max fee per gas less than block base fee",
+	refusal.BadSignature:      "invalid sender",
+	refusal.UnknownChain:      "invalid chain id for signer",
+}
+
+func inWalletWords(err error) error {
+	if reason, _ := errors.AsType[refusal.Reason](err); phrases[reason] != "" {
+		return fmt.Errorf("%s: %w", phrases[reason], err)
+	}
+	return err
+}
+
+func (e *endpoint) sendRawTransaction(params []*fastjson.Value) (jsonrpc.Start, error) {
+	tx, err := e.decode(params)
+	if err != nil {
+		return nil, inWalletWords(err)
+	}
+	return func(reply jsonrpc.Reply) {
+		before, mine := e.turns.take(tx.From)
+		if mine == nil {
+			reply(nil, refusal.Overloaded)
+			return
+		}
+		first := e.ask(tx, common.Hash{})
+		go func() {
+			err := e.follow(tx, <-first, before, mine)
+			e.turns.end(tx.From, mine)
+			reply(tx.Hash, inWalletWords(err))
+		}()
+	}, nil
+}
+
+func (e *endpoint) decode(params []*fastjson.Value) (tx ethtx.Tx, err error) {
+	if len(params) != 1 {
+		return tx, refusal.Malformed.Because("the method takes one signed transaction")
+	}
+	raw, ok := jsonrpc.Bytes(params[0])
+	if !ok {
+		return tx, refusal.Malformed.Because("the transaction is not 0x-hex")
+	}
+	if err := tx.Parse(raw); err != nil {
+		return tx, err
+	}
+	rules := &e.genesis.Chains[e.chain]
+	if tx.ChainID != rules.ChainID {
+		return tx, refusal.UnknownChain.Because("the transaction is for chain %d, and %s is %d", tx.ChainID, rules.Name, rules.ChainID)
+	}
+	if err := tx.Check(rules.BaseFee); err != nil {
+		return tx, err
+	}
+	err = tx.Recover()
+	return tx, err
+}
+
+type answer struct {
+	receipt *promise.Receipt
+	err     error
+}
+
+func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
+	answered := make(chan answer, 1)
+	e.backend.Promise(&protocol.Request{
+		Ask: protocol.AskPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: blocksAhead, ID: promise.RequestID([]common.Hash{tx.Hash}, salt),
+	}, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
+	return answered
+}
+
+// follow goes on from the answer to the zero salt until tx holds a promise that has not broken. The salt of each
+// fresh request is the hash of the promise before it, so every gateway follows the same path to the same promise.
+func (e *endpoint) follow(tx ethtx.Tx, a answer, before, mine *turn) error {
+	if before != nil {
+		<-before.ended
+		if before.askedAgain && errors.Is(a.err, refusal.NonceTooHigh) { // tx overtook the one that fills the gap
+			a, mine.askedAgain = <-e.ask(tx, common.Hash{}), true
+		}
+	}
+	for a.err == nil {
+		if broken, err := e.broken(&a.receipt.Promise); !broken {
+			return err
+		}
+		a, mine.askedAgain = <-e.ask(tx, a.receipt.Promise.Hash()), true
+	}
+	return a.err
+}
+
+func (e *endpoint) broken(p *promise.Promise) (bool, error) {
+	if time.Now().UnixMilli() < e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber) {
+		return false, nil // as for every new promise, so that sending does not depend on an oracle
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	var verdict struct{ Status string }
+	if err := e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()); err != nil {
+		return false, refusal.OutcomeUnknown.Because("the transaction has a promise, but no oracle says whether it broke")
+	}
+	return verdict.Status == "broken", nil
+}
+
+// A turn is one transaction's place among those of its sender. First requests go out at once and in order; any
+// later request waits until the turn before has ended.
+type turn struct {
+	ended      chan struct{}
+	askedAgain bool
+}
+
+type turns struct {
+	mu    sync.Mutex
+	last  map[common.Address]*turn
+	count int
+}
+
+// take returns the sender's last turn, if it has not ended, and a new one, unless there are too many.
+func (t *turns) take(sender common.Address) (before, mine *turn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.count == maxSending {
+		return nil, nil
+	}
+	before, mine = t.last[sender], &turn{ended: make(chan struct{})}
+	t.last[sender] = mine
+	t.count++
+	return before, mine
+}
+
+func (t *turns) end(sender common.Address, mine *turn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.last[sender] == mine {
+		delete(t.last, sender)
+	}
+	t.count--
+	close(mine.ended)
+}
