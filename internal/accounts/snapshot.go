@@ -1,0 +1,95 @@
+package accounts
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/holiman/uint256"
+)
+
+// snapshotStep rows are encoded under one hold of the lock: a few microseconds.
+const snapshotStep = 256
+
+// A Snapshot is a table as it was at one moment. Taking it costs nothing; until it has been written, the table
+// sets aside the old value of each row that it changes ahead of the writer.
+type Snapshot struct {
+	table      *Table
+	next, rows uint32
+	old        map[uint32]row
+}
+
+// Snapshot captures the table. The caller must then call Write or Release.
+func (t *Table) Snapshot() *Snapshot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := &Snapshot{table: t, rows: t.rows, old: map[uint32]row{}}
+	t.snapshots = append(t.snapshots, s)
+	return s
+}
+
+func (s *Snapshot) preserve(number uint32) {
+	if _, kept := s.old[number]; !kept && s.next <= number && number < s.rows {
+		s.old[number] = *s.table.row(number)
+	}
+}
+
+// Release abandons the snapshot. It may be called more than once.
+func (s *Snapshot) Release() {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	s.table.snapshots = slices.DeleteFunc(s.table.snapshots, func(other *Snapshot) bool { return other == s })
+}
+
+// Write writes the snapshot, on any goroutine, and releases it. A balance is written as its distance from the
+// initial one, which is usually short.
+func (s *Snapshot) Write(w io.Writer) error {
+	defer s.Release()
+	for b := binary.AppendUvarint(nil, uint64(s.rows)); len(b) > 0; b = s.step(b[:0]) {
+		if _, err := w.Write(b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Snapshot) step(b []byte) []byte {
+	t := s.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for end := min(s.rows, s.next+snapshotStep); s.next < end; s.next++ {
+		r, changed := s.old[s.next]
+		if !changed {
+			r = *t.row(s.next)
+		}
+		a := r.account()
+		a.Balance.Sub(&t.initial, &a.Balance)
+		b = binary.AppendUvarint(append(b, r.address[:]...), r.nonce)
+		b = binary.AppendVarint(binary.AppendVarint(b, int64(a.Balance[0])), int64(a.Balance[1]))
+	}
+	return b
+}
+
+// Load reads what Snapshot.Write wrote, and no further.
+func Load(in *bufio.Reader, initial *uint256.Int) (*Table, error) {
+	t := New(initial)
+	rows, err := binary.ReadUvarint(in)
+	var r row
+	for ; err == nil && rows > 0; rows-- {
+		_, addressErr := io.ReadFull(in, r.address[:])
+		nonce, nonceErr := binary.ReadUvarint(in)
+		low, lowErr := binary.ReadVarint(in)
+		high, highErr := binary.ReadVarint(in)
+		a := Account{nonce, uint256.Int{uint64(low), uint64(high)}}
+		a.Balance.Sub(initial, &a.Balance)
+		t.store(t.open(r.address), a)
+		err = errors.Join(addressErr, nonceErr, lowErr, highErr)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load accounts: %w", err)
+	}
+	return t, nil
+}

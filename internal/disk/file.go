@@ -1,0 +1,87 @@
+package disk
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Background writes go in pieces of paceBytes, each followed by a rest: at most about 100 MB/s for each writer,
+// and never more than a millisecond of the device's time in front of an fsync.
+const (
+	paceBytes = 256 << 10
+	paceRest  = 2 * time.Millisecond
+)
+
+func pace(f *os.File, offset int64) {
+	writeBack(f, offset, paceBytes)
+	time.Sleep(paceRest)
+}
+
+// WriteFile replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
+func WriteFile(path string, write func(io.Writer) error) error {
+	f, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	sum := crc32.New(castagnoli)
+	out := bufio.NewWriterSize(io.MultiWriter(&pacedWriter{file: f}, sum), paceBytes)
+	if err = write(out); err == nil {
+		err = out.Flush()
+	}
+	if err == nil {
+		_, err = f.Write(sum.Sum(nil))
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		os.Remove(f.Name())
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// ReadFile checks all of a file that WriteFile wrote, and only then gives it to read. The error wraps
+// fs.ErrNotExist or ErrCorrupt if the file is missing or damaged.
+func ReadFile(path string, read func(*bufio.Reader) error) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	size, sum, want := info.Size()-crc32.Size, crc32.New(castagnoli), make([]byte, crc32.Size)
+	if _, err := io.CopyBuffer(sum, io.NewSectionReader(f, 0, max(0, size)), make([]byte, min(paceBytes, info.Size()+1))); err != nil {
+		return err
+	}
+	if _, err := f.ReadAt(want, size); err != nil || !bytes.Equal(want, sum.Sum(nil)) {
+		return fmt.Errorf("%s: %w", path, ErrCorrupt)
+	}
+	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), paceBytes))
+}
+
+type pacedWriter struct {
+	file          *os.File
+	size, written int64
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	n, err := w.file.Write(p)
+	for w.size += int64(n); w.written+paceBytes <= w.size; w.written += paceBytes {
+		pace(w.file, w.written)
+	}
+	return n, err
+}

@@ -1,0 +1,353 @@
+// Package disk has the two things that nodes store: append-only logs and whole files. Both are checksummed, and
+// both reach the device in small paced pieces, because nodes may share it with a log whose fsync is on the way of
+// every receipt.
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+)
+
+var (
+	// ErrCorrupt means that bytes on disk are not the ones that were written.
+	ErrCorrupt = errors.New("damaged data")
+	// ErrNoRecord means that a record has been pruned, or was never written.
+	ErrNoRecord = errors.New("no such record")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Options configure a Log. The zero value suits a log that nobody is waiting for.
+type Options struct {
+	SegmentBytes int64 // the unit of pruning; 64 MiB by default
+	Urgent       bool  // Sync writes at once, without pacing
+	ReadOnly     bool  // Open repairs nothing, and only reads work
+}
+
+// A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
+// includes all that was synced. One goroutine may change it while others read and sync.
+type Log struct {
+	dir     string
+	options Options
+	buffer  []byte
+
+	mu       sync.RWMutex
+	segments []*segment // never empty
+
+	flushing sync.Mutex // one writeback at a time; taken before mu
+	dirty    chan struct{}
+}
+
+// Open opens or creates the log in dir. It checks every record, and drops the first bad one with all that follows:
+// damage cannot be told from a torn write, so the caller must assume that the log may have lost its end.
+// A new log starts at record 0; Reset starts it elsewhere.
+func Open(dir string, options Options) (*Log, error) {
+	if options.SegmentBytes == 0 {
+		options.SegmentBytes = 64 << 20
+	}
+	l := &Log{dir: dir, options: options, dirty: make(chan struct{}, 1)}
+	if !options.ReadOnly {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return nil, err
+		}
+	}
+	if err := l.load(); err != nil {
+		return nil, fmt.Errorf("open log %s: %w", dir, err)
+	}
+	go func() {
+		for range l.dirty {
+			l.flushing.Lock()
+			l.trickle()
+			l.flushing.Unlock()
+		}
+	}()
+	return l, nil
+}
+
+func (l *Log) load() error {
+	found, err := scanSegments(l.dir, l.options.ReadOnly)
+	if err != nil {
+		return err
+	}
+	good := min(1, len(found))
+	for good < len(found) && found[good].first == found[good-1].next() {
+		good++
+	}
+	l.segments = found[:good]
+	if l.options.ReadOnly {
+		for _, s := range found[good:] {
+			s.file.Close()
+		}
+		if good == 0 {
+			return ErrNoRecord
+		}
+		return nil
+	}
+	if err := removeAll(found[good:]); err != nil {
+		return err
+	}
+	if good == 0 {
+		return l.addSegment(0)
+	}
+	// What a dead process left in the page cache may not be on the device yet.
+	for _, s := range l.segments {
+		if err := s.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return l.Cut(l.Next())
+}
+
+// First returns the number of the oldest record.
+func (l *Log) First() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.segments[0].first
+}
+
+// Next returns the number that the next record will have.
+func (l *Log) Next() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.last().next()
+}
+
+// Size returns the bytes that the records take.
+func (l *Log) Size() (bytes int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		bytes += s.size()
+	}
+	return bytes
+}
+
+// Append adds one record, made of parts. It can be read at once, and is durable after the next Sync.
+func (l *Log) Append(parts ...[]byte) error {
+	l.mu.RLock()
+	s := l.last()
+	l.mu.RUnlock()
+	if s.size() >= l.options.SegmentBytes {
+		if err := l.addSegment(s.next()); err != nil {
+			return err
+		}
+		return l.Append(parts...)
+	}
+	l.buffer = append(l.buffer[:0], make([]byte, headerBytes)...)
+	for _, part := range parts {
+		l.buffer = append(l.buffer, part...)
+	}
+	binary.LittleEndian.PutUint32(l.buffer, uint32(len(l.buffer)-headerBytes))
+	binary.LittleEndian.PutUint32(l.buffer[4:], checksum(s.next(), l.buffer[headerBytes:]))
+	start := s.size()
+	if _, err := s.file.WriteAt(l.buffer, start); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	s.ends = append(s.ends, start+int64(len(l.buffer)))
+	l.mu.Unlock()
+	if !l.options.Urgent && s.size()/paceBytes > start/paceBytes {
+		select {
+		case l.dirty <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// Sync makes every record appended so far durable. After an error, nothing more may be assumed durable.
+func (l *Log) Sync() error {
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	if !l.options.Urgent {
+		l.trickle()
+	}
+	for _, u := range l.unsynced() {
+		if err := syncData(u.file); err != nil {
+			return err
+		}
+		if u.synced == 0 {
+			if err := syncDir(l.dir); err != nil {
+				return err
+			}
+		}
+		u.synced, u.written = u.upTo, u.upTo
+	}
+	return nil
+}
+
+type unsynced struct {
+	*segment
+	upTo int64
+}
+
+func (l *Log) unsynced() (list []unsynced) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		if s.synced < s.size() {
+			list = append(list, unsynced{s, s.size()})
+		}
+	}
+	return list
+}
+
+// trickle writes back whole pieces, so that neither Sync nor the kernel later finds a burst to write.
+func (l *Log) trickle() {
+	for _, u := range l.unsynced() {
+		for ; u.written+paceBytes <= u.upTo; u.written += paceBytes {
+			pace(u.file, u.written)
+		}
+	}
+}
+
+// Read returns a record, after checking it.
+func (l *Log) Read(number uint64) ([]byte, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	s, start, end := l.locate(number)
+	if s == nil {
+		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrNoRecord)
+	}
+	record := make([]byte, end-start)
+	if _, err := s.file.ReadAt(record, start); err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint32(record[4:]) != checksum(number, record[headerBytes:]) {
+		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+	}
+	return record[headerBytes:], nil
+}
+
+// ReadAt fills p from a record, starting at offset. The record was checked by Open, but is not checked again.
+func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	s, start, end := l.locate(number)
+	if start += headerBytes + offset; s == nil || offset < 0 || start+int64(len(p)) > end {
+		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
+	}
+	_, err := s.file.ReadAt(p, start)
+	return err
+}
+
+// Len returns the length of a record, or 0 if there is none.
+func (l *Log) Len(number uint64) int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	_, start, end := l.locate(number)
+	return int(max(0, end-start-headerBytes))
+}
+
+// Cut durably drops the records from number on.
+func (l *Log) Cut(number uint64) error {
+	if number < l.First() {
+		return l.Reset(number)
+	}
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	keep := l.index(number) + 1
+	dropped := l.segments[keep:]
+	l.segments = l.segments[:keep]
+	s := l.last()
+	s.ends = s.ends[:min(number, s.next())-s.first]
+	s.synced, s.written = min(s.synced, s.size()), min(s.written, s.size())
+	// Old bytes must not stay behind the end, where they could pass for records again.
+	if err := errors.Join(removeAll(dropped), s.file.Truncate(s.size()), s.file.Sync(), syncDir(l.dir)); err != nil {
+		return err
+	}
+	preallocate(s.file, l.options.SegmentBytes)
+	return nil
+}
+
+// Prune drops whole segments that lie before number, so some older records may stay.
+func (l *Log) Prune(number uint64) error {
+	l.flushing.Lock()
+	l.mu.Lock()
+	keep := max(0, l.index(number))
+	dropped := l.segments[:keep:keep]
+	l.segments = slices.Clone(l.segments[keep:])
+	l.mu.Unlock()
+	l.flushing.Unlock()
+	for _, s := range dropped { // oldest first, so that a crash leaves no hole
+		if err := s.remove(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reset drops every record, and numbers the next one first.
+func (l *Log) Reset(first uint64) error {
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := removeAll(l.segments); err != nil {
+		return err
+	}
+	s, err := createSegment(l.dir, first, l.options.SegmentBytes)
+	if err != nil {
+		return err
+	}
+	l.segments = []*segment{s}
+	return syncDir(l.dir)
+}
+
+// Close releases the files, without syncing. No change may be in progress or follow.
+func (l *Log) Close() (err error) {
+	close(l.dirty)
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	for _, s := range l.segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
+
+func (l *Log) addSegment(first uint64) error {
+	s, err := createSegment(l.dir, first, l.options.SegmentBytes)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, s)
+	return nil
+}
+
+func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
+
+// index returns the last segment that starts at or before number, or -1.
+func (l *Log) index(number uint64) int {
+	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].first > number }) - 1
+}
+
+func (l *Log) locate(number uint64) (s *segment, start, end int64) {
+	i := l.index(number)
+	if i < 0 || number >= l.segments[i].next() {
+		return nil, 0, 0
+	}
+	s = l.segments[i]
+	if number > s.first {
+		start = s.ends[number-s.first-1]
+	}
+	return s, start, s.ends[number-s.first]
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(filepath.Clean(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

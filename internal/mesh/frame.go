@@ -1,0 +1,90 @@
+package mesh
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"reflect"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// A frame is a length of 4 bytes, a tag and RLP. The largest is a Post of a block with a few million hashes.
+const (
+	frameHeader   = 5
+	maxFrameBytes = 128 << 20
+)
+
+var tags = func() map[reflect.Type]byte {
+	tags := map[reflect.Type]byte{}
+	for i, route := range protocol.Routes {
+		tags[reflect.PointerTo(reflect.TypeOf(route.Message))] = byte(i)
+	}
+	return tags
+}()
+
+func appendMessage(b []byte, message any) []byte {
+	tag, ok := tags[reflect.TypeOf(message)]
+	if !ok {
+		panic(fmt.Sprintf("%T is not a pointer to a message of protocol.Routes", message))
+	}
+	return appendFrame(b, tag, message)
+}
+
+func appendFrame(b []byte, tag byte, value any) []byte {
+	out := bytes.NewBuffer(append(b, 0, 0, 0, 0, tag))
+	if err := rlp.Encode(out, value); err != nil {
+		panic(err) // a field of a type that RLP lacks
+	}
+	binary.LittleEndian.PutUint32(out.Bytes()[len(b):], uint32(out.Len()-len(b)-frameHeader))
+	return out.Bytes()
+}
+
+type frameReader struct {
+	in   *bufio.Reader
+	body bytes.Buffer
+}
+
+func newFrameReader(r io.Reader) *frameReader {
+	return &frameReader{in: bufio.NewReaderSize(r, 32<<10)}
+}
+
+// next reads a frame into f.body, which grows as bytes arrive and not as the header claims.
+func (f *frameReader) next() (tag byte, err error) {
+	header, err := f.in.Peek(frameHeader)
+	if err != nil {
+		return 0, err
+	}
+	length, tag := binary.LittleEndian.Uint32(header), header[4]
+	if length > maxFrameBytes {
+		return 0, fmt.Errorf("a frame of %d bytes is too large", length)
+	}
+	f.in.Discard(frameHeader)
+	f.body.Reset()
+	_, err = io.CopyN(&f.body, f.in, int64(length))
+	return tag, err
+}
+
+func (f *frameReader) decode(value any) error {
+	if _, err := f.next(); err != nil {
+		return err
+	}
+	return rlp.DecodeBytes(f.body.Bytes(), value)
+}
+
+func (f *frameReader) message() (*protocol.Route, any, error) {
+	tag, err := f.next()
+	if err != nil {
+		return nil, nil, err
+	}
+	if int(tag) >= len(protocol.Routes) {
+		return nil, nil, fmt.Errorf("unknown message %d", tag)
+	}
+	route := &protocol.Routes[tag]
+	message := reflect.New(reflect.TypeOf(route.Message)).Interface()
+	return route, message, rlp.DecodeBytes(f.body.Bytes(), message)
+}

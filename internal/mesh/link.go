@@ -1,0 +1,139 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+const (
+	queueLength  = 1024 // messages; each protocol bounds its own bytes in flight
+	writeBytes   = 256 << 10
+	redialRest   = 25 * time.Millisecond
+	redialsToAsk = 40 // after so many failures, network.toml is read again: the peer may have moved
+)
+
+// A link is the way out to one peer. It is dialled at the first Send.
+type link struct {
+	mesh  *Mesh
+	peer  config.Node
+	start sync.Once
+	queue chan any
+	moved atomic.Pointer[string]
+}
+
+// Send queues a message for a node, or drops it.
+func (m *Mesh) Send(to string, message any) {
+	l := m.links[to]
+	if m.faults.blocks(l.peer.Role) {
+		return
+	}
+	l.start.Do(func() {
+		l.queue = make(chan any, queueLength)
+		go l.run()
+	})
+	select {
+	case l.queue <- message:
+	default:
+	}
+}
+
+func (l *link) address() string {
+	if moved := l.moved.Load(); moved != nil {
+		return *moved
+	}
+	return l.peer.Peer
+}
+
+func (l *link) run() {
+	m := l.mesh
+	for failures := 1; m.ctx.Err() == nil; failures++ {
+		conn, err := m.dial(m.ctx, l.peer, hello{})
+		if err == nil {
+			failures, err = 0, l.pump(conn)
+		}
+		if failures == redialsToAsk {
+			m.log.Warn("cannot reach a peer", "peer", l.peer.Name, "error", err)
+		}
+		if failures > 0 && failures%redialsToAsk == 0 {
+			l.lookUp()
+		}
+		time.Sleep(redialRest)
+		for range len(l.queue) { // stale by now
+			<-l.queue
+		}
+	}
+}
+
+func (l *link) lookUp() {
+	if network, err := config.Load(l.mesh.network.Dir); err == nil {
+		if peer, ok := network.Node(l.peer.Name); ok {
+			l.moved.Store(&peer.Peer)
+		}
+	}
+}
+
+func (l *link) pump(conn *tls.Conn) error {
+	ctx, cancel := context.WithCancel(l.mesh.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	go func() { // The peer never writes, so this returns when it is gone.
+		io.Copy(io.Discard, conn)
+		cancel()
+	}()
+	var buffer []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return io.EOF
+		case message := <-l.queue:
+			buffer = appendMessage(buffer[:0], message)
+		}
+		for len(l.queue) > 0 && len(buffer) < writeBytes {
+			buffer = appendMessage(buffer, <-l.queue)
+		}
+		if _, err := conn.Write(buffer); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *Mesh) receive(conn net.Conn, in *frameReader, peer config.Node, deliver func(string, any)) error {
+	m.mu.Lock()
+	older := m.inbound[peer.Name]
+	m.inbound[peer.Name] = conn
+	m.mu.Unlock()
+	if older != nil {
+		older.SetDeadline(time.Now())
+	}
+	line := delayLine{faults: &m.faults, role: peer.Role, deliver: func(message any) { deliver(peer.Name, message) }}
+	defer func() {
+		m.mu.Lock()
+		current := m.inbound[peer.Name] == conn
+		m.mu.Unlock()
+		if current {
+			line.pass(&protocol.Hangup{})
+		}
+		line.close()
+	}()
+	for {
+		route, message, err := in.message()
+		if err != nil {
+			return err
+		}
+		_, raft := message.(*protocol.Raft)
+		if !slices.Contains(route.From, peer.Role) || !slices.Contains(route.To, m.self.Role) || raft && peer.Role != m.self.Role {
+			return fmt.Errorf("a %s may not send %T to a %s", peer.Role, message, m.self.Role)
+		}
+		line.pass(message)
+	}
+}

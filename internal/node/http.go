@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/pprof"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/keelhaul/keelhaul/internal/mesh"
+)
+
+func (n *Node) routeOperations(registry *prometheus.Registry) {
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_ready", Help: "1 if the node has caught up."}, func() float64 {
+		if n.status(context.Background())["ready"] == true {
+			return 1
+		}
+		return 0
+	})
+	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	n.Mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if n.status(r.Context())["ready"] != true {
+			http.Error(w, "not caught up", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	n.Mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(n.status(r.Context()))
+	})
+	if n.Net.Genesis.Testing {
+		n.Mux.HandleFunc("POST /fault", n.injectFault)
+		n.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		n.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		n.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+}
+
+func (n *Node) status(ctx context.Context) map[string]any {
+	status := map[string]any{"name": n.Name, "role": n.Role, "ready": false, "pid": os.Getpid()}
+	var ready bool
+	var extra map[string]any
+	if n.Status != nil && n.Call(ctx, func() { ready, extra = n.Status() }) == nil {
+		status["ready"] = ready
+		maps.Copy(status, extra)
+	}
+	return status
+}
+
+func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
+	var fault mesh.Fault
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms)
+	if n.Mesh != nil { // An oracle has no peers to be cut off from.
+		n.Mesh.Inject(fault)
+	}
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// TickEvery is how often an Actor ticks.
+const TickEvery = 5 * time.Millisecond
+
+const (
+	eventQueue   = 4096 // a full queue stops the goroutines that feed it, and through TCP their senders
+	leaveTimeout = 3 * time.Second
+)
+
+// ErrStopped is the error of a Call on a node that has stopped.
+var ErrStopped = errors.New("the node has stopped")
+
+// An Actor is a role's state machine. Its methods run on one goroutine and must not block.
+type Actor interface {
+	// Receive takes a pointer to one of package protocol's messages.
+	Receive(now time.Time, from string, message any)
+	Tick(now time.Time)
+	// Flush follows each burst of events. Work that waits for it is batched by load, with no timer.
+	Flush(now time.Time)
+}
+
+type event struct {
+	from    string
+	message any
+	run     func(now time.Time)
+}
+
+// Run serves the node's ports and drives actor, until ctx ends or Fail is called.
+func (n *Node) Run(ctx context.Context, actor Actor) error {
+	defer n.release()
+	defer close(n.stopped)
+	server := &http.Server{Handler: n.Mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	defer server.Close()
+	go func() { n.Fail(server.Serve(n.public)) }()
+	if n.Mesh != nil {
+		go n.Mesh.Serve(n.peer, n.deliver)
+	}
+	n.Log.Info("started", "url", n.URL())
+
+	ticker := time.NewTicker(TickEvery)
+	defer ticker.Stop()
+	var leftAt time.Time
+	for {
+		select {
+		case err := <-n.failed:
+			return err
+		case e := <-n.events:
+			n.dispatch(actor, e)
+			for range len(n.events) {
+				n.dispatch(actor, <-n.events)
+			}
+		case <-ticker.C:
+			now := time.Now()
+			actor.Tick(now)
+			if ctx.Err() == nil {
+				break
+			}
+			if leftAt.IsZero() {
+				leftAt = now
+			}
+			if n.Leaving == nil || n.Leaving(now) || now.Sub(leftAt) > leaveTimeout {
+				return nil
+			}
+		}
+		actor.Flush(time.Now())
+	}
+}
+
+func (n *Node) dispatch(actor Actor, e event) {
+	if e.run != nil {
+		e.run(time.Now())
+	} else if e.message != nil {
+		actor.Receive(time.Now(), e.from, e.message)
+	}
+}
+
+func (n *Node) deliver(from string, message any) {
+	if n.Prepare != nil {
+		message = n.Prepare(from, message)
+	}
+	n.enqueue(event{from: from, message: message})
+}
+
+func (n *Node) enqueue(e event) {
+	select {
+	case n.events <- e:
+	case <-n.stopped:
+	}
+}
+
+// Post runs f on the loop, later. It waits while the queue is full, so the loop itself must not call it.
+func (n *Node) Post(f func(now time.Time)) { n.enqueue(event{run: f}) }
+
+// Wake asks for another Flush soon. Anyone may call it, the loop too.
+func (n *Node) Wake() {
+	select {
+	case n.events <- event{}:
+	default:
+	}
+}
+
+// Call runs f on the loop and waits for it. After an error f may still run, so leave alone what it writes.
+func (n *Node) Call(ctx context.Context, f func()) error {
+	done := make(chan struct{})
+	n.Post(func(time.Time) {
+		f()
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-n.stopped:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Fail stops the node with err. It is for failures after which no answer could be trusted, such as a failed fsync.
+func (n *Node) Fail(err error) {
+	select {
+	case n.failed <- err:
+	default:
+	}
+}
