@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/devnet"
+)
+
+type faultCmd struct {
+	Do     string        `arg:"" help:"kill, wipe, rewind, corrupt, pause, isolate, cut or lag."`
+	Target string        `arg:"" help:"leader, follower, sequencers, gateway, oracle, settlement, or a node's name."`
+	Dir    string        `required:"" type:"path" placeholder:"D" help:"The directory of a running network."`
+	For    time.Duration `default:"5s" help:"How long until the fault is undone. Ctrl-C undoes it at once."`
+	Ms     int           `placeholder:"N" help:"For lag: how many milliseconds late the chain receives."`
+}
+
+func (c *faultCmd) Run(ctx context.Context) error {
+	targets, undo, err := devnet.InjectAt(c.Dir, devnet.Fault{Do: c.Do, Target: c.Target, Ms: c.Ms})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s: %s, for %v\n", c.Do, strings.Join(targets, ", "), c.For)
+	select {
+	case <-ctx.Done():
+	case <-time.After(c.For):
+	}
+	if err := undo(); err != nil {
+		return err
+	}
+	fmt.Println("undone")
+	return nil
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+)
+
+type initCmd struct {
+	Dir        string   `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
+	Gateways   []string `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
+	Sequencers []string `required:"" placeholder:"HOST" help:"A host for each sequencer. Three survive the loss of one, five of two."`
+	Chains     []string `required:"" placeholder:"HOST" help:"Hosts for the six chains, which are dealt out in turn."`
+	Settlement []string `required:"" placeholder:"HOST" help:"A host for each settlement member."`
+	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
+	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
+	Testing    bool     `help:"Let anyone who can reach a node inject faults into it. Never for production."`
+}
+
+func (c *initCmd) Run(context.Context) error {
+	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
+	g.Testing = c.Testing
+	hosts := map[config.Role][]string{
+		config.Gateway: c.Gateways, config.Sequencer: c.Sequencers, config.Rollup: c.Chains,
+		config.Settlement: c.Settlement, config.Oracle: c.Oracles,
+	}
+	for _, role := range config.Roles {
+		if len(hosts[role]) == 0 || slices.ContainsFunc(hosts[role], notAHost) {
+			return fmt.Errorf("list the %s hosts as names or IP addresses without ports, separated by commas", role)
+		}
+	}
+	if len(c.Chains) < len(g.Chains) {
+		hosts[config.Rollup] = slices.Repeat(c.Chains, len(g.Chains))[:len(g.Chains)]
+	}
+	nodes, err := devnet.Place(g, hosts, c.Port)
+	if err != nil {
+		return err
+	}
+	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: config.DefaultTuning(), Nodes: nodes}); err != nil {
+		return err
+	}
+	printInstructions(c.Dir, nodes)
+	return nil
+}
+
+func notAHost(host string) bool {
+	return host == "" || strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil
+}
+
+func printInstructions(dir string, nodes []config.Node) {
+	const configDir, dataDir = "/etc/keelhaul", "/var/lib/keelhaul"
+	var hosts []string
+	on := map[string][]config.Node{}
+	for _, node := range nodes {
+		host, _, _ := net.SplitHostPort(node.HTTP)
+		if on[host] = append(on[host], node); len(on[host]) == 1 {
+			hosts = append(hosts, host)
+		}
+	}
+	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", dir, config.GenesisFile)
+	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral.\n", config.OperatorName)
+	for _, host := range hosts {
+		files := []string{config.GenesisFile, config.TopologyFile, "ca.crt"}
+		for _, node := range on[host] {
+			files = append(files, "keys/"+node.Name+".*")
+		}
+		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", configDir, host, strings.Join(files, " "))
+		for _, node := range on[host] {
+			fmt.Println("  keelhaul", strings.Join(devnet.NodeArgs(node, configDir, filepath.Join(dataDir, node.Name)), " "))
+		}
+	}
+}

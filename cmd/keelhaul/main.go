@@ -1,0 +1,35 @@
+// Command keelhaul runs every part of a Keelhaul network, and the tools that start, load and check one.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// cli lists the commands. Each lives in a file of its own.
+type cli struct {
+	Up    upCmd    `cmd:"" group:"Try it" help:"Make or resume a local network, and run it until interrupted."`
+	Fault faultCmd `cmd:"" group:"Try it" help:"Apply a fault to a local network, and undo it."`
+
+	Init initCmd `cmd:"" group:"Run it on any hosts" help:"Make the configuration and keys of a network."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	command := kong.Parse(new(cli),
+		kong.Name("keelhaul"),
+		kong.Description("A shared sequencer whose promises of inclusion are kept or paid for."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.ShortUsageOnError(),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}

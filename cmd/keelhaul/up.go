@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"text/tabwriter"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+)
+
+type upCmd struct {
+	Dir        string `required:"" type:"path" placeholder:"D" help:"The network's directory. One that holds a network is resumed."`
+	Port       int    `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
+	Gateways   int    `placeholder:"N" help:"How many gateways a new network has (default: 2)."`
+	Sequencers int    `placeholder:"N" help:"How many sequencers a new network has (default: 3)."`
+}
+
+func (c *upCmd) Run(ctx context.Context) error {
+	network, err := devnet.Up(ctx, devnet.Options{
+		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	})
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil // Interrupted while starting, and Up has stopped what it started.
+		}
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	for _, node := range network.Nodes() {
+		fmt.Fprintf(table, "  %s\t%s\tpid %d\n", node.Name, node.URL, node.PID)
+	}
+	table.Flush()
+	gateway := network.Config.Of(config.Gateway)[0].URL()
+	fmt.Printf("\nPromises are served at %s, and wallets at %[1]s/chain/%s.\n", gateway, network.Config.Genesis.Chains[0].Name)
+	fmt.Printf("The nodes log to %s. Ctrl-C stops them.\n", devnet.LogFile(c.Dir, "NAME"))
+
+	<-ctx.Done()
+	fmt.Println("Stopping, once the promised blocks have sealed.")
+	return network.Stop()
+}

@@ -1,0 +1,140 @@
+// Package harness runs real Keelhaul processes for tests. A test package uses it like this:
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+//
+//	func TestSomething(t *testing.T) {
+//		network := harness.Start(t, devnet.Options{})
+//		… network.Gateway(0) …
+//	}
+//
+// The nodes are built with the race detector if the test is, and a race or a panic in any of them fails the test.
+package harness
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+)
+
+const (
+	// Patience is how long Eventually waits. It is no claim about speed, only the point at which a test gives up.
+	Patience = 90 * time.Second
+	// coresPerNetwork is what sixteen nodes need under the race detector to meet their deadlines with ease.
+	coresPerNetwork = 4
+)
+
+// Binary is the keelhaul command that Main built.
+var Binary string
+
+// Main builds the command, runs the tests and cleans up.
+func Main(m *testing.M) {
+	dir, err := os.MkdirTemp("", "keelhaul-build")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	Binary = filepath.Join(dir, "keelhaul")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", Binary, "github.com/keelhaul/keelhaul/cmd/keelhaul")
+	if output, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v: %v\n%s", build, err, output))
+	}
+	m.Run()
+}
+
+// A Network is a running network that ends with its test.
+type Network struct {
+	*devnet.Network
+	Dir string
+}
+
+// Gateway returns the URL of the i-th gateway.
+func (n *Network) Gateway(i int) string { return n.Config.Of(config.Gateway)[i].URL() }
+
+// Start runs a new network until the test ends. It fills in the directory, the ports and the binary.
+func Start(t *testing.T, o devnet.Options) *Network {
+	t.Helper()
+	o.Dir, o.Port = Room(t)
+	o.Binary = Binary
+	network, err := devnet.Up(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := network.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	return &Network{network, o.Dir}
+}
+
+// Room waits until the machine has the cores for one more network, and returns a directory, which does not exist
+// yet, and ports for it. When the test ends it reads the logs in that directory.
+func Room(t *testing.T) (dir string, port int) {
+	t.Helper()
+	takeCores(t)
+	port, release, err := devnet.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	dir = filepath.Join(t.TempDir(), "network")
+	t.Cleanup(func() { checkLogs(t, dir) })
+	return dir, port
+}
+
+// takeCores holds one of a few names in the abstract socket namespace. So the limit covers all test packages that
+// run at once, and a test that crashes gives its place up.
+func takeCores(t *testing.T) {
+	for {
+		for place := range max(1, runtime.NumCPU()/coresPerNetwork) {
+			if l, err := net.Listen("unix", fmt.Sprintf("@keelhaul-test-network-%d", place)); err == nil {
+				t.Cleanup(func() { l.Close() })
+				return
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func checkLogs(t *testing.T, dir string) {
+	paths, _ := filepath.Glob(devnet.LogFile(dir, "*"))
+	logs := make([][]byte, len(paths))
+	for i, path := range paths {
+		logs[i], _ = os.ReadFile(path)
+		for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
+			if at := bytes.Index(logs[i], []byte(sign)); at >= 0 {
+				t.Errorf("%s:\n%.6000s", filepath.Base(path), logs[i][at:])
+			}
+		}
+	}
+	if t.Failed() {
+		for i, log := range logs {
+			t.Logf("the end of %s:\n%s", filepath.Base(paths[i]), log[max(0, len(log)-1000):])
+		}
+	}
+}
+
+// Eventually calls check until it returns nil, and fails the test with its last error if that takes too long.
+func Eventually(t *testing.T, what string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s: %v", what, err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}

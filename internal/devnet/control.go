@@ -1,0 +1,107 @@
+package devnet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+)
+
+// One connection to control.sock carries one fault. The client sends a Fault and gets a reply. The fault lasts
+// until the client stops writing, so one that is killed leaves nothing in force. A second reply follows the undo.
+type reply struct {
+	Targets []string `json:"targets,omitempty"`
+	Error   string   `json:"error,omitempty"`
+}
+
+// controlPath goes through the open directory, because a socket's address holds only 107 bytes.
+func controlPath(dir *os.File) string { return fmt.Sprintf("/proc/self/fd/%d/control.sock", dir.Fd()) }
+
+func (n *Network) listen() (net.Listener, error) {
+	if err := os.RemoveAll(controlPath(n.lock)); err != nil {
+		return nil, err
+	}
+	return net.Listen("unix", controlPath(n.lock))
+}
+
+func (n *Network) serveControl(ctx context.Context, l net.Listener) {
+	n.chores.Go(func() {
+		<-ctx.Done()
+		l.Close()
+	})
+	for {
+		conn, err := l.Accept()
+		if err != nil {
+			return
+		}
+		n.chores.Go(func() { n.serveFault(ctx, conn) })
+	}
+}
+
+func (n *Network) serveFault(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	answer := func(targets []string, err error) {
+		r := reply{Targets: targets}
+		if err != nil {
+			r.Error = err.Error()
+		}
+		_ = json.NewEncoder(conn).Encode(r) // a client that is gone needs no reply
+	}
+	var f Fault
+	if json.NewDecoder(conn).Decode(&f) != nil {
+		return
+	}
+	targets, undo, err := n.Inject(ctx, f)
+	if answer(targets, err); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+		answer(targets, undo(ctx))
+	}
+}
+
+// InjectAt is Inject for the network that another process runs in dir. The fault is also undone if this process
+// dies.
+func InjectAt(dir string, f Fault) (targets []string, undo func() error, err error) {
+	conn, err := dialControl(dir)
+	if err != nil {
+		return nil, nil, fmt.Errorf("no network is running in %s; start one with keelhaul up --dir %[1]s", dir)
+	}
+	replies := json.NewDecoder(conn)
+	receive := func() ([]string, error) {
+		var r reply
+		_ = conn.SetReadDeadline(time.Now().Add(2 * time.Minute)) // if the socket is closed, Decode fails too
+		if err := replies.Decode(&r); err != nil {
+			return nil, fmt.Errorf("the network in %s stopped during the fault (%w)", dir, err)
+		}
+		if r.Error != "" {
+			return nil, errors.New(r.Error)
+		}
+		return r.Targets, nil
+	}
+	if err = json.NewEncoder(conn).Encode(f); err == nil {
+		targets, err = receive()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return targets, func() error {
+		defer conn.Close()
+		_ = conn.CloseWrite() // if the owner is gone, receive says so
+		_, err := receive()
+		return err
+	}, nil
+}
+
+func dialControl(dir string) (*net.UnixConn, error) {
+	handle, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	return net.DialUnix("unix", nil, &net.UnixAddr{Name: controlPath(handle), Net: "unix"})
+}

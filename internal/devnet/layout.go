@@ -1,0 +1,196 @@
+package devnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// DefaultPort is where Ethereum tools look for a node unless told otherwise. The first gateway gets it.
+const DefaultPort = 8545
+
+// On one host, nodes take HTTP ports from the first port up, and peer ports from peerOffset above it. That leaves
+// the last port of the span free for ReservePorts.
+const (
+	portSpan   = 100
+	peerOffset = 50
+	maxPerHost = portSpan - peerOffset - 1
+	loopback   = "127.0.0.1"
+)
+
+// Place names one node for each host that is listed for a role, and gives it ports from port upward. A host may
+// be listed many times. The hosts of config.Rollup go with the chains of g, in order.
+func Place(g *config.Genesis, hosts map[config.Role][]string, port int) ([]config.Node, error) {
+	if port < 1 || port > 1<<16-portSpan {
+		return nil, fmt.Errorf("set --port to between 1 and %d", 1<<16-portSpan)
+	}
+	if len(hosts[config.Rollup]) != len(g.Chains) {
+		return nil, fmt.Errorf("list %d hosts for the chains, one for each; a host may be repeated", len(g.Chains))
+	}
+	var nodes []config.Node
+	placed := map[string]int{}
+	for _, role := range config.Roles {
+		for i, host := range hosts[role] {
+			if placed[host] == maxPerHost {
+				return nil, fmt.Errorf("put at most %d nodes on %s", maxPerHost, host)
+			}
+			address := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+placed[host]+offset)) }
+			node := config.Node{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, HTTP: address(0)}
+			if role == config.Rollup {
+				node.Name = g.Chains[i].Name
+			}
+			if role != config.Oracle {
+				node.Peer = address(peerOffset)
+			}
+			nodes = append(nodes, node)
+			placed[host]++
+		}
+	}
+	return nodes, nil
+}
+
+// NodeArgs returns the arguments of the keelhaul command that runs a node.
+func NodeArgs(node config.Node, configDir, dataDir string) []string {
+	return []string{string(node.Role), "--config", configDir, "--name", node.Name, "--data", dataDir}
+}
+
+// ReservePorts finds a free range for Options.Port, which no other caller on this machine gets until release.
+// It lies below the ports that the kernel gives to outgoing connections, so a restarted node finds its own free.
+func ReservePorts() (port int, release func(), err error) {
+	const lowest, ranges = 10_000, 100
+	address := func(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
+	for _, i := range rand.Perm(ranges) {
+		port = lowest + i*portSpan
+		claim, err := net.Listen("tcp", address(port+portSpan-1))
+		if err != nil {
+			continue
+		}
+		for p := port; p < port+portSpan-1 && err == nil; p++ {
+			err = tryListen(address(p))
+		}
+		if err == nil {
+			return port, func() { claim.Close() }, nil
+		}
+		claim.Close()
+	}
+	return 0, nil, fmt.Errorf("no %d free ports in a row from %d up; stop some other networks", portSpan, lowest)
+}
+
+// configure makes the configuration in dir, or brings the one that is there in line with o.
+func configure(dir string, o Options) (*config.Network, error) {
+	if _, err := os.Stat(filepath.Join(dir, config.GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
+		return reconfigure(dir, o)
+	}
+	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
+	g.Testing = true
+	t := config.Topology{Tuning: config.DefaultTuning()}
+	o.apply(g, &t.Tuning)
+	counts := map[config.Role]int{
+		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),
+		config.Rollup: len(g.Chains), config.Settlement: 3, config.Oracle: 2,
+	}
+	var err error
+	if t.Nodes, err = placeLocally(g, counts, cmp.Or(o.Port, DefaultPort)); err != nil {
+		return nil, err
+	}
+	if err := checkPorts(t.Nodes); err != nil {
+		return nil, err
+	}
+	return config.Create(dir, g, t)
+}
+
+// reconfigure changes the ports and the tuning of an existing network. Nothing else about it can change.
+func reconfigure(dir string, o Options) (*config.Network, error) {
+	c, err := config.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	rules, before := c.Genesis.Hash(), c.Topology
+	o.apply(c.Genesis, &c.Tuning)
+	counts := map[config.Role]int{}
+	for _, node := range c.Nodes {
+		counts[node.Role]++
+	}
+	differs := func(wanted int, role config.Role) bool { return wanted != 0 && wanted != counts[role] }
+	if c.Genesis.Hash() != rules || differs(o.Gateways, config.Gateway) || differs(o.Sequencers, config.Sequencer) {
+		return nil, fmt.Errorf("%s describes a network with other rules or nodes; choose an empty --dir", dir)
+	}
+	if o.Port != 0 {
+		if c.Nodes, err = placeLocally(c.Genesis, counts, o.Port); err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes)); err != nil {
+		return nil, err
+	}
+	if c.Tuning == before.Tuning && slices.Equal(c.Nodes, before.Nodes) {
+		return c, nil
+	}
+	text, err := toml.Marshal(c.Topology)
+	if err != nil {
+		return nil, err
+	}
+	return c, replaceFile(filepath.Join(dir, config.TopologyFile), text)
+}
+
+func (o Options) apply(g *config.Genesis, t *config.Tuning) {
+	if o.Genesis != nil {
+		o.Genesis(g)
+	}
+	if o.Tuning != nil {
+		o.Tuning(t)
+	}
+}
+
+func placeLocally(g *config.Genesis, counts map[config.Role]int, port int) ([]config.Node, error) {
+	hosts := map[config.Role][]string{}
+	for role, count := range counts {
+		hosts[role] = slices.Repeat([]string{loopback}, max(count, 0))
+	}
+	return Place(g, hosts, port)
+}
+
+func checkPorts(nodes []config.Node) error {
+	for _, node := range nodes {
+		err := tryListen(node.HTTP)
+		if err == nil && node.Peer != "" {
+			err = tryListen(node.Peer)
+		}
+		if err != nil {
+			return fmt.Errorf("%s cannot have its port: %w; stop what uses it, or choose another range of %d ports with --port", node.Name, err, portSpan)
+		}
+	}
+	return nil
+}
+
+func tryListen(address string) error {
+	// A child that is forked meanwhile would hold the socket, and so the port, until it has called exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return l.Close()
+}
+
+// replaceFile writes a file in one step, so that a reader never sees half of it.
+func replaceFile(path string, content []byte) error {
+	if err := os.WriteFile(path+".new", content, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
