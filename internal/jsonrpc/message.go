@@ -106,7 +106,7 @@ func stringLength(text []byte) int {
 }
 
 func (c *call) read(v *fastjson.Value) error {
-	if id := v.Get("id"); id != nil && v.Type() == fastjson.TypeObject {
+	if id := v.Get("id"); id != nil {
 		c.id = id.MarshalTo(nil) // before Type, which would undo a string's escapes
 		if t := id.Type(); t != fastjson.TypeString && t != fastjson.TypeNumber && t != fastjson.TypeNull || len(c.id) > maxIDBytes {
 			c.id = null

@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+const (
+	// The backlog carries 50,000 requests a second, of 585 bytes and some to spare, through 1.5 s with no leader.
+	maxBacklog      = 75_000
+	maxBacklogBytes = maxBacklog << 10
+
+	maxFrameRequests = 256
+	maxFrameBytes    = 1 << 20 // but a larger request goes alone
+	eagerFrames      = 2       // with fewer in flight, a request goes at once
+	maxFrames        = 32      // in flight, reached only with full frames
+
+	leaderSilence = time.Second // 40 missed Standings
+	firstPatience = 500 * time.Millisecond
+	lastPatience  = 2 * time.Second
+
+	unavailableAfter = 3 * time.Second // the longest that a failover may delay a request
+	unknownAfter     = 5 * time.Second
+	slowQueue        = 50 * time.Millisecond // ten commits or so
+)
+
+// A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine. T is
+// whatever its caller knows a request by.
+//
+// Every request ends in exactly one Result. Until then it is in flights, again or fresh, and those three, read in
+// turn, are in the order of Submit.
+type Forwarder[T any] struct {
+	sender protocol.Sender
+	boot   uint64
+
+	leader string // empty while none is known
+	epoch  uint64 // the highest in which any was seen to lead
+	heard  time.Time
+	slots  []protocol.Slot
+
+	session, frame uint64
+	answered       bool          // in this session
+	awaited        time.Time     // since when flights[0] has been first
+	patience       time.Duration // for it
+
+	flights      []flight[T]  // sent in this session
+	again        []request[T] // sent in an earlier session, so perhaps admitted
+	fresh        []request[T] // never sent
+	count, bytes int          // of all three
+	strain       strain
+	strained     bool
+	results      []Result[T]
+}
+
+type request[T any] struct {
+	ticket  T
+	data    []byte
+	arrived time.Time
+}
+
+// A flight is a frame without an answer.
+type flight[T any] struct {
+	frame    uint64
+	size     int          // how many requests it carried
+	requests []request[T] // the last of them: the others have expired
+}
+
+// A Result ends a request, with the leader's outcome or with one of three refusals of the gateway's own: Overloaded
+// and Unavailable for a request that was never sent, and OutcomeUnknown for one that was.
+type Result[T any] struct {
+	Ticket  T
+	Outcome protocol.Outcome
+	Batches []protocol.SignedBatch // that Outcome.Batch indexes
+}
+
+// NewForwarder returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
+func NewForwarder[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
+	return &Forwarder[T]{sender: sender, boot: boot, patience: firstPatience}
+}
+
+// Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
+func (f *Forwarder[T]) Leader() (name string, epoch uint64) { return f.leader, f.epoch }
+
+// Slots returns the leader's last word on the open blocks, or nil if there is no leader.
+func (f *Forwarder[T]) Slots() []protocol.Slot { return f.slots }
+
+// Backlog returns how many requests have no Result yet.
+func (f *Forwarder[T]) Backlog() int { return f.count }
+
+// Overloaded reports whether new requests should be refused before any work is spent on them.
+func (f *Forwarder[T]) Overloaded() bool { return f.strained || f.full() }
+
+func (f *Forwarder[T]) full() bool { return f.count >= maxBacklog || f.bytes >= maxBacklogBytes }
+
+// Submit queues a request, encoded by protocol.AppendRequest, for the next Flush.
+func (f *Forwarder[T]) Submit(now time.Time, data []byte, ticket T) {
+	if f.full() {
+		f.results = append(f.results, Result[T]{Ticket: ticket, Outcome: protocol.Outcome{Refusal: refusal.Overloaded}})
+		return
+	}
+	f.fresh = append(f.fresh, request[T]{ticket, data, now})
+	f.count, f.bytes = f.count+1, f.bytes+len(data)
+}
+
+// Receive takes a message from a sequencer.
+func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
+	switch m := message.(type) {
+	case *protocol.Standing:
+		f.receiveStanding(now, from, m)
+	case *protocol.Answer:
+		f.receiveAnswer(now, m)
+	case *protocol.Hangup:
+		if from == f.leader {
+			f.follow("")
+		}
+	}
+}
+
+func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.Standing) {
+	switch {
+	case m.Epoch < f.epoch:
+	case m.Leading:
+		if from != f.leader || m.Epoch > f.epoch {
+			f.follow(from)
+		}
+		f.epoch, f.heard, f.slots = m.Epoch, now, m.Slots
+	case from == f.leader:
+		f.follow("")
+	}
+}
+
+func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
+	i := slices.IndexFunc(f.flights, func(l flight[T]) bool { return l.frame == m.Frame })
+	if m.Boot != f.boot || m.Session != f.session || i < 0 || len(m.Outcomes) != f.flights[i].size {
+		return
+	}
+	requests := f.flights[i].requests
+	for j, outcome := range m.Outcomes[len(m.Outcomes)-len(requests):] {
+		f.finish(requests[j], outcome, m.Batches)
+	}
+	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
+	if i == 0 {
+		f.awaited, f.patience = now, firstPatience
+	}
+}
+
+func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
+	f.results = append(f.results, Result[T]{r.ticket, outcome, batches})
+	f.count, f.bytes = f.count-1, f.bytes-len(r.data)
+}
+
+func (f *Forwarder[T]) follow(leader string) {
+	f.leader, f.slots, f.patience = leader, nil, firstPatience
+	f.newSession()
+}
+
+// newSession gives up on every answer that is still due, and puts those requests first in line.
+func (f *Forwarder[T]) newSession() {
+	var unanswered []request[T]
+	for _, l := range f.flights {
+		unanswered = append(unanswered, l.requests...)
+	}
+	f.flights, f.again = nil, append(unanswered, f.again...)
+	f.session, f.frame, f.answered = f.session+1, 0, false
+}
+
+// Tick acts on timeouts. It is called every few milliseconds.
+func (f *Forwarder[T]) Tick(now time.Time) {
+	switch {
+	case f.leader != "" && now.Sub(f.heard) >= leaderSilence:
+		f.follow("")
+	case len(f.flights) > 0 && now.Sub(f.awaited) >= f.patience:
+		f.patience = min(2*f.patience, lastPatience)
+		f.newSession()
+	}
+	for i := range f.flights {
+		f.expire(&f.flights[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)
+	}
+	f.expire(&f.again, now.Add(-unknownAfter), refusal.OutcomeUnknown)
+	f.expire(&f.fresh, now.Add(-unavailableAfter), refusal.Unavailable)
+
+	// A queue while nobody answers is a failover, which the backlog is there to outlast.
+	queueing := f.answered && len(f.fresh) > 0 && now.Sub(f.fresh[0].arrived) >= slowQueue
+	f.strained = f.strain.observe(now, queueing)
+}
+
+func (f *Forwarder[T]) expire(queue *[]request[T], cutoff time.Time, reason refusal.Reason) {
+	for len(*queue) > 0 && !(*queue)[0].arrived.After(cutoff) {
+		f.finish(pop(queue), protocol.Outcome{Refusal: reason}, nil)
+	}
+}
+
+func pop[T any](queue *[]request[T]) (r request[T]) {
+	r, (*queue)[0] = (*queue)[0], r
+	*queue = (*queue)[1:]
+	return r
+}
+
+// Flush sends what the load calls for, and hands over the Results since the last Flush. There is no timer: while
+// frames are in flight requests gather, so frames grow with the load.
+func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
+	for f.leader != "" && len(f.flights) < maxFrames {
+		count, bytes, full := f.measureFrame()
+		if count == 0 || !full && len(f.flights) >= eagerFrames {
+			break
+		}
+		f.sendFrame(now, count, bytes)
+	}
+	results, f.results = f.results, nil
+	return results
+}
+
+// measureFrame returns what the next frame would hold, and whether waiting could not add to it.
+func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
+	for _, queue := range [][]request[T]{f.again, f.fresh} {
+		for i := range queue {
+			size := len(queue[i].data)
+			if count > 0 && bytes+size > maxFrameBytes {
+				return count, bytes, true
+			}
+			if count, bytes = count+1, bytes+size; count == maxFrameRequests {
+				return count, bytes, true
+			}
+		}
+	}
+	return count, bytes, bytes >= maxFrameBytes
+}
+
+func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
+	requests, data := make([]request[T], count), make([]byte, 0, bytes)
+	for i := range requests {
+		queue := &f.again
+		if len(f.again) == 0 {
+			queue = &f.fresh
+		}
+		requests[i] = pop(queue)
+		data = append(data, requests[i].data...)
+	}
+	if len(f.flights) == 0 {
+		f.awaited = now
+	}
+	f.flights = append(f.flights, flight[T]{f.frame, count, requests})
+	f.sender.Send(f.leader, &protocol.Submit{Boot: f.boot, Session: f.session, Frame: f.frame, Epoch: f.epoch, Requests: data})
+	f.frame++
+}

@@ -1,0 +1,150 @@
+// Package gateway is the front door. It holds clients' connections, checks their transactions, recovers senders
+// and forwards requests to the leading sequencer. It stores nothing, so any number can run.
+//
+// Requests reach the leader in the order in which they started, also when they are sent again after a failover.
+// A request that was ever forwarded ends in a receipt, a refusal that the log has confirmed, or outcome_unknown:
+// the gateway refuses on its own only what no sequencer has seen.
+//
+// The Forwarder is pure and runs on the node's loop. Cryptography and JSON run on the connections' goroutines.
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/wallet"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Run runs a gateway until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	g := newGateway(n)
+	n.Mux.Handle("/{$}", g.server())
+	for i, chain := range n.Net.Genesis.Chains {
+		server := wallet.Server(n.Net, i, g)
+		for name, method := range server.Ordered {
+			server.Ordered[name] = g.guard(method)
+		}
+		n.Mux.Handle("/chain/"+chain.Name, server)
+		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
+	}
+	n.Status = func() (bool, map[string]any) {
+		leader, epoch := g.Leader()
+		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}
+	}
+	return n.Run(ctx, g)
+}
+
+// A gateway is the node's actor, and the wallet endpoints' backend.
+type gateway struct {
+	*Forwarder[ticket] // on the loop only
+
+	node       *node.Node
+	genesis    *config.Genesis
+	metrics    *metrics
+	turnstile  turnstile
+	overloaded atomic.Bool // the Forwarder's last word, for the connections' goroutines
+}
+
+// A ticket is who waits for a request. The reply is a *promise.Receipt, nil for none, or a uint64 for a nonce.
+type ticket struct {
+	ask     protocol.Ask
+	started time.Time
+	reply   jsonrpc.Reply
+}
+
+func newGateway(n *node.Node) *gateway {
+	return &gateway{
+		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n.Metrics),
+		turnstile: turnstile{inside: make(chan struct{}, runtime.GOMAXPROCS(0))},
+	}
+}
+
+// Flush leaves the building of receipts to another goroutine. The backlog's bound is also the bound on those.
+func (g *gateway) Flush(now time.Time) {
+	if results := g.Forwarder.Flush(now); len(results) > 0 {
+		go g.reply(now, results)
+	}
+	g.overloaded.Store(g.Overloaded())
+	g.metrics.backlog.Set(float64(g.Backlog()))
+}
+
+func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
+	reader := outcomeReader{genesis: g.genesis}
+	for i := range results {
+		t := &results[i].Ticket
+		result, err := reader.read(t.ask, &results[i].Outcome, results[i].Batches)
+		if t.ask == protocol.AskPromise {
+			g.metrics.count(err)
+			g.metrics.forward.Observe(answered.Sub(t.started).Seconds())
+		}
+		t.reply(result, err)
+	}
+}
+
+// guard refuses a request for a promise in overload, before method spends anything on it.
+func (g *gateway) guard(method jsonrpc.Ordered) jsonrpc.Ordered {
+	return func(params []*fastjson.Value) (jsonrpc.Start, error) {
+		began := time.Now()
+		if g.overloaded.Load() || !g.turnstile.enter(began) {
+			g.metrics.count(refusal.Overloaded)
+			return nil, refusal.Overloaded
+		}
+		defer g.turnstile.leave()
+		start, err := method(params)
+		g.metrics.decode.Observe(time.Since(began).Seconds())
+		if err != nil {
+			g.metrics.count(err)
+		}
+		return start, err
+	}
+}
+
+// forward encodes r now, and returns the step that puts it in line.
+func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
+	const overhead = 72 // more than is added to a request, or to one of its transactions
+	size := overhead
+	for i := range r.Txs {
+		size += overhead + len(r.Txs[i].Raw)
+	}
+	ask, data := r.Ask, protocol.AppendRequest(make([]byte, 0, size), r)
+	return func(reply jsonrpc.Reply) {
+		started := time.Now()
+		g.node.Post(func(now time.Time) { g.Submit(now, data, ticket{ask, started, reply}) })
+	}
+}
+
+// Promise is part of wallet.Backend.
+func (g *gateway) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
+	g.forward(r)(func(result any, err error) {
+		receipt, _ := result.(*promise.Receipt)
+		reply(receipt, err)
+	})
+}
+
+// Nonce is part of wallet.Backend.
+func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error) {
+	var nonce uint64
+	answered := make(chan error, 1)
+	g.forward(&protocol.Request{Ask: protocol.AskNonce, Chain: uint8(chain), Sender: sender})(func(result any, err error) {
+		nonce, _ = result.(uint64)
+		answered <- err
+	})
+	select {
+	case err := <-answered:
+		return nonce, err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}

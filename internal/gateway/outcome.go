@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+var errGarbled = refusal.OutcomeUnknown.Because("the sequencer's answer could not be read")
+
+// An outcomeReader turns outcomes into what clients get. It keeps the last batch's tree, which the next outcome
+// nearly always shares.
+type outcomeReader struct {
+	genesis *config.Genesis
+	batch   *protocol.SignedBatch
+	tree    promise.Tree
+}
+
+// read returns the reply for a ticket.
+func (r *outcomeReader) read(ask protocol.Ask, o *protocol.Outcome, batches []protocol.SignedBatch) (any, error) {
+	switch {
+	case o.Refusal == refusal.OutcomeUnknown && ask != protocol.AskPromise:
+		return nil, refusal.Unavailable // A query changes nothing, so it has no outcome to be unsure of.
+	case o.Refusal != refusal.None:
+		return nil, r.refusal(o)
+	case ask == protocol.AskNonce:
+		return o.Number, nil
+	case ask == protocol.AskReceipt && len(o.Statement) == 0:
+		return nil, nil
+	case int(o.Batch) >= len(batches):
+		return nil, errGarbled
+	}
+	return r.receipt(o, &batches[o.Batch])
+}
+
+func (r *outcomeReader) refusal(o *protocol.Outcome) error {
+	if o.Refusal >= refusal.Count || int(o.Chain) >= len(r.genesis.Chains) {
+		return errGarbled
+	}
+	chain := &r.genesis.Chains[o.Chain]
+	switch o.Refusal {
+	case refusal.NonceTooLow, refusal.NonceTooHigh:
+		detail := fmt.Sprintf("the next nonce on %s is %d", chain.Name, o.Number)
+		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.Number}
+	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering, refusal.ChainLagging:
+		return o.Refusal.Because("on %s", chain.Name)
+	}
+	return o.Refusal
+}
+
+func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatch) (*promise.Receipt, error) {
+	if signed != r.batch {
+		r.batch, r.tree = signed, r.tree[:0]
+		for flat := signed.Tree; len(flat) >= common.HashLength; flat = flat[common.HashLength:] {
+			r.tree = append(r.tree, common.Hash(flat))
+		}
+	}
+	receipt := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature}
+	in := wire.Reader{Rest: o.Statement}
+	in.Statement(&receipt.Promise, o.Number)
+	leaf, leaves := o.Number-signed.Batch.FirstSequence, int(signed.Batch.Count)
+	if in.Err != nil || leaf >= uint64(leaves) || len(r.tree) != promise.TreeSize(leaves) {
+		return nil, errGarbled
+	}
+	receipt.Proof = r.tree.Proof(int(leaf), leaves)
+	return receipt, nil
+}

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	burstPatience    = time.Second // to work off a failover's backlog, or the clients of a dead gateway
+	overloadPatience = 25 * time.Millisecond
+	overloadMemory   = time.Second
+)
+
+// A strain tells overload from a burst: a burst's queue empties in time. Soon after overload, a queue gets little
+// patience, so that lasting overload means quick refusals and not a second of delay between them.
+type strain struct {
+	since      time.Time // when the queue formed; zero while there is none
+	overloaded time.Time // when it last had stood for too long
+}
+
+// observe notes whether there is a queue now, and reports whether to refuse work.
+func (s *strain) observe(now time.Time, queueing bool) bool {
+	if !queueing {
+		s.since = time.Time{}
+		return false
+	}
+	if s.since.IsZero() {
+		s.since = now
+	}
+	patience := burstPatience
+	if now.Sub(s.overloaded) < overloadMemory {
+		patience = overloadPatience
+	}
+	if now.Sub(s.since) < patience {
+		return false
+	}
+	s.overloaded = now
+	return true
+}
+
+// A turnstile lets one goroutine for each core recover signatures. Without it, overload would queue unseen in the
+// scheduler and the sockets, and the event loop would wait behind every connection.
+type turnstile struct {
+	inside chan struct{}
+
+	mu     sync.Mutex
+	strain strain
+}
+
+// enter waits for a turn, which leave ends, or reports overload at once.
+func (t *turnstile) enter(now time.Time) bool {
+	queueing := false
+	select {
+	case t.inside <- struct{}{}:
+	default:
+		queueing = true
+	}
+	t.mu.Lock()
+	overloaded := t.strain.observe(now, queueing)
+	t.mu.Unlock()
+	if queueing && !overloaded {
+		t.inside <- struct{}{}
+	}
+	return !overloaded
+}
+
+func (t *turnstile) leave() { <-t.inside }

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const defaultBlocksAhead = 3
+
+// readPromiseRequest reads the parameter of keelhaul_promise and applies every rule that needs no state. Senders
+// are recovered last, so that a request which breaks a cheap rule costs no cryptography.
+func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
+	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
+		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
+	}
+	*r = protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: defaultBlocksAhead}
+	params[0].GetObject().Visit(func(name []byte, v *fastjson.Value) {
+		if err == nil && string(name) != "txs" {
+			err = readOption(name, v, r)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if r.Txs, err = readTransactions(genesis, params[0].GetArray("txs")); err != nil {
+		return err
+	}
+	for i := range r.Txs {
+		if err := r.Txs[i].Recover(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
+	if v.Type() == fastjson.TypeNull {
+		return nil
+	}
+	var ok bool
+	switch string(name) {
+	case "maxBlocksAhead":
+		n, ok := readQuantity(v)
+		if !ok || n.IsZero() {
+			return refusal.Malformed.Because("maxBlocksAhead is a hex quantity, of at least 0x1")
+		}
+		if r.MaxBlocksAhead = config.MaxBlocksAhead; n.LtUint64(config.MaxBlocksAhead) {
+			r.MaxBlocksAhead = n.Uint64()
+		}
+	case "minPenalty":
+		if r.MinPenalty, ok = readQuantity(v); !ok {
+			return refusal.Malformed.Because("minPenalty is a hex quantity of wei")
+		}
+	case "salt":
+		if r.Salt, ok = readHash(v); !ok {
+			return refusal.Malformed.Because("salt is 32 bytes of 0x-hex")
+		}
+	default: // If it were ignored, a misspelt minPenalty would protect nobody.
+		return refusal.Malformed.Because("%.32q is not one of txs, maxBlocksAhead, minPenalty and salt", name)
+	}
+	return nil
+}
+
+func readTransactions(genesis *config.Genesis, values []*fastjson.Value) ([]ethtx.Tx, error) {
+	if len(values) == 0 {
+		return nil, refusal.Malformed.Because("txs is a list of 1 to %d signed transactions", promise.MaxLegs)
+	}
+	if len(values) > promise.MaxLegs {
+		return nil, refusal.TooLarge.Because("the request has %d transactions", len(values))
+	}
+	txs := make([]ethtx.Tx, len(values))
+	for i, v := range values {
+		tx := &txs[i]
+		raw, ok := jsonrpc.Bytes(v)
+		if !ok {
+			return nil, refusal.Malformed.Because("txs[%d] is not 0x-hex", i)
+		}
+		if err := tx.Parse(raw); err != nil {
+			return nil, err
+		}
+		chain := genesis.ChainByID(tx.ChainID)
+		if chain < 0 {
+			return nil, refusal.UnknownChain.Because("txs[%d] is for chain %d", i, tx.ChainID)
+		}
+		if err := tx.Check(genesis.Chains[chain].BaseFee); err != nil {
+			return nil, err
+		}
+	}
+	return txs, nil
+}
+
+// readQuantity also takes a whole JSON number, which can mean only one thing.
+func readQuantity(v *fastjson.Value) (n uint256.Int, ok bool) {
+	if v.Type() == fastjson.TypeNumber {
+		small, err := v.Uint64()
+		return uint256.Int{small}, err == nil
+	}
+	err := n.SetFromHex(string(v.GetStringBytes()))
+	return n, err == nil
+}
+
+func readHash(v *fastjson.Value) (common.Hash, bool) {
+	data, ok := jsonrpc.Bytes(v)
+	return common.BytesToHash(data), ok && len(data) == common.HashLength
+}
