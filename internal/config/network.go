@@ -47,7 +47,7 @@ func (n Node) URL() string { return "http://" + n.HTTP }
 
 // Tuning holds what an operator may change at any restart. Safety depends on none of it.
 type Tuning struct {
-	// Election is how long a sequencer waits for a silent leader: between one and two times this.
+	// Election is how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
 	// Cutoff is how long before its seal a block closes, on top of the chain's measured delay.
 	Cutoff time.Duration `toml:"cutoff"`
@@ -63,7 +63,7 @@ type Tuning struct {
 // DefaultTuning suits nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Election: 150 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
+		Election: 250 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
 		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour,
 	}
 }
@@ -158,6 +158,9 @@ func (t *Topology) Validate(g *Genesis) error {
 		if len(t.Of(role)) == 0 {
 			return fmt.Errorf("add a node with role %q", role)
 		}
+	}
+	if len(t.Of(Sequencer))%2 == 0 || len(t.Of(Settlement))%2 == 0 {
+		return fmt.Errorf("use an odd number of sequencers, and of settlement members")
 	}
 	if len(t.Of(Rollup)) != len(g.Chains) {
 		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))

@@ -67,3 +67,8 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 		n.Mesh.Inject(fault)
 	}
 }
+
+// Latency registers a histogram of seconds, fine enough for a budget of 15 ms.
+func (n *Node) Latency(name, help string) prometheus.Histogram {
+	return n.Metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(25e-6, 1.5, 30)})
+}

@@ -63,6 +63,7 @@ type Raft struct {
 	Boot    uint64 // random for each start of the sender
 	ToBoot  uint64 // the start of the receiver that the sender has in mind
 	Suspect bool   // the sender has not caught up since it started
+	Fit     bool   // the sender could lead at once
 	Message []byte // empty for a greeting
 }
 

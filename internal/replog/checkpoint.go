@@ -1,0 +1,73 @@
+package replog
+
+import pb "go.etcd.io/raft/v3/raftpb"
+
+// entryOverhead makes a log of tiny entries reach a checkpoint too.
+const entryOverhead = 64
+
+type checkpoints struct {
+	busy       bool  // saving or fetching; one at a time, so that an older file never replaces a newer one
+	grown, due int64 // bytes applied since the last checkpoint, and at which the next is taken
+	keepFrom   uint64
+	pruneTo    uint64
+	invitation *pb.Message // the leader's latest MsgSnap
+}
+
+// planCheckpoint draws the next interval, so that replicas do not all write theirs at once.
+func (r *Replica) planCheckpoint() {
+	r.grown, r.due = 0, r.CheckpointBytes-r.random.Int64N(r.CheckpointBytes*2/5+1)
+}
+
+// The last part of the log before a checkpoint is kept, for followers that are only a little behind.
+func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
+	if r.grown <= r.due-r.CheckpointBytes/4 {
+		r.keepFrom = entry.GetIndex() - 1
+	}
+	r.grown += int64(len(entry.Data)) + entryOverhead
+}
+
+func (r *Replica) checkpointIfDue() {
+	if r.grown >= r.due && !r.busy {
+		r.busy, r.pruneTo = true, r.keepFrom
+		r.planCheckpoint()
+		r.host.SaveCheckpoint(r.applied, r.machine.Checkpoint())
+	}
+}
+
+// Saved tells the replica that its checkpoint is durable.
+func (r *Replica) Saved(at Point) {
+	r.busy = false
+	r.store.compact(at, r.pruneTo)
+	r.write(Write{Prune: r.store.base.Index}, nil)
+}
+
+// fetchCheckpoint answers the leader's word that this replica is behind the start of its log. It reports false if
+// raft can deal with the message as it is.
+func (r *Replica) fetchCheckpoint(m *pb.Message) bool {
+	if s := r.raft.BasicStatus(); m.GetTerm() < s.GetTerm() || m.GetSnapshot().GetMetadata().GetIndex() <= s.GetCommit() {
+		return false
+	}
+	if r.invitation = m; !r.busy {
+		r.busy = true
+		r.host.FetchCheckpoint(r.Members[m.GetFrom()-1])
+	}
+	return true
+}
+
+// Fetched tells the replica that a peer's checkpoint is durable on its own disk, or, with a nil install, that the
+// transfer failed.
+func (r *Replica) Fetched(at Point, install func()) {
+	r.busy = false
+	if install == nil {
+		return
+	}
+	r.drain()
+	m, before := r.invitation, r.applied
+	_ = r.raft.Step(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Snapshot: r.store.snapshot(at)})
+	r.drain()
+	if r.applied != before { // Raft took it.
+		r.Log.Info("installed a peer's checkpoint", "index", at.Index)
+		install()
+		r.planCheckpoint()
+	}
+}
