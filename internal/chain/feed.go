@@ -1,0 +1,171 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+const (
+	// patience is how long the chain may be left behind before it turns to another replica. It doubles with each
+	// pull that brings nothing, because on a slow link the answer is merely on its way, and asking again would
+	// only queue the same legs behind it.
+	patience     = 50 * time.Millisecond
+	maxDoublings = 4
+	// A replica is out of the running once it has been silent for this much longer than another: four Pings.
+	silence = 100 * time.Millisecond
+	// leaderStay is how long the chain pulls from the leader before it tries a standby again.
+	leaderStay = time.Second
+	// maxPings covers 6 s of Pings. Forgetting the oldest costs nothing, as a Pong answers all earlier ones.
+	maxPings = 256
+)
+
+// A feed is what the chain knows of the sequencers, and which of them it pulls from.
+type feed struct {
+	replicas    []*replica
+	source      *replica
+	pulled      time.Time // when the source was last asked
+	fruitless   int       // pulls since the source last delivered
+	behind      time.Time // since when a replica has been ahead, with no leg taken; zero if none is
+	satisfiedMs int64     // the latest Ping.SentMs answered
+}
+
+type replica struct {
+	name    string
+	heard   time.Time // zero after a hangup
+	last    protocol.Ping
+	waiting []protocol.Ping
+	stopped time.Time
+}
+
+func (f *feed) replica(name string) *replica {
+	if i := slices.IndexFunc(f.replicas, func(r *replica) bool { return r.name == name }); i >= 0 {
+		return f.replicas[i]
+	}
+	return nil
+}
+
+func (f *feed) patience() time.Duration { return patience << min(max(f.fruitless-1, 0), maxDoublings) }
+
+// live compares replicas with each other and not with the clock, so that a pause or a lag condemns none of them.
+func (f *feed) live(r *replica) bool {
+	return !r.heard.IsZero() && !slices.ContainsFunc(f.replicas, func(other *replica) bool { return other.heard.Sub(r.heard) > silence })
+}
+
+// best returns the live replica of the highest rank, or nil. Among equals it takes the first after the source.
+func (f *feed) best(rank func(*replica) uint64) (best *replica) {
+	after := slices.Index(f.replicas, f.source) + 1
+	for i := range f.replicas {
+		if r := f.replicas[(after+i)%len(f.replicas)]; f.live(r) && (best == nil || rank(r) > rank(best)) {
+			best = r
+		}
+	}
+	return best
+}
+
+func (c *Chain) ahead(r *replica) bool { return r.last.Mark.Compare(c.state.Cursor()) > 0 }
+
+func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
+	r.heard, r.last = now, *ping
+	if len(r.waiting) == maxPings {
+		r.waiting = r.waiting[1:]
+	}
+	r.waiting = append(r.waiting, *ping)
+	// The leader has enough to do. Only a standby that is ahead of the cursor has shown that it keeps up.
+	if f := &c.feed; f.source != nil && f.source.last.Leading && !ping.Leading && c.ahead(r) && now.Sub(f.pulled) >= leaderStay {
+		c.pull(now, r)
+	}
+}
+
+func (c *Chain) onHangup(r *replica) {
+	*r = replica{name: r.name}
+	if c.feed.source == r {
+		c.feed.source = nil
+	}
+}
+
+func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
+	f, s := &c.feed, c.state
+	if r != f.source && now.Sub(r.stopped) >= silence {
+		c.stop(now, r)
+	}
+	if !c.trusted() {
+		return
+	}
+	before := s.Cursor()
+	if before.Compare(legs.After) < 0 {
+		if r == f.source && now.Sub(f.pulled) >= f.patience() {
+			c.pull(now, r)
+		}
+		return
+	}
+	if r == f.source {
+		f.fruitless = 0
+	}
+	// No honest promise is this far ahead, and taking one would close every block before it.
+	if legs.Block > s.genesis.BlockAt(s.chain, now.UnixMilli())+protocol.MaxLandings {
+		c.Counts.Rejected += uint64(len(legs.Txs))
+		return
+	}
+	if s.take(legs, c.store, &c.Counts); s.Cursor() != before {
+		f.behind = time.Time{}
+	}
+}
+
+// tendFeed finds a source when there is none, or when the present one leaves the chain behind.
+func (c *Chain) tendFeed(now time.Time) {
+	f := &c.feed
+	if !slices.ContainsFunc(f.replicas, func(r *replica) bool { return c.ahead(r) && f.live(r) }) {
+		f.behind = time.Time{}
+	} else if f.behind.IsZero() {
+		f.behind = now
+	}
+	if f.source != nil && (f.behind.IsZero() || now.Sub(f.behind) < f.patience()) {
+		return
+	}
+	next := f.best(func(r *replica) (rank uint64) {
+		for _, merit := range []bool{c.ahead(r), r != f.source, !r.last.Leading} { // weightiest first
+			if rank *= 2; merit {
+				rank++
+			}
+		}
+		return rank
+	})
+	if next != nil {
+		c.pull(now, next)
+	}
+}
+
+func (c *Chain) pull(now time.Time, r *replica) {
+	f := &c.feed
+	if f.source != nil && f.source != r {
+		c.stop(now, f.source)
+	}
+	f.source, f.pulled, f.behind = r, now, time.Time{}
+	f.fruitless++
+	c.Counts.Pulls++
+	c.net.Send(r.name, &protocol.Pull{From: c.state.Cursor()})
+}
+
+func (c *Chain) stop(now time.Time, r *replica) {
+	r.stopped = now
+	c.net.Send(r.name, &protocol.Pull{Stop: true})
+}
+
+// pong answers the last of r's Pings that the cursor has reached.
+func (c *Chain) pong(now time.Time, r *replica) {
+	s, reached := c.state, 0
+	for reached < len(r.waiting) && r.waiting[reached].Mark.Compare(s.Cursor()) <= 0 {
+		reached++
+	}
+	if reached == 0 {
+		return
+	}
+	ping := r.waiting[reached-1]
+	r.waiting = r.waiting[reached:]
+	c.feed.satisfiedMs = max(c.feed.satisfiedMs, int64(ping.SentMs))
+	c.net.Send(r.name, &protocol.Pong{
+		ID: ping.ID, ChainMs: uint64(now.UnixMilli()), Held: s.held(ping.Final), Sealed: s.head().Header.Number, Sequence: s.sequence,
+	})
+}

@@ -1,0 +1,103 @@
+package chain
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// rebuildRest keeps a failing rebuild from fetching a sequencer's accounts at every View.
+const rebuildRest = 250 * time.Millisecond
+
+func (d *diskStore) Rebuild(target Target, done func(*State)) {
+	d.chores <- func(ctx context.Context) {
+		started := time.Now()
+		state, err := d.rebuild(ctx, target)
+		if err != nil {
+			d.node.Log.Warn("cannot rebuild yet", "block", target.Number, "error", err)
+			time.Sleep(rebuildRest)
+			d.node.Post(func(time.Time) { done(nil) })
+			return
+		}
+		d.node.Log.Info("rebuilt", "block", target.Number, "took", time.Since(started))
+		d.node.Post(func(time.Time) {
+			d.grown = 0
+			d.noteCheckpoint(target.Number)
+			done(state)
+		})
+	}
+}
+
+// rebuild writes the checkpoint last. After a crash before that, the disk restores to nothing or to blocks that
+// are final, and the rebuild starts again.
+func (d *diskStore) rebuild(ctx context.Context, target Target) (*State, error) {
+	var final protocol.Header
+	err := d.fetchBlocks(ctx, target, target.Number, func(b *protocol.RollupBlock) error {
+		final = b.Header
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	state, err := d.fetchState(ctx, target.Sequencer, final)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.erase(); err != nil {
+		return nil, err
+	}
+	err = d.fetchBlocks(ctx, target, 1, func(b *protocol.RollupBlock) error { return d.log.Append(encodeSeal(&b.Header, 0, b.Hashes)) })
+	if err != nil {
+		return nil, err
+	}
+	state.head().resume = d.log.Next()
+	return state, d.write(state.Checkpoint(d.log.Next()))
+}
+
+func (d *diskStore) fetchState(ctx context.Context, sequencer string, final protocol.Header) (state *State, err error) {
+	g := d.node.Net.Genesis
+	if final.StateDigest == (common.Hash{}) {
+		return Adopt(g, d.chain, final, nil)
+	}
+	if sequencer == "" {
+		return nil, errors.New("no sequencer has been heard from")
+	}
+	err = d.node.Mesh.Fetch(ctx, sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
+		state, err = Adopt(g, d.chain, final, in)
+		return err
+	})
+	return state, err
+}
+
+// fetchBlocks visits the blocks that settlement retains, from first to the target. They are the chain's own only
+// if it succeeds, since the last one's hash vouches for the others.
+func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first uint64, visit func(*protocol.RollupBlock) error) error {
+	argument, _ := rlp.EncodeToBytes([]uint64{first, target.Number}) // cannot fail
+	return d.node.Mesh.Fetch(ctx, target.Member, "rollup-blocks", argument, func(in *bufio.Reader) error {
+		var last common.Hash
+		for stream := rlp.NewStream(in, 0); last != target.Hash; {
+			var b protocol.RollupBlock
+			if err := stream.Decode(&b); errors.Is(err, io.EOF) {
+				return fmt.Errorf("the blocks end before final block %d", target.Number)
+			} else if err != nil {
+				return err
+			}
+			if last != (common.Hash{}) && b.Header.ParentHash != last || b.Header.TxRoot != protocol.TxRoot(b.Hashes) {
+				return fmt.Errorf("block %d does not match its parent or its hashes", b.Header.Number)
+			}
+			if err := visit(&b); err != nil {
+				return err
+			}
+			last = b.Header.Hash()
+		}
+		return nil
+	})
+}

@@ -1,0 +1,143 @@
+package chain
+
+import (
+	"iter"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+)
+
+// An object is one of Ethereum's JSON objects. Fields that mean nothing here are there for the parsers that
+// demand them.
+type object map[string]any
+
+type feeHistory struct {
+	Oldest   hexutil.Uint64     `json:"oldestBlock"`
+	BaseFees []hexutil.Uint64   `json:"baseFeePerGas"`
+	Ratios   []float64          `json:"gasUsedRatio"`
+	Rewards  [][]hexutil.Uint64 `json:"reward,omitempty"`
+}
+
+// block renders a block. In the list of hashes a void position is the zero hash; a list of whole transactions
+// leaves it out, and each has its position.
+func (a *api) block(e *entry, full bool) (object, error) {
+	h := &e.header
+	block := object{
+		"number": hexutil.Uint64(h.Number), "hash": e.hash, "parentHash": h.ParentHash,
+		"transactionsRoot": h.TxRoot, "stateRoot": h.StateDigest, "size": hexutil.Uint64(e.bytes),
+		"gasLimit": hexutil.Uint64(a.rules.GasLimit), "gasUsed": hexutil.Uint64(h.GasUsed), "baseFeePerGas": hexutil.Uint64(a.rules.BaseFee),
+		"timestamp": hexutil.Uint64(a.history.genesis.SealMs(a.history.chain, h.Number) / 1000),
+
+		"miner": common.Address{}, "nonce": types.BlockNonce{}, "mixHash": common.Hash{}, "difficulty": "0x0", "totalDifficulty": "0x0",
+		"extraData": "0x", "logsBloom": types.Bloom{}, "receiptsRoot": types.EmptyReceiptsHash,
+		"sha3Uncles": types.EmptyUncleHash, "uncles": []common.Hash{},
+	}
+	if !full {
+		hashes, err := a.history.hashes(e)
+		block["transactions"] = hashes
+		return block, err
+	}
+	list := []*transaction{}
+	for tx, err := range a.transactions(e, 0, wholeBlock) {
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, tx.transaction(a.rules))
+	}
+	block["transactions"] = list
+	return block, nil
+}
+
+// landed is a transaction in its block.
+type landed struct {
+	ethtx.Tx
+	decoded       types.Transaction
+	block         *entry
+	position      uint32
+	cumulativeGas uint64
+}
+
+// transactions reads a block's transactions from position first to last.
+func (a *api) transactions(e *entry, first, last uint32) iter.Seq2[*landed, error] {
+	return func(yield func(*landed, error) bool) {
+		for _, p := range e.pieces {
+			if p.hashes == 0 || p.start.Count+p.hashes <= first || p.start.Count > last {
+				continue
+			}
+			r, err := a.history.bodies(e, p)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			gas := r.gasBefore
+			for i, leg := range r.legs {
+				tx := &landed{block: e, position: r.start.Count + uint32(i)}
+				if tx.Parse(leg.raw) != nil { // void
+					continue
+				}
+				gas += tx.Gas
+				tx.Hash, tx.From, tx.cumulativeGas = leg.hash, leg.from, gas
+				if first <= tx.position && tx.position <= last && !yield(tx, tx.decoded.UnmarshalBinary(leg.raw)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// transaction is a struct and not an object, because a block may have 30,000.
+type transaction struct {
+	Hash        common.Hash       `json:"hash"`
+	BlockHash   common.Hash       `json:"blockHash"`
+	BlockNumber hexutil.Uint64    `json:"blockNumber"`
+	Position    hexutil.Uint64    `json:"transactionIndex"`
+	Type        hexutil.Uint64    `json:"type"`
+	ChainID     hexutil.Uint64    `json:"chainId"`
+	From        common.Address    `json:"from"`
+	To          *common.Address   `json:"to"`
+	Nonce       hexutil.Uint64    `json:"nonce"`
+	Value       *hexutil.U256     `json:"value"`
+	Input       hexutil.Bytes     `json:"input"`
+	Gas         hexutil.Uint64    `json:"gas"`
+	GasPrice    *hexutil.U256     `json:"gasPrice"`
+	FeeCap      *hexutil.U256     `json:"maxFeePerGas,omitempty"`
+	TipCap      *hexutil.U256     `json:"maxPriorityFeePerGas,omitempty"`
+	AccessList  *types.AccessList `json:"accessList,omitempty"`
+	Parity      *hexutil.Big      `json:"yParity,omitempty"`
+	V           *hexutil.Big      `json:"v"`
+	R           *hexutil.Big      `json:"r"`
+	S           *hexutil.Big      `json:"s"`
+}
+
+func (tx *landed) transaction(rules *config.Chain) *transaction {
+	v, r, s := tx.decoded.RawSignatureValues()
+	price := tx.GasPrice(rules.BaseFee)
+	t := &transaction{
+		Hash: tx.Hash, BlockHash: tx.block.hash, BlockNumber: hexutil.Uint64(tx.block.header.Number), Position: hexutil.Uint64(tx.position),
+		Type: hexutil.Uint64(tx.decoded.Type()), ChainID: hexutil.Uint64(tx.ChainID), From: tx.From, To: tx.decoded.To(),
+		Nonce: hexutil.Uint64(tx.Nonce), Value: (*hexutil.U256)(&tx.Value), Input: tx.decoded.Data(),
+		Gas: hexutil.Uint64(tx.Gas), GasPrice: (*hexutil.U256)(&price), V: (*hexutil.Big)(v), R: (*hexutil.Big)(r), S: (*hexutil.Big)(s),
+	}
+	if t.Type != types.LegacyTxType {
+		t.AccessList, t.Parity = new(tx.decoded.AccessList()), t.V
+	}
+	if t.Type == types.DynamicFeeTxType {
+		t.FeeCap, t.TipCap = (*hexutil.U256)(&tx.FeeCap), (*hexutil.U256)(&tx.TipCap)
+	}
+	return t
+}
+
+// receipt renders an Ethereum receipt. What lands has succeeded, and has paid for its whole gas limit.
+func (tx *landed) receipt(rules *config.Chain) object {
+	t := tx.transaction(rules)
+	return object{
+		"transactionHash": t.Hash, "transactionIndex": t.Position, "blockHash": t.BlockHash, "blockNumber": t.BlockNumber,
+		"type": t.Type, "from": t.From, "to": t.To, "status": "0x1",
+		"gasUsed": t.Gas, "cumulativeGasUsed": hexutil.Uint64(tx.cumulativeGas), "effectiveGasPrice": t.GasPrice,
+		"contractAddress": nil, "logs": []types.Log{}, "logsBloom": types.Bloom{},
+	}
+}

@@ -1,0 +1,147 @@
+package chain
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/wire"
+)
+
+// Records are what a Store has appended and not lost, as disk.Log offers them.
+type Records interface {
+	First() uint64
+	Next() uint64
+	Read(number uint64) ([]byte, error)
+}
+
+// A Checkpoint spares a restart the records before Resume. Its accounts include the records before Applied, so
+// write it only once those are durable.
+type Checkpoint struct {
+	Final           protocol.Header
+	Resume, Applied uint64
+	Sequence        uint64
+	accounts        *accounts.Snapshot
+}
+
+// Checkpoint captures s, when the Store's next record is next. The caller must Write it.
+func (s *State) Checkpoint(next uint64) *Checkpoint {
+	final := s.block(s.final)
+	return &Checkpoint{Final: final.Header, Resume: final.resume, Applied: next, Sequence: s.sequence, accounts: s.accounts.Snapshot()}
+}
+
+// Write may run on any goroutine, while the state goes on changing.
+func (c *Checkpoint) Write(w io.Writer) error {
+	defer c.accounts.Release()
+	if err := rlp.Encode(w, c); err != nil {
+		return err
+	}
+	return c.accounts.Write(w)
+}
+
+// Restore returns the state that a checkpoint, which may be nil, and the records lead to. After an error the disk
+// is of no use: empty it, and start from NewState.
+func Restore(g *config.Genesis, chain int, checkpoint *bufio.Reader, records Records) (*State, error) {
+	c := Checkpoint{Final: protocol.GenesisHeader(g, chain), Resume: records.First(), Applied: records.First()}
+	table := accounts.New(g.InitialBalance)
+	if checkpoint != nil {
+		err := rlp.Decode(checkpoint, &c)
+		if err == nil {
+			table, err = accounts.Load(checkpoint, g.InitialBalance)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the checkpoint: %w", err)
+		}
+	}
+	if records.Next() < c.Applied {
+		return nil, errors.New("the log ends before the checkpoint")
+	}
+	s := stateAt(g, chain, c.Final, table, c.Resume)
+	s.sequence = c.Sequence
+	for number := max(c.Resume, records.First()); number < records.Next(); number++ {
+		record, err := records.Read(number)
+		if err == nil {
+			err = s.replay(number, record, number >= c.Applied)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("replay record %d: %w", number, err)
+		}
+	}
+	newest := s.head()
+	if s.durable = newest.Header.Number; len(s.open) > 0 {
+		newest = s.open[len(s.open)-1]
+	}
+	if table.Digest() != newest.Header.StateDigest {
+		return nil, errors.New("the accounts do not match the log")
+	}
+	return s, nil
+}
+
+func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
+	h := readHead(&wire.Reader{Rest: record})
+	if h.start.Block <= s.final { // A final block's seal may come after the first legs of a later one.
+		return nil
+	}
+	if h.kind == sealRecord {
+		s.seal(func(expected []byte) uint64 {
+			if !bytes.Equal(record, expected) {
+				err = errors.New("the seal does not follow from the records before it")
+			}
+			return number
+		})
+		return err
+	}
+	r, err := decodeRun(record)
+	if err != nil {
+		return err
+	}
+	b := s.opened(r.start.Block)
+	if r.start != b.end() || r.start.Compare(s.Cursor()) < 0 {
+		return errors.New("the legs do not follow those before them")
+	}
+	for _, leg := range r.legs {
+		var tx ethtx.Tx
+		if len(leg.raw) == 0 {
+			b.Hashes = append(b.Hashes, common.Hash{})
+			continue
+		} else if err := tx.Parse(leg.raw); err != nil {
+			return err
+		}
+		tx.Hash, tx.From = leg.hash, leg.from
+		if t := b.add(&tx, s.rules()); execute {
+			s.accounts.Transfer(t.from, t.to, &t.debit, &t.value)
+		}
+	}
+	s.sequence = max(s.sequence, r.sequence)
+	s.endRun(b, r, number)
+	return nil
+}
+
+// Adopt returns the state at a final block, from what a sequencer sends as protocol.FinalState, if that matches
+// the header. An untouched table needs no transfer, so finalState may then be nil. The Store must then hold the
+// state's Checkpoint, and no record of a later block.
+func Adopt(g *config.Genesis, chain int, final protocol.Header, finalState *bufio.Reader) (s *State, err error) {
+	table := accounts.New(g.InitialBalance)
+	if finalState != nil {
+		// The block number does not matter: after empty blocks, an earlier state is as good.
+		if _, err = finalState.Discard(8); err == nil {
+			table, err = accounts.Load(finalState, g.InitialBalance)
+		}
+	}
+	if err == nil && table.Digest() != final.StateDigest {
+		err = fmt.Errorf("the accounts are not those of final block %d", final.Number)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return stateAt(g, chain, final, table, 0), nil
+}

@@ -1,0 +1,116 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// legsPerWorker take about a millisecond to verify. Fewer are not worth a goroutine.
+const legsPerWorker = 24
+
+// Run runs the chain that n is named after, until ctx ends or its disk fails.
+func Run(ctx context.Context, n *node.Node) error {
+	index := n.Net.Genesis.ChainByName(n.Name)
+	store, state, err := openStore(n, index)
+	if err != nil {
+		return err
+	}
+	p := &process{Chain: New(&n.Net.Topology, state, n.Mesh, store), disk: store, rules: state.rules()}
+	p.publish()
+	p.register(n)
+	n.Prepare, n.Status = p.prepare, p.status
+	n.Mux.Handle("/{$}", jsonrpc.Handler((&api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Call}).methods()))
+	stop := store.start()
+	return errors.Join(n.Run(ctx, p), stop())
+}
+
+// A process is a Chain with what only a real node needs.
+type process struct {
+	*Chain
+	disk      *diskStore
+	rules     *config.Chain
+	published atomic.Pointer[progress]
+}
+
+// progress is what other goroutines may know of the chain, a tick late.
+type progress struct {
+	Counts
+	cursor        protocol.Cursor
+	sealed, final uint64
+}
+
+func (p *process) Tick(now time.Time) {
+	p.Chain.Tick(now)
+	if s := p.State(); s != nil {
+		p.disk.checkpointIfDue(now, s)
+	}
+	p.publish()
+}
+
+func (p *process) publish() {
+	p.published.Store(&progress{p.Counts, p.state.Cursor(), p.state.durable, p.state.final})
+}
+
+// prepare checks signatures on the link's goroutine, so that a Ping behind these legs waits for them. It passes
+// over legs that are repeated or late, which a chain that is behind can least afford to verify.
+func (p *process) prepare(_ string, message any) any {
+	legs, ok := message.(*protocol.Legs)
+	if !ok || p.published.Load().cursor.Compare(protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}) >= 0 {
+		return message
+	}
+	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}
+	var taken atomic.Int64
+	work := func() {
+		for n := int(taken.Add(1)); n <= len(legs.Txs); n = int(taken.Add(1)) {
+			verified.txs[n-1].verify(legs.Txs[n-1], p.rules)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(len(legs.Txs)/legsPerWorker, runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+	return verified
+}
+
+func (p *process) status() (bool, map[string]any) {
+	extra := map[string]any{"phase": p.phase.String(), "sealed": p.state.durable, "final": p.state.final}
+	if p.feed.source != nil {
+		extra["source"] = p.feed.source.name
+	}
+	return p.Ready(), extra
+}
+
+func (p *process) register(n *node.Node) {
+	counter := func(name, help string, labels prometheus.Labels, read func(*progress) uint64) {
+		n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels},
+			func() float64 { return float64(read(p.published.Load())) })
+	}
+	for fate, read := range map[string]func(*progress) uint64{
+		"executed": func(p *progress) uint64 { return p.Executed },
+		"void":     func(p *progress) uint64 { return p.Void },
+		"repeated": func(p *progress) uint64 { return p.Repeated },
+		"late":     func(p *progress) uint64 { return p.Late },
+		"rejected": func(p *progress) uint64 { return p.Rejected },
+	} {
+		counter("keelhaul_chain_legs_total", "Legs received, by what became of them.", prometheus.Labels{"fate": fate}, read)
+	}
+	counter("keelhaul_chain_pulls_total", "Times that a sequencer was asked for legs.", nil, func(p *progress) uint64 { return p.Pulls })
+	counter("keelhaul_chain_rebuilds_total", "Times that the disk was replaced.", nil, func(p *progress) uint64 { return p.Rebuilds })
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_sealed_block", Help: "The last durable block."},
+		func() float64 { return float64(p.published.Load().sealed) })
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_final_block", Help: "The last final block."},
+		func() float64 { return float64(p.published.Load().final) })
+}

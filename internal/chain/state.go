@@ -1,0 +1,228 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// keepFinal blocks stay in memory behind the final one, for sequencers and readers who have not yet heard of it.
+const keepFinal = 8
+
+// State is a chain's accounts and newest blocks.
+//
+// A leg executes as it arrives, not at the seal. The result is the same, because the stream never goes back to a
+// block that it has left, and so a seal holds up no Pong. The accounts are therefore ahead of every block, and a
+// reader works back from them.
+type State struct {
+	genesis  *config.Genesis
+	chain    int
+	accounts *accounts.Table
+	sealed   []*block // consecutive, from the final block or a little before it
+	open     []*block // those that hold legs, in order
+	final    uint64
+	durable  uint64 // the last block that may be shown
+	sequence uint64 // the highest promise heard of
+}
+
+// A block's header has its Number, GasUsed and StateDigest while it is open, and the rest once it is sealed.
+type block struct {
+	protocol.RollupBlock
+	hash      common.Hash
+	transfers []transfer
+	bytes     uint64
+	first     uint64 // its first record
+	resume    uint64 // once sealed: the first record that later blocks need
+}
+
+type transfer struct {
+	from, to     common.Address
+	debit, value uint256.Int
+}
+
+// NewState returns a chain's state at its genesis.
+func NewState(g *config.Genesis, chain int) *State {
+	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.InitialBalance), 0)
+}
+
+// stateAt returns the state whose only block is a final one.
+func stateAt(g *config.Genesis, chain int, final protocol.Header, table *accounts.Table, resume uint64) *State {
+	base := &block{RollupBlock: protocol.RollupBlock{Header: final}, hash: final.Hash(), resume: resume}
+	return &State{genesis: g, chain: chain, accounts: table, sealed: []*block{base}, final: final.Number, durable: final.Number}
+}
+
+// Cursor returns where the chain stands in its stream of legs.
+func (s *State) Cursor() protocol.Cursor {
+	if len(s.open) == 0 {
+		return protocol.Cursor{Block: s.head().Header.Number + 1}
+	}
+	return s.open[len(s.open)-1].end()
+}
+
+func (b *block) end() protocol.Cursor {
+	return protocol.Cursor{Block: b.Header.Number, Count: uint32(len(b.Hashes))}
+}
+
+func (s *State) rules() *config.Chain { return &s.genesis.Chains[s.chain] }
+
+func (s *State) head() *block { return s.sealed[len(s.sealed)-1] }
+
+// block returns a sealed block, or nil if it is not in memory.
+func (s *State) block(number uint64) *block {
+	if i := number - s.sealed[0].Header.Number; i < uint64(len(s.sealed)) {
+		return s.sealed[i]
+	}
+	return nil
+}
+
+func (s *State) held(after uint64) (held []protocol.Cursor) {
+	for _, blocks := range [][]*block{s.sealed, s.open} {
+		for _, b := range blocks {
+			if b.Header.Number > after && len(b.Hashes) > 0 {
+				held = append(held, b.end())
+			}
+		}
+	}
+	return held
+}
+
+// take executes and stores the legs of a message whose After the cursor has reached.
+func (s *State) take(legs *Verified, store Store, counts *Counts) {
+	s.sequence = max(s.sequence, legs.Sequence)
+	total := uint64(len(legs.Txs))
+	if legs.Block <= s.head().Header.Number {
+		counts.Late += total
+		return
+	}
+	b := s.opened(legs.Block)
+	repeats, ok := s.fit(b, legs.Legs)
+	if !ok {
+		counts.Rejected += total
+		return
+	}
+	if counts.Repeated += uint64(repeats); repeats == len(legs.Txs) {
+		return
+	}
+	r := run{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence}
+	for i := repeats; i < len(legs.Txs); i++ {
+		if tx := legs.tx(i, s.rules()); tx.valid && s.executable(b, &tx.Tx) {
+			t := b.add(&tx.Tx, s.rules())
+			s.accounts.Transfer(t.from, t.to, &t.debit, &t.value)
+			r.legs = append(r.legs, storedLeg{tx.Hash, tx.From, tx.Raw})
+			counts.Executed++
+		} else {
+			b.Hashes, r.legs = append(b.Hashes, common.Hash{}), append(r.legs, storedLeg{})
+			counts.Void++
+		}
+	}
+	r.digest = s.accounts.Digest()
+	s.endRun(b, &r, store.Append(r.encode()))
+}
+
+// opened returns the open block with that number, or a new one that endRun will add.
+func (s *State) opened(number uint64) *block {
+	if i := slices.IndexFunc(s.open, func(b *block) bool { return b.Header.Number == number }); i >= 0 {
+		return s.open[i]
+	}
+	return &block{RollupBlock: protocol.RollupBlock{Header: protocol.Header{ChainID: s.rules().ChainID, Number: number}}}
+}
+
+// fit returns how many of the legs b already holds. It fails if one of those differs, or if the others do not
+// continue the stream.
+func (s *State) fit(b *block, legs *protocol.Legs) (repeats int, ok bool) {
+	if int(legs.First) > len(b.Hashes) {
+		return 0, false
+	}
+	held := b.Hashes[legs.First:]
+	repeats = min(len(held), len(legs.Txs))
+	for i, raw := range legs.Txs[:repeats] {
+		if held[i] != (common.Hash{}) && held[i] != crypto.Keccak256Hash(raw) {
+			return 0, false
+		}
+	}
+	positions := uint64(legs.First) + uint64(len(legs.Txs))
+	return repeats, repeats == len(legs.Txs) || legs.Block >= s.Cursor().Block && positions <= s.rules().GasLimit/params.TxGas
+}
+
+func (s *State) executable(b *block, tx *ethtx.Tx) bool {
+	rules, sender := s.rules(), s.accounts.Get(tx.From)
+	_, debit := tx.Cost(rules.BaseFee)
+	return tx.Nonce == sender.Nonce && !debit.Gt(&sender.Balance) &&
+		b.Header.GasUsed+tx.Gas <= rules.GasLimit && b.bytes+uint64(len(tx.Raw)) <= rules.ByteLimit()
+}
+
+func (b *block) add(tx *ethtx.Tx, rules *config.Chain) *transfer {
+	_, debit := tx.Cost(rules.BaseFee)
+	b.Hashes, b.transfers = append(b.Hashes, tx.Hash), append(b.transfers, transfer{tx.From, tx.To, debit, tx.Value})
+	b.Header.GasUsed += tx.Gas
+	b.bytes += uint64(len(tx.Raw))
+	return &b.transfers[len(b.transfers)-1]
+}
+
+func (s *State) endRun(b *block, r *run, record uint64) {
+	b.Header.StateDigest = r.digest
+	if r.start.Count == 0 {
+		b.first, s.open = record, append(s.open, b)
+	}
+}
+
+// seal closes the next block. write stores it, and returns the record's number.
+func (s *State) seal(write func(record []byte) uint64) {
+	parent := s.head()
+	b := s.opened(parent.Header.Number + 1)
+	if len(b.Hashes) == 0 {
+		b.Header.StateDigest = parent.Header.StateDigest
+	} else {
+		s.open = slices.Delete(s.open, 0, 1)
+	}
+	b.Header.ParentHash, b.Header.TxRoot = parent.hash, protocol.TxRoot(b.Hashes)
+	b.hash, s.sealed = b.Header.Hash(), append(s.sealed, b)
+	b.resume = write(encodeSeal(&b.Header, b.end().Count, nil)) + 1
+	if len(s.open) > 0 {
+		b.resume = s.open[0].first
+	}
+}
+
+func (s *State) finalize(number uint64) {
+	s.final, s.durable = number, max(s.durable, number)
+	if behind := number - s.sealed[0].Header.Number; behind > keepFinal {
+		s.sealed = slices.Delete(s.sealed, 0, int(behind-keepFinal))
+	}
+}
+
+// accountAt returns a function that works out an account as it was after a block, or nil if that block is not in
+// memory. The function scans every later transfer, so it is made to run on any goroutine.
+func (s *State) accountAt(address common.Address, number uint64) func() accounts.Account {
+	if s.block(number) == nil {
+		return nil
+	}
+	account := s.accounts.Get(address)
+	var later [][]transfer
+	for _, b := range slices.Concat(s.sealed[number-s.sealed[0].Header.Number+1:], s.open) {
+		later = append(later, b.transfers)
+	}
+	return func() accounts.Account {
+		a := account
+		for _, transfers := range later {
+			for i := range transfers {
+				t := &transfers[i]
+				if t.from == address {
+					a.Nonce--
+					a.Balance.Add(&a.Balance, &t.debit)
+				}
+				if t.to == address {
+					a.Balance.Sub(&a.Balance, &t.value)
+				}
+			}
+		}
+		return a
+	}
+}

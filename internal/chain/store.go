@@ -1,0 +1,189 @@
+package chain
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/node"
+)
+
+// A checkpoint is due when the log has grown by checkpointRatio times the last one's size. That adds a quarter to
+// the bytes written, and a restart replays about a leg for every four accounts that it loads.
+const (
+	checkpointRatio    = 4
+	minCheckpointBytes = 4 << 20
+)
+
+// diskStore is the Store of a real node. Only Append runs on the event loop: one goroutine syncs, and another does
+// the long chores, which are checkpoints and rebuilds.
+type diskStore struct {
+	node    *node.Node
+	chain   int
+	log     *disk.Log
+	history *history
+
+	waiting atomic.Pointer[func()] // for the next sync
+	wake    chan struct{}
+	chores  chan func(context.Context) // at most one checkpoint and one rebuild
+
+	// These belong to the event loop.
+	failed         bool // an Append has; nothing after it may count as durable
+	checkpointing  bool
+	checkpointed   uint64 // the final block of the last checkpoint
+	checkpointSize int64
+	grown          int64 // since then
+}
+
+// openStore returns whatever state the disk holds: at worst that of the genesis, which the first View corrects.
+func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
+	retainBytes := n.Net.Tuning.RetainMiB << 20
+	log, err := disk.Open(filepath.Join(n.DataDir, "blocks"), disk.Options{SegmentBytes: min(retainBytes/8, 32<<20)})
+	if err != nil {
+		return nil, nil, err
+	}
+	d := &diskStore{
+		node: n, chain: chain, log: log, history: newHistory(log, n.Net.Genesis, chain),
+		wake: make(chan struct{}, 1), chores: make(chan func(context.Context), 2),
+	}
+	var state *State
+	err = disk.ReadFile(d.checkpointPath(), func(in *bufio.Reader) (err error) {
+		state, err = Restore(n.Net.Genesis, chain, in, log)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		state, err = Restore(n.Net.Genesis, chain, nil, log)
+	}
+	if err != nil {
+		n.Log.Warn("the disk is of no use, and will be rebuilt", "error", err)
+		if err := d.erase(); err != nil {
+			return nil, nil, errors.Join(err, log.Close())
+		}
+		state = NewState(n.Net.Genesis, chain)
+	}
+	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
+		d.grown += int64(log.Len(number))
+	}
+	d.noteCheckpoint(state.final)
+	d.history.checkpointed(state.final)
+	return d, state, nil
+}
+
+func (d *diskStore) checkpointPath() string { return filepath.Join(d.node.DataDir, "accounts.v1") }
+
+func (d *diskStore) erase() error {
+	if err := os.Remove(d.checkpointPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.history.erase()
+}
+
+// start runs the store's goroutines, until the function that it returns closes the store.
+func (d *diskStore) start() (stop func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { d.check(d.syncAll(ctx)) })
+	workers.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case chore := <-d.chores:
+				chore(ctx)
+			}
+		}
+	})
+	return func() error {
+		cancel()
+		workers.Wait()
+		return d.log.Close()
+	}
+}
+
+func (d *diskStore) syncAll(ctx context.Context) error {
+	for {
+		if err := d.history.tidy(time.Now(), &d.node.Net.Tuning); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.wake:
+		}
+		if done := d.waiting.Swap(nil); done != nil {
+			if err := d.log.Sync(); err != nil {
+				return err
+			}
+			d.node.Post(func(time.Time) { (*done)() })
+		}
+	}
+}
+
+// check stops the node if the disk has failed.
+func (d *diskStore) check(err error) (ok bool) {
+	if err != nil {
+		d.node.Fail(err)
+	}
+	return err == nil
+}
+
+func (d *diskStore) Append(record []byte) uint64 {
+	number := d.log.Next()
+	d.failed = d.failed || !d.check(d.log.Append(record))
+	d.grown += int64(len(record))
+	return number
+}
+
+func (d *diskStore) Sync(done func()) {
+	if d.failed {
+		return
+	}
+	d.waiting.Store(&done)
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// checkpointIfDue bounds the replay at a restart, and lets pruning go on, which never passes the checkpoint.
+func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
+	tuning := &d.node.Net.Tuning
+	limit := min(max(minCheckpointBytes, checkpointRatio*d.checkpointSize), tuning.RetainMiB<<20/4)
+	age := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, d.checkpointed)))
+	if d.checkpointing || d.failed || s.final == d.checkpointed || d.grown < limit && age < tuning.RetainFor/2 {
+		return
+	}
+	checkpoint := s.Checkpoint(d.log.Next())
+	d.checkpointing, d.grown = true, 0
+	d.chores <- func(context.Context) {
+		if d.check(d.write(checkpoint)) {
+			d.node.Post(func(time.Time) {
+				d.checkpointing = false
+				d.noteCheckpoint(checkpoint.Final.Number)
+			})
+		}
+	}
+}
+
+func (d *diskStore) write(c *Checkpoint) error {
+	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error { return errors.Join(c.Write(w), d.log.Sync()) })
+	if err == nil {
+		d.history.checkpointed(c.Final.Number)
+	}
+	return err
+}
+
+func (d *diskStore) noteCheckpoint(final uint64) {
+	d.checkpointed = final
+	if info, err := os.Stat(d.checkpointPath()); err == nil {
+		d.checkpointSize = info.Size()
+	}
+}
