@@ -17,9 +17,9 @@ import (
 // disk is never emptied or copied in bulk: it is moved aside and deleted slowly, and a copy shares most files.
 const (
 	trashBytesPerSecond = 256 << 20
-	// liveFiles is how many of a directory's files a node may still change: the newest segment of a log, the one
-	// before it, and a spare. Older ones are only ever deleted or replaced whole.
-	liveFiles = 3
+	// liveFiles is how many of a directory's files a node may still change: the newest segment of a log, and
+	// the one before it. Older ones are only ever deleted or replaced whole.
+	liveFiles = 2
 	chunk     = 64 << 10
 )
 

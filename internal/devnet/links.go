@@ -7,27 +7,18 @@ import (
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/mesh"
 )
-
-// links is the body of a POST to a node's /fault. Each replaces the last, so it sums up all the node's faults.
-type links struct {
-	Block []config.Role `json:"block,omitempty"`
-	Delay config.Role   `json:"delay,omitempty"`
-	Ms    int           `json:"ms,omitempty"`
-}
-
-func (l links) equal(other links) bool {
-	return slices.Equal(l.Block, other.Block) && l.Ms == other.Ms
-}
 
 // toldLinks is what a process was last told. Its successor starts with no faults.
 type toldLinks struct {
-	links
+	mesh.Fault
 	process process
 }
 
-// wantedLinks sums up the faults in force on m. The caller holds n.mu.
-func (m *member) wantedLinks() (l links) {
+// wantedLinks sums up the faults in force on m, because each post to /fault replaces the last. The caller holds
+// n.mu.
+func (m *member) wantedLinks() (l mesh.Fault) {
 	for _, f := range m.faults {
 		switch f.Do {
 		case isolate:
@@ -52,12 +43,12 @@ func (n *Network) tellLinks(ctx context.Context, m *member) error {
 	if m.told.process != p {
 		m.told = toldLinks{process: p}
 	}
-	if want.equal(m.told.links) || !p.awake() {
+	if slices.Equal(want.Block, m.told.Block) && want.Ms == m.told.Ms || !p.awake() {
 		return nil
 	}
 	err := ask(ctx, m.URL+"/fault", want, nil)
 	if err == nil {
-		m.told.links = want
+		m.told.Fault = want
 	} else if errors.Is(err, syscall.ECONNREFUSED) {
 		return nil
 	}

@@ -9,10 +9,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 )
 
 const (
@@ -107,13 +109,11 @@ func (m *member) serves(ctx context.Context) error {
 	if m.Role != config.Gateway {
 		return nil
 	}
-	var slots struct{ Result []struct{ Accepting bool } }
-	err := ask(ctx, m.URL, map[string]any{"jsonrpc": "2.0", "id": 1, "method": "keelhaul_slots", "params": []any{}}, &slots)
-	accepting := len(slots.Result) > 0
-	for _, slot := range slots.Result {
-		accepting = accepting && slot.Accepting
-	}
-	if !accepting {
+	type slot struct{ Accepting bool }
+	var slots []slot
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	if err := jsonrpc.Call(ctx, m.URL, &slots, "keelhaul_slots"); len(slots) == 0 || slices.Contains(slots, slot{Accepting: false}) {
 		return errors.Join(fmt.Errorf("%s does not show every chain accepting", m.Name), err)
 	}
 	return nil

@@ -1,0 +1,86 @@
+package devnet
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// writeAged writes a file that was last changed age ago.
+func writeAged(t *testing.T, path string, content []byte, age time.Duration) {
+	t.Helper()
+	check(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	check(t, os.WriteFile(path, content, 0o600))
+	check(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+}
+
+func contents(t *testing.T, dir string) map[string]string {
+	t.Helper()
+	found := map[string]string{}
+	for _, f := range filesUnder(dir) {
+		content, err := os.ReadFile(f.path)
+		check(t, err)
+		found[f.path[len(dir):]] = string(content)
+	}
+	return found
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func preallocated(data string) []byte { return append([]byte(data), make([]byte, 3*chunk+5)...) }
+
+func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
+	dir := t.TempDir()
+	m := &member{Node: Node{Name: "quay", DataDir: DataDir(dir, "quay")}}
+	n := &Network{dir: dir, members: []*member{m}}
+	segment := func(i int) string { return filepath.Join(m.DataDir, "log", fmt.Sprint(i)) }
+	for i := range 5 {
+		writeAged(t, segment(i), preallocated(fmt.Sprint("segment ", i)), time.Duration(5-i)*time.Hour)
+	}
+	kept := contents(t, m.DataDir)
+	check(t, n.KeepDisks())
+
+	for _, do := range []string{wipe, corrupt, kill} {
+		// The node prunes, writes to its newest segment in place and starts another.
+		check(t, os.Remove(segment(0)))
+		writeAged(t, segment(4), bytes.Repeat([]byte("later "), 20), 0)
+		writeAged(t, segment(5), nil, 0)
+		check(t, n.harmDisk(m, Fault{Do: do}))
+		if left := contents(t, m.DataDir); (do == wipe) != (len(left) == 0) {
+			t.Fatalf("%s left %d files", do, len(left))
+		}
+		check(t, n.harmDisk(m, Fault{Do: rewind}))
+		if !maps.Equal(contents(t, m.DataDir), kept) {
+			t.Fatalf("after %s and rewind, the disk is not the one that was kept", do)
+		}
+	}
+}
+
+func TestCorruptFlipsTheMiddleOfTheNewestData(t *testing.T) {
+	dir := t.TempDir()
+	if corruptNewest(dir) == nil {
+		t.Fatal("corrupted an empty disk")
+	}
+	data := string(bytes.Repeat([]byte{1}, 2*chunk+100))
+	writeAged(t, filepath.Join(dir, "old"), preallocated(data), 2*time.Hour)
+	writeAged(t, filepath.Join(dir, "log", "newest"), preallocated(data), time.Hour)
+	writeAged(t, filepath.Join(dir, "log", "unused"), preallocated(""), 0)
+	want := contents(t, dir)
+	damaged := preallocated(data)
+	copy(damaged[len(data)/2:], bytes.Repeat([]byte{0xfe}, 16))
+	want["/log/newest"] = string(damaged)
+
+	check(t, corruptNewest(dir))
+	if !maps.Equal(contents(t, dir), want) {
+		t.Fatal("other bytes were flipped than the middle ones of log/newest")
+	}
+}
