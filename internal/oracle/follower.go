@@ -1,0 +1,281 @@
+package oracle
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ledger"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+// A follower's part of a data directory.
+const (
+	recordDir      = "record"
+	checkpointFile = "fold.checkpoint"
+)
+
+// checkpointEvery is in blocks. Each checkpoint is written only when the next is taken, so that it still has its
+// blocks if the store loses its end, and so that a replay of a pruned record always has some to judge afresh.
+const checkpointEvery = 30
+
+// MaxLag is how many blocks a node may be behind and still answer.
+const MaxLag = 8
+
+// ErrDisk is wrapped by every error after which a Follower cannot go on. A restart recovers or rebuilds it.
+var ErrDisk = errors.New("the record cannot be kept on this disk")
+
+// A Follower is a store with the fold of its blocks. Oracles and settlement members each have one.
+// One goroutine calls Add and Pull; any may call the rest.
+//
+// Its store always reaches a horizon back from its checkpoint, or to block 1.
+type Follower struct {
+	genesis *config.Genesis
+	tuning  config.Tuning
+	dir     string
+	store   *record.Store
+
+	mu    sync.RWMutex // held from a block's fold until it is stored
+	state *State       // nil while it is rebuilt or spoilt
+
+	head  atomic.Pointer[Head]
+	ready atomic.Bool
+
+	taken            []byte // the next checkpoint to be written
+	takenAt, savedAt uint64
+}
+
+// A Head describes the follower after one block. It never changes, and reading it waits for nothing.
+type Head struct {
+	*protocol.View
+	Hash, Digest common.Hash
+	Tally
+	Collateral ledger.Totals
+	Passed     chan struct{} // closed when there is another Head
+}
+
+// Open opens the follower in dir. If what it finds there does not add up, it starts again from nothing.
+func Open(ctx context.Context, network *config.Network, dir string, log *slog.Logger) (*Follower, error) {
+	segmentBytes := min(network.Tuning.RetainMiB<<20/16, 64<<20)
+	store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{SegmentBytes: segmentBytes})
+	if err != nil {
+		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)
+	}
+	f := &Follower{genesis: network.Genesis, tuning: network.Tuning, dir: dir, store: store}
+	state, err := resume(f.genesis, dir, store)
+	if err == nil {
+		f.savedAt = state.Height
+		_, last := store.Range()
+		err = refold(ctx, state, store, last)
+	}
+	if errors.Is(err, record.ErrDamaged) {
+		log.Warn("rebuilding the record", "reason", err)
+		state, err = NewState(f.genesis), f.reset(1)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	f.state = state
+	f.publish()
+	return f, nil
+}
+
+// resume returns the newest state from which the store's blocks can be folded.
+func resume(g *config.Genesis, dir string, store *record.Store) (state *State, err error) {
+	err = disk.ReadFile(filepath.Join(dir, checkpointFile), func(r *bufio.Reader) error {
+		encoded, err := io.ReadAll(r)
+		if err == nil {
+			state, err = Restore(g, encoded)
+		}
+		return err
+	})
+	switch first, last := store.Range(); {
+	case err == nil && first <= state.oldestNeeded() && state.Height <= last:
+		return state, nil
+	case first == 1:
+		return NewState(g), nil
+	default:
+		return nil, errors.Join(fmt.Errorf("%w: no checkpoint fits blocks %d to %d", record.ErrDamaged, first, last), err)
+	}
+}
+
+// refold judges stored blocks again, up to last, and checks that it comes to the stored digests.
+func refold(ctx context.Context, state *State, store *record.Store, last uint64) error {
+	for state.Height < last && ctx.Err() == nil {
+		b, err := store.Block(state.Height + 1)
+		if err != nil {
+			return err
+		}
+		if _, err := state.Fold(b, store); err != nil {
+			return fmt.Errorf("%w: %w", record.ErrDamaged, err)
+		}
+		if stored, _, err := store.Ruling(b.Number); err != nil || stored.Digest != state.Digest {
+			return errors.Join(fmt.Errorf("%w: block %d is now judged differently than when it was stored", record.ErrDamaged, b.Number), err)
+		}
+	}
+	return ctx.Err()
+}
+
+// oldestNeeded returns the first block that the fold can still ask about.
+func (s *State) oldestNeeded() uint64 { return oldestNeeded(s.Height, s.horizon) }
+
+func oldestNeeded(height, horizon uint64) uint64 { return max(height, horizon) - horizon + 1 }
+
+// reset empties the disk. The checkpoint goes first, so that a crash never leaves one beside other blocks.
+func (f *Follower) reset(first uint64) error {
+	f.taken, f.takenAt, f.savedAt = nil, 0, 0
+	if err := os.Remove(filepath.Join(f.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.store.Reset(first)
+}
+
+// Close syncs and releases the store.
+func (f *Follower) Close() error { return errors.Join(f.store.Sync(), f.store.Close()) }
+
+// Sync makes every block up to the current Head durable.
+func (f *Follower) Sync() error { return f.store.Sync() }
+
+// Head returns the newest Head.
+func (f *Follower) Head() *Head { return f.head.Load() }
+
+// Ready reports whether the follower answers questions.
+func (f *Follower) Ready() bool { return f.ready.Load() }
+
+// SetReady is for the follower's owner, who knows how long the record is.
+func (f *Follower) SetReady(ready bool) { f.ready.Store(ready) }
+
+func (f *Follower) publish() {
+	s := f.state
+	head := &Head{s.View(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{})}
+	if old := f.head.Swap(head); old != nil {
+		close(old.Passed)
+	}
+}
+
+// Add folds and stores the next block.
+func (f *Follower) Add(b *record.Block) error {
+	if err := f.state.Accepts(b); err != nil {
+		return err
+	}
+	err := f.fold(b)
+	if err == nil {
+		f.publish()
+		err = f.tidy()
+	}
+	return onDisk(err)
+}
+
+func onDisk(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return nil
+}
+
+func (f *Follower) fold(b *record.Block) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ruling, err := f.state.Fold(b, f.store)
+	if err == nil {
+		err = f.store.Append(b, ruling)
+	}
+	if err != nil {
+		f.state = nil
+	}
+	return err
+}
+
+// tidy writes a checkpoint when one is due, and prunes behind it.
+func (f *Follower) tidy() error {
+	if f.taken != nil && f.state.Height < f.takenAt+checkpointEvery {
+		return nil
+	}
+	if f.taken != nil {
+		if err := f.save(f.taken, f.takenAt); err != nil {
+			return err
+		}
+	}
+	f.taken, f.takenAt = f.state.Checkpoint(), f.state.Height
+	return f.store.Prune(oldestNeeded(f.savedAt, f.state.horizon), f.tuning.RetainMiB<<20, uint64(f.tuning.RetainFor.Milliseconds()))
+}
+
+func (f *Follower) save(checkpoint []byte, height uint64) error {
+	if err := f.store.Sync(); err != nil {
+		return err
+	}
+	f.savedAt = height
+	return disk.WriteFile(filepath.Join(f.dir, checkpointFile), func(w io.Writer) error {
+		_, err := w.Write(checkpoint)
+		return err
+	})
+}
+
+// inspect runs look on the state, which matches the store meanwhile.
+func (f *Follower) inspect(look func(*State) error) error {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.state == nil {
+		return refusal.Unavailable.Because("this node is rebuilding its record")
+	}
+	return look(f.state)
+}
+
+// answer is inspect for a question from outside, which only a node that has caught up may answer.
+func (f *Follower) answer(look func(*State) (any, error)) (result any, err error) {
+	if !f.Ready() {
+		return nil, errCatchingUp
+	}
+	err = f.inspect(func(s *State) (err error) {
+		result, err = look(s)
+		return err
+	})
+	return result, err
+}
+
+// Check is State.Check on the newest state.
+func (f *Follower) Check(a *record.Action) (done bool, err error) {
+	_, err = f.answer(func(s *State) (_ any, err error) {
+		done, err = s.Check(a, f.store)
+		return nil, err
+	})
+	return done, err
+}
+
+// Rollups yields a chain's blocks from one number to another, as far as they are final and retained.
+// The newest final block is always retained.
+func (f *Follower) Rollups(chain int, from, to uint64, yield func(*record.Rollup) error) error {
+	var newest record.Rollup
+	if _, err := f.answer(func(s *State) (any, error) { newest = s.Chains[chain].Final; return nil, nil }); err != nil {
+		return err
+	}
+	id, last := newest.Header.ChainID, newest.Header.Number
+	oldest, retained := f.store.FirstRollup(id)
+	for number := max(from, oldest); retained && number < last && number <= to; number++ {
+		r, err := f.store.Rollup(id, number)
+		if err == nil {
+			err = yield(r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if from <= last && last <= to {
+		return yield(&newest)
+	}
+	return nil
+}

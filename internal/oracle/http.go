@@ -1,0 +1,82 @@
+package oracle
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+const (
+	feedPath = "/record/v1"
+	maxFeeds = 64               // at once; each holds a block in memory
+	maxStall = 30 * time.Second // of a reader, for one block
+)
+
+// pollWait is how long a request for the next block is held. An empty answer means that a block is overdue.
+func pollWait(g *config.Genesis) time.Duration {
+	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
+}
+
+// ServeFeed offers the record to anyone, at GET /record/v1?from=N.
+func (f *Follower) ServeFeed(mux *http.ServeMux) {
+	places := make(chan struct{}, maxFeeds)
+	mux.HandleFunc("GET "+feedPath, func(w http.ResponseWriter, r *http.Request) {
+		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
+		if err != nil {
+			http.Error(w, "set from to the number of a settlement block, in decimal", http.StatusBadRequest)
+			return
+		}
+		if head := f.Head(); head.Height < from {
+			select {
+			case <-head.Passed:
+			case <-time.After(pollWait(f.genesis)):
+			case <-r.Context().Done():
+			}
+		}
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+		default:
+			http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		if f.Feed(impatient{w}, from) != nil {
+			panic(http.ErrAbortHandler) // so that the reader sees a broken answer, not a short one
+		}
+	})
+}
+
+// impatient drops a reader who stops reading.
+type impatient struct{ http.ResponseWriter }
+
+func (w impatient) Write(p []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(maxStall)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// overHTTP returns the feed of the node at url.
+func overHTTP(url string) Source {
+	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?from=%d", url, feedPath, from), nil)
+		if err != nil {
+			return err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s answers %s", url, response.Status)
+		}
+		return read(bufio.NewReader(response.Body))
+	}
+}

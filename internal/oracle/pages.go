@@ -1,0 +1,112 @@
+package oracle
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Items in a page. Each makes an answer of a few megabytes at most.
+const (
+	statementsPerPage = 1000
+	hashesPerPage     = 10_000
+	actionsPerPage    = 100
+)
+
+// A page asks for a piece of one of a block's lists.
+type page struct {
+	List   string   `json:"list"`
+	Rollup quantity `json:"rollup"` // for "hashes": the index in rollupBlocks
+	Offset quantity `json:"offset"`
+}
+
+func (f *Follower) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+	var tag blockTag
+	var asked *page
+	if err := p.Bind(&tag, &asked); err != nil {
+		return nil, err
+	}
+	number, found, err := f.resolve(tag)
+	if !found {
+		return nil, err
+	}
+	b := record.Genesis(f.genesis)
+	if number > 0 {
+		if b, err = f.store.Block(number); err != nil {
+			return nil, err
+		}
+	}
+	result := object{
+		"number": quantity(b.Number), "hash": b.Hash, "parentHash": b.ParentHash, "timeMs": quantity(b.TimeMs),
+		"firstSequence": quantity(b.First), "statementCount": quantity(b.Count), "actionCount": quantity(len(b.Actions)),
+		"rollupBlocks": each(b.Rollups, describeRollup),
+	}
+	if asked != nil {
+		result["items"], result["next"], err = asked.of(b)
+	}
+	return result, err
+}
+
+// of returns the page's items, and the offset of the next page or nil.
+func (p *page) of(b *record.Block) (items []any, next *quantity, err error) {
+	var total, size uint64
+	var item func(i uint64) any
+	switch {
+	case p.List == "statements":
+		total, size, item = b.Count, statementsPerPage, func(i uint64) any { return describePromise(b.Statement(b.First + i)) }
+	case p.List == "actions":
+		total, size, item = uint64(len(b.Actions)), actionsPerPage, func(i uint64) any { return describeAction(b.Actions[i]) }
+	case p.List == "hashes" && uint64(p.Rollup) < uint64(len(b.Rollups)):
+		r := &b.Rollups[p.Rollup]
+		total, size, item = uint64(r.Count()), hashesPerPage, func(i uint64) any { return r.At(uint32(i)) }
+	default:
+		return nil, nil, refusal.Malformed.Because(`set list to "statements", "actions", or "hashes" with an index of rollupBlocks in rollup`)
+	}
+	start := min(uint64(p.Offset), total)
+	end := min(start+size, total)
+	items = make([]any, 0, end-start)
+	for i := start; i < end; i++ {
+		items = append(items, item(i))
+	}
+	if end < total {
+		next = new(quantity(end))
+	}
+	return items, next, nil
+}
+
+func describeRollup(r *record.Rollup) object {
+	h := &r.Header
+	return object{
+		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(), "parentHash": h.ParentHash,
+		"txRoot": h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed), "positions": quantity(r.Count()),
+	}
+}
+
+func describePromise(p *promise.Promise) object {
+	return object{
+		"sequence": quantity(p.Sequence), "requestId": p.RequestID, "beneficiary": p.Beneficiary, "penalty": wei(p.Penalty), "deadline": quantity(p.Deadline),
+		"legs": each(p.Legs, func(leg *promise.Leg) object {
+			return object{"chainId": quantity(leg.ChainID), "blockNumber": quantity(leg.BlockNumber), "position": quantity(leg.Position), "txHash": leg.TxHash}
+		}),
+	}
+}
+
+func describeAction(encoded []byte) object {
+	described := object{"bytes": hexutil.Bytes(encoded)}
+	switch a, err := record.DecodeAction(encoded); {
+	case err != nil:
+	case a.Claim != nil:
+		described["claim"] = a.Claim
+	case a.Conflict != nil:
+		described["conflict"] = object{"receipts": []promise.Receipt{a.Conflict.A, a.Conflict.B}, "reporter": a.Conflict.Reporter}
+	default:
+		m := a.Move
+		described["move"] = object{"kind": quantity(m.Kind), "nonce": quantity(m.Nonce), "amount": wei(m.Amount), "signer": m.Signer, "signature": hexutil.Bytes(m.Signature[:])}
+	}
+	return described
+}

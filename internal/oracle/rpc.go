@@ -1,0 +1,156 @@
+package oracle
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+type (
+	quantity = hexutil.Uint64
+	object   = map[string]any
+)
+
+// Methods returns the JSON-RPC methods that read the record and its fold.
+func (f *Follower) Methods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"keelhaul_getVerdict":         f.getVerdict,
+		"keelhaul_getVerdicts":        f.getVerdicts,
+		"keelhaul_getBalance":         f.getBalance,
+		"keelhaul_collateral":         f.collateral,
+		"keelhaul_getSigners":         f.getSigners,
+		"keelhaul_getSettlementBlock": f.getSettlementBlock,
+	}
+}
+
+func (f *Follower) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
+	var sequence quantity
+	var hash common.Hash
+	if err := p.Bind(&sequence, &hash); err != nil {
+		return nil, err
+	}
+	return f.answer(func(s *State) (any, error) {
+		v, err := s.Verdict(uint64(sequence), hash, f.store)
+		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legsOf(0), "settlementBlock": nil}
+		switch {
+		case v == nil:
+		case v.JudgedAt == 0:
+			result["status"] = "pending"
+		case v.Missed == 0:
+			result["status"], result["settlementBlock"] = "honored", quantity(v.JudgedAt)
+		default:
+			owed := s.Ledger.Owed(hash)
+			result["status"], result["settlementBlock"] = "broken", quantity(v.JudgedAt)
+			result["paid"], result["missedLegs"] = wei(*v.Penalty.Sub(&v.Penalty, &owed)), legsOf(v.Missed)
+		}
+		return result, err
+	})
+}
+
+func (f *Follower) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
+	var tag blockTag
+	if err := p.Bind(&tag); err != nil {
+		return nil, err
+	}
+	number, found, err := f.resolve(tag)
+	if !found {
+		return nil, err
+	}
+	ruling, timeMs := &record.Ruling{Digest: f.genesis.Hash()}, uint64(f.genesis.TimeMs)
+	if number > 0 {
+		if ruling, timeMs, err = f.store.Ruling(number); err != nil {
+			return nil, err
+		}
+	}
+	return object{
+		"settlementBlock": quantity(number), "digest": ruling.Digest, "timeMs": quantity(timeMs),
+		"honored": each(ruling.Honored, func(s *record.Span) [2]quantity { return [2]quantity{quantity(s.First), quantity(s.Count)} }),
+		"broken": each(ruling.Broken, func(b *record.Breach) object {
+			return object{"sequence": quantity(b.Sequence), "promiseHash": b.PromiseHash, "beneficiary": b.Beneficiary, "paid": wei(b.Paid), "missedLegs": legsOf(b.Missed)}
+		}),
+	}, nil
+}
+
+func (f *Follower) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
+	var account common.Address
+	if err := p.Bind(&account); err != nil {
+		return nil, err
+	}
+	return f.answer(func(s *State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
+}
+
+func (f *Follower) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
+	return f.answer(func(s *State) (any, error) {
+		l := s.Ledger
+		return object{
+			"escrow": wei(l.Escrow), "reserved": wei(l.Reserved), "bond": wei(l.Bond), "burned": wei(l.Burned), "debt": wei(l.Debt),
+			"withdrawing": wei(l.Announced), "operatorNonce": quantity(s.Nonce), "settlementBlock": quantity(s.Height),
+		}, nil
+	})
+}
+
+func (f *Follower) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
+	return f.answer(func(s *State) (any, error) { return s.SignerAddresses(), nil })
+}
+
+// A blockTag is a settlement block's number, or "latest".
+type blockTag struct {
+	latest bool
+	number quantity
+}
+
+func (t *blockTag) UnmarshalJSON(text []byte) error {
+	if t.latest = string(text) == `"latest"`; t.latest {
+		return nil
+	}
+	return json.Unmarshal(text, &t.number)
+}
+
+// resolve returns the number of a block, and whether it has been cut.
+func (f *Follower) resolve(tag blockTag) (number uint64, found bool, err error) {
+	if !f.Ready() {
+		return 0, false, errCatchingUp
+	}
+	height := f.Head().Height
+	if tag.latest {
+		return height, true, nil
+	}
+	return uint64(tag.number), uint64(tag.number) <= height, nil
+}
+
+var errCatchingUp = refusal.Unavailable.Because("this node is catching up with settlement")
+
+func wei(n uint256.Int) string { return n.Hex() }
+
+func legsOf(mask uint16) []quantity {
+	legs := []quantity{}
+	for i := range quantity(promise.MaxLegs) {
+		if mask&(1<<i) != 0 {
+			legs = append(legs, i)
+		}
+	}
+	return legs
+}
+
+// each converts a list, and gives an empty one as [] in JSON.
+func each[From, To any](list []From, convert func(*From) To) []To {
+	converted := make([]To, len(list))
+	for i := range list {
+		converted[i] = convert(&list[i])
+	}
+	return converted
+}

@@ -1,0 +1,190 @@
+// Package oracle judges promises. Its core, State, is a pure fold over the settlement record; a Follower keeps
+// that fold up to date on a disk and answers questions about it. docs/record.md states the rules.
+//
+// Invariants:
+//   - The fold reads no clock, flag or map order, and no history older than the horizon. So its verdicts and digest
+//     depend on the genesis and the record alone, and not on what a node happens to retain.
+//   - A promise is known by its hash, and is judged once, whether its statement or a claim comes first.
+//   - No content of a well-formed block can make the fold overflow or panic.
+package oracle
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ledger"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// checkpointVersion is the first byte of a checkpoint.
+const checkpointVersion = 1
+
+// reach returns how far, in settlement blocks, an honest deadline can lie ahead of the record: the grace period,
+// as much again for a stale view, and the farthest block that is promised, with slack. It is 90 by default.
+func reach(g *config.Genesis) uint64 {
+	const slots = config.MaxBlocksAhead + 7
+	return 2*g.GraceBlocks + uint64((slots*g.SlotMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
+}
+
+// Horizon returns how many blocks the fold may look back.
+func Horizon(g *config.Genesis) uint64 { return g.ClaimWindow + reach(g) }
+
+// A State is the game after one settlement block. It is not safe for concurrent use.
+type State struct {
+	saved
+	genesis *config.Genesis
+	domain  promise.Domain
+	horizon uint64
+	tracked map[common.Hash]*tracked
+	slashed map[common.Hash]struct{} // pairs of batches
+	spare   []byte                   // the buffer of the previous Open
+}
+
+// saved is the part of a State that goes into a checkpoint as it is.
+type saved struct {
+	Genesis      common.Hash
+	Height       uint64
+	Hash, Digest common.Hash
+	Recorded     uint64 // the promise log's last sequence number
+	Chains       []tip
+	Ledger       *ledger.Ledger
+
+	// Open holds the statements that await a verdict, other than tracked ones: each as its sequence number, 1 if
+	// its penalty is reserved or else 0, and the statement. There can be a million, so they hold no pointers.
+	Open    []byte
+	Tracked []*tracked // in the order of their arrival
+	Slashes []slash    // that wait for their victims to be paid
+
+	Signers  []signer
+	Nonce    uint64      // of the operator's next move
+	LastMove common.Hash // the digest of its last
+
+	Tally
+}
+
+// A Tally counts promises since the genesis.
+type Tally struct {
+	Pending, Honored, Broken uint64
+	Paid                     uint256.Int // at verdicts
+}
+
+// A tip is the end of one chain.
+type tip struct {
+	Final    record.Rollup // whole, so that it outlives pruning
+	Landings []protocol.Landing
+}
+
+// A tracked promise is one that is remembered by its hash, because a search of the promise log within the horizon
+// might not find it while it can still come again: it was claimed, or its deadline is unusually far away.
+type tracked struct {
+	Promise  promise.Promise
+	Verdict  record.Verdict
+	Reserved bool
+}
+
+type slash struct {
+	Victims  [2]victim
+	Reporter common.Address
+	Latest   uint64 // the block after which it waits no longer
+}
+
+// A victim is enough of a promise to tell whether it is due.
+type victim struct {
+	Deadline uint64
+	Legs     []promise.Leg
+}
+
+type signer struct {
+	Address      common.Address
+	LastDeadline uint64 // it binds the operator to no promise with a later one
+}
+
+// active is the LastDeadline of a signer that has not been retired.
+const active = math.MaxUint64
+
+// NewState returns the state at block 0.
+func NewState(g *config.Genesis) *State {
+	s := saved{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
+	for chain := range g.Chains {
+		s.Chains = append(s.Chains, tip{Final: record.Rollup{Header: protocol.GenesisHeader(g, chain)}})
+	}
+	for _, address := range g.Signers {
+		s.Signers = append(s.Signers, signer{address, active})
+	}
+	return newState(g, s, nil)
+}
+
+func newState(g *config.Genesis, from saved, slashed []common.Hash) *State {
+	s := &State{
+		saved: from, genesis: g, domain: g.Domain(), horizon: Horizon(g),
+		tracked: map[common.Hash]*tracked{}, slashed: map[common.Hash]struct{}{},
+	}
+	for _, t := range s.Tracked {
+		s.tracked[t.Verdict.PromiseHash] = t
+	}
+	for _, pair := range slashed {
+		s.slashed[pair] = struct{}{}
+	}
+	return s
+}
+
+type checkpoint struct {
+	State    saved
+	Accounts []ledger.Account
+	Slashed  []common.Hash
+}
+
+// Checkpoint encodes the state. Equal states give equal bytes.
+func (s *State) Checkpoint() []byte {
+	c := checkpoint{s.saved, s.Ledger.Accounts(), slices.SortedFunc(maps.Keys(s.slashed), common.Hash.Cmp)}
+	return append([]byte{checkpointVersion}, record.Encode(&c)...)
+}
+
+// Restore decodes a checkpoint of the network g.
+func Restore(g *config.Genesis, encoded []byte) (*State, error) {
+	if len(encoded) == 0 || encoded[0] != checkpointVersion {
+		return nil, fmt.Errorf("%w: not a checkpoint of version %d", record.ErrDamaged, checkpointVersion)
+	}
+	var c checkpoint
+	if err := rlp.DecodeBytes(encoded[1:], &c); err != nil {
+		return nil, fmt.Errorf("%w: checkpoint: %w", record.ErrDamaged, err)
+	}
+	if c.State.Genesis != g.Hash() || len(c.State.Chains) != len(g.Chains) {
+		return nil, fmt.Errorf("%w: the checkpoint is of another network", record.ErrDamaged)
+	}
+	c.State.Ledger.Restore(c.Accounts)
+	return newState(g, c.State, c.Slashed), nil
+}
+
+// View returns what sequencers and chains need to know, with all the landings. It shares nothing that changes.
+func (s *State) View() *protocol.View {
+	backing := s.Ledger.Backing()
+	view := &protocol.View{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
+	for i := range s.Chains {
+		header := &s.Chains[i].Final.Header
+		view.Chains = append(view.Chains, protocol.ChainView{Final: header.Number, FinalHash: header.Hash(), Landings: slices.Clone(s.Chains[i].Landings)})
+	}
+	return view
+}
+
+// expiry returns the last block in which a promise with that deadline can be claimed.
+func (s *State) expiry(deadline uint64) uint64 {
+	return min(deadline, math.MaxUint64-s.genesis.ClaimWindow) + s.genesis.ClaimWindow
+}
+
+// liability returns what a broken promise costs: its stated penalty, unless that is beyond any collateral.
+func liability(p *promise.Promise) uint256.Int {
+	if p.Penalty.Gt(&ledger.MaxAmount) {
+		return ledger.MaxAmount
+	}
+	return p.Penalty
+}

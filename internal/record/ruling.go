@@ -1,0 +1,46 @@
+package record
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// A Ruling is what the oracle decided at the end of one block. It follows from the record and is no part of it.
+type Ruling struct {
+	Digest  common.Hash
+	Honored []Span
+	Broken  []Breach
+	Retired []Verdict // of the promises whose hashes the oracle stopped remembering
+}
+
+// A Span is a run of sequence numbers.
+type Span struct {
+	First, Count uint64
+}
+
+// A Breach is a broken promise.
+type Breach struct {
+	Sequence    uint64
+	PromiseHash common.Hash
+	Beneficiary common.Address
+	Paid        uint256.Int // at the verdict: the penalty, less what became a debt
+	Missed      uint16      // bit i stands for leg i
+}
+
+// A Verdict is the fate of one recorded promise.
+type Verdict struct {
+	Sequence    uint64
+	PromiseHash common.Hash
+	Penalty     uint256.Int
+	JudgedAt    uint64 // 0 while it is pending
+	Missed      uint16 // bit i stands for leg i; 0 if it is honored
+}
+
+// Honor adds a sequence number to Honored.
+func (r *Ruling) Honor(sequence uint64) {
+	if n := len(r.Honored) - 1; n >= 0 && sequence > 0 && r.Honored[n].First+r.Honored[n].Count == sequence {
+		r.Honored[n].Count++
+		return
+	}
+	r.Honored = append(r.Honored, Span{sequence, 1})
+}
