@@ -12,6 +12,7 @@ import (
 
 // cli lists the commands. Each lives in a file of its own.
 type cli struct {
+	Demo  demoCmd  `cmd:"" group:"Try it" help:"See a promise kept, the leader killed, and a broken promise paid."`
 	Up    upCmd    `cmd:"" group:"Try it" help:"Make or resume a local network, and run it until interrupted."`
 	Fault faultCmd `cmd:"" group:"Try it" help:"Apply a fault to a local network, and undo it."`
 
