@@ -26,7 +26,7 @@ const (
 // sender's promises before asking for the next.
 type Client struct {
 	urls      []string
-	preferred atomic.Int32 // the gateway that answered last
+	preferred atomic.Int32 // the gateway after the last that failed
 	network   atomic.Pointer[Network]
 }
 
@@ -72,9 +72,9 @@ func (c *Client) call(ctx context.Context, doubt Reason, result any, method stri
 		case failure == ErrOutcomeUnknown && answered && (answer.Reason == ErrOverloaded || answer.Reason == ErrRateLimited):
 			// A gateway's own refusal says nothing of the earlier attempt.
 		default:
-			c.preferred.Store(int32(gateway))
 			return err
 		}
+		c.preferred.Store(int32((gateway + 1) % len(c.urls)))
 		if (attempt+1)%len(c.urls) == 0 {
 			sleep(ctx, roundRest)
 		}

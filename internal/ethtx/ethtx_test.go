@@ -1,0 +1,190 @@
+package ethtx_test
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"pgregory.net/rapid"
+
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+const baseFee = 100
+
+var key = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("ethtx")))
+
+func sign(chainID *big.Int, data types.TxData) []byte {
+	raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(chainID), data).MarshalBinary()
+	return raw
+}
+
+// signed draws a signed transaction of any kind, which need not pass Check.
+var signed = rapid.Custom(func(t *rapid.T) []byte {
+	amount := func(name string) *big.Int {
+		return new(big.Int).SetBytes(rapid.SliceOfN(rapid.Byte(), 0, 32).Draw(t, name))
+	}
+	chainID := big.NewInt(rapid.Int64Range(1, 1<<53).Draw(t, "chain"))
+	nonce, gas := rapid.Uint64().Draw(t, "nonce"), rapid.Uint64Range(20_000, 200_000).Draw(t, "gas")
+	to, value, price := rapid.Make[*common.Address]().Draw(t, "to"), amount("value"), amount("price")
+	data := slices.Repeat(rapid.SliceOf(rapid.Byte()).Draw(t, "data"), rapid.SampledFrom([]int{1, 1, 30, 1000}).Draw(t, "repeats"))
+	data = data[:min(len(data), 100_000)]
+	list := rapid.Make[types.AccessList]().Draw(t, "access list")
+	return sign(chainID, rapid.SampledFrom([]types.TxData{
+		&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: gas, To: to, Value: value, Data: data},
+		&types.AccessListTx{ChainID: chainID, Nonce: nonce, GasPrice: price, Gas: gas, To: to, Value: value, Data: data, AccessList: list},
+		&types.DynamicFeeTx{ChainID: chainID, Nonce: nonce, GasTipCap: amount("tip"), GasFeeCap: price, Gas: gas, To: to, Value: value, Data: data, AccessList: list},
+	}).Draw(t, "kind"))
+})
+
+// reference decodes with go-ethereum, and refuses what that takes but Keelhaul does not.
+func reference(raw []byte) (tx *types.Transaction, from common.Address, ok bool) {
+	tx = new(types.Transaction)
+	if len(raw) > ethtx.MaxBytes || tx.UnmarshalBinary(raw) != nil || tx.Type() > types.DynamicFeeTxType || !tx.Protected() {
+		return nil, from, false
+	}
+	v, _, _ := tx.RawSignatureValues()
+	if !v.IsUint64() || !tx.ChainId().IsUint64() || tx.ChainId().Sign() == 0 || max(tx.Value().BitLen(), tx.GasFeeCap().BitLen(), tx.GasTipCap().BitLen()) > 256 {
+		return nil, from, false
+	}
+	from, err := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)
+	return tx, from, err == nil
+}
+
+func referenceCheck(tx *types.Transaction) bool {
+	gas := 21_000 + 2400*len(tx.AccessList()) + 1900*tx.AccessList().StorageKeys()
+	for _, b := range tx.Data() {
+		if gas += 4; b != 0 {
+			gas += 12
+		}
+	}
+	if tx.To() == nil {
+		gas += 32_000 + 2*((len(tx.Data())+31)/32)
+	}
+	return tx.Gas() >= uint64(gas) && tx.Gas() <= 1<<24 && tx.GasFeeCapIntCmp(big.NewInt(baseFee)) >= 0 && tx.GasTipCapIntCmp(tx.GasFeeCap()) <= 0
+}
+
+// compare reports how this package's reading of raw differs from go-ethereum's.
+func compare(raw []byte) error {
+	tx, err := ethtx.Decode(raw)
+	want, from, ok := reference(raw)
+	if !ok { // Check looks inside the access list, and no genesis has chain 0.
+		if err == nil && tx.Check(baseFee) == nil && tx.ChainID != 0 {
+			return errors.New("go-ethereum refuses it")
+		}
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("go-ethereum takes it: %w", err)
+	}
+	var to common.Address
+	if want.To() != nil {
+		to = *want.To()
+	}
+	got := fmt.Sprint(tx.Hash, tx.From, tx.ChainID, tx.Nonce, tx.Gas, tx.TipCap.ToBig(), tx.FeeCap.ToBig(), tx.Value.ToBig(), tx.To, tx.Creation, tx.Check(baseFee) == nil)
+	if want := fmt.Sprint(want.Hash(), from, want.ChainId(), want.Nonce(), want.Gas(), want.GasTipCap(), want.GasFeeCap(), want.Value(), to, want.To() == nil, referenceCheck(want)); got != want {
+		return fmt.Errorf("read\n%s, want\n%s", got, want)
+	}
+	price := slices.MinFunc([]*big.Int{want.GasFeeCap(), new(big.Int).Add(want.GasTipCap(), big.NewInt(baseFee))}, (*big.Int).Cmp)
+	wantFee := new(big.Int).Mul(price, new(big.Int).SetUint64(want.Gas()))
+	wantDebit := new(big.Int).Add(wantFee, want.Value())
+	fee, debit := tx.Cost(baseFee)
+	exact := fee.ToBig().Cmp(wantFee) == 0 && debit.ToBig().Cmp(wantDebit) == 0
+	if saturated := debit.BitLen() > 160 && max(price.BitLen(), wantDebit.BitLen()) > 160; !exact && !saturated {
+		return fmt.Errorf("it costs %v and %v, want %v and %v", &fee, &debit, wantFee, wantDebit)
+	}
+	return nil
+}
+
+func TestAgreesWithGoEthereum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		raw := signed.Draw(t, "tx")
+		if tx, err := ethtx.Decode(raw); len(raw) <= ethtx.MaxBytes && (err != nil || tx.From != crypto.PubkeyToAddress(key.PublicKey)) {
+			t.Fatalf("the sender is %v: %v", tx.From, err)
+		}
+		variants := [][]byte{raw, raw[:len(raw)-1], append(slices.Clone(raw), 0)}
+		for range 20 {
+			changed := slices.Clone(raw)
+			changed[rapid.IntRange(0, len(raw)-1).Draw(t, "at")] = rapid.Byte().Draw(t, "byte")
+			variants = append(variants, changed)
+		}
+		for _, variant := range variants {
+			if err := compare(variant); err != nil {
+				t.Fatalf("%x: %v", variant, err)
+			}
+		}
+	})
+}
+
+func FuzzAgreesWithGoEthereum(f *testing.F) {
+	for seed := range 20 {
+		if raw := signed.Example(seed); len(raw) < 1000 {
+			f.Add(raw)
+		}
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if err := compare(raw); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// A signature's twin, with s negated, recovers the same sender under another hash.
+func TestHighSIsRefused(t *testing.T) {
+	var tx types.Transaction
+	if err := tx.UnmarshalBinary(typical()); err != nil {
+		t.Fatal(err)
+	}
+	v, r, s := tx.RawSignatureValues()
+	twin := slices.Concat(common.BigToHash(r).Bytes(), common.BigToHash(new(big.Int).Sub(crypto.S256().Params().N, s)).Bytes(), []byte{byte(v.Bit(0) ^ 1)})
+	changed, _ := tx.WithSignature(types.LatestSignerForChainID(tx.ChainId()), twin)
+	raw, _ := changed.MarshalBinary()
+	if _, err := ethtx.Decode(raw); !errors.Is(err, refusal.BadSignature) {
+		t.Fatal(err)
+	}
+}
+
+func typical() []byte {
+	chainID, gwei := big.NewInt(0x4273b9), big.NewInt(1e9)
+	return sign(chainID, &types.DynamicFeeTx{
+		ChainID: chainID, Nonce: 7, GasTipCap: gwei, GasFeeCap: gwei, Gas: 120_000, To: &common.Address{1}, Value: gwei, Data: slices.Repeat([]byte{1}, 330),
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	raw, signer := typical(), types.LatestSignerForChainID(big.NewInt(0x4273b9))
+	var ours ethtx.Tx
+	var theirs types.Transaction
+	for _, c := range []struct {
+		name string
+		read func() error
+	}{
+		{"parse/ethtx", func() error { return ours.Parse(raw) }},
+		{"parse/go-ethereum", func() error { return theirs.UnmarshalBinary(raw) }},
+		{"recover/ethtx", func() error { return errors.Join(ours.Parse(raw), ours.Recover()) }},
+		{"recover/go-ethereum", func() error {
+			var tx types.Transaction // a new one, because it caches its hash and sender
+			if err := tx.UnmarshalBinary(raw); err != nil {
+				return err
+			}
+			tx.Hash()
+			_, err := signer.Sender(&tx)
+			return err
+		}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := c.read(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

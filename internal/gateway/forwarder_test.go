@@ -1,0 +1,356 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/wire"
+)
+
+const tick = 5 * time.Millisecond
+
+// A rig drives a Forwarder whose requests are numbered from 0.
+type rig struct {
+	*Forwarder[uint64]
+	now     time.Time
+	next    uint64
+	sent    []packet
+	results map[uint64]protocol.Outcome
+}
+
+type packet struct {
+	peer    string
+	message any
+}
+
+func newRig() *rig {
+	r := &rig{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
+	r.Forwarder = NewForwarder[uint64](r, 77)
+	return r
+}
+
+func (r *rig) Send(to string, message any) { r.sent = append(r.sent, packet{to, message}) }
+
+func (r *rig) flush() {
+	for _, result := range r.Flush(r.now) {
+		if _, again := r.results[result.Ticket]; again {
+			panic(fmt.Sprint("a second result for ", result.Ticket))
+		}
+		r.results[result.Ticket] = result.Outcome
+	}
+}
+
+func (r *rig) submit(count, size int) {
+	for range count {
+		r.Submit(r.now, wire.AppendBytes(nil, binary.BigEndian.AppendUint64(make([]byte, size), r.next)), r.next)
+		r.next++
+	}
+	r.flush()
+}
+
+func (r *rig) receive(from string, message any) {
+	r.Receive(r.now, from, message)
+	r.flush()
+}
+
+// wait lets time pass, in which the leader, if there is one, stays in touch.
+func (r *rig) wait(d time.Duration) {
+	for end := r.now.Add(d); r.now.Before(end); {
+		r.now = r.now.Add(tick)
+		if leader, epoch := r.Leader(); leader != "" {
+			r.Receive(r.now, leader, leading(epoch))
+		}
+		r.Tick(r.now)
+		r.flush()
+	}
+}
+
+func (r *rig) take() (frames []*protocol.Submit) {
+	for _, p := range r.sent {
+		frames = append(frames, p.message.(*protocol.Submit))
+	}
+	r.sent = nil
+	return frames
+}
+
+func leading(epoch uint64) *protocol.Standing { return &protocol.Standing{Epoch: epoch, Leading: true} }
+
+func numbers(s *protocol.Submit) (all []uint64) {
+	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
+		data := in.Bytes()
+		all = append(all, binary.BigEndian.Uint64(data[len(data)-8:]))
+	}
+	return all
+}
+
+// answer gives each request its own number as the outcome.
+func answer(s *protocol.Submit) *protocol.Answer {
+	a := &protocol.Answer{Boot: s.Boot, Session: s.Session, Frame: s.Frame}
+	for _, n := range numbers(s) {
+		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
+	}
+	return a
+}
+
+func expectSizes(t *testing.T, frames []*protocol.Submit, want ...int) []*protocol.Submit {
+	t.Helper()
+	var sizes []int
+	for _, frame := range frames {
+		sizes = append(sizes, len(numbers(frame)))
+	}
+	if !slices.Equal(sizes, want) {
+		t.Fatalf("frames of %v requests, want %v", sizes, want)
+	}
+	return frames
+}
+
+func TestFramesGrowWithLoad(t *testing.T) {
+	r := newRig()
+	r.receive("a", leading(1))
+	for range 7 {
+		r.submit(1, 0)
+	}
+	first := expectSizes(t, r.take(), 1, 1)
+	r.receive("a", answer(first[1]))
+	expectSizes(t, r.take(), 5)
+	r.submit(3, 400<<10)
+	r.submit(1, 2<<20)
+	expectSizes(t, r.take(), 2, 1, 1)
+	r.submit(100*maxFrameRequests, 0)
+	expectSizes(t, r.take(), slices.Repeat([]int{maxFrameRequests}, maxFrames-5)...)
+}
+
+func TestDoubtStartsASessionWithAllThatIsUnanswered(t *testing.T) {
+	for name, doubt := range map[string]func(*rig){
+		"new leader":   func(r *rig) { r.receive("b", leading(3)) },
+		"new epoch":    func(r *rig) { r.receive("a", leading(3)) },
+		"no answer":    func(r *rig) { r.wait(firstPatience) },
+		"hangup":       func(r *rig) { r.receive("a", &protocol.Hangup{}); r.receive("a", leading(2)) },
+		"stepped down": func(r *rig) { r.receive("a", &protocol.Standing{Epoch: 2}); r.receive("a", leading(2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig()
+			r.receive("a", leading(2))
+			r.submit(2, 0)
+			r.submit(1, 0)
+			old := r.take()
+			r.receive("a", answer(old[1]))
+			r.submit(1, 0)
+			r.submit(1, 0)
+			r.receive("c", leading(1))
+			r.receive("c", &protocol.Hangup{})
+			expectSizes(t, r.take(), 1)
+
+			doubt(r)
+			again := expectSizes(t, r.take(), 4)[0]
+			if _, epoch := r.Leader(); again.Session <= old[0].Session || again.Frame != 0 || again.Epoch != epoch || !slices.Equal(numbers(again), []uint64{0, 1, 3, 4}) {
+				t.Fatalf("sent %+v", again)
+			}
+			stale, foreign := answer(again), answer(again)
+			stale.Session, foreign.Boot = old[0].Session, 1
+			r.receive("a", stale)
+			if r.receive("a", foreign); len(r.results) != 1 {
+				t.Fatalf("took an answer that is not for this session: %v", r.results)
+			}
+		})
+	}
+}
+
+func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
+	for _, hangup := range []bool{false, true} {
+		r := newRig()
+		r.receive("a", leading(1))
+		if r.submit(1, 0); hangup {
+			r.receive("a", &protocol.Hangup{})
+			r.submit(1, 0)
+		}
+		if r.wait(unavailableAfter - tick); len(r.results) > 0 {
+			t.Fatalf("gave up early: %v", r.results)
+		}
+		if r.wait(tick); hangup && r.results[1].Refusal != refusal.Unavailable {
+			t.Fatalf("the unsent request: %v", r.results)
+		}
+		if r.wait(unknownAfter - unavailableAfter); r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
+			t.Fatalf("the sent request: %v", r.results)
+		}
+		if sent := len(r.take()); sent > 4 {
+			t.Fatalf("sent %d times, with no backoff", sent)
+		}
+	}
+}
+
+func TestASilentLeaderIsForgotten(t *testing.T) {
+	r := newRig()
+	r.receive("a", &protocol.Standing{Epoch: 1, Leading: true, Slots: []protocol.Slot{{Accepting: true}}})
+	r.Tick(r.now.Add(leaderSilence))
+	if leader, _ := r.Leader(); leader != "" || r.Slots() != nil {
+		t.Fatalf("still follows %q, with slots %v", leader, r.Slots())
+	}
+}
+
+func TestBacklogIsBounded(t *testing.T) {
+	for _, c := range []struct{ count, size int }{{maxBacklog, 0}, {maxBacklogBytes>>20 + 1, 1 << 20}} {
+		r := newRig()
+		if r.submit(c.count-1, c.size); r.Overloaded() {
+			t.Fatal("overloaded below the bound")
+		}
+		if r.submit(2, c.size); !r.Overloaded() || len(r.results) != 1 || r.results[r.next-1].Refusal != refusal.Overloaded {
+			t.Fatalf("at the bound: %v", r.results)
+		}
+	}
+}
+
+// load offers perTick requests, unless the Forwarder is overloaded, to a leader that answers one frame in each tick.
+func (r *rig) load(d time.Duration, perTick int) (refused int) {
+	for range d / tick {
+		if r.Overloaded() {
+			refused += perTick
+		} else {
+			r.submit(perTick, 0)
+		}
+		if len(r.sent) > 0 {
+			p := r.sent[0]
+			r.sent = r.sent[1:]
+			r.receive(p.peer, answer(p.message.(*protocol.Submit)))
+		}
+		r.wait(tick)
+	}
+	return refused
+}
+
+func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
+	r := newRig()
+	refused := r.load(1200*time.Millisecond, 100)
+	r.receive("a", leading(1))
+	if refused += r.load(2*time.Second, 100); refused > 0 || r.Backlog() > maxFrameRequests {
+		t.Fatalf("through a failover, %d refused and %d waiting", refused, r.Backlog())
+	}
+	r.load(3*time.Second, 400)
+	served := len(r.results)
+	for range 100 {
+		if refused += r.load(10*tick, 400); r.Backlog() > maxBacklog/4 {
+			t.Fatalf("in lasting overload, %d wait", r.Backlog())
+		}
+	}
+	if served = len(r.results) - served; refused == 0 || served < 1000*maxFrameRequests*9/10 {
+		t.Fatalf("in lasting overload, %d refused and %d served", refused, served)
+	}
+	r.load(time.Second, 100)
+	if refused := r.load(time.Second, 100); refused > 0 {
+		t.Fatalf("%d refused after the load fell", refused)
+	}
+}
+
+// A world is sequencers that keep protocol.Submit's rules, behind a network that loses, repeats and reorders. Its
+// log admits requests as if their numbers were one sender's nonces.
+type world struct {
+	*rig
+	random         *rand.Rand
+	loss           float64
+	transit        []packet
+	epoch          uint64
+	session, frame uint64
+	admitted       uint64
+}
+
+func (w *world) leader() string { return fmt.Sprint("sequencer", w.epoch%3) }
+
+func (w *world) step(t *testing.T) {
+	arriving := slices.Concat(w.transit, w.sent, []packet{{w.leader(), leading(w.epoch)}})
+	w.transit, w.sent = nil, nil
+	for _, p := range arriving {
+		dice := w.random.Float64()
+		if dice < w.loss { // lost, late, or repeated
+			if dice > w.loss/3 {
+				w.transit = append(w.transit, p)
+			}
+			if dice < 2*w.loss/3 {
+				continue
+			}
+		}
+		if s, ok := p.message.(*protocol.Submit); !ok {
+			w.receive(p.peer, p.message)
+		} else if p.peer == w.leader() && s.Epoch == w.epoch {
+			w.admit(t, s)
+		}
+	}
+	w.now = w.now.Add(tick)
+	w.Tick(w.now)
+	w.flush()
+}
+
+func (w *world) admit(t *testing.T, s *protocol.Submit) {
+	if s.Session > w.session {
+		w.session, w.frame = s.Session, 0
+	}
+	if s.Session != w.session || s.Frame != w.frame {
+		return
+	}
+	w.frame++
+	for _, n := range numbers(s) {
+		for ; w.admitted < n; w.admitted++ {
+			if w.results[w.admitted].Refusal == refusal.None {
+				t.Fatalf("request %d overtook %d", n, w.admitted)
+			}
+		}
+		if w.results[n].Refusal == refusal.Unavailable {
+			t.Fatalf("request %d was admitted and called unavailable", n)
+		}
+		w.admitted = max(w.admitted, n+1)
+	}
+	w.transit = append(w.transit, packet{w.leader(), answer(s)})
+}
+
+func TestOrderUnderLossAndFailover(t *testing.T) {
+	outcomes := map[refusal.Reason]int{}
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := &world{rig: newRig(), random: rand.New(rand.NewPCG(seed, 0)), epoch: 1}
+			for step := range 3000 {
+				if step%1500 == 0 {
+					w.loss = []float64{0.01, 0.1, 0.5, 1}[w.random.IntN(4)]
+				}
+				if w.random.IntN(400) == 0 {
+					w.transit = append(w.transit, packet{w.leader(), &protocol.Hangup{}})
+					w.epoch, w.session, w.frame = w.epoch+w.random.Uint64N(3)+1, 0, 0
+				}
+				w.submit(w.random.IntN(3), 0)
+				w.step(t)
+			}
+			for w.loss = 0; w.Backlog() > 0; {
+				w.step(t)
+			}
+			for n := range w.next {
+				outcome, ended := w.results[n]
+				if outcomes[outcome.Refusal]++; !ended || outcome.Refusal == refusal.None && outcome.Number != n {
+					t.Fatalf("request %d ended with %+v (%t)", n, outcome, ended)
+				}
+			}
+		})
+	}
+	if outcomes[refusal.None] < outcomes[refusal.OutcomeUnknown] || outcomes[refusal.OutcomeUnknown] == 0 || outcomes[refusal.Unavailable] == 0 {
+		t.Fatalf("the seeds no longer reach every outcome: %v", outcomes)
+	}
+}
+
+func TestTurnstileRefusesOnlyBehindALastingQueue(t *testing.T) {
+	gate, now := turnstile{inside: make(chan struct{}, 1)}, time.Unix(1e9, 0)
+	gate.enter(now)
+	gate.strain.observe(now, true)
+	if gate.enter(now.Add(burstPatience)) {
+		t.Fatal("entered a full turnstile")
+	}
+	if gate.leave(); !gate.enter(now.Add(burstPatience)) {
+		t.Fatal("refused at a free turnstile")
+	}
+	time.AfterFunc(tick, gate.leave)
+	if !gate.enter(now.Add(time.Hour)) {
+		t.Fatal("refused behind a new queue")
+	}
+}
