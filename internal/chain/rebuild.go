@@ -81,7 +81,7 @@ func (d *diskStore) fetchState(ctx context.Context, sequencer string, final prot
 // if it succeeds, since the last one's hash vouches for the others.
 func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first uint64, visit func(*protocol.RollupBlock) error) error {
 	argument, _ := rlp.EncodeToBytes([]uint64{first, target.Number}) // cannot fail
-	return d.node.Mesh.Fetch(ctx, target.Member, "rollup-blocks", argument, func(in *bufio.Reader) error {
+	return d.node.Mesh.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
 		var last common.Hash
 		for stream := rlp.NewStream(in, 0); last != target.Hash; {
 			var b protocol.RollupBlock

@@ -174,9 +174,7 @@ func (in feed) decode(into any) error {
 }
 
 func (in feed) block() (*record.Block, error) {
-	frame, err := in.frame()
-	if err != nil {
-		return nil, err
-	}
-	return record.Decode(frame)
+	in.silence.Reset(in.patience)
+	defer in.silence.Stop()
+	return readBlock(in.reader)
 }

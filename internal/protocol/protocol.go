@@ -42,6 +42,7 @@ var Routes = []Route{
 	{Post{}, chain, settlement},
 	{WantView{}, []config.Role{config.Sequencer, config.Rollup}, settlement},
 	{View{}, settlement, []config.Role{config.Sequencer, config.Rollup}},
+	{Offer{}, settlement, settlement},
 }
 
 var (
@@ -251,4 +252,14 @@ type Landing struct {
 	Block uint64
 	Count uint32
 	Voids []uint32
+}
+
+// RollupBlocks names the transfer in which a settlement member gives a chain its final blocks. The argument is the
+// RLP of [from, to], and the reply the RLP of each RollupBlock between them that is retained. The newest always is.
+const RollupBlocks = "rollup-blocks"
+
+// Offer passes a claim, proof or move from the settlement member that took it to the leader. The member offers it
+// again until it is in the record.
+type Offer struct {
+	Action []byte // record.Action.Encode
 }

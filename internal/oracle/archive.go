@@ -1,0 +1,150 @@
+package oracle
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+const (
+	archiveName = "%012d-%012d.blocks" // its first and last block
+	// A file ends with the block that takes it past this size.
+	archiveBytes = 256 << 20
+)
+
+// An ArchiveFile holds blocks First to Last as frames, and then a checksum. It is never changed.
+type ArchiveFile struct {
+	Path        string
+	First, Last uint64
+}
+
+// listArchive returns the files of an archive in order.
+func listArchive(dir string) ([]ArchiveFile, error) {
+	entries, err := os.ReadDir(dir)
+	var files []ArchiveFile
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != filepath.Ext(archiveName) {
+			continue
+		}
+		file := ArchiveFile{Path: filepath.Join(dir, entry.Name())}
+		if _, err := fmt.Sscanf(entry.Name(), archiveName, &file.First, &file.Last); err != nil {
+			return nil, fmt.Errorf("%s is not named after its blocks; give it back its name", file.Path)
+		}
+		files = append(files, file)
+	}
+	return files, err
+}
+
+// read yields the file's blocks. Its error names the file.
+func (a ArchiveFile) read(yield func(*record.Block) error) error {
+	err := disk.ReadFile(a.Path, func(r *bufio.Reader) error {
+		for number := a.First; number <= a.Last; number++ {
+			b, err := readBlock(r)
+			if err == nil {
+				err = yield(b)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, disk.ErrCorrupt) {
+		return fmt.Errorf("%w; restore that file from a copy", err)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", a.Path, err)
+	}
+	return nil
+}
+
+func readBlock(r *bufio.Reader) (*record.Block, error) {
+	frame, err := record.ReadFrame(r)
+	if err != nil {
+		return nil, err
+	}
+	return record.Decode(frame)
+}
+
+// Archive adds to the archive in dir the blocks that it lacks, from the longest record among the data directories
+// of some settlement members. It only reads those, so the members may be running. It returns the new files.
+func Archive(ctx context.Context, dataDirs []string, dir string) (added []ArchiveFile, err error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	files, err := listArchive(dir)
+	if err != nil {
+		return nil, err
+	}
+	store, _, err := openLongest(dataDirs)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	next, last := store.Range()
+	if len(files) > 0 {
+		newest := files[len(files)-1]
+		if err := continues(newest, store); err != nil {
+			return nil, err
+		}
+		next = newest.Last + 1
+	}
+	for next <= last && ctx.Err() == nil {
+		file, err := writeArchiveFile(store, dir, next, last)
+		if err != nil {
+			return added, err
+		}
+		added, next = append(added, file), file.Last+1
+	}
+	return added, ctx.Err()
+}
+
+// continues checks that the store's record goes on from the end of an archive, if it goes on at all.
+func continues(newest ArchiveFile, store *record.Store) error {
+	first, last := store.Range()
+	if last <= newest.Last {
+		return nil
+	}
+	if first > newest.Last+1 {
+		return fmt.Errorf("blocks %d to %d were pruned before they were archived; start an archive in another directory, and add to it more often", newest.Last+1, first-1)
+	}
+	next, err := store.Block(newest.Last + 1)
+	if err != nil {
+		return err
+	}
+	return newest.read(func(b *record.Block) error {
+		if b.Number == newest.Last && b.Hash != next.ParentHash {
+			return errors.New("this is the record of another network; choose another directory")
+		}
+		return nil
+	})
+}
+
+func writeArchiveFile(store *record.Store, dir string, first, last uint64) (ArchiveFile, error) {
+	file, unnamed := ArchiveFile{First: first, Last: first - 1}, filepath.Join(dir, "unfinished")
+	err := disk.WriteFile(unnamed, func(w io.Writer) error {
+		for size := 0; size < archiveBytes && file.Last < last; file.Last++ {
+			b, err := store.Block(file.Last + 1)
+			if err == nil {
+				err = record.WriteFrame(w, b.Bytes)
+			}
+			if err != nil {
+				return err
+			}
+			size += len(b.Bytes)
+		}
+		return nil
+	})
+	if err != nil {
+		return file, err
+	}
+	file.Path = filepath.Join(dir, fmt.Sprintf(archiveName, file.First, file.Last))
+	return file, errors.Join(os.Chmod(unnamed, 0o444), os.Rename(unnamed, file.Path))
+}

@@ -1,0 +1,98 @@
+package settlement
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	submitTimeout = 8 * time.Second // two elections and a few blocks
+	maxWaiting    = 2 * record.MaxActions
+	// An offer is in the next block or the one after. If it is in neither, it was lost.
+	blocksPerOffer = 2
+)
+
+// A desk takes claims, proofs and moves from anyone, on any member.
+type desk struct {
+	follower *oracle.Follower
+	offer    func(*protocol.Offer) // passes it to the leader, or loses it
+	waiting  atomic.Int64
+}
+
+func (d *desk) methods() jsonrpc.Methods {
+	return jsonrpc.Methods{"keelhaul_claim": d.claim, "keelhaul_reportConflict": d.reportConflict, "keelhaul_move": d.move}
+}
+
+func (d *desk) claim(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var receipt promise.Receipt
+	if err := p.Bind(&receipt); err != nil {
+		return nil, err
+	}
+	if err := d.submit(ctx, &record.Action{Claim: &receipt}); err != nil {
+		return nil, err
+	}
+	return receipt.Promise.Hash(), nil
+}
+
+func (d *desk) reportConflict(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var proof record.Conflict
+	if err := p.Bind(&proof.A, &proof.B, &proof.Reporter); err != nil {
+		return nil, err
+	}
+	return true, d.submit(ctx, &record.Action{Conflict: &proof})
+}
+
+func (d *desk) move(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var encoded hexutil.Bytes
+	if err := p.Bind(&encoded); err != nil {
+		return nil, err
+	}
+	action, err := record.DecodeAction(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if action.Move == nil {
+		return nil, refusal.Malformed.Because("this action is not a move")
+	}
+	return true, d.submit(ctx, action)
+}
+
+// submit returns once this member's fold shows the action as done. One that is done already, or would have no
+// effect, is never written.
+func (d *desk) submit(ctx context.Context, action *record.Action) error {
+	defer d.waiting.Add(-1)
+	if d.waiting.Add(1) > maxWaiting {
+		return refusal.Overloaded
+	}
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	for round := 0; ; round++ {
+		head := d.follower.Head()
+		done, err := d.follower.Check(action)
+		if round > 0 && errors.Is(err, refusal.Unavailable) {
+			return refusal.OutcomeUnknown
+		}
+		if done || err != nil {
+			return err
+		}
+		if round%blocksPerOffer == 0 {
+			d.offer(&protocol.Offer{Action: action.Encode()})
+		}
+		select {
+		case <-head.Passed:
+		case <-ctx.Done():
+			return refusal.OutcomeUnknown.Because("settlement has not recorded it yet")
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package settlement
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+const (
+	feedTransfer  = "record"
+	fetchPatience = 3 * time.Second
+	fetchRetry    = 200 * time.Millisecond
+)
+
+// A keeper seals, folds and stores cuts on its own goroutine. What its disk lacks and the log no longer gives it,
+// it fetches from the other members.
+type keeper struct {
+	*oracle.Follower
+	node  *node.Node
+	peers []string
+
+	cuts     chan *Cut
+	height   atomic.Uint64 // the machine's; raised after the cut is queued
+	fetching atomic.Bool
+	stopped  chan struct{}
+}
+
+func newKeeper(n *node.Node, follower *oracle.Follower, peers []string) *keeper {
+	return &keeper{Follower: follower, node: n, peers: peers, cuts: make(chan *Cut, oracle.MaxLag), stopped: make(chan struct{})}
+}
+
+// Keep holds up the loop only when the queue is full, as while the log is replayed: after a power cut, the log
+// may be the only place that has those blocks. During a fetch, a cut that is dropped is fetched too.
+func (k *keeper) Keep(cut *Cut) {
+	defer k.Skip(cut.Number)
+	if cut.Number <= k.Head().Height || k.fetching.Load() && len(k.cuts) == cap(k.cuts) {
+		return
+	}
+	select {
+	case k.cuts <- cut:
+	case <-k.stopped:
+	}
+}
+
+func (k *keeper) Skip(height uint64) { k.height.Store(height) }
+
+func (k *keeper) View() *protocol.View { return k.Head().View }
+
+func (k *keeper) Secure(height uint64) error {
+	for head := k.Head(); head.Height < height; head = k.Head() {
+		select {
+		case <-head.Passed:
+		case <-k.stopped:
+			return node.ErrStopped
+		}
+	}
+	return k.Sync()
+}
+
+func (k *keeper) run(ctx context.Context) (err error) {
+	defer close(k.stopped)
+	retry := time.NewTicker(fetchRetry)
+	defer retry.Stop()
+	for turn := 0; err == nil; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case cut := <-k.cuts:
+			err = k.add(cut)
+		case <-retry.C:
+			if k.Head().Height < k.height.Load() && len(k.peers) > 0 {
+				turn++
+				err = k.fetch(ctx, k.peers[turn%len(k.peers)])
+			}
+		}
+	}
+	return err
+}
+
+func (k *keeper) add(cut *Cut) error {
+	head := k.Head()
+	if cut.Number != head.Height+1 {
+		return nil
+	}
+	b, err := record.Seal(cut.Number, cut.TimeMs, head.Hash, &cut.Body)
+	if err != nil {
+		return err
+	}
+	return k.Add(b)
+}
+
+// fetch asks a peer for blocks, unless the queue may still have them.
+func (k *keeper) fetch(ctx context.Context, peer string) error {
+	k.fetching.Store(true)
+	defer k.fetching.Store(false)
+	if len(k.cuts) > 0 {
+		return nil
+	}
+	_, err := k.Pull(ctx, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
+		return k.node.Mesh.Fetch(ctx, peer, feedTransfer, record.Encode(from), read)
+	}, fetchPatience)
+	if errors.Is(err, oracle.ErrDisk) {
+		return err
+	}
+	if err != nil && ctx.Err() == nil {
+		k.node.Log.Warn("could not fetch the record; will try again", "member", peer, "error", err)
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+// Package settlement stands in for the L1: a replicated log whose entries are cut into the blocks of the record.
+//
+// Invariants:
+//   - A block is made only of committed entries, so what is final never changes.
+//   - The promise log enters the record in order and once. So does each chain, and the first valid block at a
+//     height wins.
+//   - Height rises only by a Cut, so it stands still while settlement is down.
+//   - Settlement orders claims, proofs and moves, but does not judge them: the oracle's fold does.
+//
+// Machine and Member are pure. Run gives them a disk, a network and an oracle.Follower.
+package settlement
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// formatVersion is the first field of entries and checkpoints.
+const formatVersion = 1
+
+// An entry is all that the leader gathered for one fsync. Its fields apply in order.
+type entry struct {
+	Version    uint8
+	Statements protocol.Statements
+	Pieces     []piece
+	Actions    [][]byte
+	CutMs      uint64 // if not 0, the block ends here, at this time
+}
+
+// A piece is part of a rollup block. A whole one can be a megabyte, which three members writing at once would put
+// in front of the sequencers' fsyncs.
+type piece struct {
+	Header protocol.Header
+	Offset uint64 // in bytes
+	Hashes []byte
+	Last   bool
+}
+
+// A Cut is a finished block, but for its place in the hash chain.
+type Cut struct {
+	Number, TimeMs uint64
+	Body           record.Body
+}
+
+// A Keeper turns cuts into the record, off the loop.
+type Keeper interface {
+	// Keep takes each cut in order. After a restart, it may be given some again.
+	Keep(cut *Cut)
+	// Skip says that the cuts up to height will not be given, and must come from other members.
+	Skip(height uint64)
+	// Secure waits until the record is durable up to height. It is called off the loop.
+	Secure(height uint64) error
+	// View returns the game after the last block that was kept, with all its landings.
+	View() *protocol.View
+}
+
+// A Machine is the replicated state: the end of the record, and the block in the making.
+type Machine struct {
+	state
+	genesis *config.Genesis
+	keeper  Keeper
+	actions map[common.Hash]bool // of the open block
+	applied uint64               // entries, since this process started
+}
+
+type state struct {
+	Version        uint8
+	Height, TimeMs uint64
+	Open           record.Body
+	Hashes         uint64 // in Open
+	Chains         []chainEnd
+}
+
+// A chainEnd is a chain's last accepted block, and the pieces so far of its next.
+type chainEnd struct {
+	Number  uint64
+	Hash    common.Hash
+	Partial record.Rollup
+}
+
+// NewMachine returns the state at the genesis.
+func NewMachine(g *config.Genesis, keeper Keeper) *Machine {
+	m := &Machine{genesis: g, keeper: keeper, actions: map[common.Hash]bool{}}
+	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
+	for chain := range g.Chains {
+		header := protocol.GenesisHeader(g, chain)
+		m.Chains = append(m.Chains, chainEnd{Hash: header.Hash()})
+	}
+	return m
+}
+
+// Apply takes whatever of an entry still fits. The sender of the rest will offer it again.
+func (m *Machine) Apply(_ uint64, data []byte) {
+	var e entry
+	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
+		// To skip an entry that other members understand would fork the record.
+		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
+	}
+	m.applied++
+	if first, count, run := m.news(&e.Statements); count > 0 {
+		m.Open.First = first - m.Open.Count
+		m.Open.Count += count
+		m.Open.Statements = append(m.Open.Statements, run...)
+	}
+	for i := range e.Pieces {
+		m.takePiece(&e.Pieces[i])
+	}
+	for _, action := range e.Actions {
+		if id := crypto.Keccak256Hash(action); !m.actions[id] && len(m.Open.Actions) < record.MaxActions {
+			m.actions[id], m.Open.Actions = true, append(m.Open.Actions, action)
+		}
+	}
+	if e.CutMs > 0 {
+		m.cut(e.CutMs)
+	}
+}
+
+// next returns the sequence number that the promise log needs next.
+func (m *Machine) next() uint64 { return m.Open.First + m.Open.Count }
+
+// news returns the part of a run that the open block can take. A block's statements are consecutive, so a jump
+// waits for a block that has none.
+func (m *Machine) news(s *protocol.Statements) (first, count uint64, run []byte) {
+	if s.First > m.next() && (!s.Jump || m.Open.Count > 0 || s.First > record.MaxSequence/2) {
+		return 0, 0, nil
+	}
+	var p promise.Promise
+	in := wire.Reader{Rest: s.Data}
+	for first = s.First; first < m.next() && in.More(); first++ {
+		in.Statement(&p, first)
+	}
+	rest := in.Rest
+	for in.More() && len(m.Open.Statements)+len(run) < record.MaxStatementBytes {
+		if in.Statement(&p, first+count); in.Err == nil {
+			count, run = count+1, rest[:len(rest)-len(in.Rest)]
+		}
+	}
+	return first, count, run
+}
+
+func (m *Machine) roomForRollups() bool {
+	return m.Hashes < record.MaxHashes && len(m.Open.Rollups) < record.MaxRollups
+}
+
+func (end *chainEnd) leadsTo(header *protocol.Header) bool {
+	return header.Number == end.Number+1 && header.ParentHash == end.Hash
+}
+
+// held returns how many bytes of that block's hashes have come in pieces.
+func (end *chainEnd) held(header *protocol.Header) uint64 {
+	if end.Partial.Header != *header {
+		return 0
+	}
+	return uint64(len(end.Partial.Hashes))
+}
+
+func (m *Machine) takePiece(p *piece) {
+	chain := m.genesis.ChainByID(p.Header.ChainID)
+	if chain < 0 || !m.roomForRollups() {
+		return
+	}
+	end := &m.Chains[chain]
+	if !end.leadsTo(&p.Header) || p.Offset != end.held(&p.Header) {
+		return
+	}
+	block := record.Rollup{Header: p.Header, Hashes: append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)}
+	if end.Partial = block; !p.Last {
+		return
+	}
+	end.Partial = record.Rollup{}
+	if whole(&block) {
+		end.Number, end.Hash = block.Header.Number, block.Header.Hash()
+		m.Open.Rollups, m.Hashes = append(m.Open.Rollups, block), m.Hashes+uint64(block.Count())
+	}
+}
+
+// whole reports whether a rollup block has the hashes that its header commits to.
+func whole(r *record.Rollup) bool {
+	return len(r.Hashes)%common.HashLength == 0 && r.Count() <= record.MaxHashes && crypto.Keccak256Hash(r.Hashes) == r.Header.TxRoot
+}
+
+func (m *Machine) cut(timeMs uint64) {
+	m.Height, m.TimeMs = m.Height+1, max(m.TimeMs+1, timeMs)
+	cut := &Cut{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open}
+	size := len(m.Open.Statements)
+	m.Open, m.Hashes = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}, 0
+	clear(m.actions)
+	m.keeper.Keep(cut)
+}
+
+// Checkpoint leaves out the record itself, so it is not complete until the keeper has made that durable.
+func (m *Machine) Checkpoint() func(io.Writer) error {
+	s := m.state // Its other slices only grow.
+	s.Chains = slices.Clone(s.Chains)
+	return func(w io.Writer) error {
+		if err := m.keeper.Secure(s.Height); err != nil {
+			return err
+		}
+		return rlp.Encode(w, &s)
+	}
+}
+
+// Restore reads what Checkpoint wrote.
+func (m *Machine) Restore(r *bufio.Reader) (install func(), err error) {
+	var s state
+	if err := rlp.Decode(r, &s); err != nil {
+		return nil, fmt.Errorf("settlement's checkpoint: %w", err)
+	}
+	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {
+		return nil, fmt.Errorf("settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it", s.Version, len(s.Chains))
+	}
+	return func() {
+		m.state = s
+		clear(m.actions)
+		for _, action := range s.Open.Actions {
+			m.actions[crypto.Keccak256Hash(action)] = true
+		}
+		m.keeper.Skip(s.Height)
+	}, nil
+}

@@ -1,0 +1,96 @@
+package settlement
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/replog"
+)
+
+const (
+	election = time.Second
+	// A member's checkpoints are a few megabytes, so it takes them this much more often than a sequencer does.
+	checkpointRatio = 8
+)
+
+// Run is a settlement member.
+func Run(ctx context.Context, n *node.Node) error {
+	follower, err := oracle.Open(ctx, n.Net, n.DataDir, n.Log)
+	if err != nil {
+		return err
+	}
+	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
+	keeper := newKeeper(n, follower, peers)
+	machine := NewMachine(n.Net.Genesis, keeper)
+	log, err := replog.Open(n, election, n.Net.Tuning.CheckpointMiB<<20/checkpointRatio, machine)
+	if err != nil {
+		return errors.Join(err, follower.Close())
+	}
+	member := NewMember(n.Net.Genesis, n.Net.Names(config.Sequencer), machine, log, n.Mesh)
+
+	n.Leaving = func(time.Time) bool { return log.Retire() }
+	n.Status = func() (bool, map[string]any) {
+		status := follower.Status()
+		status["leader"] = log.Leading()
+		return follower.Ready(), status
+	}
+	desk := &desk{follower: follower, offer: func(offer *protocol.Offer) {
+		n.Post(func(now time.Time) {
+			if leader := log.Leader(); leader == n.Name {
+				member.Receive(now, n.Name, offer)
+			} else if leader != "" {
+				n.Mesh.Send(leader, offer)
+			}
+		})
+	}}
+	methods := follower.Methods()
+	maps.Copy(methods, desk.methods())
+	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))
+	follower.ServeFeed(n.Mux)
+	follower.Measure(n.Metrics)
+	offerTransfers(n, follower)
+	return follower.Beside(ctx, n, gate{member, follower}, keeper.run)
+}
+
+// A gate lets the follower answer exactly while the member is ready.
+type gate struct {
+	*Member
+	follower *oracle.Follower
+}
+
+func (g gate) Flush(now time.Time) {
+	g.Member.Flush(now)
+	g.follower.SetReady(g.Ready())
+}
+
+func offerTransfers(n *node.Node, follower *oracle.Follower) {
+	n.Mesh.Offer(feedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
+		var from uint64
+		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {
+			return mesh.ErrForbidden
+		}
+		return follower.Feed(w, from)
+	})
+	n.Mesh.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
+		var span struct{ From, To uint64 }
+		if asker.Role != config.Rollup || rlp.DecodeBytes(argument, &span) != nil {
+			return mesh.ErrForbidden
+		}
+		return follower.Rollups(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, func(r *record.Rollup) error {
+			return rlp.Encode(w, r.Block())
+		})
+	})
+}
