@@ -1,0 +1,145 @@
+package wallet
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+var recipient = common.HexToAddress("0xca201")
+
+// A user has a fresh account, and a wallet that is pointed at Ferrow.
+type user struct {
+	*testing.T
+	url     string
+	key     *ecdsa.PrivateKey
+	address common.Address
+	signer  types.Signer
+}
+
+func newUser(t *testing.T, network *harness.Network) *user {
+	key, err := crypto.GenerateKey()
+	must(t, err)
+	chainID := new(big.Int).SetUint64(network.Config.Genesis.Chains[0].ChainID)
+	return &user{t, network.Gateway(0) + "/chain/ferrow", key, crypto.PubkeyToAddress(key.PublicKey), types.LatestSignerForChainID(chainID)}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (u *user) call(result any, method string, params ...any) error {
+	return jsonrpc.Call(u.Context(), u.url, result, method, params...)
+}
+
+func (u *user) trySend(nonce uint64) (hash common.Hash, err error) {
+	tx := types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{Nonce: nonce, To: &recipient, Value: big.NewInt(1), Gas: 21_000, GasPrice: big.NewInt(1e9)})
+	raw, _ := tx.MarshalBinary()
+	err = u.call(&hash, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	return hash, err
+}
+
+// send sends the transaction with that nonce until it is promised.
+func (u *user) send(nonce uint64) (hash common.Hash) {
+	harness.Eventually(u.T, "the transaction is promised", func() (err error) {
+		hash, err = u.trySend(nonce)
+		return err
+	})
+	return hash
+}
+
+// final returns a transaction's receipt once its block is final.
+func (u *user) final(hash common.Hash) (receipt *types.Receipt) {
+	harness.Eventually(u.T, "the transaction is final", func() error {
+		var final types.Header
+		err := errors.Join(u.call(&receipt, "eth_getTransactionReceipt", hash), u.call(&final, "eth_getBlockByNumber", "finalized", false))
+		if err == nil && (receipt == nil || receipt.BlockNumber.Cmp(final.Number) > 0) {
+			return fmt.Errorf("block %d is final, and the receipt is %+v", final.Number, receipt)
+		}
+		return err
+	})
+	return receipt
+}
+
+func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{})
+	c, err := client.Dial(t.Context(), network.Gateway(0))
+	must(t, err)
+	u := newUser(t, network)
+
+	var hash common.Hash
+	var heal func(context.Context) error
+	harness.Eventually(t, "a promise is made before the sequencers notice the lag", func() error {
+		_, heal, err = network.Inject(t.Context(), devnet.Fault{Do: "lag", Target: "ferrow", Ms: 60_000})
+		must(t, err)
+		if hash, err = u.trySend(0); err != nil {
+			must(t, heal(t.Context()))
+		}
+		return err
+	})
+	first, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, common.Hash{}))
+	must(t, err)
+	if verdict, err := c.WaitVerdict(t.Context(), first); err != nil || verdict.Status != client.Broken {
+		t.Fatalf("the verdict is %+v: %v", verdict, err)
+	}
+	must(t, heal(t.Context()))
+
+	landed := u.final(u.send(0))
+	second, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, first.Promise.Hash()))
+	if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != landed.BlockNumber.Uint64() {
+		t.Fatalf("the transaction landed in block %d, and the salted promise is %+v: %v", landed.BlockNumber, second, err)
+	}
+}
+
+func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{})
+	u := newUser(t, network)
+	var receipts []*types.Receipt
+	for _, fault := range []string{"kill", "rewind", "wipe", "kill", "corrupt"} {
+		if fault == "rewind" {
+			must(t, network.KeepDisks())
+		}
+		receipts = append(receipts, u.final(u.send(uint64(len(receipts)))))
+		_, restart, err := network.Inject(t.Context(), devnet.Fault{Do: fault, Target: "ferrow"})
+		must(t, err)
+		must(t, restart(t.Context()))
+
+		// The chain's first answer must already be right.
+		var nonce hexutil.Uint64
+		harness.Eventually(t, "the chain answers", func() error { return u.call(&nonce, "eth_getTransactionCount", u.address, "finalized") })
+		if int(nonce) != len(receipts) {
+			t.Fatalf("after %s the final nonce is %d, not %d", fault, nonce, len(receipts))
+		}
+		for _, r := range receipts {
+			var block struct {
+				Hash         common.Hash
+				Transactions []common.Hash
+			}
+			must(t, u.call(&block, "eth_getBlockByNumber", (*hexutil.Big)(r.BlockNumber), false))
+			if block.Hash != r.BlockHash || !slices.Equal(block.Transactions, []common.Hash{r.TxHash}) {
+				t.Fatalf("after %s block %d is %+v, and was %s with %s", fault, r.BlockNumber, block, r.BlockHash, r.TxHash)
+			}
+		}
+	}
+	u.final(u.send(uint64(len(receipts))))
+}

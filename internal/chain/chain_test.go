@@ -1,0 +1,284 @@
+package chain
+
+import (
+	"bufio"
+	"bytes"
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+	"pgregory.net/rapid"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+func TestALegThatFailsLeavesItsPositionVoidAndChangesNothing(t *testing.T) {
+	highS := alice.pay(0)
+	highS[len(highS)-32] = 0xf0
+	for name, bad := range map[string][]byte{
+		"nonce gap":   alice.pay(1),
+		"spent nonce": bob.pay(0, func(tx *types.DynamicFeeTx) { tx.Value.SetInt64(8) }),
+		"overspend":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Value = config.Ether(1000).ToBig() }),
+		"other chain": alice.pay(0, func(tx *types.DynamicFeeTx) { tx.ChainID.SetInt64(1) }),
+		"low fee":     alice.pay(0, func(tx *types.DynamicFeeTx) { tx.GasFeeCap, tx.GasTipCap = big.NewInt(1), big.NewInt(1) }),
+		"low gas":     alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- }),
+		"block gas":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas = 179_001 }),
+		"block bytes": alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas, tx.Data = 30_000, make([]byte, 1900) }),
+		"signature":   highS,
+		"garbage":     {1, 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReadyRig(t)
+			r.genesis.Chains[0].GasLimit = 200_000
+			r.legs(1, 0, bob.pay(0), bad, alice.pay(0))
+			b := r.seal()
+			wantHashes(t, b.Hashes, bob.pay(0), nil, alice.pay(0))
+
+			table := accounts.New(r.genesis.InitialBalance)
+			for _, from := range []common.Address{bob.address, alice.address} {
+				table.Transfer(from, carol, uint256.NewInt(fee+7), uint256.NewInt(7))
+			}
+			want(t, "digest", b.Header.StateDigest, table.Digest())
+			want(t, "gas", b.Header.GasUsed, 42_000)
+		})
+	}
+}
+
+func TestEachPositionIsTakenOnce(t *testing.T) {
+	r := newReadyRig(t)
+	r.legs(1, 0, alice.pay(0))
+	r.legs(1, 0, alice.pay(0), alice.pay(1)) // overlaps
+	r.legs(1, 1, bob.pay(0), bob.pay(1))     // contradicts position 1
+	r.legs(1, 3, bob.pay(0))                 // leaves a hole
+	r.legs(1000, 0, bob.pay(0))              // would close every block for half an hour
+	r.legs(2, 0, alice.pay(2))
+	r.legs(1, 2, bob.pay(0)) // the stream has left block 1
+	wantHashes(t, r.seal().Hashes, alice.pay(0), alice.pay(1))
+	wantHashes(t, r.seal().Hashes, alice.pay(2))
+	want(t, "counts", r.Counts, Counts{Executed: 3, Repeated: 1, Rejected: 5, Pulls: 1})
+}
+
+func TestALateLegIsDroppedAndTheSendersNextIsVoid(t *testing.T) {
+	r := newReadyRig(t)
+	wantHashes(t, r.seal().Hashes)
+	r.legs(1, 0, alice.pay(0))
+	r.legs(2, 0, alice.pay(1), bob.pay(0))
+	wantHashes(t, r.seal().Hashes, nil, bob.pay(0))
+}
+
+func TestAPongWaitsForItsMark(t *testing.T) {
+	r := newReadyRig(t)
+	r.ping("a", protocol.Cursor{Block: 2, Count: 1})
+	r.legs(1, 0, alice.pay(0), alice.pay(1))
+	_, pongs := drain[protocol.Pong](r)
+	want(t, "early pongs", len(pongs), 0)
+	r.legs(2, 0, alice.pay(2))
+	to, pongs := drain[protocol.Pong](r)
+	if len(to) != 1 || to[0] != "a" || pongs[0].Sequence != 200 || !slices.Equal(pongs[0].Held, []protocol.Cursor{{Block: 1, Count: 2}, {Block: 2, Count: 1}}) {
+		t.Fatalf("got %v to %v", pongs, to)
+	}
+}
+
+func TestTheChainChangesItsSource(t *testing.T) {
+	ahead := protocol.Cursor{Block: 1, Count: 1}
+	for name, c := range map[string]struct {
+		story func(*rig)
+		pulls string
+	}{
+		"not when idle":     {func(r *rig) { r.run(time.Second) }, ""},
+		"not at once":       {func(r *rig) { r.pingAll(ahead); r.run(patience - tick) }, ""},
+		"when left behind":  {func(r *rig) { r.pingAll(ahead); r.run(patience + tick) }, "stop b, pull c"},
+		"to whoever has it": {func(r *rig) { r.ping("a", ahead); r.run(patience + tick) }, "stop b, pull a"},
+		"on a hangup":       {func(r *rig) { r.deliver("b", &protocol.Hangup{}); r.run(tick) }, "pull c"},
+		"on a gap":          {func(r *rig) { r.run(patience); r.deliver("b", &protocol.Legs{After: ahead}) }, "pull b"},
+		"not for a stray":   {func(r *rig) { r.deliver("c", &protocol.Legs{}); r.deliver("c", &protocol.Legs{}) }, "stop c"},
+		"away from a leader": {func(r *rig) {
+			r.run(leaderStay)
+			r.deliver("b", &protocol.Ping{Leading: true})
+			r.ping("c", protocol.Cursor{}) // may be cut off from its leader
+			want(r.t, "pulls", r.pulls(), "")
+			r.ping("c", ahead)
+		}, "stop b, pull c"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReadyRig(t)
+			c.story(r)
+			want(t, "pulls", r.pulls(), c.pulls)
+		})
+	}
+}
+
+func TestASlowAnswerToAPullBringsNoStorm(t *testing.T) {
+	r := newReadyRig(t)
+	for range 4 * time.Second / (25 * time.Millisecond) {
+		r.pingAll(protocol.Cursor{Block: 9, Count: 1})
+		r.run(25 * time.Millisecond)
+	}
+	if r.Counts.Pulls < 4 || r.Counts.Pulls > 10 {
+		t.Fatalf("%d pulls in 4 s", r.Counts.Pulls)
+	}
+}
+
+func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
+	r := newReadyRig(t)
+	r.now = r.now.Add(3 * slot)
+	r.run(tick)
+	r.deliver("a", &protocol.Ping{SentMs: uint64(genesisTime.UnixMilli()) + 100}) // lay in the socket
+	r.run(tick)
+	r.ping("a", protocol.Cursor{Block: 1, Count: 1})
+	r.run(tick)
+	want(t, "sealed", r.sealed(), 0)
+	r.legs(1, 0, alice.pay(0))
+	r.run(tick)
+	want(t, "sealed", r.sealed(), 3)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+}
+
+func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) {
+	const overdue = 10_000
+	r := newRig(t)
+	r.now = r.now.Add(overdue * slot)
+	r.run(2 * catchUpLimit)
+	want(t, "sealed before any View", r.sealed(), 0)
+	r.view(0, 0)
+	r.run(catchUpLimit + tick)
+	_, posts := drain[protocol.Post](r)
+	want(t, "posts before the sync", len(posts), 0)
+	r.synced()
+	for next := uint64(1); next <= overdue; {
+		r.run(tick)
+		_, posts := drain[protocol.Post](r)
+		want(t, "posts", len(posts), 1)
+		want(t, "first block", posts[0].Blocks[0].Header.Number, next)
+		next += uint64(len(posts[0].Blocks))
+		r.view(0, next-1)
+	}
+}
+
+func TestABlockIsPostedUntilSettlementHasIt(t *testing.T) {
+	r := newReadyRig(t)
+	r.seal()
+	r.run(repostAfter + 2*tick)
+	_, posts := drain[protocol.Post](r)
+	want(t, "posts", len(posts), 2)
+	r.view(0, 1)
+	r.run(repostAfter + tick)
+	_, posts = drain[protocol.Post](r)
+	want(t, "posts once accepted", len(posts), 0)
+	r.view(0, 0) // settlement's new leader never had it
+	r.run(tick)
+	_, posts = drain[protocol.Post](r)
+	want(t, "posts once lost", len(posts), 1)
+}
+
+func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
+	earlier := newReadyRig(t)
+	earlier.legs(1, 0, alice.pay(0))
+	first, second := earlier.seal(), earlier.seal()
+
+	r := newRig(t)
+	r.now = earlier.now
+	r.pingAll(protocol.Cursor{})
+	r.view(0, 1)
+	r.run(2 * catchUpLimit)
+	r.foreignView(1, first.hash, 2)
+	_, pongs := drain[protocol.Pong](r)
+	if r.State() != nil || r.sealed() > 0 || len(pongs) > 0 || r.target != nil {
+		t.Fatal("the chain acted while a block of its earlier life was not yet final")
+	}
+	r.foreignView(2, second.hash, 2)
+	want(t, "target", *r.target, Target{Number: 2, Hash: second.hash, Member: "l1", Sequencer: "b"})
+
+	finalState := bytes.NewBuffer(make([]byte, 8))
+	earlier.state.accounts.Snapshot().Write(finalState)
+	forged := second.Header
+	forged.StateDigest[0]++
+	if _, err := Adopt(r.genesis, 0, forged, bufio.NewReader(bytes.NewReader(finalState.Bytes()))); err == nil {
+		t.Fatal("adopted accounts with another digest")
+	}
+	state, err := Adopt(r.genesis, 0, second.Header, bufio.NewReader(finalState))
+	want(t, "error", err, nil)
+	r.rebuilt(state)
+	r.foreignView(2, second.hash, 2)
+	r.legs(3, 0, alice.pay(1))
+	earlier.legs(3, 0, alice.pay(1))
+	want(t, "the next block", r.seal().hash, earlier.seal().hash)
+}
+
+func TestAContradictedChainAnswersNothingUntilARebuildSucceeds(t *testing.T) {
+	r := newReadyRig(t)
+	own := r.seal()
+	r.foreignView(1, common.Hash{1}, 1)
+	want(t, "pulls", r.pulls(), "stop b")
+	r.rebuilt(nil)
+	r.target = nil
+	r.foreignView(0, own.Header.ParentHash, 1) // an older View, which the discarded state would agree with
+	r.run(2 * slot)
+	if r.State() != nil || r.Ready() || r.sealed() != 1 {
+		t.Fatal("the chain went on from a block that lost")
+	}
+	r.foreignView(1, common.Hash{1}, 1)
+	want(t, "asked again", r.target != nil, true)
+}
+
+func TestARestartFromAnyCheckpointGivesTheSameState(t *testing.T) {
+	var txs [][]byte
+	for nonce := range uint64(12) {
+		txs = append(txs, alice.pay(nonce))
+	}
+	rapid.Check(t, func(rt *rapid.T) {
+		r := newReadyRig(t)
+		var checkpoint []byte
+		var applied uint64
+		rt.Repeat(map[string]func(*rapid.T){
+			"legs": func(rt *rapid.T) {
+				at := r.state.Cursor()
+				if skip := rapid.Uint64Range(0, 2).Draw(rt, "skip"); skip > 0 {
+					at = protocol.Cursor{Block: at.Block + skip}
+				}
+				nonce := min(r.state.accounts.Get(alice.address).Nonce, 10)
+				r.legs(at.Block, at.Count, txs[nonce+rapid.Uint64Range(0, 1).Draw(rt, "gap")], txs[nonce+1])
+			},
+			"seal":  func(*rapid.T) { r.state.seal(r.Append) },
+			"final": func(rt *rapid.T) { r.state.finalize(rapid.Uint64Range(r.state.final, r.sealed()).Draw(rt, "final")) },
+			"checkpoint": func(*rapid.T) {
+				var out bytes.Buffer
+				r.state.Checkpoint(r.Next()).Write(&out)
+				checkpoint, applied = out.Bytes(), r.Next()
+			},
+		})
+		s, err := r.restore(checkpoint)
+		if err != nil {
+			rt.Fatal(err)
+		}
+		if s.head().hash != r.state.head().hash || s.accounts.Digest() != r.state.accounts.Digest() || s.Cursor() != r.state.Cursor() ||
+			!slices.Equal(s.held(r.state.final), r.state.held(r.state.final)) ||
+			s.accountAt(carol, r.state.final)() != r.state.accountAt(carol, r.state.final)() {
+			rt.Fatal("the restored state differs")
+		}
+		if applied > 0 {
+			r.records = r.records[:applied-1]
+			if _, err := r.restore(checkpoint); err == nil {
+				rt.Fatal("restored from a log that ends before its checkpoint")
+			}
+		}
+	})
+}
+
+func FuzzRestore(f *testing.F) {
+	r := newReadyRig(f)
+	r.legs(1, 0, alice.pay(0), alice.pay(5))
+	r.seal()
+	f.Add(r.records[0], r.records[1])
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		r := newRig(t)
+		r.records = [][]byte{first, second}
+		r.restore(nil) // must not panic
+	})
+}

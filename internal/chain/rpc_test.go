@@ -1,0 +1,149 @@
+package chain
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+// served is a rig whose records are copied to a real log before each call.
+type served struct {
+	*rig
+	api *api
+	url string
+}
+
+func serve(t *testing.T, r *rig) *served {
+	log, err := disk.Open(t.TempDir(), disk.Options{SegmentBytes: 1})
+	want(t, "error", err, nil)
+	t.Cleanup(func() { log.Close() })
+	a := &api{rules: r.state.rules(), history: newHistory(log, r.genesis, 0), chain: r.Chain, onLoop: func(_ context.Context, f func()) error {
+		f()
+		return nil
+	}}
+	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
+	t.Cleanup(server.Close)
+	return &served{r, a, server.URL}
+}
+
+func (s *served) flush() {
+	for _, record := range s.records[s.api.history.log.Next():] {
+		want(s.t, "error", s.api.history.log.Append(record), nil)
+	}
+}
+
+func call[T any](s *served, method string, params ...any) (result T) {
+	s.t.Helper()
+	s.flush()
+	want(s.t, method, jsonrpc.Call(s.t.Context(), s.url, &result, method, params...), nil)
+	return result
+}
+
+func (s *served) wantRefusal(reason refusal.Reason, method string, params ...any) {
+	s.t.Helper()
+	s.flush()
+	if err := jsonrpc.Call(s.t.Context(), s.url, nil, method, params...); !errors.Is(err, reason) {
+		s.t.Fatalf("%s: got %v, want %s", method, err, reason.String())
+	}
+}
+
+type hashedBlock struct {
+	Number       hexutil.Uint64
+	Hash         common.Hash
+	Transactions []common.Hash
+}
+
+func TestASuspectChainAnswersNoRead(t *testing.T) {
+	s := serve(t, newRig(t))
+	s.wantRefusal(refusal.Unavailable, "eth_blockNumber")
+	s.wantRefusal(refusal.Unavailable, "eth_getBalance", carol, "latest")
+	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", common.Hash{})
+}
+
+func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	for nonce := range uint64(4) {
+		s.legs(nonce+1, 0, alice.pay(nonce))
+	}
+	s.seal()
+	s.seal()
+	s.view(1, 2)
+	s.run(slot) // Block 3 is sealed but not durable, and block 4 is open.
+	for tag, number := range map[string]int64{"earliest": 0, "finalized": 1, "safe": 1, "latest": 2, "pending": 2, "0x1": 1} {
+		want(t, tag, call[hashedBlock](s, "eth_getBlockByNumber", tag, false).Number, hexutil.Uint64(number))
+		want(t, tag, call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, tag), hexutil.Uint64(number))
+		for address, change := range map[common.Address]int64{carol: 7, alice.address: -fee - 7} {
+			balance := new(big.Int).Add(config.Ether(1000).ToBig(), big.NewInt(number*change))
+			want(t, tag, call[string](s, "eth_getBalance", address, tag), hexutil.EncodeBig(balance))
+		}
+	}
+	want(t, "a block that is not durable", call[*hashedBlock](s, "eth_getBlockByNumber", "0x3", false), nil)
+	want(t, "its receipt", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2))), nil)
+	s.synced()
+	want(t, "then", call[types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2))).BlockNumber.Int64(), 3)
+}
+
+func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	signer, price := types.LatestSignerForChainID(new(big.Int).SetUint64(s.api.rules.ChainID)), big.NewInt(1e9)
+	list := types.AccessList{{Address: carol, StorageKeys: []common.Hash{{1}}}}
+	gas := uint64(call[hexutil.Uint64](s, "eth_estimateGas", object{"to": carol, "input": "0x0001", "accessList": list}, "latest"))
+	want(t, "estimate", gas, 21_000+4+16+2400+1900)
+	legacy, _ := types.MustSignNewTx(bob.key, signer, &types.LegacyTx{Gas: 53_000, GasPrice: price}).MarshalBinary()
+	listed, _ := types.MustSignNewTx(bob.key, signer, &types.AccessListTx{Nonce: 1, To: &carol, Gas: gas, GasPrice: price, Data: []byte{0, 1}, AccessList: list}).MarshalBinary()
+	s.legs(1, 0, alice.pay(0), alice.pay(9))
+	s.legs(1, 2, legacy, listed)
+	b := s.seal()
+
+	wantHashes(t, call[hashedBlock](s, "eth_getBlockByHash", b.hash, false).Transactions, alice.pay(0), nil, legacy, listed)
+	want(t, "gas", call[types.Header](s, "eth_getBlockByNumber", "latest", false).GasUsed, 74_000+gas)
+	full := call[struct{ Transactions []*types.Transaction }](s, "eth_getBlockByNumber", "latest", true).Transactions
+	want(t, "transactions", len(full), 3)
+	for i, raw := range [][]byte{alice.pay(0), legacy, listed} {
+		want(t, "in the block", full[i].Hash(), hashOf(raw))
+		want(t, "by hash", call[*types.Transaction](s, "eth_getTransactionByHash", hashOf(raw)).Hash(), hashOf(raw))
+	}
+	r := call[types.Receipt](s, "eth_getTransactionReceipt", hashOf(listed))
+	want(t, "receipt", fmt.Sprint(r.TransactionIndex, r.GasUsed, r.CumulativeGasUsed, r.Status, r.BlockHash), fmt.Sprint(3, gas, 74_000+gas, 1, b.hash))
+	want(t, "void", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(9))), nil)
+	want(t, "a block's hash", call[*types.Receipt](s, "eth_getTransactionReceipt", b.hash), nil)
+	want(t, "fees", string(call[json.RawMessage](s, "eth_feeHistory", 1, "0x0", []int{50})),
+		`{"oldestBlock":"0x0","baseFeePerGas":["0x5f5e100","0x5f5e100"],"gasUsedRatio":[0],"reward":[["0x0"]]}`)
+}
+
+func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.legs(1, 1, alice.pay(1))
+	s.legs(3, 0, alice.pay(2)) // on disk before the seals of blocks 1 and 2
+	for range 4 {
+		s.seal()
+	}
+	s.flush()
+	h := s.api.history
+	h.checkpointed(3)
+	want(t, "error", h.tidy(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Hour}), nil)
+	want(t, "within both bounds, the first record", h.log.First(), 0)
+	want(t, "error", h.tidy(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Millisecond}), nil)
+	want(t, "the first record", h.log.First(), 2)
+	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x2", false)
+	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Transactions, alice.pay(2))
+
+	s.api.history = newHistory(h.log, s.genesis, 0) // A restart finds the seal of block 1 without its legs.
+	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x1", false)
+	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "0x3", false).Transactions, alice.pay(2))
+}
