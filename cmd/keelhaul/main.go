@@ -16,7 +16,12 @@ type cli struct {
 	Up    upCmd    `cmd:"" group:"Try it" help:"Make or resume a local network, and run it until interrupted."`
 	Fault faultCmd `cmd:"" group:"Try it" help:"Apply a fault to a local network, and undo it."`
 
-	Init initCmd `cmd:"" group:"Run it on any hosts" help:"Make the configuration and keys of a network."`
+	Init       initCmd `cmd:"" group:"Run it on any hosts" help:"Make the configuration and keys of a network."`
+	Gateway    nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a gateway, which serves clients."`
+	Sequencer  nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a replica of the sequencer, which makes the promises."`
+	Chain      nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a rollup chain."`
+	Settlement nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a member of settlement, which keeps the record."`
+	Oracle     nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run an oracle, which judges the record."`
 }
 
 func main() {

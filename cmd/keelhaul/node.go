@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/sequencer"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+)
+
+var roles = map[config.Role]func(context.Context, *node.Node) error{
+	config.Gateway:    gateway.Run,
+	config.Sequencer:  sequencer.Run,
+	config.Rollup:     chain.Run,
+	config.Settlement: settlement.Run,
+	config.Oracle:     oracle.Run,
+}
+
+// nodeCmd is five commands, each named after a role.
+type nodeCmd struct {
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init made."`
+	Name   string `required:"" help:"The node's name in network.toml."`
+	Data   string `required:"" type:"path" placeholder:"DIR" help:"Where the node keeps its state. It is made if it is missing."`
+}
+
+func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
+	role := config.Role(command.Command())
+	n, err := node.Open(c.Config, c.Name, c.Data, role)
+	if err != nil {
+		return err
+	}
+	return roles[role](ctx, n)
+}
