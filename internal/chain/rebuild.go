@@ -18,14 +18,14 @@ import (
 const rebuildRest = 250 * time.Millisecond
 
 func (d *diskStore) Rebuild(target Target, done func(*State)) {
-	d.chores <- func(ctx context.Context) {
+	d.chores <- func(ctx context.Context) error {
 		started := time.Now()
 		state, err := d.rebuild(ctx, target)
 		if err != nil {
 			d.node.Log.Warn("cannot rebuild yet", "block", target.Number, "error", err)
 			time.Sleep(rebuildRest)
 			d.node.Post(func(time.Time) { done(nil) })
-			return
+			return nil
 		}
 		d.node.Log.Info("rebuilt", "block", target.Number, "took", time.Since(started))
 		d.node.Post(func(time.Time) {
@@ -33,6 +33,7 @@ func (d *diskStore) Rebuild(target Target, done func(*State)) {
 			d.noteCheckpoint(target.Number)
 			done(state)
 		})
+		return nil
 	}
 }
 

@@ -23,8 +23,10 @@ const (
 	minCheckpointBytes = 4 << 20
 )
 
-// diskStore is the Store of a real node. Only Append runs on the event loop: one goroutine syncs, and another does
-// the long chores, which are checkpoints and rebuilds.
+const tidyEvery = 250 * time.Millisecond
+
+// diskStore is the Store of a real node. The event loop only appends. One goroutine syncs, one indexes and prunes,
+// and one does the long chores, which are checkpoints and rebuilds.
 type diskStore struct {
 	node    *node.Node
 	chain   int
@@ -33,7 +35,7 @@ type diskStore struct {
 
 	waiting atomic.Pointer[func()] // for the next sync
 	wake    chan struct{}
-	chores  chan func(context.Context) // at most one checkpoint and one rebuild
+	chores  chan func(context.Context) error // at most one checkpoint and one rebuild
 
 	// These belong to the event loop.
 	failed         bool // an Append has; nothing after it may count as durable
@@ -52,7 +54,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	d := &diskStore{
 		node: n, chain: chain, log: log, history: newHistory(log, n.Net.Genesis, chain),
-		wake: make(chan struct{}, 1), chores: make(chan func(context.Context), 2),
+		wake: make(chan struct{}, 1), chores: make(chan func(context.Context) error, 2),
 	}
 	var state *State
 	err = disk.ReadFile(d.checkpointPath(), func(in *bufio.Reader) (err error) {
@@ -90,16 +92,13 @@ func (d *diskStore) erase() error {
 func (d *diskStore) start() (stop func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
-	workers.Go(func() { d.check(d.syncAll(ctx)) })
+	ticker := time.NewTicker(tidyEvery)
+	workers.Go(func() { d.check(each(ctx, d.wake, func(struct{}) error { return d.sync() })) })
 	workers.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case chore := <-d.chores:
-				chore(ctx)
-			}
-		}
+		d.check(each(ctx, ticker.C, func(now time.Time) error { return d.history.tidy(now, &d.node.Net.Tuning) }))
+	})
+	workers.Go(func() {
+		d.check(each(ctx, d.chores, func(chore func(context.Context) error) error { return chore(ctx) }))
 	})
 	return func() error {
 		cancel()
@@ -108,23 +107,30 @@ func (d *diskStore) start() (stop func() error) {
 	}
 }
 
-func (d *diskStore) syncAll(ctx context.Context) error {
+// each handles what comes, until ctx ends or the disk fails.
+func each[T any](ctx context.Context, events <-chan T, handle func(T) error) error {
 	for {
-		if err := d.history.tidy(time.Now(), &d.node.Net.Tuning); err != nil {
-			return err
-		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-d.wake:
-		}
-		if done := d.waiting.Swap(nil); done != nil {
-			if err := d.log.Sync(); err != nil {
+		case event := <-events:
+			if err := handle(event); err != nil {
 				return err
 			}
-			d.node.Post(func(time.Time) { (*done)() })
 		}
 	}
+}
+
+func (d *diskStore) sync() error {
+	done := d.waiting.Swap(nil)
+	if done == nil {
+		return nil
+	}
+	if err := d.log.Sync(); err != nil {
+		return err
+	}
+	d.node.Post(func(time.Time) { (*done)() })
+	return nil
 }
 
 // check stops the node if the disk has failed.
@@ -163,13 +169,15 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	}
 	checkpoint := s.Checkpoint(d.log.Next())
 	d.checkpointing, d.grown = true, 0
-	d.chores <- func(context.Context) {
-		if d.check(d.write(checkpoint)) {
-			d.node.Post(func(time.Time) {
-				d.checkpointing = false
-				d.noteCheckpoint(checkpoint.Final.Number)
-			})
+	d.chores <- func(context.Context) error {
+		if err := d.write(checkpoint); err != nil {
+			return err
 		}
+		d.node.Post(func(time.Time) {
+			d.checkpointing = false
+			d.noteCheckpoint(checkpoint.Final.Number)
+		})
+		return nil
 	}
 }
 
