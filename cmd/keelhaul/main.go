@@ -22,6 +22,10 @@ type cli struct {
 	Chain      nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a rollup chain."`
 	Settlement nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a member of settlement, which keeps the record."`
 	Oracle     nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run an oracle, which judges the record."`
+
+	Collateral collateralCmd `cmd:"" group:"The game" help:"Show or move the operator's collateral, and change its signers."`
+	Replay     replayCmd     `cmd:"" group:"The game" help:"Judge a stopped network's settlement record afresh."`
+	Archive    archiveCmd    `cmd:"" group:"The game" help:"Export the settlement record as immutable, checksummed files."`
 }
 
 func main() {

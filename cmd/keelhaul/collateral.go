@@ -1,0 +1,181 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+type collateralCmd struct {
+	Show         showCollateralCmd `cmd:"" help:"Show the escrow, the bond and the signers."`
+	Deposit      depositCmd        `cmd:"" help:"Pay any debts, and add the rest to the escrow or the bond."`
+	Withdraw     withdrawCmd       `cmd:"" help:"Announce a withdrawal from the escrow. It leaves when the last claim window behind it has closed."`
+	AddSigner    addSignerCmd      `cmd:"" help:"Register a key that signs receipts."`
+	RetireSigner retireSignerCmd   `cmd:"" help:"Retire a key that no sequencer uses any more. Its receipts so far stay good."`
+}
+
+type showCollateralCmd struct{ settlementFlags }
+
+func (c *showCollateralCmd) Run(ctx context.Context) error {
+	s, err := c.connect()
+	if err != nil {
+		return err
+	}
+	return s.show(ctx)
+}
+
+type depositCmd struct {
+	moveFlags
+	Ether etherAmount `arg:"" help:"How much, such as 2.5."`
+	Bond  bool        `help:"Add to the bond."`
+}
+
+func (c *depositCmd) Run(ctx context.Context) error {
+	move := &record.Move{Kind: record.DepositEscrow, Amount: c.Ether.wei}
+	if c.Bond {
+		move.Kind = record.DepositBond
+	}
+	return c.send(ctx, move)
+}
+
+type withdrawCmd struct {
+	moveFlags
+	Ether etherAmount `arg:"" help:"How much, such as 2.5."`
+}
+
+func (c *withdrawCmd) Run(ctx context.Context) error {
+	return c.send(ctx, &record.Move{Kind: record.Withdraw, Amount: c.Ether.wei})
+}
+
+type addSignerCmd struct {
+	moveFlags
+	Address common.Address `arg:"" help:"The key's address."`
+}
+
+func (c *addSignerCmd) Run(ctx context.Context) error {
+	return c.send(ctx, &record.Move{Kind: record.AddSigner, Signer: c.Address})
+}
+
+type retireSignerCmd addSignerCmd
+
+func (c *retireSignerCmd) Run(ctx context.Context) error {
+	return c.send(ctx, &record.Move{Kind: record.RetireSigner, Signer: c.Address})
+}
+
+type settlementFlags struct {
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The network's configuration directory."`
+}
+
+type moveFlags struct {
+	settlementFlags
+	Nonce *uint64 `placeholder:"N" help:"Repeat the move that had this nonce. It takes effect at most once."`
+}
+
+// send signs a move with the operator's key, and waits until it is in the record.
+func (f *moveFlags) send(ctx context.Context, move *record.Move) error {
+	s, err := f.connect()
+	if err != nil {
+		return err
+	}
+	key, err := s.SigningKey(config.OperatorName)
+	if err != nil {
+		return err
+	}
+	var before collateral
+	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
+		return err
+	}
+	if move.Nonce = uint64(before.OperatorNonce); f.Nonce != nil {
+		move.Nonce = *f.Nonce
+	}
+	if err := move.Sign(s.Genesis.Hash(), key); err != nil {
+		return err
+	}
+	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{Move: move}).Encode()))
+	if err != nil && jsonrpc.Inconclusive(err) {
+		return fmt.Errorf("%w\nThe move may still take effect. To be sure that it does so once, repeat this command with --nonce %d", err, move.Nonce)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Move %d is in the record.\n", move.Nonce)
+	if move.Kind == record.Withdraw {
+		fmt.Printf("The amount stays liable for %d settlement blocks.\n", oracle.Horizon(s.Genesis))
+	}
+	return s.show(ctx)
+}
+
+// settlementClient calls whichever settlement member answers.
+type settlementClient struct {
+	*config.Network
+	members *jsonrpc.Group
+}
+
+func (f *settlementFlags) connect() (*settlementClient, error) {
+	network, err := config.Load(f.Config)
+	if err != nil {
+		return nil, err
+	}
+	var urls []string
+	for _, member := range network.Of(config.Settlement) {
+		urls = append(urls, member.URL())
+	}
+	return &settlementClient{network, jsonrpc.NewGroup(3*time.Second, urls...)}, nil
+}
+
+func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	return s.members.Call(ctx, result, method, params...)
+}
+
+type collateral struct {
+	Escrow, Reserved, Withdrawing, Bond, Burned, Debt hexutil.Big
+	OperatorNonce, SettlementBlock                    hexutil.Uint64
+}
+
+func (s *settlementClient) show(ctx context.Context) error {
+	var c collateral
+	var signers []common.Address
+	if err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners")); err != nil {
+		return err
+	}
+	line := func(name string, wei *hexutil.Big) {
+		ether := new(big.Rat).SetFrac(wei.ToInt(), big.NewInt(params.Ether))
+		digits, _ := ether.FloatPrec()
+		fmt.Printf("%-15s %s ether\n", name, ether.FloatString(digits))
+	}
+	fmt.Printf("At settlement block %d:\n", c.SettlementBlock)
+	line("escrow", &c.Escrow)
+	line("  reserved", &c.Reserved)
+	line("  withdrawing", &c.Withdrawing)
+	line("bond", &c.Bond)
+	line("burned", &c.Burned)
+	line("debt", &c.Debt)
+	for _, signer := range signers {
+		fmt.Printf("%-15s %s\n", "signer", signer)
+	}
+	return nil
+}
+
+type etherAmount struct{ wei uint256.Int }
+
+func (a *etherAmount) UnmarshalText(text []byte) error {
+	amount, ok := new(big.Rat).SetString(string(text))
+	if !ok || amount.Sign() <= 0 || !amount.Mul(amount, big.NewRat(params.Ether, 1)).IsInt() || a.wei.SetFromBig(amount.Num()) {
+		return fmt.Errorf("%q is not an amount of ether; give a number above zero with at most 18 decimals", text)
+	}
+	return nil
+}
