@@ -185,6 +185,16 @@ type Sighting struct {
 // block as 8 big-endian bytes, then an accounts.Snapshot. The chain is the one that asks.
 const FinalState = "final-state"
 
+// LandedTxs names the transfer in which a chain gives a sequencer the end of a sealed block, after an operator's
+// override. The argument is the RLP of a Cursor, and the reply the RLP of a []Landed for the positions after it.
+const LandedTxs = "landed-txs"
+
+// Landed is the transaction at one position. Raw is empty if the position is void.
+type Landed struct {
+	From common.Address
+	Raw  []byte
+}
+
 // Between settlement and the others.
 
 // WantStatements is settlement's leader asking the sequencers, each in turn, for the promise log from a sequence

@@ -100,6 +100,9 @@ func (r *Replica) behind() bool {
 	return r.diskIsSlow() || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
 }
 
+// Current reports whether the replica has caught up, and is keeping up with a leader.
+func (r *Replica) Current() bool { return r.CaughtUp() && !r.behind() && r.silence < 4*r.Election }
+
 func (r *Replica) fit() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
 
 // Retire is for a replica that is about to stop. It keeps trying to hand over, and reports whether the replica can

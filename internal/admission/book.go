@@ -1,0 +1,180 @@
+// Package admission is the book of open promises: the pure state machine that decides, for each request, between
+// a promise and a refusal. It runs on committed entries only, so every sequencer holds the same book, a refusal is
+// as durable as a receipt, and a leader that is deposed has nothing to undo.
+//
+// Invariants:
+//   - A request is admitted whole, or leaves no trace.
+//   - On each chain, (block, position) rises with the sequence number, and no block exceeds its gas or bytes.
+//   - Every open leg would execute if the ones before it land: its nonce is the next, and its debit is covered
+//     by final funds.
+//   - Every promise that may still be judged has its penalty reserved.
+//
+// Work that comes in lumps, such as a block of 30,000 legs becoming final, is spread over the entries that follow.
+// It is paced by their content and never by a clock, so that replicas stay identical.
+package admission
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A request gets the same promise for this long: the documented minute, and the time that an answer may take.
+const rememberMs = 70_000
+
+// Each entry does some steps of the backlog. A request causes about four: its legs become final, its promise is
+// swept, and later forgotten. Twice that pace clears a final block in well under a slot.
+const (
+	choresPerEntry   = 32
+	choresPerRequest = 8
+	choresWhenIdle   = 2048
+)
+
+// A Book holds the promises that are open, and those of the last minute.
+type Book struct {
+	genesis *config.Genesis
+	totals
+	chains     []*chain
+	collateral collateral
+
+	batches  []*Batch // by sequence number
+	swept    int      // the batches before this one have all their penalties released
+	requests map[requestKey]uint64
+
+	request protocol.Request // scratch
+	plan    plan
+}
+
+type totals struct {
+	ClockMs      uint64 // never faster than real time, whatever the leaders' clocks say
+	NextSequence uint64
+	Height       uint64 // of the last settlement view
+	Recorded     uint64
+	Escrow       uint256.Int
+}
+
+// A requestKey is half of a request id, which is as hard to hit and half the memory.
+type requestKey [16]byte
+
+// A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
+type Decision struct {
+	Refusal refusal.Reason
+	Chain   uint8
+	Number  uint64 // the promise's sequence number, or the next nonce
+	Batch   *Batch // that holds the promise
+}
+
+// New returns the book of a network that has made no promises.
+func New(g *config.Genesis) *Book {
+	b := &Book{genesis: g, totals: totals{NextSequence: 1}, requests: map[requestKey]uint64{}}
+	b.collateral.beneficiaries = map[common.Address]uint256.Int{}
+	for i := range g.Chains {
+		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], accounts: accounts.New(g.InitialBalance), senders: map[common.Address]sender{}})
+	}
+	return b
+}
+
+// Apply decides a committed entry of that epoch, and calls decided once for each frame, in order.
+func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
+	b.ClockMs += e.ElapsedMs
+	if e.Override != nil {
+		b.override(e.Override)
+	}
+	for i := range e.Adopted {
+		b.chains[e.Adopted[i].Chain].adopt(&e.Adopted[i])
+	}
+	if e.View != nil {
+		b.settle(e.View)
+	}
+	for i := range e.Gates {
+		b.chains[i].pass(&e.Gates[i])
+	}
+	chores := choresPerEntry
+	if len(e.Frames) == 0 {
+		chores = choresWhenIdle
+	}
+	for _, frame := range e.Frames {
+		decisions := b.decideFrame(epoch, e, frame)
+		chores += choresPerRequest * len(decisions)
+		decided(decisions)
+	}
+	b.doChores(chores)
+}
+
+func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) []Decision {
+	decisions := make([]Decision, 0, len(frame)/400+1)
+	batch := &Batch{Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, statements: b.plan.statements[:0]}
+	for in := (wire.Reader{Rest: frame}); in.More(); {
+		if protocol.ReadRequest(&in, &b.request); in.Err != nil {
+			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
+		} else {
+			decisions = append(decisions, b.decide(e, &b.request, batch))
+		}
+	}
+	if batch.Count() > 0 { // It will be kept for a minute, so it gets a buffer of just its size.
+		b.plan.statements, batch.statements = batch.statements, append([]byte(nil), batch.statements...)
+	}
+	return decisions
+}
+
+func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
+	if r.Ask == protocol.AskNonce {
+		if int(r.Chain) >= len(b.chains) {
+			return Decision{Refusal: refusal.UnknownChain}
+		}
+		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
+	}
+	if sequence, known := b.requests[requestKey(r.ID[:])]; known {
+		return Decision{Number: sequence, Batch: b.batchOf(sequence)}
+	}
+	if r.Ask == protocol.AskReceipt {
+		return Decision{}
+	}
+	if e.Stale {
+		return Decision{Refusal: refusal.Unavailable}
+	}
+	if refused := b.check(e, r); refused.Refusal != refusal.None {
+		return refused
+	}
+	return b.enter(r, batch)
+}
+
+// enter makes the promise that check has planned. It cannot fail.
+func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
+	p := &b.plan.promise
+	p.Sequence, p.RequestID, p.Legs = b.NextSequence, r.ID, p.Legs[:0]
+	b.NextSequence++
+	var last *block
+	var lastSealMs int64
+	for i := range r.Txs {
+		tx, planned := &r.Txs[i], &b.plan.legs[i]
+		c := b.chains[planned.chain]
+		block := c.open(planned.block)
+		p.Legs = append(p.Legs, promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: uint32(len(block.legs)), TxHash: tx.Hash})
+		c.place(block, leg{raw: tx.Raw, from: tx.From, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
+		if sealMs := b.genesis.SealMs(planned.chain, block.Number); sealMs > lastSealMs {
+			last, lastSealMs = block, sealMs
+		}
+	}
+	last.Completes++
+	if batch.Count() == 0 {
+		b.batches = append(b.batches, batch)
+	}
+	batch.add(p)
+	b.requests[requestKey(r.ID[:])] = p.Sequence
+	b.collateral.reserve(b.genesis, p)
+	return Decision{Number: p.Sequence, Batch: batch}
+}
+
+func (b *Book) override(o *Override) {
+	b.NextSequence = max(b.NextSequence, o.NextSequence)
+	for i, c := range b.chains {
+		c.Closed = max(c.Closed, o.Closed[i])
+	}
+}

@@ -1,0 +1,230 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// A chain is the book's part for one rollup: its final accounts, and the promised legs on top of them.
+type chain struct {
+	*config.Chain
+	chainTotals
+	accounts *accounts.Table
+	senders  map[common.Address]sender // those with open legs
+	marked   int                       // how many of them are recovering
+	blocks   []*block                  // those with open legs, in order
+}
+
+type chainTotals struct {
+	First  uint64 // the first block whose cut-off has not passed; it never goes back
+	Final  uint64
+	Closed uint64 // by an override: no promises until this block is final
+	Stuck  uint64 // a final block that has legs which the book lacks, or 0
+}
+
+type sender struct {
+	nonce      uint64 // after its open legs
+	debit      uint256.Int
+	legs       uint32
+	recovering bool // one of them may have missed, and then the later ones will too
+}
+
+type block struct {
+	blockTotals
+	legs       []leg // only ever appended to, so a checkpoint can share it
+	gas, bytes uint64
+	recipients map[common.Address]uint64 // gas; only while the block is the last
+}
+
+type blockTotals struct {
+	Number    uint64
+	Completes uint64 // promises that have no later seal to wait for
+	Doubted   uint32 // how many legs, from the end, have had their senders marked as recovering
+
+	// Once the block is final:
+	Landed uint32
+	Voids  []uint32
+	Closed uint32 // legs that have been applied to the accounts, or dropped
+}
+
+type leg struct {
+	raw      []byte // empty for an adopted void
+	batch    *Batch // nil if adopted, or long since judged
+	sequence uint64
+	from     common.Address
+}
+
+func (c *chain) accepts(gate *Gate) bool {
+	overridden := c.Final < c.Closed || len(c.blocks) > 0 && c.blocks[0].Number <= c.Closed
+	return gate.First > 0 && !overridden && c.Stuck == 0 && len(c.blocks) < protocol.MaxLandings
+}
+
+func (c *chain) nextNonce(address common.Address) uint64 {
+	if s, open := c.senders[address]; open {
+		return s.nonce
+	}
+	return c.accounts.Get(address).Nonce
+}
+
+// tail returns the only block that may take the next leg without a spill. Earlier ones are closed.
+func (c *chain) tail() block {
+	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number >= c.First {
+		return *c.blocks[n-1]
+	}
+	return block{blockTotals: blockTotals{Number: c.First}}
+}
+
+// open returns the block with that number, which must not be before the last.
+func (c *chain) open(number uint64) *block {
+	expected := 0
+	if n := len(c.blocks); n > 0 {
+		last := c.blocks[n-1]
+		if last.Number == number {
+			return last
+		}
+		last.recipients, expected = nil, len(last.legs)
+	}
+	fresh := &block{blockTotals: blockTotals{Number: number}, legs: make([]leg, 0, expected+expected/8), recipients: map[common.Address]uint64{}}
+	c.blocks = append(c.blocks, fresh)
+	return fresh
+}
+
+func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
+	b.legs, b.gas, b.bytes = append(b.legs, l), b.gas+tx.Gas, b.bytes+uint64(len(l.raw))
+	b.recipients[tx.To] += tx.Gas
+	s := c.senders[l.from]
+	s.nonce, s.legs = tx.Nonce+1, s.legs+1
+	s.debit.Add(&s.debit, debit)
+	c.senders[l.from] = s
+}
+
+// read parses a leg again. It was parsed when it was admitted, so only an adopted void fails, and costs nothing.
+func (c *chain) read(l *leg) (tx ethtx.Tx, debit uint256.Int) {
+	if tx.Parse(l.raw) == nil {
+		_, debit = tx.Cost(c.BaseFee)
+	}
+	return tx, debit
+}
+
+// pass takes the leader's word on the chain. A leg that is unacknowledged at its seal stops its sender at once:
+// whoever saw the miss before the book did could otherwise buy promises that are sure to break.
+func (c *chain) pass(gate *Gate) {
+	c.First = max(c.First, gate.First, gate.Due+1, c.Final+1)
+	for _, b := range c.blocks {
+		if b.Number > max(gate.Known, c.Final) && b.Number <= gate.Due {
+			var held uint32
+			if i := slices.IndexFunc(gate.Held, func(h protocol.Cursor) bool { return h.Block == b.Number }); i >= 0 {
+				held = gate.Held[i].Count
+			}
+			c.doubtFrom(b, held)
+		}
+	}
+}
+
+func (c *chain) doubtFrom(b *block, position uint32) {
+	for count := uint32(len(b.legs)); count-b.Doubted > position; b.Doubted++ {
+		c.doubt(b.legs[count-b.Doubted-1].from)
+	}
+}
+
+func (c *chain) doubt(address common.Address) {
+	if s := c.senders[address]; !s.recovering {
+		s.recovering = true
+		c.senders[address] = s
+		c.marked++
+	}
+}
+
+// settle notes which legs of the newly final blocks landed. Closing them is left to the chores.
+func (c *chain) settle(view *protocol.ChainView) {
+	final := view.Final
+	c.Stuck = 0
+	for _, landing := range view.Landings {
+		if landing.Block <= c.Final {
+			continue
+		}
+		b := c.block(landing.Block)
+		if b == nil || int(landing.Count) > len(b.legs) {
+			c.Stuck, final = landing.Block, landing.Block-1
+			break
+		}
+		b.Landed, b.Voids = landing.Count, landing.Voids
+	}
+	for _, b := range c.blocks {
+		if b.Number > c.Final && b.Number <= final {
+			c.doubtFrom(b, b.Landed)
+			for _, position := range b.Voids {
+				c.doubt(b.legs[position].from)
+			}
+		}
+	}
+	c.Final = max(c.Final, final)
+}
+
+func (c *chain) block(number uint64) *block {
+	if i := slices.IndexFunc(c.blocks, func(b *block) bool { return b.Number == number }); i >= 0 {
+		return c.blocks[i]
+	}
+	return nil
+}
+
+func (c *chain) gap() protocol.Cursor {
+	if b := c.block(c.Stuck); b != nil {
+		return protocol.Cursor{Block: c.Stuck, Count: uint32(len(b.legs))}
+	}
+	return protocol.Cursor{Block: c.Stuck}
+}
+
+// adopt adds what the book lacks of the block that it is stuck on. The next view then finds the block complete.
+func (c *chain) adopt(a *Adoption) {
+	if c.Stuck == 0 || a.Known != c.gap() {
+		return
+	}
+	b := c.block(c.Stuck)
+	if b == nil {
+		b = &block{blockTotals: blockTotals{Number: c.Stuck}}
+		c.blocks = append(c.blocks, b)
+		slices.SortFunc(c.blocks, func(x, y *block) int { return cmp.Compare(x.Number, y.Number) })
+	}
+	b.recipients, b.Doubted = map[common.Address]uint64{}, 0
+	for _, landed := range a.Txs {
+		l := leg{raw: landed.Raw, from: landed.From}
+		tx, debit := c.read(&l)
+		c.place(b, l, &tx, &debit)
+	}
+}
+
+// closing reports whether a final block still has open legs.
+func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number <= c.Final }
+
+// closeLeg applies or drops the oldest leg of a final block, and returns it.
+func (c *chain) closeLeg() *leg {
+	b := c.blocks[0]
+	l := &b.legs[b.Closed]
+	tx, debit := c.read(l)
+	if _, void := slices.BinarySearch(b.Voids, b.Closed); b.Closed < b.Landed && !void {
+		c.accounts.Transfer(l.from, tx.To, &debit, &tx.Value)
+	}
+	if s := c.senders[l.from]; s.legs == 1 {
+		delete(c.senders, l.from)
+		if s.recovering {
+			c.marked--
+		}
+	} else {
+		s.legs--
+		s.debit.Sub(&s.debit, &debit)
+		c.senders[l.from] = s
+	}
+	if b.Closed++; int(b.Closed) == len(b.legs) {
+		c.blocks = slices.Delete(c.blocks, 0, 1)
+	}
+	return l
+}

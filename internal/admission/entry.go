@@ -1,0 +1,90 @@
+package admission
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/wire"
+)
+
+// rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
+// new version: a replica that guessed could sign something else than its peers.
+const rulesVersion = 1
+
+// An Entry is one step of the sequencers' log: requests, and all that the leader knew of the world when it ordered
+// them. Nothing else enters a decision.
+type Entry struct {
+	ElapsedMs uint64 // on the leader's monotonic clock since its last entry
+	Stale     bool   // the view of settlement is too old to set deadlines by
+	Gates     []Gate // by chain
+
+	View     *protocol.View `rlp:"nil"`
+	Override *Override      `rlp:"nil"`
+	Adopted  []Adoption
+
+	Frames [][]byte `rlp:"-"` // each a run of protocol.AppendRequest, and the source of one batch
+}
+
+// A Gate is the leader's judgement of one chain.
+type Gate struct {
+	First      uint64 // the first block whose cut-off has not passed; 0 if the chain gets no promises
+	SealHeight uint64 // the settlement height expected when First seals
+
+	// The blocks after Known, up to Due, have reached their seal. Held says how many of their legs the chain has
+	// acknowledged; it leaves out the blocks with none.
+	Known, Due uint64
+	Held       []protocol.Cursor
+}
+
+// An Override is an operator's decision to go on although promises may have been lost. It steps over every
+// sequence number and block that they could have used.
+type Override struct {
+	NextSequence uint64
+	Closed       []uint64 // by chain, the last block to leave alone
+}
+
+// An Adoption enters the transactions of lost promises that landed anyway, so that the accounts stay right.
+type Adoption struct {
+	Gap
+	Txs []protocol.Landed
+}
+
+// A Gap is the end of a final block that the book does not know: the positions from Known on.
+type Gap struct {
+	Chain uint8
+	Known protocol.Cursor
+}
+
+// Encode returns the entry's bytes for the log.
+func (e *Entry) Encode() []byte {
+	header, err := rlp.EncodeToBytes(e)
+	if err != nil {
+		panic(err) // a field of a type that RLP lacks
+	}
+	size := len(header) + 16
+	for _, frame := range e.Frames {
+		size += len(frame) + 4
+	}
+	b := wire.AppendBytes(append(make([]byte, 0, size), rulesVersion), header)
+	for _, frame := range e.Frames {
+		b = wire.AppendBytes(b, frame)
+	}
+	return b
+}
+
+// DecodeEntry reads what Encode wrote. The frames point into data.
+func DecodeEntry(data []byte) (*Entry, error) {
+	in, e := wire.Reader{Rest: data}, new(Entry)
+	if version := in.Uint(); version != rulesVersion {
+		return nil, fmt.Errorf("the log has an entry under rules %d, and this version knows %d; upgrade it", version, rulesVersion)
+	}
+	if err := rlp.DecodeBytes(in.Bytes(), e); err != nil {
+		return nil, err
+	}
+	for in.More() {
+		e.Frames = append(e.Frames, in.Bytes())
+	}
+	return e, in.Err
+}

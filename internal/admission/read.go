@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// Nothing in this file changes the book.
+
+// Busy reports whether there are chores to do, which only entries make happen.
+func (b *Book) Busy() bool {
+	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable() || b.forgettable()
+}
+
+// Final returns a chain's last final block.
+func (b *Book) Final(chain int) uint64 { return b.chains[chain].Final }
+
+// Reserved returns the sum of the open penalties.
+func (b *Book) Reserved() uint256.Int { return b.collateral.reserved }
+
+// Outstanding counts the promises whose blocks have not all sealed at that time.
+func (b *Book) Outstanding(unixMs int64) (count uint64) {
+	for i, c := range b.chains {
+		for _, block := range c.blocks {
+			if b.genesis.SealMs(i, block.Number) > unixMs {
+				count += block.Completes
+			}
+		}
+	}
+	return count
+}
+
+// Slot returns the block that a chain's next leg would go to, if it passed that gate.
+func (b *Book) Slot(chain int, gate *Gate) protocol.Slot {
+	c := *b.chains[chain]
+	c.First = max(c.First, gate.First, gate.Due+1)
+	tail := c.tail()
+	return protocol.Slot{OpenBlock: tail.Number, GasLeft: c.GasLimit - min(tail.gas, c.GasLimit), Accepting: c.accepts(gate)}
+}
+
+// Mark returns the end of a chain's stream of legs.
+func (b *Book) Mark(chain int) protocol.Cursor {
+	blocks := b.chains[chain].blocks
+	if len(blocks) == 0 {
+		return protocol.Cursor{}
+	}
+	last := blocks[len(blocks)-1]
+	return protocol.Cursor{Block: last.Number, Count: uint32(len(last.legs))}
+}
+
+// Legs returns about maxBytes of a chain's legs after a cursor, all of one block, or nil if there are none.
+func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Legs {
+	c := b.chains[chain]
+	for _, block := range c.blocks {
+		m := protocol.Legs{After: after, Block: block.Number}
+		if block.Number == after.Block {
+			m.First = after.Count
+		}
+		if block.Number < after.Block || block.Number <= c.Final || int(m.First) >= len(block.legs) {
+			continue
+		}
+		for _, l := range block.legs[m.First:] {
+			m.Txs, m.Sequence = append(m.Txs, l.raw), l.sequence
+			if maxBytes -= len(l.raw); maxBytes <= 0 {
+				break
+			}
+		}
+		return &m
+	}
+	return nil
+}
+
+// Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
+func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
+	batches := b.batches[b.after(from):]
+	if len(batches) == 0 || from <= b.Recorded { // What is recorded may be forgotten, and must not pass for a jump.
+		return nil
+	}
+	m := &protocol.Statements{First: max(from, batches[0].First), Jump: from < batches[0].First}
+	next := m.First
+	for _, batch := range batches {
+		if batch.First > next || len(m.Data) >= maxBytes {
+			break
+		}
+		m.Data, next = append(m.Data, batch.statements[batch.starts[next-batch.First]:]...), batch.next()
+	}
+	return m
+}
+
+// FinalAccounts captures a chain's accounts as of its last final block. It returns nil while that block is being
+// closed, which is soon over.
+func (b *Book) FinalAccounts(chain int) (block uint64, snapshot *accounts.Snapshot) {
+	if c := b.chains[chain]; !c.closing() {
+		return c.Final, c.accounts.Snapshot()
+	}
+	return 0, nil
+}
+
+// Gaps returns the final blocks that hold transactions of lost promises. Their chains wait for an Adoption.
+func (b *Book) Gaps() (gaps []Gap) {
+	for i, c := range b.chains {
+		if c.Stuck > 0 {
+			gaps = append(gaps, Gap{uint8(i), c.gap()})
+		}
+	}
+	return gaps
+}

@@ -1,0 +1,137 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+const (
+	streamBytes = 512 << 10 // to one chain in one tick
+	maxPings    = 400       // unanswered: ten seconds, far beyond any delay that still gets promises
+)
+
+// A chainLink is what one replica sends a chain and knows of it.
+type chainLink struct {
+	name      string
+	streaming bool
+	streamed  protocol.Cursor
+
+	nextPing   uint64
+	unanswered []ping // the ids up to nextPing
+	last       *protocol.Pong
+	answered   ping
+	roundTrip  time.Duration
+
+	reports []report // by peer
+}
+
+type ping struct {
+	sent  time.Time
+	final uint64
+}
+
+type report struct {
+	protocol.Sighting
+	at time.Time
+}
+
+func (s *Sequencer) stream() {
+	for i := range s.chains {
+		c := &s.chains[i]
+		if !c.streaming {
+			continue
+		}
+		if legs := s.book.Legs(i, c.streamed, streamBytes); legs != nil {
+			c.streamed = protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}
+			s.host.Send(c.name, legs)
+		}
+	}
+}
+
+// ping follows stream, so that a chain which pulls from this replica can answer at once.
+func (s *Sequencer) ping() {
+	report := new(protocol.Report)
+	for i := range s.chains {
+		c := &s.chains[i]
+		report.Chains = append(report.Chains, c.own(s.now))
+		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), Mark: s.book.Mark(i), Final: s.book.Final(i), Leading: s.reign != nil}
+		c.nextPing++
+		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-maxPings):], ping{s.now, m.Final})
+		s.host.Send(c.name, m)
+	}
+	// The pings of a replica that is behind ask too little of a chain to say anything about its delay.
+	if s.Log.Current() {
+		for _, peer := range s.peers {
+			s.host.Send(peer, report)
+		}
+	}
+}
+
+func (c *chainLink) pong(now time.Time, m *protocol.Pong) {
+	if i := m.ID - (c.nextPing - uint64(len(c.unanswered))); i < uint64(len(c.unanswered)) {
+		c.last, c.answered, c.roundTrip = m, c.unanswered[i], now.Sub(c.unanswered[i].sent)
+		c.unanswered = c.unanswered[i+1:]
+	}
+}
+
+// own works on the chain's clock and on elapsed time, so it does not matter what this replica's clock reads.
+func (c *chainLink) own(now time.Time) protocol.Sighting {
+	if c.last == nil {
+		return protocol.Sighting{}
+	}
+	delay := c.roundTrip
+	if len(c.unanswered) > 0 {
+		delay = max(delay, now.Sub(c.unanswered[0].sent))
+	}
+	return protocol.Sighting{
+		Known: true, DelayMs: millis(delay), ArrivalMs: c.last.ChainMs + millis(now.Sub(c.answered.sent)+delay-c.roundTrip),
+		Final: c.answered.final, Held: c.last.Held, Sealed: c.last.Sealed, Sequence: c.last.Sequence,
+	}
+}
+
+// best returns the sighting of the replica that reaches the chain fastest. A report counts as that much slower
+// as it is old.
+func (c *chainLink) best(now time.Time) protocol.Sighting {
+	best := c.own(now)
+	for _, r := range c.reports {
+		if age := millis(now.Sub(r.at)); r.Known && (!best.Known || r.DelayMs+age < best.DelayMs) {
+			best = r.Sighting
+			best.DelayMs, best.ArrivalMs = r.DelayMs+age, r.ArrivalMs+2*age
+		}
+	}
+	return best
+}
+
+// gate decides which of a chain's blocks may be promised now.
+func (s *Sequencer) gate(chain int) admission.Gate {
+	g, tuning := s.network.Genesis, s.network.Tuning
+	sighting := s.chains[chain].best(s.now)
+	if !sighting.Known {
+		return admission.Gate{}
+	}
+	chainMs := int64(sighting.ArrivalMs - sighting.DelayMs)
+	gate := admission.Gate{Known: sighting.Final, Due: max(g.BlockAt(chain, chainMs), sighting.Sealed)}
+	for _, held := range sighting.Held {
+		if held.Block <= gate.Due {
+			gate.Held = append(gate.Held, held)
+		}
+	}
+	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly it takes legs.
+	unsettled := time.Duration(chainMs-g.SealMs(chain, s.view.Chains[chain].Final+1)) * time.Millisecond
+	if sighting.DelayMs > millis(tuning.LagLimit) || unsettled > s.halfGrace() {
+		return gate
+	}
+	gate.First = max(g.BlockAt(chain, int64(sighting.ArrivalMs)+tuning.Cutoff.Milliseconds()), gate.Due) + 1
+	untilSealMs := g.SealMs(chain, gate.First) - chainMs
+	gate.SealHeight = s.view.Height + uint64((s.now.Sub(s.viewAt).Milliseconds()+untilSealMs)/g.SettlementBlockMs)
+	return gate
+}
+
+func (s *Sequencer) halfGrace() time.Duration {
+	g := s.network.Genesis
+	return time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond / 2
+}
+
+func millis(d time.Duration) uint64 { return uint64(max(0, d.Milliseconds())) }

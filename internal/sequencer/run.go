@@ -1,0 +1,123 @@
+package sequencer
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/replog"
+)
+
+// A gateway has at most some dozens of frames in flight. Replies beyond the bound are dropped, and asked for again.
+const replyQueue = 256
+
+type nodeHost struct {
+	*node.Node
+	sequencer *Sequencer
+	signer    Signer
+	replies   map[string]chan *Reply // by gateway
+
+	queueing, replication, signing prometheus.Observer
+}
+
+// Run runs a sequencer on n until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	key, err := n.Net.SigningKey(n.Name)
+	if err != nil {
+		return err
+	}
+	h := &nodeHost{
+		Node: n, signer: Signer{n.Net.Genesis.Domain(), key}, replies: map[string]chan *Reply{},
+		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
+		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
+		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's commit to its signed answer: admission, hashing and signing."),
+	}
+	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
+	h.sequencer = s
+	if s.Log, err = replog.Open(n, n.Net.Tuning.Election, n.Net.Tuning.CheckpointMiB<<20, s); err != nil {
+		return err
+	}
+	for _, gateway := range s.gateways {
+		replies := make(chan *Reply, replyQueue)
+		h.replies[gateway] = replies
+		go h.answer(replies)
+	}
+	n.Status = func() (bool, map[string]any) {
+		return s.Log.Current(), map[string]any{"leader": s.Serving(), "epoch": s.Log.Term(), "outstanding": s.book.Outstanding(time.Now().UnixMilli()), "sequence": s.book.NextSequence - 1}
+	}
+	n.Leaving = func(time.Time) bool { return s.Log.Retire() }
+	n.Mux.Handle("/", jsonrpc.Handler(jsonrpc.Methods{}))
+	n.Mesh.Offer(protocol.FinalState, h.sendFinalState)
+	return n.Run(ctx, s)
+}
+
+func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
+
+func (h *nodeHost) Reply(reply *Reply) {
+	select {
+	case h.replies[reply.Gateway] <- reply:
+	default:
+	}
+}
+
+func (h *nodeHost) answer(replies <-chan *Reply) {
+	for reply := range replies {
+		answer, err := h.signer.Answer(reply)
+		if err != nil {
+			h.Fail(err)
+			return
+		}
+		h.Mesh.Send(reply.Gateway, answer)
+		h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
+		h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
+		h.signing.Observe(time.Since(reply.Committed).Seconds())
+	}
+}
+
+func (h *nodeHost) Fill(gap admission.Gap) {
+	go func() {
+		adoption := admission.Adoption{Gap: gap}
+		argument, _ := rlp.EncodeToBytes(gap.Known)
+		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[gap.Chain].Name, protocol.LandedTxs, argument, func(in *bufio.Reader) error {
+			return rlp.Decode(in, &adoption.Txs)
+		})
+		if err != nil {
+			h.Log.Warn("could not fetch the transactions of lost promises; will try again", "error", err)
+			adoption.Txs = nil
+		}
+		h.Post(func(time.Time) { h.sequencer.Adopt(adoption) })
+	}()
+}
+
+func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) error {
+	if asker.Role != config.Rollup {
+		return mesh.ErrForbidden
+	}
+	var block uint64
+	var snapshot *accounts.Snapshot
+	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
+		err := h.Call(context.Background(), func() {
+			if current = h.sequencer.Log.Current(); current {
+				block, snapshot = h.sequencer.book.FinalAccounts(h.Net.Genesis.ChainByName(asker.Name))
+			}
+		})
+		if err != nil || !current {
+			return errors.Join(errors.New("this sequencer has not caught up"), err)
+		}
+	}
+	return errors.Join(binary.Write(w, binary.BigEndian, block), snapshot.Write(w))
+}

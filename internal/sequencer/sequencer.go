@@ -1,0 +1,188 @@
+// Package sequencer is the promiser: one of the replicas that keep the same book of promises on a replicated log.
+//
+// The way of a request is short. The leader puts gateways' frames into an entry, with what it knows of the chains
+// and of settlement. Once a majority has fsynced the entry, every replica's book decides it, and the leader signs.
+// There is nothing to sign before that, since no promise exists outside the book.
+//
+// Everything else is done by every replica, so that it does not depend on the leader: streaming legs to the chains,
+// watching their delay, and giving statements to settlement.
+//
+// A Sequencer is pure. Run connects it to a node.
+package sequencer
+
+import (
+	"bufio"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/replog"
+)
+
+const (
+	beatEvery      = 25 * time.Millisecond // pings to the chains, reports to the peers, standing to the gateways
+	viewEvery      = 100 * time.Millisecond
+	statementBytes = 1 << 20
+)
+
+// A Host is the world around a Sequencer. No method blocks, or calls the sequencer before it returns.
+type Host interface {
+	protocol.Sender
+	// Reply signs the reply with a Signer, and sends it to its gateway.
+	Reply(*Reply)
+	// Fill fetches what the book lacks of a final block from its chain, and calls Adopt.
+	Fill(admission.Gap)
+}
+
+// A Sequencer is one replica. Its methods must run on one goroutine.
+type Sequencer struct {
+	// Log must be set, to a replica with this Sequencer as its machine, before any other call.
+	Log *replog.Replica
+
+	network *config.Network
+	host    Host
+	logger  *slog.Logger
+	book    *admission.Book
+	now     time.Time
+
+	gateways, peers, members []string
+
+	chains   []chainLink
+	view     *protocol.View // the newest
+	viewAt   time.Time      // when its height was first seen
+	witness  uint64         // the highest promise that settlement or a chain has heard of
+	readyAt  time.Time      // when this replica caught up
+	override bool           // an operator has asked for one, and it is not yet in the book
+	reign    *reign         // nil unless this replica serves requests
+
+	lastBeat, lastAsked, lastWarned time.Time
+}
+
+// New returns the sequencer name, with an empty book. The seed differs at every start.
+func New(network *config.Network, name string, seed uint64, host Host, logger *slog.Logger) *Sequencer {
+	s := &Sequencer{
+		network: network, host: host, logger: logger, book: admission.New(network.Genesis),
+		gateways: network.Names(config.Gateway), members: network.Names(config.Settlement),
+		peers: slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name }),
+	}
+	for _, c := range network.Genesis.Chains {
+		s.chains = append(s.chains, chainLink{name: c.Name, nextPing: seed >> 1, reports: make([]report, len(s.peers))})
+	}
+	return s
+}
+
+// Book returns the book as of the last applied entry, for reading.
+func (s *Sequencer) Book() *admission.Book { return s.book }
+
+// Serving reports whether this replica leads and takes requests.
+func (s *Sequencer) Serving() bool { return s.reign != nil && s.Log.Leading() }
+
+// Receive takes a message from another node.
+func (s *Sequencer) Receive(now time.Time, from string, message any) {
+	s.now = now
+	switch m := message.(type) {
+	case *protocol.Submit:
+		if s.reign != nil {
+			s.reign.take(now, from, m)
+		}
+	case *protocol.Pong:
+		s.chains[s.network.Genesis.ChainByName(from)].pong(now, m)
+		s.witness = max(s.witness, m.Sequence)
+	case *protocol.Pull:
+		c := &s.chains[s.network.Genesis.ChainByName(from)]
+		c.streaming, c.streamed = !m.Stop, m.From
+	case *protocol.Report:
+		for i, sighting := range m.Chains[:min(len(m.Chains), len(s.chains))] {
+			s.chains[i].reports[slices.Index(s.peers, from)] = report{sighting, now}
+			s.witness = max(s.witness, sighting.Sequence)
+		}
+	case *protocol.WantStatements:
+		if statements := s.book.Statements(m.From, statementBytes); statements != nil {
+			s.host.Send(from, statements)
+		}
+	case *protocol.View:
+		s.see(m)
+	default:
+		s.Log.Receive(now, from, message)
+	}
+}
+
+func (s *Sequencer) see(view *protocol.View) {
+	if len(view.Chains) != len(s.chains) || s.view != nil && view.Height < s.view.Height {
+		return
+	}
+	if s.view == nil || view.Height > s.view.Height {
+		s.viewAt = s.now
+	}
+	s.view, s.witness = view, max(s.witness, view.Accepted, view.Recorded)
+}
+
+// Tick does what is due. Call it every few milliseconds: legs are streamed once a tick.
+func (s *Sequencer) Tick(now time.Time) {
+	s.now = now
+	s.Log.Tick(now)
+	if !s.Log.CaughtUp() {
+		return
+	}
+	if s.readyAt.IsZero() {
+		s.readyAt = now
+	}
+	s.stream()
+	if now.Sub(s.lastBeat) >= beatEvery {
+		s.lastBeat = now
+		s.ping()
+		s.stand()
+	}
+	if now.Sub(s.lastAsked) >= viewEvery {
+		s.lastAsked = now
+		want := new(protocol.WantView)
+		for i := range s.chains {
+			want.Final = append(want.Final, s.book.Final(i))
+		}
+		for _, member := range s.members {
+			s.host.Send(member, want)
+		}
+	}
+	if s.reign != nil {
+		s.reign.mayIdle = true
+	}
+}
+
+// Flush applies what has been committed, and then proposes what has been waiting.
+func (s *Sequencer) Flush(now time.Time) {
+	s.now = now
+	s.Log.Flush(now)
+	s.checkReign()
+	for s.reign != nil && s.propose() {
+	}
+}
+
+// Apply is part of replog.Machine.
+func (s *Sequencer) Apply(term uint64, data []byte) {
+	entry, err := admission.DecodeEntry(data)
+	if err != nil {
+		panic(err) // No later entry may be applied, let alone signed.
+	}
+	s.override = s.override && entry.Override == nil
+	s.book.Apply(term, entry, func(decisions []admission.Decision) {
+		if r := s.reign; r != nil && r.epoch == term {
+			reply := r.proposed[0]
+			r.proposed[0], r.proposed = nil, r.proposed[1:]
+			reply.Decisions, reply.Committed = decisions, s.now
+			s.host.Reply(reply)
+		}
+	})
+}
+
+// Checkpoint is part of replog.Machine.
+func (s *Sequencer) Checkpoint() func(io.Writer) error { return s.book.Checkpoint() }
+
+// Restore is part of replog.Machine.
+func (s *Sequencer) Restore(in *bufio.Reader) (install func(), err error) {
+	book, err := admission.Restore(s.network.Genesis, in)
+	return func() { s.book = book }, err
+}

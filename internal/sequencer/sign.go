@@ -1,0 +1,69 @@
+package sequencer
+
+import (
+	"crypto/ecdsa"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A Reply follows one frame from its gateway through the log, and comes out with the book's decisions.
+type Reply struct {
+	Gateway   string
+	Submit    *protocol.Submit
+	Decisions []admission.Decision
+
+	Received, Proposed, Committed time.Time
+}
+
+// A Signer turns decisions into receipts. It does all the hashing that a promise needs, off the loop.
+type Signer struct {
+	Domain promise.Domain
+	Key    *ecdsa.PrivateKey
+}
+
+// Answer signs each batch that the reply refers to: the frame's own, and older ones for requests sent again.
+func (s *Signer) Answer(reply *Reply) (*protocol.Answer, error) {
+	m := reply.Submit
+	answer := &protocol.Answer{Boot: m.Boot, Session: m.Session, Frame: m.Frame, Outcomes: make([]protocol.Outcome, len(reply.Decisions))}
+	var batches []*admission.Batch
+	for i, d := range reply.Decisions {
+		outcome := &answer.Outcomes[i]
+		*outcome = protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Number: d.Number}
+		if d.Batch == nil {
+			continue
+		}
+		index := slices.Index(batches, d.Batch)
+		if index < 0 {
+			signed, err := s.sign(d.Batch)
+			if err != nil {
+				return nil, err
+			}
+			index, batches, answer.Batches = len(batches), append(batches, d.Batch), append(answer.Batches, signed)
+		}
+		outcome.Batch, outcome.Statement = uint16(index), d.Batch.Statement(int(d.Number-d.Batch.First))
+	}
+	return answer, nil
+}
+
+func (s *Signer) sign(batch *admission.Batch) (signed protocol.SignedBatch, err error) {
+	leaves := make([]common.Hash, batch.Count())
+	var p promise.Promise
+	for i := range leaves {
+		batch.Promise(i, &p)
+		leaves[i] = p.Hash()
+	}
+	tree := promise.NewTree(leaves)
+	signed.Tree = make([]byte, 0, len(tree)*common.HashLength)
+	for i := range tree {
+		signed.Tree = append(signed.Tree, tree[i][:]...)
+	}
+	signed.Batch = promise.Batch{Epoch: batch.Epoch, FirstSequence: batch.First, Count: uint32(len(leaves)), Root: tree.Root()}
+	signed.Signature, err = s.Domain.Sign(signed.Batch, s.Key)
+	return signed, err
+}
