@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/workload"
 )
 
 type initCmd struct {
@@ -21,12 +22,20 @@ type initCmd struct {
 	Settlement []string `required:"" placeholder:"HOST" help:"A host for each settlement member."`
 	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
+	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, for keelhaul bench --config."`
 	Testing    bool     `help:"Let anyone who can reach a node inject faults into it. Never for production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
 	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
 	g.Testing = c.Testing
+	if c.Workload != "" {
+		w, err := workload.Load(c.Workload)
+		if err != nil {
+			return err
+		}
+		w.Shape(g)
+	}
 	hosts := map[config.Role][]string{
 		config.Gateway: c.Gateways, config.Sequencer: c.Sequencers, config.Rollup: c.Chains,
 		config.Settlement: c.Settlement, config.Oracle: c.Oracles,

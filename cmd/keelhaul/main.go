@@ -15,6 +15,8 @@ type cli struct {
 	Demo  demoCmd  `cmd:"" group:"Try it" help:"See a promise kept, the leader killed, and a broken promise paid."`
 	Up    upCmd    `cmd:"" group:"Try it" help:"Make or resume a local network, and run it until interrupted."`
 	Fault faultCmd `cmd:"" group:"Try it" help:"Apply a fault to a local network, and undo it."`
+	Bench benchCmd `cmd:"" group:"Try it" help:"Run a workload against a network, audit it, and report."`
+	Audit auditCmd `cmd:"" group:"Try it" help:"Check the saved history of a bench run against every guarantee."`
 
 	Init       initCmd `cmd:"" group:"Run it on any hosts" help:"Make the configuration and keys of a network."`
 	Gateway    nodeCmd `cmd:"" group:"Run it on any hosts" help:"Run a gateway, which serves clients."`

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/bench"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/workload"
+)
+
+type benchCmd struct {
+	Workload string    `required:"" type:"path" placeholder:"F" help:"The workload file. See docs/workloads.md."`
+	Dir      string    `required:"" type:"path" placeholder:"D" help:"Where the network runs, as for up. The run's history is kept in D/history."`
+	Port     int       `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
+	Seed     *int64    `placeholder:"N" help:"Replaces the workload's seed."`
+	Report   string    `type:"path" placeholder:"R" help:"Where to write the report, as JSON."`
+	Config   string    `type:"path" placeholder:"C" help:"Start no network, and load the running one that this configuration directory describes."`
+	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, play share I of N of the senders. keelhaul audit joins the N histories."`
+	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same."`
+}
+
+func (c *benchCmd) Run(ctx context.Context) error {
+	o, err := c.options()
+	if err != nil {
+		return err
+	}
+	if c.Config == "" {
+		err = c.runLocal(ctx, o)
+	} else if o.Config, err = config.Load(c.Config); err == nil {
+		err = bench.Run(ctx, o)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The history is in %s.\n", o.History)
+	if o.Shares > 1 {
+		fmt.Printf("Copy the histories of all %d shares to one machine, and name them to keelhaul audit.\n", o.Shares)
+		return nil
+	}
+	return (&auditCmd{Histories: []string{o.History}, Report: c.Report}).Run(ctx)
+}
+
+func (c *benchCmd) options() (o bench.Options, err error) {
+	o = bench.Options{Start: c.Start, Progress: os.Stdout}
+	if _, err := fmt.Sscanf(c.Share, "%d/%d", &o.Share, &o.Shares); err != nil || o.Share < 1 || o.Share > o.Shares {
+		return o, errors.New("give --share as I/N, with I from 1 to N")
+	}
+	if o.Shares > 1 && (c.Config == "" || c.Start.IsZero() || c.Report != "") {
+		return o, errors.New("a share needs --config and --start, and has no --report: keelhaul audit makes that from all the shares")
+	}
+	if c.Report != "" { // Better to fail now than after the run.
+		if err := os.MkdirAll(filepath.Dir(c.Report), 0o755); err != nil {
+			return o, fmt.Errorf("%w; choose another place for the report", err)
+		}
+	}
+	if o.Workload, err = workload.Load(c.Workload); err != nil {
+		return o, err
+	}
+	if c.Seed != nil {
+		o.Workload.Seed = *c.Seed
+	}
+	o.History = filepath.Join(c.Dir, "history", fmt.Sprintf("%s-share%d", time.Now().UTC().Format("20060102-150405"), o.Share))
+	o.Share--
+	return o, nil
+}
+
+func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
+	fmt.Printf("Starting the network in %s.\n", c.Dir)
+	o.Local, err = devnet.Up(ctx, devnet.Options{
+		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Genesis: o.Workload.Shape,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+	})
+	if err != nil {
+		return err
+	}
+	o.Config = o.Local.Config
+	err = bench.Run(ctx, o)
+	return errors.Join(err, o.Local.Stop())
+}

@@ -1,0 +1,122 @@
+package load
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/decred/dcrd/dcrec/secp256k1/v4"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	deriveRun     = 4096 // accounts that share one field inversion
+	presignatures = 2048
+)
+
+// A keyring signs for millions of accounts, in about a microsecond each time.
+//
+// The costly half of an ECDSA signature does not depend on the message or the key, so it is computed before the
+// run, and a transaction can be signed at its scheduled time with whatever nonce its sender has then. Those halves
+// are reused, and the keys are consecutive numbers. Nodes get ordinary signatures, at the full cost of recovery,
+// but an observer could work out the keys. Never do this for an account that holds anything.
+type keyring struct {
+	first     secp256k1.ModNScalar // the key of account 0
+	addresses []common.Address
+	halves    [presignatures]presignature
+}
+
+type presignature struct {
+	r, kInverse secp256k1.ModNScalar
+	odd         bool
+}
+
+type signature struct {
+	r, s secp256k1.ModNScalar
+	odd  bool
+}
+
+// newKeyring makes the accounts that belong to label.
+func newKeyring(label string, accounts int) *keyring {
+	k := &keyring{first: scalarOf(label), addresses: make([]common.Address, accounts)}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for from := 0; from < accounts; from += deriveRun {
+		workers.Go(func() error {
+			deriveAddresses(k.key(uint32(from)), k.addresses[from:min(accounts, from+deriveRun)])
+			return nil
+		})
+	}
+	for i := range k.halves {
+		k.halves[i] = presign(scalarOf(fmt.Sprint(label, "/", i)))
+	}
+	_ = workers.Wait() // no worker fails
+	return k
+}
+
+func scalarOf(label string) (s secp256k1.ModNScalar) {
+	s.SetByteSlice(crypto.Keccak256([]byte(label)))
+	return s
+}
+
+func (k *keyring) key(account uint32) (key secp256k1.ModNScalar) {
+	key.SetInt(account).Add(&k.first)
+	return key
+}
+
+// deriveAddresses fills in the addresses of consecutive keys. Each public key is the last one plus the generator,
+// and Montgomery's trick inverts all their Z at once, which is twenty times faster than multiplying for each.
+func deriveAddresses(first secp256k1.ModNScalar, addresses []common.Address) {
+	var generator, next secp256k1.JacobianPoint
+	secp256k1.ScalarBaseMultNonConst(new(secp256k1.ModNScalar).SetInt(1), &generator)
+	generator.ToAffine()
+	secp256k1.ScalarBaseMultNonConst(&first, &next)
+	points, before := make([]secp256k1.JacobianPoint, len(addresses)), make([]secp256k1.FieldVal, len(addresses))
+	product := new(secp256k1.FieldVal).SetInt(1)
+	for i := range points {
+		points[i], before[i] = next, *product
+		product.Mul(&next.Z)
+		secp256k1.AddNonConst(&points[i], &generator, &next)
+	}
+	inverse, keccak := product.Inverse(), crypto.NewKeccakState()
+	var public [64]byte
+	for i := len(points) - 1; i >= 0; i-- {
+		var zInverse, scale secp256k1.FieldVal
+		p := &points[i]
+		zInverse.Mul2(inverse, &before[i])
+		inverse.Mul(&p.Z)
+		p.X.Mul(scale.SquareVal(&zInverse)).Normalize().PutBytesUnchecked(public[:32])
+		p.Y.Mul(scale.Mul(&zInverse)).Normalize().PutBytesUnchecked(public[32:])
+		hash := crypto.HashData(keccak, public[:])
+		addresses[i] = common.Address(hash[12:])
+	}
+}
+
+func presign(k secp256k1.ModNScalar) (half presignature) {
+	var point secp256k1.JacobianPoint
+	secp256k1.ScalarBaseMultNonConst(&k, &point)
+	point.ToAffine()
+	half.r.SetBytes(point.X.Bytes())
+	half.kInverse.InverseValNonConst(&k)
+	half.odd = point.Y.IsOdd()
+	return half
+}
+
+// sign returns a signature with a low s.
+func (k *keyring) sign(account uint32, digest common.Hash) signature {
+	half, key := &k.halves[(int(digest[0])<<8|int(digest[1]))%presignatures], k.key(account)
+	var z secp256k1.ModNScalar
+	z.SetByteSlice(digest[:])
+	sig := signature{r: half.r, odd: half.odd}
+	if sig.s.Mul2(&key, &half.r).Add(&z).Mul(&half.kInverse).IsOverHalfOrder() {
+		sig.flip()
+	}
+	return sig
+}
+
+// flip turns a signature into its twin, which has the other s.
+func (s *signature) flip() {
+	s.s.Negate()
+	s.odd = !s.odd
+}

@@ -1,0 +1,102 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Print writes the summary for people.
+func (r *Report) Print(w io.Writer) {
+	for _, section := range []func(io.Writer){r.printTraffic, r.printPhases, r.printFaults, r.printUsage, r.printVerdicts} {
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+		section(table)
+		table.Flush()
+	}
+}
+
+func (c *Counts) describe() string {
+	text := fmt.Sprintf("%d offered, %d receipts, %d unanswered", c.Offered, c.Receipts, c.Unanswered)
+	for _, reason := range slices.Sorted(maps.Keys(c.Refused)) {
+		text += fmt.Sprintf(", %d %s", c.Refused[reason], reason)
+	}
+	return text
+}
+
+func describeMs(percentiles map[string]float64) string {
+	return fmt.Sprintf("p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms", percentiles["p50"], percentiles["p99"], percentiles["p999"], percentiles["max"])
+}
+
+func (r *Report) printTraffic(w io.Writer) {
+	fmt.Fprintf(w, "\n%s, seed %d\n", r.Workload, r.Seed)
+	fmt.Fprintf(w, "  requests\t%s\n", r.describe())
+	fmt.Fprintf(w, "  rate\t%.0f receipts a second; the longest gap was %.0f ms\n", r.ReceiptsPerSecond, r.LongestGapMs)
+	fmt.Fprintf(w, "  latency\t%s; p99 %.2f ms in the worst 10 s\n", describeMs(r.LatencyMs), r.LatencyMs["worstWindowP99"])
+	fmt.Fprintf(w, "  of it, sending late\t%s\n", describeMs(r.LatenessMs))
+	fmt.Fprintf(w, "  to the promised seal\tp50 %.0f, p99 %.0f ms\n", r.ToSealMs["p50"], r.ToSealMs["p99"])
+	fmt.Fprintf(w, "  leader changes\t%d\n", r.LeaderChanges)
+	for _, kind := range slices.Sorted(maps.Keys(r.Noise)) {
+		fmt.Fprintf(w, "  %s noise\t%s\n", kind, r.Noise[kind].describe())
+	}
+}
+
+func (r *Report) printPhases(w io.Writer) {
+	for i, phase := range r.Phases {
+		fmt.Fprintf(w, "\nPhase %d, %g to %g s", i+1, phase.From, phase.To)
+		if !phase.Measured {
+			fmt.Fprint(w, ", not measured")
+		}
+		fmt.Fprintf(w, ": %s\n  latency %s\n", phase.describe(), describeMs(phase.LatencyMs))
+		fmt.Fprintln(w, "  chain\tlegs promised\trefused\tblocks\tfull: mean\tmedian\tmost")
+		for _, c := range phase.Chains {
+			fmt.Fprintf(w, "  %s\t%d\t%d\t%d\t%.1f%%\t%.1f%%\t%.1f%%\n", c.Name, c.LegsPromised, c.LegsRefused, c.Blocks, 100*c.MeanFull, 100*c.MedianFull, 100*c.MostFull)
+		}
+	}
+}
+
+func (r *Report) printFaults(w io.Writer) {
+	if len(r.Faults) > 0 {
+		fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery")
+	}
+	for _, f := range r.Faults {
+		recovery := "never"
+		if f.RecoveryMs != nil {
+			recovery = fmt.Sprintf("%.0f ms", *f.RecoveryMs)
+		}
+		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\n", f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, recovery)
+	}
+}
+
+func (r *Report) printUsage(w io.Writer) {
+	fmt.Fprintln(w, "\nRole\tcores\tpeak memory\tlargest node\tpeak disk\tlargest node")
+	for _, role := range slices.Sorted(maps.Keys(r.Cores)) {
+		var largest Usage
+		for _, node := range r.Nodes {
+			if node.Role == role {
+				largest.PeakMemoryMiB, largest.DiskMiB = max(largest.PeakMemoryMiB, node.PeakMemoryMiB), max(largest.DiskMiB, node.DiskMiB)
+			}
+		}
+		fmt.Fprintf(w, "  %s\t%.2f\t%.0f MiB\t%.0f\t%.0f MiB\t%.0f\n", role, r.Cores[role], r.PeakMemoryMiB[role], largest.PeakMemoryMiB, r.DiskMiB[role], largest.DiskMiB)
+	}
+}
+
+func (r *Report) printVerdicts(w io.Writer) {
+	fmt.Fprintf(w, "\nOver the whole run, %d promises were honored and %d broken.\n", r.Honored, r.Broken)
+	if r.Broken > 0 {
+		fmt.Fprintf(w, "  %s wei was paid: p50 %.0f ms and at most %.0f ms after the missed seal.\n", r.Paid, r.ToPaymentMs["p50"], r.ToPaymentMs["max"])
+	}
+	for _, m := range r.Misses {
+		fmt.Fprintf(w, "  %d legs missed on %s, of promises made from %d to %d s.\n", m.Legs, m.Chain, m.From, m.To)
+	}
+	if r.Others != (Others{}) {
+		fmt.Fprintf(w, "  Of promises that no client of this run holds, %d were honored and %d broken.\n", r.Others.Honored, r.Others.Broken)
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(w, "The audit is clean.")
+		return
+	}
+	fmt.Fprintf(w, "The audit found violations:\n  %s\n", strings.Join(r.Violations, "\n  "))
+}
