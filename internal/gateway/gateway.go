@@ -66,7 +66,7 @@ type ticket struct {
 
 func newGateway(n *node.Node) *gateway {
 	return &gateway{
-		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n.Metrics),
+		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		turnstile: turnstile{inside: make(chan struct{}, runtime.GOMAXPROCS(0))},
 	}
 }

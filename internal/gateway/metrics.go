@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -15,17 +15,15 @@ type metrics struct {
 	backlog                prometheus.Gauge
 }
 
-func newMetrics(factory promauto.Factory) *metrics {
-	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "keelhaul_gateway_stage_seconds", Buckets: prometheus.ExponentialBuckets(31.25e-6, 2, 19),
-		Help: "Time in each stage: decode (checks and recovery), forward (until the leader's answer), reply (until written).",
-	}, []string{"stage"})
-	outcomes := factory.NewCounterVec(prometheus.CounterOpts{
+func newMetrics(n *node.Node) *metrics {
+	outcomes := n.Metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "keelhaul_gateway_requests_total", Help: "Requests for a promise, by outcome: receipt, or the error's reason.",
 	}, []string{"outcome"})
 	m := &metrics{
-		decode: stages.WithLabelValues("decode"), forward: stages.WithLabelValues("forward"), reply: stages.WithLabelValues("reply"),
-		backlog: factory.NewGauge(prometheus.GaugeOpts{Name: "keelhaul_gateway_backlog", Help: "Requests that wait for the leader."}),
+		decode:  n.Latency("keelhaul_gateway_decode_seconds", "Time to check a request and recover its senders, with the wait for a core."),
+		forward: n.Latency("keelhaul_gateway_forward_seconds", "Time from a request's decoding until the leader's answer."),
+		reply:   n.Latency("keelhaul_gateway_reply_seconds", "Time from an answer's being ready until it is written to the client."),
+		backlog: n.Metrics.NewGauge(prometheus.GaugeOpts{Name: "keelhaul_gateway_backlog", Help: "Requests that wait for the leader."}),
 	}
 	m.outcomes[refusal.None] = outcomes.WithLabelValues("receipt")
 	for reason := refusal.None + 1; reason < refusal.Count; reason++ {

@@ -1,0 +1,285 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A site is a real gateway, with real connections to whichever other nodes a test stands in for.
+type site struct {
+	*config.Network
+	t   *testing.T
+	url string
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newSite(t *testing.T) *site {
+	port, release, err := devnet.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	genesis, hosts := config.DefaultGenesis(time.Now()), map[config.Role][]string{}
+	for role, count := range map[config.Role]int{config.Gateway: 1, config.Sequencer: 3, config.Rollup: 6, config.Settlement: 3, config.Oracle: 2} {
+		hosts[role] = slices.Repeat([]string{"127.0.0.1"}, count)
+	}
+	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: must(devnet.Place(genesis, hosts, port))}
+	s := &site{Network: must(config.Create(t.TempDir(), genesis, topology)), t: t, url: topology.Nodes[0].URL()}
+	s.start("gateway-1", config.Gateway, Run)
+	return s
+}
+
+func (s *site) start(name string, role config.Role, run func(context.Context, *node.Node) error) (stop func()) {
+	n := must(node.Open(s.Dir, name, "", role))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := run(ctx, n); err != nil {
+			s.t.Error(err)
+		}
+	})
+	stop = func() { cancel(); running.Wait() }
+	s.t.Cleanup(stop)
+	return stop
+}
+
+func (s *site) serve(name string, methods jsonrpc.Methods) (stop func() error) {
+	n, _ := s.Node(name)
+	server := &http.Server{Handler: jsonrpc.Handler(methods)}
+	go server.Serve(must(net.Listen("tcp", n.HTTP)))
+	s.t.Cleanup(func() { server.Close() })
+	return server.Close
+}
+
+func (s *site) get(path string) (status int, body string) {
+	response := must(http.Get(s.url + path))
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+// lead starts a leader, and waits until the gateway follows it.
+func (s *site) lead(name string, l *leader) (stop func()) {
+	stop = s.start(name, config.Sequencer, func(ctx context.Context, n *node.Node) error {
+		l.node, l.key, l.nonces, l.promised = n, must(s.SigningKey(name)), map[uint64]uint64{}, map[common.Hash]promise.Promise{}
+		return n.Run(ctx, l)
+	})
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(tick) {
+		if _, status := s.get("/status"); strings.Contains(status, name) {
+			return stop
+		}
+	}
+	s.t.Fatal("the gateway does not follow ", name)
+	return nil
+}
+
+// A leader stands in for a sequencer. It knows the nonces of one sender.
+type leader struct {
+	epoch uint64
+	mute  chan struct{} // if set, the leader signals each frame here, and answers none
+
+	node     *node.Node
+	key      *ecdsa.PrivateKey
+	nonces   map[uint64]uint64
+	promised map[common.Hash]promise.Promise
+}
+
+func (l *leader) Flush(time.Time) {}
+
+func (l *leader) Tick(time.Time) {
+	slots := slices.Repeat([]protocol.Slot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
+	l.node.Mesh.Send("gateway-1", &protocol.Standing{Epoch: l.epoch, Leading: true, Slots: slots})
+}
+
+func (l *leader) Receive(_ time.Time, from string, message any) {
+	s, ok := message.(*protocol.Submit)
+	if !ok || l.mute != nil {
+		select {
+		case l.mute <- struct{}{}:
+		default:
+		}
+		return
+	}
+	a := &protocol.Answer{Boot: s.Boot, Session: s.Session, Frame: s.Frame}
+	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
+		var r protocol.Request
+		protocol.ReadRequest(&in, &r)
+		a.Outcomes = append(a.Outcomes, l.decide(&r, a))
+	}
+	l.node.Mesh.Send(from, a)
+}
+
+func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcome {
+	genesis := l.node.Net.Genesis
+	p, known := l.promised[r.ID]
+	switch {
+	case r.Ask == protocol.AskNonce:
+		return protocol.Outcome{Number: l.nonces[genesis.Chains[r.Chain].ChainID]}
+	case r.Ask == protocol.AskReceipt && !known:
+		return protocol.Outcome{}
+	case !known:
+		p = promise.Promise{Sequence: uint64(len(l.promised) + 1), RequestID: r.ID, Beneficiary: r.Txs[0].From}
+		p.Penalty.SetUint64(uint64(len(r.Txs)) * 10 * 21_000 * 1e9)
+		for _, tx := range r.Txs {
+			if next := l.nonces[tx.ChainID]; tx.Nonce != next {
+				return protocol.Outcome{Refusal: refusal.NonceTooHigh, Chain: uint8(genesis.ChainByID(tx.ChainID)), Number: next}
+			}
+			l.nonces[tx.ChainID]++
+			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1000, Position: uint32(tx.Nonce), TxHash: tx.Hash})
+		}
+		l.promised[r.ID] = p
+	}
+	a.Batches = append(a.Batches, l.sign(&p))
+	return protocol.Outcome{Number: p.Sequence, Batch: uint16(len(a.Batches) - 1), Statement: wire.AppendStatement(nil, &p)}
+}
+
+// sign makes p the second of a batch of three.
+func (l *leader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
+	tree := promise.NewTree([]common.Hash{{1}, p.Hash(), {3}})
+	for _, hash := range tree {
+		signed.Tree = append(signed.Tree, hash[:]...)
+	}
+	signed.Batch = promise.Batch{Epoch: l.epoch, FirstSequence: p.Sequence - 1, Count: 3, Root: tree.Root()}
+	signed.Signature = must(l.node.Net.Genesis.Domain().Sign(signed.Batch, l.key))
+	return signed
+}
+
+func TestPromisesQueriesAndMetrics(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	c := must(client.Dial(ctx, s.url))
+	if status, _ := s.get("/readyz"); status == http.StatusOK || must(c.Slots(ctx))[0].Accepting {
+		t.Error("ready or accepting with no leader")
+	}
+	s.lead("sequencer-1", &leader{epoch: 1})
+	if status, _ := s.get("/readyz"); status != http.StatusOK || must(c.Slots(ctx))[3] != (client.Slot{ChainID: quay, OpenBlock: 9, GasLeft: 1000, Accepting: true}) {
+		t.Error("not ready, or not the leader's slots")
+	}
+
+	receipt := must(c.Promise(ctx, []*types.Transaction{txtest.Transfer(ferrow, 0), txtest.Transfer(quay, 0)}, client.Options{Salt: common.Hash{1}}))
+	if again := must(c.GetReceipt(ctx, receipt.Promise.RequestID)); again == nil || again.Promise.Hash() != receipt.Promise.Hash() || must(c.GetReceipt(ctx, common.Hash{})) != nil {
+		t.Errorf("looked up %+v", again)
+	}
+	_, err := c.Promise(ctx, []*types.Transaction{txtest.Transfer(quay, 5)}, client.Options{})
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != -32003 || e.Reason != client.ErrNonceTooHigh || e.ChainID != quay || e.ExpectedNonce != 1 {
+		t.Errorf("a nonce gap got %#v", err)
+	}
+	if _, err := c.Promise(ctx, nil, client.Options{}); !errors.Is(err, client.ErrMalformed) {
+		t.Errorf("no transactions got %v", err)
+	}
+
+	var hash common.Hash
+	var nonce hexutil.Uint64
+	tx := txtest.Transfer(quay, 1)
+	err = errors.Join(
+		jsonrpc.Call(ctx, s.url+"/chain/quay", &hash, "eth_sendRawTransaction", hexutil.Bytes(txtest.Raw(tx))),
+		jsonrpc.Call(ctx, s.url+"/chain/quay/", &nonce, "eth_getTransactionCount", txtest.Sender, "pending"))
+	if err != nil || hash != tx.Hash() || nonce != 2 {
+		t.Errorf("a wallet got hash %v and nonce %d: %v", hash, nonce, err)
+	}
+	_, metrics := s.get("/metrics")
+	for _, want := range []string{`{outcome="receipt"} 2`, `{outcome="nonce_too_high"} 1`, `{outcome="malformed"} 1`, "decode_seconds_count 4", "forward_seconds_count 3"} {
+		if !strings.Contains(metrics, want+"\n") {
+			t.Errorf("the metrics lack %s", want)
+		}
+	}
+}
+
+func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
+	const count = 300
+	s, heard := newSite(t), make(chan struct{}, 1)
+	var calls []string
+	for nonce := range uint64(count) {
+		calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`, nonce, bundle(quoted(txtest.Transfer(ferrow, nonce)))))
+	}
+	kill := s.lead("sequencer-1", &leader{epoch: 1, mute: heard})
+	ws, _, err := websocket.Dial(t.Context(), s.url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ws.CloseNow()
+	for _, call := range calls {
+		if err := ws.Write(t.Context(), websocket.MessageText, []byte(call)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	<-heard
+	kill()
+	s.lead("sequencer-2", &leader{epoch: 2})
+	for range count {
+		var answer struct {
+			ID     uint32
+			Result promise.Receipt
+			Error  *jsonrpc.Error
+		}
+		if err := wsjson.Read(t.Context(), ws, &answer); err != nil || answer.Error != nil {
+			t.Fatal(err, answer.Error)
+		}
+		if err := answer.Result.Verify(s.Genesis.Domain(), s.Genesis.Signers); err != nil || answer.Result.Promise.Legs[0].Position != answer.ID {
+			t.Fatalf("request %d got %+v: %v", answer.ID, answer.Result, err)
+		}
+	}
+}
+
+func TestRelaysGetPastPausedNodes(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	for method, want := range map[string]refusal.Reason{"keelhaul_getBalance": refusal.Unavailable, "keelhaul_claim": refusal.OutcomeUnknown} {
+		if err := jsonrpc.Call(ctx, s.url, nil, method); !errors.Is(err, want) {
+			t.Errorf("with every node dead, %s got %v", method, err)
+		}
+	}
+	paused := must(net.Listen("tcp", s.Of(config.Oracle)[0].HTTP))
+	defer paused.Close()
+	rotated := []common.Address{{1}}
+	stop := s.serve("oracle-2", jsonrpc.Methods{
+		"keelhaul_getBalance": func(_ context.Context, p jsonrpc.Params) (any, error) { return p, nil },
+		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return rotated, nil },
+	})
+	s.serve("settlement-2", jsonrpc.Methods{"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.ClaimExpired }})
+
+	var echo json.RawMessage
+	if err := jsonrpc.Call(ctx, s.url, &echo, "keelhaul_getBalance", "0x1", 2); err != nil || string(echo) != `["0x1",2]` {
+		t.Errorf("relayed %s: %v", echo, err)
+	}
+	if err := jsonrpc.Call(ctx, s.url, nil, "keelhaul_claim"); !errors.Is(err, refusal.ClaimExpired) {
+		t.Errorf("a refusal was relayed as %v", err)
+	}
+	for range 2 { // The second time, no oracle answers.
+		if signers := must(client.Dial(ctx, s.url)).Network().Signers; !slices.Equal(signers, rotated) {
+			t.Errorf("the signers are %v", signers)
+		}
+		stop()
+	}
+}
