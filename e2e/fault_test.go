@@ -1,0 +1,173 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// longGrace lets a test pause settlement: promising goes on for half of the grace period.
+const longGrace = 300
+
+// inject applies a fault until undo is called or the test ends.
+func inject(t *testing.T, network *harness.Network, f devnet.Fault) (targets []string, undo func()) {
+	t.Helper()
+	targets, release, err := network.Inject(t.Context(), f)
+	check(t, err)
+	undo = func() { check(t, release(context.Background())) }
+	t.Cleanup(undo)
+	return targets, undo
+}
+
+func awaitReady(t *testing.T, nodes []devnet.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		harness.Eventually(t, node.Name+" is ready", func() error {
+			status, err := node.Status(t.Context())
+			return errors.Join(err, expect(status.Ready, "its status is %+v", status))
+		})
+	}
+}
+
+// awaitAnswer repeats a request until it is refused for that reason, or is promised if the reason is empty.
+func (g *gateway) awaitAnswer(t *testing.T, r request, reason string) *promise.Receipt {
+	t.Helper()
+	var got answer
+	harness.Eventually(t, "the answer changes", func() error {
+		answers, err := g.post(r)
+		if err != nil {
+			return err
+		}
+		got = answers[0]
+		return expect(got.reason() == reason, "the reason is %q, want %q", got.reason(), reason)
+	})
+	return got.Result
+}
+
+func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
+	t.Helper()
+	harness.Eventually(t, "keelhaul_slots changes", func() error {
+		slot := call[[]struct{ Accepting bool }](t, g.url, "keelhaul_slots")[chain]
+		return expect(slot.Accepting == want, "%s has accepting %v", g.Chains[chain].Name, slot.Accepting)
+	})
+}
+
+func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) { g.GraceBlocks = longGrace }})
+	g := connect(t, network.Gateway(0))
+	a := g.newAccount()
+	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"}) // so that the miss is not final yet
+	r, heal := promiseIntoLag(t, network, g, bundle(a.next(ferrow), a.draft(quay)))
+
+	equal(t, "whether the leg on Ferrow landed", g.landed(t, r.Promise.Legs[0]), true)
+	equal(t, "whether the leg on Quay landed", g.landed(t, r.Promise.Legs[1]), false)
+	g.awaitAccepting(t, quay, false)
+	answers, err := g.post(bundle(g.newAccount().next(quay)))
+	check(t, err)
+	equal(t, "the answer for Quay", answers[0].reason(), "chain_lagging")
+	elsewhere := g.promise(t, bundle(g.newAccount().next(brindle)))
+
+	heal()
+	afresh := bundle(a.next(quay))
+	g.refuses(t, afresh, -32003, "sender_recovering")
+	resume()
+	v := g.awaitVerdict(t, r)
+	check(t, expect(v.Status == "broken" && slices.Equal(v.MissedLegs, []hexutil.Uint64{1}), "the verdict is %+v", v))
+	equal(t, "the payment", v.Paid.ToInt().String(), r.Promise.Penalty.Dec())
+
+	call[any](t, g.url, "keelhaul_claim", r)
+	g.kept(t, elsewhere, g.awaitAnswer(t, afresh, ""))
+	equal(t, "the beneficiary's balance", g.paidTo(t, a), r.Promise.Penalty.Dec())
+	g.awaitCollateral(t, new(big.Int).Sub(ether(1_000_000), r.Promise.Penalty.ToBig()))
+}
+
+// promiseIntoLag gets a promise in the moment between the start of a lag on Quay and its detection.
+func promiseIntoLag(t *testing.T, network *harness.Network, g *gateway, r request) (receipt *promise.Receipt, heal func()) {
+	harness.Eventually(t, "a request is quicker than the lag's detection", func() error {
+		g.awaitAccepting(t, quay, true)
+		_, heal = inject(t, network, devnet.Fault{Do: "lag", Target: "quay", Ms: 60_000})
+		answers, err := g.post(r)
+		check(t, err)
+		if receipt = answers[0].Result; receipt == nil {
+			heal()
+		}
+		return expect(receipt != nil, "%w", answers[0].Error)
+	})
+	return receipt, heal
+}
+
+// Each fault strikes while a promise is open. The promise must be kept and remembered, and unless all of a role
+// is struck, others must be made meanwhile.
+func TestPromisesOutliveFaults(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{})
+	g := connect(t, network.Gateway(1)) // the target "gateway" is the first
+	a := g.newAccount()
+	for _, f := range []devnet.Fault{
+		{Do: "kill", Target: "leader"},
+		{Do: "pause", Target: "leader"},
+		{Do: "isolate", Target: "leader"},
+		{Do: "cut", Target: "leader"},
+		{Do: "wipe", Target: "follower"},
+		{Do: "rewind", Target: "leader"},
+		{Do: "corrupt", Target: "follower"},
+		{Do: "kill", Target: "gateway"},
+		{Do: "wipe", Target: "oracle"},
+		{Do: "wipe", Target: "settlement"},
+		{Do: "rewind", Target: "brindle"},
+	} {
+		ok := t.Run(f.Do+" "+f.Target, func(t *testing.T) {
+			request := bundle(a.next(ferrow), a.next(quay))
+			open := g.promise(t, request)
+			check(t, network.KeepDisks())
+			since := g.promise(t, bundle(a.next(ferrow)))
+			targets, undo := inject(t, network, f)
+			equal(t, "the number of targets", len(targets), 1)
+
+			meanwhile := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
+			if f.Target == "leader" && f.Do != "cut" {
+				check(t, expect(meanwhile.Batch.Epoch > open.Batch.Epoch, "epoch %d goes on without its leader", open.Batch.Epoch))
+			}
+			samePromise(t, g, request, open)
+			g.kept(t, open, since, meanwhile)
+			undo()
+			awaitReady(t, network.Nodes())
+		})
+		if !ok {
+			return
+		}
+	}
+	t.Run("kill sequencers", func(t *testing.T) { testPowerCut(t, network, g) })
+}
+
+func testPowerCut(t *testing.T, network *harness.Network, g *gateway) {
+	a := g.newAccount()
+	request := bundle(a.next(brindle))
+	before := g.promise(t, request)
+	g.kept(t, before)
+	targets, undo := inject(t, network, devnet.Fault{Do: "kill", Target: "sequencers"})
+	equal(t, "the number of targets", len(targets), 3)
+	_, _, err := network.Inject(t.Context(), devnet.Fault{Do: "pause", Target: "follower"})
+	check(t, expect(err != nil, "a fault found a follower among the dead"))
+
+	held := bundle(a.next(brindle))
+	answers, err := g.post(held)
+	check(t, err)
+	check(t, expect(answers[0].Error != nil && answers[0].Error.Code == -32002, "with no sequencer, the answer is %+v", answers[0]))
+
+	undo()
+	samePromise(t, g, request, before)
+	after := g.promise(t, held)
+	equal(t, "the next sequence number", after.Promise.Sequence, before.Promise.Sequence+1)
+	g.kept(t, after)
+}

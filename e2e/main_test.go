@@ -1,0 +1,301 @@
+// Package e2e tests Keelhaul from outside: real processes, reached only through the command and docs/api.md.
+package e2e
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// The chains, by their place in keelhaul_network.
+const (
+	ferrow = iota
+	almsgate
+	brindle
+	quay
+	tallis
+	otterby
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func equal[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s is %v, want %v", what, got, want)
+	}
+}
+
+// expect turns a condition into a check for harness.Eventually.
+func expect(ok bool, format string, args ...any) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+// call repeats a call until a node gives a conclusive answer, which must be a result.
+func call[T any](t *testing.T, url, method string, params ...any) (result T) {
+	t.Helper()
+	var err error
+	harness.Eventually(t, method+" is answered", func() error {
+		err = jsonrpc.Call(t.Context(), url, &result, method, params...)
+		return expect(err == nil || !jsonrpc.Inconclusive(err), "%w", err)
+	})
+	check(t, err)
+	return result
+}
+
+// A gateway is what a client knows: an address, and the answer of keelhaul_network.
+type gateway struct {
+	url     string
+	Domain  promise.Domain
+	Signers []common.Address
+	Chains  []struct {
+		Name    string
+		ChainID hexutil.Uint64
+	}
+}
+
+func connect(t *testing.T, url string) *gateway {
+	g := call[*gateway](t, url, "keelhaul_network")
+	g.url = url
+	return g
+}
+
+func (g *gateway) chainURL(chain int) string { return g.url + "/chain/" + g.Chains[chain].Name }
+
+// An account signs transactions, and numbers them on each chain.
+type account struct {
+	key     *ecdsa.PrivateKey
+	address common.Address
+	gateway *gateway
+	nonces  [6]uint64
+}
+
+func (g *gateway) newAccount() *account {
+	key, _ := crypto.GenerateKey()
+	return &account{key: key, address: crypto.PubkeyToAddress(key.PublicKey), gateway: g}
+}
+
+type edit = func(*types.DynamicFeeTx)
+
+// draft signs a transfer to a new address at 1 gwei a gas, with the next nonce, which stays the next.
+func (a *account) draft(chain int, edits ...edit) *types.Transaction {
+	tx := &types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(uint64(a.gateway.Chains[chain].ChainID)), Nonce: a.nonces[chain], To: new(common.Address),
+		Gas: params.TxGas, GasTipCap: big.NewInt(params.GWei), GasFeeCap: big.NewInt(params.GWei), Value: big.NewInt(1),
+	}
+	rand.Read(tx.To[:])
+	for _, edit := range edits {
+		edit(tx)
+	}
+	return types.MustSignNewTx(a.key, types.LatestSignerForChainID(tx.ChainID), tx)
+}
+
+// next is draft for a transaction that is meant to be promised.
+func (a *account) next(chain int, edits ...edit) *types.Transaction {
+	defer func() { a.nonces[chain]++ }()
+	return a.draft(chain, edits...)
+}
+
+func gas(limit uint64) edit  { return func(tx *types.DynamicFeeTx) { tx.Gas = limit } }
+func ether(n int64) *big.Int { return new(big.Int).Mul(big.NewInt(n), big.NewInt(params.Ether)) }
+
+type request struct {
+	Txs        []hexutil.Bytes `json:"txs"`
+	MinPenalty *hexutil.Big    `json:"minPenalty,omitempty"`
+}
+
+func bundle(txs ...*types.Transaction) (r request) {
+	for _, tx := range txs {
+		raw, _ := tx.MarshalBinary()
+		r.Txs = append(r.Txs, raw)
+	}
+	return r
+}
+
+func (r request) message(id int) map[string]any {
+	return map[string]any{"jsonrpc": "2.0", "id": id, "method": "keelhaul_promise", "params": []any{r}}
+}
+
+type answer struct {
+	ID     int
+	Result *promise.Receipt
+	Error  *jsonrpc.Error
+}
+
+// reason is empty for a receipt.
+func (a answer) reason() string {
+	if a.Error == nil {
+		return ""
+	}
+	return a.Error.Data.Reason
+}
+
+// passing reports whether the answer tells of an election or of a busy machine, and not of the request.
+func (a answer) passing() bool {
+	return slices.Contains([]string{"unavailable", "outcome_unknown", "overloaded", "chain_lagging"}, a.reason())
+}
+
+// post sends requests once, as one batch, and returns their answers in the same order.
+func (g *gateway) post(requests ...request) (answers []answer, err error) {
+	var batch []any
+	for id, r := range requests {
+		batch = append(batch, r.message(id))
+	}
+	body, _ := json.Marshal(batch)
+	response, err := http.Post(g.url, "application/json", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&answers)
+	slices.SortFunc(answers, func(a, b answer) int { return a.ID - b.ID })
+	return answers, errors.Join(err, expect(len(answers) == len(requests), "%d answers to %d requests", len(answers), len(requests)))
+}
+
+// ask sends requests as a wallet would: again, until no answer is a passing one. It verifies the receipts.
+func (g *gateway) ask(t *testing.T, send func(...request) ([]answer, error), requests ...request) (answers []answer) {
+	t.Helper()
+	harness.Eventually(t, "the requests are decided", func() (err error) {
+		answers, err = send(requests...)
+		if i := slices.IndexFunc(answers, answer.passing); i >= 0 {
+			return answers[i].Error
+		}
+		return err
+	})
+	for i, a := range answers {
+		if a.Error != nil {
+			continue
+		}
+		check(t, a.Result.Verify(g.Domain, g.Signers))
+		var asked, promised []common.Hash
+		for _, raw := range requests[i].Txs {
+			asked = append(asked, crypto.Keccak256Hash(raw))
+		}
+		for _, leg := range a.Result.Promise.Legs {
+			promised = append(promised, leg.TxHash)
+		}
+		check(t, expect(slices.Equal(asked, promised), "asked for %v, and was promised %v", asked, promised))
+		equal(t, "the request's id", a.Result.Promise.RequestID, promise.RequestID(asked, common.Hash{}))
+	}
+	return answers
+}
+
+func (g *gateway) promise(t *testing.T, r request) *promise.Receipt {
+	t.Helper()
+	a := g.ask(t, g.post, r)[0]
+	check(t, expect(a.Error == nil, "refused: %w", a.Error))
+	return a.Result
+}
+
+func (g *gateway) refuses(t *testing.T, r request, code int, reason string) *jsonrpc.Error {
+	t.Helper()
+	a := g.ask(t, g.post, r)[0]
+	equal(t, "the reason for refusing", a.reason(), reason)
+	equal(t, "the code of "+reason, a.Error.Code, code)
+	check(t, expect(len(a.Error.Message) > len(reason), "the message %q does not say what to do", a.Error.Message))
+	return a.Error
+}
+
+type verdict struct {
+	Status     string
+	Paid       hexutil.Big
+	MissedLegs []hexutil.Uint64
+}
+
+func (g *gateway) awaitVerdict(t *testing.T, r *promise.Receipt) (v verdict) {
+	t.Helper()
+	harness.Eventually(t, fmt.Sprint("promise ", r.Promise.Sequence, " is judged"), func() error {
+		v = call[verdict](t, g.url, "keelhaul_getVerdict", hexutil.Uint64(r.Promise.Sequence), r.Promise.Hash())
+		return expect(v.Status == "honored" || v.Status == "broken", "it is %s", v.Status)
+	})
+	return v
+}
+
+// landed waits for the block of a leg, and reports whether the leg is at its position.
+func (g *gateway) landed(t *testing.T, leg promise.Leg) bool {
+	t.Helper()
+	type block struct{ Transactions []common.Hash }
+	var b *block
+	chain := int(leg.ChainID - uint64(g.Chains[0].ChainID))
+	harness.Eventually(t, "the promised block seals", func() error {
+		b = call[*block](t, g.chainURL(chain), "eth_getBlockByNumber", hexutil.Uint64(leg.BlockNumber), false)
+		return expect(b != nil, "there is no block %d", leg.BlockNumber)
+	})
+	return int(leg.Position) < len(b.Transactions) && b.Transactions[leg.Position] == leg.TxHash
+}
+
+// kept checks that the chains and the oracle agree that the promises were honored.
+func (g *gateway) kept(t *testing.T, receipts ...*promise.Receipt) {
+	t.Helper()
+	for _, r := range receipts {
+		v := g.awaitVerdict(t, r)
+		check(t, expect(v.Status == "honored" && v.Paid.ToInt().Sign() == 0 && len(v.MissedLegs) == 0, "%+v got the verdict %+v", r.Promise, v))
+		for _, leg := range r.Promise.Legs {
+			check(t, expect(g.landed(t, leg), "%+v is not where it was promised", leg))
+		}
+	}
+}
+
+func (g *gateway) paidTo(t *testing.T, a *account) string {
+	t.Helper()
+	return call[*hexutil.Big](t, g.url, "keelhaul_getBalance", a.address).ToInt().String()
+}
+
+type collateral struct{ Escrow, Reserved hexutil.Big }
+
+func (g *gateway) awaitCollateral(t *testing.T, escrow *big.Int) {
+	t.Helper()
+	harness.Eventually(t, "no penalty is reserved", func() error {
+		c := call[collateral](t, g.url, "keelhaul_collateral")
+		return expect(c.Reserved.ToInt().Sign() == 0 && c.Escrow.ToInt().Cmp(escrow) == 0, "%v of %v is reserved, want 0 of %v", c.Reserved.ToInt(), c.Escrow.ToInt(), escrow)
+	})
+}
+
+// inOrder checks that promises with one leg each, all on one chain, rise in both sequence and position.
+func inOrder(t *testing.T, receipts []*promise.Receipt) {
+	t.Helper()
+	for i := 1; i < len(receipts); i++ {
+		p, q := receipts[i-1].Promise, receipts[i].Promise
+		a, b := p.Legs[0], q.Legs[0]
+		follows := b.BlockNumber == a.BlockNumber && b.Position == a.Position+1 || b.BlockNumber > a.BlockNumber && b.Position == 0
+		check(t, expect(follows && q.Sequence == p.Sequence+1, "%+v does not follow %+v", q, p))
+	}
+}
+
+// untilRefusal returns the receipts before the first refusal, and its reason.
+func untilRefusal(answers []answer) (receipts []*promise.Receipt, reason string) {
+	for _, a := range answers {
+		if a.Error != nil {
+			return receipts, a.reason()
+		}
+		receipts = append(receipts, a.Result)
+	}
+	return receipts, ""
+}
