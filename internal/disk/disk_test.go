@@ -1,0 +1,115 @@
+package disk
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func must(t interface{ Fatal(...any) }, err error) {
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The log is held against a slice, through every operation, reopening and damage included.
+func TestLogMatchesASlice(outer *testing.T) {
+	rapid.Check(outer, func(t *rapid.T) {
+		dir, options := outer.TempDir(), Options{SegmentBytes: 100}
+		l, err := Open(dir, options)
+		must(t, err)
+		defer func() { l.Close() }()
+		records := map[uint64][]byte{}
+		var kept, next uint64 // the records kept to next-1 must be there
+		within := func() uint64 { return rapid.Uint64Range(kept, next).Draw(t, "number") }
+		reopen := func() {
+			must(t, l.Close())
+			l, err = Open(dir, options)
+			must(t, err)
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				for _, record := range rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 60), 1, 5).Draw(t, "records") {
+					must(t, l.Append(record[:len(record)/2], record[len(record)/2:]))
+					records[next], next = record, next+1
+				}
+			},
+			"sync":  func(t *rapid.T) { must(t, l.Sync()) },
+			"cut":   func(t *rapid.T) { next = within(); must(t, l.Cut(next)) },
+			"prune": func(t *rapid.T) { kept = within(); must(t, l.Prune(kept)) },
+			"reset": func(t *rapid.T) {
+				next = rapid.Uint64Range(0, 50).Draw(t, "first")
+				kept = next
+				must(t, l.Reset(next))
+			},
+			"reopen": func(*rapid.T) { reopen() },
+			"damage": func(t *rapid.T) {
+				number := within()
+				s, start, end := l.locate(number)
+				if s == nil {
+					t.Skip()
+				}
+				b, at := []byte{0}, rapid.Int64Range(start, end-1).Draw(t, "at")
+				s.file.ReadAt(b, at)
+				s.file.WriteAt([]byte{b[0] ^ 0x10}, at)
+				reopen()
+				next = number
+			},
+			"": func(t *rapid.T) {
+				if l.First() > kept || l.Next() != next {
+					t.Fatalf("the log has %d to %d; want at most %d to %d", l.First(), l.Next(), kept, next)
+				}
+				for number := l.First(); number < next; number++ {
+					got, err := l.Read(number)
+					end := make([]byte, len(got)/2)
+					must(t, errors.Join(err, l.ReadAt(number, end, int64(len(got)-len(end)))))
+					if !bytes.Equal(got, records[number]) || !bytes.HasSuffix(got, end) {
+						t.Fatalf("record %d is %x, ending %x; want %x", number, got, end, records[number])
+					}
+				}
+				if _, err := l.Read(next); !errors.Is(err, ErrNoRecord) {
+					t.Fatalf("reading past the end: %v", err)
+				}
+			},
+		})
+	})
+}
+
+func TestFileIsWholeOrRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	content := bytes.Repeat([]byte("keelhaul"), paceBytes/3)
+	read := func() (got []byte, err error) {
+		err = ReadFile(path, func(in *bufio.Reader) (err error) {
+			got, err = io.ReadAll(in)
+			return err
+		})
+		return got, err
+	}
+	if _, err := read(); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("a missing file: %v", err)
+	}
+	must(t, WriteFile(path, func(w io.Writer) error { _, err := w.Write(content); return err }))
+	if WriteFile(path, func(w io.Writer) error { w.Write([]byte("half")); return io.ErrShortWrite }) == nil {
+		t.Fatal("a failed write was not reported")
+	}
+	if got, err := read(); err != nil || !bytes.Equal(got, content) {
+		t.Fatalf("a failed write changed the file: %v", err)
+	}
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	flipped := bytes.Clone(whole)
+	flipped[len(whole)/2] ^= 1
+	for _, damaged := range [][]byte{flipped, whole[:len(whole)-1], whole[:2], nil} {
+		must(t, os.WriteFile(path, damaged, 0o644))
+		if got, err := read(); !errors.Is(err, ErrCorrupt) || got != nil {
+			t.Fatalf("a damaged file of %d bytes was read: %v", len(damaged), err)
+		}
+	}
+}

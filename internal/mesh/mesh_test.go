@@ -1,0 +1,134 @@
+package mesh
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+type received struct {
+	from    string
+	message any
+}
+
+// serveSequencer returns a network in which only the sequencer listens, and what it receives.
+func serveSequencer(t *testing.T) (*config.Network, *Mesh, <-chan received) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := create(t, listener.Addr().String())
+	inbox := make(chan received, 4*queueLength)
+	sequencer := join(t, network, "sequencer")
+	go sequencer.Serve(listener, func(from string, message any) { inbox <- received{from, message} })
+	return network, sequencer, inbox
+}
+
+func create(t *testing.T, address string) *config.Network {
+	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	g.Chains = g.Chains[:1]
+	g.Chains[0].Name = string(config.Rollup)
+	for _, role := range config.Roles {
+		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
+	}
+	network, err := config.Create(t.TempDir(), g, topology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network
+}
+
+func join(t *testing.T, network *config.Network, name string) *Mesh {
+	m, err := New(network, name, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.Close)
+	return m
+}
+
+func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
+	network, _, inbox := serveSequencer(t)
+	gateway := join(t, network, "gateway")
+	for i := range uint64(500) {
+		gateway.Send("sequencer", &protocol.Submit{Frame: i, Requests: make([]byte, i*10)})
+	}
+	for i := range uint64(500) {
+		if got := <-inbox; got.from != "gateway" || got.message.(*protocol.Submit).Frame != i {
+			t.Fatalf("message %d is %+v", i, got)
+		}
+	}
+	gateway.Close()
+	if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+		t.Fatal("no hangup")
+	}
+}
+
+func TestARoleCannotSendAnothersMessages(t *testing.T) {
+	for name, message := range map[string]any{"chain": &protocol.Submit{}, "gateway": &protocol.Pong{}, "settlement": &protocol.Raft{}} {
+		network, _, inbox := serveSequencer(t)
+		join(t, network, name).Send("sequencer", message)
+		if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+			t.Errorf("a %s got %T through", name, message)
+		}
+	}
+}
+
+func TestAStrangerIsTurnedAway(t *testing.T) {
+	network, sequencer, _ := serveSequencer(t)
+	sequencer.Offer("secret", func(_ config.Node, _ []byte, w io.Writer) error {
+		t.Error("a stranger was served")
+		return nil
+	})
+	// The stranger has a well-formed certificate with a real node's name, from another authority.
+	stranger := join(t, create(t, network.Nodes[0].Peer), "gateway")
+	stranger.tls.InsecureSkipVerify = true
+	if stranger.Fetch(t.Context(), "sequencer", "secret", nil, func(in *bufio.Reader) error { _, err := io.ReadAll(in); return err }) == nil {
+		t.Fatal("the fetch succeeded")
+	}
+}
+
+func TestATransferEndsWithTheSendersVerdict(t *testing.T) {
+	network, sequencer, _ := serveSequencer(t)
+	content := bytes.Repeat([]byte("keelhaul"), writeBytes/3)
+	sequencer.Offer("file", func(asker config.Node, argument []byte, w io.Writer) error {
+		if _, err := w.Write(content); err != nil || len(argument) == 0 {
+			return err
+		}
+		return errors.New("failed for " + asker.Name)
+	})
+	var got []byte
+	fetch := func(argument []byte) error {
+		return join(t, network, config.OperatorName).Fetch(t.Context(), "sequencer", "file", argument, func(in *bufio.Reader) (err error) {
+			got, err = io.ReadAll(in)
+			return err
+		})
+	}
+	if err := fetch(nil); err != nil || !bytes.Equal(got, content) {
+		t.Fatalf("got %d bytes: %v", len(got), err)
+	}
+	if err := fetch([]byte{1}); err == nil || !strings.Contains(err.Error(), "failed for operator") {
+		t.Fatalf("a failed transfer gave %v", err)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	for _, route := range protocol.Routes {
+		f.Add(appendFrame(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if _, message, err := newFrameReader(bytes.NewReader(frame)).message(); err == nil && !bytes.HasPrefix(frame, appendMessage(nil, message)) {
+			t.Fatal("a frame has two encodings")
+		}
+	})
+}
