@@ -1,0 +1,26 @@
+# What was taken from other designs
+
+We read about commitment games, multi-chain commitments and preconfirmations before designing. None of the systems
+was run or measured by us. We found none that signs a position, makes it durable first and pays when it is wrong.
+
+| from | taken | left, and why |
+| --- | --- | --- |
+| Sequencer commitment games (Optimism's research request; Primev) | escrow, a signed statement, a deterministic oracle that pays the user | |
+| Emily | the commitment as a predicate over final blocks | rejecting the block: independent chains will not do that for us |
+| Drake's based preconfirmations | two classes of fault: a miss costs the stated penalty, a contradiction slashes a bond | promising state roots, which makes issuing serial |
+| Bolt | admission against final state plus all promised debits | promises held in memory only; no position or penalty in the signature |
+| mev-commit | EIP-712; paying the user, not burning | answering before storing; no reserve for each promise, so short stake pays in part; an oracle that reads a failed lookup as absence |
+| Fabric's URC | a withdrawal delay; burning most of a slash, since operators there could challenge themselves | collateral that cannot be reserved |
+| Taiyi | sequence numbers; a cut-off before the seal | reserving space without the body, which lets a user get the promiser slashed |
+| Radius | a receipt with height, position and Merkle path | signing first and replicating later; no epoch |
+| Taiko's 156-block reorganisation; etcd's and NATS's lost-disk reports | never trust a restarted node's own sense of being caught up | |
+| op-conductor | one promiser on Raft | replicating only whole blocks, so promises of the open block die with the leader |
+| Sunlight, Tessera | one signature over a batch's root | batching by timer |
+
+**Multi-chain commitments.** We found proposals for synchronous commitments, and no implemented receipt that names
+several chains. Atomic inclusion cannot be forced on chains that seal by themselves. So Keelhaul promises it and
+prices it: one statement for all legs, one verdict, the whole penalty if any leg misses. One sequence over all chains
+gives the other half of "synchronous": two bundles stand in the same order on every chain that they share.
+
+**Penalty farming** was the attack that shaped most rules. Whoever sees a lag before the sequencer can buy penalties
+at a tenth of their value. Hence the gate that closes on delay, the recovering sender, and the exposure caps.
