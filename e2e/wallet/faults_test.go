@@ -16,8 +16,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -30,13 +33,14 @@ type user struct {
 	key     *ecdsa.PrivateKey
 	address common.Address
 	signer  types.Signer
+	data    []byte // of its transactions
 }
 
 func newUser(t *testing.T, network *harness.Network) *user {
 	key, err := crypto.GenerateKey()
 	must(t, err)
 	chainID := new(big.Int).SetUint64(network.Config.Genesis.Chains[0].ChainID)
-	return &user{t, network.Gateway(0) + "/chain/ferrow", key, crypto.PubkeyToAddress(key.PublicKey), types.LatestSignerForChainID(chainID)}
+	return &user{t, network.Gateway(0) + "/chain/ferrow", key, crypto.PubkeyToAddress(key.PublicKey), types.LatestSignerForChainID(chainID), nil}
 }
 
 func must(t *testing.T, err error) {
@@ -51,7 +55,9 @@ func (u *user) call(result any, method string, params ...any) error {
 }
 
 func (u *user) trySend(nonce uint64) (hash common.Hash, err error) {
-	tx := types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{Nonce: nonce, To: &recipient, Value: big.NewInt(1), Gas: 21_000, GasPrice: big.NewInt(1e9)})
+	tx := types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{
+		Nonce: nonce, To: &recipient, Value: big.NewInt(1), Data: u.data, Gas: ethtx.IntrinsicGas(u.data, false), GasPrice: big.NewInt(1e9),
+	})
 	raw, _ := tx.MarshalBinary()
 	err = u.call(&hash, "eth_sendRawTransaction", hexutil.Bytes(raw))
 	return hash, err
@@ -77,6 +83,18 @@ func (u *user) final(hash common.Hash) (receipt *types.Receipt) {
 		return err
 	})
 	return receipt
+}
+
+// crash restarts Ferrow after a fault. Its very first answer must have the user's final nonce.
+func (u *user) crash(network *harness.Network, fault string, want int) {
+	_, restart, err := network.Inject(u.Context(), devnet.Fault{Do: fault, Target: "ferrow"})
+	must(u.T, err)
+	must(u.T, restart(u.Context()))
+	var nonce hexutil.Uint64
+	harness.Eventually(u.T, "the chain answers", func() error { return u.call(&nonce, "eth_getTransactionCount", u.address, "finalized") })
+	if int(nonce) != want {
+		u.Fatalf("after %s the final nonce is %d, not %d", fault, nonce, want)
+	}
 }
 
 func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
@@ -120,16 +138,7 @@ func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 			must(t, network.KeepDisks())
 		}
 		receipts = append(receipts, u.final(u.send(uint64(len(receipts)))))
-		_, restart, err := network.Inject(t.Context(), devnet.Fault{Do: fault, Target: "ferrow"})
-		must(t, err)
-		must(t, restart(t.Context()))
-
-		// The chain's first answer must already be right.
-		var nonce hexutil.Uint64
-		harness.Eventually(t, "the chain answers", func() error { return u.call(&nonce, "eth_getTransactionCount", u.address, "finalized") })
-		if int(nonce) != len(receipts) {
-			t.Fatalf("after %s the final nonce is %d, not %d", fault, nonce, len(receipts))
-		}
+		u.crash(network, fault, len(receipts))
 		for _, r := range receipts {
 			var block struct {
 				Hash         common.Hash
@@ -142,4 +151,26 @@ func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 		}
 	}
 	u.final(u.send(uint64(len(receipts))))
+}
+
+func TestAChainThatHasPrunedStillComesBack(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{Tuning: func(tuning *config.Tuning) { tuning.RetainMiB = 1 }})
+	u := newUser(t, network)
+	first := u.final(u.send(0))
+	u.data = make([]byte, 120<<10)
+	const sent = 21 // over twice what the chain retains
+	for nonce := range uint64(sent - 2) {
+		u.send(1 + nonce)
+	}
+	u.final(u.send(sent - 1))
+	harness.Eventually(t, "the first block is pruned", func() error {
+		if err := u.call(nil, "eth_getBlockByNumber", (*hexutil.Big)(first.BlockNumber), false); !errors.Is(err, refusal.Pruned) {
+			return fmt.Errorf("the chain answers with the error %v", err)
+		}
+		return nil
+	})
+	u.crash(network, "kill", sent)
+	u.crash(network, "wipe", sent)
+	u.final(u.send(sent))
 }

@@ -138,7 +138,7 @@ func (c *Chain) sealDue(now time.Time) {
 	case c.phase == sealing && overdue > lateSeal:
 		c.phase, c.since = catchingUp, now
 		return
-	case c.phase == catchingUp && c.feed.satisfiedMs <= c.since.UnixMilli() && now.Sub(c.since) < catchUpLimit:
+	case c.phase == catchingUp && !c.feed.caughtUp(c.since) && now.Sub(c.since) < catchUpLimit:
 		return
 	}
 	c.phase = sealing

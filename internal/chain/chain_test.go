@@ -128,7 +128,8 @@ func TestASlowAnswerToAPullBringsNoStorm(t *testing.T) {
 func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
 	r := newReadyRig(t)
 	r.now = r.now.Add(3 * slot)
-	r.run(tick)
+	r.run(2 * tick)
+	r.ping("c", protocol.Cursor{})                                                // is cut off from its leader
 	r.deliver("a", &protocol.Ping{SentMs: uint64(genesisTime.UnixMilli()) + 100}) // lay in the socket
 	r.run(tick)
 	r.ping("a", protocol.Cursor{Block: 1, Count: 1})

@@ -23,20 +23,20 @@ const (
 
 // A feed is what the chain knows of the sequencers, and which of them it pulls from.
 type feed struct {
-	replicas    []*replica
-	source      *replica
-	pulled      time.Time // when the source was last asked
-	fruitless   int       // pulls since the source last delivered
-	behind      time.Time // since when a replica has been ahead, with no leg taken; zero if none is
-	satisfiedMs int64     // the latest Ping.SentMs answered
+	replicas  []*replica
+	source    *replica
+	pulled    time.Time // when the source was last asked
+	fruitless int       // pulls since the source last delivered
+	behind    time.Time // since when a replica has been ahead, with no leg taken; zero if none is
 }
 
 type replica struct {
-	name    string
-	heard   time.Time // zero after a hangup
-	last    protocol.Ping
-	waiting []protocol.Ping
-	stopped time.Time
+	name        string
+	heard       time.Time // zero after a hangup
+	last        protocol.Ping
+	waiting     []protocol.Ping
+	satisfiedMs int64 // the Ping.SentMs last answered
+	stopped     time.Time
 }
 
 func (f *feed) replica(name string) *replica {
@@ -62,6 +62,18 @@ func (f *feed) best(rank func(*replica) uint64) (best *replica) {
 		}
 	}
 	return best
+}
+
+// caughtUp reports whether the chain holds what was committed at that time. One replica's word is not enough: it
+// may be cut off from the others, and ask for too little.
+func (f *feed) caughtUp(since time.Time) bool {
+	satisfied := 0
+	for _, r := range f.replicas {
+		if r.satisfiedMs > since.UnixMilli() {
+			satisfied++
+		}
+	}
+	return 2*satisfied > len(f.replicas)
 }
 
 func (c *Chain) ahead(r *replica) bool { return r.last.Mark.Compare(c.state.Cursor()) > 0 }
@@ -164,7 +176,7 @@ func (c *Chain) pong(now time.Time, r *replica) {
 	}
 	ping := r.waiting[reached-1]
 	r.waiting = r.waiting[reached:]
-	c.feed.satisfiedMs = max(c.feed.satisfiedMs, int64(ping.SentMs))
+	r.satisfiedMs = int64(ping.SentMs)
 	c.net.Send(r.name, &protocol.Pong{
 		ID: ping.ID, ChainMs: uint64(now.UnixMilli()), Held: s.held(ping.Final), Sealed: s.head().Header.Number, Sequence: s.sequence,
 	})
