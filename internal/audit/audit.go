@@ -74,7 +74,7 @@ func Check(h *history.History) *Result {
 		c.advance(^uint64(0))
 	}
 	a.record.readThrough(^uint64(0))
-	a.service.finish()
+	a.service.endStretch(a.service.latest)
 	a.checkSightings(sightings)
 	a.checkLedger(h.Collateral)
 	return a.Result

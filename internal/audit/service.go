@@ -14,7 +14,7 @@ const maxGap = history.Time(3 * time.Second / time.Microsecond)
 type service struct {
 	*auditor
 	outages []history.Time // still to come
-	served  history.Time   // the last service, or the last outage, which excuses what came before it
+	served  history.Time   // the last service, or the last moment at which none was owed
 	wanted  history.Time   // the first scheduled time among the requests that have ended since
 	latest  history.Time
 }
@@ -34,22 +34,22 @@ func (s *service) note(r *history.Request) {
 		return
 	}
 	s.wanted = min(s.wanted, r.Scheduled)
-	for len(s.outages) > 0 && s.outages[0] <= r.Done() {
-		s.served, s.outages = max(s.served, s.outages[0]), s.outages[1:]
+	for ; len(s.outages) > 0 && s.outages[0] <= r.Done(); s.outages = s.outages[1:] {
+		s.endStretch(s.outages[0])
 	}
 	s.latest = max(s.latest, r.Done())
 	if r.Outcome == history.Promised || r.Outcome == history.Refused && isFull(r.Refusal) {
-		s.finish()
-		s.served, s.wanted = s.latest, ^history.Time(0)
+		s.endStretch(s.latest)
+		s.wanted = ^history.Time(0)
 	}
 }
 
-// finish ends the present stretch.
-func (s *service) finish() {
+func (s *service) endStretch(at history.Time) {
 	from := max(s.served, s.wanted)
-	if gap := s.latest.Since(from); gap > maxGap {
+	if gap := at.Since(from); gap > maxGap {
 		s.violate(FailoverGap, "there was no receipt for %s, from %s on", gap.Duration(), from.Duration())
 	}
+	s.served = max(s.served, at)
 }
 
 // isFull reports whether a refusal shows admission at work, with no room to give.

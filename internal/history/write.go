@@ -20,6 +20,8 @@ const (
 	manifestFile = "run.json"
 	format       = 1
 	chunkBytes   = 128 << 10
+	// A log takes its space a segment at a time, and keeps a file open for each.
+	busySegment, quietSegment = 8 << 20, 1 << 20
 
 	requestsStream   = "requests"
 	blocksStream     = "blocks-" // and the chain's name
@@ -64,16 +66,20 @@ func Create(dir string, run *Run) (*Writer, error) {
 	}
 	w := &Writer{dir: dir, run: run}
 	var failure error
-	open := func(name string) *file {
-		log, err := disk.Open(filepath.Join(dir, name), disk.Options{})
+	open := func(name string, segment int64) *file {
+		log, err := disk.Open(filepath.Join(dir, name), disk.Options{SegmentBytes: segment})
 		failure = errors.Join(failure, err)
 		w.files = append(w.files, &file{name: name, log: log})
 		return w.files[len(w.files)-1]
 	}
-	w.Requests.file, w.Settlement.file, w.Sightings.file = open(requestsStream), open(settlementStream), open(sightingsStream)
-	w.Collateral.file, w.Balances.file, w.Usage.file = open(collateralStream), open(balancesStream), open(usageStream)
+	w.Requests.file = open(requestsStream, busySegment)
+	w.Settlement.file = open(settlementStream, quietSegment)
+	w.Sightings.file = open(sightingsStream, quietSegment)
+	w.Collateral.file = open(collateralStream, quietSegment)
+	w.Balances.file = open(balancesStream, quietSegment)
+	w.Usage.file = open(usageStream, quietSegment)
 	for _, chain := range run.Genesis.Chains {
-		w.Blocks = append(w.Blocks, Stream[Block]{open(blocksStream + chain.Name)})
+		w.Blocks = append(w.Blocks, Stream[Block]{open(blocksStream+chain.Name, busySegment)})
 	}
 	return w, failure
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	deriveRun     = 4096 // accounts that share one field inversion
-	presignatures = 2048
+	presignatures = 256
 )
 
 // A keyring signs for millions of accounts, in about a microsecond each time.
@@ -105,7 +105,7 @@ func presign(k secp256k1.ModNScalar) (half presignature) {
 
 // sign returns a signature with a low s.
 func (k *keyring) sign(account uint32, digest common.Hash) signature {
-	half, key := &k.halves[(int(digest[0])<<8|int(digest[1]))%presignatures], k.key(account)
+	half, key := &k.halves[digest[0]], k.key(account)
 	var z secp256k1.ModNScalar
 	z.SetByteSlice(digest[:])
 	sig := signature{r: half.r, odd: half.odd}
