@@ -92,6 +92,7 @@ func (f *fold) takeStatements(b *record.Block) {
 	for _, t := range f.Tracked {
 		claimed[t.Promise.Sequence] = true
 	}
+	f.Open = slices.Grow(f.Open, len(b.Statements)*9/8)
 	for p, encoded := range b.Promises {
 		if claimed[p.Sequence] {
 			if t := f.tracked[p.Hash()]; t != nil {
@@ -130,7 +131,7 @@ func (f *fold) back(t *tracked) {
 
 func (f *fold) judgeLog() {
 	var p promise.Promise
-	still := f.spare[:0]
+	still := slices.Grow(f.spare[:0], len(f.Open))
 	for in := (wire.Reader{Rest: f.Open}); in.More(); {
 		before := in.Rest
 		sequence, reserved := in.Uint(), in.Uint() == 1

@@ -76,22 +76,31 @@ func Open(ctx context.Context, network *config.Network, dir string, log *slog.Lo
 		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)
 	}
 	f := &Follower{genesis: network.Genesis, tuning: network.Tuning, dir: dir, store: store}
-	state, err := resume(f.genesis, dir, store)
-	if err == nil {
-		f.savedAt = state.Height
-		_, last := store.Range()
-		err = refold(ctx, state, store, last)
-	}
-	if errors.Is(err, record.ErrDamaged) {
+	if err = f.recover(ctx); errors.Is(err, record.ErrDamaged) {
 		log.Warn("rebuilding the record", "reason", err)
-		state, err = NewState(f.genesis), f.reset(1)
+		f.state, err = NewState(f.genesis), f.reset(1)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	f.state = state
 	f.publish()
 	return f, nil
+}
+
+// recover folds the stored blocks, and on the way takes again the checkpoint that was still to be written.
+func (f *Follower) recover(ctx context.Context) (err error) {
+	if f.state, err = resume(f.genesis, f.dir, f.store); err != nil {
+		return err
+	}
+	f.savedAt = f.state.Height
+	_, last := f.store.Range()
+	if due := max(f.savedAt+checkpointEvery, last-min(last, checkpointEvery)); due <= last {
+		if err := refold(ctx, f.state, f.store, due); err != nil {
+			return err
+		}
+		f.taken, f.takenAt = f.state.Checkpoint(), due
+	}
+	return refold(ctx, f.state, f.store, last)
 }
 
 // resume returns the newest state from which the store's blocks can be folded.

@@ -1,0 +1,177 @@
+package oracle
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+// bulkyGame is a played game followed by blocks of 32 kB, which a follower with the least retention must prune.
+func bulkyGame(t *testing.T) *game {
+	g := playedGame(t, 40)
+	g.seal(quay, 7)
+	for g.Height < 130 {
+		g.log(g.promise(1, g.Height+4, g.leg(ferrow, g.headers[ferrow].Number+2, 0, 1)))
+		g.seal(ferrow, bytes.Repeat([]byte{1}, 1000)...)
+		g.cut()
+	}
+	return g
+}
+
+func openFollower(t *testing.T, g *game, dir string, retainMiB int64) *Follower {
+	t.Helper()
+	network := &config.Network{Genesis: g.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	network.Tuning.RetainMiB = retainMiB
+	f, err := Open(t.Context(), network, dir, slog.New(slog.DiscardHandler))
+	must(t, err)
+	return f
+}
+
+// fill leaves in dir a follower that has taken the game up to a block.
+func fill(t *testing.T, g *game, dir string, retainMiB int64, height uint64) {
+	f := openFollower(t, g, dir, retainMiB)
+	for _, b := range g.blocks[f.Head().Height:height] {
+		must(t, f.Add(b))
+	}
+	must(t, f.Close())
+}
+
+// feedOf is a follower's feed, after spoil has had its way with it.
+func feedOf(f *Follower, spoil func([]byte) []byte) Source {
+	return func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
+		var feed bytes.Buffer
+		if err := f.Feed(&feed, from); err != nil {
+			return err
+		}
+		return read(bufio.NewReader(bytes.NewReader(spoil(feed.Bytes()))))
+	}
+}
+
+func intact(b []byte) []byte    { return b }
+func truncated(b []byte) []byte { return b[:len(b)/2] }
+
+func flipped(b []byte) []byte {
+	b[len(b)/2] ^= 1
+	return b
+}
+
+func spoilFile(t *testing.T, pattern string) string {
+	paths, _ := filepath.Glob(pattern)
+	path := paths[len(paths)*2/3]
+	content, err := os.ReadFile(path)
+	must(t, err)
+	content[min(len(content)/2, 1000)] ^= 1
+	must(t, errors.Join(os.Remove(path), os.WriteFile(path, content, 0o644)))
+	return path
+}
+
+func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
+	g, memberDir := bulkyGame(t), t.TempDir()
+	fill(t, g, memberDir, 1, g.Height)
+	member := openFollower(t, g, memberDir, 1)
+	defer member.Close()
+	if first, _ := member.store.Range(); first < 40 || member.Head().Digest != g.Digest {
+		t.Fatalf("the member starts at block %d, and ends at %d", first, member.Head().Height)
+	}
+	for name, prepare := range map[string]func(dir string){
+		"empty":  func(string) {},
+		"old":    func(dir string) { fill(t, g, dir, 1, 10) },
+		"recent": func(dir string) { fill(t, g, dir, 1, 120) },
+		"damaged blocks": func(dir string) {
+			fill(t, g, dir, 1, g.Height)
+			spoilFile(t, filepath.Join(dir, recordDir, "*.log"))
+		},
+		"damaged checkpoint": func(dir string) {
+			fill(t, g, dir, 1, g.Height)
+			spoilFile(t, filepath.Join(dir, checkpointFile))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			prepare(dir)
+			f := openFollower(t, g, dir, 1)
+			if _, err := f.Check(g.moveOf(record.DepositBond, 1, alice)); !errors.Is(err, refusal.Unavailable) {
+				t.Fatalf("before catching up it answers %v", err)
+			}
+			for _, spoil := range []func([]byte) []byte{flipped, truncated} {
+				_, err := f.Pull(t.Context(), feedOf(member, spoil), time.Minute)
+				if h := f.Head(); err == nil || errors.Is(err, ErrDisk) || h.Height > 0 && h.Digest != g.rulings[h.Height-1].Digest {
+					t.Fatalf("a spoilt feed gave %v, and left it at block %d", err, h.Height)
+				}
+			}
+			_, err := f.Pull(t.Context(), feedOf(member, intact), time.Minute)
+			must(t, errors.Join(err, f.Close()))
+			f = openFollower(t, g, dir, 1)
+			defer f.Close()
+			if !bytes.Equal(f.state.Checkpoint(), g.Checkpoint()) {
+				t.Fatalf("it came to block %d with digest %s, want %d and %s", f.state.Height, f.state.Digest, g.Height, g.Digest)
+			}
+		})
+	}
+}
+
+func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
+	g, dir := bulkyGame(t), t.TempDir()
+	fill(t, g, dir, 1, g.Height)
+	f := openFollower(t, g, dir, 1)
+	defer f.Close()
+	f.SetReady(true)
+	for chain, wantMany := range []bool{ferrow: true, quay: false} {
+		var got []*record.Rollup
+		must(t, f.Rollups(chain, 1, math.MaxUint64, func(r *record.Rollup) error {
+			if len(got) > 0 && r.Header.ParentHash != got[len(got)-1].Header.Hash() {
+				t.Fatalf("block %d does not follow the one before", r.Header.Number)
+			}
+			got = append(got, r)
+			return nil
+		}))
+		if len(got) == 0 || len(got) > 1 != wantMany || got[len(got)-1].Header != g.headers[chain] || got[len(got)-1].Count() == 0 {
+			t.Fatalf("chain %d gave %d blocks, which do not end with its newest", chain, len(got))
+		}
+	}
+}
+
+func TestReplayGivesTheLiveDigest(t *testing.T) {
+	g, short, long, archive := bulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
+	members := []string{short, long, filepath.Join(short, "wiped")}
+	replay := func(archive string, to, wantFrom uint64) {
+		t.Helper()
+		state, from, err := Replay{g.genesis, members, archive, to}.Run(t.Context())
+		must(t, err)
+		if to = min(to, g.Height); state.Height != to || state.Digest != g.rulings[to-1].Digest || from != wantFrom {
+			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s", from, state.Height, state.Digest, wantFrom, to, g.rulings[to-1].Digest)
+		}
+	}
+	fill(t, g, short, 1, 20)
+	for _, height := range []uint64{35, 60, 100} {
+		fill(t, g, long, 1, height)
+		_, err := Archive(t.Context(), members, archive)
+		must(t, err)
+		if height == 35 {
+			replay("", 30, 0)
+		}
+	}
+	fill(t, g, long, 1, g.Height)
+	replay("", math.MaxUint64, 91)
+	replay(archive, math.MaxUint64, 0)
+	replay(archive, 50, 0)
+	if _, _, err := (Replay{g.genesis, members, "", 50}).Run(t.Context()); err == nil {
+		t.Fatal("a pruned block was replayed without an archive")
+	}
+	damaged := spoilFile(t, filepath.Join(archive, "*.blocks"))
+	if _, _, err := (Replay{g.genesis, members, archive, math.MaxUint64}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), damaged) {
+		t.Fatalf("the error does not name the damaged file: %v", err)
+	}
+}

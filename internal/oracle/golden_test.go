@@ -1,0 +1,101 @@
+package oracle
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+var rewrite = flag.Bool("rewrite-golden", false, "write a new golden record; only for a new record.Version")
+
+const (
+	goldenGenesis = "testdata/genesis.json"
+	goldenDigests = "testdata/digests.txt"
+)
+
+var goldenRecord = ArchiveFile{Path: "testdata/" + fmt.Sprintf(archiveName, 1, 80), First: 1, Last: 80}
+
+// playedGame returns a seeded history with every kind of event.
+func playedGame(t *testing.T, blocks uint64) *game {
+	l := &liar{game: smallGame(t), draw: rand.New(rand.NewPCG(1, 2)).IntN}
+	l.cut(l.moveOf(record.AddSigner, 0, addressOf(strangerKey)))
+	for l.Height < blocks {
+		if l.playBlock(); l.Height == 60 {
+			l.cut(l.moveOf(record.RetireSigner, 0, addressOf(standbyKey)))
+		}
+	}
+	return l.game
+}
+
+func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
+	if *rewrite {
+		writeGolden(t)
+	}
+	text, err := os.ReadFile(goldenGenesis)
+	must(t, err)
+	var g config.Genesis
+	must(t, json.Unmarshal(text, &g))
+	text, err = os.ReadFile(goldenDigests)
+	must(t, err)
+	want := strings.Split(string(text), "\n")
+
+	state, store := NewState(&g), newStore(t, t.TempDir())
+	must(t, goldenRecord.read(func(b *record.Block) error {
+		ruling, err := state.Fold(b, store)
+		must(t, err)
+		if got := goldenLine(b, ruling); got != want[b.Number-1] {
+			t.Fatalf("the rules or formats have changed, which needs a new record.Version:\n got %s\nwant %s", got, want[b.Number-1])
+		}
+		return store.Append(b, ruling)
+	}))
+	if state.Honored == 0 || state.Broken == 0 || state.Ledger.Burned.IsZero() || state.Nonce < 5 {
+		t.Fatalf("the golden record is too tame: %+v, %+v", state.Tally, state.Ledger.Totals)
+	}
+}
+
+func goldenLine(b *record.Block, ruling *record.Ruling) string {
+	return fmt.Sprintf("%d %s", b.Number, ruling.Digest)
+}
+
+func writeGolden(t *testing.T) {
+	g := playedGame(t, goldenRecord.Last)
+	genesis, err := json.MarshalIndent(g.genesis, "", "  ")
+	must(t, err)
+	var digests []byte
+	must(t, disk.WriteFile(goldenRecord.Path, func(w io.Writer) error {
+		for i, b := range g.blocks {
+			digests = fmt.Appendln(digests, goldenLine(b, g.rulings[i]))
+			must(t, record.WriteFrame(w, b.Bytes))
+		}
+		return nil
+	}))
+	must(t, os.WriteFile(goldenGenesis, append(genesis, '\n'), 0o644))
+	must(t, os.WriteFile(goldenDigests, digests, 0o644))
+}
+
+// FuzzFold feeds the fold any body that settlement's encoding admits.
+func FuzzFold(f *testing.F) {
+	must(f, goldenRecord.read(func(b *record.Block) error {
+		if len(b.Actions) > 0 && b.Number < 20 {
+			f.Add(b.Count, b.Statements, b.Actions[0])
+		}
+		return nil
+	}))
+	store := newStore(f, f.TempDir())
+	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
+		state := NewState(smallGenesis())
+		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.Accepts(b) == nil {
+			_, err = state.Fold(b, store)
+			must(t, err)
+		}
+	})
+}

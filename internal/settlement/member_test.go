@@ -1,0 +1,254 @@
+package settlement
+
+import (
+	"bufio"
+	"bytes"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A rig is a member with its log, keeper and network in memory.
+type rig struct {
+	*Member
+	now     time.Time
+	leading bool
+	lose    func() bool // whether a proposal is lost
+	pending [][]byte
+	entries [][]byte // committed
+	cuts    []*Cut
+	view    protocol.View
+	stuck   bool // the fold
+	sent    []any
+}
+
+// The rig's Receive, Tick and Flush are the member's, so the log's are apart.
+type rigLog struct{ *rig }
+
+func (rigLog) Receive(time.Time, string, any) {}
+func (rigLog) Tick(time.Time)                 {}
+func (rigLog) CaughtUp() bool                 { return true }
+func (l rigLog) Leading() bool                { return l.leading }
+func (l rigLog) Pending() int                 { return len(l.pending) }
+
+func (l rigLog) Propose(data []byte) bool {
+	l.pending = append(l.pending, data)
+	return true
+}
+
+func (l rigLog) Flush(time.Time) {
+	for _, data := range l.pending {
+		if !l.lose() {
+			l.entries = append(l.entries, data)
+			l.machine.Apply(1, data)
+		}
+	}
+	l.pending = nil
+}
+
+func (r *rig) Send(_ string, message any) { r.sent = append(r.sent, message) }
+func (r *rig) Skip(uint64)                {}
+func (r *rig) Secure(uint64) error        { return nil }
+func (r *rig) View() *protocol.View       { return &r.view }
+
+func (r *rig) Keep(cut *Cut) {
+	if r.cuts = append(r.cuts, cut); !r.stuck {
+		r.view.Height = cut.Number
+	}
+}
+
+func newRig() *rig {
+	r := &rig{now: time.UnixMilli(1_800_000_000_000), leading: true, lose: func() bool { return false }}
+	g := config.DefaultGenesis(r.now)
+	r.view.Chains = make([]protocol.ChainView, len(g.Chains))
+	r.Member = NewMember(g, []string{"sequencer-1", "sequencer-2"}, NewMachine(g, r), rigLog{r}, r)
+	return r
+}
+
+// pass lets time go by, and gives answer each message that the member sends.
+func (r *rig) pass(d time.Duration, answer func(message any)) {
+	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(5 * time.Millisecond) {
+		r.Flush(r.now)
+		for sent := r.sent; len(sent) > 0 && answer != nil; sent = sent[1:] {
+			answer(sent[0])
+		}
+		r.sent = nil
+	}
+}
+
+func promiseAt(g *config.Genesis, sequence uint64) *promise.Promise {
+	leg := promise.Leg{ChainID: g.Chains[0].ChainID, BlockNumber: 1, Position: uint32(sequence), TxHash: common.Hash{1}}
+	return &promise.Promise{Sequence: sequence, Penalty: *uint256.NewInt(1), Deadline: 1, Legs: []promise.Leg{leg}}
+}
+
+func statements(g *config.Genesis, first, end uint64) *protocol.Statements {
+	s := &protocol.Statements{First: first}
+	for sequence := first; sequence < end; sequence++ {
+		s.Data = wire.AppendStatement(s.Data, promiseAt(g, sequence))
+	}
+	return s
+}
+
+func blockAfter(parent protocol.Header, positions int, tx byte) protocol.RollupBlock {
+	hashes := slices.Repeat([]common.Hash{{tx}}, positions)
+	return protocol.RollupBlock{Hashes: hashes, Header: protocol.Header{
+		ChainID: parent.ChainID, Number: parent.Number + 1, ParentHash: parent.Hash(), TxRoot: protocol.TxRoot(hashes),
+	}}
+}
+
+func (r *rig) post(from string, blocks ...protocol.RollupBlock) {
+	r.Receive(r.now, from, &protocol.Post{Blocks: blocks})
+}
+
+func (r *rig) recorded(t *testing.T) (sequences []uint64, headers []protocol.Header) {
+	for _, cut := range r.cuts {
+		for p := range cut.Body.Promises {
+			if sequences = append(sequences, p.Sequence); !reflect.DeepEqual(p, promiseAt(r.genesis, p.Sequence)) {
+				t.Fatalf("sequence number %d has the statement %+v", p.Sequence, p)
+			}
+		}
+		for _, rollup := range cut.Body.Rollups {
+			if headers = append(headers, rollup.Header); !whole(&rollup) {
+				t.Fatalf("rollup block %d is not whole", rollup.Header.Number)
+			}
+		}
+	}
+	return sequences, headers
+}
+
+// playLossy runs a sequencer whose log skips from 500 to 900 and whose answers overlap, leave gaps and come late,
+// and a chain with blocks of a megabyte, against a log that loses proposals.
+func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
+	r, random := newRig(), rand.New(rand.NewPCG(seed, 0))
+	r.lose = func() bool { return random.IntN(5) == 0 }
+	first := blockAfter(protocol.GenesisHeader(r.genesis, 0), 1<<15, 1)
+	second := blockAfter(first.Header, 0, 2)
+	third := blockAfter(second.Header, 1<<15, 3)
+	var answers []*protocol.Statements
+	r.pass(15*time.Second, func(message any) {
+		from := message.(*protocol.WantStatements).From
+		first, end := max(from+uint64(random.IntN(6)), 5)-4, uint64(500)
+		if from > 500 {
+			first, end = max(first, 900), 1200
+		}
+		answer := statements(r.genesis, first, min(first+30, end))
+		if from == 500 {
+			answer = statements(r.genesis, 900, 920)
+			answer.Jump = true
+		}
+		answers = append(answers, answer)
+		r.Receive(r.now, "sequencer-1", answers[max(0, len(answers)-1-random.IntN(2))])
+	})
+	for range 2 {
+		r.post("ferrow", first, second, third)
+		r.pass(5*time.Second, nil)
+	}
+	return r, []protocol.Header{first.Header, second.Header, third.Header}
+}
+
+func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
+	var want []uint64
+	for sequence := uint64(1); sequence < 1200; sequence++ {
+		if sequence < 500 || sequence >= 900 {
+			want = append(want, sequence)
+		}
+	}
+	for seed := range uint64(10) {
+		r, blocks := playLossy(seed)
+		if sequences, headers := r.recorded(t); !slices.Equal(sequences, want) || !slices.Equal(headers, blocks) {
+			t.Fatalf("seed %d recorded the statements %v and %d blocks", seed, sequences, len(headers))
+		}
+		if i := slices.IndexFunc(r.entries, func(e []byte) bool { return len(e) > 600<<10 }); i >= 0 {
+			t.Fatalf("seed %d wrote %d bytes at once", seed, len(r.entries[i]))
+		}
+	}
+}
+
+func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
+	r, _ := playLossy(1)
+	restarted := newRig()
+	for _, data := range r.entries {
+		restarted.machine.Apply(1, data)
+		var checkpoint bytes.Buffer
+		must(t, restarted.machine.Checkpoint()(&checkpoint))
+		restarted.machine = NewMachine(r.genesis, restarted)
+		install, err := restarted.machine.Restore(bufio.NewReader(&checkpoint))
+		must(t, err)
+		install()
+	}
+	if !bytes.Equal(record.Encode(restarted.cuts), record.Encode(r.cuts)) {
+		t.Fatal("the cuts differ")
+	}
+}
+
+func TestTheFirstValidBlockAtAHeightWins(t *testing.T) {
+	r := newRig()
+	genesis := protocol.GenesisHeader(r.genesis, 0)
+	winner, rival, tampered, posed := blockAfter(genesis, 2, 1), blockAfter(genesis, 2, 2), blockAfter(genesis, 2, 3), blockAfter(genesis, 2, 4)
+	tampered.Hashes[0][1]++
+	r.post("ferrow", tampered)
+	r.post("quay", posed)
+	r.post("ferrow", winner)
+	r.pass(100*time.Millisecond, nil)
+	r.post("ferrow", rival, blockAfter(rival.Header, 1, 5))
+	r.pass(2*time.Second, nil)
+	if _, headers := r.recorded(t); !slices.Equal(headers, []protocol.Header{winner.Header}) {
+		t.Fatalf("the record has %+v", headers)
+	}
+}
+
+func TestHeightStandsStillThroughAnOutageAndWaitsForTheFold(t *testing.T) {
+	r := newRig()
+	wantHeight := func(want uint64) {
+		t.Helper()
+		if r.machine.Height != want {
+			t.Fatalf("the height is %d, want %d", r.machine.Height, want)
+		}
+	}
+	r.pass(9500*time.Millisecond, nil)
+	wantHeight(10)
+	r.leading = false
+	r.pass(time.Minute, func(message any) { t.Fatalf("a follower sent %T", message) })
+	r.leading = true
+	r.pass(1500*time.Millisecond, nil)
+	wantHeight(12)
+	r.stuck = true
+	r.pass(time.Minute, nil)
+	wantHeight(12 + maxUnfolded)
+}
+
+func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
+	r := newRig()
+	r.view.Chains[0].Landings = []protocol.Landing{{Block: 4}, {Block: 6}}
+	r.pass(100*time.Millisecond, nil)
+	r.Receive(r.now, "sequencer-1", statements(r.genesis, 1, 8))
+	r.post("ferrow", blockAfter(protocol.GenesisHeader(r.genesis, 0), 1, 1))
+	r.pass(100*time.Millisecond, nil)
+	for _, c := range []struct {
+		final    []uint64
+		landings int
+	}{{[]uint64{4}, 1}, {nil, 0}, {[]uint64{3}, 2}} {
+		r.Receive(r.now, "sequencer-1", &protocol.WantView{Final: c.final})
+		if view := r.sent[len(r.sent)-1].(*protocol.View); view.Accepted != 7 || view.Chains[0].Accepted != 1 || len(view.Chains[0].Landings) != c.landings {
+			t.Fatalf("after %v the view is %+v", c.final, view)
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package settlement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+var everyone = []string{"settlement-1", "settlement-2", "settlement-3", "oracle-1"}
+
+// A cluster is three members and an oracle on real sockets and disks, with nothing that the operator runs.
+type cluster struct {
+	*config.Network
+	t     *testing.T
+	data  string
+	stops map[string]func()
+}
+
+func newCluster(t *testing.T) *cluster {
+	port, release, err := devnet.ReservePorts()
+	must(t, err)
+	t.Cleanup(release)
+	g := config.DefaultGenesis(time.Now())
+	g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:1], 100, 50, 4, 20
+	hosts := slices.Repeat([]string{"127.0.0.1"}, 3)
+	topology := config.Topology{Tuning: config.DefaultTuning()}
+	topology.Tuning.CheckpointMiB, topology.Tuning.RetainMiB = 1, 1
+	topology.Nodes, err = devnet.Place(g, map[config.Role][]string{
+		config.Gateway: hosts[:1], config.Sequencer: hosts[:1], config.Rollup: hosts[:1], config.Settlement: hosts, config.Oracle: hosts[:1],
+	}, port)
+	must(t, err)
+	c := &cluster{t: t, data: t.TempDir(), stops: map[string]func(){}}
+	c.Network, err = config.Create(t.TempDir(), g, topology)
+	must(t, err)
+	t.Cleanup(func() { c.stop(everyone...) })
+	c.start(everyone...)
+	return c
+}
+
+func (c *cluster) start(names ...string) {
+	for _, name := range names {
+		self, _ := c.Node(name)
+		n, err := node.Open(c.Dir, name, filepath.Join(c.data, name), self.Role)
+		must(c.t, err)
+		run := map[config.Role]func(context.Context, *node.Node) error{config.Settlement: Run, config.Oracle: oracle.Run}[self.Role]
+		ctx, cancel := context.WithCancel(context.Background())
+		done := make(chan error)
+		go func() { done <- run(ctx, n) }()
+		c.stops[name] = func() {
+			cancel()
+			if err := <-done; err != nil {
+				c.t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
+}
+
+func (c *cluster) stop(names ...string) {
+	for _, name := range names {
+		if stop := c.stops[name]; stop != nil {
+			stop()
+			delete(c.stops, name)
+		}
+	}
+}
+
+// call repeats a call until the node can say.
+func (c *cluster) call(name string, result any, method string, params ...any) (err error) {
+	c.t.Helper()
+	n, _ := c.Node(name)
+	c.until(name+" answers "+method, func() bool {
+		err = jsonrpc.Call(c.t.Context(), n.URL(), result, method, params...)
+		return err == nil || !jsonrpc.Inconclusive(err) || errors.Is(err, refusal.Pruned)
+	})
+	return err
+}
+
+func (c *cluster) until(what string, holds func() bool) {
+	c.t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(start) > 2*time.Minute {
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+type ruling struct {
+	SettlementBlock hexutil.Uint64
+	Digest          common.Hash
+}
+
+func (c *cluster) latest(name string) (r ruling) {
+	must(c.t, c.call(name, &r, "keelhaul_getVerdicts", "latest"))
+	return r
+}
+
+// agree waits until everyone has a block that is newer than any so far, and checks that they judged it alike.
+func (c *cluster) agree() ruling {
+	height := c.latest("settlement-1").SettlementBlock
+	for _, name := range everyone {
+		height = max(height, c.latest(name).SettlementBlock)
+	}
+	rulings := make([]ruling, len(everyone))
+	for i, name := range everyone {
+		c.until(name+" has the block", func() bool {
+			must(c.t, c.call(name, &rulings[i], "keelhaul_getVerdicts", height+1))
+			return rulings[i].SettlementBlock > 0
+		})
+	}
+	if len(slices.Compact(slices.Clone(rulings))) > 1 {
+		c.t.Fatalf("they differ: %v", rulings)
+	}
+	return rulings[0]
+}
+
+func (c *cluster) sign(p *promise.Promise) *promise.Receipt {
+	key, err := c.SigningKey("sequencer-1")
+	must(c.t, err)
+	r := &promise.Receipt{Promise: *p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	r.Signature, err = c.Genesis.Domain().Sign(r.Batch, key)
+	must(c.t, err)
+	return r
+}
+
+// publish stands in for a sequencer whose log has no end. It returns the number that was last asked for.
+func (c *cluster) publish() *atomic.Uint64 {
+	self, _ := c.Node("sequencer-1")
+	listener, err := net.Listen("tcp", self.Peer)
+	must(c.t, err)
+	m, err := mesh.New(c.Network, self.Name, slog.New(slog.DiscardHandler))
+	must(c.t, err)
+	c.t.Cleanup(func() { m.Close(); listener.Close() })
+	asked := new(atomic.Uint64)
+	go m.Serve(listener, func(from string, message any) {
+		if want, ok := message.(*protocol.WantStatements); ok {
+			asked.Store(want.From)
+			m.Send(from, statements(c.Genesis, want.From, want.From+50))
+		}
+	})
+	return asked
+}
+
+func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	hidden := promiseAt(c.Genesis, 1)
+	hidden.Beneficiary, hidden.Deadline = common.Address{0xa1}, uint64(c.agree().SettlementBlock)+100
+	twin := *hidden
+	twin.RequestID[0]++
+	for _, member := range everyone[:3] {
+		var hash common.Hash
+		if err := c.call(member, &hash, "keelhaul_claim", c.sign(hidden)); err != nil || hash != hidden.Hash() {
+			t.Fatalf("%s answers %s, %v", member, hash, err)
+		}
+		must(t, c.call(member, nil, "keelhaul_reportConflict", c.sign(hidden), c.sign(&twin), common.Address{0xee}))
+	}
+	c.until("the deadline has passed", func() bool { return uint64(c.latest("oracle-1").SettlementBlock) > hidden.Deadline })
+
+	var verdict struct{ Status, Paid string }
+	var balance hexutil.Uint64
+	var collateral struct{ Bond hexutil.Big }
+	must(t, c.call("oracle-1", &verdict, "keelhaul_getVerdict", "0x1", hidden.Hash()))
+	must(t, c.call("oracle-1", &balance, "keelhaul_getBalance", hidden.Beneficiary))
+	must(t, c.call("oracle-1", &collateral, "keelhaul_collateral"))
+	if got := fmt.Sprintln(verdict, uint64(balance), collateral.Bond.ToInt()); got != fmt.Sprintln("{broken 0x1} 2", config.Ether(99_000)) {
+		t.Fatalf("the verdict, balance and bond are %s", got)
+	}
+	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(promiseAt(c.Genesis, 2))); !errors.Is(err, refusal.ClaimExpired) {
+		t.Fatalf("an expired receipt gets %v", err)
+	}
+}
+
+func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	asked := c.publish()
+	for _, member := range everyone[:3] {
+		c.until(member+" has pruned", func() bool { return errors.Is(c.call(member, nil, "keelhaul_getVerdicts", "0x1"), refusal.Pruned) })
+	}
+	for _, name := range everyone[1:] {
+		c.stop(name)
+		must(t, os.RemoveAll(filepath.Join(c.data, name)))
+		c.start(name)
+		c.agree()
+	}
+	c.stop(everyone...)
+	before := asked.Load()
+	c.start(everyone...)
+	c.until("the promise log goes on", func() bool { return asked.Load() > before+100 })
+	live := c.agree()
+	c.stop(everyone...)
+
+	replay := oracle.Replay{Genesis: c.Genesis, To: uint64(live.SettlementBlock)}
+	for _, member := range everyone[:3] {
+		replay.DataDirs = append(replay.DataDirs, filepath.Join(c.data, member))
+	}
+	state, _, err := replay.Run(t.Context())
+	if must(t, err); state.Digest != live.Digest || state.Broken != state.Recorded || state.Recorded < before {
+		t.Fatalf("the replay has digest %s with %d of %d promises broken; the nodes had %+v", state.Digest, state.Broken, state.Recorded, live)
+	}
+}
