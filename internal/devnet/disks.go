@@ -11,16 +11,20 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
 // All nodes share one disk, and a burst of writes or deletions on it delays the sequencers' fsync. So a node's
 // disk is never emptied or copied in bulk: it is moved aside and deleted slowly, and a copy shares most files.
 const (
 	trashBytesPerSecond = 256 << 20
-	// liveFiles is how many of a directory's files a node may still change: the newest segment of a log, and
-	// the one before it. Older ones are only ever deleted or replaced whole.
-	liveFiles = 2
-	chunk     = 64 << 10
+	// liveSegments is how many segments of a log a node may still change: the newest, and the one before it.
+	// All its other files are only ever deleted or replaced whole.
+	liveSegments = 2
+	chunk        = 64 << 10
 )
 
 func (n *Network) keptDir(name string) string { return filepath.Join(n.dir, "kept", name) }
@@ -29,11 +33,14 @@ func (n *Network) trashDir() string           { return filepath.Join(n.dir, "tra
 // KeepDisks takes the copy of every disk that a rewind goes back to. Up takes the first, before any node starts.
 // The copy of a running node is what a power cut could have left.
 func (n *Network) KeepDisks() error {
-	err := n.discard(n.keptDir(""))
-	for _, m := range n.members {
-		err = errors.Join(err, clone(m.DataDir, n.keptDir(m.Name)))
+	if err := n.discard(n.keptDir("")); err != nil {
+		return err
 	}
-	return err
+	var copies errgroup.Group
+	for _, m := range n.members {
+		copies.Go(func() error { return clone(m.DataDir, n.keptDir(m.Name)) })
+	}
+	return copies.Wait()
 }
 
 // harmDisk does to the disk of m, which is down, whatever f does to disks.
@@ -92,7 +99,7 @@ func clone(from, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
-	seen := map[string]int{}
+	copied := map[string]int{}
 	for _, f := range filesUnder(from) {
 		target := filepath.Join(to, f.path[len(from):])
 		dir := filepath.Dir(target)
@@ -100,7 +107,8 @@ func clone(from, to string) error {
 			return err
 		}
 		var err error
-		if seen[dir]++; seen[dir] <= liveFiles {
+		if filepath.Ext(target) == ".log" && copied[dir] < liveSegments {
+			copied[dir]++
 			err = copySparse(f, target)
 		} else {
 			err = os.Link(f.path, target)
@@ -127,7 +135,7 @@ func copySparse(f file, target string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(out, io.LimitReader(in, used))
+	_, err = io.Copy(disk.Paced(out), io.LimitReader(in, used))
 	return errors.Join(err, out.Truncate(f.Size()), out.Close(), os.Chtimes(target, time.Time{}, f.ModTime()))
 }
 
@@ -147,14 +155,15 @@ func usedLength(f *os.File, size int64) (int64, error) {
 	return 0, nil
 }
 
-// corruptNewest flips bytes in the middle of the most recently changed file that holds data.
+// corruptNewest flips bytes in the middle of the most recently changed file that holds data, if any does: a
+// gateway has none.
 func corruptNewest(dir string) error {
 	for _, f := range filesUnder(dir) {
 		if flipped, err := flipMiddle(f); flipped || err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("%s holds no data to corrupt", dir)
+	return nil
 }
 
 func flipMiddle(f file) (flipped bool, err error) {

@@ -42,7 +42,7 @@ func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
 	dir := t.TempDir()
 	m := &member{Node: Node{Name: "quay", DataDir: DataDir(dir, "quay")}}
 	n := &Network{dir: dir, members: []*member{m}}
-	segment := func(i int) string { return filepath.Join(m.DataDir, "log", fmt.Sprint(i)) }
+	segment := func(i int) string { return filepath.Join(m.DataDir, "log", fmt.Sprint(i, ".log")) }
 	for i := range 5 {
 		writeAged(t, segment(i), preallocated(fmt.Sprint("segment ", i)), time.Duration(5-i)*time.Hour)
 	}
@@ -67,9 +67,7 @@ func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
 
 func TestCorruptFlipsTheMiddleOfTheNewestData(t *testing.T) {
 	dir := t.TempDir()
-	if corruptNewest(dir) == nil {
-		t.Fatal("corrupted an empty disk")
-	}
+	check(t, corruptNewest(dir)) // a gateway's disk is empty
 	data := string(bytes.Repeat([]byte{1}, 2*chunk+100))
 	writeAged(t, filepath.Join(dir, "old"), preallocated(data), 2*time.Hour)
 	writeAged(t, filepath.Join(dir, "log", "newest"), preallocated(data), time.Hour)

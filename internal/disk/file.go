@@ -31,7 +31,7 @@ func WriteFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	sum := crc32.New(castagnoli)
-	out := bufio.NewWriterSize(io.MultiWriter(&pacedWriter{file: f}, sum), paceBytes)
+	out := bufio.NewWriterSize(io.MultiWriter(Paced(f), sum), paceBytes)
 	if err = write(out); err == nil {
 		err = out.Flush()
 	}
@@ -72,6 +72,9 @@ func ReadFile(path string, read func(*bufio.Reader) error) error {
 	}
 	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), paceBytes))
 }
+
+// Paced returns a writer that fills the empty file f without a burst of writes to the device.
+func Paced(f *os.File) io.Writer { return &pacedWriter{file: f} }
 
 type pacedWriter struct {
 	file          *os.File
