@@ -114,7 +114,7 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 		f.receiveAnswer(now, m)
 	case *protocol.Hangup:
 		if from == f.leader {
-			f.follow("")
+			f.loseLeader()
 		}
 	}
 }
@@ -123,12 +123,13 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 	switch {
 	case m.Epoch < f.epoch:
 	case m.Leading:
-		if from != f.leader || m.Epoch > f.epoch {
-			f.follow(from)
+		if m.Epoch > f.epoch {
+			f.patience = firstPatience
+			f.newSession()
 		}
-		f.epoch, f.heard, f.slots = m.Epoch, now, m.Slots
+		f.leader, f.epoch, f.heard, f.slots = from, m.Epoch, now, m.Slots
 	case from == f.leader:
-		f.follow("")
+		f.loseLeader()
 	}
 }
 
@@ -152,8 +153,8 @@ func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []
 	f.count, f.bytes = f.count-1, f.bytes-len(r.data)
 }
 
-func (f *Forwarder[T]) follow(leader string) {
-	f.leader, f.slots, f.patience = leader, nil, firstPatience
+func (f *Forwarder[T]) loseLeader() {
+	f.leader, f.slots = "", nil
 	f.newSession()
 }
 
@@ -169,10 +170,11 @@ func (f *Forwarder[T]) newSession() {
 
 // Tick acts on timeouts. It is called every few milliseconds.
 func (f *Forwarder[T]) Tick(now time.Time) {
-	switch {
-	case f.leader != "" && now.Sub(f.heard) >= leaderSilence:
-		f.follow("")
-	case len(f.flights) > 0 && now.Sub(f.awaited) >= f.patience:
+	// Silence keeps the session and the backoff. Otherwise a leader that stalls at every frame would never be heard.
+	if now.Sub(f.heard) >= leaderSilence {
+		f.leader, f.slots = "", nil
+	}
+	if len(f.flights) > 0 && now.Sub(f.awaited) >= f.patience {
 		f.patience = min(2*f.patience, lastPatience)
 		f.newSession()
 	}

@@ -194,6 +194,26 @@ func TestASilentLeaderIsForgotten(t *testing.T) {
 	}
 }
 
+func TestALeaderThatStallsAtEveryFrameIsHeardInTheEnd(t *testing.T) {
+	r := newRig()
+	r.receive("a", leading(1))
+	for r.submit(1, 0); r.Backlog() > 0; {
+		frames := r.take()
+		for range (leaderSilence + 100*time.Millisecond) / tick {
+			r.now = r.now.Add(tick)
+			r.Tick(r.now)
+			r.flush()
+		}
+		if len(frames) > 0 {
+			r.receive("a", answer(frames[len(frames)-1]))
+		}
+		r.receive("a", leading(1))
+	}
+	if r.results[0].Refusal != refusal.None {
+		t.Fatalf("got %v", r.results[0].Refusal)
+	}
+}
+
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ count, size int }{{maxBacklog, 0}, {maxBacklogBytes>>20 + 1, 1 << 20}} {
 		r := newRig()

@@ -11,7 +11,9 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +29,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// A gateway's live heap is tens of megabytes, so by default it would be collected many times a second, each time
+// with the stacks of every connection. GOGC overrides these.
+const (
+	gcPercent   = 800
+	memoryLimit = 2 << 30
+)
+
 // Run runs a gateway until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+		debug.SetMemoryLimit(min(memoryLimit, debug.SetMemoryLimit(-1)))
+	}
 	g := newGateway(n)
 	n.Mux.Handle("/{$}", g.server())
 	for i, chain := range n.Net.Genesis.Chains {

@@ -253,6 +253,17 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 	}
 }
 
+func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
+	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
+	for range maxBacklog {
+		g.Submit(time.Now(), nil, ticket{})
+	}
+	g.Flush(time.Now())
+	if _, err := g.guard(g.promiseMethod)(nil); !errors.Is(err, refusal.Overloaded) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestRelaysGetPastPausedNodes(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
 	for method, want := range map[string]refusal.Reason{"keelhaul_getBalance": refusal.Unavailable, "keelhaul_claim": refusal.OutcomeUnknown} {
