@@ -139,12 +139,13 @@ func TestUpStopsAndResumes(t *testing.T) {
 	byHand := restartByHand(t, nodes["oracle-1"])
 	live, err := nodes["oracle-1"].Status(t.Context())
 	check(t, err)
-	startFault(t, dir, "pause", "oracle-2")
+	pause, _ := startFault(t, dir, "pause", "oracle-2")
 	request := bundle(a.next(ferrow), a.next(quay))
 	open := g.promise(t, request)
 	interrupt(t, owner)
 	check(t, expect(len(runningIn(dir)) == 0, "left behind: %q", runningIn(dir)))
 	check(t, byHand.Wait())
+	check(t, expect(pause.Wait() != nil, "keelhaul fault reports success though its network stopped"))
 	absent(t, devnet.ClusterFile(dir))
 
 	var replayed struct {

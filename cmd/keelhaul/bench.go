@@ -55,13 +55,13 @@ func (c *benchCmd) options() (o bench.Options, err error) {
 	if o.Shares > 1 && (c.Config == "" || c.Start.IsZero() || c.Report != "") {
 		return o, errors.New("a share needs --config and --start, and has no --report: keelhaul audit makes that from all the shares")
 	}
+	if o.Workload, err = workload.Load(c.Workload); err != nil {
+		return o, err
+	}
 	if c.Report != "" { // Better to fail now than after the run.
 		if err := os.MkdirAll(filepath.Dir(c.Report), 0o755); err != nil {
 			return o, fmt.Errorf("%w; choose another place for the report", err)
 		}
-	}
-	if o.Workload, err = workload.Load(c.Workload); err != nil {
-		return o, err
 	}
 	if c.Seed != nil {
 		o.Workload.Seed = *c.Seed

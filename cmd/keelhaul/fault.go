@@ -18,18 +18,11 @@ type faultCmd struct {
 }
 
 func (c *faultCmd) Run(ctx context.Context) error {
-	targets, undo, err := devnet.InjectAt(c.Dir, devnet.Fault{Do: c.Do, Target: c.Target, Ms: c.Ms})
-	if err != nil {
-		return err
+	err := devnet.InjectAt(ctx, c.Dir, devnet.Fault{Do: c.Do, Target: c.Target, Ms: c.Ms}, c.For, func(targets []string) {
+		fmt.Printf("%s: %s, for %v\n", c.Do, strings.Join(targets, ", "), c.For)
+	})
+	if err == nil {
+		fmt.Println("undone")
 	}
-	fmt.Printf("%s: %s, for %v\n", c.Do, strings.Join(targets, ", "), c.For)
-	select {
-	case <-ctx.Done():
-	case <-time.After(c.For):
-	}
-	if err := undo(); err != nil {
-		return err
-	}
-	fmt.Println("undone")
-	return nil
+	return err
 }

@@ -63,38 +63,33 @@ func (n *Network) serveFault(ctx context.Context, conn net.Conn) {
 	}
 }
 
-// InjectAt is Inject for the network that another process runs in dir. The fault is also undone if this process
-// dies.
-func InjectAt(dir string, f Fault) (targets []string, undo func() error, err error) {
+// InjectAt applies a fault to the network that another process runs in dir, and tells applied which nodes it hit.
+// It returns when the fault has been undone, which is after d, or as soon as ctx ends.
+func InjectAt(ctx context.Context, dir string, f Fault, d time.Duration, applied func(targets []string)) error {
 	conn, err := dialControl(dir)
 	if err != nil {
-		return nil, nil, fmt.Errorf("no network is running in %s; start one with keelhaul up --dir %[1]s", dir)
+		return fmt.Errorf("no network is running in %s; start one with keelhaul up --dir %[1]s", dir)
 	}
+	defer conn.Close()
+	var r reply
 	replies := json.NewDecoder(conn)
-	receive := func() ([]string, error) {
-		var r reply
-		_ = conn.SetReadDeadline(time.Now().Add(2 * time.Minute)) // if the socket is closed, Decode fails too
+	receive := func() error {
 		if err := replies.Decode(&r); err != nil {
-			return nil, fmt.Errorf("the network in %s stopped during the fault (%w)", dir, err)
+			return fmt.Errorf("the network in %s stopped during the fault (%w)", dir, err)
 		}
 		if r.Error != "" {
-			return nil, errors.New(r.Error)
+			return errors.New(r.Error)
 		}
-		return r.Targets, nil
+		return nil
 	}
-	if err = json.NewEncoder(conn).Encode(f); err == nil {
-		targets, err = receive()
-	}
-	if err != nil {
-		conn.Close()
-		return nil, nil, err
-	}
-	return targets, func() error {
-		defer conn.Close()
-		_ = conn.CloseWrite() // if the owner is gone, receive says so
-		_, err := receive()
+	if err := errors.Join(json.NewEncoder(conn).Encode(f), receive()); err != nil {
 		return err
-	}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.CloseWrite() }) // if the owner is gone, receive says so
+	applied(r.Targets)
+	return receive()
 }
 
 func dialControl(dir string) (*net.UnixConn, error) {
