@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 )
 
 var (
@@ -29,6 +30,9 @@ type Options struct {
 	SegmentBytes int64 // the unit of pruning; 64 MiB by default
 	Urgent       bool  // Sync writes at once, without pacing
 	ReadOnly     bool  // Open repairs nothing, and only reads work
+	// Spread slows the writeback of each large record so that it takes about this long. It is for logs that
+	// several nodes append to at the same moment.
+	Spread time.Duration
 }
 
 // A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
@@ -64,7 +68,7 @@ func Open(dir string, options Options) (*Log, error) {
 	go func() {
 		for range l.dirty {
 			l.flushing.Lock()
-			l.trickle()
+			l.trickle(options.Spread)
 			l.flushing.Unlock()
 		}
 	}()
@@ -167,7 +171,7 @@ func (l *Log) Sync() error {
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	if !l.options.Urgent {
-		l.trickle()
+		l.trickle(0)
 	}
 	for _, u := range l.unsynced() {
 		if err := syncData(u.file); err != nil {
@@ -200,10 +204,12 @@ func (l *Log) unsynced() (list []unsynced) {
 }
 
 // trickle writes back whole pieces, so that neither Sync nor the kernel later finds a burst to write.
-func (l *Log) trickle() {
+func (l *Log) trickle(spread time.Duration) {
 	for _, u := range l.unsynced() {
+		rest := spread/time.Duration((u.upTo-u.written)/paceBytes+1) - paceRest
 		for ; u.written+paceBytes <= u.upTo; u.written += paceBytes {
 			pace(u.file, u.written)
+			time.Sleep(rest)
 		}
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -57,6 +59,7 @@ type Follower struct {
 
 	taken            []byte // the next checkpoint to be written
 	takenAt, savedAt uint64
+	turn             uint64 // the block of the first checkpoint, so that followers do not all write theirs at once
 }
 
 // A Head describes the follower after one block. It never changes, and reading it waits for nothing.
@@ -68,14 +71,20 @@ type Head struct {
 	Passed     chan struct{} // closed when there is another Head
 }
 
-// Open opens the follower in dir. If what it finds there does not add up, it starts again from nothing.
-func Open(ctx context.Context, network *config.Network, dir string, log *slog.Logger) (*Follower, error) {
-	segmentBytes := min(network.Tuning.RetainMiB<<20/16, 64<<20)
-	store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{SegmentBytes: segmentBytes})
+// Open opens a node's follower in dir. If what it finds there does not add up, it starts again from nothing.
+func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Follower, error) {
+	store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{
+		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
+		Spread:       time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 3 / 4,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)
 	}
 	f := &Follower{genesis: network.Genesis, tuning: network.Tuning, dir: dir, store: store}
+	followers := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
+	if i := slices.Index(followers, name); i >= 0 {
+		f.turn = uint64(i * checkpointEvery / len(followers))
+	}
 	if err = f.recover(ctx); errors.Is(err, record.ErrDamaged) {
 		log.Warn("rebuilding the record", "reason", err)
 		f.state, err = NewState(f.genesis), f.reset(1)
@@ -211,7 +220,7 @@ func (f *Follower) fold(b *record.Block) error {
 
 // tidy writes a checkpoint when one is due, and prunes behind it.
 func (f *Follower) tidy() error {
-	if f.taken != nil && f.state.Height < f.takenAt+checkpointEvery {
+	if f.state.Height < f.turn || f.taken != nil && f.state.Height < f.takenAt+checkpointEvery {
 		return nil
 	}
 	if f.taken != nil {

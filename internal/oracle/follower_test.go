@@ -34,7 +34,7 @@ func openFollower(t *testing.T, g *game, dir string, retainMiB int64) *Follower 
 	t.Helper()
 	network := &config.Network{Genesis: g.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Tuning.RetainMiB = retainMiB
-	f, err := Open(t.Context(), network, dir, slog.New(slog.DiscardHandler))
+	f, err := Open(t.Context(), network, "oracle-1", dir, slog.New(slog.DiscardHandler))
 	must(t, err)
 	return f
 }

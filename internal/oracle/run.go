@@ -20,7 +20,7 @@ const retryAfter = 50 * time.Millisecond
 
 // Run is an oracle node. It needs nothing but the public HTTP port of one settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	f, err := Open(ctx, n.Net, n.DataDir, n.Log)
+	f, err := Open(ctx, n.Net, n.Name, n.DataDir, n.Log)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ const (
 
 // Run is a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	follower, err := oracle.Open(ctx, n.Net, n.DataDir, n.Log)
+	follower, err := oracle.Open(ctx, n.Net, n.Name, n.DataDir, n.Log)
 	if err != nil {
 		return err
 	}
