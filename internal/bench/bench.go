@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,8 +21,12 @@ import (
 )
 
 const (
-	// gcPercent spends memory on rarer collections, each of which delays some requests.
-	gcPercent = 400
+	// A garbage collection delays requests for some 30 ms. Memory that is never touched, but counts as live, makes
+	// it come only after this much garbage: every 20 s at 40,000 requests a second.
+	ballastBytes = 2 << 30
+	// The generator needs about a core for this many requests a second, and some to spare. Given more, Go's
+	// scheduler spends them on looking for work, and both the generator and the nodes beside it get slower.
+	ratePerCore, spareCores = 8000, 4
 	// leadIn lets the pollers see every node before the first request.
 	leadIn = time.Second
 )
@@ -57,7 +61,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := o.check(); err != nil {
 		return err
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s := &session{Options: o, run: &history.Run{Genesis: o.Config.Genesis, Workload: o.Workload, Share: o.Share, Shares: o.Shares}}
@@ -68,6 +72,8 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
+	cores := spareCores + int(o.Workload.PeakRate())/o.Shares/ratePerCore
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(cores, runtime.GOMAXPROCS(0))))
 	s.play(ctx, fail)
 	return context.Cause(ctx)
 }

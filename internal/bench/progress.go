@@ -9,7 +9,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/workload"
 )
 
-const progressEvery = 2 * time.Second
+const (
+	progressEvery = 2 * time.Second
+	// Resting when the queue is empty spares each reader from waking this goroutine.
+	recordRest = 5 * time.Millisecond
+)
 
 // progress covers the valid requests that ended since the last line.
 type progress struct {
@@ -21,8 +25,6 @@ type progress struct {
 func (s *session) record(ended <-chan *history.Request) {
 	start := s.run.Start()
 	next := start.Add(progressEvery)
-	timer := time.NewTimer(time.Until(next))
-	defer timer.Stop()
 	var p progress
 	for {
 		select {
@@ -34,16 +36,22 @@ func (s *session) record(ended <-chan *history.Request) {
 			if s.watcher != nil && r.Outcome == history.Promised {
 				s.watcher.Expect(r)
 			}
-			if r.Kind == workload.Valid {
-				p.outcomes[r.Outcome]++
-				p.latency.Add(r.Latency)
-				p.lateness.Add(r.Lateness)
-			}
-		case <-timer.C:
+			p.add(r)
+		default:
+			time.Sleep(recordRest)
+		}
+		if time.Until(next) <= 0 {
 			s.show(next.Sub(start), &p)
 			p, next = progress{}, next.Add(progressEvery)
-			timer.Reset(time.Until(next))
 		}
+	}
+}
+
+func (p *progress) add(r *history.Request) {
+	if r.Kind == workload.Valid {
+		p.outcomes[r.Outcome]++
+		p.latency.Add(r.Latency)
+		p.lateness.Add(r.Lateness)
 	}
 }
 

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -65,7 +64,7 @@ func (w *Workload) Arrivals(g *config.Genesis) iter.Seq[Arrival] {
 
 // moments yields a Poisson process at scale times the phase's rate. A ramp is drawn at its peak, and thinned.
 func (p *Phase) moments(random *rand.Rand, scale float64) iter.Seq[float64] {
-	last := *cmp.Or(p.RampTo, &p.Rate)
+	last := p.lastRate()
 	peak := max(p.Rate, last)
 	return func(yield func(float64) bool) {
 		for at := 0.0; peak > 0; {

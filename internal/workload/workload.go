@@ -83,6 +83,9 @@ type Phase struct {
 // Measured reports whether the phase counts in the report.
 func (p *Phase) Measured() bool { return p.Measure == nil || *p.Measure }
 
+// lastRate returns the rate at the phase's end.
+func (p *Phase) lastRate() float64 { return *cmp.Or(p.RampTo, &p.Rate) }
+
 // Network holds changes to the defaults of a local network.
 type Network struct {
 	Gateways        *int     `json:"gateways,omitempty"`
@@ -158,6 +161,14 @@ func (w *Workload) Begins(phase int) (at time.Duration) {
 
 // Duration returns how long the phases last.
 func (w *Workload) Duration() time.Duration { return w.Begins(len(w.Phases)) }
+
+// PeakRate returns the highest rate of valid requests.
+func (w *Workload) PeakRate() (peak float64) {
+	for _, p := range w.Phases {
+		peak = max(peak, p.Rate, p.lastRate())
+	}
+	return peak
+}
 
 // PhaseAt returns the phase that a moment belongs to, or the nearest one.
 func (w *Workload) PhaseAt(at time.Duration) (phase int) {

@@ -56,15 +56,11 @@ func (c *client) rouse() {
 	}
 }
 
-// write is the writing goroutine.
+// write is the writing goroutine. Run rouses it when ctx ends: thousands of goroutines that select on one Done
+// channel would queue for its lock.
 func (c *client) write(ctx context.Context) {
 	var arrivals []workload.Arrival
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.wake:
-		}
+	for <-c.wake; ctx.Err() == nil; <-c.wake {
 		c.inboxMu.Lock()
 		arrivals, c.inbox = c.inbox, arrivals[:0]
 		c.inboxMu.Unlock()

@@ -12,10 +12,10 @@ import (
 
 const (
 	deriveRun     = 4096 // accounts that share one field inversion
-	presignatures = 256
+	presignatures = 256  // one for each first byte of a digest
 )
 
-// A keyring signs for millions of accounts, in about a microsecond each time.
+// A keyring signs for millions of accounts, in a few microseconds each time.
 //
 // The costly half of an ECDSA signature does not depend on the message or the key, so it is computed before the
 // run, and a transaction can be signed at its scheduled time with whatever nonce its sender has then. Those halves
@@ -66,7 +66,7 @@ func (k *keyring) key(account uint32) (key secp256k1.ModNScalar) {
 }
 
 // deriveAddresses fills in the addresses of consecutive keys. Each public key is the last one plus the generator,
-// and Montgomery's trick inverts all their Z at once, which is twenty times faster than multiplying for each.
+// and Montgomery's trick inverts all their Z at once, which is far cheaper than multiplying for each.
 func deriveAddresses(first secp256k1.ModNScalar, addresses []common.Address) {
 	var generator, next secp256k1.JacobianPoint
 	secp256k1.ScalarBaseMultNonConst(new(secp256k1.ModNScalar).SetInt(1), &generator)

@@ -108,6 +108,7 @@ func (g *Generator) Run(ctx context.Context) {
 		if conn := c.connection(); conn != nil {
 			conn.CloseNow()
 		}
+		c.rouse()
 	}
 	g.goroutines.Wait()
 }
