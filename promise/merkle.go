@@ -15,9 +15,8 @@ func NewTree(leaves []common.Hash) Tree {
 	t := append(make(Tree, 0, TreeSize(len(leaves))), leaves...)
 	for level := t; len(level) > 1; {
 		start := len(t)
-		for i := 0; i+1 < len(level); i += 2 {
-			t = append(t, hashPair(level[i], level[i+1]))
-		}
+		t = t[:start+len(level)/2]
+		sumAll(t[start:], func(i int, h *hasher) { h.pair(level[2*i], level[2*i+1]) })
 		if len(level)%2 == 1 {
 			t = append(t, level[len(level)-1])
 		}
@@ -51,17 +50,17 @@ func (t Tree) Proof(i, leaves int) []common.Hash {
 
 // Fold returns the root that proof leads to from leaf, as OpenZeppelin's MerkleProof.processProof does.
 func Fold(leaf common.Hash, proof []common.Hash) common.Hash {
+	h := newHasher()
+	defer h.release()
 	for _, sibling := range proof {
-		leaf = hashPair(leaf, sibling)
+		leaf = h.pair(leaf, sibling).sum(0)
 	}
 	return leaf
 }
 
-func hashPair(a, b common.Hash) common.Hash {
+func (h *hasher) pair(a, b common.Hash) *hasher {
 	if bytes.Compare(a[:], b[:]) > 0 {
 		a, b = b, a
 	}
-	h := newHasher()
-	defer h.release()
-	return h.word(a).word(b).sum(0)
+	return h.word(a).word(b)
 }

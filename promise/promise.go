@@ -12,6 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/lanes/keccak"
 )
 
 // MaxLegs is the most transactions that one promise covers.
@@ -81,11 +83,30 @@ func (p *Promise) Hash() common.Hash {
 	defer h.release()
 	for _, leg := range p.Legs {
 		start := len(h.buf)
-		h.word(h.word(legTypeHash).uint(leg.ChainID).uint(leg.BlockNumber).uint(uint64(leg.Position)).word(leg.TxHash).sum(start))
+		h.word(h.leg(leg).sum(start))
 	}
-	legs := h.sum(0)
-	h.word(promiseTypeHash).uint(p.Sequence).word(p.RequestID).word(common.BytesToHash(p.Beneficiary[:]))
-	return h.word(p.Penalty.Bytes32()).uint(p.Deadline).word(legs).sum(0)
+	return h.promise(p, h.sum(0)).sum(0)
+}
+
+// HashAll returns the Hash of each promise, several times faster on a processor that hashes in lanes.
+func HashAll(promises []Promise) []common.Hash {
+	legs := make([]*Leg, 0, 2*len(promises))
+	for i := range promises {
+		for j := range promises[i].Legs {
+			legs = append(legs, &promises[i].Legs[j])
+		}
+	}
+	legHashes := make([]common.Hash, len(legs))
+	sumAll(legHashes, func(i int, h *hasher) { h.leg(*legs[i]) })
+	hashes := make([]common.Hash, len(promises)) // first of each promise's legs, and then of the promise
+	sumAll(hashes, func(i int, h *hasher) {
+		for range promises[i].Legs {
+			h.word(legHashes[0])
+			legHashes = legHashes[1:]
+		}
+	})
+	sumAll(hashes, func(i int, h *hasher) { h.promise(&promises[i], hashes[i]) })
+	return hashes
 }
 
 // Digest returns the EIP-712 digest that a sequencer signs for b.
@@ -121,6 +142,25 @@ func (h *hasher) uint(n uint64) *hasher {
 	var w common.Hash
 	binary.BigEndian.PutUint64(w[24:], n)
 	return h.word(w)
+}
+
+func (h *hasher) leg(leg Leg) *hasher {
+	return h.word(legTypeHash).uint(leg.ChainID).uint(leg.BlockNumber).uint(uint64(leg.Position)).word(leg.TxHash)
+}
+
+func (h *hasher) promise(p *Promise, legs common.Hash) *hasher {
+	h.word(promiseTypeHash).uint(p.Sequence).word(p.RequestID).word(common.BytesToHash(p.Beneficiary[:]))
+	return h.word(p.Penalty.Bytes32()).uint(p.Deadline).word(legs)
+}
+
+// sumAll sets sums[i] to the hash of the words that push(i, h) pushes. It calls push for each i in order.
+func sumAll(sums []common.Hash, push func(i int, h *hasher)) {
+	var h hasher
+	keccak.SumAll(sums, func(i int, b []byte) []byte {
+		h.buf = b
+		push(i, &h)
+		return h.buf
+	})
 }
 
 // sum pops the bytes from start on, and returns their hash.

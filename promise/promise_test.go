@@ -90,6 +90,25 @@ func TestTreeAgreesWithVectors(t *testing.T) {
 	}
 }
 
+func TestHashAllAgreesWithHash(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		promises := rapid.SliceOfN(rapid.Make[promise.Promise](), 0, 40).Draw(t, "promises")
+		hashes := promise.HashAll(promises)
+		for i := range promises {
+			if want := promises[i].Hash(); hashes[i] != want {
+				t.Fatalf("promise %d has hash %v, want %v", i, hashes[i], want)
+			}
+		}
+	})
+}
+
+func BenchmarkTreeOf64(b *testing.B) {
+	promises := slices.Repeat([]promise.Promise{{Legs: make([]promise.Leg, 1)}}, 64)
+	for b.Loop() {
+		promise.NewTree(promise.HashAll(promises))
+	}
+}
+
 func TestEveryLeafAndNothingElseFoldsToTheRoot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		leaves := make([]common.Hash, rapid.IntRange(1, 300).Draw(t, "leaves"))

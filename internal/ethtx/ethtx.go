@@ -8,7 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
@@ -20,11 +19,6 @@ import (
 const (
 	MaxBytes = 128 << 10
 	MaxGas   = 1 << 24
-)
-
-var (
-	curveOrder     = uint256.MustFromBig(crypto.S256().Params().N)
-	halfCurveOrder = new(uint256.Int).Rsh(curveOrder, 1)
 )
 
 // A Tx is a view of Raw. Parse fills all but Hash and From.
@@ -114,25 +108,6 @@ func (tx *Tx) Check(baseFee uint64) error {
 	return nil
 }
 
-// Recover fills Hash and From. It is the expensive step: about as much as everything else that a request needs.
-func (tx *Tx) Recover() error {
-	if tx.parity > 1 || tx.r.IsZero() || tx.s.IsZero() || !tx.r.Lt(curveOrder) || tx.s.Gt(halfCurveOrder) {
-		return refusal.BadSignature.Because("v, r or s is out of range")
-	}
-	var sig [65]byte
-	tx.r.PutUint256(sig[:32])
-	tx.s.PutUint256(sig[32:64])
-	sig[64] = byte(tx.parity)
-	digest := tx.signingHash()
-	key, err := crypto.Ecrecover(digest[:], sig[:])
-	if err != nil {
-		return refusal.BadSignature.Because("no key made this signature")
-	}
-	keyHash := crypto.Keccak256Hash(key[1:])
-	tx.Hash, tx.From = crypto.Keccak256Hash(tx.Raw), common.Address(keyHash[12:])
-	return nil
-}
-
 // GasPrice returns min(maxFeePerGas, baseFee + maxPriorityFeePerGas).
 func (tx *Tx) GasPrice(baseFee uint64) (price uint256.Int) {
 	if _, overflow := price.AddOverflow(&tx.TipCap, uint256.NewInt(baseFee)); overflow || price.Gt(&tx.FeeCap) {
@@ -152,23 +127,6 @@ func (tx *Tx) Cost(baseFee uint64) (fee, debit uint256.Int) {
 	fee.Mul(&price, uint256.NewInt(tx.Gas))
 	debit.Add(&fee, &tx.Value)
 	return fee, debit
-}
-
-func (tx *Tx) signingHash() common.Hash {
-	var head, tail []byte
-	if tx.kind == types.LegacyTxType {
-		tail = append(rlp.AppendUint64(nil, tx.ChainID), 0x80, 0x80)
-	} else {
-		head = append(make([]byte, 0, 8), tx.kind)
-	}
-	size := uint64(len(tx.unsigned) + len(tail))
-	if size < 56 {
-		head = append(head, 0xc0+byte(size))
-	} else {
-		length := uint256.NewInt(size).Bytes()
-		head = append(append(head, 0xf7+byte(len(length))), length...)
-	}
-	return crypto.Keccak256Hash(head, tx.unsigned, tail)
 }
 
 func (tx *Tx) intrinsicGas() (gas uint64, ok bool) {

@@ -135,6 +135,30 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 	})
 }
 
+// Half of these have a changed byte near the end, which gives another sender, or none, or a signature out of range.
+func TestRecoverAllAgreesWithGoEthereum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var txs []*ethtx.Tx
+		for range rapid.IntRange(0, 20).Draw(t, "count") {
+			raw, tx := signed.Draw(t, "tx"), new(ethtx.Tx)
+			if rapid.Bool().Draw(t, "changed") {
+				raw[len(raw)-rapid.SampledFrom([]int{1, 32, 40, 41}).Draw(t, "back")] ^= 0x80
+			}
+			if tx.Parse(raw) == nil {
+				txs = append(txs, tx)
+			}
+		}
+		errs := slices.Repeat([]error{errors.New("left from an earlier use")}, len(txs))
+		ethtx.RecoverAll(txs, errs)
+		for i, tx := range txs {
+			want, from, ok := reference(tx.Raw)
+			if ok && (errs[i] != nil || tx.From != from || tx.Hash != want.Hash()) || !ok && !errors.Is(errs[i], refusal.BadSignature) {
+				t.Fatalf("%x: got %v from %v, %v; want it from %v, %t", tx.Raw, tx.Hash, tx.From, errs[i], from, ok)
+			}
+		}
+	})
+}
+
 // A signature's twin, with s negated, recovers the same sender under another hash.
 func TestHighSIsRefused(t *testing.T) {
 	var tx types.Transaction
@@ -155,6 +179,19 @@ func typical() []byte {
 	return sign(chainID, &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: 7, GasTipCap: gwei, GasFeeCap: gwei, Gas: 120_000, To: &common.Address{1}, Value: gwei, Data: slices.Repeat([]byte{1}, 330),
 	})
+}
+
+func BenchmarkRecoverAll(b *testing.B) {
+	for _, size := range []int{1, 8, 64} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			tx, _ := ethtx.Decode(typical())
+			txs, errs := slices.Repeat([]*ethtx.Tx{&tx}, size), make([]error, size)
+			b.ReportAllocs()
+			for b.Loop() {
+				ethtx.RecoverAll(txs, errs)
+			}
+		})
+	}
 }
 
 func BenchmarkRead(b *testing.B) {

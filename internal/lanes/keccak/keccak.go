@@ -1,0 +1,99 @@
+// Package keccak computes Ethereum's Keccak-256 of eight messages at a time, in the lanes of AVX-512. On other
+// processors, or with the build tag purego, go-ethereum hashes them one by one. The sums are the same either way.
+package keccak
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+const (
+	lanes = 8
+	rate  = 136 // bytes in a block
+)
+
+// A state is eight sponges, by word and then by lane.
+type state [25][lanes]uint64
+
+// A lane works through one message, and then takes the next, so a long message holds up no other.
+type lane struct {
+	sum    *common.Hash // where the result goes; nil while idle
+	buffer []byte       // the message, padded
+	read   int
+}
+
+type sponges struct {
+	state *state // apart, because the heap aligns it to cache lines only if it has no pointers
+	lanes [lanes]lane
+}
+
+var pool = sync.Pool{New: func() any { return &sponges{state: new(state)} }}
+
+// SumAll sets sums[i] to the hash of what message(i, b) appends to b, which is empty and must not be kept.
+// It asks for each message once, in order.
+func SumAll(sums []common.Hash, message func(i int, b []byte) []byte) {
+	s := pool.Get().(*sponges)
+	if supported {
+		s.sumAll(sums, message)
+	} else {
+		for l, i := &s.lanes[0], 0; i < len(sums); i++ {
+			l.buffer = message(i, l.buffer[:0])
+			sums[i] = crypto.Keccak256Hash(l.buffer)
+		}
+	}
+	pool.Put(s) // not deferred: if message panics, lanes are left busy
+}
+
+func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
+	for started, finished := 0, 0; finished < len(sums); {
+		for i := range s.lanes {
+			l := &s.lanes[i]
+			if l.sum == nil && started < len(sums) {
+				*l = lane{sum: &sums[started], buffer: pad(message(started, l.buffer[:0]))}
+				s.state.reset(i)
+				started++
+			}
+			if l.sum != nil {
+				s.state.absorb(i, (*[rate]byte)(l.buffer[l.read:]))
+				l.read += rate
+			}
+		}
+		permute(s.state)
+		for i := range s.lanes {
+			if l := &s.lanes[i]; l.sum != nil && l.read == len(l.buffer) {
+				s.state.squeeze(i, l.sum)
+				l.sum = nil
+				finished++
+			}
+		}
+	}
+}
+
+func pad(message []byte) []byte {
+	var zeros [rate]byte
+	padded := append(message, zeros[len(message)%rate:]...)
+	padded[len(message)] |= 0x01
+	padded[len(padded)-1] |= 0x80
+	return padded
+}
+
+func (s *state) reset(lane int) {
+	for word := range s {
+		s[word][lane] = 0
+	}
+}
+
+func (s *state) absorb(lane int, block *[rate]byte) {
+	for word := range rate / 8 {
+		s[word][lane] ^= binary.LittleEndian.Uint64(block[8*word : 8*word+8])
+	}
+}
+
+func (s *state) squeeze(lane int, sum *common.Hash) {
+	for word := range common.HashLength / 8 {
+		binary.LittleEndian.PutUint64(sum[8*word:], s[word][lane])
+	}
+}

@@ -1,0 +1,80 @@
+package secp256k1
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"testing"
+)
+
+func needLanes(t testing.TB) {
+	if !supported {
+		t.Skip("this processor has no AVX-512 IFMA")
+	}
+}
+
+var (
+	limbBounds = limbs{1 << 52, 1 << 52, 1 << 52, 1 << 52, 1<<48 + 1<<8}
+	primeLimbs = limbs{0xFFFFEFFFFFC2F, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}
+)
+
+// edgy draws an element whose limbs are mostly at or beside zero, p's limb, 2^48 or their bound.
+func edgy(random *rand.Rand) (z element) {
+	for lane := range Lanes {
+		kind := random.IntN(5)
+		for i, bound := range limbBounds {
+			if random.IntN(4) == 0 {
+				kind = random.IntN(5)
+			}
+			limb := []uint64{0, primeLimbs[i], 1 << 48, bound - 1, random.Uint64()}[kind]
+			z[i][lane] = (limb + []uint64{0, 0, 0, 1, bound - 1}[random.IntN(5)]) % bound
+		}
+	}
+	return z
+}
+
+func (l limbs) big() *big.Int {
+	n := new(big.Int)
+	for i := range l {
+		n.Lsh(n, 52).Add(n, new(big.Int).SetUint64(l[4-i]))
+	}
+	return n
+}
+
+func TestFieldAtItsBounds(t *testing.T) {
+	needLanes(t)
+	p, random := prime.ToBig(), rand.New(rand.NewPCG(1, 1))
+	var x, y, z element
+	check := func(op string, want func(x, y *big.Int) *big.Int) {
+		for lane := range Lanes {
+			n := want(x.limbs(lane).big(), y.limbs(lane).big())
+			got := z.get(lane)
+			ok := got.ToBig().Cmp(n.Mod(n, p)) == 0
+			for i, bound := range limbBounds {
+				ok = ok && z[i][lane] < bound
+			}
+			if !ok {
+				t.Fatalf("%s of %x and %x gave %x, want %x", op, x.limbs(lane), y.limbs(lane), z.limbs(lane), n)
+			}
+		}
+		z = x
+	}
+	for round := range 10_000 * *effort {
+		x, y = edgy(random), edgy(random)
+		z = x // so that each result overwrites its input
+		check("get", func(x, _ *big.Int) *big.Int { return x })
+		mul(&z, &z, &y)
+		check("mul", func(x, y *big.Int) *big.Int { return x.Mul(x, y) })
+		square(&z, &z)
+		check("square", func(x, _ *big.Int) *big.Int { return x.Mul(x, x) })
+		factors := []int64{0, 1, 64, random.Int64N(65)}
+		m, n := factors[random.IntN(4)], factors[random.IntN(4)]
+		subtract(&z, uint64(m), &z, uint64(n), &y)
+		check("subtract", func(x, y *big.Int) *big.Int { return x.Sub(x.Mul(x, big.NewInt(m)), y.Mul(y, big.NewInt(n))) })
+		if round%100 == 0 {
+			new(powers).invert(&z, &z)
+			check("invert", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Sub(p, big.NewInt(2)), p) })
+			new(powers).sqrt(&z, &z)
+			check("sqrt", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Add(p, big.NewInt(1)).Rsh(y, 2), p) })
+		}
+	}
+}

@@ -1,0 +1,109 @@
+// Package secp256k1 recovers public keys eight at a time, in the lanes of AVX-512 IFMA.
+//
+// The answer for every input is go-ethereum's, which is libsecp256k1's. The lanes give a key only where every step
+// was an ordinary one, and never refuse a signature: whatever they do not finish goes to the library, as does
+// everything on other processors or with the build tag purego. No lane's result depends on another lane.
+//
+// Nothing here takes constant time, so it must never see a secret.
+package secp256k1
+
+import (
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+)
+
+// Lanes is how many signatures one pass recovers. It costs the same with fewer.
+const Lanes = 8
+
+// minLanes is the fewest signatures for which a pass beats the library.
+const minLanes = 2
+
+// A Recovery is a signed digest, and what RecoverAll finds.
+type Recovery struct {
+	Digest    [32]byte
+	Signature [65]byte // r ‖ s ‖ recovery id
+
+	Key   [64]byte // x ‖ y, or zero if not Valid
+	Valid bool
+}
+
+// RecoverAll sets each Key and Valid as crypto.Ecrecover would.
+func RecoverAll(all []Recovery) {
+	for group := range slices.Chunk(all, Lanes) {
+		var done [Lanes]bool
+		if supported && len(group) >= minLanes {
+			done = pass(group)
+		}
+		for i := range group {
+			if !done[i] {
+				group[i].recoverAlone()
+			}
+		}
+	}
+}
+
+func (r *Recovery) recoverAlone() {
+	key, err := crypto.Ecrecover(r.Digest[:], r.Signature[:])
+	if r.Key, r.Valid = [64]byte{}, err == nil; r.Valid {
+		r.Key = [64]byte(key[1:])
+	}
+}
+
+// pass computes (s·R − digest·G) / r for each signature, where R has r as its x, and the recovery id as the parity of
+// its y. It reports which it finished. Idle and failed lanes go through the same steps, on numbers that mean nothing.
+func pass(group []Recovery) (done [Lanes]bool) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+
+	var r, s [Lanes]fr.Element
+	for i := range group {
+		sig := &group[i].Signature
+		done[i] = readScalar(&r[i], sig[:32]) && readScalar(&s[i], sig[32:64]) && sig[64] <= 1
+		w.point.x.set(i, new(uint256.Int).SetBytes32(sig[:32]))
+	}
+	onCurve := w.lift()
+
+	var u, v [Lanes][2]half
+	for i, inverse := range fr.BatchInvert(r[:len(group)]) { // which passes over zeros
+		var digest fr.Element
+		digest.SetBytes(group[i].Digest[:])
+		if byte(w.point.y.get(i)[0]&1) != group[i].Signature[64] {
+			s[i].Neg(&s[i]) // The lane holds −R.
+		}
+		u[i] = split(digest.Neg(&digest).Mul(&digest, &inverse).Bits())
+		v[i] = split(s[i].Mul(&s[i], &inverse).Bits())
+	}
+	w.ladder(&u, &v)
+
+	for i := range group {
+		x, y, z := w.point.x.get(i), w.point.y.get(i), w.z.get(i)
+		if done[i] = done[i] && onCurve[i] && !z.IsZero(); done[i] {
+			x.PutUint256(group[i].Key[:32])
+			y.PutUint256(group[i].Key[32:])
+			group[i].Valid = true
+		}
+	}
+	return done
+}
+
+// lift finds a y for the x in w.point, and reports the lanes that have one.
+func (w *workspace) lift() (onCurve [Lanes]bool) {
+	x, y, want, got := &w.point.x, &w.point.y, &w.t, &w.z
+	square(want, x)
+	mul(want, want, x)
+	subtract(want, 1, want, 1, &minusSeven)
+	w.powers.sqrt(y, want)
+	square(got, y)
+	for lane := range Lanes {
+		onCurve[lane] = got.get(lane) == want.get(lane)
+	}
+	return onCurve
+}
+
+// readScalar reports whether b is from 1 to n − 1.
+func readScalar(z *fr.Element, b []byte) bool {
+	return z.SetBytesCanonical(b) == nil && !z.IsZero()
+}

@@ -1,0 +1,243 @@
+package secp256k1
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+)
+
+var effort = flag.Int("effort", 1, "multiplies the number of random cases")
+
+var (
+	n      = order.ToBig()
+	lambda = uint256.MustFromHex("0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72").ToBig()
+)
+
+func times(a, b *big.Int) *big.Int { return modN(new(big.Int).Mul(a, b)) }
+func modN(a *big.Int) *big.Int     { return new(big.Int).Mod(a, n) }
+func minus(a *big.Int) *big.Int    { return modN(new(big.Int).Neg(a)) }
+
+func uniform(random *rand.Rand) *big.Int {
+	return (&uint256.Int{random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64()}).ToBig()
+}
+
+// special draws a 256-bit number that is near something that matters, or is long runs of ones and zeros.
+func special(random *rand.Rand) *big.Int {
+	k, bit := new(big.Int), func() *big.Int { return new(big.Int).Lsh(big.NewInt(1), random.UintN(257)) }
+	switch random.IntN(5) {
+	case 0:
+		return uniform(random)
+	case 1:
+		for range 1 + random.IntN(4) {
+			k.Sub(bit(), k)
+		}
+	case 2:
+		k = times(lambda, big.NewInt(random.Int64N(65)-32))
+	default:
+		landmarks := []*big.Int{k, k, n, new(big.Int).Rsh(n, 1), prime.ToBig(), new(big.Int).Sub(prime.ToBig(), n), a1.ToBig(), a2.ToBig(), b1.ToBig()}
+		k = landmarks[random.IntN(len(landmarks))]
+	}
+	wrapped, _ := uint256.FromBig(new(big.Int).Add(k, big.NewInt(random.Int64N(7)-3)))
+	return wrapped.ToBig()
+}
+
+func signature(digest, r, s *big.Int, id uint) (c Recovery) {
+	digest.FillBytes(c.Digest[:])
+	r.FillBytes(c.Signature[:32])
+	s.FillBytes(c.Signature[32:64])
+	c.Signature[64] = byte(id)
+	return c
+}
+
+// crafted returns the signature whose recovery computes u·G + v·R, where R is k·G.
+func crafted(u, v, k *big.Int) Recovery {
+	if k = modN(k); k.Sign() == 0 {
+		k = big.NewInt(1)
+	}
+	x, y := crypto.S256().ScalarBaseMult(k.Bytes())
+	return signature(minus(times(u, x)), x, times(v, x), y.Bit(0))
+}
+
+func (h *half) value(at, width uint) *big.Int {
+	index, sign := h.digit(at, width)
+	return new(big.Int).Lsh(big.NewInt((2*int64(index)+1)*(1-2*int64(sign))), at)
+}
+
+// colliding returns a signature for which one of the ladder's additions meets an equal or opposite point. It follows
+// the ladder with the sum as g·G + r·R, and solves for R.
+func colliding(random *rand.Rand) Recovery {
+	u, v := modN(uniform(random)), modN(uniform(random))
+	us, vs := split(*uint256.MustFromBig(u)), split(*uint256.MustFromBig(v))
+	g, r := new(big.Int), new(big.Int)
+	var solutions []func() *big.Int
+	add := func(sum, term *big.Int) {
+		if g.Sign() != 0 || sum == g { // Multiples of R alone meet or not whatever R is.
+			for range 2 { // sum + term, then sum − term
+				sum.Add(sum, term)
+				g, r := minus(g), modN(r)
+				solutions = append(solutions, func() *big.Int { return times(g, r.ModInverse(r, n)) })
+				sum.Sub(sum, term)
+				term.Neg(term)
+			}
+		}
+		sum.Add(sum, term)
+	}
+	for at := halfBits - widthR; at >= 0; at -= widthR {
+		for part, factor := range []*big.Int{big.NewInt(1), lambda} {
+			add(r, times(factor, vs[part].value(uint(at), widthR)))
+			if at%widthG == 0 {
+				add(g, times(factor, us[part].value(uint(at), widthG)))
+			}
+		}
+	}
+	return crafted(u, v, solutions[random.IntN(len(solutions))]())
+}
+
+func ordinary(random *rand.Rand) Recovery {
+	for {
+		r := uniform(random)
+		if _, err := crypto.DecompressPubkey(append([]byte{2}, r.FillBytes(make([]byte, 32))...)); err == nil {
+			return signature(uniform(random), r, uniform(random), random.UintN(2))
+		}
+	}
+}
+
+var kinds = []struct {
+	name string
+	draw func(*rand.Rand) Recovery
+}{
+	{"ordinary", ordinary},
+	{"random", func(r *rand.Rand) Recovery { return signature(uniform(r), uniform(r), uniform(r), r.UintN(2)) }},
+	{"special fields", func(r *rand.Rand) Recovery {
+		return signature(special(r), special(r), special(r), []uint{0, 0, 0, 1, 1, 1, 2, 3, 4, 27}[r.IntN(10)])
+	}},
+	{"special scalars", func(r *rand.Rand) Recovery { return crafted(special(r), special(r), special(r)) }},
+	{"infinity", func(r *rand.Rand) Recovery {
+		v, k := special(r), special(r)
+		return crafted(minus(times(v, k)), v, k)
+	}},
+	{"colliding", colliding},
+}
+
+func compare(t *testing.T, all []Recovery) {
+	for i := range all {
+		all[i].Key[0], all[i].Valid = 1, i%2 == 0 // left from an earlier use
+	}
+	RecoverAll(all)
+	for _, c := range all {
+		want, err := crypto.Ecrecover(c.Digest[:], c.Signature[:])
+		if err != nil {
+			want = make([]byte, 65)
+		}
+		if c.Valid != (err == nil) || !bytes.Equal(c.Key[:], want[1:]) {
+			t.Fatalf("digest %x, signature %x: got %x, %t, want %x, %v", c.Digest, c.Signature, c.Key, c.Valid, want[1:], err)
+		}
+	}
+}
+
+// Kinds are mixed within a batch, so that a lane that spoils its neighbours is seen.
+func TestAgreesWithLibsecp256k1(t *testing.T) {
+	needLanes(t)
+	for seed := range uint64(10 * *effort) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			for range 1000 { // of 20 cases, on average
+				all := make([]Recovery, random.IntN(41))
+				for i := range all {
+					kind := random.IntN(4)
+					if random.IntN(25) == 0 { // these are slow to make
+						kind = 4 + random.IntN(2)
+					}
+					all[i] = kinds[kind].draw(random)
+				}
+				compare(t, all)
+			}
+		})
+	}
+}
+
+// Agreement would prove nothing if the library did all the work, or if the collisions missed.
+func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) {
+	needLanes(t)
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 300 {
+		group, want := make([]Recovery, Lanes), [Lanes]bool{}
+		for i := range group {
+			if want[i] = random.IntN(2) == 0; want[i] {
+				group[i] = ordinary(random)
+			} else {
+				group[i] = colliding(random)
+			}
+		}
+		if done := pass(group); done != want {
+			t.Fatalf("finished %v, want %v, of %v", done, want, group)
+		}
+		compare(t, group)
+	}
+}
+
+func TestWithoutLanes(t *testing.T) {
+	defer func(was bool) { supported = was }(supported)
+	supported = false
+	random := rand.New(rand.NewPCG(4, 4))
+	var all []Recovery
+	for _, kind := range slices.Repeat(kinds, 10) {
+		all = append(all, kind.draw(random))
+	}
+	compare(t, all)
+}
+
+func TestDigitsAddUpToTheScalar(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for range 10_000 * *effort {
+		k := modN(special(random))
+		halves := split(*uint256.MustFromBig(k))
+		for _, width := range []uint{widthR, widthG} {
+			sum := new(big.Int)
+			for at := uint(0); at < halfBits; at += width {
+				sum.Add(sum, halves[0].value(at, width)).Add(sum, times(lambda, halves[1].value(at, width)))
+			}
+			if modN(sum).Cmp(k) != 0 {
+				t.Fatalf("the %d-bit digits of %x add up to %x", width, k, modN(sum))
+			}
+		}
+	}
+}
+
+func FuzzAgreesWithLibsecp256k1(f *testing.F) {
+	random := rand.New(rand.NewPCG(6, 6))
+	neighbour := ordinary(random)
+	for lane, kind := range slices.Repeat(kinds, 4) {
+		c := kind.draw(random)
+		f.Add(c.Digest[:], c.Signature[:], uint8(lane))
+	}
+	f.Fuzz(func(t *testing.T, digest, sig []byte, lane uint8) {
+		all := slices.Repeat([]Recovery{neighbour}, Lanes)
+		copy(all[lane%Lanes].Digest[:], digest)
+		copy(all[lane%Lanes].Signature[:], sig)
+		compare(t, all)
+	})
+}
+
+func BenchmarkRecoverAll(b *testing.B) {
+	random, all := rand.New(rand.NewPCG(7, 7)), make([]Recovery, 1024)
+	for i := range all {
+		all[i] = ordinary(random)
+	}
+	for _, size := range []int{1, 2, 8, 64} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			b.ReportAllocs()
+			for at := 0; b.Loop(); at = (at + size) % len(all) {
+				RecoverAll(all[at : at+size])
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package secp256k1
+
+import "github.com/holiman/uint256"
+
+// Multiplying a point by λ, a cube root of 1 modulo the group's order n, multiplies its x by beta (Gallant, Lambert
+// and Vanstone). Both a1 − b1·λ and a2 + a1·λ are 0 modulo n, and a1² + a2·b1 = n. Of the three only a2 is even.
+var (
+	beta = broadcast(uint256.MustFromHex("0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee"))
+
+	order = uint256.MustFromHex("0xfffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141")
+	a1    = uint256.MustFromHex("0x3086d221a7d46bcde86c90e49284eb15")
+	b1    = uint256.MustFromHex("0xe4437ed6010e88286f547fa90abfe4c3")
+	a2    = uint256.MustFromHex("0x114ca50f7a8e2f3f657c1108d9d44cfd8")
+)
+
+const halfBits = 130
+
+// A half is an odd number between −2^130 and 2^130, written so that a set bit i counts 2^i, and a clear one −2^i.
+// Any run of its bits is then an odd digit. None is zero, so every lane adds a point at every step.
+type half uint256.Int
+
+// split returns odd k1 and k2 for which k1 + k2·λ is k modulo n.
+//
+// That holds whatever c1 and c2 are. They are within 1 of k·a1/n and k·b1/n, which would make both halves zero, so
+// |k1| ≤ a1 + a2 and |k2| ≤ b1 + a1. Both are below 2^129, so it does no harm that the products wrap at 2^256.
+func split(k uint256.Int) [2]half {
+	var c1, c2, k1, k2, t uint256.Int
+	c1.MulDivOverflow(&k, a1, order)
+	c2.MulDivOverflow(&k, b1, order)
+	c1.AddUint64(&c1, (k[0]^c1[0]^1)&1)  // makes k1 odd
+	c2.AddUint64(&c2, (c1[0]^c2[0]^1)&1) // makes k2 odd
+	k1.Sub(&k, t.Mul(&c1, a1)).Sub(&k1, t.Mul(&c2, a2))
+	k2.Mul(&c1, b1).Sub(&k2, t.Mul(&c2, a1))
+	return [2]half{toHalf(&k1), toHalf(&k2)}
+}
+
+// toHalf returns the bits v for which 2v − (2^130 − 1) is k, which is odd and in two's complement.
+func toHalf(k *uint256.Int) half {
+	v := uint256.Int{2: 1 << (halfBits - 128)}
+	return half(*v.Add(&v, k).Rsh(&v, 1))
+}
+
+// digit returns what width bits, from bit at up, count in units of 2^at: 2·index + 1, negated if sign is 1.
+func (h *half) digit(at, width uint) (index, sign uint64) {
+	bits := h[at/64]>>(at%64) | h[at/64+1]<<(64-at%64)
+	sign = ^bits >> (width - 1) & 1
+	return (bits ^ -sign) & (1<<(width-1) - 1), sign
+}
