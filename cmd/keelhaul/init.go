@@ -23,6 +23,7 @@ type initCmd struct {
 	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
 	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, for keelhaul bench --config."`
+	HTTPS      bool     `help:"Make the gateways serve TLS, with certificates of their own until you replace those."`
 	Testing    bool     `help:"Let anyone who can reach a node inject faults into it. Never for production."`
 }
 
@@ -52,10 +53,18 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	for i := range nodes {
+		nodes[i].HTTPS = c.HTTPS && nodes[i].Role == config.Gateway
+	}
 	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: config.DefaultTuning(), Nodes: nodes}); err != nil {
 		return err
 	}
-	printInstructions(c.Dir, nodes)
+	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir, config.GenesisFile)
+	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral.\n", config.OperatorName)
+	if c.HTTPS {
+		fmt.Printf("Clients must trust %s, as with SSL_CERT_FILE, until keys/NAME.https.* come from a public authority.\n", config.TrustFile)
+	}
+	printInstructions(nodes)
 	return nil
 }
 
@@ -63,7 +72,7 @@ func notAHost(host string) bool {
 	return host == "" || strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil
 }
 
-func printInstructions(dir string, nodes []config.Node) {
+func printInstructions(nodes []config.Node) {
 	const configDir, dataDir = "/etc/keelhaul", "/var/lib/keelhaul"
 	var hosts []string
 	on := map[string][]config.Node{}
@@ -73,8 +82,6 @@ func printInstructions(dir string, nodes []config.Node) {
 			hosts = append(hosts, host)
 		}
 	}
-	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", dir, config.GenesisFile)
-	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral.\n", config.OperatorName)
 	for _, host := range hosts {
 		files := []string{config.GenesisFile, config.TopologyFile, "ca.crt"}
 		for _, node := range on[host] {

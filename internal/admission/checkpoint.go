@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/accounts"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A checkpoint is a run of RLP values: the head, each batch, each block's legs; and then each chain's accounts.
@@ -101,17 +102,16 @@ func (c *chain) recovering() (list []common.Address) {
 
 // Restore reads a checkpoint that has passed its checksum.
 func Restore(g *config.Genesis, in *bufio.Reader) (*Book, error) {
-	stream := rlp.NewStream(in, 0)
 	var head savedHead
-	if err := stream.Decode(&head); err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
+	if err := wire.ReadRLP(in, &head); err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
 		return nil, errors.Join(fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err)
 	}
 	b := New(g)
 	b.totals, b.swept = head.Totals, int(head.Swept)
-	err := b.restoreBatches(stream, &head)
+	err := b.restoreBatches(in, &head)
 	for i, c := range b.chains {
 		if err == nil {
-			err = b.restoreBlocks(stream, c, &head.Chains[i])
+			err = b.restoreBlocks(in, c, &head.Chains[i])
 		}
 	}
 	for _, c := range b.chains {
@@ -122,26 +122,31 @@ func Restore(g *config.Genesis, in *bufio.Reader) (*Book, error) {
 	return b, err
 }
 
-func (b *Book) restoreBatches(stream *rlp.Stream, head *savedHead) error {
+func (b *Book) restoreBatches(in *bufio.Reader, head *savedHead) error {
 	open, p := wire.Reader{Rest: head.Open}, &b.plan.promise
 	for i := range head.Batches {
 		var saved savedBatch
-		if err := stream.Decode(&saved); err != nil {
+		if err := wire.ReadRLP(in, &saved); err != nil {
 			return err
 		}
 		batch := &Batch{Epoch: saved.Epoch, First: saved.First, clockMs: saved.ClockMs, statements: saved.Statements}
-		for in := (wire.Reader{Rest: saved.Statements}); in.More(); {
-			start := uint32(len(saved.Statements) - len(in.Rest))
-			in.Statement(p, batch.next())
+		for run := (wire.Reader{Rest: saved.Statements}); run.More(); {
+			start := uint32(len(saved.Statements) - len(run.Rest))
+			run.Statement(p, batch.next())
 			state := []byte{released}
 			if i >= head.Swept {
 				state = open.Take(1)
 			}
-			if err := errors.Join(in.Err, open.Err); err != nil {
+			if slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return b.genesis.ChainByID(leg.ChainID) < 0 }) {
+				run.Fail()
+			}
+			if err := errors.Join(run.Err, open.Err); err != nil {
 				return err
 			}
 			batch.starts, batch.open = append(batch.starts, start), append(batch.open, state...)
-			b.requests[requestKey(p.RequestID[:])] = p.Sequence
+			if p.Sequence >= b.Fence {
+				b.requests[requestKey(p.RequestID[:])] = p.Sequence
+			}
 			if state[0] != released {
 				b.collateral.reserve(b.genesis, p)
 			}
@@ -154,15 +159,16 @@ func (b *Book) restoreBatches(stream *rlp.Stream, head *savedHead) error {
 	return nil
 }
 
-func (b *Book) restoreBlocks(stream *rlp.Stream, c *chain, saved *savedChain) error {
+func (b *Book) restoreBlocks(in *bufio.Reader, c *chain, saved *savedChain) error {
 	c.chainTotals = saved.Totals
 	for _, totals := range saved.Blocks {
 		block := c.open(totals.Number)
 		block.blockTotals = totals
-		count, err := stream.Uint64()
+		var count uint64
+		err := wire.ReadRLP(in, &count)
 		for position := uint64(0); position < count && err == nil; position++ {
 			var s savedLeg
-			err = stream.Decode(&s)
+			err = wire.ReadRLP(in, &s)
 			l := leg{raw: s.Raw, from: s.From, sequence: s.Sequence, batch: b.batchOf(s.Sequence)}
 			if position < uint64(totals.Closed) {
 				block.legs = append(block.legs, l)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -41,8 +42,10 @@ type Options struct {
 	// Start is when the load begins, rounded up to a slot. Zero is as soon as possible, and suits a single share.
 	Start         time.Time
 	Share, Shares int // Share counts from 0
-	History       string
-	Progress      io.Writer
+	// Enough, once it holds a signal, ends the load before the workload does. The run goes on to its verdicts.
+	Enough   <-chan os.Signal
+	History  string
+	Progress io.Writer
 }
 
 // A session is a run in progress.
@@ -75,6 +78,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	cores := spareCores + int(o.Workload.PeakRate())/o.Shares/ratePerCore
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(cores, runtime.GOMAXPROCS(0))))
 	s.play(ctx, fail)
+	s.run.Workload = s.Workload.Until(s.generator.Lasted)
 	return context.Cause(ctx)
 }
 
@@ -102,7 +106,7 @@ func (o *Options) check() error {
 func (s *session) prepare(ctx context.Context) (err error) {
 	var gateways []string
 	for _, gateway := range s.Config.Of(config.Gateway) {
-		gateways = append(gateways, "ws://"+gateway.HTTP)
+		gateways = append(gateways, gateway.URL())
 	}
 	// Accounts are named after a time, so that they are new even on a network that has run this workload before.
 	named := s.Start
@@ -111,6 +115,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	}
 	s.say("Making %d accounts, and connecting to %d gateways.", s.Workload.Accounts, len(gateways))
 	s.generator = load.New(s.run, gateways, fmt.Sprint(s.Workload.Seed, "@", named.UnixNano()))
+	s.generator.Enough = s.Enough
 	if err := s.generator.Connect(ctx); err != nil {
 		return err
 	}

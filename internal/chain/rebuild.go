@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/wire"
 )
 
 // rebuildRest keeps a failing rebuild from fetching a sequencer's accounts at every View.
@@ -84,9 +85,9 @@ func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first uint64
 	argument, _ := rlp.EncodeToBytes([]uint64{first, target.Number}) // cannot fail
 	return d.node.Mesh.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
 		var last common.Hash
-		for stream := rlp.NewStream(in, 0); last != target.Hash; {
+		for last != target.Hash {
 			var b protocol.RollupBlock
-			if err := stream.Decode(&b); errors.Is(err, io.EOF) {
+			if err := wire.ReadRLP(in, &b); errors.Is(err, io.EOF) {
 				return fmt.Errorf("the blocks end before final block %d", target.Number)
 			} else if err != nil {
 				return err

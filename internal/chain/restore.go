@@ -54,7 +54,7 @@ func Restore(g *config.Genesis, chain int, checkpoint *bufio.Reader, records Rec
 	c := Checkpoint{Final: protocol.GenesisHeader(g, chain), Resume: records.First(), Applied: records.First()}
 	table := accounts.New(g.InitialBalance)
 	if checkpoint != nil {
-		err := rlp.Decode(checkpoint, &c)
+		err := wire.ReadRLP(checkpoint, &c)
 		if err == nil {
 			table, err = accounts.Load(checkpoint, g.InitialBalance)
 		}

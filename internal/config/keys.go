@@ -1,8 +1,6 @@
 package config
 
 import (
-	"bytes"
-	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -18,7 +16,6 @@ import (
 
 	"github.com/BurntSushi/toml"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 )
 
 // OperatorName names the operator's signing key and certificate, as a node's name does for its own.
@@ -33,19 +30,23 @@ func Create(dir string, g *Genesis, t Topology) (*Network, error) {
 		return nil, fmt.Errorf("%s already holds a network; choose another directory", dir)
 	}
 	files := map[string][]byte{}
-	newSigner := func(name string) common.Address {
-		key := must(crypto.GenerateKey())
-		files[keyFile(name, "signer")] = fmt.Appendf(nil, "%x\n", crypto.FromECDSA(key))
-		return crypto.PubkeyToAddress(key.PublicKey)
+	password, err := password()
+	if err != nil {
+		return nil, err
 	}
-	g.Operator, g.Signers = newSigner(OperatorName), nil
+	addSigner := func(name string) (address common.Address) {
+		address, files[keyFile(name, "signer")] = newSigner(password)
+		return address
+	}
+	g.Operator, g.Signers = addSigner(OperatorName), nil
 	for _, name := range t.Names(Sequencer) {
-		g.Signers = append(g.Signers, newSigner(name))
+		g.Signers = append(g.Signers, addSigner(name))
 	}
 	if err := errors.Join(g.Validate(), t.Validate(g)); err != nil {
 		return nil, err
 	}
 	issueCertificates(files, t)
+	issueHTTPS(files, t)
 	files[TopologyFile] = must(toml.Marshal(t))
 
 	if err := os.MkdirAll(filepath.Join(dir, "keys"), 0o700); err != nil {
@@ -84,7 +85,7 @@ func issueCertificates(files map[string][]byte, t Topology) {
 		c, key := template(n.Name), newKey()
 		c.DNSNames = []string{n.Name}
 		files[keyFile(n.Name, "crt")] = issue(c, key)
-		files[keyFile(n.Name, "key")] = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})
+		files[keyFile(n.Name, "key")] = encodeKey(key)
 	}
 }
 
@@ -104,20 +105,6 @@ func (n *Network) TLS(name string) (*tls.Config, error) {
 		RootCAs: authority, ClientCAs: authority, ClientAuth: tls.RequireAndVerifyClientCert,
 		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
 	}, nil
-}
-
-// SigningKey returns the secp256k1 key of a sequencer or of the operator.
-func (n *Network) SigningKey(name string) (*ecdsa.PrivateKey, error) {
-	path := filepath.Join(n.Dir, keyFile(name, "signer"))
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("%s's signing key: %w; copy it from where keelhaul init ran", name, err)
-	}
-	key, err := crypto.HexToECDSA(string(bytes.TrimSpace(text)))
-	if err != nil { // The cause is left out, because it may quote the key.
-		return nil, fmt.Errorf("%s is not a secp256k1 key in hex", path)
-	}
-	return key, nil
 }
 
 func keyFile(name, kind string) string { return filepath.Join("keys", name+"."+kind) }

@@ -40,10 +40,17 @@ type Node struct {
 	Role Role   `toml:"role"`
 	HTTP string `toml:"http"`           // host:port for JSON-RPC, status and metrics
 	Peer string `toml:"peer,omitempty"` // host:port for other nodes; oracles have none
+	// HTTPS makes a gateway serve its clients over TLS only, with keys/NAME.https.crt and keys/NAME.https.key.
+	HTTPS bool `toml:"https,omitempty"`
 }
 
 // URL returns the node's HTTP address, without a trailing slash.
-func (n Node) URL() string { return "http://" + n.HTTP }
+func (n Node) URL() string {
+	if n.HTTPS {
+		return "https://" + n.HTTP
+	}
+	return "http://" + n.HTTP
+}
 
 // Tuning holds what an operator may change at any restart. Safety depends on none of it.
 type Tuning struct {
@@ -58,20 +65,23 @@ type Tuning struct {
 	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
+
+	Limits Limits `toml:"limits"`
 }
 
 // DefaultTuning suits nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
 	return Tuning{
 		Election: 250 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
-		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour,
+		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
 	}
 }
 
 // Topology is the content of network.toml.
 type Topology struct {
-	Tuning Tuning `toml:"tuning"`
-	Nodes  []Node `toml:"node"`
+	Tuning  Tuning   `toml:"tuning"`
+	Nodes   []Node   `toml:"node"`
+	APIKeys []APIKey `toml:"api_key,omitempty"`
 }
 
 // Of returns the nodes of one role, in the order of the file. A replica's place in that order is its identity in
@@ -101,6 +111,8 @@ type Network struct {
 	Dir     string
 	Genesis *Genesis
 	Topology
+
+	moves *moves // nil unless it was loaded
 }
 
 // Load reads and checks the configuration directory dir.
@@ -120,7 +132,11 @@ func Load(dir string) (*Network, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	path = filepath.Join(dir, TopologyFile)
-	meta, err := toml.DecodeFile(path, &n.Topology)
+	if text, err = os.ReadFile(path); err != nil {
+		return nil, err
+	}
+	n.moves = &moves{text: text}
+	meta, err := toml.Decode(string(text), &n.Topology)
 	if err == nil && len(meta.Undecoded()) > 0 {
 		err = fmt.Errorf("unknown setting %s; remove or correct it", meta.Undecoded()[0])
 	}
@@ -135,10 +151,10 @@ func Load(dir string) (*Network, error) {
 
 // Validate reports the first reason why these nodes could not run the network g.
 func (t *Topology) Validate(g *Genesis) error {
-	seen := map[string]bool{}
+	seen := map[string]bool{OperatorName: true}
 	for _, n := range t.Nodes {
 		if n.Name == "" || seen[n.Name] {
-			return fmt.Errorf("give each node a name of its own; %q is empty or repeated", n.Name)
+			return fmt.Errorf("give each node a name of its own; %q is empty or taken", n.Name)
 		}
 		seen[n.Name] = true
 		if !slices.Contains(Roles, n.Role) {
@@ -149,6 +165,9 @@ func (t *Topology) Validate(g *Genesis) error {
 		}
 		if _, _, err := net.SplitHostPort(n.Peer); err != nil && n.Role != Oracle {
 			return fmt.Errorf("set %s's peer to host:port: %w", n.Name, err)
+		}
+		if n.HTTPS && n.Role != Gateway {
+			return fmt.Errorf("remove https from %s; only gateways serve it", n.Name)
 		}
 		if n.Role == Rollup && g.ChainByName(n.Name) < 0 {
 			return fmt.Errorf("%s is no chain of the genesis; name a chain's node after the chain", n.Name)
@@ -173,5 +192,5 @@ func (t *Topology) Validate(g *Genesis) error {
 	case u.CheckpointMiB < 1 || u.RetainMiB < 1 || u.RetainFor <= 0:
 		return fmt.Errorf("set tuning.checkpoint_mib, retain_mib and retain_for above zero")
 	}
-	return nil
+	return t.validateLimits()
 }

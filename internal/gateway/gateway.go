@@ -5,15 +5,13 @@
 // A request that was ever forwarded ends in a receipt, a refusal that the log has confirmed, or outcome_unknown:
 // the gateway refuses on its own only what no sequencer has seen.
 //
-// The Forwarder is pure and runs on the node's loop. Cryptography and JSON run on the connections' goroutines.
+// The Forwarder is pure and runs on the node's loop. JSON runs on the connections' goroutines, and
+// cryptography in the line between the two.
 package gateway
 
 import (
 	"context"
 	"math/rand/v2"
-	"os"
-	"runtime"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +20,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -29,19 +28,10 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A gateway's live heap is tens of megabytes, so by default it would be collected many times a second, each time
-// with the stacks of every connection. GOGC overrides these.
-const (
-	gcPercent   = 800
-	memoryLimit = 2 << 30
-)
+var errSenderLimited = refusal.RateLimited.Because("this sender has had its share of promises")
 
 // Run runs a gateway until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-		debug.SetMemoryLimit(min(memoryLimit, debug.SetMemoryLimit(-1)))
-	}
 	g := newGateway(n)
 	n.Mux.Handle("/{$}", g.server())
 	for i, chain := range n.Net.Genesis.Chains {
@@ -56,23 +46,29 @@ func Run(ctx context.Context, n *node.Node) error {
 		leader, epoch := g.Leader()
 		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}
 	}
+	ctx = g.drained(ctx)
+	go g.line.run(ctx, g.pass)
 	return n.Run(ctx, g)
 }
 
 // A gateway is the node's actor, and the wallet endpoints' backend.
 type gateway struct {
-	*Forwarder[ticket] // on the loop only
+	*Forwarder[ticket]      // on the loop only
+	closing            bool // likewise; see drain
 
 	node       *node.Node
 	genesis    *config.Genesis
 	metrics    *metrics
-	turnstile  turnstile
+	line       line
+	senders    *limit.Senders
+	newest     uint64      // the highest promise that this gateway has seen; on the loop only
 	overloaded atomic.Bool // the Forwarder's last word, for the connections' goroutines
 }
 
 // A ticket is who waits for a request. The reply is a *promise.Receipt, nil for none, or a uint64 for a nonce.
 type ticket struct {
 	ask     protocol.Ask
+	sender  common.Address // of the first leg
 	started time.Time
 	reply   jsonrpc.Reply
 }
@@ -80,17 +76,32 @@ type ticket struct {
 func newGateway(n *node.Node) *gateway {
 	return &gateway{
 		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
-		turnstile: turnstile{inside: make(chan struct{}, runtime.GOMAXPROCS(0))},
+		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
+		line:    line{wake: make(chan struct{}, 1)},
 	}
 }
 
 // Flush leaves the building of receipts to another goroutine. The backlog's bound is also the bound on those.
 func (g *gateway) Flush(now time.Time) {
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
+		g.chargeSenders(now, results)
 		go g.reply(now, results)
 	}
+	g.line.want(now, g.Idle())
 	g.overloaded.Store(g.Overloaded())
 	g.metrics.backlog.Set(float64(g.Backlog()))
+}
+
+// chargeSenders counts each promise at most once. Sequence numbers rise, so a request that is sent again, perhaps
+// by a stranger, gets one that is no longer the newest.
+func (g *gateway) chargeSenders(now time.Time, results []Result[ticket]) {
+	for i := range results {
+		r := &results[i]
+		if r.Ticket.ask == protocol.AskPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
+			g.newest = r.Outcome.Number
+			g.senders.Charge(now, r.Ticket.sender)
+		}
+	}
 }
 
 func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
@@ -109,32 +120,15 @@ func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
 // guard refuses a request for a promise in overload, before method spends anything on it.
 func (g *gateway) guard(method jsonrpc.Ordered) jsonrpc.Ordered {
 	return func(params []*fastjson.Value) (jsonrpc.Start, error) {
-		began := time.Now()
-		if g.overloaded.Load() || !g.turnstile.enter(began) {
+		if g.overloaded.Load() || g.line.overloaded.Load() {
 			g.metrics.count(refusal.Overloaded)
 			return nil, refusal.Overloaded
 		}
-		defer g.turnstile.leave()
 		start, err := method(params)
-		g.metrics.decode.Observe(time.Since(began).Seconds())
 		if err != nil {
 			g.metrics.count(err)
 		}
 		return start, err
-	}
-}
-
-// forward encodes r now, and returns the step that puts it in line.
-func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
-	const overhead = 72 // more than is added to a request, or to one of its transactions
-	size := overhead
-	for i := range r.Txs {
-		size += overhead + len(r.Txs[i].Raw)
-	}
-	ask, data := r.Ask, protocol.AppendRequest(make([]byte, 0, size), r)
-	return func(reply jsonrpc.Reply) {
-		started := time.Now()
-		g.node.Post(func(now time.Time) { g.Submit(now, data, ticket{ask, started, reply}) })
 	}
 }
 

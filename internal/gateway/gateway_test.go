@@ -47,7 +47,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T, changes ...func(*config.Topology)) *site {
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
@@ -58,6 +58,9 @@ func newSite(t *testing.T) *site {
 		hosts[role] = slices.Repeat([]string{"127.0.0.1"}, count)
 	}
 	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: must(devnet.Place(genesis, hosts, port))}
+	for _, change := range changes {
+		change(&topology)
+	}
 	s := &site{Network: must(config.Create(t.TempDir(), genesis, topology)), t: t, url: topology.Nodes[0].URL()}
 	s.start("gateway-1", config.Gateway, Run)
 	return s
@@ -210,7 +213,7 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 		t.Errorf("a wallet got hash %v and nonce %d: %v", hash, nonce, err)
 	}
 	_, metrics := s.get("/metrics")
-	for _, want := range []string{`{outcome="receipt"} 2`, `{outcome="nonce_too_high"} 1`, `{outcome="malformed"} 1`, "decode_seconds_count 4", "forward_seconds_count 3"} {
+	for _, want := range []string{`{outcome="receipt"} 2`, `{outcome="nonce_too_high"} 1`, `{outcome="malformed"} 1`, "decode_seconds_count 3", "forward_seconds_count 3"} {
 		if !strings.Contains(metrics, want+"\n") {
 			t.Errorf("the metrics lack %s", want)
 		}

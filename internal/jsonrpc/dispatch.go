@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -36,6 +37,7 @@ var parsers fastjson.ParserPool
 type dispatcher struct {
 	server    *Server
 	ctx       context.Context
+	client    *limit.Client
 	done      func(*message)
 	unwritten *semaphore.Weighted
 	running   chan struct{}
@@ -44,7 +46,7 @@ type dispatcher struct {
 
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
-	return &dispatcher{server: s, ctx: ctx, done: done, unwritten: semaphore.NewWeighted(maxUnwritten), running: make(chan struct{}, maxRunning)}
+	return &dispatcher{server: s, ctx: ctx, client: limit.Of(ctx), done: done, unwritten: semaphore.NewWeighted(maxUnwritten), running: make(chan struct{}, maxRunning)}
 }
 
 // dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
@@ -54,6 +56,7 @@ func (d *dispatcher) dispatch(text []byte) error {
 		defer parsers.Put(parser)
 	}
 	m := parse(parser, text)
+	d.admit(m, len(text))
 	if err := d.unwritten.Acquire(d.ctx, int64(len(m.calls))); err != nil {
 		return err
 	}
@@ -77,6 +80,7 @@ func (d *dispatcher) dispatch(text []byte) error {
 func (d *dispatcher) written(m *message) {
 	d.unwritten.Release(int64(len(m.calls)))
 	d.held.Add(-m.held.Load())
+	d.client.Release(m.held.Load())
 	if d.server.Written != nil {
 		d.server.Written(time.Since(m.answered))
 	}
@@ -136,6 +140,14 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 			result, err = nil, &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
 		}
 	}()
+	running := int64(methodBytes)
+	for _, param := range params {
+		running += int64(len(param))
+	}
+	if !d.client.Hold(running) {
+		return nil, errCrowded
+	}
+	defer d.client.Release(running)
 	if result, err = method(d.ctx, params); err != nil {
 		return nil, err
 	}
@@ -144,9 +156,9 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 		return nil, err
 	}
 	size := int64(len(text))
-	if d.held.Add(size) > maxResultBytes {
+	if d.held.Add(size) > maxResultBytes || !d.client.Hold(size) {
 		d.held.Add(-size)
-		return nil, refusal.Overloaded.Because("over %d MiB of results wait for this client, which should ask for less at once", maxResultBytes>>20)
+		return nil, refusal.Overloaded.Because("too many results wait for this client, which should ask for less at once")
 	}
 	m.held.Add(size)
 	return encoded(text), nil

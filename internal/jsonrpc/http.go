@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -45,9 +46,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	body := buffers.Get().(*bytes.Buffer)
 	defer release(body)
-	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, MaxMessageBytes)); err != nil {
+	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: limit.Of(r.Context())}
+	if _, err := body.ReadFrom(&in); err != nil {
+		in.client.Admit(int(in.size / limit.UnitBytes))
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			respond(w, http.StatusRequestEntityTooLarge, failure(tooLarge("send at most %d MiB at once", MaxMessageBytes>>20)))
+		} else if errors.Is(err, errCrowded) {
+			respond(w, http.StatusServiceUnavailable, failure(err))
 		} else {
 			respond(w, http.StatusBadRequest, failure(newError(CodeParse, refusal.Malformed, "the body was cut short; send it again")))
 		}

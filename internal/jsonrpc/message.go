@@ -8,6 +8,7 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -21,6 +22,7 @@ const (
 type message struct {
 	calls    []call
 	batch    bool
+	client   *limit.Client
 	waiting  atomic.Int32 // calls without a reply
 	held     atomic.Int64 // bytes of encoded results
 	answered time.Time
@@ -128,7 +130,9 @@ func (c *call) read(v *fastjson.Value) error {
 }
 
 func (c *call) reply(result any, err error) {
-	c.result, c.err = result, err
+	if c.result, c.err = result, err; err != nil && mistaken(err) {
+		c.message.client.Blame()
+	}
 	if m := c.message; m.waiting.Add(-1) == 0 {
 		m.answered = time.Now()
 		m.done(m)

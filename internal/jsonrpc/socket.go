@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
 // flushBytes is how many bytes of answers share one write, at most, if more are waiting.
@@ -29,7 +31,11 @@ type socket struct {
 
 func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	hijacked := &hijacker{ResponseWriter: w}
-	ws, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // any origin
+	ws, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{
+		InsecureSkipVerify: true, // any origin
+		OnPingReceived:     func(context.Context, []byte) bool { chatter(r.Context()); return true },
+		OnPongReceived:     func(context.Context, []byte) { chatter(r.Context()) },
+	})
 	if err != nil {
 		return // Accept has told the client.
 	}
@@ -48,7 +54,15 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// chatter charges for a control frame, of which the library would read any number between two messages.
+func chatter(ctx context.Context) {
+	client := limit.Of(ctx)
+	client.Blame()
+	client.Wait(ctx)
+}
+
 func (k *socket) readMessage(ws *websocket.Conn) error {
+	k.client.Wait(k.ctx)
 	// With a context that can end, the library would register and remove a callback for every read.
 	_, reader, err := ws.Reader(context.Background())
 	if err != nil {
@@ -56,11 +70,18 @@ func (k *socket) readMessage(ws *websocket.Conn) error {
 	}
 	text := buffers.Get().(*bytes.Buffer)
 	defer release(text)
-	if _, err := text.ReadFrom(reader); err != nil {
+	in := intake{reader: reader, client: k.client, large: k.hurry}
+	defer in.release()
+	if _, err := text.ReadFrom(&in); err != nil {
 		return err
+	}
+	if in.held > 0 {
+		_ = k.conn.SetReadDeadline(time.Time{}) // if this fails, so does the next read
 	}
 	return k.dispatch(text.Bytes())
 }
+
+func (k *socket) hurry() { _ = k.conn.SetReadDeadline(time.Now().Add(messageTimeout)) }
 
 func (k *socket) enqueue(m *message) {
 	k.mu.Lock()

@@ -17,6 +17,9 @@ import (
 const (
 	frameHeader   = 5
 	maxFrameBytes = 128 << 20
+	// A hello is small, and so is what gateways and chains may have a sequencer put in its log. The largest is a
+	// Submit of 16 transactions of 128 KiB.
+	smallFrameBytes = 4 << 20
 )
 
 var tags = func() map[reflect.Type]byte {
@@ -45,12 +48,13 @@ func appendFrame(b []byte, tag byte, value any) []byte {
 }
 
 type frameReader struct {
-	in   *bufio.Reader
-	body bytes.Buffer
+	in    *bufio.Reader
+	body  bytes.Buffer
+	limit uint32
 }
 
 func newFrameReader(r io.Reader) *frameReader {
-	return &frameReader{in: bufio.NewReaderSize(r, 32<<10)}
+	return &frameReader{in: bufio.NewReaderSize(r, 32<<10), limit: maxFrameBytes}
 }
 
 // next reads a frame into f.body, which grows as bytes arrive and not as the header claims.
@@ -60,7 +64,7 @@ func (f *frameReader) next() (tag byte, err error) {
 		return 0, err
 	}
 	length, tag := binary.LittleEndian.Uint32(header), header[4]
-	if length > maxFrameBytes {
+	if length > f.limit {
 		return 0, fmt.Errorf("a frame of %d bytes is too large", length)
 	}
 	f.in.Discard(frameHeader)
@@ -76,15 +80,15 @@ func (f *frameReader) decode(value any) error {
 	return rlp.DecodeBytes(f.body.Bytes(), value)
 }
 
-func (f *frameReader) message() (*protocol.Route, any, error) {
+// message decodes only what is allowed, since a message can take many times the memory of its frame.
+func (f *frameReader) message(allowed func(*protocol.Route) bool) (any, error) {
 	tag, err := f.next()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if int(tag) >= len(protocol.Routes) {
-		return nil, nil, fmt.Errorf("unknown message %d", tag)
+	if int(tag) >= len(protocol.Routes) || !allowed(&protocol.Routes[tag]) {
+		return nil, fmt.Errorf("message %d is unknown, or not for this peer's role to send here", tag)
 	}
-	route := &protocol.Routes[tag]
-	message := reflect.New(reflect.TypeOf(route.Message)).Interface()
-	return route, message, rlp.DecodeBytes(f.body.Bytes(), message)
+	message := reflect.New(reflect.TypeOf(protocol.Routes[tag].Message)).Interface()
+	return message, rlp.DecodeBytes(f.body.Bytes(), message)
 }

@@ -3,12 +3,10 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -16,10 +14,10 @@ import (
 )
 
 const (
-	queueLength  = 1024 // messages; each protocol bounds its own bytes in flight
-	writeBytes   = 256 << 10
-	redialRest   = 25 * time.Millisecond
-	redialsToAsk = 40 // after so many failures, network.toml is read again: the peer may have moved
+	queueLength   = 1024 // messages; each protocol bounds its own bytes in flight
+	writeBytes    = 256 << 10
+	redialRest    = 25 * time.Millisecond
+	redialsToWarn = 40
 )
 
 // A link is the way out to one peer. It is dialled at the first Send.
@@ -28,7 +26,6 @@ type link struct {
 	peer  config.Node
 	start sync.Once
 	queue chan any
-	moved atomic.Pointer[string]
 }
 
 // Send queues a message for a node, or drops it.
@@ -47,13 +44,6 @@ func (m *Mesh) Send(to string, message any) {
 	}
 }
 
-func (l *link) address() string {
-	if moved := l.moved.Load(); moved != nil {
-		return *moved
-	}
-	return l.peer.Peer
-}
-
 func (l *link) run() {
 	m := l.mesh
 	for failures := 1; m.ctx.Err() == nil; failures++ {
@@ -61,23 +51,12 @@ func (l *link) run() {
 		if err == nil {
 			failures, err = 0, l.pump(conn)
 		}
-		if failures == redialsToAsk {
+		if failures == redialsToWarn {
 			m.log.Warn("cannot reach a peer", "peer", l.peer.Name, "error", err)
-		}
-		if failures > 0 && failures%redialsToAsk == 0 {
-			l.lookUp()
 		}
 		time.Sleep(redialRest)
 		for range len(l.queue) { // stale by now
 			<-l.queue
-		}
-	}
-}
-
-func (l *link) lookUp() {
-	if network, err := config.Load(l.mesh.network.Dir); err == nil {
-		if peer, ok := network.Node(l.peer.Name); ok {
-			l.moved.Store(&peer.Peer)
 		}
 	}
 }
@@ -125,14 +104,17 @@ func (m *Mesh) receive(conn net.Conn, in *frameReader, peer config.Node, deliver
 		}
 		line.close()
 	}()
+	if m.self.Role != config.Sequencer || peer.Role != config.Gateway && peer.Role != config.Rollup {
+		in.limit = maxFrameBytes
+	}
+	allowed := func(route *protocol.Route) bool {
+		_, raft := route.Message.(protocol.Raft)
+		return slices.Contains(route.From, peer.Role) && slices.Contains(route.To, m.self.Role) && (!raft || peer.Role == m.self.Role)
+	}
 	for {
-		route, message, err := in.message()
+		message, err := in.message(allowed)
 		if err != nil {
 			return err
-		}
-		_, raft := message.(*protocol.Raft)
-		if !slices.Contains(route.From, peer.Role) || !slices.Contains(route.To, m.self.Role) || raft && peer.Role != m.self.Role {
-			return fmt.Errorf("a %s may not send %T to a %s", peer.Role, message, m.self.Role)
 		}
 		line.pass(message)
 	}

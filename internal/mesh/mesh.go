@@ -17,12 +17,17 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
 const version = "keelhaul/1"
 
 const handshakeTimeout = 2 * time.Second
+
+// A stranger's connection costs a goroutine and a handshake until it times out. A host's nodes need one for each
+// peer and a few for transfers, and dial a dead peer 40 times a second.
+var peerLimits = config.Limits{Connections: 8192, AddressConnections: 1024}
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
@@ -61,6 +66,7 @@ func (m *Mesh) Close() { m.close() }
 
 // Serve accepts peers until Close. It calls deliver on one goroutine for each peer.
 func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message any)) {
+	listener = limit.NewGate(peerLimits, nil).Listen(listener)
 	context.AfterFunc(m.ctx, func() { listener.Close() })
 	for m.ctx.Err() == nil {
 		conn, err := listener.Accept()
@@ -86,7 +92,11 @@ type hello struct {
 
 func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := conn.Handshake(); err != nil {
+		return err
+	}
 	in := newFrameReader(conn)
+	in.limit = smallFrameBytes
 	var h hello
 	if err := in.decode(&h); err != nil {
 		return err
@@ -98,10 +108,10 @@ func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
 	case h.Transfer != "" && (known || name == config.OperatorName):
 		peer.Name = name
 		return m.serveTransfer(conn, peer, h)
-	case known:
+	case known && name != m.self.Name:
 		return m.receive(conn, in, peer, deliver)
 	}
-	return fmt.Errorf("%q is not a node of this network", name)
+	return fmt.Errorf("%q is not a peer of this node", name)
 }
 
 func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*tls.Conn, error) {
@@ -109,7 +119,7 @@ func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*tls.Conn, 
 	defer cancel()
 	// A lost SYN is repeated only after a second; a fresh attempt is sooner.
 	dialer := net.Dialer{Timeout: 500 * time.Millisecond, Control: giveUpOnSilence}
-	raw, err := dialer.DialContext(ctx, "tcp", m.links[peer.Name].address())
+	raw, err := dialer.DialContext(ctx, "tcp", m.network.Locate(peer.Name).Peer)
 	if err != nil {
 		return nil, err
 	}

@@ -75,12 +75,35 @@ func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
 }
 
 func TestARoleCannotSendAnothersMessages(t *testing.T) {
-	for name, message := range map[string]any{"chain": &protocol.Submit{}, "gateway": &protocol.Pong{}, "settlement": &protocol.Raft{}} {
+	for name, message := range map[string]any{"chain": &protocol.Submit{}, "gateway": &protocol.Pong{}, "settlement": &protocol.Raft{}, "oracle": &protocol.View{}} {
 		network, _, inbox := serveSequencer(t)
 		join(t, network, name).Send("sequencer", message)
 		if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
 			t.Errorf("a %s got %T through", name, message)
 		}
+	}
+}
+
+func TestAGatewayCannotFillTheLogWithOneFrame(t *testing.T) {
+	network, _, inbox := serveSequencer(t)
+	join(t, network, "gateway").Send("sequencer", &protocol.Submit{Requests: make([]byte, smallFrameBytes)})
+	if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+		t.Fatal("the frame got through")
+	}
+}
+
+// A node takes its peers for others, so a copy of itself would be an index out of range.
+func TestANodesOwnCertificateIsNoPeers(t *testing.T) {
+	network, _, _ := serveSequencer(t)
+	self, _ := network.Node("sequencer")
+	conn, err := join(t, network, self.Name).dial(t.Context(), self, hello{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("the connection was not closed: %v", err)
 	}
 }
 
@@ -127,7 +150,8 @@ func FuzzFrames(f *testing.F) {
 		f.Add(appendFrame(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if _, message, err := newFrameReader(bytes.NewReader(frame)).message(); err == nil && !bytes.HasPrefix(frame, appendMessage(nil, message)) {
+		message, err := newFrameReader(bytes.NewReader(frame)).message(func(*protocol.Route) bool { return true })
+		if err == nil && !bytes.HasPrefix(frame, appendMessage(nil, message)) {
 			t.Fatal("a frame has two encodings")
 		}
 	})

@@ -4,17 +4,41 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 )
+
+// gate gives API keys and the gateways' rate to gateways only.
+func (n *Node) gate() *limit.Gate {
+	limits := n.Net.Tuning.Limits
+	if n.Role == config.Gateway {
+		return limit.NewGate(limits, n.Net.APIKeys)
+	}
+	limits.AddressRate = limits.NodeRate
+	return limit.NewGate(limits, nil)
+}
+
+// httpLog drops net/http's line for each failed handshake, with which a stranger could fill the disk.
+type httpLog struct{ slog.Handler }
+
+func (l httpLog) Handle(ctx context.Context, r slog.Record) error {
+	if strings.HasPrefix(r.Message, "http: TLS handshake error") {
+		return nil
+	}
+	return l.Handler.Handle(ctx, r)
+}
 
 func (n *Node) routeOperations(registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

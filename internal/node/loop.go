@@ -37,9 +37,12 @@ type event struct {
 func (n *Node) Run(ctx context.Context, actor Actor) error {
 	defer n.release()
 	defer close(n.stopped)
-	server := &http.Server{Handler: n.Mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	defer server.Close()
-	go func() { n.Fail(server.Serve(n.public)) }()
+	defer n.server.Close()
+	go func() {
+		if err := n.gate().Serve(n.server, n.public, n.publicTLS); !errors.Is(err, http.ErrServerClosed) {
+			n.Fail(err)
+		}
+	}()
 	if n.Mesh != nil {
 		go n.Mesh.Serve(n.peer, n.deliver)
 	}
@@ -73,6 +76,10 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 		actor.Flush(time.Now())
 	}
 }
+
+// FinishHTTP stops taking HTTP connections, and waits until the requests in progress are answered or ctx ends.
+// WebSockets stay open.
+func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 
 func (n *Node) dispatch(actor Actor, e event) {
 	if e.run != nil {

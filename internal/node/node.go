@@ -4,6 +4,7 @@
 package node
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,8 @@ type Node struct {
 
 	lock         *os.File
 	public, peer net.Listener
+	server       *http.Server
+	publicTLS    *tls.Config // nil for plain HTTP
 	events       chan event
 	failed       chan error
 	stopped      chan struct{}
@@ -63,11 +66,15 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 		Log:    slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name),
 		events: make(chan event, eventQueue), failed: make(chan error, 1), stopped: make(chan struct{}),
 	}
+	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Log.Handler()}, slog.LevelError)}
 	defer func() {
 		if err != nil {
 			n.release()
 		}
 	}()
+	if n.publicTLS, err = network.PublicTLS(self); err != nil {
+		return nil, err
+	}
 	if n.public, err = listen(self.HTTP); err != nil {
 		return nil, err
 	}

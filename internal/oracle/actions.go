@@ -123,11 +123,12 @@ func (s *State) signer(address common.Address) int {
 	return slices.IndexFunc(s.Signers, func(s signer) bool { return s.Address == address })
 }
 
-// SignerAddresses returns the signers whose receipts can still be claimed.
+// SignerAddresses returns the signers that clients accept. A retired one stays for a horizon, so that its receipts
+// verify while they can be claimed. Whatever it signs meanwhile verifies too, and so must bind.
 func (s *State) SignerAddresses() []common.Address {
 	addresses := []common.Address{}
 	for _, signer := range s.Signers {
-		if s.Height < s.expiry(signer.LastDeadline) {
+		if s.Height+reach(s.genesis) < signer.LastDeadline {
 			addresses = append(addresses, signer.Address)
 		}
 	}
@@ -177,6 +178,6 @@ func (f *fold) takeMove(m *record.Move) {
 	case record.AddSigner:
 		f.Signers = append(f.Signers, signer{m.Signer, active})
 	case record.RetireSigner:
-		f.Signers[f.signer(m.Signer)].LastDeadline = f.Height + reach(f.genesis)
+		f.Signers[f.signer(m.Signer)].LastDeadline = f.Height + f.horizon + reach(f.genesis)
 	}
 }

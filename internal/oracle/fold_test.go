@@ -191,13 +191,14 @@ func TestOnlyTheOperatorMovesAndOnlyOnce(t *testing.T) {
 	g.wantBooks(books{escrow: 1005, bond: 2007})
 }
 
-func TestARetiredKeyBindsForItsOldReceiptsOnly(t *testing.T) {
+func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
 	g := smallGame(t)
-	old, later := g.promise(10, 12, g.leg(ferrow, 1, 0, 1)), g.promise(10, 13, g.leg(ferrow, 1, 0, 1))
+	old, last, later := g.promise(10, 12, g.leg(ferrow, 1, 0, 1)), g.promise(10, 27, g.leg(ferrow, 1, 0, 1)), g.promise(10, 28, g.leg(ferrow, 1, 0, 1))
 	g.cut(g.moveOf(record.AddSigner, 0, addressOf(strangerKey)))
 	g.cut(g.moveOf(record.RetireSigner, 0, addressOf(signerKey)))
 	g.cutUntil(16)
 	g.wantCheck(g.claimOf(old), false, nil)
+	g.wantCheck(g.claimOf(last), false, nil)
 	g.wantCheck(g.claimOf(later), false, refusal.InvalidReceipt)
 	g.wantCheck(&record.Action{Claim: g.receipt(later, strangerKey)}, false, nil)
 	listed := func() bool { return slices.Contains(g.SignerAddresses(), addressOf(signerKey)) }

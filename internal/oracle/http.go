@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
 const (
-	feedPath = "/record/v1"
-	maxFeeds = 64               // at once; each holds a block in memory
-	maxStall = 30 * time.Second // of a reader, for one block
+	feedPath  = "/record/v1"
+	feedBytes = 16 << 20         // a reader holds a busy block in memory, and its address answers for that
+	maxStall  = 30 * time.Second // of a reader, for one block
 )
 
 // pollWait is how long a request for the next block is held. An empty answer means that a block is overdue.
@@ -24,7 +25,6 @@ func pollWait(g *config.Genesis) time.Duration {
 
 // ServeFeed offers the record to anyone, at GET /record/v1?from=N.
 func (f *Follower) ServeFeed(mux *http.ServeMux) {
-	places := make(chan struct{}, maxFeeds)
 	mux.HandleFunc("GET "+feedPath, func(w http.ResponseWriter, r *http.Request) {
 		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
 		if err != nil {
@@ -38,10 +38,7 @@ func (f *Follower) ServeFeed(mux *http.ServeMux) {
 			case <-r.Context().Done():
 			}
 		}
-		select {
-		case places <- struct{}{}:
-			defer func() { <-places }()
-		default:
+		if !limit.Of(r.Context()).Hold(feedBytes) {
 			http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
 			return
 		}

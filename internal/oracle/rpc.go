@@ -95,7 +95,7 @@ func (f *Follower) collateral(_ context.Context, p jsonrpc.Params) (any, error) 
 		l := s.Ledger
 		return object{
 			"escrow": wei(l.Escrow), "reserved": wei(l.Reserved), "bond": wei(l.Bond), "burned": wei(l.Burned), "debt": wei(l.Debt),
-			"withdrawing": wei(l.Announced), "operatorNonce": quantity(s.Nonce), "settlementBlock": quantity(s.Height),
+			"unbacked": wei(l.Unbacked), "withdrawing": wei(l.Announced), "operatorNonce": quantity(s.Nonce), "settlementBlock": quantity(s.Height),
 		}, nil
 	})
 }

@@ -173,6 +173,11 @@ func (s *State) View() *protocol.View {
 		header := &s.Chains[i].Final.Header
 		view.Chains = append(view.Chains, protocol.ChainView{Final: header.Number, FinalHash: header.Hash(), Landings: slices.Clone(s.Chains[i].Landings)})
 	}
+	for _, signer := range s.Signers {
+		if signer.LastDeadline == active {
+			view.Signers = append(view.Signers, signer.Address)
+		}
+	}
 	return view
 }
 

@@ -64,6 +64,7 @@ type Raft struct {
 	Boot    uint64 // random for each start of the sender
 	ToBoot  uint64 // the start of the receiver that the sender has in mind
 	Suspect bool   // the sender has not caught up since it started
+	Vouched bool   // an operator has said that it counts all the same
 	Fit     bool   // the sender could lead at once
 	Message []byte // empty for a greeting
 }
@@ -73,6 +74,7 @@ type Raft struct {
 // Standing is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
 type Standing struct {
 	Epoch   uint64
+	Beat    uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
 	Leading bool
 	Slots   []Slot // by chain; from a leader only
 }
@@ -186,7 +188,8 @@ type Sighting struct {
 const FinalState = "final-state"
 
 // LandedTxs names the transfer in which a chain gives a sequencer the end of a sealed block, after an operator's
-// override. The argument is the RLP of a Cursor, and the reply the RLP of a []Landed for the positions after it.
+// override. The argument is the RLP of a Cursor in a final block, and the reply the RLP of a []Landed for about a
+// megabyte of the positions after it. The list is empty only at the block's end.
 const LandedTxs = "landed-txs"
 
 // Landed is the transaction at one position. Raw is empty if the position is void.
@@ -243,6 +246,7 @@ type View struct {
 	Recorded uint64       // the highest sequence number of the promise log in the record
 	Accepted uint64       // the highest that settlement holds, perhaps for its next block
 	Chains   []ChainView
+	Signers  []common.Address `rlp:"optional"` // those that are not retired
 }
 
 // MaxLandings is how many of a chain's newest non-empty blocks settlement can describe in a View. Sequencers never

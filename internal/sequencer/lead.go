@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 const (
-	// Frames wait while this many entries are on their way, which batches by load. Full entries need not wait.
-	entriesInFlight     = 2
-	fullEntriesInFlight = 8
-	entryBytes          = 256 << 10
+	// While an entry is on its way, frames gather for the next, until it is full or entrySpacing has passed. That
+	// needs no timer, since under such load the loop is never idle for long.
+	entrySpacing    = 700 * time.Microsecond
+	entriesInFlight = 16
+	entryBytes      = 256 << 10
 	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.
 	queueBytes = 64 << 20
 	// A chain that has not answered in this long since the start is not waited for as a witness.
@@ -29,11 +29,11 @@ type reign struct {
 	proposed []*Reply
 
 	clock      time.Time // up to which entries have accounted for elapsed time
-	viewHeight uint64    // the last proposed, plus one
-	mayIdle    bool      // an entry without requests is allowed once a tick
-	overriding bool
-	filling    map[admission.Gap]bool
-	adopted    []admission.Adoption
+	proposedAt time.Time
+	viewHeight uint64 // the last proposed, plus one
+	mayIdle    bool   // an entry without requests is allowed once a tick
+
+	orders
 }
 
 type session struct{ boot, number, nextFrame uint64 }
@@ -54,12 +54,12 @@ func (r *reign) take(now time.Time, gateway string, m *protocol.Submit) {
 // checkReign starts or ends this replica's service. A reign that ends never resumes in the same epoch with frames
 // missing: its sessions go with it, so the gateways start new ones.
 func (s *Sequencer) checkReign() {
-	leading := s.Log.Leading()
+	leading := s.Log.Leading() && !s.unregistered()
 	switch r := s.reign; {
 	case r != nil && (r.epoch != s.Log.Term() || !leading && s.Log.Pending() == 0 || s.lacksPromises()):
 		s.reign = nil
 	case r == nil && leading && s.Log.Pending() == 0 && s.heardWitnesses() && !s.lacksPromises():
-		s.reign = &reign{epoch: s.Log.Term(), sessions: map[string]session{}, filling: map[admission.Gap]bool{}, clock: s.now}
+		s.reign = &reign{epoch: s.Log.Term(), sessions: map[string]session{}, clock: s.now}
 		s.logger.Info("serving", "epoch", s.reign.epoch, "nextSequence", s.book.NextSequence)
 	default:
 		return
@@ -75,7 +75,7 @@ func (s *Sequencer) heardWitnesses() bool {
 // lacksPromises is the last defence against a majority of disks that lost their end: settlement or a chain has
 // heard of a promise that this book has not. To go on would give its position away again.
 func (s *Sequencer) lacksPromises() bool {
-	if s.witness < s.book.NextSequence || s.Log.Pending() > 0 || s.override {
+	if s.witness < s.book.NextSequence || s.Log.Pending() > 0 || s.overriding() {
 		return false
 	}
 	if s.now.Sub(s.lastWarned) > 5*time.Second {
@@ -88,7 +88,8 @@ func (s *Sequencer) lacksPromises() bool {
 
 // stand tells the gateways whether to come here.
 func (s *Sequencer) stand() {
-	standing := &protocol.Standing{Epoch: s.Log.Term(), Leading: s.Serving()}
+	s.standings++
+	standing := &protocol.Standing{Epoch: s.Log.Term(), Beat: s.standings, Leading: s.Serving()}
 	for i := range s.chains {
 		if standing.Leading {
 			gate := s.gate(i)
@@ -108,24 +109,25 @@ func (s *Sequencer) stale() bool { return s.now.Sub(s.viewAt) > s.halfGrace() }
 func (s *Sequencer) propose() bool {
 	r := s.reign
 	pending := s.Log.Pending()
-	room := pending < entriesInFlight || pending < fullEntriesInFlight && r.queued >= entryBytes
-	news := s.view.Height >= r.viewHeight || len(r.adopted) > 0 || s.override && !r.overriding
+	room := pending == 0 || pending < entriesInFlight && (r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing)
+	override := !r.overridden && s.overriding()
+	news := s.view.Height >= r.viewHeight || len(r.adopted) > 0 || len(r.pauses) > 0 || override
 	chores := r.mayIdle && pending == 0 && len(r.queue) == 0 && s.book.Busy()
-	if !room || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() {
+	if !room || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() || s.unregistered() {
 		return false
 	}
 	elapsed := s.now.Sub(r.clock).Truncate(time.Millisecond)
-	entry := &admission.Entry{ElapsedMs: millis(elapsed), Stale: s.stale(), Adopted: r.adopted}
-	r.clock, r.mayIdle, r.adopted = r.clock.Add(elapsed), false, nil
+	entry := &admission.Entry{ElapsedMs: millis(elapsed), Stale: s.stale(), Adopted: r.adopted, Pauses: r.pauses}
+	r.clock, r.mayIdle, r.adopted, r.pauses = r.clock.Add(elapsed), false, nil, nil
+	r.proposedAt = s.now
 	for i := range s.chains {
 		entry.Gates = append(entry.Gates, s.gate(i))
 	}
-	if s.override && !r.overriding {
-		entry.Override, r.overriding = s.planOverride(entry.Gates), true
+	if override {
+		entry.Override, r.overridden = s.planOverride(entry.Gates), true
 	}
 	if news {
 		entry.View, r.viewHeight = s.view, s.view.Height+1
-		s.fillGaps()
 	}
 	for bytes := 0; len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
 		reply := r.queue[0]
@@ -137,45 +139,4 @@ func (s *Sequencer) propose() bool {
 		panic("a leader could not propose") // It was checked above, and the replies would fall out of step.
 	}
 	return true
-}
-
-// Override is an operator's decision to go on from the disks that are left, even if promises are lost. It ends the
-// wait for trusted replicas and the wait for witnesses. Lost promises still bind, and are paid if they break.
-func (s *Sequencer) Override(now time.Time) {
-	s.logger.Warn("an operator has overridden the wait for lost disks")
-	s.now, s.override, s.reign = now, true, nil
-	// What was lost cannot say how far it got. Counted from the date, terms and sequence numbers are beyond
-	// anything that elections and promises could have reached, also after an earlier override.
-	s.Log.Override(uint64(now.Unix()))
-}
-
-func (s *Sequencer) planOverride(gates []admission.Gate) *admission.Override {
-	const promisesPerSecond = 1 << 20
-	g := s.network.Genesis
-	o := &admission.Override{NextSequence: max(uint64(s.now.Unix())*promisesPerSecond, max(s.witness, s.book.NextSequence)+1<<32)}
-	tuning := s.network.Tuning
-	for i, gate := range gates {
-		due := max(gate.Due, g.BlockAt(i, s.now.UnixMilli()))
-		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit).Milliseconds()/g.SlotMs)+2+config.MaxBlocksAhead)
-	}
-	return o
-}
-
-func (s *Sequencer) fillGaps() {
-	for _, gap := range s.book.Gaps() {
-		if !s.reign.filling[gap] {
-			s.reign.filling[gap] = true
-			s.host.Fill(gap)
-		}
-	}
-}
-
-// Adopt takes the result of Host.Fill. With no transactions, the fetch failed and will be tried again.
-func (s *Sequencer) Adopt(a admission.Adoption) {
-	if r := s.reign; r != nil {
-		delete(r.filling, a.Gap)
-		if len(a.Txs) > 0 {
-			r.adopted = append(r.adopted, a)
-		}
-	}
 }

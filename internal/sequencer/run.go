@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/wire"
 )
 
 // A gateway has at most some dozens of frames in flight. Replies beyond the bound are dropped, and asked for again.
@@ -41,13 +43,14 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h := &nodeHost{
-		Node: n, signer: Signer{n.Net.Genesis.Domain(), key}, replies: map[string]chan *Reply{},
+		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key}, replies: map[string]chan *Reply{},
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's commit to its signed answer: admission, hashing and signing."),
 	}
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
 	h.sequencer = s
+	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
 	if s.Log, err = replog.Open(n, n.Net.Tuning.Election, n.Net.Tuning.CheckpointMiB<<20, s); err != nil {
 		return err
 	}
@@ -57,11 +60,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		go h.answer(replies)
 	}
 	n.Status = func() (bool, map[string]any) {
-		return s.Log.Current(), map[string]any{"leader": s.Serving(), "epoch": s.Log.Term(), "outstanding": s.book.Outstanding(time.Now().UnixMilli()), "sequence": s.book.NextSequence - 1}
+		return s.Log.Current(), map[string]any{"signer": *s.signer, "registered": s.view != nil && !s.unregistered(), "leader": s.Serving(), "epoch": s.Log.Term(), "outstanding": s.book.Outstanding(time.Now().UnixMilli()), "sequence": s.book.NextSequence - 1}
 	}
 	n.Leaving = func(time.Time) bool { return s.Log.Retire() }
-	n.Mux.Handle("/", jsonrpc.Handler(jsonrpc.Methods{}))
+	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Mesh.Offer(protocol.FinalState, h.sendFinalState)
+	n.Mesh.Offer(adminTransfer, h.obey)
 	return n.Run(ctx, s)
 }
 
@@ -93,11 +97,12 @@ func (h *nodeHost) Fill(gap admission.Gap) {
 		adoption := admission.Adoption{Gap: gap}
 		argument, _ := rlp.EncodeToBytes(gap.Known)
 		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[gap.Chain].Name, protocol.LandedTxs, argument, func(in *bufio.Reader) error {
-			return rlp.Decode(in, &adoption.Txs)
+			return wire.ReadRLP(in, &adoption.Txs)
 		})
 		if err != nil {
 			h.Log.Warn("could not fetch the transactions of lost promises; will try again", "error", err)
 			adoption.Txs = nil
+			time.Sleep(time.Second)
 		}
 		h.Post(func(time.Time) { h.sequencer.Adopt(adoption) })
 	}()

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -48,18 +50,19 @@ type Sequencer struct {
 	logger  *slog.Logger
 	book    *admission.Book
 	now     time.Time
+	signer  *common.Address // see SignAs
 
 	gateways, peers, members []string
+	standings                uint64 // sent so far
 
-	chains   []chainLink
-	view     *protocol.View // the newest
-	viewAt   time.Time      // when its height was first seen
-	witness  uint64         // the highest promise that settlement or a chain has heard of
-	readyAt  time.Time      // when this replica caught up
-	override bool           // an operator has asked for one, and it is not yet in the book
-	reign    *reign         // nil unless this replica serves requests
+	chains  []chainLink
+	view    *protocol.View // the newest
+	viewAt  time.Time      // when its height was first seen
+	witness uint64         // the highest promise that settlement or a chain has heard of
+	readyAt time.Time      // when this replica caught up
+	reign   *reign         // nil unless this replica serves requests
 
-	lastBeat, lastAsked, lastWarned time.Time
+	lastBeat, lastAsked, lastWarned, lastStepped time.Time
 }
 
 // New returns the sequencer name, with an empty book. The seed differs at every start.
@@ -131,11 +134,14 @@ func (s *Sequencer) Tick(now time.Time) {
 	if s.readyAt.IsZero() {
 		s.readyAt = now
 	}
-	s.stream()
+	if !s.overriding() { // Those legs may contradict receipts that were lost with the other disks.
+		s.stream()
+	}
 	if now.Sub(s.lastBeat) >= beatEvery {
 		s.lastBeat = now
 		s.ping()
 		s.stand()
+		s.stepAside()
 	}
 	if now.Sub(s.lastAsked) >= viewEvery {
 		s.lastAsked = now
@@ -149,6 +155,7 @@ func (s *Sequencer) Tick(now time.Time) {
 	}
 	if s.reign != nil {
 		s.reign.mayIdle = true
+		s.fillGaps()
 	}
 }
 
@@ -167,7 +174,6 @@ func (s *Sequencer) Apply(term uint64, data []byte) {
 	if err != nil {
 		panic(err) // No later entry may be applied, let alone signed.
 	}
-	s.override = s.override && entry.Override == nil
 	s.book.Apply(term, entry, func(decisions []admission.Decision) {
 		if r := s.reign; r != nil && r.epoch == term {
 			reply := r.proposed[0]
@@ -176,6 +182,9 @@ func (s *Sequencer) Apply(term uint64, data []byte) {
 			s.host.Reply(reply)
 		}
 	})
+	if r := s.reign; r != nil && r.epoch == term {
+		r.confirm(len(entry.Pauses))
+	}
 }
 
 // Checkpoint is part of replog.Machine.

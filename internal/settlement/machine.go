@@ -215,7 +215,7 @@ func (m *Machine) Checkpoint() func(io.Writer) error {
 // Restore reads what Checkpoint wrote.
 func (m *Machine) Restore(r *bufio.Reader) (install func(), err error) {
 	var s state
-	if err := rlp.Decode(r, &s); err != nil {
+	if err := wire.ReadRLP(r, &s); err != nil {
 		return nil, fmt.Errorf("settlement's checkpoint: %w", err)
 	}
 	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+type keyCmd struct {
+	Signer signerKeyCmd `cmd:"" help:"Give a sequencer a new signing key. It is encrypted if KEELHAUL_PASSWORD or KEELHAUL_PASSWORD_FILE is set."`
+	API    apiKeyCmd    `cmd:"" help:"Make an API key, which has a rate of its own at the gateways."`
+}
+
+type signerKeyCmd struct {
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory on the sequencer's host."`
+	Name   string `required:"" help:"The sequencer's name in network.toml."`
+}
+
+func (c *signerKeyCmd) Run() error {
+	network, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	address, err := network.ReplaceSigningKey(c.Name)
+	if err != nil {
+		return err
+	}
+	fmt.Printf(`%s's new signer is %s
+Next:
+  1. Note the old signer, which is in %[1]s's /status.
+  2. keelhaul collateral add-signer --config DIR %[2]s
+  3. Restart %[1]s.
+  4. keelhaul collateral retire-signer --config DIR OLD, and delete the old key's file.
+`, c.Name, address)
+	return nil
+}
+
+type apiKeyCmd struct {
+	Name string `required:"" help:"Whose key it is."`
+	Rate uint32 `required:"" placeholder:"N" help:"Calls a second at each gateway; a large call costs one for each KiB."`
+}
+
+func (c *apiKeyCmd) Run() error {
+	key := rand.Text()
+	entry, err := toml.Marshal(map[string][]config.APIKey{"api_key": {{Name: c.Name, SHA256: sha256.Sum256([]byte(key)), Rate: int64(c.Rate)}}})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Give %s this key, for a gateway's URL: ?key=%s\nAdd this to network.toml, and restart the gateways:\n\n%s", c.Name, key, entry)
+	return nil
+}

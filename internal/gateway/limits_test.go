@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+func promiseCall(nonce uint64) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`, nonce, bundle(quoted(txtest.Transfer(ferrow, nonce))))
+}
+
+func batchOf(count int, call func(i uint64) string) string {
+	calls := make([]string, count)
+	for i := range calls {
+		calls[i] = call(uint64(i))
+	}
+	return "[" + strings.Join(calls, ",") + "]"
+}
+
+func dialerAt(ip string) *net.Dialer {
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(ip)}}
+}
+
+// postFrom returns the answer to a message on a new connection from that address, or else the error.
+func (s *site) postFrom(ip, query, message string) string {
+	from := http.Client{Transport: &http.Transport{DialContext: dialerAt(ip).DialContext, DisableKeepAlives: true}}
+	response, err := from.Post(s.url+query, "application/json", strings.NewReader(message))
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	return string(answer)
+}
+
+func (s *site) wantFrom(ip, query, message, part string, count int) {
+	s.t.Helper()
+	if answer := s.postFrom(ip, query, message); strings.Count(answer, part) != count {
+		s.t.Fatalf("%s%s wants %s %d times, and got %.300s", ip, query, part, count, answer)
+	}
+}
+
+func (s *site) untilFrom(ip, message, part string) {
+	s.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !strings.Contains(s.postFrom(ip, "", message), part); time.Sleep(tick) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("%s never got %s", ip, part)
+		}
+	}
+}
+
+const slotsCall = `{"jsonrpc":"2.0","id":1,"method":"keelhaul_slots"}`
+
+// At one call a second, a batch of 500 spends an allowance for longer than any test runs.
+func TestEachAddressAndKeyHasItsOwnRate(t *testing.T) {
+	s := newSite(t, func(n *config.Topology) {
+		n.Tuning.Limits.AddressRate = 1
+		n.APIKeys = []config.APIKey{{Name: "bridge", SHA256: sha256.Sum256([]byte("secret")), Rate: 1}}
+	})
+	many := batchOf(500, func(uint64) string { return slotsCall })
+	s.wantFrom("127.0.0.2", "", many, "result", 500)
+	s.wantFrom("127.0.0.2", "", batchOf(3, promiseCall), `"reason":"rate_limited"`, 3)
+	s.wantFrom("127.0.0.2", "?key=guess", slotsCall, "not known", 1)
+	s.wantFrom("127.0.0.2", "?key=secret", many, "result", 500)
+	s.wantFrom("127.0.0.3", "?key=secret", slotsCall, `"reason":"rate_limited"`, 1)
+	s.wantFrom("127.0.0.3", "", slotsCall, "result", 1)
+	if _, metrics := s.get("/metrics"); !strings.Contains(metrics, "decode_seconds_count 0\n") {
+		t.Error("a request was decoded before it was refused")
+	}
+}
+
+func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
+	s := newSite(t, func(n *config.Topology) { n.Tuning.Limits.SenderRate = 2 })
+	s.lead("sequencer-1", &leader{epoch: 1})
+	for range 3 {
+		s.wantFrom("127.0.0.2", "", batchOf(500, func(i uint64) string { return promiseCall(i % 2 * 1000) }), "rate_limited", 0)
+	}
+	// A stranger has now sent the sender's first transaction 750 times, and as often one that is refused.
+	for nonce := uint64(1); ; nonce++ {
+		answer := s.postFrom("127.0.0.3", "", promiseCall(nonce))
+		if nonce > 1 && strings.Contains(answer, "rate_limited") {
+			return
+		}
+		if nonce == 1000 || !strings.Contains(answer, "signature") {
+			t.Fatalf("nonce %d got %s", nonce, answer)
+		}
+	}
+}
+
+func TestOneAddressCannotTakeAllConnectionsOrMemory(t *testing.T) {
+	s := newSite(t, func(n *config.Topology) {
+		n.Tuning.Limits.AddressConnections, n.Tuning.Limits.AddressMemoryMiB = 40, 96
+	})
+	var held []net.Conn
+	hold := func(ip, text string) {
+		conn := must(dialerAt(ip).Dial("tcp", s.Nodes[0].HTTP))
+		held = append(held, conn)
+		go io.WriteString(conn, text)
+	}
+	large := slotsCall + strings.Repeat(" ", 8<<20)
+	for range 40 {
+		hold("127.0.0.2", "")
+	}
+	for range 2 { // each nearly half of the address's memory
+		hold("127.0.0.3", fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", jsonrpc.MaxMessageBytes, strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)))
+	}
+	s.wantFrom("127.0.0.2", "", slotsCall, "result", 0)
+	s.untilFrom("127.0.0.3", slotsCall, "overloaded")
+	s.wantFrom("127.0.0.4", "", large, "result", 1)
+	for _, conn := range held {
+		conn.Close()
+	}
+	s.untilFrom("127.0.0.2", slotsCall, "result")
+	s.untilFrom("127.0.0.3", large, "result")
+}
+
+// This asserts only that something takes long, which no slow machine can undo.
+func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
+	s := newSite(t, func(n *config.Topology) { n.Tuning.Limits.ConnectionRate = 1000 })
+	ws, _, err := websocket.Dial(t.Context(), s.url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ws.CloseNow()
+	began := time.Now()
+	for range 50 {
+		err = ws.Write(t.Context(), websocket.MessageText, []byte("garbage"))
+		_, answer, readErr := ws.Read(t.Context())
+		if err = errors.Join(err, readErr); err != nil || !strings.Contains(string(answer), refusal.Malformed.String()) {
+			t.Fatalf("got %s: %v", answer, err)
+		}
+	}
+	if took := time.Since(began); took < 700*time.Millisecond {
+		t.Fatalf("a second's worth of mistakes took %v", took)
+	}
+}

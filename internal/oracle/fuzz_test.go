@@ -1,0 +1,89 @@
+package oracle
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+// shortGame ends with promises open, claimed and in conflict.
+func shortGame(f *testing.F) (g *game, frames []byte) {
+	g = newGame(f, smallGenesis(), f.TempDir())
+	logged, hidden := g.log(g.promise(10, 4, g.leg(ferrow, 2, 0, 1))), g.promise(5000, 2, g.leg(ferrow, 2, 0, 2))
+	g.seal(ferrow, 1, 0)
+	g.cut(g.conflictOf(logged, hidden))
+	g.cut(g.moveOf(record.Withdraw, 5, alice))
+	var out bytes.Buffer
+	for _, b := range g.blocks {
+		must(f, record.WriteFrame(&out, b.Bytes))
+	}
+	return g, out.Bytes()
+}
+
+// FuzzCheckpoint also goes on from whatever is accepted, since an oracle takes a checkpoint on a member's word.
+func FuzzCheckpoint(f *testing.F) {
+	g, _ := shortGame(f)
+	f.Add(g.Checkpoint())
+	f.Fuzz(func(t *testing.T, image []byte) {
+		fuzztest.Frugal(t, image, func() {
+			s, err := Restore(g.genesis, image)
+			for i := 0; err == nil && i < 4; i++ {
+				var b *record.Block
+				if b, err = record.Seal(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
+					_, err = s.Fold(b, g.store)
+					s.View()
+				}
+			}
+		})
+	})
+}
+
+func FuzzFeed(f *testing.F) {
+	g, frames := shortGame(f)
+	for _, rebuild := range []uint64{0, 1} {
+		var feed bytes.Buffer
+		must(f, record.WriteFrame(&feed, record.Encode(&Greeting{Height: g.Height, Rebuild: rebuild})))
+		if rebuild > 0 {
+			must(f, record.WriteFrame(&feed, g.Checkpoint()))
+		}
+		f.Add(append(feed.Bytes(), frames...))
+	}
+	f.Fuzz(func(t *testing.T, feed []byte) {
+		follower := openFollower(t, g, t.TempDir(), 1)
+		defer follower.Close()
+		fuzztest.Frugal(t, feed, func() {
+			_, _ = follower.Pull(t.Context(), func(_ context.Context, _ uint64, read func(*bufio.Reader) error) error {
+				return read(bufio.NewReader(bytes.NewReader(feed)))
+			}, time.Minute)
+		})
+	})
+}
+
+// FuzzArchive gives its file a good checksum, as a forger would.
+func FuzzArchive(f *testing.F) {
+	g, frames := shortGame(f)
+	f.Add(frames)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		dir := t.TempDir()
+		must(t, disk.WriteFile(filepath.Join(dir, "000000000001-000000000002.blocks"), func(w io.Writer) error {
+			_, err := w.Write(content)
+			return err
+		}))
+		fuzztest.Frugal(t, content, func() {
+			state, _, err := Replay{Genesis: g.genesis, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
+			if bytes.Equal(content, frames) && (err != nil || state.Digest != g.Digest) {
+				t.Fatalf("the intact archive gives %v", err)
+			}
+		})
+	})
+}
