@@ -26,7 +26,7 @@ type feed struct {
 	replicas  []*replica
 	source    *replica
 	pulled    time.Time // when the source was last asked
-	fruitless int       // pulls since the source last delivered
+	fruitless int       // pulls since the source last delivered, or nothing was owed
 	behind    time.Time // since when a replica has been ahead, with no leg taken; zero if none is
 }
 
@@ -129,7 +129,8 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 func (c *Chain) tendFeed(now time.Time) {
 	f := &c.feed
 	if !slices.ContainsFunc(f.replicas, func(r *replica) bool { return c.ahead(r) && f.live(r) }) {
-		f.behind = time.Time{}
+		// Nothing is on its way. A backoff that was kept could outlast the cut-off, for every leg to come.
+		f.behind, f.fruitless = time.Time{}, 0
 	} else if f.behind.IsZero() {
 		f.behind = now
 	}
