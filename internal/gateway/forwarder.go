@@ -19,8 +19,10 @@ const (
 	maxFrames        = 32      // in flight, reached only with full frames
 
 	leaderSilence = time.Second // 40 missed Standings
-	firstPatience = 500 * time.Millisecond
+	// To send a frame again gives up the answers on their way, so the wait for one follows the last round trip.
+	firstPatience = 200 * time.Millisecond
 	lastPatience  = 2 * time.Second
+	patienceRatio = 4 // to that round trip, or to the last wait if it was in vain
 
 	unavailableAfter = 3 * time.Second // the longest that a failover may delay a request
 	unknownAfter     = 5 * time.Second
@@ -39,6 +41,7 @@ type Forwarder[T any] struct {
 	leader string // empty while none is known
 	epoch  uint64 // the highest in which any was seen to lead
 	heard  time.Time
+	beat   uint64 // of the Standing heard then
 	slots  []protocol.Slot
 
 	session, frame uint64
@@ -64,6 +67,7 @@ type request[T any] struct {
 // A flight is a frame without an answer.
 type flight[T any] struct {
 	frame    uint64
+	sent     time.Time
 	size     int          // how many requests it carried
 	requests []request[T] // the last of them: the others have expired
 }
@@ -123,11 +127,11 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 	switch {
 	case m.Epoch < f.epoch:
 	case m.Leading:
-		if m.Epoch > f.epoch {
+		if m.Epoch > f.epoch || m.Beat > f.beat+1 {
 			f.patience = firstPatience
 			f.newSession()
 		}
-		f.leader, f.epoch, f.heard, f.slots = from, m.Epoch, now, m.Slots
+		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Beat, m.Slots
 	case from == f.leader:
 		f.loseLeader()
 	}
@@ -142,10 +146,10 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	for j, outcome := range m.Outcomes[len(m.Outcomes)-len(requests):] {
 		f.finish(requests[j], outcome, m.Batches)
 	}
-	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
 	if i == 0 {
-		f.awaited, f.patience = now, firstPatience
+		f.awaited, f.patience = now, min(max(firstPatience, patienceRatio*now.Sub(f.flights[0].sent)), lastPatience)
 	}
+	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
 }
 
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
@@ -175,7 +179,7 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 		f.leader, f.slots = "", nil
 	}
 	if len(f.flights) > 0 && now.Sub(f.awaited) >= f.patience {
-		f.patience = min(2*f.patience, lastPatience)
+		f.patience = min(patienceRatio*f.patience, lastPatience)
 		f.newSession()
 	}
 	for i := range f.flights {
@@ -244,7 +248,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
 	if len(f.flights) == 0 {
 		f.awaited = now
 	}
-	f.flights = append(f.flights, flight[T]{f.frame, count, requests})
+	f.flights = append(f.flights, flight[T]{f.frame, now, count, requests})
 	f.sender.Send(f.leader, &protocol.Submit{Boot: f.boot, Session: f.session, Frame: f.frame, Epoch: f.epoch, Requests: data})
 	f.frame++
 }

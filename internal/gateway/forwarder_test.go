@@ -346,6 +346,13 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 			for w.loss = 0; w.Backlog() > 0; {
 				w.step(t)
 			}
+			// Then no leader is known for so long that a request is never sent, and the next must not wait for it.
+			w.receive(w.leader(), &protocol.Hangup{})
+			w.submit(1, 0)
+			w.wait(unavailableAfter)
+			for w.submit(1, 0); w.Backlog() > 0; {
+				w.step(t)
+			}
 			for n := range w.next {
 				outcome, ended := w.results[n]
 				if outcomes[outcome.Refusal]++; !ended || outcome.Refusal == refusal.None && outcome.Number != n {
