@@ -6,7 +6,8 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// Bits in a digit. R's table is built for each signature, and G's once. Each divides the next, and that halfBits.
+// Bits in a digit. The table of R is built for each signature, and that of G once, so it can be larger.
+// The ladder needs widthR to divide widthG, and widthG to divide halfBits.
 const (
 	widthR = 5
 	widthG = 10
