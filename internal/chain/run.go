@@ -16,8 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
-// legsPerWorker take about a millisecond to verify. Fewer are not worth a goroutine.
-const legsPerWorker = 24
+// legsPerWorker fill whole passes of lanes, and take about a millisecond. Fewer are not worth a goroutine.
+const legsPerWorker = 64
 
 // Run runs the chain that n is named after, until ctx ends or its disk fails.
 func Run(ctx context.Context, n *node.Node) error {
@@ -72,8 +72,13 @@ func (p *process) prepare(_ string, message any) any {
 	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}
 	var taken atomic.Int64
 	work := func() {
-		for n := int(taken.Add(1)); n <= len(legs.Txs); n = int(taken.Add(1)) {
-			verified.txs[n-1].verify(legs.Txs[n-1], p.rules)
+		for {
+			from := int(taken.Add(legsPerWorker)) - legsPerWorker
+			if from >= len(legs.Txs) {
+				return
+			}
+			to := min(from+legsPerWorker, len(legs.Txs))
+			verify(verified.txs[from:to], legs.Txs[from:to], p.rules)
 		}
 	}
 	var workers sync.WaitGroup

@@ -17,15 +17,29 @@ type verifiedTx struct {
 	valid bool // by every rule that needs no state
 }
 
-func (tx *verifiedTx) verify(raw []byte, rules *config.Chain) {
-	tx.valid = tx.Parse(raw) == nil && tx.ChainID == rules.ChainID && tx.Check(rules.BaseFee) == nil && tx.Recover() == nil
+// verify fills txs from raws, which is as long.
+func verify(txs []verifiedTx, raws [][]byte, rules *config.Chain) {
+	checked := make([]*ethtx.Tx, 0, len(txs))
+	for i := range txs {
+		tx := &txs[i]
+		if tx.valid = tx.Parse(raws[i]) == nil && tx.ChainID == rules.ChainID && tx.Check(rules.BaseFee) == nil; tx.valid {
+			checked = append(checked, &tx.Tx)
+		}
+	}
+	errs := make([]error, len(checked))
+	ethtx.RecoverAll(checked, errs)
+	for i := range txs {
+		if txs[i].valid {
+			txs[i].valid, errs = errs[0] == nil, errs[1:]
+		}
+	}
 }
 
 func (v *Verified) tx(i int, rules *config.Chain) *verifiedTx {
 	if v.txs != nil {
 		return &v.txs[i]
 	}
-	tx := new(verifiedTx)
-	tx.verify(v.Txs[i], rules)
-	return tx
+	var txs [1]verifiedTx
+	verify(txs[:], v.Txs[i:i+1], rules)
+	return &txs[0]
 }

@@ -52,18 +52,16 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, error) {
 }
 
 func (s *Signer) sign(batch *admission.Batch) (signed protocol.SignedBatch, err error) {
-	leaves := make([]common.Hash, batch.Count())
-	var p promise.Promise
-	for i := range leaves {
-		batch.Promise(i, &p)
-		leaves[i] = p.Hash()
+	promises := make([]promise.Promise, batch.Count())
+	for i := range promises {
+		batch.Promise(i, &promises[i])
 	}
-	tree := promise.NewTree(leaves)
+	tree := promise.NewTree(promise.HashAll(promises))
 	signed.Tree = make([]byte, 0, len(tree)*common.HashLength)
 	for i := range tree {
 		signed.Tree = append(signed.Tree, tree[i][:]...)
 	}
-	signed.Batch = promise.Batch{Epoch: batch.Epoch, FirstSequence: batch.First, Count: uint32(len(leaves)), Root: tree.Root()}
+	signed.Batch = promise.Batch{Epoch: batch.Epoch, FirstSequence: batch.First, Count: uint32(len(promises)), Root: tree.Root()}
 	signed.Signature, err = s.Domain.Sign(signed.Batch, s.Key)
 	return signed, err
 }

@@ -1,0 +1,34 @@
+package chain
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// Legs that fail before, at and after the check of the signature's range must not shift their neighbours' results.
+func TestPrepareGivesEachLegItsOwnResult(t *testing.T) {
+	p := &process{rules: &config.DefaultGenesis(genesisTime).Chains[0]}
+	p.published.Store(new(progress))
+	highS, noKey := alice.pay(0), alice.pay(0)
+	highS[len(highS)-32] = 0xf0
+	copy(noKey[len(noKey)-65:], slices.Repeat([]byte{3}, 32)) // an r that is the x of no point
+	bad := [][]byte{{1}, highS, noKey, alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- })}
+	legs, senders := &protocol.Legs{Block: 1}, []wallet{alice, bob}
+	for i := range 3*legsPerWorker + 1 {
+		raw := senders[i%2].pay(uint64(i))
+		if i%5 == 1 {
+			raw = bad[i%len(bad)]
+		}
+		legs.Txs = append(legs.Txs, raw)
+	}
+	for i, tx := range p.prepare("", legs).(*Verified).txs {
+		if tx.valid != (i%5 != 1) || tx.valid && (tx.From != senders[i%2].address || tx.Hash != hashOf(legs.Txs[i])) {
+			t.Errorf("leg %d: valid is %t, with hash %v from %v", i, tx.valid, tx.Hash, tx.From)
+		}
+	}
+}
