@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/bench"
@@ -31,6 +33,9 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	enough := make(chan os.Signal, 1)
+	signal.Notify(enough, syscall.SIGUSR1)
+	o.Enough = enough
 	if c.Config == "" {
 		err = c.runLocal(ctx, o)
 	} else if o.Config, err = config.Load(c.Config); err == nil {

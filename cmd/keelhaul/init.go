@@ -86,6 +86,9 @@ func printInstructions(nodes []config.Node) {
 		files := []string{config.GenesisFile, config.TopologyFile, "ca.crt"}
 		for _, node := range on[host] {
 			files = append(files, "keys/"+node.Name+".*")
+			if node.HTTPS && !slices.Contains(files, config.TrustFile) { // The dashboard asks the other gateways.
+				files = append(files, config.TrustFile)
+			}
 		}
 		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", configDir, host, strings.Join(files, " "))
 		for _, node := range on[host] {

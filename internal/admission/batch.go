@@ -69,8 +69,14 @@ func (b *Book) settle(view *protocol.View) {
 	}
 }
 
-// doChores does up to that many steps of the backlog.
+// doChores does up to that many steps of each chore.
 func (b *Book) doChores(steps int) {
+	b.closeLegs(steps)
+	b.sweep(steps)
+	b.forget(steps)
+}
+
+func (b *Book) closeLegs(steps int) {
 	for _, c := range b.chains {
 		for ; steps > 0 && c.closing(); steps-- {
 			l := c.closeLeg()
@@ -84,6 +90,9 @@ func (b *Book) doChores(steps int) {
 			}
 		}
 	}
+}
+
+func (b *Book) sweep(steps int) {
 	for ; steps > 0 && b.sweepable(); steps-- {
 		batch := b.batches[b.swept]
 		if batch.open[batch.sweptCount] != released {
@@ -93,9 +102,12 @@ func (b *Book) doChores(steps int) {
 			b.swept++
 		}
 	}
+}
+
+func (b *Book) forget(steps int) {
 	for steps > 0 && b.forgettable() {
 		batch := b.batches[0]
-		for i := range batch.Count() {
+		for i := 0; i < batch.Count() && batch.First >= b.Fence; i++ {
 			delete(b.requests, requestKey(batch.Statement(i))) // A statement starts with its request id.
 		}
 		b.batches, b.swept, steps = b.batches[1:], b.swept-1, steps-batch.Count()

@@ -14,6 +14,8 @@
 package admission
 
 import (
+	"math"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -28,12 +30,11 @@ import (
 // A request gets the same promise for this long: the documented minute, and the time that an answer may take.
 const rememberMs = 70_000
 
-// Each entry does some steps of the backlog. A request causes about four: its legs become final, its promise is
-// swept, and later forgotten. Twice that pace clears a final block in well under a slot.
+// Each entry does some steps of each chore, half again as many as its own legs will cause. Any faster, and the
+// 52,000 legs that become final at once each second would hold up the requests behind them.
 const (
-	choresPerEntry   = 32
-	choresPerRequest = 8
-	choresWhenIdle   = 2048
+	choresPerEntry = 8
+	choresWhenIdle = 512
 )
 
 // A Book holds the promises that are open, and those of the last minute.
@@ -57,6 +58,8 @@ type totals struct {
 	Height       uint64 // of the last settlement view
 	Recorded     uint64
 	Escrow       uint256.Int
+	OverriddenIn uint64 // the epoch of the last override
+	Fence        uint64 // the first sequence number after it; earlier promises are never handed out again
 }
 
 // A requestKey is half of a request id, which is as hard to hit and half the memory.
@@ -84,7 +87,10 @@ func New(g *config.Genesis) *Book {
 func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	b.ClockMs += e.ElapsedMs
 	if e.Override != nil {
-		b.override(e.Override)
+		b.override(epoch, e.Override)
+	}
+	for _, p := range e.Pauses {
+		b.chains[p.Chain].Paused = p.Paused
 	}
 	for i := range e.Adopted {
 		b.chains[e.Adopted[i].Chain].adopt(&e.Adopted[i])
@@ -95,32 +101,33 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	for i := range e.Gates {
 		b.chains[i].pass(&e.Gates[i])
 	}
-	chores := choresPerEntry
-	if len(e.Frames) == 0 {
-		chores = choresWhenIdle
-	}
+	var legs int
 	for _, frame := range e.Frames {
-		decisions := b.decideFrame(epoch, e, frame)
-		chores += choresPerRequest * len(decisions)
+		decisions, asked := b.decideFrame(epoch, e, frame)
+		legs += asked
 		decided(decisions)
 	}
-	b.doChores(chores)
+	if len(e.Frames) == 0 {
+		b.doChores(choresWhenIdle)
+	} else {
+		b.doChores(choresPerEntry + legs*3/2)
+	}
 }
 
-func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) []Decision {
-	decisions := make([]Decision, 0, len(frame)/400+1)
+func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []Decision, legs int) {
+	decisions = make([]Decision, 0, len(frame)/400+1)
 	batch := &Batch{Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, statements: b.plan.statements[:0]}
 	for in := (wire.Reader{Rest: frame}); in.More(); {
 		if protocol.ReadRequest(&in, &b.request); in.Err != nil {
 			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
 		} else {
-			decisions = append(decisions, b.decide(e, &b.request, batch))
+			decisions, legs = append(decisions, b.decide(e, &b.request, batch)), legs+len(b.request.Txs)
 		}
 	}
 	if batch.Count() > 0 { // It will be kept for a minute, so it gets a buffer of just its size.
 		b.plan.statements, batch.statements = batch.statements, append([]byte(nil), batch.statements...)
 	}
-	return decisions
+	return decisions, legs
 }
 
 func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
@@ -172,9 +179,15 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 	return Decision{Number: p.Sequence, Batch: batch}
 }
 
-func (b *Book) override(o *Override) {
+// override also disowns the end of the surviving log. That may be a deposed leader's, with the numbers and positions
+// that the lost log gave to others. So nothing from before is signed again, and the chains say what has landed.
+func (b *Book) override(epoch uint64, o *Override) {
+	b.doChores(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
+	b.OverriddenIn, b.Fence = epoch, b.NextSequence
+	clear(b.requests)
 	for i, c := range b.chains {
-		c.Closed = max(c.Closed, o.Closed[i])
+		c.Closed, c.blocks, c.marked, c.Stuck = max(c.Closed, o.Closed[i]), nil, 0, 0
+		clear(c.senders)
 	}
 }

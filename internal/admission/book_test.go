@@ -242,22 +242,48 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	}
 }
 
+// The book's own promise was a deposed leader's: the lost log gave its position to another transaction.
 func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r := newRig(t)
 	r.promised(spend{from: 1})
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{7, 0}}})
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
+	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 3, Voids: []uint32{1}})
 	r.view.Chains[ferrow].Final = 7
-	lost := r.request(spend{from: 2}).Txs[0]
-	r.apply(Entry{Adopted: []Adoption{{r.Gaps()[0], []protocol.Landed{{}, {From: lost.From, Raw: lost.Raw}}}}})
+	r.apply(Entry{Adopted: []Adoption{{r.Gaps()[0], []protocol.Landed{r.landed(spend{from: 3}), {}, r.landed(spend{from: 2})}}}})
 	r.apply(Entry{View: &r.view})
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
+	r.refused(refusal.NonceTooLow, r.request(spend{from: 3}))
 	r.at(r.promised(spend{from: 2, nonce: 1}).Legs[0], 8, 0)
+	r.at(r.promised(spend{from: 1}).Legs[0], 8, 1)
 	if s := r.Book.Statements(1000, 1000); s == nil || s.First != 1000 || s.Jump {
 		t.Fatalf("statements after the jump: %+v", s)
 	}
+}
+
+func (r *rig) landed(s spend) protocol.Landed {
+	tx := r.request(s).Txs[0]
+	return protocol.Landed{From: tx.From, Raw: tx.Raw}
+}
+
+func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
+	const first, last = 3, 2 * protocol.MaxLandings // each holds one leg
+	r := newRig(t)
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{last, 0}}})
+	c := &r.view.Chains[ferrow]
+	for c.Final = last; len(c.Landings) < protocol.MaxLandings; {
+		c.Landings = append(c.Landings, protocol.Landing{Block: last - protocol.MaxLandings + 1 + uint64(len(c.Landings)), Count: 1})
+	}
+	for r.apply(Entry{View: &r.view}); len(r.Gaps()) > 0; {
+		a := Adoption{Gap: r.Gaps()[0]}
+		if a.Known.Block >= first && a.Known.Count == 0 {
+			a.Txs = append(a.Txs, r.landed(spend{from: 1, nonce: a.Known.Block - first}))
+		}
+		r.apply(Entry{Adopted: []Adoption{a}, View: &r.view})
+	}
+	r.at(r.promised(spend{from: 1, nonce: last - first + 1}).Legs[0], last+1, 0)
 }
 
 // Whatever is asked and whatever lands, the invariants of the package hold, and a book that is restored from a

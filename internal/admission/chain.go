@@ -28,6 +28,7 @@ type chainTotals struct {
 	Final  uint64
 	Closed uint64 // by an override: no promises until this block is final
 	Stuck  uint64 // a final block that has legs which the book lacks, or 0
+	Paused bool   // by the operator
 }
 
 type sender struct {
@@ -64,7 +65,7 @@ type leg struct {
 
 func (c *chain) accepts(gate *Gate) bool {
 	overridden := c.Final < c.Closed || len(c.blocks) > 0 && c.blocks[0].Number <= c.Closed
-	return gate.First > 0 && !overridden && c.Stuck == 0 && len(c.blocks) < protocol.MaxLandings
+	return gate.First > 0 && !c.Paused && !overridden && c.Stuck == 0 && len(c.blocks) < protocol.MaxLandings
 }
 
 func (c *chain) nextNonce(address common.Address) uint64 {
@@ -147,6 +148,10 @@ func (c *chain) doubt(address common.Address) {
 func (c *chain) settle(view *protocol.ChainView) {
 	final := view.Final
 	c.Stuck = 0
+	if c.Final < c.Closed && len(view.Landings) == protocol.MaxLandings && view.Landings[0].Block > c.Final+1 {
+		c.Stuck = c.Final + 1 // More was lost than a view describes, so the chain is asked for every block.
+		return
+	}
 	for _, landing := range view.Landings {
 		if landing.Block <= c.Final {
 			continue
@@ -189,6 +194,13 @@ func (c *chain) adopt(a *Adoption) {
 		return
 	}
 	b := c.block(c.Stuck)
+	if len(a.Txs) == 0 {
+		if b != nil {
+			b.landAsAdopted()
+		}
+		c.Final, c.Stuck = c.Stuck, 0
+		return
+	}
 	if b == nil {
 		b = &block{blockTotals: blockTotals{Number: c.Stuck}}
 		c.blocks = append(c.blocks, b)
@@ -199,6 +211,16 @@ func (c *chain) adopt(a *Adoption) {
 		l := leg{raw: landed.Raw, from: landed.From}
 		tx, debit := c.read(&l)
 		c.place(b, l, &tx, &debit)
+	}
+}
+
+// landAsAdopted does without a view, for a block whose legs all came from the chain.
+func (b *block) landAsAdopted() {
+	b.Landed = uint32(len(b.legs))
+	for position, l := range b.legs {
+		if len(l.raw) == 0 {
+			b.Voids = append(b.Voids, uint32(position))
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ type Entry struct {
 	View     *protocol.View `rlp:"nil"`
 	Override *Override      `rlp:"nil"`
 	Adopted  []Adoption
+	Pauses   []Pause
 
 	Frames [][]byte `rlp:"-"` // each a run of protocol.AppendRequest, and the source of one batch
 }
@@ -45,7 +46,14 @@ type Override struct {
 	Closed       []uint64 // by chain, the last block to leave alone
 }
 
-// An Adoption enters the transactions of lost promises that landed anyway, so that the accounts stay right.
+// A Pause is an operator's order to make no new promises on a chain, or to make them again.
+type Pause struct {
+	Chain  uint8
+	Paused bool
+}
+
+// An Adoption enters the transactions of lost promises that landed anyway, so that the accounts stay right. With
+// none, it says that the block ends there.
 type Adoption struct {
 	Gap
 	Txs []protocol.Landed

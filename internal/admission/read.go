@@ -19,6 +19,9 @@ func (b *Book) Busy() bool {
 // Final returns a chain's last final block.
 func (b *Book) Final(chain int) uint64 { return b.chains[chain].Final }
 
+// Paused reports whether the operator has paused a chain.
+func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
+
 // Reserved returns the sum of the open penalties.
 func (b *Book) Reserved() uint256.Int { return b.collateral.reserved }
 
@@ -103,7 +106,7 @@ func (b *Book) FinalAccounts(chain int) (block uint64, snapshot *accounts.Snapsh
 // Gaps returns the final blocks that hold transactions of lost promises. Their chains wait for an Adoption.
 func (b *Book) Gaps() (gaps []Gap) {
 	for i, c := range b.chains {
-		if c.Stuck > 0 {
+		if c.Stuck > 0 && !c.closing() { // which keeps adoptions from outrunning the chores
 			gaps = append(gaps, Gap{uint8(i), c.gap()})
 		}
 	}

@@ -30,7 +30,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	p.publish()
 	p.register(n)
 	n.Prepare, n.Status = p.prepare, p.status
-	n.Mux.Handle("/{$}", jsonrpc.Handler((&api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Call}).methods()))
+	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Call}
+	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
+	n.Mesh.Offer(protocol.LandedTxs, reads.sendLanded)
 	stop := store.start()
 	return errors.Join(n.Run(ctx, p), stop())
 }
@@ -92,6 +94,9 @@ func (p *process) prepare(_ string, message any) any {
 
 func (p *process) status() (bool, map[string]any) {
 	extra := map[string]any{"phase": p.phase.String(), "sealed": p.state.durable, "final": p.state.final}
+	if s := p.State(); s != nil {
+		extra["blocks"] = s.fills()
+	}
 	if p.feed.source != nil {
 		extra["source"] = p.feed.source.name
 	}

@@ -14,8 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/BurntSushi/toml"
-
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
@@ -139,11 +137,7 @@ func reconfigure(dir string, o Options) (*config.Network, error) {
 	if c.Tuning == before.Tuning && slices.Equal(c.Nodes, before.Nodes) {
 		return c, nil
 	}
-	text, err := toml.Marshal(c.Topology)
-	if err != nil {
-		return nil, err
-	}
-	return c, replaceFile(filepath.Join(dir, config.TopologyFile), text)
+	return c, c.SaveTopology()
 }
 
 func (o Options) apply(g *config.Genesis, t *config.Tuning) {

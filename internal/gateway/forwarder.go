@@ -15,7 +15,7 @@ const (
 
 	maxFrameRequests = 256
 	maxFrameBytes    = 1 << 20 // but a larger request goes alone
-	eagerFrames      = 2       // with fewer in flight, a request goes at once
+	eagerFrames      = 16      // with fewer in flight, a request goes at once
 	maxFrames        = 32      // in flight, reached only with full frames
 
 	leaderSilence = time.Second // 40 missed Standings
@@ -97,6 +97,9 @@ func (f *Forwarder[T]) Backlog() int { return f.count }
 // Overloaded reports whether new requests should be refused before any work is spent on them.
 func (f *Forwarder[T]) Overloaded() bool { return f.strained || f.full() }
 
+// Idle reports whether no frame is in flight.
+func (f *Forwarder[T]) Idle() bool { return len(f.flights) == 0 }
+
 func (f *Forwarder[T]) full() bool { return f.count >= maxBacklog || f.bytes >= maxBacklogBytes }
 
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush.
@@ -125,9 +128,9 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 
 func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.Standing) {
 	switch {
-	case m.Epoch < f.epoch:
+	case m.Epoch < f.epoch && now.Sub(f.heard) < unknownAfter: // Any longer, and every disk may have gone back.
 	case m.Leading:
-		if m.Epoch > f.epoch || m.Beat > f.beat+1 {
+		if m.Epoch != f.epoch || m.Beat > f.beat+1 {
 			f.patience = firstPatience
 			f.newSession()
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/dashboard"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/node"
@@ -36,12 +37,14 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle("/{$}", g.server())
 	for i, chain := range n.Net.Genesis.Chains {
 		server := wallet.Server(n.Net, i, g)
+		server.Ordered["eth_sendBundle"] = g.bundleMethod
 		for name, method := range server.Ordered {
 			server.Ordered[name] = g.guard(method)
 		}
 		n.Mux.Handle("/chain/"+chain.Name, server)
 		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
 	}
+	dashboard.Mount(n.Mux, n.Net)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()
 		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}

@@ -22,11 +22,7 @@ type relay struct {
 }
 
 func newRelay(net *config.Network, role config.Role) relay {
-	var urls []string
-	for _, n := range net.Of(role) {
-		urls = append(urls, n.URL())
-	}
-	return relay{role, jsonrpc.NewGroup(relayPatience, urls...)}
+	return relay{role, jsonrpc.NewMovingGroup(relayPatience, net.URLs(role))}
 }
 
 // mount adds methods that fail with silence when no node gives a conclusive answer.

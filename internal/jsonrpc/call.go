@@ -2,12 +2,14 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +33,11 @@ func Call(ctx context.Context, url string, result any, method string, params ...
 }
 
 func encodeCall(method string, params []any) ([]byte, error) {
-	return json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": append([]any{}, params...)})
+	return json.Marshal(callObject(1, method, params))
+}
+
+func callObject(id int, method string, params []any) map[string]any {
+	return map[string]any{"jsonrpc": "2.0", "id": id, "method": method, "params": append([]any{}, params...)}
 }
 
 func decodeResult(text json.RawMessage, result any) error {
@@ -41,43 +47,87 @@ func decodeResult(text json.RawMessage, result any) error {
 	return json.Unmarshal(text, result)
 }
 
-func post(ctx context.Context, url string, body []byte) (json.RawMessage, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+// An Answer is a server's word on one call: either of Result and Error.
+type Answer struct {
+	ID     int
+	Result json.RawMessage
+	Error  *Error
+}
+
+// Batch calls a method once for each list of parameters, in one message, and returns the answers in that order.
+// Its error is as Call's, and stands for all the calls.
+func Batch(ctx context.Context, url, method string, params [][]any) ([]Answer, error) {
+	calls := make([]map[string]any, len(params))
+	for id := range calls {
+		calls[id] = callObject(id, method, params[id])
+	}
+	body, err := json.Marshal(calls)
 	if err != nil {
 		return nil, err
+	}
+	text, status, err := exchange(ctx, url, body)
+	if err != nil {
+		return nil, err
+	}
+	var answers []Answer
+	if json.Unmarshal(text, &answers) != nil || len(answers) != len(calls) {
+		_, err := readAnswer(text, url, status)
+		return nil, cmp.Or(err, fmt.Errorf("%s does not answer batches; check the URL", url))
+	}
+	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Compare(a.ID, b.ID) })
+	return answers, nil
+}
+
+func post(ctx context.Context, url string, body []byte) (json.RawMessage, error) {
+	text, status, err := exchange(ctx, url, body)
+	if err != nil {
+		return nil, err
+	}
+	return readAnswer(text, url, status)
+}
+
+func exchange(ctx context.Context, url string, body []byte) (text []byte, status string, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, "", err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, 2*maxResultBytes))
-	if err != nil {
-		return nil, fmt.Errorf("read the answer of %s: %w", url, err)
+	if text, err = io.ReadAll(io.LimitReader(response.Body, 2*maxResultBytes)); err != nil {
+		return nil, "", fmt.Errorf("read the answer of %s: %w", url, err)
 	}
-	var answer struct {
-		Result json.RawMessage
-		Error  *Error
-	}
+	return text, response.Status, nil
+}
+
+func readAnswer(text []byte, url, status string) (json.RawMessage, error) {
+	var answer Answer
 	switch err := json.Unmarshal(text, &answer); {
 	case err == nil && answer.Error != nil:
 		return nil, answer.Error
 	case err != nil || answer.Result == nil:
-		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", url, response.Status)
+		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", url, status)
 	}
 	return answer.Result, nil
 }
 
 // A Group is servers of which any one can answer, for calls that are safe to repeat.
 type Group struct {
-	urls      []string
+	urls      func() []string
 	patience  time.Duration
 	preferred atomic.Int32 // the last one that answered
 }
 
 // NewGroup returns a group of one or more servers that waits patience for one before it also asks the next.
 func NewGroup(patience time.Duration, urls ...string) *Group {
+	return NewMovingGroup(patience, func() []string { return urls })
+}
+
+// NewMovingGroup is NewGroup for servers whose addresses may change.
+func NewMovingGroup(patience time.Duration, urls func() []string) *Group {
 	return &Group{urls: urls, patience: patience}
 }
 
@@ -101,14 +151,15 @@ func (g *Group) Call(ctx context.Context, result any, method string, params ...a
 		text   json.RawMessage
 		err    error
 	}
-	answers, first := make(chan answer, len(g.urls)), int(g.preferred.Load())
+	urls := g.urls()
+	answers, first := make(chan answer, len(urls)), int(g.preferred.Load())
 	var failures []error
-	for asked := 0; len(failures) < len(g.urls); {
+	for asked := 0; len(failures) < len(urls); {
 		var impatient <-chan time.Time
-		if asked < len(g.urls) {
-			server := (first + asked) % len(g.urls)
+		if asked < len(urls) {
+			server := (first + asked) % len(urls)
 			go func() {
-				text, err := post(ctx, g.urls[server], body)
+				text, err := post(ctx, urls[server], body)
 				answers <- answer{server, text, err}
 			}()
 			asked, impatient = asked+1, time.After(g.patience)

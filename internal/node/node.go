@@ -45,10 +45,14 @@ type Node struct {
 	public, peer net.Listener
 	server       *http.Server
 	publicTLS    *tls.Config // nil for plain HTTP
+	readings     []func()
 	events       chan event
 	failed       chan error
 	stopped      chan struct{}
 }
+
+// AnyRole lets Open take the role from the configuration.
+const AnyRole config.Role = "node"
 
 // Open claims the ports and the data directory of the node name.
 func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error) {
@@ -57,6 +61,11 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 		return nil, err
 	}
 	self, ok := network.Node(name)
+	if role == AnyRole {
+		if role = self.Role; !ok {
+			return nil, fmt.Errorf("%s has no node named %q; use one of its names", config.TopologyFile, name)
+		}
+	}
 	if !ok || self.Role != role {
 		return nil, fmt.Errorf("%s has no %s named %q; use one of %v", config.TopologyFile, role, name, network.Names(role))
 	}

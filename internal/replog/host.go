@@ -42,7 +42,7 @@ type nodeHost struct {
 func Open(n *node.Node, election time.Duration, checkpointBytes int64, machine Machine) (*Replica, error) {
 	h := &nodeHost{Node: n, machine: machine, queued: make(chan struct{}, 1)}
 	h.fsync = n.Latency("keelhaul_log_fsync_seconds", "Time to write and fsync one group of log entries.")
-	stored, err := h.load()
+	stored, err := h.load(min(checkpointBytes/4, 64<<20))
 	if err != nil {
 		return nil, err
 	}
@@ -66,8 +66,8 @@ func Open(n *node.Node, election time.Duration, checkpointBytes int64, machine M
 func (h *nodeHost) path(name string) string { return filepath.Join(h.DataDir, name) }
 
 // load takes what it can. Whatever is missing or damaged will come from the other replicas.
-func (h *nodeHost) load() (stored Stored, err error) {
-	if h.log, err = disk.Open(h.path("log"), disk.Options{Urgent: true}); err != nil {
+func (h *nodeHost) load(segmentBytes int64) (stored Stored, err error) {
+	if h.log, err = disk.Open(h.path("log"), disk.Options{SegmentBytes: segmentBytes, Urgent: true}); err != nil {
 		return stored, err
 	}
 	stored.First, stored.Next = h.log.First(), h.log.Next()

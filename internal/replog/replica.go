@@ -137,6 +137,15 @@ func (r *Replica) Leader() string {
 // CaughtUp reports whether the machine has applied an entry that was committed after this replica started.
 func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.marker }
 
+// Applied returns the last entry that was applied or, within Machine.Apply, the one that is being applied.
+func (r *Replica) Applied() Point { return r.applied }
+
+// Last returns the end of the log. Of two logs, the one that ends in the later term, or else further on, is better.
+func (r *Replica) Last() Point {
+	term, _ := r.store.Term(r.store.last()) // The last entry always has one.
+	return Point{r.store.last(), term}
+}
+
 // Pending returns how many entries the log holds that the machine has not seen.
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
 
@@ -163,7 +172,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		r.meet(id, message)
 		m := new(pb.Message)
 		if len(message.Message) > 0 && message.ToBoot == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
-			r.step(m, message.Suspect)
+			r.step(m, message.Suspect && !message.Vouched)
 		}
 	}
 }
@@ -332,6 +341,11 @@ func (r *Replica) send(m addressed) {
 	if isReplication(m.Message) && !r.peer(m.GetTo()).cleared(m.GetTerm()) {
 		return
 	}
+	if p := r.peer(m.GetTo()); m.GetType() == pb.MsgApp && len(m.Entries) > 0 {
+		p.fedAt = r.now
+	} else if m.GetType() == pb.MsgApp && r.now.Sub(p.fedAt) < r.Election/beatsPerElection/2 {
+		return // News of a commit can go with the next entry or heartbeat, which halves the messages under load.
+	}
 	encoded, err := proto.Marshal(m.Message)
 	if err != nil {
 		panic(fmt.Sprintf("encode %v: %v", m.GetType(), err))
@@ -340,5 +354,5 @@ func (r *Replica) send(m addressed) {
 }
 
 func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte) {
-	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.votes(), Fit: r.fit(), Message: message})
+	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Message: message})
 }

@@ -3,6 +3,8 @@ package replog
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -36,12 +38,16 @@ type trust struct {
 type peer struct {
 	boot         uint64
 	suspect, fit bool
+	fedAt        time.Time // when it was last sent entries
+	vouched      bool
 	marked       Point  // where the log ended when this replica, as leader, proposed the peer's marker
 	clearedIn    uint64 // the term in which that marker was committed, or that every replica voted for
 }
 
 // cleared reports whether the leader of term may replicate to the peer.
-func (p *peer) cleared(term uint64) bool { return p.boot != 0 && (!p.suspect || p.clearedIn == term) }
+func (p *peer) cleared(term uint64) bool {
+	return p.boot != 0 && (!p.suspect || p.vouched || p.clearedIn == term)
+}
 
 // An election collects the votes for one round of this replica's campaign.
 type election struct {
@@ -69,7 +75,7 @@ func (r *Replica) meet(id uint64, envelope *protocol.Raft) {
 			r.drain()
 		}
 	}
-	p.suspect, p.fit = p.suspect && envelope.Suspect, envelope.Fit
+	p.suspect, p.vouched, p.fit = p.suspect && envelope.Suspect, p.vouched || envelope.Vouched, envelope.Fit
 }
 
 // screen returns what raft may see in place of m: nothing, m, or m with votes that were held back.
@@ -86,7 +92,7 @@ func (r *Replica) screen(m *pb.Message, suspect bool) []*pb.Message {
 		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).cleared(term) {
 			return nil
 		}
-	case kind == pb.MsgApp && m.GetTerm() >= term && r.contradictsCheckpoint(m):
+	case (kind == pb.MsgApp || kind == pb.MsgSnap) && m.GetTerm() >= term && r.contradictsApplied(m):
 		r.host.Fail(fmt.Errorf("this disk holds a history that the other replicas gave up; keep a copy, empty the data directory and start again"))
 		return nil
 	}
@@ -114,11 +120,17 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	return e.grants
 }
 
-// contradictsCheckpoint finds a leader whose log differs from what this replica saw committed. Raft would not look.
-// It happens only after an override, or after a majority of disks went back in time.
-func (r *Replica) contradictsCheckpoint(m *pb.Message) bool {
-	c := r.store.checkpoint
-	return m.GetIndex() == c.Index && m.GetLogTerm() != c.Term || m.GetIndex() < c.Index && m.GetLogTerm() > c.Term
+// contradictsApplied finds a leader whose log differs from what this replica saw committed. Raft would not look, and
+// would acknowledge the leader's entries as its own. It happens only after an override, or after a majority of
+// disks went back in time.
+func (r *Replica) contradictsApplied(m *pb.Message) bool {
+	differs := func(index, term uint64) bool {
+		return index == r.applied.Index && term != r.applied.Term || index < r.applied.Index && term > r.applied.Term
+	}
+	if at := m.GetSnapshot().GetMetadata(); at != nil {
+		return differs(at.GetIndex(), at.GetTerm())
+	}
+	return differs(m.GetIndex(), m.GetLogTerm()) || slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })
 }
 
 // proposeMarkers runs whenever something may have changed, and does nothing but on a leader with suspect peers.

@@ -32,9 +32,20 @@ type reign struct {
 	proposedAt time.Time
 	viewHeight uint64 // the last proposed, plus one
 	mayIdle    bool   // an entry without requests is allowed once a tick
+	doubt      doubt
 
 	orders
 }
+
+// A leader that has stood still may have no majority left. An entry could then wait for an election, and be committed
+// with blocks that have sealed meanwhile. So it first commits one without the requests that have piled up.
+type doubt uint8
+
+const (
+	none doubt = iota
+	stalled
+	probing
+)
 
 type session struct{ boot, number, nextFrame uint64 }
 
@@ -92,15 +103,19 @@ func (s *Sequencer) stand() {
 	standing := &protocol.Standing{Epoch: s.Log.Term(), Beat: s.standings, Leading: s.Serving()}
 	for i := range s.chains {
 		if standing.Leading {
-			gate := s.gate(i)
-			slot := s.book.Slot(i, &gate)
-			slot.Accepting = slot.Accepting && !s.stale()
-			standing.Slots = append(standing.Slots, slot)
+			standing.Slots = append(standing.Slots, s.slot(i))
 		}
 	}
 	for _, gateway := range s.gateways {
 		s.host.Send(gateway, standing)
 	}
+}
+
+func (s *Sequencer) slot(chain int) protocol.Slot {
+	gate := s.gate(chain)
+	slot := s.book.Slot(chain, &gate)
+	slot.Accepting = slot.Accepting && !s.stale()
+	return slot
 }
 
 func (s *Sequencer) stale() bool { return s.now.Sub(s.viewAt) > s.halfGrace() }
@@ -113,7 +128,10 @@ func (s *Sequencer) propose() bool {
 	override := !r.overridden && s.overriding()
 	news := s.view.Height >= r.viewHeight || len(r.adopted) > 0 || len(r.pauses) > 0 || override
 	chores := r.mayIdle && pending == 0 && len(r.queue) == 0 && s.book.Busy()
-	if !room || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() || s.unregistered() {
+	if r.doubt == probing && pending == 0 {
+		r.doubt = none
+	}
+	if !room || r.doubt == probing || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() || s.unregistered() {
 		return false
 	}
 	elapsed := s.now.Sub(r.clock).Truncate(time.Millisecond)
@@ -129,7 +147,10 @@ func (s *Sequencer) propose() bool {
 	if news {
 		entry.View, r.viewHeight = s.view, s.view.Height+1
 	}
-	for bytes := 0; len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
+	if r.doubt == stalled {
+		r.doubt = probing
+	}
+	for bytes := 0; r.doubt == none && len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
 		reply := r.queue[0]
 		reply.Proposed, r.proposed = s.now, append(r.proposed, reply)
 		entry.Frames = append(entry.Frames, reply.Submit.Requests)

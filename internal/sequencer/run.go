@@ -59,9 +59,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		h.replies[gateway] = replies
 		go h.answer(replies)
 	}
-	n.Status = func() (bool, map[string]any) {
-		return s.Log.Current(), map[string]any{"signer": *s.signer, "registered": s.view != nil && !s.unregistered(), "leader": s.Serving(), "epoch": s.Log.Term(), "outstanding": s.book.Outstanding(time.Now().UnixMilli()), "sequence": s.book.NextSequence - 1}
-	}
+	n.Status = s.status
+	h.measure()
 	n.Leaving = func(time.Time) bool { return s.Log.Retire() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Mesh.Offer(protocol.FinalState, h.sendFinalState)

@@ -62,7 +62,9 @@ type Sequencer struct {
 	readyAt time.Time      // when this replica caught up
 	reign   *reign         // nil unless this replica serves requests
 
-	lastBeat, lastAsked, lastWarned, lastStepped time.Time
+	appliedEpoch, leaderChanges uint64
+
+	lastFlush, lastBeat, lastAsked, lastWarned, lastStepped time.Time
 }
 
 // New returns the sequencer name, with an empty book. The seed differs at every start.
@@ -161,7 +163,10 @@ func (s *Sequencer) Tick(now time.Time) {
 
 // Flush applies what has been committed, and then proposes what has been waiting.
 func (s *Sequencer) Flush(now time.Time) {
-	s.now = now
+	if s.reign != nil && now.Sub(s.lastFlush) > s.network.Tuning.Election {
+		s.reign.doubt = stalled
+	}
+	s.now, s.lastFlush = now, now
 	s.Log.Flush(now)
 	s.checkReign()
 	for s.reign != nil && s.propose() {
@@ -174,6 +179,7 @@ func (s *Sequencer) Apply(term uint64, data []byte) {
 	if err != nil {
 		panic(err) // No later entry may be applied, let alone signed.
 	}
+	s.noteEpoch(term)
 	s.book.Apply(term, entry, func(decisions []admission.Decision) {
 		if r := s.reign; r != nil && r.epoch == term {
 			reply := r.proposed[0]

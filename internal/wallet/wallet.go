@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
@@ -43,23 +44,20 @@ type Backend interface {
 }
 
 type endpoint struct {
-	backend Backend
-	genesis *config.Genesis
-	chain   int
-	node    config.Node // the chain's
-	oracles *jsonrpc.Group
-	turns   turns
+	backend  Backend
+	genesis  *config.Genesis
+	chain    int
+	node     func() config.Node // the chain's
+	oracles  *jsonrpc.Group
+	turns    turns
+	awaiting *semaphore.Weighted // calls of eth_sendRawTransactionSync
 }
 
 // Server returns the handler for /chain/NAME of the chain with that index.
 func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
-	var oracles []string
-	for _, oracle := range net.Of(config.Oracle) {
-		oracles = append(oracles, oracle.URL())
-	}
-	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewGroup(oraclePatience, oracles...)}
-	e.node, _ = net.Node(net.Genesis.Chains[chain].Name) // a valid topology has it
-	e.turns.last = map[common.Address]*turn{}
+	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewMovingGroup(oraclePatience, net.URLs(config.Oracle))}
+	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }
+	e.turns.last, e.awaiting = map[common.Address]*turn{}, semaphore.NewWeighted(maxAwaiting)
 
 	methods := jsonrpc.Methods{
 		"eth_getTransactionCount": e.transactionCount,
@@ -68,16 +66,18 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 	for _, name := range relayed {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
 	}
-	return &jsonrpc.Server{Methods: methods, Ordered: map[string]jsonrpc.Ordered{"eth_sendRawTransaction": e.sendRawTransaction}}
+	return &jsonrpc.Server{Methods: methods, Ordered: map[string]jsonrpc.Ordered{
+		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
+	}}
 }
 
 func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var result json.RawMessage
-	err := jsonrpc.Call(ctx, e.node.URL(), &result, method, p.Any()...)
+	err := jsonrpc.Call(ctx, e.node().URL(), &result, method, p.Any()...)
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
-		return nil, refusal.Unavailable.Because("the node of %s does not answer", e.node.Name)
+		return nil, refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
 	}
 	return result, err
 }

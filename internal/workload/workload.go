@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/holiman/uint256"
@@ -161,6 +162,17 @@ func (w *Workload) Begins(phase int) (at time.Duration) {
 
 // Duration returns how long the phases last.
 func (w *Workload) Duration() time.Duration { return w.Begins(len(w.Phases)) }
+
+// Until returns the workload without what comes after end.
+func (w *Workload) Until(end time.Duration) *Workload {
+	if end >= w.Duration() {
+		return w
+	}
+	cut, last := *w, w.PhaseAt(end)
+	cut.Phases = slices.Clone(w.Phases[:last+1])
+	cut.Phases[last].Seconds = (end - w.Begins(last)).Seconds()
+	return &cut
+}
 
 // PeakRate returns the highest rate of valid requests.
 func (w *Workload) PeakRate() (peak float64) {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -32,6 +33,10 @@ const (
 // A Generator plays one share of a run. Connection i has the senders whose number is i modulo the number of
 // connections, and belongs to share i modulo the number of shares.
 type Generator struct {
+	// Enough, once it holds a signal, ends the arrivals early. Lasted is how long they went on, once Run has returned.
+	Enough <-chan os.Signal
+	Lasted time.Duration
+
 	run        *history.Run
 	gateways   []string
 	domain     promise.Domain
@@ -95,6 +100,7 @@ func (g *Generator) Run(ctx context.Context) {
 	var paced atomic.Bool
 	g.goroutines.Go(func() {
 		g.pace(ctx)
+		g.Lasted = g.now().Duration()
 		paced.Store(true)
 	})
 	for ctx.Err() == nil && (!paced.Load() || g.open.Load() > 0) {
@@ -123,7 +129,7 @@ func (g *Generator) pace(ctx context.Context) {
 		if connection%g.run.Shares != g.run.Share {
 			continue
 		}
-		if !sleepUntil(ctx, start.Add(a.At)) {
+		if len(g.Enough) > 0 || !sleepUntil(ctx, start.Add(a.At)) {
 			return
 		}
 		g.open.Add(1)

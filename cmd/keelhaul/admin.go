@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/keelhaul/keelhaul/internal/admin"
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+type adminCmd struct {
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory, with the operator's certificate."`
+
+	HandOver handOverCmd `cmd:"" help:"Pass the leadership to a sequencer that is ready."`
+	Pause    pauseCmd    `cmd:"" help:"Make no new promises on a chain. Open ones are still delivered."`
+	Resume   pauseCmd    `cmd:"" help:"Make promises on a paused chain again."`
+	Replace  replaceCmd  `cmd:"" help:"Give a node another machine."`
+	Override overrideCmd `cmd:"" help:"Go on from the sequencers' disks that are left, although promises may be lost."`
+}
+
+type handOverCmd struct {
+	To string `placeholder:"NAME" help:"The sequencer (default: the one that is furthest along)."`
+}
+
+func (c *handOverCmd) Run(ctx context.Context, parent *adminCmd) error {
+	operator, err := admin.Open(parent.Config)
+	if err != nil {
+		return err
+	}
+	leader, err := operator.HandOver(ctx, c.To)
+	if err == nil {
+		fmt.Printf("%s leads, in epoch %d.\n", leader.Name, leader.Epoch)
+	}
+	return err
+}
+
+// pauseCmd is both pause and resume.
+type pauseCmd struct {
+	Chain string `arg:"" help:"The chain's name."`
+}
+
+func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
+	operator, err := admin.Open(parent.Config)
+	if err != nil {
+		return err
+	}
+	verb := command.Selected().Name
+	if err = operator.Pause(ctx, c.Chain, verb == "pause"); err == nil {
+		fmt.Printf("Promises on %s are %sd.\n", c.Chain, verb)
+	}
+	return err
+}
+
+type replaceCmd struct {
+	Name     string `arg:"" help:"The node's name in network.toml. It keeps that, and its keys."`
+	Host     string `required:"" help:"The new machine."`
+	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"Its port for HTTP (default: as before)."`
+	PeerPort uint16 `placeholder:"P" help:"Its port for other nodes (default: as before)."`
+}
+
+func (c *replaceCmd) Run(parent *adminCmd) error {
+	network, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(network.Nodes, func(n config.Node) bool { return n.Name == c.Name })
+	if i < 0 || notAHost(c.Host) {
+		return fmt.Errorf("name a node of %s, and give --host as a name or an IP address without a port", config.TopologyFile)
+	}
+	node := &network.Nodes[i]
+	node.HTTP, node.Peer = c.move(node.HTTP, c.HTTPPort), c.move(node.Peer, c.PeerPort)
+	for _, other := range network.Nodes {
+		for _, address := range []string{other.HTTP, other.Peer} {
+			if other.Name != c.Name && address != "" && (address == node.HTTP || address == node.Peer) {
+				return fmt.Errorf("%s has the address %s; choose others with --http-port and --peer-port", other.Name, address)
+			}
+		}
+	}
+	if err := network.SaveTopology(); err != nil {
+		return err
+	}
+	fmt.Printf("Make sure that the old %s is stopped for good: two processes must never share a name.\n", c.Name)
+	fmt.Printf("Copy the new %s to every host. Running nodes pick it up within a second.\n", config.TopologyFile)
+	printInstructions([]config.Node{*node})
+	return nil
+}
+
+func (c *replaceCmd) move(address string, port uint16) string {
+	_, kept, err := net.SplitHostPort(address)
+	switch {
+	case err != nil: // an oracle's peer address, which is empty
+		return address
+	case port == 0:
+		return net.JoinHostPort(c.Host, kept)
+	}
+	return net.JoinHostPort(c.Host, strconv.Itoa(int(port)))
+}
+
+type overrideCmd struct {
+	AcceptLostPromises bool `help:"Confirm. Lost promises still bind, and those that break are paid."`
+}
+
+func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
+	if !c.AcceptLostPromises {
+		return errors.New("an override gives up whatever only the missing disks hold; if they cannot come back, stop every sequencer that you cannot reach, and add --accept-lost-promises")
+	}
+	operator, err := admin.Open(parent.Config)
+	if err != nil {
+		return err
+	}
+	leader, err := operator.Override(ctx)
+	if err == nil {
+		fmt.Printf("%s leads, in epoch %d. Each chain takes promises again once every block that may have been open is final.\n", leader.Name, leader.Epoch)
+	}
+	return err
+}

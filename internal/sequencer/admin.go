@@ -1,0 +1,86 @@
+package sequencer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/replog"
+)
+
+const (
+	// adminTransfer takes the RLP of an Order, and gives that of a Condition.
+	adminTransfer = "admin"
+	orderTimeout  = 3 * time.Second
+)
+
+// An Order is what the operator asks of one replica. The zero Order asks only for its Condition.
+type Order struct {
+	Pause      *admission.Pause `rlp:"nil"`
+	HandOver   bool
+	To         string // with HandOver; empty for the best replica
+	OverrideAt uint64 // the time of the decision, in Unix seconds
+}
+
+// A Condition is a replica's state as it took an Order.
+type Condition struct {
+	Name    string
+	Serving bool
+	Epoch   uint64
+	Last    replog.Point
+}
+
+// Send gives the order to a replica. Only the operator's mesh may.
+func (o Order) Send(ctx context.Context, operator *mesh.Mesh, to string) (c Condition, err error) {
+	argument, _ := rlp.EncodeToBytes(&o) // has no field that can fail
+	err = operator.Fetch(ctx, to, adminTransfer, argument, func(in *bufio.Reader) error { return rlp.Decode(in, &c) })
+	return c, err
+}
+
+func (h *nodeHost) obey(asker config.Node, argument []byte, w io.Writer) error {
+	if asker.Name != config.OperatorName {
+		return mesh.ErrForbidden
+	}
+	var order Order
+	if err := rlp.DecodeBytes(argument, &order); err != nil {
+		return err
+	}
+	var condition Condition
+	done := make(chan error, 1)
+	h.Post(func(time.Time) {
+		s := h.sequencer
+		condition = Condition{h.Name, s.Serving(), s.Log.Term(), s.Log.Last()}
+		s.carryOut(&order, done)
+	})
+	select {
+	case err := <-done:
+		if err != nil {
+			return err
+		}
+		return rlp.Encode(w, &condition)
+	case <-time.After(orderTimeout):
+		return errors.New("the order is not confirmed, and may or may not take effect; give it again")
+	}
+}
+
+func (s *Sequencer) carryOut(o *Order, done chan<- error) {
+	switch {
+	case o.Pause != nil:
+		if err := s.Pause(*o.Pause, func() { done <- nil }); err != nil {
+			done <- err
+		}
+	case o.HandOver:
+		done <- s.Log.HandOver(o.To)
+	case o.OverrideAt > 0:
+		done <- s.Override(time.Unix(int64(o.OverrideAt), 0))
+	default:
+		done <- nil
+	}
+}

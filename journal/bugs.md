@@ -1,0 +1,13 @@
+# Bugs that the fault tests found
+
+| found by | symptom | cause | fix |
+| --- | --- | --- | --- |
+| `TestOnlyAFullCopyBringsServiceBack` with `-brisk` | Promises made just after a paused leader woke were broken from birth | It proposed the 290 requests that had piled up, with no majority left; an election committed them a second later, after their blocks had sealed | A leader that has stood still commits an entry without requests first |
+| The tests under load, with the race detector | Nodes died, and every network stood still for 4 s | The detector touched the heap that nodes reserve for huge pages, 4 GiB each, and memory ran out | No such heap under the detector |
+| Review of the override | A replica that the order missed could serve without skipping; others could stay armed | The override was a flag in memory | It is part of the term; see [override.md](override.md) |
+| Review of the override | An overridden follower would never become ready | It stopped calling itself suspect, so no leader proposed its marker | Suspect and vouched for are told apart |
+| Review of the override | A deposed leader's last promises could be signed against lost receipts, and spoil the accounts | The book trusted the end of the surviving log | It disowns all that is not final, and adopts what landed |
+| Review of the override | Wrong accounts after more than 64 lost blocks | A view describes only the newest 64 | The chain is asked for every block |
+| Review of the override | A replica that was only paused could acknowledge a log that it did not hold | Only its checkpoint was held against the leader's log | All that it has applied is |
+| Review of recovery | Gateways would ignore the leader for ever if all disks went back over an election, with no promise lost | They never followed a lower epoch | They do after 5 s without a leader |
+| Review of replacement | Gateways and oracles kept calling a replaced node's old HTTP address | Only the mesh read `network.toml` again | All addresses go through `Network.Locate` |
