@@ -66,6 +66,7 @@ type Raft struct {
 	Suspect bool   // the sender has not caught up since it started
 	Vouched bool   // an operator has said that it counts all the same
 	Fit     bool   // the sender could lead at once
+	Leading bool   // Raft tells nobody when a leader steps down
 	Message []byte // empty for a greeting
 }
 

@@ -174,6 +174,9 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		if len(message.Message) > 0 && message.ToBoot == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
 			r.step(m, message.Suspect && !message.Vouched)
 		}
+		if !message.Leading {
+			r.leaderGone(id)
+		}
 	}
 }
 
@@ -354,5 +357,6 @@ func (r *Replica) send(m addressed) {
 }
 
 func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte) {
-	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Message: message})
+	leading := r.raft.BasicStatus().RaftState == raft.StateLeader
+	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Leading: leading, Message: message})
 }
