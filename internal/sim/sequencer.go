@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"bufio"
+	"io"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	shell "github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer"
+)
+
+// A sequencerNode is the sequencer.Host of one sequencer, and the replog.Machine around it.
+type sequencerNode struct {
+	*replica
+	core       *sequencer.Sequencer
+	signer     sequencer.Signer
+	overriding bool // the operator stands by to override it as it starts
+}
+
+func newSequencerNode(n *node) *sequencerNode {
+	return &sequencerNode{replica: newReplica(n), signer: sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)}}
+}
+
+func (s *sequencerNode) boot() shell.Actor {
+	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
+	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
+	s.open(s.Tuning.Election, s)
+	if s.core.Log = s.log; s.overriding {
+		s.overriding = false
+		s.override()
+	}
+	return s.core
+}
+
+func (s *sequencerNode) override() {
+	if err := s.core.Override(genesisTime.Add(s.judge.disasterAt.duration())); err != nil {
+		panic(err)
+	}
+}
+
+func (s *sequencerNode) ready() bool { return s.log.Current() }
+
+func (s *sequencerNode) Apply(term uint64, data []byte) {
+	s.core.Apply(term, data)
+	s.judge.compareBook(s)
+}
+
+func (s *sequencerNode) Checkpoint() func(io.Writer) error { return s.core.Checkpoint() }
+
+// Restore also checks that a restored book is saved as it was read.
+func (s *sequencerNode) Restore(in *bufio.Reader) (func(), error) {
+	saved := must(io.ReadAll(in))
+	install, err := s.core.Restore(reader(saved))
+	return func() {
+		if install(); string(written(s.core.Checkpoint())) != string(saved) {
+			s.violate(SameBook, "%s restored a book that differs from its checkpoint", s.Name)
+		}
+	}, err
+}
+
+func (s *sequencerNode) Reply(reply *sequencer.Reply) {
+	s.judge.durable(s.replica, "signs")
+	s.after(1, func() { s.Send(reply.Gateway, must(s.signer.Answer(reply))) })
+}
+
+func (s *sequencerNode) Fill(gap admission.Gap) {
+	adoption := admission.Adoption{Gap: gap}
+	s.fetch(s.chains[gap.Chain].node, func() bool {
+		rest := s.judge.final[gap.Chain][gap.Known.Block].Hashes[gap.Known.Count:]
+		adoption.Txs = []protocol.Landed{}
+		for _, hash := range rest[:min(len(rest), 1+s.random.IntN(16))] {
+			var landed protocol.Landed
+			if hash != (common.Hash{}) {
+				landed = protocol.Landed{From: s.clients.txs[hash].From, Raw: s.clients.txs[hash].Raw}
+			}
+			adoption.Txs = append(adoption.Txs, landed)
+		}
+		s.note("lost legs adopted")
+		return true
+	}, func(bool) { s.core.Adopt(adoption) })
+}
