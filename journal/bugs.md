@@ -11,3 +11,4 @@
 | Review of the override | A replica that was only paused could acknowledge a log that it did not hold | Only its checkpoint was held against the leader's log | All that it has applied is |
 | Review of recovery | Gateways would ignore the leader for ever if all disks went back over an election, with no promise lost | They never followed a lower epoch | They do after 5 s without a leader |
 | Review of replacement | Gateways and oracles kept calling a replaced node's old HTTP address | Only the mesh read `network.toml` again | All addresses go through `Network.Locate` |
+| `TestARollingRestartRefusesAndBreaksNothing`, with the race detector, on two cores of a busy machine | No receipt for 9.6 s | Not proved. The load generator itself ran up to 31 s late, and was behind before the first fault | Open: needs a run on two idle cores |
