@@ -22,7 +22,7 @@ var roles = map[config.Role]func(context.Context, *node.Node) error{
 	config.Oracle:     oracle.Run,
 }
 
-// nodeCmd is five commands, each named after a role.
+// nodeCmd is five commands that are named after a role, and one that is named after node.AnyRole.
 type nodeCmd struct {
 	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init made."`
 	Name   string `required:"" help:"The node's name in network.toml."`
@@ -35,5 +35,6 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	return roles[role](ctx, n)
+	n.TuneProcess()
+	return roles[n.Role](ctx, n)
 }

@@ -3,8 +3,6 @@ package chain
 import (
 	"context"
 	"errors"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
-
-// legsPerWorker fill whole passes of lanes, and take about a millisecond. Fewer are not worth a goroutine.
-const legsPerWorker = 64
 
 // Run runs the chain that n is named after, until ctx ends or its disk fails.
 func Run(ctx context.Context, n *node.Node) error {
@@ -72,23 +67,7 @@ func (p *process) prepare(_ string, message any) any {
 		return message
 	}
 	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}
-	var taken atomic.Int64
-	work := func() {
-		for {
-			from := int(taken.Add(legsPerWorker)) - legsPerWorker
-			if from >= len(legs.Txs) {
-				return
-			}
-			to := min(from+legsPerWorker, len(legs.Txs))
-			verify(verified.txs[from:to], legs.Txs[from:to], p.rules)
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(len(legs.Txs)/legsPerWorker, runtime.GOMAXPROCS(0)) - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
+	verify(verified.txs, legs.Txs, p.rules)
 	return verified
 }
 

@@ -27,7 +27,7 @@ func verify(txs []verifiedTx, raws [][]byte, rules *config.Chain) {
 		}
 	}
 	errs := make([]error, len(checked))
-	ethtx.RecoverAll(checked, errs)
+	ethtx.RecoverInParallel(checked, errs)
 	for i := range txs {
 		if txs[i].valid {
 			txs[i].valid, errs = errs[0] == nil, errs[1:]

@@ -37,6 +37,7 @@ const (
 type Forwarder[T any] struct {
 	sender protocol.Sender
 	boot   uint64
+	eager  int // eagerFrames, but for tests
 
 	leader string // empty while none is known
 	epoch  uint64 // the highest in which any was seen to lead
@@ -82,7 +83,7 @@ type Result[T any] struct {
 
 // NewForwarder returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
 func NewForwarder[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
-	return &Forwarder[T]{sender: sender, boot: boot, patience: firstPatience}
+	return &Forwarder[T]{sender: sender, boot: boot, eager: eagerFrames, patience: firstPatience}
 }
 
 // Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
@@ -213,7 +214,7 @@ func pop[T any](queue *[]request[T]) (r request[T]) {
 func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
 	for f.leader != "" && len(f.flights) < maxFrames {
 		count, bytes, full := f.measureFrame()
-		if count == 0 || !full && len(f.flights) >= eagerFrames {
+		if count == 0 || !full && len(f.flights) >= f.eager {
 			break
 		}
 		f.sendFrame(now, count, bytes)

@@ -32,6 +32,7 @@ type packet struct {
 func newRig() *rig {
 	r := &rig{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
 	r.Forwarder = NewForwarder[uint64](r, 77)
+	r.eager = 2
 	return r
 }
 
@@ -366,18 +367,24 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 	}
 }
 
-func TestTurnstileRefusesOnlyBehindALastingQueue(t *testing.T) {
-	gate, now := turnstile{inside: make(chan struct{}, 1)}, time.Unix(1e9, 0)
-	gate.enter(now)
-	gate.strain.observe(now, true)
-	if gate.enter(now.Add(burstPatience)) {
-		t.Fatal("entered a full turnstile")
+func TestTheLineReportsOverloadOnlyBehindALastingQueue(t *testing.T) {
+	l, now := line{wake: make(chan struct{}, 1)}, time.Unix(1e9, 0)
+	fill := func(turns int) {
+		for range turns * maxTurn {
+			l.join(&errand{ticket: ticket{started: now}})
+		}
 	}
-	if gate.leave(); !gate.enter(now.Add(burstPatience)) {
-		t.Fatal("refused at a free turnstile")
-	}
-	time.AfterFunc(tick, gate.leave)
-	if !gate.enter(now.Add(time.Hour)) {
+	fill(3)
+	if l.take(now.Add(slowQueue)); l.overloaded.Load() {
 		t.Fatal("refused behind a new queue")
+	}
+	if l.take(now.Add(slowQueue + burstPatience)); !l.overloaded.Load() {
+		t.Fatal("took more behind a lasting queue")
+	}
+	if l.take(now.Add(slowQueue + burstPatience)); l.overloaded.Load() {
+		t.Fatal("refused with no queue")
+	}
+	if fill(maxBacklog/maxTurn + 1); l.join(new(errand)) {
+		t.Fatal("joined a full line")
 	}
 }

@@ -1,9 +1,6 @@
 package gateway
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
 const (
 	burstPatience    = time.Second // to work off a failover's backlog, or the clients of a dead gateway
@@ -37,31 +34,3 @@ func (s *strain) observe(now time.Time, queueing bool) bool {
 	s.overloaded = now
 	return true
 }
-
-// A turnstile lets one goroutine for each core recover signatures. Without it, overload would queue unseen in the
-// scheduler and the sockets, and the event loop would wait behind every connection.
-type turnstile struct {
-	inside chan struct{}
-
-	mu     sync.Mutex
-	strain strain
-}
-
-// enter waits for a turn, which leave ends, or reports overload at once.
-func (t *turnstile) enter(now time.Time) bool {
-	queueing := false
-	select {
-	case t.inside <- struct{}{}:
-	default:
-		queueing = true
-	}
-	t.mu.Lock()
-	overloaded := t.strain.observe(now, queueing)
-	t.mu.Unlock()
-	if queueing && !overloaded {
-		t.inside <- struct{}{}
-	}
-	return !overloaded
-}
-
-func (t *turnstile) leave() { <-t.inside }

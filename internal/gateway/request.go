@@ -15,8 +15,8 @@ import (
 
 const defaultBlocksAhead = 3
 
-// readPromiseRequest reads the parameter of keelhaul_promise and applies every rule that needs no state. Senders
-// are recovered last, so that a request which breaks a cheap rule costs no cryptography.
+// readPromiseRequest reads the parameter of keelhaul_promise and applies every rule that needs neither state nor
+// cryptography.
 func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
@@ -30,15 +30,8 @@ func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *pr
 	if err != nil {
 		return err
 	}
-	if r.Txs, err = readTransactions(genesis, params[0].GetArray("txs")); err != nil {
-		return err
-	}
-	for i := range r.Txs {
-		if err := r.Txs[i].Recover(); err != nil {
-			return err
-		}
-	}
-	return nil
+	r.Txs, err = readTransactions(genesis, params[0].GetArray("txs"))
+	return err
 }
 
 func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {

@@ -36,8 +36,12 @@ func withOption(option string) string {
 }
 
 func read(params string) (r protocol.Request, err error) {
-	err = readPromiseRequest(defaults, fastjson.MustParse(params).GetArray(), &r)
-	return r, err
+	if err = readPromiseRequest(defaults, fastjson.MustParse(params).GetArray(), &r); err != nil {
+		return r, err
+	}
+	e := newErrand(&r)
+	recoverSenders([]*errand{e})
+	return r, e.err
 }
 
 func TestEveryDocumentedBadRequest(t *testing.T) {

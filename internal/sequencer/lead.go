@@ -17,7 +17,7 @@ const (
 	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.
 	queueBytes = 64 << 20
 	// A chain that has not answered in this long since the start is not waited for as a witness.
-	witnessWait = 2 * time.Second
+	witnessWait = time.Second
 )
 
 // A reign is the state of a leader that serves, for one epoch.

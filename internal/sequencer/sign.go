@@ -3,7 +3,9 @@ package sequencer
 import (
 	"crypto/ecdsa"
 	"slices"
+	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,13 +21,23 @@ type Reply struct {
 	Decisions []admission.Decision
 
 	Received, Proposed, Committed time.Time
+	admitted                      time.Time // the host's to note: the core's clock stands still while it admits
 }
 
 // A Signer turns decisions into receipts. It does all the hashing that a promise needs, off the loop.
 type Signer struct {
 	Domain promise.Domain
 	Key    *ecdsa.PrivateKey
+
+	// A request that comes again needs its whole batch hashed and signed, so the newest are kept. Without that,
+	// load makes batches larger, and larger batches make each repeat dearer, until signing cannot keep up.
+	mu           sync.Mutex
+	newer, older map[*admission.Batch]protocol.SignedBatch
+	newerBytes   int
 }
+
+// generationBytes is about three seconds of the design load.
+const generationBytes = 8 << 20
 
 // Answer signs each batch that the reply refers to: the frame's own, and older ones for requests sent again.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, error) {
@@ -40,7 +52,7 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, error) {
 		}
 		index := slices.Index(batches, d.Batch)
 		if index < 0 {
-			signed, err := s.sign(d.Batch)
+			signed, err := s.signOnce(d.Batch)
 			if err != nil {
 				return nil, err
 			}
@@ -49,6 +61,28 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, error) {
 		outcome.Batch, outcome.Statement = uint16(index), d.Batch.Statement(int(d.Number-d.Batch.First))
 	}
 	return answer, nil
+}
+
+func (s *Signer) signOnce(batch *admission.Batch) (signed protocol.SignedBatch, err error) {
+	s.mu.Lock()
+	signed, known := s.newer[batch]
+	if !known {
+		signed, known = s.older[batch]
+	}
+	s.mu.Unlock()
+	if known {
+		return signed, nil
+	}
+	if signed, err = s.sign(batch); err != nil {
+		return signed, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.newerBytes += len(signed.Tree) + int(unsafe.Sizeof(signed)); s.newer == nil || s.newerBytes > generationBytes {
+		s.newer, s.older, s.newerBytes = map[*admission.Batch]protocol.SignedBatch{}, s.newer, 0
+	}
+	s.newer[batch] = signed
+	return signed, nil
 }
 
 func (s *Signer) sign(batch *admission.Batch) (signed protocol.SignedBatch, err error) {

@@ -21,6 +21,9 @@ const Lanes = 8
 // minLanes is the fewest signatures for which a pass beats the library.
 const minLanes = 2
 
+// InLanes reports whether this processor has them.
+func InLanes() bool { return supported }
+
 // A Recovery is a signed digest, and what RecoverAll finds.
 type Recovery struct {
 	Digest    [32]byte
