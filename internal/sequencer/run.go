@@ -31,9 +31,15 @@ type nodeHost struct {
 	*node.Node
 	sequencer *Sequencer
 	signer    Signer
-	replies   map[string]chan *Reply // by gateway
+	replies   map[string]chan decided // by gateway
 
-	queueing, replication, signing prometheus.Observer
+	queueing, replication, admission, signing prometheus.Observer
+}
+
+// The end of admission is timed here, because the core's clock stands still while it admits.
+type decided struct {
+	*Reply
+	admitted time.Time
 }
 
 // Run runs a sequencer on n until ctx ends.
@@ -43,10 +49,11 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h := &nodeHost{
-		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key}, replies: map[string]chan *Reply{},
+		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key}, replies: map[string]chan decided{},
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
-		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's commit to its signed answer: admission, hashing and signing."),
+		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
+		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's admission to its signed answer."),
 	}
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
 	h.sequencer = s
@@ -55,7 +62,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	for _, gateway := range s.gateways {
-		replies := make(chan *Reply, replyQueue)
+		replies := make(chan decided, replyQueue)
 		h.replies[gateway] = replies
 		go h.answer(replies)
 	}
@@ -72,14 +79,14 @@ func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
 
 func (h *nodeHost) Reply(reply *Reply) {
 	select {
-	case h.replies[reply.Gateway] <- reply:
+	case h.replies[reply.Gateway] <- decided{reply, time.Now()}:
 	default:
 	}
 }
 
-func (h *nodeHost) answer(replies <-chan *Reply) {
+func (h *nodeHost) answer(replies <-chan decided) {
 	for reply := range replies {
-		answer, err := h.signer.Answer(reply)
+		answer, err := h.signer.Answer(reply.Reply)
 		if err != nil {
 			h.Fail(err)
 			return
@@ -87,7 +94,8 @@ func (h *nodeHost) answer(replies <-chan *Reply) {
 		h.Mesh.Send(reply.Gateway, answer)
 		h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
 		h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
-		h.signing.Observe(time.Since(reply.Committed).Seconds())
+		h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
+		h.signing.Observe(time.Since(reply.admitted).Seconds())
 	}
 }
 

@@ -22,6 +22,7 @@ type Report struct {
 	ToSealMs          map[string]float64 `json:"toSealMs"`
 	LongestGapMs      float64            `json:"longestGapMs"`
 	Faults            []Fault            `json:"faults"`
+	Stages            []Stage            `json:"stages"`
 
 	// These cover the whole run.
 	LeaderChanges int                `json:"leaderChanges"`
@@ -39,6 +40,9 @@ type Report struct {
 	Cores         map[string]float64 `json:"cores"`
 	PeakMemoryMiB map[string]float64 `json:"peakMemoryMiB"`
 	DiskMiB       map[string]float64 `json:"diskMiB"`
+	WrittenMBps   map[string]float64 `json:"writtenMBps"`
+	SentMBps      map[string]float64 `json:"sentMBps"` // only of roles whose nodes all have hosts of their own
+	ReceivedMBps  map[string]float64 `json:"receivedMBps"`
 	Nodes         map[string]*Usage  `json:"nodes"`
 }
 

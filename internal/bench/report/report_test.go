@@ -103,3 +103,28 @@ func TestCoresSurviveARestart(t *testing.T) {
 		t.Errorf("cores %v, memory %v", r.Cores, r.PeakMemoryMiB)
 	}
 }
+
+// A gateway decodes 1,000 requests a second: slowly in the warm-up, and then 98% within 1 ms and the rest within 2.
+// It restarts after 10 s, too soon for its CPU time to show that. Its host's counters run on.
+func TestStagesAndBytesLeaveOutTheWarmUpAndSurviveARestart(t *testing.T) {
+	run, _ := stalledRun()
+	var samples []*history.Usage
+	for at := range uint64(30) {
+		age, good := at, at-min(at, 2)
+		if at > 10 {
+			age, good = at-10, at-10
+		}
+		samples = append(samples, &history.Usage{
+			At: history.Time(at) * second, Node: "a", Role: "gateway", SentBytes: (at + 1) * 3e6,
+			Buckets: []history.Bucket{{Within: 1000, Count: 980 * good}, {Within: 2000, Count: 1000 * good}, {Within: 9000, Count: 1000 * age}, {Count: 1000 * age}},
+		}, &history.Usage{At: history.Time(at) * second, Node: "b", Role: "oracle", WrittenBytes: age * 2e6})
+	}
+	r := new(Report)
+	r.addUsage(&history.History{Run: *run, Usage: slices.Values(samples)})
+	if want := []Stage{{"gateway", "decode", 20_000, 0.51, 1.5, 1.95}}; !slices.Equal(r.Stages, want) {
+		t.Errorf("the stages are %v, want %v", r.Stages, want)
+	}
+	if math.Abs(r.SentMBps["gateway"]-3) > 1e-9 || len(r.SentMBps) != 1 || math.Abs(r.WrittenMBps["oracle"]-2) > 1e-9 {
+		t.Errorf("sent %v, written %v", r.SentMBps, r.WrittenMBps)
+	}
+}

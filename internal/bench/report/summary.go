@@ -11,7 +11,7 @@ import (
 
 // Print writes the summary for people.
 func (r *Report) Print(w io.Writer) {
-	for _, section := range []func(io.Writer){r.printTraffic, r.printPhases, r.printFaults, r.printUsage, r.printVerdicts} {
+	for _, section := range []func(io.Writer){r.printTraffic, r.printPhases, r.printFaults, r.printStages, r.printUsage, r.printVerdicts} {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		section(table)
 		table.Flush()
@@ -70,8 +70,15 @@ func (r *Report) printFaults(w io.Writer) {
 	}
 }
 
+func (r *Report) printStages(w io.Writer) {
+	fmt.Fprintln(w, "\nStage\tsamples\tp50\tp99\tp99.9")
+	for _, s := range r.Stages {
+		fmt.Fprintf(w, "  %s %s\t%d\t%.2f\t%.2f\t%.2f ms\n", s.Role, s.Name, s.Samples, s.P50Ms, s.P99Ms, s.P999Ms)
+	}
+}
+
 func (r *Report) printUsage(w io.Writer) {
-	fmt.Fprintln(w, "\nRole\tcores\tpeak memory\tlargest node\tpeak disk\tlargest node")
+	fmt.Fprintln(w, "\nRole\tcores\tpeak memory\tlargest node\tpeak disk\tlargest node\tdisk writes\tnetwork out, in")
 	for _, role := range slices.Sorted(maps.Keys(r.Cores)) {
 		var largest Usage
 		for _, node := range r.Nodes {
@@ -79,7 +86,12 @@ func (r *Report) printUsage(w io.Writer) {
 				largest.PeakMemoryMiB, largest.DiskMiB = max(largest.PeakMemoryMiB, node.PeakMemoryMiB), max(largest.DiskMiB, node.DiskMiB)
 			}
 		}
-		fmt.Fprintf(w, "  %s\t%.2f\t%.0f MiB\t%.0f\t%.0f MiB\t%.0f\n", role, r.Cores[role], r.PeakMemoryMiB[role], largest.PeakMemoryMiB, r.DiskMiB[role], largest.DiskMiB)
+		network := "-"
+		if sent, known := r.SentMBps[role]; known {
+			network = fmt.Sprintf("%.1f, %.1f MB/s", sent, r.ReceivedMBps[role])
+		}
+		fmt.Fprintf(w, "  %s\t%.2f\t%.0f MiB\t%.0f\t%.0f MiB\t%.0f\t%.1f MB/s\t%s\n",
+			role, r.Cores[role], r.PeakMemoryMiB[role], largest.PeakMemoryMiB, r.DiskMiB[role], largest.DiskMiB, r.WrittenMBps[role], network)
 	}
 }
 

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,9 +31,10 @@ func PollSelf(ctx context.Context, run *history.Run, dir string, out *history.Wr
 		return // The report then has no figures for the generator.
 	}
 	every(ctx, usageEvery, func() {
+		written, _ := self.IO() // Not every kernel keeps it.
 		if stat, err := self.Stat(); err == nil {
 			out.Usage.Add(&history.Usage{
-				At: history.TimeOf(time.Since(run.Start())), Node: fmt.Sprint("bench-", run.Share+1), Role: "bench",
+				At: history.TimeOf(time.Since(run.Start())), Node: fmt.Sprint("bench-", run.Share+1), Role: "bench", WrittenBytes: written.WriteBytes,
 				CPU: history.TimeOf(workload.Seconds(stat.CPUTime())), MemoryBytes: uint64(stat.ResidentMemory()), DiskBytes: diskBytes(dir),
 			})
 		}
@@ -52,18 +56,57 @@ func (w *Watcher) pollUsage(ctx context.Context, node devnet.Node) {
 	}
 	defer response.Body.Close()
 	usage := history.Usage{At: w.now(), Node: node.Name, Role: string(node.Role), DiskBytes: diskBytes(node.DataDir)}
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+	if err := readMetrics(response.Body, &usage); err != nil || usage.MemoryBytes == 0 {
+		return // Part of a sample would pass for a restart.
+	}
+	if !w.alone(node) {
+		usage.SentBytes, usage.ReceivedBytes = 0, 0
+	}
+	w.out.Usage.Add(&usage)
+}
+
+func readMetrics(metrics io.Reader, usage *history.Usage) error {
+	lines := bufio.NewScanner(metrics)
+	for lines.Scan() {
 		name, text, _ := strings.Cut(lines.Text(), " ")
-		switch value, _ := strconv.ParseFloat(text, 64); name {
+		value, err := strconv.ParseFloat(text, 64)
+		if err != nil || math.IsNaN(value) {
+			continue
+		}
+		switch name, bound, _ := strings.Cut(name, `_bucket{le="`); name {
 		case "process_cpu_seconds_total":
 			usage.CPU = history.TimeOf(workload.Seconds(value))
 		case "process_resident_memory_bytes":
 			usage.MemoryBytes = uint64(value)
+		case "keelhaul_disk_written_bytes_total":
+			usage.WrittenBytes = uint64(value)
+		case "process_network_transmit_bytes_total":
+			usage.SentBytes = uint64(value)
+		case "process_network_receive_bytes_total":
+			usage.ReceivedBytes = uint64(value)
+		default:
+			for i, stage := range history.Stages {
+				if stage.Metric == name && string(stage.Role) == usage.Role {
+					usage.Buckets = append(usage.Buckets, history.Bucket{Stage: uint8(i), Within: readBound(bound), Count: uint64(value)})
+				}
+			}
 		}
 	}
-	if usage.MemoryBytes > 0 {
-		w.out.Usage.Add(&usage)
+	return lines.Err()
+}
+
+func readBound(text string) history.Time {
+	seconds, err := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64)
+	if err != nil || math.IsInf(seconds, 1) {
+		return 0
 	}
+	return history.TimeOf(workload.Seconds(seconds))
+}
+
+// alone reports whether a node has a host to itself. Linux counts network bytes by host, whatever the metric's name.
+func (w *Watcher) alone(node devnet.Node) bool {
+	host := func(n devnet.Node) string { return n.URL[:strings.LastIndexByte(n.URL, ':')] }
+	return !slices.ContainsFunc(w.nodes, func(other devnet.Node) bool { return other.Name != node.Name && host(other) == host(node) })
 }
 
 // diskBytes returns the space that dir takes. It passes over whatever is pruned under its feet.
