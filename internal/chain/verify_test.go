@@ -19,7 +19,7 @@ func TestPrepareGivesEachLegItsOwnResult(t *testing.T) {
 	copy(noKey[len(noKey)-65:], slices.Repeat([]byte{3}, 32)) // an r that is the x of no point
 	bad := [][]byte{{1}, highS, noKey, alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- })}
 	legs, senders := &protocol.Legs{Block: 1}, []wallet{alice, bob}
-	for i := range 3*legsPerWorker + 1 {
+	for i := range 3*64 + 1 {
 		raw := senders[i%2].pay(uint64(i))
 		if i%5 == 1 {
 			raw = bad[i%len(bad)]
