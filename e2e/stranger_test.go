@@ -92,6 +92,7 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	succeedsWith(t, env, "bench", "--workload", workload, "--config", configDir, "--dir", t.TempDir(), "--report", report)
 	counts, err := readJSON[struct{ Receipts int }](report)
 	check(t, errors.Join(err, expect(counts.Receipts > 0, "nothing was promised over wss")))
+	succeedsWith(t, env, "send", "--url", network.Nodes[0].URL()) // the Go client, over https
 	succeedsWith(t, env, "collateral", "deposit", "1", "--config", configDir)
 	testNoSecretIsLogged(t, dir, network)
 }

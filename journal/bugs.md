@@ -12,3 +12,10 @@
 | Review of recovery | Gateways would ignore the leader for ever if all disks went back over an election, with no promise lost | They never followed a lower epoch | They do after 5 s without a leader |
 | Review of replacement | Gateways and oracles kept calling a replaced node's old HTTP address | Only the mesh read `network.toml` again | All addresses go through `Network.Locate` |
 | `TestARollingRestartRefusesAndBreaksNothing`, with the race detector, on two cores of a busy machine | No receipt for 9.6 s | Not proved. The load generator itself ran up to 31 s late, and was behind before the first fault | Open: needs a run on two idle cores |
+| Review of the game | For 300 blocks a retired key's new receipts verified against `signers`, and could not be claimed | It was listed for a horizon, but bound only for a reach | It binds for whatever it can sign while listed |
+| Review of the game | A sequencer with an unregistered key gave receipts that bound nobody | It never looked | Views name the active signers; it hands over and does not serve |
+| `FuzzCheckpoint` of settlement | 20 bytes allocated a gibibyte; a chain could do the same to a sequencer after an override | `rlp.Decode` on a stream believes any length | `wire.ReadRLP` grows as bytes arrive |
+| `FuzzCheckpoint` of admission | A panic on a statement of an unknown chain | Its index was not checked | The checkpoint is refused |
+| Review of the mesh | Any peer could have 128 MiB decoded before its role was checked, and a gateway could put that in the log | The check came after decoding | It comes first, and gateways and chains may send sequencers 4 MiB |
+| Review of the mesh | A sequencer's own certificate could panic it with a `Report` | It is not among its own peers | That connection is refused |
+| Review of settlement | One slow reader could take all 64 places at the record's feed, and starve the oracles | One bound for all | Each address answers for its readers' memory |

@@ -65,7 +65,7 @@ func mistaken(err error) bool {
 	if e, ok := errors.AsType[*Error](err); ok {
 		code = e.Code
 	} else if reason, ok := errors.AsType[refusal.Reason](err); ok {
-		if code = reason.Code(); reason == refusal.RateLimited {
+		if code = reason.Code(); reason == refusal.RateLimited || errors.Is(err, errCrowded) {
 			return true
 		}
 	}

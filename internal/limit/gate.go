@@ -125,11 +125,15 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, next http.Handler) 
 		c.account, c.rate = &known.account, known.rate
 	}
 	// JSON-RPC charges for its own calls. The rest, such as /metrics, is rare and costs far more than a call.
-	if r.Method != http.MethodPost && !c.Admit(mistakeUnits) {
+	if !isRPC(r) && !c.Admit(mistakeUnits) {
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
 		return
 	}
 	next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientKey{}, c)))
+}
+
+func isRPC(r *http.Request) bool {
+	return (r.Method == http.MethodPost || r.Header.Get("Upgrade") != "") && (r.URL.Path == "/" || strings.HasPrefix(r.URL.Path, "/chain/"))
 }
 
 // presented returns the request's API key. It may be in the URL, which is all that wallets and browsers' WebSockets

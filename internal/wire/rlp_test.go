@@ -25,8 +25,11 @@ func FuzzReadRLPAgreesWithGoEthereum(f *testing.F) {
 		if wantErr := rlp.Decode(whole, &want); (err == nil) != (wantErr == nil) || (err == io.EOF) != (len(input) == 0) {
 			t.Fatalf("got %v, want %v", err, wantErr)
 		}
+		if err != nil {
+			return
+		}
 		rest, _ := io.ReadAll(in)
-		if again, _ := rlp.EncodeToBytes(got); err == nil && !bytes.Equal(append(again, rest...), input) {
+		if again, _ := rlp.EncodeToBytes(got); !bytes.Equal(append(again, rest...), input) {
 			t.Fatalf("read %v, and left %x", got, rest)
 		}
 	})
