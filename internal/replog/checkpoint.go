@@ -10,7 +10,10 @@ type checkpoints struct {
 	grown, due int64 // bytes applied since the last checkpoint, and at which the next is taken
 	keepFrom   uint64
 	pruneTo    uint64
-	invitation *pb.Message // the leader's latest MsgSnap
+	invitation *pb.Message // the MsgSnap that the fetch under way answers
+	// The stored checkpoint is a peer's that raft did not take. After an override it may be of a history that was
+	// given up, so this replica must not lead, and hand it to others, until it has saved its own.
+	borrowed bool
 }
 
 // planCheckpoint draws the next interval, so that replicas do not all write theirs at once.
@@ -27,7 +30,7 @@ func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
 }
 
 func (r *Replica) checkpointIfDue() {
-	if r.grown >= r.due && !r.busy {
+	if (r.grown >= r.due || r.borrowed) && !r.busy {
 		r.busy, r.pruneTo = true, r.keepFrom
 		r.planCheckpoint()
 		r.host.SaveCheckpoint(r.applied, r.machine.Checkpoint())
@@ -36,7 +39,7 @@ func (r *Replica) checkpointIfDue() {
 
 // Saved tells the replica that its checkpoint is durable.
 func (r *Replica) Saved(at Point) {
-	r.busy = false
+	r.busy, r.borrowed = false, false
 	r.store.compact(at, r.pruneTo)
 	r.write(Write{Prune: r.store.base.Index}, nil)
 }
@@ -47,8 +50,8 @@ func (r *Replica) fetchCheckpoint(m *pb.Message) bool {
 	if s := r.raft.BasicStatus(); m.GetTerm() < s.GetTerm() || m.GetSnapshot().GetMetadata().GetIndex() <= s.GetCommit() {
 		return false
 	}
-	if r.invitation = m; !r.busy {
-		r.busy = true
+	if !r.busy {
+		r.busy, r.invitation = true, m
 		r.host.FetchCheckpoint(r.Members[m.GetFrom()-1])
 	}
 	return true
@@ -57,17 +60,19 @@ func (r *Replica) fetchCheckpoint(m *pb.Message) bool {
 // Fetched tells the replica that a peer's checkpoint is durable on its own disk, or, with a nil install, that the
 // transfer failed.
 func (r *Replica) Fetched(at Point, install func()) {
-	r.busy = false
-	if install == nil {
+	m := r.invitation
+	if r.busy, r.invitation = false, nil; install == nil {
 		return
 	}
 	r.drain()
-	m, before := r.invitation, r.applied
+	before := r.applied
 	_ = r.raft.Step(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Snapshot: r.store.snapshot(at)})
 	r.drain()
-	if r.applied != before { // Raft took it.
-		r.Log.Info("installed a peer's checkpoint", "index", at.Index)
-		install()
-		r.planCheckpoint()
+	if r.borrowed = r.applied == before; r.borrowed {
+		r.checkpointIfDue()
+		return
 	}
+	r.Log.Info("installed a peer's checkpoint", "index", at.Index)
+	install()
+	r.planCheckpoint()
 }

@@ -97,7 +97,7 @@ func (r *Replica) diskIsSlow() bool {
 }
 
 func (r *Replica) behind() bool {
-	return r.diskIsSlow() || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
+	return r.diskIsSlow() || r.invitation != nil || r.borrowed || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
 }
 
 // Current reports whether the replica has caught up, and is keeping up with a leader.
