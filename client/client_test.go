@@ -2,16 +2,20 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"math"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -24,10 +28,14 @@ import (
 const dead = "http://127.0.0.1:1"
 
 var (
-	key     = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("sequencer")))
+	key = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("sequencer")))
+	// The chains are at block 500. Settlement has lost 100 s in an outage, and so is at 900.
+	started = time.Now().Add(-1000 * time.Second).Truncate(time.Millisecond)
 	network = Network{
 		Domain: promise.Domain{ChainID: 9}, Signers: []common.Address{crypto.PubkeyToAddress(key.PublicKey)},
-		PenaltyMultiple: 10, MaxPenalty: big.NewInt(1e18), Chains: []Chain{{ChainID: 1, BaseFee: 1e8}, {ChainID: 2, BaseFee: 1e8}},
+		PenaltyMultiple: 10, MaxPenalty: big.NewInt(1e18), Chains: []Chain{{Name: "ferrow", ChainID: 1, BaseFee: 1e8}, {ChainID: 2, BaseFee: 1e8}},
+		GenesisTime: started, Slot: 2 * time.Second, GraceBlocks: 30, ClaimWindow: 300,
+		SettlementBlock: time.Second, Settlement: SettlementHead{Number: 800, Time: started.Add(900 * time.Second)},
 	}
 	// The first pays its fee cap of 1 gwei, and the second the base fee plus a tip: 0.3 gwei.
 	txs = []*types.Transaction{txtest.Transfer(1, 0), txtest.Transfer(2, 0, func(tx *types.DynamicFeeTx) { tx.GasTipCap = big.NewInt(2e8) })}
@@ -37,7 +45,7 @@ var (
 func receipt(changes ...func(*promise.Promise)) *promise.Receipt {
 	p := promise.Promise{
 		RequestID: promise.RequestID([]common.Hash{txs[0].Hash(), txs[1].Hash()}, common.Hash{}), Beneficiary: txtest.Sender,
-		Legs: []promise.Leg{{ChainID: 1, TxHash: txs[0].Hash()}, {ChainID: 2, TxHash: txs[1].Hash()}},
+		Deadline: 932, Legs: []promise.Leg{{ChainID: 1, BlockNumber: 501, TxHash: txs[0].Hash()}, {ChainID: 2, BlockNumber: 501, TxHash: txs[1].Hash()}},
 	}
 	p.Penalty.SetUint64(10 * 21_000 * 1.3e9)
 	for _, change := range changes {
@@ -48,41 +56,61 @@ func receipt(changes ...func(*promise.Promise)) *promise.Receipt {
 	return r
 }
 
-// gateway answers one method with each of script in turn, and then with the last for ever. A nil is silence.
+type object = map[string]any
+
+// described is network, as a gateway tells it.
+var described = object{
+	"domain": network.Domain, "signers": network.Signers, "penaltyMultiple": "0xa", "maxPenalty": hexutil.Uint64(1e18),
+	"genesisTimeMs": hexutil.Uint64(started.UnixMilli()), "slotMs": "0x7d0", "settlementBlockMs": "0x3e8", "graceBlocks": "0x1e", "claimWindow": "0x12c",
+	"chains":     []object{{"chainId": "0x1", "baseFee": hexutil.Uint64(1e8)}, {"chainId": "0x2", "baseFee": hexutil.Uint64(1e8)}},
+	"settlement": object{"number": "0x320", "timeMs": hexutil.Uint64(network.Settlement.Time.UnixMilli())},
+}
+
+// gateway answers one method from a script.
 func gateway(t *testing.T, method string, script ...any) string {
-	var calls atomic.Int32
 	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"keelhaul_network": func(context.Context, jsonrpc.Params) (any, error) {
-			return map[string]any{"domain": network.Domain, "signers": network.Signers}, nil
+			return described, nil
 		},
-		method: func(ctx context.Context, _ jsonrpc.Params) (any, error) {
-			answer := script[min(int(calls.Add(1)), len(script))-1]
-			if answer == nil {
-				<-ctx.Done()
-			}
-			err, _ := answer.(error)
-			return answer, err
-		},
+		method: scripted(script...),
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
+// scripted answers with each of script in turn, and then with the last for ever. A nil is silence.
+func scripted(script ...any) jsonrpc.Method {
+	var calls atomic.Int32
+	return func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+		answer := script[min(int(calls.Add(1)), len(script))-1]
+		if answer == nil {
+			<-ctx.Done()
+		}
+		err, _ := answer.(error)
+		return answer, err
+	}
+}
+
 func clientOf(urls ...string) *Client {
-	c := &Client{urls: urls}
+	c := newClient(urls)
 	c.network.Store(&network)
 	return c
 }
 
 func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 	for name, change := range map[string]func(*promise.Promise){
-		"request id":  func(p *promise.Promise) { p.RequestID[0]++ },
-		"beneficiary": func(p *promise.Promise) { p.Beneficiary[0]++ },
-		"penalty":     func(p *promise.Promise) { p.Penalty.SubUint64(&p.Penalty, 1) },
-		"chain":       func(p *promise.Promise) { p.Legs[1].ChainID = 1 },
-		"hash":        func(p *promise.Promise) { p.Legs[1].TxHash[0]++ },
-		"order":       func(p *promise.Promise) { slices.Reverse(p.Legs) },
-		"leg count":   func(p *promise.Promise) { p.Legs = p.Legs[:1] },
+		"request id":       func(p *promise.Promise) { p.RequestID[0]++ },
+		"beneficiary":      func(p *promise.Promise) { p.Beneficiary[0]++ },
+		"penalty":          func(p *promise.Promise) { p.Penalty.SubUint64(&p.Penalty, 1) },
+		"chain":            func(p *promise.Promise) { p.Legs[1].ChainID = 1 },
+		"hash":             func(p *promise.Promise) { p.Legs[1].TxHash[0]++ },
+		"order":            func(p *promise.Promise) { slices.Reverse(p.Legs) },
+		"leg count":        func(p *promise.Promise) { p.Legs = p.Legs[:1] },
+		"late deadline":    func(p *promise.Promise) { p.Deadline = 963 },
+		"early deadline":   func(p *promise.Promise) { p.Deadline = 901 },
+		"endless deadline": func(p *promise.Promise) { p.Deadline = math.MaxUint64 },
+		"distant block":    func(p *promise.Promise) { p.Legs[1].BlockNumber, p.Deadline = 601, 1132 },
+		"past blocks":      func(p *promise.Promise) { p.Legs[0].BlockNumber, p.Legs[1].BlockNumber, p.Deadline = 301, 301, 532 },
 	} {
 		if _, err := clientOf(gateway(t, "keelhaul_promise", receipt(change))).Promise(t.Context(), txs, Options{}); !errors.Is(err, promise.ErrInvalidReceipt) {
 			t.Errorf("with the wrong %s: %v", name, err)
@@ -91,6 +119,58 @@ func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 	capped := network
 	if capped.MaxPenalty = big.NewInt(5); capped.Penalty(txs).Int64() != 5 {
 		t.Error("the penalty is not capped")
+	}
+}
+
+func TestTheVectors(t *testing.T) {
+	type vector struct {
+		Why     string
+		Txs     []hexutil.Bytes
+		Receipt promise.Receipt
+	}
+	var vectors struct {
+		Domain         promise.Domain
+		Signers        []common.Address
+		Valid, Invalid []vector
+	}
+	text, err := os.ReadFile("../promise/testdata/receipts.json")
+	if err := errors.Join(err, json.Unmarshal(text, &vectors)); err != nil {
+		t.Fatal(err)
+	}
+	n := network
+	n.Domain, n.Signers, n.Settlement = vectors.Domain, vectors.Signers, SettlementHead{Time: started}
+	for i := range uint64(6) {
+		n.Chains = append(n.Chains, Chain{ChainID: n.Domain.ChainID + 1 + i, BaseFee: 1e8})
+	}
+	requests := map[common.Hash]Request{}
+	for _, v := range append(vectors.Valid, vectors.Invalid...) {
+		request := requests[v.Receipt.Promise.RequestID]
+		for _, raw := range v.Txs {
+			request.Txs = append(request.Txs, new(types.Transaction))
+			if err := request.Txs[len(request.Txs)-1].UnmarshalBinary(raw); err != nil {
+				t.Fatal(err)
+			}
+		}
+		requests[v.Receipt.Promise.RequestID] = request
+		if err := n.Check(&v.Receipt, request); len(request.Txs) == 0 || (err == nil) != (v.Why == "") {
+			t.Errorf("promise %d (%s): %v", v.Receipt.Promise.Sequence, v.Why, err)
+		}
+	}
+}
+
+func TestAnOutageOfSettlementDoesNotMakeADeadlineUnfair(t *testing.T) {
+	c, before := clientOf(gateway(t, "keelhaul_promise", receipt())), network
+	before.Settlement = SettlementHead{Time: started}
+	c.network.Store(&before)
+	if _, err := c.Promise(t.Context(), txs, Options{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARefusalBehindAnOpenCallIsAskedAgain(t *testing.T) {
+	calls := []*call{{err: &Error{Reason: ErrBlockFull}}, {err: &Error{Reason: ErrUnavailable}}, {}, {err: &Error{Reason: ErrNonceTooHigh}}}
+	if open := (method{doubt: ErrOutcomeUnknown}).stillOpen(calls); !slices.Equal(open, []*call{calls[1], calls[3]}) {
+		t.Fatalf("%d calls are open", len(open))
 	}
 }
 
@@ -134,19 +214,49 @@ func TestRetries(t *testing.T) {
 }
 
 func TestWaitVerdict(t *testing.T) {
-	type object = map[string]any
 	c := clientOf(gateway(t, "keelhaul_getVerdict",
 		object{"status": "unknown", "paid": "0x0", "missedLegs": []string{}, "settlementBlock": nil}, refusal.Unavailable, object{"status": "pending"},
-		object{"status": "broken", "paid": "0x10", "missedLegs": []string{"0x1"}, "settlementBlock": "0x20"}, refusal.Pruned, object{"status": "pending"}))
+		object{"status": "broken", "paid": "0x10", "missedLegs": []string{"0x1"}, "settlementBlock": "0x20"}, object{"status": "pending"}))
 	if v, err := c.WaitVerdict(t.Context(), receipt()); err != nil || v.Status != Broken || v.Paid.Int64() != 16 || !slices.Equal(v.MissedLegs, []int{1}) || v.SettlementBlock != 32 {
 		t.Errorf("got %+v, %v", v, err)
-	}
-	if _, err := c.WaitVerdict(t.Context(), receipt()); !errors.Is(err, ErrPruned) {
-		t.Errorf("pruned history got %v", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	if _, err := c.WaitVerdict(ctx, receipt()); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("an endless wait got %v", err)
+	}
+}
+
+func TestAPromiseThatIsNotInTheRecordIsClaimed(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, claim, after any
+		want                 error
+	}{
+		"hidden":                   {object{"status": "unknown"}, true, object{"status": "broken"}, nil},
+		"hidden in pruned history": {refusal.Pruned, true, object{"status": "broken"}, nil},
+		"too late":                 {object{"status": "unknown"}, refusal.ClaimExpired, nil, ErrClaimExpired},
+		"pruned long ago":          {refusal.Pruned, refusal.ClaimExpired, nil, ErrPruned},
+		"recorded, and pruned":     {refusal.Pruned, true, refusal.Pruned, ErrPruned},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var claimed atomic.Bool
+			member := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+				"keelhaul_claim": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+					claimed.Store(true)
+					return scripted(c.claim)(ctx, p)
+				},
+				"keelhaul_getVerdict": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+					if claimed.Load() {
+						return scripted(c.after)(ctx, p)
+					}
+					return scripted(c.before)(ctx, p)
+				},
+			}))
+			defer member.Close()
+			if _, err := NewRecord(member.URL).WaitVerdict(t.Context(), receipt()); !errors.Is(err, c.want) {
+				t.Fatalf("got %v, want %v", err, c.want)
+			}
+		})
 	}
 }

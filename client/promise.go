@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -20,100 +22,86 @@ type Options struct {
 	Salt           common.Hash // a new one asks afresh for transactions whose promise broke
 }
 
+// A Request is what a receipt has to answer.
+type Request struct {
+	Txs []*types.Transaction
+	Options
+	Answered time.Time // when the receipt came; zero if that is not known
+}
+
 // Promise asks for one promise over 1 to 16 signed transactions, and checks the receipt with Network.Check. The
 // same transactions and salt get the same promise for at least a minute.
 func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options Options) (*promise.Receipt, error) {
-	request := struct {
+	p := &Future{request: Request{Txs: txs, Options: options}}
+	c.promiseAll(ctx, []*Future{p})
+	return p.receipt, p.err
+}
+
+// promiseAll asks in order, and gives each request a receipt or an error.
+func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
+	var calls []*call
+	var asked []*Future
+	for _, p := range requests {
+		var param any
+		if param, p.err = p.request.param(); p.err == nil {
+			calls, asked = append(calls, &call{params: []any{param}, result: new(promise.Receipt)}), append(asked, p)
+		}
+	}
+	if len(calls) > 0 {
+		c.gateways.batch(ctx, method{name: "keelhaul_promise", doubt: ErrOutcomeUnknown}, calls)
+	}
+	now := time.Now()
+	for i, p := range asked {
+		receipt := calls[i].result.(*promise.Receipt)
+		if p.request.Answered, p.err = now, calls[i].err; p.err == nil {
+			p.err = c.check(ctx, receipt, func(n *Network) error { return n.Check(receipt, p.request) })
+		}
+		if p.err == nil {
+			p.receipt = receipt
+		}
+	}
+}
+
+func (r *Request) param() (any, error) {
+	param := struct {
 		Txs            []hexutil.Bytes `json:"txs"`
 		MaxBlocksAhead hexutil.Uint64  `json:"maxBlocksAhead,omitzero"`
 		MinPenalty     *hexutil.Big    `json:"minPenalty,omitzero"`
 		Salt           common.Hash     `json:"salt,omitzero"`
-	}{nil, hexutil.Uint64(options.MaxBlocksAhead), (*hexutil.Big)(options.MinPenalty), options.Salt}
-	for _, tx := range txs {
+	}{nil, hexutil.Uint64(r.MaxBlocksAhead), (*hexutil.Big)(r.MinPenalty), r.Salt}
+	for _, tx := range r.Txs {
 		raw, err := tx.MarshalBinary()
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
-		request.Txs = append(request.Txs, raw)
+		param.Txs = append(param.Txs, raw)
 	}
-	receipt := new(promise.Receipt)
-	if err := c.write(ctx, receipt, "keelhaul_promise", request); err != nil {
-		return nil, err
-	}
-	if err := c.networkFor(ctx, receipt).Check(receipt, txs, options.Salt); err != nil {
-		return nil, err
-	}
-	return receipt, nil
+	return param, nil
 }
 
 // GetReceipt returns the verified receipt of a recent request, or nil if there is none. See promise.RequestID.
 func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promise.Receipt, error) {
 	var receipt *promise.Receipt
-	if err := c.read(ctx, &receipt, "keelhaul_getReceipt", requestID); err != nil || receipt == nil {
+	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID); err != nil || receipt == nil {
 		return nil, err
 	}
-	if err := c.networkFor(ctx, receipt).verify(receipt, requestID); err != nil {
+	if err := c.check(ctx, receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {
 		return nil, err
 	}
 	return receipt, nil
 }
 
-// networkFor asks for the network again if the receipt's signer is new, as after a rotation of keys.
-func (c *Client) networkFor(ctx context.Context, r *promise.Receipt) *Network {
+// check asks for the network again if the fault may be with what it knows: the signers change when a key is rotated,
+// and settlement's height falls behind the clock in an outage.
+func (c *Client) check(ctx context.Context, r *promise.Receipt, check func(*Network) error) error {
 	n := c.Network()
-	if signer, err := n.Domain.Signer(r.Batch, r.Signature); err == nil && !slices.Contains(n.Signers, signer) && c.refresh(ctx) == nil {
-		return c.Network()
+	err := check(n)
+	if err == nil {
+		return nil
 	}
-	return n
-}
-
-// Check verifies offline that the receipt binds the operator, and that it answers the request for txs and salt:
-// the same legs, the first sender as beneficiary, and the full penalty. Its errors wrap promise.ErrInvalidReceipt.
-func (n *Network) Check(r *promise.Receipt, txs []*types.Transaction, salt common.Hash) error {
-	hashes := make([]common.Hash, len(txs))
-	for i, tx := range txs {
-		hashes[i] = tx.Hash()
+	signer, _ := n.Domain.Signer(r.Batch, r.Signature)
+	if (errors.Is(err, errUntimely) || !slices.Contains(n.Signers, signer)) && c.refresh(ctx) == nil {
+		return check(c.Network())
 	}
-	if err := n.verify(r, promise.RequestID(hashes, salt)); err != nil {
-		return err
-	}
-	p := &r.Promise
-	if !slices.EqualFunc(p.Legs, txs, func(leg promise.Leg, tx *types.Transaction) bool {
-		return leg.TxHash == tx.Hash() && tx.ChainId().IsUint64() && leg.ChainID == tx.ChainId().Uint64()
-	}) {
-		return fmt.Errorf("%w: its legs are not the request's transactions", promise.ErrInvalidReceipt)
-	}
-	if sender, err := types.Sender(types.LatestSignerForChainID(txs[0].ChainId()), txs[0]); err != nil || sender != p.Beneficiary {
-		return fmt.Errorf("%w: its beneficiary is not the first transaction's sender", promise.ErrInvalidReceipt)
-	}
-	if due := n.Penalty(txs); due.Cmp(p.Penalty.ToBig()) != 0 {
-		return fmt.Errorf("%w: its penalty is %s wei, and should be %s", promise.ErrInvalidReceipt, p.Penalty.Dec(), due)
-	}
-	return nil
-}
-
-func (n *Network) verify(r *promise.Receipt, requestID common.Hash) error {
-	if r.Promise.RequestID != requestID {
-		return fmt.Errorf("%w: it answers another request", promise.ErrInvalidReceipt)
-	}
-	return r.Verify(n.Domain, n.Signers)
-}
-
-// Penalty returns what a broken promise over txs pays: a multiple of their fees, up to the cap.
-func (n *Network) Penalty(txs []*types.Transaction) *big.Int {
-	penalty := new(big.Int)
-	for _, tx := range txs {
-		price := new(big.Int).Set(tx.GasTipCap())
-		if i := slices.IndexFunc(n.Chains, func(c Chain) bool { return c.ChainID == tx.ChainId().Uint64() }); i >= 0 {
-			price.Add(price, new(big.Int).SetUint64(n.Chains[i].BaseFee))
-		}
-		if price.Cmp(tx.GasFeeCap()) > 0 {
-			price.Set(tx.GasFeeCap())
-		}
-		penalty.Add(penalty, price.Mul(price, new(big.Int).SetUint64(tx.Gas())))
-	}
-	if penalty.Mul(penalty, new(big.Int).SetUint64(n.PenaltyMultiple)).Cmp(n.MaxPenalty) > 0 {
-		penalty.Set(n.MaxPenalty)
-	}
-	return penalty
+	return err
 }

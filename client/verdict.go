@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
@@ -13,7 +14,11 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const verdictPoll = 200 * time.Millisecond
+const (
+	recordPoll = 200 * time.Millisecond
+	// An honest promise is in the record after a settlement block or two. Claiming it anyway does no harm.
+	claimAfter = 3 * time.Second
+)
 
 // A Status is how far a promise has come.
 type Status string
@@ -34,44 +39,63 @@ type Verdict struct {
 	SettlementBlock uint64 // where it was judged; zero until then
 }
 
-// Verdict returns the promise's verdict as it stands.
-func (c *Client) Verdict(ctx context.Context, r *promise.Receipt) (Verdict, error) {
+// UnmarshalJSON reads the result of keelhaul_getVerdict.
+func (v *Verdict) UnmarshalJSON(text []byte) error {
 	var in struct {
 		Status          Status
 		Paid            hexutil.Big
 		MissedLegs      []hexutil.Uint
 		SettlementBlock *hexutil.Uint64
 	}
-	if err := c.read(ctx, &in, "keelhaul_getVerdict", hexutil.Uint64(r.Promise.Sequence), r.Promise.Hash()); err != nil {
-		return Verdict{}, err
+	if err := json.Unmarshal(text, &in); err != nil {
+		return err
 	}
-	v := Verdict{Status: in.Status, Paid: in.Paid.ToInt()}
+	*v = Verdict{Status: in.Status, Paid: in.Paid.ToInt()}
 	for _, leg := range in.MissedLegs {
 		v.MissedLegs = append(v.MissedLegs, int(leg))
 	}
 	if in.SettlementBlock != nil {
 		v.SettlementBlock = uint64(*in.SettlementBlock)
 	}
-	return v, nil
+	return nil
 }
 
-// WaitVerdict waits, also through outages, until the promise is Honored or Broken, or ctx ends.
-func (c *Client) WaitVerdict(ctx context.Context, r *promise.Receipt) (Verdict, error) {
-	for {
-		v, err := c.Verdict(ctx, r)
-		if v.Status == Honored || v.Status == Broken || err != nil && !errors.Is(err, ErrUnavailable) {
+// Verdict returns the promise's verdict as it stands.
+func (r *Record) Verdict(ctx context.Context, receipt *promise.Receipt) (v Verdict, err error) {
+	err = r.nodes.read(ctx, &v, "keelhaul_getVerdict", hexutil.Uint64(receipt.Promise.Sequence), receipt.Promise.Hash())
+	return v, err
+}
+
+// WaitVerdict waits, also through outages, until the promise is Honored or Broken, or ctx ends. It claims a promise
+// that stays out of the record for three seconds.
+func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
+	for claimAt, claimed := time.Now().Add(claimAfter), false; ; {
+		v, err := r.Verdict(ctx, receipt)
+		// An operator could also hide a promise behind a sequence number that is long pruned.
+		pruned := errors.Is(err, ErrPruned)
+		switch {
+		case v.Status == Honored, v.Status == Broken, err != nil && !passing(err) && !pruned:
 			return v, err
+		case v.Status == Pending, time.Now().Before(claimAt):
+		case pruned && claimed:
+			return v, err
+		default:
+			refused := r.Claim(ctx, receipt)
+			if refused != nil && !passing(refused) {
+				return v, errors.Join(err, refused)
+			}
+			claimAt, claimed = time.Now().Add(claimAfter), refused == nil
 		}
-		if sleep(ctx, verdictPoll); ctx.Err() != nil {
-			return v, fmt.Errorf("promise %d has no verdict yet: %w", r.Promise.Sequence, ctx.Err())
+		if sleep(ctx, recordPoll); ctx.Err() != nil {
+			return v, fmt.Errorf("promise %d has no verdict yet: %w", receipt.Promise.Sequence, ctx.Err())
 		}
 	}
 }
 
 // Balance returns the penalties that have been paid to an address, in wei.
-func (c *Client) Balance(ctx context.Context, address common.Address) (*big.Int, error) {
+func (r *Record) Balance(ctx context.Context, address common.Address) (*big.Int, error) {
 	var balance hexutil.Big
-	if err := c.read(ctx, &balance, "keelhaul_getBalance", address); err != nil {
+	if err := r.nodes.read(ctx, &balance, "keelhaul_getBalance", address); err != nil {
 		return nil, err
 	}
 	return balance.ToInt(), nil
@@ -84,24 +108,24 @@ type Collateral struct {
 }
 
 // Collateral returns what backs the operator's promises.
-func (c *Client) Collateral(ctx context.Context) (Collateral, error) {
+func (r *Record) Collateral(ctx context.Context) (Collateral, error) {
 	var in struct {
 		Escrow, Reserved, Bond, Burned, Debt hexutil.Big
 		SettlementBlock                      hexutil.Uint64
 	}
-	if err := c.read(ctx, &in, "keelhaul_collateral"); err != nil {
+	if err := r.nodes.read(ctx, &in, "keelhaul_collateral"); err != nil {
 		return Collateral{}, err
 	}
 	return Collateral{in.Escrow.ToInt(), in.Reserved.ToInt(), in.Bond.ToInt(), in.Burned.ToInt(), in.Debt.ToInt(), uint64(in.SettlementBlock)}, nil
 }
 
 // Claim returns once the promise is in the settlement record, whether or not the operator had published it.
-func (c *Client) Claim(ctx context.Context, r *promise.Receipt) error {
-	return c.write(ctx, nil, "keelhaul_claim", r)
+func (r *Record) Claim(ctx context.Context, receipt *promise.Receipt) error {
+	return r.nodes.write(ctx, nil, "keelhaul_claim", receipt)
 }
 
 // ReportConflict records that two receipts give one position or sequence number to different promises. That
 // slashes the operator's bond, and pays a part of it to reporter.
-func (c *Client) ReportConflict(ctx context.Context, a, b *promise.Receipt, reporter common.Address) error {
-	return c.write(ctx, nil, "keelhaul_reportConflict", a, b, reporter)
+func (r *Record) ReportConflict(ctx context.Context, a, b *promise.Receipt, reporter common.Address) error {
+	return r.nodes.write(ctx, nil, "keelhaul_reportConflict", a, b, reporter)
 }

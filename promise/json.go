@@ -26,8 +26,21 @@ func (r *Receipt) UnmarshalJSON(text []byte) error {
 
 // AppendJSON is MarshalJSON without allocation, for those who handle every receipt of a network.
 func (r *Receipt) AppendJSON(b []byte) []byte {
-	p := &r.Promise
-	b = appendQuantity(b, `{"promise":{"sequence":`, p.Sequence)
+	b = r.Promise.AppendJSON(append(b, `{"promise":`...))
+	b = appendQuantity(b, `,"batch":{"epoch":`, r.Batch.Epoch)
+	b = appendQuantity(b, `,"firstSequence":`, r.Batch.FirstSequence)
+	b = appendQuantity(b, `,"count":`, uint64(r.Batch.Count))
+	b = appendData(b, `,"root":`, r.Batch.Root[:])
+	b = append(b, `},"proof":[`...)
+	for i := range r.Proof {
+		b = appendData(b, separator(i), r.Proof[i][:])
+	}
+	return append(appendData(b, `],"signature":`, r.Signature[:]), '}')
+}
+
+// AppendJSON appends the promise as it stands in a receipt.
+func (p *Promise) AppendJSON(b []byte) []byte {
+	b = appendQuantity(b, `{"sequence":`, p.Sequence)
 	b = appendData(b, `,"requestId":`, p.RequestID[:])
 	b = appendData(b, `,"beneficiary":`, p.Beneficiary[:])
 	b = appendAmount(b, `,"penalty":`, &p.Penalty)
@@ -40,15 +53,7 @@ func (r *Receipt) AppendJSON(b []byte) []byte {
 		b = appendQuantity(b, `,"position":`, uint64(leg.Position))
 		b = append(appendData(b, `,"txHash":`, leg.TxHash[:]), '}')
 	}
-	b = appendQuantity(b, `]},"batch":{"epoch":`, r.Batch.Epoch)
-	b = appendQuantity(b, `,"firstSequence":`, r.Batch.FirstSequence)
-	b = appendQuantity(b, `,"count":`, uint64(r.Batch.Count))
-	b = appendData(b, `,"root":`, r.Batch.Root[:])
-	b = append(b, `},"proof":[`...)
-	for i := range r.Proof {
-		b = appendData(b, separator(i), r.Proof[i][:])
-	}
-	return append(appendData(b, `],"signature":`, r.Signature[:]), '}')
+	return append(b, `]}`...)
 }
 
 func separator(index int) string {
@@ -77,19 +82,8 @@ func appendData(b []byte, prefix string, data []byte) []byte {
 func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	var in jsonReader
 	*r = Receipt{}
-	p, statement, batch := &r.Promise, v.Get("promise"), v.Get("batch")
-	p.Sequence, p.Deadline = in.quantity(statement, "sequence", 64), in.quantity(statement, "deadline", 64)
-	in.data(statement.Get("requestId"), "requestId", p.RequestID[:])
-	in.data(statement.Get("beneficiary"), "beneficiary", p.Beneficiary[:])
-	in.need(p.Penalty.SetFromHex(string(statement.GetStringBytes("penalty"))) == nil, "penalty")
-	legs := in.list(statement, "legs", MaxLegs)
-	p.Legs = make([]Leg, len(legs))
-	for i, v := range legs {
-		leg := &p.Legs[i]
-		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), in.quantity(v, "blockNumber", 64)
-		leg.Position = uint32(in.quantity(v, "position", 32))
-		in.data(v.Get("txHash"), "txHash", leg.TxHash[:])
-	}
+	in.promise(v.Get("promise"), &r.Promise)
+	batch := v.Get("batch")
 	r.Batch.Epoch, r.Batch.FirstSequence = in.quantity(batch, "epoch", 64), in.quantity(batch, "firstSequence", 64)
 	r.Batch.Count = uint32(in.quantity(batch, "count", 32))
 	in.data(batch.Get("root"), "root", r.Batch.Root[:])
@@ -102,12 +96,34 @@ func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	return in.err
 }
 
+// FromJSON reads the promise as it stands in a receipt, and ignores any other members of v.
+func (p *Promise) FromJSON(v *fastjson.Value) error {
+	var in jsonReader
+	in.promise(v, p)
+	return in.err
+}
+
 // A jsonReader remembers the first field that it could not read.
 type jsonReader struct{ err error }
 
 func (in *jsonReader) need(ok bool, name string) {
 	if !ok && in.err == nil {
 		in.err = fmt.Errorf("%w: %s is missing or malformed", ErrInvalidReceipt, name)
+	}
+}
+
+func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
+	p.Sequence, p.Deadline = in.quantity(statement, "sequence", 64), in.quantity(statement, "deadline", 64)
+	in.data(statement.Get("requestId"), "requestId", p.RequestID[:])
+	in.data(statement.Get("beneficiary"), "beneficiary", p.Beneficiary[:])
+	in.need(p.Penalty.SetFromHex(string(statement.GetStringBytes("penalty"))) == nil, "penalty")
+	legs := in.list(statement, "legs", MaxLegs)
+	p.Legs = make([]Leg, len(legs))
+	for i, v := range legs {
+		leg := &p.Legs[i]
+		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), in.quantity(v, "blockNumber", 64)
+		leg.Position = uint32(in.quantity(v, "position", 32))
+		in.data(v.Get("txHash"), "txHash", leg.TxHash[:])
 	}
 }
 

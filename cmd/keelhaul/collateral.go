@@ -152,11 +152,7 @@ func (s *settlementClient) show(ctx context.Context) error {
 	if err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners")); err != nil {
 		return err
 	}
-	line := func(name string, wei *hexutil.Big) {
-		ether := new(big.Rat).SetFrac(wei.ToInt(), big.NewInt(params.Ether))
-		digits, _ := ether.FloatPrec()
-		fmt.Printf("%-15s %s ether\n", name, ether.FloatString(digits))
-	}
+	line := func(name string, wei *hexutil.Big) { fmt.Printf("%-15s %s ether\n", name, inEther(wei.ToInt())) }
 	fmt.Printf("At settlement block %d:\n", c.SettlementBlock)
 	line("escrow", &c.Escrow)
 	line("  reserved", &c.Reserved)

@@ -1,10 +1,6 @@
-// Package wallet tests /chain/NAME on a running network, as wallets see it.
 package wallet
 
 import (
-	"bytes"
-	"context"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -13,25 +9,16 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/devnet"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
-
-func TestUnchangedLibrariesSendAndGetTheirReceipts(t *testing.T) {
-	if _, err := exec.LookPath("npm"); err != nil {
-		t.Skip("viem, ethers and cast come from npm; install Node.js and npm to run this test")
-	}
-	run(t, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
-	network := harness.Start(t, devnet.Options{})
-
+func unchangedLibraries(t *testing.T, network *harness.Network) {
 	const cast = "node_modules/.bin/cast"
 	for name, send := range map[string]func(t *testing.T, url, key string) (hash string){
 		"viem": func(t *testing.T, url, key string) string {
-			return run(t, "node", "viem.js", url, key, recipient.Hex())
+			return run(t, "node", "e2e/wallet/viem.js", url, key, recipient.Hex())
 		},
 		"ethers": func(t *testing.T, url, key string) string {
-			return run(t, "node", "ethers.js", url, key, recipient.Hex())
+			return run(t, "node", "e2e/wallet/ethers.js", url, key, recipient.Hex())
 		},
 		"cast": func(t *testing.T, url, key string) string {
 			receipt := run(t, cast, "send", "--rpc-url", url, "--private-key", key, "--value", "1000", "--poll-interval", "1", recipient.Hex())
@@ -54,18 +41,4 @@ func TestUnchangedLibrariesSendAndGetTheirReceipts(t *testing.T) {
 			}
 		})
 	}
-}
-
-func run(t *testing.T, name string, args ...string) string {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Patience)
-	defer cancel()
-	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, name, args...)
-	command.Stderr = &stderr
-	stdout, err := command.Output()
-	if err != nil {
-		t.Fatalf("%s %s: %v\n%s%s", name, args[0], err, stdout, &stderr)
-	}
-	return strings.TrimSpace(string(stdout))
 }

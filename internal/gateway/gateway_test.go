@@ -161,7 +161,7 @@ func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcom
 				return protocol.Outcome{Refusal: refusal.NonceTooHigh, Chain: uint8(genesis.ChainByID(tx.ChainID)), Number: next}
 			}
 			l.nonces[tx.ChainID]++
-			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1000, Position: uint32(tx.Nonce), TxHash: tx.Hash})
+			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1, Position: uint32(tx.Nonce), TxHash: tx.Hash})
 		}
 		l.promised[r.ID] = p
 	}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	_ "embed"
+	"encoding/json"
 	"sync/atomic"
 	"time"
 
@@ -15,16 +17,26 @@ import (
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
+//go:embed openrpc.json
+var openRPC []byte
+
 // server returns the handler of the gateway's root.
 func (g *gateway) server() *jsonrpc.Server {
 	oracles, settlement := newRelay(g.node.Net, config.Oracle), newRelay(g.node.Net, config.Settlement)
-	methods := jsonrpc.Methods{"keelhaul_network": networkMethod(g.genesis, oracles), "keelhaul_slots": g.slotsMethod}
+	feed := newFeed(g.node.Net)
+	methods := jsonrpc.Methods{
+		"keelhaul_network": networkMethod(g.genesis, oracles), "keelhaul_slots": g.slotsMethod,
+		"keelhaul_subscribe": feed.subscribe, "keelhaul_unsubscribe": jsonrpc.Unsubscribe, "keelhaul_getEvents": feed.getEvents,
+		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) { return json.RawMessage(openRPC), p.Bind() },
+	}
 	oracles.mount(methods, refusal.Unavailable, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance", "keelhaul_collateral")
 	settlement.mount(methods, refusal.Unavailable, "keelhaul_getSettlementBlock")
 	settlement.mount(methods, refusal.OutcomeUnknown, "keelhaul_claim", "keelhaul_reportConflict")
 	return &jsonrpc.Server{
 		Methods: methods,
-		Ordered: map[string]jsonrpc.Ordered{"keelhaul_promise": g.guard(g.promiseMethod), "keelhaul_getReceipt": g.receiptMethod},
+		Ordered: map[string]jsonrpc.Ordered{
+			"keelhaul_promise": g.guard(g.promiseMethod), "eth_sendBundle": g.guard(g.bundleMethod), "keelhaul_getReceipt": g.receiptMethod,
+		},
 		Written: func(took time.Duration) { g.metrics.reply.Observe(took.Seconds()) },
 	}
 }
@@ -91,12 +103,14 @@ func networkMethod(genesis *config.Genesis, oracles relay) jsonrpc.Method {
 		if oracles.group.Call(ctx, &signers, "keelhaul_getSigners") == nil {
 			known.Store(&signers)
 		}
+		var head *settlementHead // An old one could make a fair deadline look unfair, so none is better.
+		_ = oracles.group.Call(ctx, &head, "keelhaul_getSettlementBlock", "latest")
 		return map[string]any{
 			"domain": domain, "signers": *known.Load(), "chains": chains,
 			"genesisTimeMs": hexutil.Uint64(genesis.TimeMs), "slotMs": hexutil.Uint64(genesis.SlotMs),
 			"penaltyMultiple": hexutil.Uint64(genesis.PenaltyMultiple), "maxPenalty": genesis.MaxPenalty.Hex(),
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
-			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs),
+			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": head,
 		}, nil
 	}
 }

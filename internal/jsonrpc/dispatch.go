@@ -151,6 +151,9 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 	if result, err = method(d.ctx, params); err != nil {
 		return nil, err
 	}
+	if stream, ok := result.(*Stream); ok {
+		return subscribe(d.ctx, m, stream)
+	}
 	text, err := json.Marshal(result)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -33,6 +34,17 @@ type ErrorData struct {
 	Reason        string         `json:"reason"`
 	ChainID       hexutil.Uint64 `json:"chainId"`
 	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
+	// TxHash stands in place of the whole object, in the timeout of EIP-7966.
+	TxHash common.Hash `json:"-"`
+}
+
+// UnmarshalJSON reads either form.
+func (d *ErrorData) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		return json.Unmarshal(text, &d.TxHash)
+	}
+	type object ErrorData
+	return json.Unmarshal(text, (*object)(d))
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -84,6 +96,8 @@ func appendError(b []byte, err error) []byte {
 			b = fmt.Appendf(b, `,"chainId":"%s","expectedNonce":"%s"`, e.Data.ChainID, e.Data.ExpectedNonce)
 		}
 		b = append(b, '}')
+	} else if e.Data.TxHash != (common.Hash{}) {
+		b = appendString(append(b, `,"data":`...), e.Data.TxHash.Hex())
 	}
 	return append(b, '}')
 }

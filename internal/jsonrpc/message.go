@@ -20,13 +20,14 @@ const (
 
 // A message is one call or one batch, from its arrival until its answer is written.
 type message struct {
-	calls    []call
-	batch    bool
-	client   *limit.Client
-	waiting  atomic.Int32 // calls without a reply
-	held     atomic.Int64 // bytes of encoded results
-	answered time.Time
-	done     func(*message) // called after the last reply
+	calls      []call
+	batch      bool
+	client     *limit.Client
+	waiting    atomic.Int32 // calls without a reply
+	held       atomic.Int64 // bytes of encoded results
+	subscribed atomic.Bool  // its answer carries the id of a subscription
+	answered   time.Time
+	done       func(*message) // called after the last reply
 }
 
 type call struct {

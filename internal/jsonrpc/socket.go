@@ -22,11 +22,14 @@ const flushBytes = 64 << 10
 // A socket is one WebSocket, with a goroutine that reads and one that writes.
 type socket struct {
 	*dispatcher
-	conn net.Conn
-	wake chan struct{}
+	conn    net.Conn
+	wake    chan struct{}
+	hangUp  context.CancelFunc
+	writing sync.Mutex // shared with the goroutine of each subscription
 
-	mu       sync.Mutex
-	answered []*message // bounded by maxUnwritten
+	mu            sync.Mutex
+	answered      []*message // bounded by maxUnwritten
+	subscriptions map[string]*subscription
 }
 
 func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
@@ -44,8 +47,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
 
-	k := &socket{conn: hijacked.conn, wake: make(chan struct{}, 1)}
-	k.dispatcher = s.newDispatcher(ctx, k.enqueue)
+	k := &socket{conn: hijacked.conn, wake: make(chan struct{}, 1), hangUp: cancel, subscriptions: map[string]*subscription{}}
+	k.dispatcher = s.newDispatcher(context.WithValue(ctx, socketKey{}, k), k.enqueue)
 	go func() {
 		defer cancel()
 		k.writeAnswers()
@@ -108,7 +111,9 @@ func (k *socket) writeAnswers() {
 			return
 		}
 		for _, m := range messages {
-			k.written(m)
+			if k.written(m); m.subscribed.Load() {
+				k.startStreams(m)
+			}
 		}
 		clear(messages)
 	}
@@ -117,6 +122,8 @@ func (k *socket) writeAnswers() {
 // write frames the answers itself, because the library makes a system call for each. Its own frames (pong and
 // close) cannot land inside ours, since a net.Conn does not interleave two writes.
 func (k *socket) write(messages []*message) error {
+	k.writing.Lock()
+	defer k.writing.Unlock()
 	answer, frames := buffers.Get().(*bytes.Buffer), buffers.Get().(*bytes.Buffer)
 	defer release(answer)
 	defer release(frames)

@@ -150,6 +150,9 @@ func (f *fold) judgeTracked() {
 		p := &t.Promise
 		if t.Verdict.JudgedAt == 0 && f.due(p.Deadline, p.Legs) {
 			t.Verdict.JudgedAt, t.Verdict.Missed = f.Height, f.judge(p, t.Reserved)
+			if t.Verdict.Missed == 0 {
+				f.ruling.Tracked = append(f.ruling.Tracked, record.Breach{Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary})
+			}
 		}
 		if f.Height < f.expiry(p.Deadline) || f.Recorded < p.Sequence {
 			return false

@@ -24,6 +24,7 @@ func (f *Follower) Methods() jsonrpc.Methods {
 	return jsonrpc.Methods{
 		"keelhaul_getVerdict":         f.getVerdict,
 		"keelhaul_getVerdicts":        f.getVerdicts,
+		"keelhaul_getEvents":          f.getEvents,
 		"keelhaul_getBalance":         f.getBalance,
 		"keelhaul_collateral":         f.collateral,
 		"keelhaul_getSigners":         f.getSigners,

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -75,6 +76,43 @@ func (s *Store) Statement(sequence uint64) (p *promise.Promise, recordedAt uint6
 		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", ErrDamaged, recordedAt)
 	}
 	return p, recordedAt, nil
+}
+
+// Statements returns a body with up to most of one block's statements, the first being that with the sequence
+// number or else the next that there is, and the block's number.
+func (s *Store) Statements(sequence, most uint64) (body *Body, recordedAt uint64, err error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.first > 1 && (len(s.indexes) == 0 || sequence < s.indexes[0].First) {
+		return nil, 0, refusal.Pruned.Because("promise %d is older than settlement block %d", sequence, s.first)
+	}
+	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First+s.indexes[i].Count > sequence })
+	for i < len(s.indexes) && s.indexes[i].Count == 0 {
+		i++
+	}
+	if i == len(s.indexes) {
+		return nil, 0, refusal.Unavailable.Because("promise %d is not here yet", sequence)
+	}
+	x, recordedAt := &s.indexes[i], s.first+uint64(i)
+	start := max(sequence, x.First) - x.First
+	end := min(start+most, x.Count)
+	from, to := x.Marks[start/markEvery], x.Marks[(end+markEvery-1)/markEvery]
+	run, err := s.read(recordedAt, from, to-from)
+	if err != nil {
+		return nil, 0, err
+	}
+	in, p := wire.Reader{Rest: run}, new(promise.Promise)
+	for range start % markEvery {
+		in.Statement(p, 0)
+	}
+	run = in.Rest
+	for range end - start {
+		in.Statement(p, 0)
+	}
+	if in.Err != nil {
+		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", ErrDamaged, recordedAt)
+	}
+	return &Body{First: x.First + start, Count: end - start, Statements: run[:len(run)-len(in.Rest)]}, recordedAt, nil
 }
 
 // Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
@@ -11,6 +13,20 @@ type Ruling struct {
 	Honored []Span
 	Broken  []Breach
 	Retired []Verdict // of the promises whose hashes the oracle stopped remembering
+	// Tracked describes the last promises of Honored, which the promise log may lack. None of them missed a leg.
+	Tracked []Breach `rlp:"optional"`
+}
+
+// HonoredInLog returns Honored without Tracked, so that each sequence number stands for the promise log's entry.
+func (r *Ruling) HonoredInLog() []Span {
+	spans := slices.Clone(r.Honored)
+	for range r.Tracked {
+		last := len(spans) - 1
+		if spans[last].Count--; spans[last].Count == 0 {
+			spans = spans[:last]
+		}
+	}
+	return spans
 }
 
 // A Span is a run of sequence numbers.

@@ -48,18 +48,23 @@ func (e *endpoint) sendRawTransaction(params []*fastjson.Value) (jsonrpc.Start, 
 		return nil, inWalletWords(err)
 	}
 	return func(reply jsonrpc.Reply) {
-		before, mine := e.turns.take(tx.From)
-		if mine == nil {
-			reply(nil, refusal.Overloaded)
-			return
-		}
-		first := e.ask(tx, common.Hash{})
-		go func() {
-			err := e.follow(tx, <-first, before, mine)
-			e.turns.end(tx.From, mine)
-			reply(tx.Hash, inWalletWords(err))
-		}()
+		e.send(tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
 	}, nil
+}
+
+// send asks for a promise without waiting. If there is a receipt, done has a goroutine to itself.
+func (e *endpoint) send(tx ethtx.Tx, done func(*promise.Receipt, error)) {
+	before, mine := e.turns.take(tx.From)
+	if mine == nil {
+		done(nil, refusal.Overloaded)
+		return
+	}
+	first := e.ask(tx, common.Hash{})
+	go func() {
+		receipt, err := e.follow(tx, <-first, before, mine)
+		e.turns.end(tx.From, mine)
+		done(receipt, inWalletWords(err))
+	}()
 }
 
 func (e *endpoint) decode(params []*fastjson.Value) (tx ethtx.Tx, err error) {
@@ -99,7 +104,7 @@ func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 
 // follow goes on from the answer to the zero salt until tx holds a promise that has not broken. The salt of each
 // fresh request is the hash of the promise before it, so every gateway follows the same path to the same promise.
-func (e *endpoint) follow(tx ethtx.Tx, a answer, before, mine *turn) error {
+func (e *endpoint) follow(tx ethtx.Tx, a answer, before, mine *turn) (*promise.Receipt, error) {
 	if before != nil {
 		<-before.ended
 		if before.askedAgain && errors.Is(a.err, refusal.NonceTooHigh) { // tx overtook the one that fills the gap
@@ -108,11 +113,11 @@ func (e *endpoint) follow(tx ethtx.Tx, a answer, before, mine *turn) error {
 	}
 	for a.err == nil {
 		if broken, err := e.broken(&a.receipt.Promise); !broken {
-			return err
+			return a.receipt, err
 		}
 		a, mine.askedAgain = <-e.ask(tx, a.receipt.Promise.Hash()), true
 	}
-	return a.err
+	return nil, a.err
 }
 
 func (e *endpoint) broken(p *promise.Promise) (bool, error) {

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"math/big"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	maxQueued     = 16_384  // requests
+	maxBatch      = 256     // requests: as many as a gateway forwards in one frame
+	maxBatchBytes = 2 << 20 // of call data; one more request still fits in a gateway's message
+)
+
+// A Call is a transaction that still lacks its nonce and signature.
+type Call struct {
+	Chain string // its name
+	To    common.Address
+	Value *big.Int // in wei
+	Data  []byte
+	Gas   uint64   // by default, the intrinsic gas
+	Tip   *big.Int // in wei for each gas, on top of the base fee; it buys a higher penalty, not a better position
+}
+
+// A Pipeline numbers, signs and sends one key's requests, in the order of Send. Whatever gathers while one batch is
+// under way goes in the next. Nothing else should use the key meanwhile.
+//
+// No call is ever signed twice, since a gateway may still hold the first signature and both could land. So when a
+// request is refused, those right behind it on its chains end in ErrNonceTooHigh, and it is for the caller to send
+// them again. After any failure the Pipeline goes on from the nonce that the network expects.
+type Pipeline struct {
+	client *Client
+	ctx    context.Context
+	key    *ecdsa.PrivateKey
+	nonces map[uint64]uint64 // by chain id; only run uses it
+
+	mu      sync.Mutex
+	queue   []*Future
+	running bool
+}
+
+// Pipeline returns a pipeline that works until ctx ends.
+func (c *Client) Pipeline(ctx context.Context, key *ecdsa.PrivateKey) *Pipeline {
+	return &Pipeline{client: c, ctx: ctx, key: key, nonces: map[uint64]uint64{}}
+}
+
+// A Future is a request on its way.
+type Future struct {
+	calls   []Call
+	request Request
+	receipt *promise.Receipt
+	err     error
+	done    chan struct{}
+}
+
+// Wait returns the receipt, checked as by Client.Promise.
+func (p *Future) Wait() (*promise.Receipt, error) {
+	<-p.done
+	return p.receipt, p.err
+}
+
+// Txs waits, and returns what was signed. After ErrOutcomeUnknown, give it to Client.Promise with the same options.
+func (p *Future) Txs() []*types.Transaction {
+	<-p.done
+	return p.request.Txs
+}
+
+// Send queues a request for one promise over 1 to 16 calls, and returns at once.
+func (p *Pipeline) Send(options Options, calls ...Call) *Future {
+	future := &Future{calls: slices.Clone(calls), request: Request{Options: options}, done: make(chan struct{})}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.queue) == maxQueued {
+		future.err = fmt.Errorf("%w: the pipeline is full; wait for earlier requests", ErrOverloaded)
+		close(future.done)
+		return future
+	}
+	if p.queue = append(p.queue, future); !p.running {
+		p.running = true
+		go p.run()
+	}
+	return future
+}
+
+func (p *Pipeline) run() {
+	for batch := p.take(); len(batch) > 0; batch = p.take() {
+		var signed []*Future
+		var silence error // One wait for a nonce is enough for the whole batch.
+		for _, future := range batch {
+			if future.err = silence; future.err == nil {
+				future.request.Txs, future.err = p.sign(future.calls)
+			}
+			if future.err == nil {
+				signed = append(signed, future)
+			} else if passing(future.err) {
+				silence = future.err
+			}
+		}
+		p.client.promiseAll(p.ctx, signed)
+		for _, future := range batch {
+			if future.err != nil {
+				clear(p.nonces)
+			}
+			close(future.done)
+		}
+	}
+}
+
+func (p *Pipeline) take() (batch []*Future) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	count := 0
+	for size := 0; count < min(len(p.queue), maxBatch) && size < maxBatchBytes; count++ {
+		for _, call := range p.queue[count].calls {
+			size += len(call.Data)
+		}
+	}
+	batch, p.queue, p.running = p.queue[:count], p.queue[count:], count > 0
+	return batch
+}
+
+// sign takes a nonce for each call, or for none.
+func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
+	taken := map[uint64]uint64{}
+	for _, call := range calls {
+		chain, ok := p.client.Network().Chain(call.Chain)
+		if !ok {
+			return nil, fmt.Errorf("%w: %q is none of %s", ErrUnknownChain, call.Chain, p.client.Network().chainNames())
+		}
+		if _, known := p.nonces[chain.ChainID]; !known {
+			next, err := p.client.Nonce(p.ctx, chain.Name, crypto.PubkeyToAddress(p.key.PublicKey))
+			if err != nil {
+				return nil, err
+			}
+			p.nonces[chain.ChainID] = next
+		}
+		tip := cmp.Or(call.Tip, new(big.Int))
+		tx, err := types.SignNewTx(p.key, types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID)), &types.DynamicFeeTx{
+			Nonce: p.nonces[chain.ChainID] + taken[chain.ChainID], To: &call.To, Value: call.Value, Data: call.Data,
+			Gas: cmp.Or(call.Gas, ethtx.IntrinsicGas(call.Data, false)), GasTipCap: tip, GasFeeCap: new(big.Int).Add(tip, new(big.Int).SetUint64(chain.BaseFee)),
+		})
+		if err != nil {
+			return nil, err
+		}
+		txs, taken[chain.ChainID] = append(txs, tx), taken[chain.ChainID]+1
+	}
+	for chainID, count := range taken {
+		p.nonces[chainID] += count
+	}
+	return txs, nil
+}
+
+// Nonce returns an address's next nonce on the chain with that name, counting its open promises.
+func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
+	var nonce hexutil.Uint64
+	err := c.gateways.one(ctx, method{path: "chain/" + chain, name: "eth_getTransactionCount", doubt: ErrUnavailable}, &nonce, address, "pending")
+	return uint64(nonce), err
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file holds what send, verify, verdict and claim share.
+
+type nodeFlags struct {
+	URL []string `env:"KEELHAUL_URL" default:"http://127.0.0.1:8545" help:"One or more gateways. For verdict and claim, settlement members will do."`
+	Dir string   `type:"path" placeholder:"D" help:"Use the gateways of the local network in D."`
+}
+
+func (f nodeFlags) urls() ([]string, error) {
+	if f.Dir == "" {
+		return f.URL, nil
+	}
+	network, err := config.Load(devnet.ConfigDir(f.Dir))
+	if err != nil {
+		return nil, err
+	}
+	return network.URLs(config.Gateway)(), nil
+}
+
+func (f nodeFlags) dial(ctx context.Context) (*client.Client, error) {
+	urls, err := f.urls()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	c, err := client.Dial(ctx, urls...)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nStart a network with keelhaul up, or name one with --url or --dir", err)
+	}
+	return c, nil
+}
+
+type receiptArg struct {
+	Receipt *os.File `arg:"" optional:"" default:"-" help:"A file with the receipt as JSON (default: standard input)."`
+}
+
+func (a receiptArg) read() (*promise.Receipt, error) {
+	text, err := io.ReadAll(io.LimitReader(a.Receipt, 1<<20))
+	if err != nil {
+		return nil, err
+	}
+	receipt := new(promise.Receipt)
+	if err := json.Unmarshal(text, receipt); err != nil {
+		return nil, fmt.Errorf("%s should hold a receipt, as keelhaul send --json prints it: %w", a.Receipt.Name(), err)
+	}
+	return receipt, nil
+}
+
+// open returns the receipt, and the record in which to look for it.
+func (a receiptArg) open(nodes nodeFlags) (*promise.Receipt, *client.Record, error) {
+	urls, err := nodes.urls()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(urls) == 0 {
+		return nil, nil, errors.New("name a node with --url")
+	}
+	receipt, err := a.read()
+	return receipt, client.NewRecord(urls[0], urls[1:]...), err
+}
+
+type signedTxs []signedTx
+
+type signedTx struct{ tx *types.Transaction }
+
+func (s *signedTx) UnmarshalText(text []byte) error {
+	raw, err := hexutil.Decode(string(text))
+	if s.tx = new(types.Transaction); err != nil || s.tx.UnmarshalBinary(raw) != nil {
+		return fmt.Errorf("%.20q… is not a signed transaction in 0x-hex", text)
+	}
+	return nil
+}
+
+func (s signedTxs) list() (txs []*types.Transaction) {
+	for _, signed := range s {
+		txs = append(txs, signed.tx)
+	}
+	return txs
+}
+
+func describe(network *client.Network, receipt *promise.Receipt) {
+	p := &receipt.Promise
+	for _, leg := range p.Legs {
+		chain, _ := network.ChainByID(leg.ChainID)
+		fmt.Printf("  %-9s block %d (seals at %s), position %d: %s\n", chain.Name, leg.BlockNumber, network.Seal(leg).Format(time.TimeOnly), leg.Position, leg.TxHash)
+	}
+	fmt.Printf("Unless every leg is final in its place by settlement block %d, %s is paid %s ether.\n", p.Deadline, p.Beneficiary, inEther(p.Penalty.ToBig()))
+}
+
+func inEther(wei *big.Int) string {
+	ether := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether))
+	digits, _ := ether.FloatPrec()
+	return ether.FloatString(digits)
+}

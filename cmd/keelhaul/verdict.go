@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+type verdictCmd struct {
+	receiptArg
+	Wait bool `help:"Wait until it is honored or broken, and claim it if it is not in the record."`
+	JSON bool `help:"Print {status, paid, missedLegs, settlementBlock}, with paid as a decimal string."`
+	nodeFlags
+}
+
+func (c *verdictCmd) Run(ctx context.Context) error {
+	receipt, record, err := c.open(c.nodeFlags)
+	if err != nil {
+		return err
+	}
+	ask := record.Verdict
+	if c.Wait {
+		ask = record.WaitVerdict
+	}
+	v, err := ask(ctx, receipt)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		fmt.Println(explain(receipt, v))
+		return nil
+	}
+	result := map[string]any{"status": v.Status, "paid": v.Paid.String(), "missedLegs": append([]int{}, v.MissedLegs...), "settlementBlock": nil}
+	if v.SettlementBlock > 0 {
+		result["settlementBlock"] = v.SettlementBlock
+	}
+	return json.NewEncoder(os.Stdout).Encode(result)
+}
+
+func explain(receipt *promise.Receipt, v client.Verdict) string {
+	p := &receipt.Promise
+	switch v.Status {
+	case client.Honored:
+		return fmt.Sprintf("Promise %d is honored: every leg landed in its place. It was judged in settlement block %d.", p.Sequence, v.SettlementBlock)
+	case client.Broken:
+		return fmt.Sprintf("Promise %d is broken: legs %v missed, and %s was paid %s ether in settlement block %d.",
+			p.Sequence, v.MissedLegs, p.Beneficiary, inEther(v.Paid), v.SettlementBlock)
+	case client.Pending:
+		return fmt.Sprintf("Promise %d is pending: it is in the record, and will be judged by settlement block %d.", p.Sequence, p.Deadline)
+	}
+	return fmt.Sprintf("Promise %d is unknown: it is not in the record yet. If that lasts for seconds, run keelhaul claim.", p.Sequence)
+}

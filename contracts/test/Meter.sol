@@ -1,0 +1,22 @@
+// SPDX-License-Identifier: LGPL-3.0-only
+pragma solidity ^0.8.24;
+
+import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
+
+/// @notice Measures verification alone, with the cold read of the signer.
+contract Meter {
+    mapping(address => bool) private signers;
+
+    constructor(address[] memory known) {
+        for (uint256 i = 0; i < known.length; i++) {
+            signers[known[i]] = true;
+        }
+    }
+
+    function measure(Keelhaul.Receipt calldata receipt, uint256 chainId, bytes32 salt) external view returns (uint256) {
+        bytes32 domain = Keelhaul.domainSeparator(chainId, salt);
+        uint256 before = gasleft();
+        Keelhaul.verify(receipt, domain, signers);
+        return before - gasleft();
+    }
+}

@@ -1,0 +1,65 @@
+package wallet
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func commands(t *testing.T, network *harness.Network) {
+	const succeeds, fails = true, false
+	keelhaul := func(ok bool, pattern, input string, args ...string) string {
+		t.Helper()
+		out, err := tryRun(t, input, harness.Binary, args...)
+		if (err == nil) != ok || !regexp.MustCompile("(?s)"+pattern).MatchString(out) {
+			t.Fatalf("keelhaul %v should print %s, and printed (%v):\n%s", args, pattern, err, out)
+		}
+		return out
+	}
+	gateway, member := "--url="+network.Gateway(0), "--url="+network.Config.Of(config.Settlement)[1].URL()
+	saved, rules := filepath.Join(t.TempDir(), "receipt.json"), filepath.Join(t.TempDir(), "network.json")
+	u := newUser(t, network)
+	first, second := u.transfer(0, 0).String(), u.transfer(0, 1).String()
+
+	receipt := keelhaul(succeeds, `^{"promise":.*}$`, "", "send", gateway, "--tx", first, "--json")
+	keelhaul(succeeds, "ferrow +block.*quay +block.*"+u.address.Hex()+" is paid 0.000042.* ether.*is honored", "", "send", "--dir", network.Dir, "ferrow", "quay",
+		"--key", hexutil.Encode(crypto.FromECDSA(u.key)), "--to", recipient.Hex(), "--value", "0.5", "--data", "0x01", "--out", saved, "--wait")
+	keelhaul(succeeds, "receipt is verified.*ferrow", "", "send", gateway)
+	keelhaul(fails, "none of .ferrow", "", "send", gateway, "atlantis")
+	keelhaul(fails, "nonce_too_low", "", "send", gateway, "--tx", second)
+
+	var described json.RawMessage
+	must(t, jsonrpc.Call(t.Context(), network.Gateway(0), &described, "keelhaul_network"))
+	must(t, os.WriteFile(rules, described, 0o600))
+	keelhaul(succeeds, "is valid.*quay", "", "verify", gateway, saved)
+	keelhaul(succeeds, `"valid":true`, receipt, "verify", "--url=http://127.0.0.1:1", "--network", rules, "--tx", first, "--json")
+	keelhaul(fails, `another request.*"valid":false`, receipt, "verify", "--network", rules, "--tx", second, "--json")
+	keelhaul(fails, "should hold a receipt", "{}", "verify", "--network", rules)
+	keelhaul(succeeds, `^{"missedLegs":\[\],"paid":"0","settlementBlock":\d+,"status":"honored"}$`, receipt, "verdict", gateway, "--wait", "--json")
+
+	hidden := new(promise.Receipt)
+	must(t, json.Unmarshal([]byte(receipt), hidden))
+	hidden.Promise.Legs[0].TxHash[0]++
+	hidden.Batch.Root, hidden.Proof = hidden.Promise.Hash(), nil
+	keelhaul(fails, "not signed by a signer", string(hidden.AppendJSON(nil)), "verify", gateway)
+	keelhaul(fails, "invalid_receipt", string(hidden.AppendJSON(nil)), "claim", gateway)
+	signer, err := network.Config.SigningKey(network.Config.Names(config.Sequencer)[0])
+	must(t, err)
+	hidden.Signature, err = network.Config.Genesis.Domain().Sign(hidden.Batch, signer)
+	must(t, err)
+	receipt = string(hidden.AppendJSON(nil))
+	keelhaul(succeeds, "is unknown.*keelhaul claim", receipt, "verdict", member)
+	keelhaul(succeeds, "is in the record", receipt, "claim", member)
+	keelhaul(succeeds, `^{"promiseHash":"`+hidden.Promise.Hash().Hex()+`"}$`, receipt, "claim", member, "--json")
+	keelhaul(succeeds, `is broken: legs \[0\] missed.* was paid 0.00021 ether`, receipt, "verdict", member, "--wait")
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"math"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// bundleMethod is Flashbots' eth_sendBundle, as a request for a promise. The bundle's hash is the request's id.
+func (g *gateway) bundleMethod(params []*fastjson.Value) (jsonrpc.Start, error) {
+	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
+	if err != nil {
+		return nil, err
+	}
+	start := g.forward(r)
+	return func(reply jsonrpc.Reply) {
+		start(func(result any, err error) {
+			receipt, _ := result.(*promise.Receipt)
+			switch {
+			case err != nil:
+				reply(nil, err)
+			case receipt == nil:
+				reply(nil, refusal.BlockFull.Because("the last block that the bundle allows has sealed, so name a later one"))
+			default:
+				reply(map[string]any{"bundleHash": receipt.Promise.RequestID, "keelhaulReceipt": receipt}, nil)
+			}
+		})
+	}, nil
+}
+
+// readBundle turns the bundle's last block, on its first transaction's chain, into maxBlocksAhead. If that block has
+// sealed, the request only looks for an earlier promise, so that sending it again stays safe.
+func readBundle(genesis *config.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration) (r *protocol.Request, err error) {
+	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
+		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
+	}
+	bundle, r := params[0], &protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: defaultBlocksAhead}
+	if r.Txs, err = readTransactions(genesis, bundle.GetArray("txs")); err != nil {
+		return nil, err
+	}
+	chain, last := genesis.ChainByID(r.Txs[0].ChainID), uint64(math.MaxUint64)
+	bundle.GetObject().Visit(func(name []byte, v *fastjson.Value) {
+		if err != nil || v.Type() == fastjson.TypeNull {
+			return
+		}
+		var limit uint64
+		switch string(name) {
+		case "minPenalty", "salt":
+			err = readOption(name, v, r)
+		case "replacementUuid":
+			err = refusal.Malformed.Because("a promise cannot be replaced or cancelled, so leave out replacementUuid")
+		case "minTimestamp":
+			if limit, err = readLimit(name, v); limit > uint64(now.Unix()) {
+				err = refusal.Malformed.Because("a bundle is promised at once, so send it when minTimestamp has come")
+			}
+		case "maxTimestamp":
+			if limit, err = readLimit(name, v); limit > 0 {
+				last = min(last, genesis.BlockAt(chain, int64(limit)*1000+999))
+			}
+		case "blockNumber":
+			if limit, err = readLimit(name, v); limit > 0 {
+				last = min(last, limit)
+			}
+		} // The rest is about reverts, refunds and builders, and there are none of those.
+	})
+	switch {
+	case last <= genesis.BlockAt(chain, now.UnixMilli()):
+		r = lookupOf(r)
+	case last < math.MaxUint64:
+		closed := genesis.BlockAt(chain, now.Add(cutoff).UnixMilli())
+		r.MaxBlocksAhead = min(max(last, closed+1)-closed, config.MaxBlocksAhead)
+	}
+	return r, err
+}
+
+// readLimit reads a block number or a time in seconds. Zero means none.
+func readLimit(name []byte, v *fastjson.Value) (uint64, error) {
+	n, ok := readQuantity(v)
+	if !ok || n.BitLen() > 48 {
+		return 0, refusal.Malformed.Because("%s is a number or a hex quantity, below 2^48", name)
+	}
+	return n.Uint64(), nil
+}
+
+func lookupOf(r *protocol.Request) *protocol.Request {
+	hashes := make([]common.Hash, len(r.Txs))
+	for i := range r.Txs {
+		hashes[i] = crypto.Keccak256Hash(r.Txs[i].Raw)
+	}
+	return &protocol.Request{Ask: protocol.AskReceipt, ID: promise.RequestID(hashes, r.Salt)}
+}

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
+	genesis := config.DefaultGenesis(time.Unix(1000, 0))
+	now := time.Unix(1021, 700e6) // Block 10 has sealed, and 11 has closed.
+	tx := txtest.Transfer(genesis.Chains[0].ChainID, 0)
+	const malformed, lookup = -1, 0
+	for members, want := range map[string]int{
+		`"revertingTxHashes":[],"minTimestamp":1021,"maxTimestamp":0,"replacementUuid":null`: 3,
+
+		`"blockNumber":"0xb"`: 1, `"blockNumber":"0xc"`: 1, `"blockNumber":"0xd"`: 2, `"blockNumber":"0xffff"`: 8,
+		`"maxTimestamp":1030`: 4, `"maxTimestamp":1029,"blockNumber":"0xffff"`: 3,
+		`"blockNumber":"0xa"`: lookup, `"maxTimestamp":1021`: lookup,
+		`"blockNumber":"latest"`: malformed, `"minTimestamp":1022`: malformed, `"replacementUuid":"a"`: malformed,
+	} {
+		param := fastjson.MustParse(fmt.Sprintf(`{"txs":["%#x"],%s}`, must(tx.MarshalBinary()), members))
+		r, err := readBundle(genesis, []*fastjson.Value{param}, now, 500*time.Millisecond)
+		ok := errors.Is(err, refusal.Malformed)
+		if want == lookup {
+			ok = err == nil && r.Ask == protocol.AskReceipt && r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
+		} else if want > 0 {
+			ok = err == nil && r.Ask == protocol.AskPromise && r.MaxBlocksAhead == uint64(want)
+		}
+		if !ok {
+			t.Errorf("%s: got %+v, %v", members, r, err)
+		}
+	}
+}

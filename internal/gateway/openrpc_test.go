@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+// A running server cannot list what the document has left out, so that direction is tested here. The test in
+// e2e/wallet holds the schemas against real calls.
+func TestTheOpenRPCDocumentListsEveryMethodAndError(t *testing.T) {
+	var document struct {
+		Methods    []struct{ Name string }
+		Components struct{ Errors map[string]jsonrpc.Error }
+	}
+	if err := json.Unmarshal(openRPC, &document); err != nil {
+		t.Fatal(err)
+	}
+	genesis := config.DefaultGenesis(time.Now())
+	server := (&gateway{genesis: genesis, node: &node.Node{Net: &config.Network{Genesis: genesis}}}).server()
+	served := slices.AppendSeq(slices.Collect(maps.Keys(server.Methods)), maps.Keys(server.Ordered))
+	var listed []string
+	for _, method := range document.Methods {
+		listed = append(listed, method.Name)
+	}
+	slices.Sort(served)
+	if slices.Sort(listed); !slices.Equal(served, listed) {
+		t.Errorf("the gateway serves %v, and openrpc.json lists %v", served, listed)
+	}
+
+	errors := map[string]jsonrpc.Error{}
+	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
+		errors[reason.String()] = jsonrpc.Error{Code: reason.Code(), Message: reason.Error(), Data: jsonrpc.ErrorData{Reason: reason.String()}}
+	}
+	if !maps.Equal(errors, document.Components.Errors) {
+		t.Errorf("the errors are %v, and openrpc.json has %v", errors, document.Components.Errors)
+	}
+}

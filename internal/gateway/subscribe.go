@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
+
+const (
+	// maxPulls bounds what all readers together cost this gateway and the oracles. They take turns, a page at a time.
+	maxPulls  = 2
+	blockPoll = 50 * time.Millisecond
+	blockWait = 5 * time.Second
+)
+
+// A feed reads promises and verdicts from the record for subscribers. It keeps nothing for one but a cursor.
+type feed struct {
+	oracles *jsonrpc.Group
+	pulls   *semaphore.Weighted
+	waiters singleflight.Group
+}
+
+func newFeed(net *config.Network) *feed {
+	return &feed{oracles: jsonrpc.NewMovingGroup(relayPatience, net.URLs(config.Oracle)), pulls: semaphore.NewWeighted(maxPulls)}
+}
+
+func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var page json.RawMessage
+	return &page, f.pull(ctx, &page, p.Any()...)
+}
+
+func (f *feed) pull(ctx context.Context, page any, params ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	if f.pulls.Acquire(ctx, 1) != nil {
+		return refusal.Overloaded.Because("too many clients are reading the record")
+	}
+	defer f.pulls.Release(1)
+	err := f.oracles.Call(ctx, page, "keelhaul_getEvents", params...)
+	if jsonrpc.Inconclusive(err) {
+		return refusal.Unavailable.Because("no oracle answers")
+	}
+	return err
+}
+
+// subscribe reads the first page before it answers, so that a bad start is the call's own error.
+func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
+	page := new(oracle.Events)
+	if err := f.pull(ctx, page, p.Any()...); err != nil {
+		return nil, err
+	}
+	topic, unsent := p[0], true
+	next := func(ctx context.Context) ([]json.RawMessage, error) {
+		if unsent {
+			unsent = false
+			return page.Items, nil
+		}
+		if !page.More {
+			f.awaitBlockAfter(ctx, page.SettlementBlock)
+		}
+		fresh := new(oracle.Events)
+		err := f.pull(ctx, fresh, topic, page.Next)
+		if errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited) {
+			page.More = false // and so wait, and go on from the same place
+			return nil, nil
+		}
+		page = fresh
+		return page.Items, err
+	}
+	return &jsonrpc.Stream{Notification: "keelhaul_subscription", Next: next}, nil
+}
+
+// awaitBlockAfter polls once for all the subscribers that have read to the same block. It may return too early.
+func (f *feed) awaitBlockAfter(ctx context.Context, block hexutil.Uint64) {
+	cut := f.waiters.DoChan(block.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), blockWait)
+		defer cancel()
+		for latest := new(settlementHead); latest.Number <= block && ctx.Err() == nil; {
+			time.Sleep(blockPoll)
+			_ = f.oracles.Call(ctx, latest, "keelhaul_getSettlementBlock", "latest") // an outage is just a longer wait
+		}
+		return nil, nil
+	})
+	select {
+	case <-cut:
+	case <-ctx.Done():
+	}
+}
+
+// A settlementHead ties the game's clock to real time.
+type settlementHead struct {
+	Number hexutil.Uint64 `json:"number"`
+	TimeMs hexutil.Uint64 `json:"timeMs"`
+}

@@ -1,0 +1,165 @@
+package oracle
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// maxScanned ends a page whose filter lets little through, after a busy block and a half.
+	maxScanned = 1 << 16
+	// A block's ruling is one read from the disk, which costs as much as scanning this many statements.
+	rulingCost        = 64
+	statementsPerRead = 1024
+)
+
+// A Cursor is a place among the record's promises or verdicts. It means the same at every node.
+type Cursor struct {
+	From        *quantity       `json:"from,omitempty"` // a sequence number, or a settlement block; nil for the next to come
+	Skip        quantity        `json:"skip,omitempty"` // how many of that block's verdicts are behind it
+	Beneficiary *common.Address `json:"beneficiary,omitempty"`
+}
+
+// Events is a page of promises or verdicts. Without More, it reaches the end of SettlementBlock.
+type Events struct {
+	Items           []json.RawMessage `json:"items"`
+	Next            Cursor            `json:"next"`
+	More            bool              `json:"more"`
+	SettlementBlock quantity          `json:"settlementBlock"`
+}
+
+// A pager fills one page.
+type pager struct {
+	Events
+	store          *record.Store
+	from           *quantity // Next's
+	bytes, scanned int
+}
+
+func (f *Follower) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var topic string
+	var cursor *Cursor
+	if err := p.Bind(&topic, &cursor); err != nil {
+		return nil, err
+	}
+	if !f.Ready() || readers.Acquire(ctx, 1) != nil {
+		return nil, errCatchingUp
+	}
+	defer readers.Release(1)
+	head := f.Head()
+	page := &pager{store: f.store, Events: Events{Items: []json.RawMessage{}, SettlementBlock: quantity(head.Height)}}
+	if cursor != nil {
+		page.Next = *cursor
+	}
+	switch topic {
+	case "promises":
+		return &page.Events, page.fill(head.Recorded, page.addPromises)
+	case "verdicts":
+		return &page.Events, page.fill(head.Height, page.addVerdicts)
+	}
+	return nil, refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
+}
+
+// fill calls add, which moves the cursor on, until the page is full or the cursor has passed last.
+func (p *pager) fill(last uint64, add func() error) (err error) {
+	if p.Next.From == nil {
+		p.Next.From = new(quantity(last + 1))
+	}
+	p.from = p.Next.From
+	for *p.from = max(*p.from, 1); err == nil && uint64(*p.from) <= last && !p.full(); {
+		err = add()
+	}
+	p.More = uint64(*p.from) <= last
+	return err
+}
+
+func (p *pager) full() bool { return p.bytes >= jsonrpc.StreamBytes || p.scanned >= maxScanned }
+
+func (p *pager) wants(beneficiary common.Address) bool {
+	p.scanned++
+	return p.Next.Beneficiary == nil || *p.Next.Beneficiary == beneficiary
+}
+
+func (p *pager) add(item []byte) { p.Items, p.bytes = append(p.Items, item), p.bytes+len(item) }
+
+func (p *pager) addPromises() error {
+	body, recordedAt, err := p.store.Statements(uint64(*p.from), statementsPerRead)
+	if err != nil {
+		return err
+	}
+	for statement := range body.Promises {
+		if p.full() {
+			break
+		}
+		if *p.from = quantity(statement.Sequence + 1); p.wants(statement.Beneficiary) {
+			item := statement.AppendJSON(make([]byte, 0, 640))
+			p.add(fmt.Appendf(item[:len(item)-1], `,"promiseHash":"%#x","settlementBlock":"%#x"}`, statement.Hash().Bytes(), recordedAt))
+		}
+	}
+	return nil
+}
+
+// addVerdicts goes through one block: the promise log's honored promises, then the other honored, then the broken.
+func (p *pager) addVerdicts() error {
+	ruling, _, err := p.store.Ruling(uint64(*p.from))
+	if err != nil {
+		return err
+	}
+	p.scanned += rulingCost
+	var passed uint64
+	for _, span := range ruling.HonoredInLog() {
+		for uint64(p.Next.Skip) < passed+span.Count {
+			if p.full() {
+				return nil
+			}
+			done := uint64(p.Next.Skip) - passed
+			if err := p.addHonored(span.First+done, span.Count-done); err != nil {
+				return err
+			}
+		}
+		passed += span.Count
+	}
+	others := append(ruling.Tracked, ruling.Broken...)
+	for ; uint64(p.Next.Skip)-passed < uint64(len(others)); p.Next.Skip++ {
+		if p.full() {
+			return nil
+		}
+		if v := &others[uint64(p.Next.Skip)-passed]; p.wants(v.Beneficiary) {
+			p.addVerdict(v)
+		}
+	}
+	*p.from, p.Next.Skip = *p.from+1, 0
+	return nil
+}
+
+func (p *pager) addHonored(first, count uint64) error {
+	body, _, err := p.store.Statements(first, min(count, statementsPerRead))
+	if err != nil {
+		return err
+	}
+	body.Promises(func(s *promise.Promise, _ []byte) bool {
+		if p.Next.Skip++; p.wants(s.Beneficiary) {
+			p.addVerdict(&record.Breach{Sequence: s.Sequence, PromiseHash: s.Hash(), Beneficiary: s.Beneficiary})
+		}
+		return !p.full()
+	})
+	return nil
+}
+
+func (p *pager) addVerdict(v *record.Breach) {
+	status, missed := "honored", []byte("[]")
+	if v.Missed != 0 {
+		status = "broken"
+		missed, _ = json.Marshal(legsOf(v.Missed)) // cannot fail for numbers
+	}
+	p.add(fmt.Appendf(nil, `{"sequence":"%#x","promiseHash":"%#x","beneficiary":"%#x","status":%q,"paid":%q,"missedLegs":%s,"settlementBlock":"%s"}`,
+		v.Sequence, v.PromiseHash[:], v.Beneficiary[:], status, wei(v.Paid), missed, *p.from))
+}

@@ -1,0 +1,122 @@
+package oracle
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// readEvents follows a cursor to the end of the record, and sums each event up in a line.
+func readEvents(t *testing.T, f *Follower, topic string, cursor Cursor) (lines []string, pages int, err error) {
+	for more := true; more; pages++ {
+		result, err := f.getEvents(t.Context(), jsonrpc.Params{mustJSON(t, topic), mustJSON(t, cursor)})
+		if err != nil {
+			return lines, pages, err
+		}
+		page := result.(*Events)
+		for _, item := range page.Items {
+			var e struct {
+				Sequence, SettlementBlock quantity
+				PromiseHash               common.Hash
+				Status                    string
+			}
+			must(t, json.Unmarshal(item, &e))
+			lines = append(lines, fmt.Sprint(uint64(e.Sequence), e.PromiseHash, uint64(e.SettlementBlock), e.Status))
+		}
+		cursor, more = page.Next, page.More
+	}
+	return lines, pages, nil
+}
+
+func mustJSON(t *testing.T, value any) json.RawMessage {
+	text, err := json.Marshal(value)
+	must(t, err)
+	return text
+}
+
+func followerOf(t *testing.T, g *game, retainMiB int64) *Follower {
+	dir := t.TempDir()
+	fill(t, g, dir, retainMiB, g.Height)
+	f := openFollower(t, g, dir, retainMiB)
+	t.Cleanup(func() { f.Close() })
+	f.SetReady(true)
+	return f
+}
+
+func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
+	g := smallGame(t)
+	var logged []*promise.Promise
+	log := func(count int) {
+		for i := range count {
+			p := g.promise(0, g.Height+4, g.leg(ferrow, 1, 0, byte(1+i%700/699))) // One in 700 breaks.
+			if i%3 == 0 {
+				p.Beneficiary = reporter
+			}
+			logged = append(logged, g.log(p))
+		}
+	}
+	log(2500)
+	// A hidden promise is honored under a sequence number that the log gives to another, and so extends a span.
+	hidden := g.promise(0, g.Height+4, g.leg(ferrow, 1, 1, 9))
+	g.cut(g.claimOf(hidden))
+	g.seal(ferrow, 1, 9)
+	g.cut()
+	log(70)
+	g.cut()
+	g.body.First += 1000 // an operator's override
+	g.cut()
+	log(10)
+	g.cutUntil(20)
+	f := followerOf(t, g, 100)
+
+	for _, only := range []*common.Address{nil, &reporter} {
+		var promises, verdicts []string
+		for _, p := range append(logged, hidden) {
+			if only != nil && p.Beneficiary != *only {
+				continue
+			}
+			v, err := g.Verdict(p.Sequence, p.Hash(), g.store)
+			must(t, err)
+			verdicts = append(verdicts, fmt.Sprint(p.Sequence, p.Hash(), v.JudgedAt, map[bool]string{true: "honored", false: "broken"}[v.Missed == 0]))
+			if block := slices.IndexFunc(g.blocks, func(b *record.Block) bool { return b.Statement(p.Sequence) != nil }); p != hidden {
+				promises = append(promises, fmt.Sprint(p.Sequence, p.Hash(), block+1))
+			}
+		}
+		cursor := Cursor{From: new(quantity(0)), Beneficiary: only}
+		if got, pages, err := readEvents(t, f, "promises", cursor); err != nil || pages < 2 || !slices.Equal(got, promises) {
+			t.Errorf("%d promises on %d pages, want %d: %v", len(got), pages, len(promises), err)
+		}
+		got, pages, err := readEvents(t, f, "verdicts", cursor)
+		slices.Sort(got)
+		if slices.Sort(verdicts); err != nil || pages < 2 || !slices.Equal(got, verdicts) {
+			t.Errorf("%d verdicts on %d pages, want %d: %v", len(got), pages, len(verdicts), err)
+		}
+	}
+	for _, c := range []struct {
+		topic string
+		from  *quantity
+		want  int
+	}{{"promises", new(quantity(2500)), 81}, {"promises", new(quantity(3000)), 10}, {"verdicts", new(quantity(3)), 80}, {"promises", nil, 0}, {"verdicts", nil, 0}} {
+		if got, _, err := readEvents(t, f, c.topic, Cursor{From: c.from}); err != nil || len(got) != c.want {
+			t.Errorf("%d %s from %v, want %d: %v", len(got), c.topic, c.from, c.want, err)
+		}
+	}
+}
+
+func TestPrunedEventsAreAnError(t *testing.T) {
+	f := followerOf(t, bulkyGame(t), 1)
+	for _, topic := range []string{"promises", "verdicts"} {
+		if got, _, err := readEvents(t, f, topic, Cursor{From: new(quantity(1))}); !errors.Is(err, refusal.Pruned) || len(got) > 0 {
+			t.Errorf("%d %s, and the error %v", len(got), topic, err)
+		}
+	}
+}

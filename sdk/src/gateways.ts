@@ -1,0 +1,73 @@
+import type { Address, Hash, Hex } from 'viem'
+import { InvalidReceiptError } from './errors.js'
+import { type Network, parseNetwork } from './network.js'
+import { parseReceipt, type Receipt, type Wire } from './receipt.js'
+import type { Outcome, Rota } from './rota.js'
+import { checkReceipt, type Request, verifyReceipt } from './verify.js'
+
+/** Asks the gateways for receipts, and returns none that it has not checked. */
+export class Gateways {
+  private known?: Network
+
+  constructor(private readonly rota: Rota) {}
+
+  async network(): Promise<Network> {
+    return this.known ?? this.refresh()
+  }
+
+  /** Asks in order, and gives each request a receipt or an error. */
+  async promiseAll(requests: Request[]): Promise<Outcome<Receipt>[]> {
+    await this.network()
+    const params = requests.map(({ txs, maxBlocksAhead, minPenalty, salt }) => [{ txs, maxBlocksAhead, minPenalty, salt }])
+    const answers = await this.rota.batch<Wire<Receipt>>({ name: 'keelhaul_promise', writes: true }, params)
+    const answeredMs = Date.now()
+    const outcomes: Outcome<Receipt>[] = []
+    for (const [i, answer] of answers.entries()) {
+      const request = requests[i] as Request
+      try {
+        if (answer.error) throw answer.error
+        const receipt = parseReceipt(answer.result)
+        await this.check((network) => checkReceipt(network, receipt, request, answeredMs))
+        outcomes.push({ result: receipt })
+      } catch (error) {
+        outcomes.push({ error: Object.assign(error as Error, { txs: request.txs }) })
+      }
+    }
+    return outcomes
+  }
+
+  async receipt(requestId: Hash): Promise<Receipt | null> {
+    const found = await this.rota.call<Wire<Receipt> | null>({ name: 'keelhaul_getReceipt' }, requestId)
+    if (!found) return null
+    const receipt = parseReceipt(found)
+    if (receipt.promise.requestId !== requestId.toLowerCase())
+      throw new InvalidReceiptError('request', 'it answers another request', receipt)
+    await this.check((network) => verifyReceipt(network, receipt))
+    return receipt
+  }
+
+  async nonce(chain: string, address: Address): Promise<number> {
+    return Number(await this.rota.call<Hex>({ name: 'eth_getTransactionCount', path: `chain/${chain}` }, address, 'pending'))
+  }
+
+  /**
+   * Asks for the network again if the fault may be with what it knows: the signers change when a key is rotated, and
+   * settlement's height falls behind the clock in an outage.
+   */
+  private async check(check: (network: Network) => Promise<unknown>) {
+    try {
+      await check(await this.network())
+    } catch (error) {
+      if (!(error instanceof InvalidReceiptError) || (error.flaw !== 'signer' && error.flaw !== 'deadline')) throw error
+      await check(await this.refresh().catch(() => Promise.reject(error)))
+    }
+  }
+
+  private async refresh(): Promise<Network> {
+    const network = parseNetwork(await this.rota.call({ name: 'keelhaul_network' }))
+    if (this.known && this.known.domain.salt !== network.domain.salt)
+      throw new Error('the gateways now describe another network; check their URLs, and make a new client')
+    this.known = network
+    return network
+  }
+}

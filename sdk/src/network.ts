@@ -1,0 +1,44 @@
+import type { Address } from 'viem'
+import type { Domain, Wire } from './receipt.js'
+
+/** One chain. Its block n seals at `genesisTimeMs + offsetMs + n * slotMs`. */
+export type Rollup = { name: string; chainId: bigint; gasLimit: bigint; baseFee: bigint; offsetMs: bigint }
+
+/** The rules by which receipts are checked. Amounts are in wei. */
+export type Network = {
+  domain: Domain
+  signers: Address[]
+  genesisTimeMs: bigint
+  slotMs: bigint
+  settlementBlockMs: bigint
+  penaltyMultiple: bigint
+  maxPenalty: bigint
+  graceBlocks: bigint
+  claimWindow: bigint
+  chains: Rollup[]
+  /** A recent settlement block, from which deadlines are reckoned. Without one, only a late deadline is caught. */
+  settlement: { number: bigint; timeMs: bigint } | null
+}
+
+/** Reads the result of `keelhaul_network`. */
+export function parseNetwork(n: Wire<Network>): Network {
+  return {
+    domain: { chainId: BigInt(n.domain.chainId), salt: n.domain.salt },
+    signers: n.signers,
+    genesisTimeMs: BigInt(n.genesisTimeMs),
+    slotMs: BigInt(n.slotMs),
+    settlementBlockMs: BigInt(n.settlementBlockMs),
+    penaltyMultiple: BigInt(n.penaltyMultiple),
+    maxPenalty: BigInt(n.maxPenalty),
+    graceBlocks: BigInt(n.graceBlocks),
+    claimWindow: BigInt(n.claimWindow),
+    chains: n.chains.map(({ name, chainId, gasLimit, baseFee, offsetMs }) => ({
+      name,
+      chainId: BigInt(chainId),
+      gasLimit: BigInt(gasLimit),
+      baseFee: BigInt(baseFee),
+      offsetMs: BigInt(offsetMs),
+    })),
+    settlement: n.settlement && { number: BigInt(n.settlement.number), timeMs: BigInt(n.settlement.timeMs) },
+  }
+}

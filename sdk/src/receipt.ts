@@ -1,0 +1,101 @@
+import { type Address, concat, type Hash, type Hex, hashStruct, hashTypedData, keccak256, toHex, zeroHash } from 'viem'
+
+/** Where one transaction will land. */
+export type Leg = { chainId: bigint; blockNumber: bigint; position: number; txHash: Hash }
+
+/** A promise: every leg is final in its place by settlement block `deadline`, or `beneficiary` is paid `penalty`. */
+export type Statement = {
+  sequence: bigint
+  requestId: Hash
+  beneficiary: Address
+  penalty: bigint
+  deadline: bigint
+  legs: Leg[]
+}
+
+/** What a sequencer signs: `count` consecutive promises under one Merkle root. */
+export type Batch = { epoch: bigint; firstSequence: bigint; count: number; root: Hash }
+
+/** Proof, alone, that a signer made a promise. Store it with `serializeReceipt`. */
+export type Receipt = { promise: Statement; batch: Batch; proof: Hash[]; signature: Hex }
+
+/** The EIP-712 domain that ties signatures to one network. */
+export type Domain = { chainId: bigint; salt: Hash }
+
+/** A type as JSON-RPC has it, with hex quantities for its numbers. */
+export type Wire<T> = T extends bigint | number ? Hex : T extends object ? { [K in keyof T]: Wire<T[K]> } : T
+
+const types = {
+  Leg: [
+    { name: 'chainId', type: 'uint64' },
+    { name: 'blockNumber', type: 'uint64' },
+    { name: 'position', type: 'uint32' },
+    { name: 'txHash', type: 'bytes32' },
+  ],
+  Promise: [
+    { name: 'sequence', type: 'uint64' },
+    { name: 'requestId', type: 'bytes32' },
+    { name: 'beneficiary', type: 'address' },
+    { name: 'penalty', type: 'uint256' },
+    { name: 'deadline', type: 'uint64' },
+    { name: 'legs', type: 'Leg[]' },
+  ],
+  Batch: [
+    { name: 'epoch', type: 'uint64' },
+    { name: 'firstSequence', type: 'uint64' },
+    { name: 'count', type: 'uint32' },
+    { name: 'root', type: 'bytes32' },
+  ],
+} as const
+
+/** The name of a request, for `getReceipt`. A wallet's plain transaction has the zero salt. */
+export function requestId(txHashes: readonly Hash[], salt: Hash = zeroHash): Hash {
+  return keccak256(concat([...txHashes, salt]))
+}
+
+/** The `promiseHash`, by which settlement and the oracles know a promise. */
+export function hashPromise(promise: Statement): Hash {
+  return hashStruct({ types, primaryType: 'Promise', data: promise })
+}
+
+/** The digest that a sequencer signs. */
+export function hashBatch({ chainId, salt }: Domain, batch: Batch): Hash {
+  const domain = { name: 'Keelhaul', version: '1', chainId, salt }
+  return hashTypedData({ domain, types, primaryType: 'Batch', message: batch })
+}
+
+export function parseStatement(p: Wire<Statement>): Statement {
+  return {
+    sequence: BigInt(p.sequence),
+    requestId: p.requestId,
+    beneficiary: p.beneficiary,
+    penalty: BigInt(p.penalty),
+    deadline: BigInt(p.deadline),
+    legs: p.legs.map(({ chainId, blockNumber, position, txHash }) => ({
+      chainId: BigInt(chainId),
+      blockNumber: BigInt(blockNumber),
+      position: Number(position),
+      txHash,
+    })),
+  }
+}
+
+/** Reads a receipt as a gateway sends it. It does not verify it. */
+export function parseReceipt({ promise, batch, proof, signature }: Wire<Receipt>): Receipt {
+  const { epoch, firstSequence, count, root } = batch
+  return {
+    promise: parseStatement(promise),
+    batch: { epoch: BigInt(epoch), firstSequence: BigInt(firstSequence), count: Number(count), root },
+    proof,
+    signature,
+  }
+}
+
+/** Returns a receipt as a gateway sends it, and as the `keelhaul` command reads it. */
+export function serializeReceipt(receipt: Receipt): Wire<Receipt> {
+  return JSON.parse(toJson(receipt))
+}
+
+export function toJson(value: unknown): string {
+  return JSON.stringify(value, (_, v) => (typeof v === 'bigint' || typeof v === 'number' ? toHex(v) : v))
+}

@@ -1,0 +1,114 @@
+import {
+  type Address,
+  concat,
+  type Hash,
+  type Hex,
+  hexToBigInt,
+  isAddressEqual,
+  keccak256,
+  parseTransaction,
+  recoverAddress,
+  recoverTransactionAddress,
+  slice,
+  type TransactionSerialized,
+} from 'viem'
+import { InvalidReceiptError } from './errors.js'
+import type { Network, Rollup } from './network.js'
+import { hashBatch, hashPromise, type Receipt, requestId } from './receipt.js'
+
+export type Options = {
+  /** 1 accepts only the first block that is still open. @default 3 */
+  maxBlocksAhead?: number
+  /** In wei. */
+  minPenalty?: bigint
+  /** A new one asks afresh for transactions whose promise broke. */
+  salt?: Hash
+}
+
+/** 1 to 16 signed transactions, for any of the chains. */
+export type Request = Options & { txs: readonly Hex[] }
+
+const maxLegs = 16
+const maxProofLength = 32
+const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
+/** How far this machine's clock may be from the chains'. */
+const clockSlackMs = 30_000n
+
+/** Verifies offline that one of the network's signers made the promise, and returns which. */
+export async function verifyReceipt(network: Pick<Network, 'domain' | 'signers'>, receipt: Receipt): Promise<Address> {
+  const { promise, batch, proof, signature } = receipt
+  if (promise.legs.length < 1 || promise.legs.length > maxLegs)
+    throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)
+  if (promise.sequence < batch.firstSequence || promise.sequence - batch.firstSequence >= batch.count)
+    throw new InvalidReceiptError('proof', 'its sequence number lies outside its batch', receipt)
+  // Settlement reads no other lengths, so with them the receipt could not be claimed.
+  const wellFormed = proof.length <= maxProofLength && proof.every((sibling) => /^0x[0-9a-f]{64}$/i.test(sibling))
+  if (!wellFormed || proof.reduce(hashPair, hashPromise(promise)) !== batch.root.toLowerCase())
+    throw new InvalidReceiptError('proof', "the proof does not lead from the promise to the batch's root", receipt)
+  if (!/^0x[0-9a-f]{128}1[bc]$/i.test(signature) || hexToBigInt(slice(signature, 32, 64)) > halfCurveOrder)
+    throw new InvalidReceiptError('proof', 'a signature needs a low s, and v 27 or 28', receipt)
+  const signer = await recoverAddress({ hash: hashBatch(network.domain, batch), signature }).catch(() => undefined)
+  if (!signer || !network.signers.some((known) => isAddressEqual(known, signer)))
+    throw new InvalidReceiptError('signer', 'it is not signed by a signer of this network', receipt)
+  return signer
+}
+
+function hashPair(a: Hash, b: Hash): Hash {
+  return keccak256(concat(hexToBigInt(a) < hexToBigInt(b) ? [a, b] : [b, a]))
+}
+
+/**
+ * Verifies offline that the receipt binds the operator, and that it answers the request: the same legs, the first
+ * sender as beneficiary, the full penalty and a fair deadline. `answeredMs` is when it came, if that is known.
+ */
+export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
+  await verifyReceipt(network, receipt)
+  const { promise } = receipt
+  const hashes = request.txs.map((tx) => keccak256(tx))
+  if (promise.requestId !== requestId(hashes, request.salt) || promise.legs.length !== hashes.length)
+    throw new InvalidReceiptError('request', 'it answers another request', receipt)
+  let fees = 0n
+  let sealMs = 0n
+  for (const [i, leg] of promise.legs.entries()) {
+    const tx = parseTransaction(request.txs[i] as Hex)
+    const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
+    if (!chain || leg.txHash !== hashes[i] || leg.chainId !== BigInt(tx.chainId ?? 0))
+      throw new InvalidReceiptError('request', "its legs are not the request's transactions", receipt)
+    fees += feeOf(tx, chain)
+    sealMs = max(sealMs, network.genesisTimeMs + chain.offsetMs + leg.blockNumber * network.slotMs)
+  }
+  const sender = await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
+  if (!isAddressEqual(sender, promise.beneficiary))
+    throw new InvalidReceiptError('request', "its beneficiary is not the first transaction's sender", receipt)
+  const due = min(fees * network.penaltyMultiple, network.maxPenalty)
+  if (promise.penalty !== due || due < (request.minPenalty ?? 0n))
+    throw new InvalidReceiptError('penalty', `its penalty is ${promise.penalty} wei, of ${due} that are due`, receipt)
+  const flaw = untimely(network, promise.deadline, sealMs, request, answeredMs)
+  if (flaw) throw new InvalidReceiptError('deadline', flaw, receipt)
+}
+
+function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
+  const price = tx.gasPrice ?? min(tx.maxFeePerGas ?? 0n, chain.baseFee + (tx.maxPriorityFeePerGas ?? 0n))
+  return price * (tx.gas ?? 0n)
+}
+
+/** Guards against a deadline so late that it binds to nothing, or so early that it cannot be claimed. */
+function untimely(network: Network, deadline: bigint, sealMs: bigint, options: Options, answeredMs?: number) {
+  // Time that settlement loses in an outage is not made up, so an estimate from the genesis is only an upper bound.
+  const known = network.settlement ?? { number: 0n, timeMs: network.genesisTimeMs }
+  const heightAt = (ms: bigint) => known.number + (ms - known.timeMs) / network.settlementBlockMs
+  // The deadline is meant to be graceBlocks after the seal, and may be as many again off.
+  const earliest = network.settlement ? heightAt(sealMs) : 0n
+  const latest = max(heightAt(sealMs), known.number) + 2n * network.graceBlocks
+  if (deadline < earliest || deadline > latest)
+    return `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
+  if (answeredMs === undefined) return
+  const nowMs = BigInt(Math.floor(answeredMs))
+  if (sealMs - nowMs > BigInt(options.maxBlocksAhead ?? 3) * network.slotMs + clockSlackMs)
+    return "its last block is further ahead than was asked; if that cannot be, set this machine's clock"
+  if (network.settlement && heightAt(nowMs - clockSlackMs) > deadline + network.claimWindow / 2n)
+    return "most of its claim window has passed; if it is new, set this machine's clock"
+}
+
+const min = (a: bigint, b: bigint) => (a < b ? a : b)
+const max = (a: bigint, b: bigint) => (a > b ? a : b)

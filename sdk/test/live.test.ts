@@ -1,0 +1,102 @@
+// These need a network, which `go test ./e2e/wallet` starts for them.
+import { keelhaulActions, requestId } from '@keelhaul/sdk'
+import { build } from 'esbuild'
+import assert from 'node:assert/strict'
+import { spawn } from 'node:child_process'
+import { once } from 'node:events'
+import { mkdtempSync, rmSync } from 'node:fs'
+import { tmpdir } from 'node:os'
+import { join } from 'node:path'
+import { json } from 'node:stream/consumers'
+import { describe, test } from 'node:test'
+import { fileURLToPath } from 'node:url'
+import { createWalletClient, type Hex, http, parseEther } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { pay } from '../examples/wallet.js'
+import { serve, sign } from './support.js'
+
+const { GATEWAY: gateway = '', MEMBER: member = '', SIGNER_KEY, CHROMIUM } = process.env
+const friend = '0x00000000000000000000000000000000000ca201'
+
+function newClient(config = {}) {
+  const account = privateKeyToAccount(generatePrivateKey())
+  return createWalletClient({ account, transport: http(`${gateway}/chain/ferrow`) }).extend(keelhaulActions(config))
+}
+
+describe('against a network', { concurrency: 2 }, () => {
+  test('the example runs in Node', async () => {
+    assert.deepEqual(await pay(gateway, friend), ['honored', 'honored'])
+  })
+
+  test('the example runs in a browser', async (t) => {
+    const contents = `import { pay } from './wallet.js'
+      pay('${gateway}', '${friend}').catch(String).then((result) => fetch('/', { method: 'POST', body: JSON.stringify(result) }))`
+    const resolveDir = fileURLToPath(new URL('../examples', import.meta.url))
+    const { outputFiles } = await build({ stdin: { contents, resolveDir }, bundle: true, platform: 'browser', write: false })
+    if (!CHROMIUM) return t.skip('it was bundled, but there is no Chromium to run it')
+
+    const result = new EventTarget()
+    const page = await serve(t, async (request, response) => {
+      if (request.method === 'POST') result.dispatchEvent(new MessageEvent('posted', { data: await json(request) }))
+      response.end(request.url === '/main.js' ? outputFiles[0]?.text : '<!doctype html><meta charset=utf-8><script src=main.js></script>')
+    })
+    const profile = mkdtempSync(join(tmpdir(), 'keelhaul-browser'))
+    const flags = ['--headless', '--disable-gpu', '--disable-quic', '--no-first-run', '--disable-background-networking', '--disable-component-update', '--disable-sync']
+    if (process.getuid?.() === 0) flags.push('--no-sandbox')
+    const browser = spawn(CHROMIUM, [...flags, '--remote-debugging-port=0', `--user-data-dir=${profile}`, page], { stdio: 'ignore' })
+    const closed = once(browser, 'close')
+    t.after(async () => {
+      browser.kill()
+      await closed
+      rmSync(profile, { recursive: true, maxRetries: 20 })
+    })
+    const [posted] = await once(result, 'posted', { signal: AbortSignal.timeout(120_000) })
+    assert.deepEqual(posted.data, ['honored', 'honored'])
+  })
+
+  test('a pipeline keeps its order, gets past a refusal, and shows in both subscriptions', async () => {
+    const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:1', gateway] })
+    const send = (value: bigint) => keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend, value })) })
+    const receipts = await Promise.all(Array.from({ length: 20 }, (_, i) => send(BigInt(i))))
+    await Promise.all([
+      assert.rejects(send(parseEther('1000')), { reason: 'insufficient_funds' }),
+      assert.rejects(send(1n), { reason: 'nonce_too_high', expectedNonce: 20 }),
+      assert.rejects(keelhaul.send({ calls: [{ chain: 'atlantis', to: friend }] }), { reason: 'unknown_chain' }),
+    ])
+    receipts.push(await send(1n))
+
+    const filter = { from: 1n, beneficiary: account.address }
+    const [promises, verdicts] = [keelhaul.watchPromises(filter), keelhaul.watchVerdicts(filter)]
+    for (const { promise } of receipts) {
+      const { promiseHash, settlementBlock, ...recorded } = (await promises.next()).value
+      assert.deepEqual(recorded, promise)
+      const judged = (await verdicts.next()).value
+      assert.deepEqual([judged.promiseHash, judged.status], [promiseHash, 'honored'])
+    }
+  })
+
+  test('a hidden promise is claimed and paid, with no gateway', async () => {
+    const { domain, chains, settlement } = await newClient().keelhaul.getNetwork()
+    const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:1'], settlement: [member] })
+    const receipt = await sign(privateKeyToAccount(SIGNER_KEY as Hex), domain, {
+      sequence: 1n << 40n,
+      requestId: requestId([]),
+      beneficiary: account.address,
+      penalty: 77n,
+      deadline: (settlement?.number ?? 0n) + 30n,
+      legs: [{ chainId: chains[0]?.chainId ?? 0n, blockNumber: 1n, position: 0, txHash: requestId([]) }],
+    })
+    assert.equal((await keelhaul.getVerdict({ receipt })).status, 'unknown')
+    const { status, paid, missedLegs } = await keelhaul.waitForVerdict({ receipt })
+    assert.deepEqual({ status, paid, missedLegs }, { status: 'broken', paid: 77n, missedLegs: [0] })
+    assert.equal(await keelhaul.getBalance({ address: account.address }), 77n)
+  })
+
+  test("viem's own sendTransactionSync returns the landed transaction", async () => {
+    const client = newClient()
+    const landed = await client.sendTransactionSync({ to: friend, value: 1n, chain: null })
+    const receipt = await client.keelhaul.getReceipt({ requestId: requestId([landed.transactionHash]) })
+    const [leg] = receipt?.promise.legs ?? []
+    assert.deepEqual([leg?.blockNumber, leg?.position], [landed.blockNumber, landed.transactionIndex])
+  })
+})
