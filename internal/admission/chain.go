@@ -61,6 +61,11 @@ type leg struct {
 	batch    *Batch // nil if adopted, or long since judged
 	sequence uint64
 	from     common.Address
+
+	// From raw, which by the time that the leg is closed has long left the processor's caches. Both amounts were
+	// covered by a balance, so they fit in 128 bits.
+	to           common.Address
+	debit, value [2]uint64
 }
 
 func (c *chain) accepts(gate *Gate) bool {
@@ -99,6 +104,7 @@ func (c *chain) open(number uint64) *block {
 }
 
 func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
+	l.to, l.debit, l.value = tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])
 	b.legs, b.gas, b.bytes = append(b.legs, l), b.gas+tx.Gas, b.bytes+uint64(len(l.raw))
 	b.recipients[tx.To] += tx.Gas
 	s := c.senders[l.from]
@@ -231,9 +237,9 @@ func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number 
 func (c *chain) closeLeg() *leg {
 	b := c.blocks[0]
 	l := &b.legs[b.Closed]
-	tx, debit := c.read(l)
+	debit, value := uint256.Int{l.debit[0], l.debit[1]}, uint256.Int{l.value[0], l.value[1]}
 	if _, void := slices.BinarySearch(b.Voids, b.Closed); b.Closed < b.Landed && !void {
-		c.accounts.Transfer(l.from, tx.To, &debit, &tx.Value)
+		c.accounts.Transfer(l.from, l.to, &debit, &value)
 	}
 	if s := c.senders[l.from]; s.legs == 1 {
 		delete(c.senders, l.from)

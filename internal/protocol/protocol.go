@@ -61,13 +61,20 @@ type Hangup struct{}
 
 // Raft wraps a message of etcd's raft with what is needed to distrust a restarted disk. See package replog.
 type Raft struct {
-	Boot    uint64 // random for each start of the sender
-	ToBoot  uint64 // the start of the receiver that the sender has in mind
-	Suspect bool   // the sender has not caught up since it started
-	Vouched bool   // an operator has said that it counts all the same
-	Fit     bool   // the sender could lead at once
-	Leading bool   // Raft tells nobody when a leader steps down
-	Message []byte // empty for a greeting
+	Boot    uint64  // random for each start of the sender
+	ToBoot  uint64  // the start of the receiver that the sender has in mind
+	Suspect bool    // the sender has not caught up since it started
+	Vouched bool    // an operator has said that it counts all the same
+	Fit     bool    // the sender could lead at once
+	Leading bool    // Raft tells nobody when a leader steps down
+	Message []byte  // empty for a greeting
+	Entries []Entry // of Message, kept apart so that the sender's loop need not copy them
+}
+
+// An Entry is one step of a replicated log.
+type Entry struct {
+	Term uint64
+	Data []byte
 }
 
 // Between gateways and sequencers.

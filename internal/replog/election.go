@@ -34,8 +34,9 @@ type timers struct {
 func (r *Replica) Tick(now time.Time) {
 	beat := r.Election / beatsPerElection
 	// Time in which this process did not run says nothing about the leader.
-	r.silence += min(now.Sub(r.lastTick), beat)
-	r.now, r.lastTick = now, now
+	elapsed := min(now.Sub(r.lastTick), beat)
+	r.now, r.lastTick, r.silence = now, now, r.silence+elapsed
+	r.releaseHeld(elapsed)
 	s := r.raft.BasicStatus()
 	if now.Sub(r.lastBeat) >= beat {
 		r.lastBeat = now

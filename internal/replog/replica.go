@@ -51,9 +51,9 @@ type Config struct {
 }
 
 const (
-	messageBytes  = 1 << 20
-	inflightBytes = 4 << 20   // to one follower, which bounds what a slow one has to buffer
-	applyBytes    = 512 << 10 // in one Flush, so that a replica with a backlog still answers its peers
+	messageBytes  = 256 << 10
+	inflightBytes = 2 << 20   // to one follower, which bounds what a slow one buffers and what one response causes
+	applyBytes    = 128 << 10 // in one Flush, so that a replica with a backlog still answers its peers
 )
 
 // A Replica is one member of the log. Its methods must run on one goroutine.
@@ -71,9 +71,10 @@ type Replica struct {
 	timers
 	checkpoints
 
-	writes  []pendingWrite
-	toApply []*pb.Message
-	applied Point
+	writes    []pendingWrite
+	toApply   []*pb.Message
+	applied   Point
+	appliedAt time.Time
 }
 
 // A pendingWrite holds back what may be said only once the write is durable.
@@ -172,6 +173,9 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		r.meet(id, message)
 		m := new(pb.Message)
 		if len(message.Message) > 0 && message.ToBoot == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
+			for i, e := range message.Entries {
+				m.Entries = append(m.Entries, &pb.Entry{Index: new(m.GetIndex() + 1 + uint64(i)), Term: new(e.Term), Data: e.Data})
+			}
 			r.step(m, message.Suspect && !message.Vouched)
 		}
 		if !message.Leading {
@@ -200,7 +204,7 @@ func (r *Replica) Flush(now time.Time) {
 		return
 	}
 	batches := r.toApply
-	r.toApply = nil
+	r.toApply, r.appliedAt = nil, now
 	for _, batch := range batches {
 		for _, entry := range batch.Entries {
 			r.apply(entry)
@@ -308,7 +312,7 @@ func (r *Replica) Synced(now time.Time, count int) {
 	for _, w := range done {
 		r.respond(w.responses)
 	}
-	r.store.evict(min(r.durable(), r.applied.Index))
+	r.store.evict(r.durable())
 }
 
 // durable returns the index up to which the disk agrees with the store.
@@ -349,14 +353,19 @@ func (r *Replica) send(m addressed) {
 	} else if m.GetType() == pb.MsgApp && r.now.Sub(p.fedAt) < r.Election/beatsPerElection/2 {
 		return // News of a commit can go with the next entry or heartbeat, which halves the messages under load.
 	}
+	entries := make([]protocol.Entry, len(m.Entries))
+	for i, e := range m.Entries {
+		entries[i] = protocol.Entry{Term: e.GetTerm(), Data: e.Data}
+	}
+	m.Entries = nil
 	encoded, err := proto.Marshal(m.Message)
 	if err != nil {
 		panic(fmt.Sprintf("encode %v: %v", m.GetType(), err))
 	}
-	r.sendEnvelope(m.GetTo(), m.toBoot, encoded)
+	r.sendEnvelope(m.GetTo(), m.toBoot, encoded, entries...)
 }
 
-func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte) {
+func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte, entries ...protocol.Entry) {
 	leading := r.raft.BasicStatus().RaftState == raft.StateLeader
-	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Leading: leading, Message: message})
+	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Leading: leading, Message: message, Entries: entries})
 }

@@ -49,7 +49,7 @@ type Host interface {
 	Fail(err error)
 }
 
-// cacheBytes of applied entries stay in memory, about a second's worth, for followers that are a little behind.
+// cacheBytes of durable entries stay in memory, about a second's worth, for followers that are a little behind.
 const cacheBytes = 32 << 20
 
 // A store is raft's view of the log: every term, the newest entries, and the disk for the rest.
@@ -63,6 +63,7 @@ type store struct {
 	cachedFrom uint64
 	cache      []*pb.Entry
 	cached     int // bytes
+	bytesRead  int // from the disk
 }
 
 // openStore also reports whether the stored entries continue the stored checkpoint. If not, they are left out.
@@ -176,6 +177,8 @@ func (s *store) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err err
 			entry = s.cache[index-s.cachedFrom]
 		} else if entry, err = s.host.Read(index); err != nil {
 			return nil, err // Raft panics, and the next start cuts the log at the damage.
+		} else {
+			s.bytesRead += len(entry.Data)
 		}
 		if bytes += uint64(len(entry.Data)) + entryOverhead; bytes > maxBytes && len(entries) > 0 {
 			break

@@ -38,6 +38,7 @@ type trust struct {
 type peer struct {
 	boot         uint64
 	suspect, fit bool
+	pacing       pacing
 	fedAt        time.Time // when it was last sent entries
 	vouched      bool
 	marked       Point  // where the log ended when this replica, as leader, proposed the peer's marker
@@ -89,7 +90,7 @@ func (r *Replica) screen(m *pb.Message, suspect bool) []*pb.Message {
 		r.send(r.address(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}))
 		return nil
 	case kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp:
-		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).cleared(term) {
+		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).cleared(term) || !r.pace(m) {
 			return nil
 		}
 	case (kind == pb.MsgApp || kind == pb.MsgSnap) && m.GetTerm() >= term && r.contradictsApplied(m):
