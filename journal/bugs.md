@@ -19,3 +19,4 @@
 | Review of the mesh | Any peer could have 128 MiB decoded before its role was checked, and a gateway could put that in the log | The check came after decoding | It comes first, and gateways and chains may send sequencers 4 MiB |
 | Review of the mesh | A sequencer's own certificate could panic it with a `Report` | It is not among its own peers | That connection is refused |
 | Review of settlement | One slow reader could take all 64 places at the record's feed, and starve the oracles | One bound for all | Each address answers for its readers' memory |
+| failover.json, seed 1 | When a paused leader woke, its successor answered nothing for 1.7 s | The woken replica answered 200 queued heartbeats at once, and raft read and sent it a megabyte of old log for each, on the leader's loop | Heartbeat responses are merged, and catching up from disk is paced at 110 MB/s |
