@@ -22,16 +22,22 @@ type benchCmd struct {
 	Dir      string    `required:"" type:"path" placeholder:"D" help:"Where the network runs, as for up. The run's history is kept in D/history."`
 	Port     int       `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
 	Seed     *int64    `placeholder:"N" help:"Replaces the workload's seed."`
-	Report   string    `type:"path" placeholder:"R" help:"Where to write the report, as JSON."`
-	Config   string    `type:"path" placeholder:"C" help:"Start no network, and load the running one that this configuration directory describes."`
+	Rate     *float64  `placeholder:"N" help:"Scale the workload's rates and block capacities together, to a peak of N requests a second."`
+	Search   bool      `xor:"network" help:"Run the workload at one rate after another, to find the highest that holds --p99."`
+	P99      float64   `name:"p99" default:"15" placeholder:"MS" help:"With --search, the p99 to stay under in every 10 s (default: 15)."`
+	Config   string    `xor:"network" type:"path" placeholder:"C" help:"Start no network, and load the running one that this configuration directory describes."`
 	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, play share I of N of the senders. keelhaul audit joins the N histories."`
 	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same."`
+	reportFiles
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
 	o, err := c.options()
 	if err != nil {
 		return err
+	}
+	if c.Search {
+		return c.search(ctx, o.Workload)
 	}
 	enough := make(chan os.Signal, 1)
 	signal.Notify(enough, syscall.SIGUSR1)
@@ -49,7 +55,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		fmt.Printf("Copy the histories of all %d shares to one machine, and name them to keelhaul audit.\n", o.Shares)
 		return nil
 	}
-	return (&auditCmd{Histories: []string{o.History}, Report: c.Report}).Run(ctx)
+	return (&auditCmd{Histories: []string{o.History}, reportFiles: c.reportFiles}).Run(ctx)
 }
 
 func (c *benchCmd) options() (o bench.Options, err error) {
@@ -57,23 +63,26 @@ func (c *benchCmd) options() (o bench.Options, err error) {
 	if _, err := fmt.Sscanf(c.Share, "%d/%d", &o.Share, &o.Shares); err != nil || o.Share < 1 || o.Share > o.Shares {
 		return o, errors.New("give --share as I/N, with I from 1 to N")
 	}
-	if o.Shares > 1 && (c.Config == "" || c.Start.IsZero() || c.Report != "") {
-		return o, errors.New("a share needs --config and --start, and has no --report: keelhaul audit makes that from all the shares")
+	if o.Shares > 1 && (c.Config == "" || c.Start.IsZero() || c.reportFiles != reportFiles{}) {
+		return o, errors.New("a share needs --config and --start, and has no --report or --html: keelhaul audit makes those from all the shares")
 	}
-	if o.Workload, err = workload.Load(c.Workload); err != nil {
+	if o.Workload, err = loadWorkload(c.Workload, c.Rate); err != nil {
 		return o, err
-	}
-	if c.Report != "" { // Better to fail now than after the run.
-		if err := os.MkdirAll(filepath.Dir(c.Report), 0o755); err != nil {
-			return o, fmt.Errorf("%w; choose another place for the report", err)
-		}
 	}
 	if c.Seed != nil {
 		o.Workload.Seed = *c.Seed
 	}
 	o.History = filepath.Join(c.Dir, "history", fmt.Sprintf("%s-share%d", time.Now().UTC().Format("20060102-150405"), o.Share))
 	o.Share--
-	return o, nil
+	return o, c.makeDirs()
+}
+
+func loadWorkload(path string, rate *float64) (*workload.Workload, error) {
+	w, err := workload.Load(path)
+	if err == nil && rate != nil {
+		err = w.Scale(*rate)
+	}
+	return w, err
 }
 
 func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {

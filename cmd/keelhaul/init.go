@@ -11,7 +11,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
-	"github.com/keelhaul/keelhaul/internal/workload"
 )
 
 type initCmd struct {
@@ -23,6 +22,7 @@ type initCmd struct {
 	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
 	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, for keelhaul bench --config."`
+	Rate       *float64 `placeholder:"N" help:"Scale the workload's block capacities, for keelhaul bench --rate N."`
 	HTTPS      bool     `help:"Make the gateways serve TLS, with certificates of their own until you replace those."`
 	Testing    bool     `help:"Let anyone who can reach a node inject faults into it. Never for production."`
 }
@@ -31,7 +31,7 @@ func (c *initCmd) Run(context.Context) error {
 	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
 	g.Testing = c.Testing
 	if c.Workload != "" {
-		w, err := workload.Load(c.Workload)
+		w, err := loadWorkload(c.Workload, c.Rate)
 		if err != nil {
 			return err
 		}

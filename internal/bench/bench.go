@@ -97,7 +97,7 @@ func (o *Options) check() error {
 		missing = missing || shaped.ChainByName(name) < 0
 	}
 	if missing || shaped.Hash() != o.Config.Genesis.Hash() {
-		return errors.New("the network's chains or rules are not the workload's; make it with keelhaul init --workload")
+		return errors.New("the network's chains or rules are not the workload's; make it with keelhaul init --workload, and the same --rate")
 	}
 	return nil
 }

@@ -182,6 +182,31 @@ func (w *Workload) PeakRate() (peak float64) {
 	return peak
 }
 
+// Scale multiplies the rates and the blocks' capacities alike, so that the peak rate is peak, and blocks are as
+// full as before.
+func (w *Workload) Scale(peak float64) error {
+	before := w.PeakRate()
+	if !(before > 0 && peak > 0) {
+		return errors.New("only a rate above 0 can be scaled, and only to another; correct the rate or the workload")
+	}
+	for i := range w.Phases {
+		p := &w.Phases[i]
+		if p.Rate = p.Rate * peak / before; p.RampTo != nil {
+			p.RampTo = new(*p.RampTo * peak / before)
+		}
+	}
+	g := config.DefaultGenesis(time.Time{})
+	w.Shape(g)
+	for name, chain := range w.Chains {
+		chain.GasLimit = uint64(math.Ceil(float64(g.Chains[g.ChainByName(name)].GasLimit) * peak / before))
+		w.Chains[name] = chain
+	}
+	if err := w.validate(); err != nil {
+		return fmt.Errorf("the workload does not scale to %g a second; choose a rate nearer to %g, or %w", peak, before, err)
+	}
+	return nil
+}
+
 // PhaseAt returns the phase that a moment belongs to, or the nearest one.
 func (w *Workload) PhaseAt(at time.Duration) (phase int) {
 	for ; phase < len(w.Phases)-1; phase++ {

@@ -120,3 +120,18 @@ func TestArrivalsFollowTheFile(t *testing.T) {
 		return a.Kind != Valid || len(a.Legs) != 1 || a.Legs[0].Chain != 3 || a.Legs[0].Recipient != 999
 	})
 }
+
+func TestScalingKeepsBlocksAsFull(t *testing.T) {
+	w, err := Load("../../workloads/steady.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Chains["quay"] = Chain{Weight: 0.24} // with the default capacity
+	if err := w.Scale(10_000); err != nil {
+		t.Fatal(err)
+	}
+	got := [...]float64{w.Phases[0].Rate, *w.Phases[0].RampTo, w.Phases[1].Rate, float64(w.Chains["otterby"].GasLimit), float64(w.Chains["quay"].GasLimit)}
+	if want := [...]float64{2500, 10_000, 10_000, 360e6, 500e6}; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/bench/report"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/history"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -25,12 +26,16 @@ func newRun(t *testing.T, seconds float64) *history.Run {
 	return &history.Run{Genesis: config.DefaultGenesis(time.Now()), Workload: w, Shares: 1}
 }
 
-func play(t *testing.T, run *history.Run, gateways ...string) (ended []*history.Request) {
+func play(t *testing.T, run *history.Run, gateways ...string) []*history.Request {
+	return playFrom(t, time.Now, run, gateways...)
+}
+
+func playFrom(t *testing.T, start func() time.Time, run *history.Run, gateways ...string) (ended []*history.Request) {
 	g := New(run, gateways, "test")
 	if err := g.Connect(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	run.StartMs = time.Now().UnixMilli()
+	run.StartMs = start().UnixMilli()
 	go g.Run(t.Context())
 	for r := range g.Ended() {
 		ended = append(ended, r)
@@ -69,6 +74,36 @@ func TestEveryValidRequestIsPromisedOnceThroughNoiseAndMishaps(t *testing.T) {
 			defer o.mu.Unlock()
 			if want := countValid(run); kinds[workload.Valid] != want || len(o.receipts) != want || len(kinds) != len(endings) || m != none && !resent {
 				t.Errorf("%d valid requests gave %d promises; ended: %v; resent: %v", want, len(o.receipts), kinds, resent)
+			}
+		})
+	}
+}
+
+// Everything that is scheduled during a stall must be charged the rest of it, whoever stalls.
+func TestNoDelayIsHidden(t *testing.T) {
+	const stall = 600 * time.Millisecond
+	for culprit, begin := range map[string]func(*operator) time.Time{
+		"gateway": func(o *operator) time.Time {
+			o.mu.Lock()
+			defer time.AfterFunc(stall, o.mu.Unlock)
+			return time.Now()
+		},
+		"generator": func(*operator) time.Time { return time.Now().Add(-stall) },
+	} {
+		t.Run(culprit, func(t *testing.T) {
+			run := newRun(t, 1)
+			run.Workload.Noise = nil
+			o := newOperator(run.Genesis)
+			var latency report.Histogram
+			ended := playFrom(t, func() time.Time { return begin(o) }, run, o.gateway(t, none))
+			for _, r := range ended {
+				latency.Add(r.Latency)
+				if r.Done().Duration() < stall || culprit == "generator" && (r.Scheduled+r.Lateness).Duration() < stall {
+					t.Fatalf("a request escaped the stall: %+v", r)
+				}
+			}
+			if want := countValid(run); len(ended) != want || latency.Ms(0.99) < 500 {
+				t.Errorf("%d of %d requests were made, with a p99 of %v ms", len(ended), want, latency.Ms(0.99))
 			}
 		})
 	}

@@ -3,6 +3,7 @@
 package report
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -13,8 +14,9 @@ import (
 
 // A Report covers the measured phases and leaves noise out, unless a field says otherwise.
 type Report struct {
-	Workload string `json:"workload"`
-	Seed     int64  `json:"seed"`
+	Workload string  `json:"workload"`
+	Seed     int64   `json:"seed"`
+	Rate     float64 `json:"rate"` // the workload's peak
 	Counts
 	ReceiptsPerSecond float64            `json:"receiptsPerSecond"`
 	LatencyMs         map[string]float64 `json:"latencyMs"`
@@ -34,6 +36,7 @@ type Report struct {
 	Misses        []Misses           `json:"misses"`
 	Noise         map[string]*Counts `json:"noise"`
 	Phases        []Phase            `json:"phases"`
+	Seconds       []Second           `json:"seconds"`
 	Violations    []string           `json:"violations"`
 
 	// By role, summed over its nodes. Nodes has each node's own figures.
@@ -44,6 +47,8 @@ type Report struct {
 	SentMBps      map[string]float64 `json:"sentMBps"` // only of roles whose nodes all have hosts of their own
 	ReceivedMBps  map[string]float64 `json:"receivedMBps"`
 	Nodes         map[string]*Usage  `json:"nodes"`
+
+	Search *Search `json:"search,omitempty"` // that chose this run
 }
 
 // Counts says how requests ended. A garbled answer counts as none.
@@ -88,6 +93,13 @@ type Phase struct {
 	Chains    []Chain            `json:"chains"`
 }
 
+// A Second covers the valid requests that were scheduled in it.
+type Second struct {
+	Counts
+	LatencyMs map[string]float64 `json:"latencyMs"`
+	Arrived   uint64             `json:"arrived"` // receipts that came in it, whenever they were asked for
+}
+
 // A Chain is one rollup in one phase. A block belongs to the phase in which its legs were, on average, asked for.
 type Chain struct {
 	Name         string  `json:"name"`
@@ -101,7 +113,7 @@ type Chain struct {
 
 // Of audits and measures h, in one pass.
 func Of(h history.History) *Report {
-	r := &Report{Workload: h.Workload.Name, Seed: h.Workload.Seed}
+	r := &Report{Workload: h.Workload.Name, Seed: h.Workload.Seed, Rate: h.Workload.PeakRate()}
 	t, requests := newTally(&h.Run, r), h.Requests
 	h.Requests = func(yield func(*history.Request) bool) {
 		for request := range requests {
@@ -116,6 +128,12 @@ func Of(h history.History) *Report {
 	r.addBlocks(&h.Run, result.Blocks)
 	r.addUsage(&h)
 	return r
+}
+
+// JSON returns the text of the report's file.
+func (r *Report) JSON() ([]byte, error) {
+	text, err := json.MarshalIndent(r, "", "  ")
+	return append(text, '\n'), err
 }
 
 func (r *Report) addVerdicts(run *history.Run, result *audit.Result) {

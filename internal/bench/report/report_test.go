@@ -69,17 +69,19 @@ func TestTheFiguresOfAKnownRun(t *testing.T) {
 	}
 	fault := r.Faults[0]
 	for what, c := range map[string][2]float64{
-		"rate":         {r.ReceiptsPerSecond, 99.9},
-		"p50":          {r.LatencyMs["p50"], 2},
-		"p99":          {r.LatencyMs["p99"], 1010},
-		"max":          {r.LatencyMs["max"], 10_000},
-		"worst window": {r.LatencyMs["worstWindowP99"], 1100},
-		"to the seal":  {r.ToSealMs["p50"], 1000},
-		"longest gap":  {r.LongestGapMs, 1208},
-		"fault's gap":  {fault.GapMs, 1208},
-		"outstanding":  {float64(fault.Outstanding), 150},
-		"recovery":     {*fault.RecoveryMs, 1500},
-		"duplicates":   {float64(r.Noise["duplicate"].Receipts), 1},
+		"rate":           {r.ReceiptsPerSecond, 99.9},
+		"p50":            {r.LatencyMs["p50"], 2},
+		"p99":            {r.LatencyMs["p99"], 1010},
+		"max":            {r.LatencyMs["max"], 10_000},
+		"worst window":   {r.LatencyMs["worstWindowP99"], 1100},
+		"to the seal":    {r.ToSealMs["p50"], 1000},
+		"longest gap":    {r.LongestGapMs, 1208},
+		"fault's gap":    {fault.GapMs, 1208},
+		"outstanding":    {float64(fault.Outstanding), 150},
+		"recovery":       {*fault.RecoveryMs, 1500},
+		"stalled second": {r.Seconds[16].LatencyMs["p50"], 200},
+		"its receipts":   {float64(r.Seconds[16].Arrived), 150},
+		"duplicates":     {float64(r.Noise["duplicate"].Receipts), 1},
 	} {
 		if got, want := c[0], c[1]; got < want || got > want*1.004 {
 			t.Errorf("%s is %v, want %v", what, got, want)

@@ -11,7 +11,7 @@ import (
 
 // Print writes the summary for people.
 func (r *Report) Print(w io.Writer) {
-	for _, section := range []func(io.Writer){r.printTraffic, r.printPhases, r.printFaults, r.printStages, r.printUsage, r.printVerdicts} {
+	for _, section := range []func(io.Writer){r.printTraffic, r.printPhases, r.printFaults, r.printStages, r.printUsage, r.printVerdicts, r.printSearch} {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		section(table)
 		table.Flush()
@@ -62,12 +62,16 @@ func (r *Report) printFaults(w io.Writer) {
 		fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery")
 	}
 	for _, f := range r.Faults {
-		recovery := "never"
-		if f.RecoveryMs != nil {
-			recovery = fmt.Sprintf("%.0f ms", *f.RecoveryMs)
-		}
-		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\n", f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, recovery)
+		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\n", f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, f.Recovery())
 	}
+}
+
+// Recovery puts RecoveryMs in words.
+func (f Fault) Recovery() string {
+	if f.RecoveryMs == nil {
+		return "never"
+	}
+	return fmt.Sprintf("%.0f ms", *f.RecoveryMs)
 }
 
 func (r *Report) printStages(w io.Writer) {
@@ -111,4 +115,17 @@ func (r *Report) printVerdicts(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "The audit found violations:\n  %s\n", strings.Join(r.Violations, "\n  "))
+}
+
+func (r *Report) printSearch(w io.Writer) {
+	if r.Search == nil {
+		return
+	}
+	fmt.Fprintln(w, "\nRate\treceipts/s\tp50\tp99\tp99.9\tworst 10 s\tsent late\tnodes' cores\tbench's")
+	for _, t := range r.Search.Trials {
+		l := t.LatencyMs
+		fmt.Fprintf(w, "  %.0f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f ms\t%.1f\t%.1f\t%s\n",
+			t.Rate, t.ReceiptsPerSecond, l["p50"], l["p99"], l["p999"], l["worstWindowP99"], t.LatenessMs["p99"], t.NodeCores, t.BenchCores, t.Verdict())
+	}
+	fmt.Fprintln(w, r.Search.Conclusion())
 }

@@ -38,6 +38,9 @@ func newTally(run *history.Run, r *Report) *tally {
 	t := &tally{run: run, report: r, phases: make([]Histogram, len(w.Phases)), measured: measuredSpans(w)}
 	t.seconds, t.windows = make([]Histogram, end/second+1), make([]Histogram, end/windowLength+1)
 	r.Counts, r.Noise, r.Faults = newCounts(), map[string]*Counts{}, []Fault{}
+	for range t.seconds {
+		r.Seconds = append(r.Seconds, Second{Counts: newCounts()})
+	}
 	for i := range w.Phases {
 		phase := Phase{Measured: w.Phases[i].Measured(), From: w.Begins(i).Seconds(), To: w.Begins(i + 1).Seconds(), Counts: newCounts()}
 		for _, chain := range run.Genesis.Chains {
@@ -98,6 +101,7 @@ func (t *tally) add(r *history.Request) {
 	phase.add(r)
 	t.phases[index].Add(r.Latency)
 	t.seconds[r.Scheduled/second].Add(r.Latency)
+	t.report.Seconds[r.Scheduled/second].add(r)
 	if phase.Measured {
 		t.report.add(r)
 		t.latency.Add(r.Latency)
@@ -128,6 +132,7 @@ func (t *tally) addReceipt(r *history.Request, phase *Phase) {
 			t.report.Faults[i].Outstanding++
 		}
 	}
+	t.report.Seconds[min(int(r.Done()/second), len(t.seconds)-1)].Arrived++
 	t.endGap(r.Done())
 }
 
@@ -161,6 +166,10 @@ func (t *tally) finish() {
 	}
 	for i := range t.phases {
 		r.Phases[i].LatencyMs = t.phases[i].percentiles()
+	}
+	r.Seconds = r.Seconds[:len(r.Seconds)-1] // The last is not whole.
+	for i := range r.Seconds {
+		r.Seconds[i].LatencyMs = t.seconds[i].percentiles()
 	}
 	for i, felt := range t.faults {
 		r.Faults[i].RecoveryMs = t.recovery(felt.from)

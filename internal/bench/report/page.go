@@ -1,0 +1,106 @@
+package report
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+)
+
+//go:embed page.html
+var pageTemplate string
+
+// HTML returns the report as one page, which needs no scripts and no other files.
+func (r *Report) HTML() ([]byte, error) {
+	t, err := template.New("page").Funcs(template.FuncMap{"nth": func(i int) int { return i + 1 }}).Parse(pageTemplate)
+	if err != nil {
+		return nil, err
+	}
+	var summary strings.Builder
+	r.Print(&summary)
+	slowest := 0.001
+	for _, stage := range r.Stages {
+		slowest = max(slowest, stage.P999Ms)
+	}
+	var page bytes.Buffer
+	err = t.Execute(&page, map[string]any{
+		"R": r, "Curve": r.Search.curve(), "Timeline": r.timeline(), "Slowest": slowest, "Summary": strings.TrimSpace(summary.String()),
+	})
+	return page.Bytes(), err
+}
+
+func each[T any](name string, items []T, value func(T) float64) series {
+	s := series{name: name}
+	for _, item := range items {
+		s.ys = append(s.ys, value(item))
+	}
+	return s
+}
+
+func (s *Search) curve() *chart {
+	if s == nil {
+		return nil
+	}
+	latency := func(name, key string) series {
+		return each(name, s.Trials, func(t Trial) float64 { return t.LatencyMs[key] })
+	}
+	rates := each("", s.Trials, func(t Trial) float64 { return t.Rate }).ys
+	c := chart{Title: "Latency against load, in ms", XUnit: "requests a second", Dots: true}
+	return new(c.draw(linear(1.03*slices.Max(rates), 10), rates, s.P99Ms, latency("p50", "p50"), latency("p99", "p99"), latency("p99 in the worst 10 s", "worstWindowP99")))
+}
+
+func (r *Report) timeline() []chart {
+	end := float64(len(r.Seconds))
+	x, middles := linear(end, 12), make([]float64, len(r.Seconds))
+	for i := range middles {
+		middles[i] = float64(i) + 0.5
+	}
+	var faults []mark
+	for i, f := range r.Faults {
+		until := end
+		if f.For != nil {
+			until = min(end, f.At+*f.For)
+		}
+		faults = append(faults, mark{x.across(f.At), max(0, x.across(until-f.At)), fmt.Sprint(i + 1)})
+	}
+	draw := func(title string, limitMs float64, all ...series) chart {
+		return chart{Title: title, XUnit: "seconds", Faults: faults}.draw(x, middles, limitMs, all...)
+	}
+	charts := []chart{
+		draw("Latency from the scheduled time, in ms", recoveredMs, r.latencies("p50"), r.latencies("p99"), r.latencies("max")),
+		draw("Requests a second", 0,
+			each("receipts", r.Seconds, func(s Second) float64 { return float64(s.Arrived) }),
+			each("offered", r.Seconds, func(s Second) float64 { return float64(s.Offered) })),
+	}
+	if refusals := r.refusals(); len(refusals) > 0 {
+		charts = append(charts, draw("Without a receipt, each second", 0, refusals...))
+	}
+	return charts
+}
+
+func (r *Report) latencies(key string) series {
+	return each(key, r.Seconds, func(s Second) float64 {
+		if s.Offered == 0 {
+			return math.NaN()
+		}
+		return s.LatencyMs[key]
+	})
+}
+
+func (r *Report) refusals() (all []series) {
+	reasons := map[string]uint64{}
+	for _, s := range r.Seconds {
+		maps.Copy(reasons, s.Refused)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
+		all = append(all, each(reason, r.Seconds, func(s Second) float64 { return float64(s.Refused[reason]) }))
+	}
+	if slices.ContainsFunc(r.Seconds, func(s Second) bool { return s.Unanswered > 0 }) {
+		all = append(all, each("unanswered", r.Seconds, func(s Second) float64 { return float64(s.Unanswered) }))
+	}
+	return all
+}
