@@ -3,7 +3,7 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: build demo test lint
+.PHONY: browser build demo test lint
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -13,9 +13,14 @@ demo: build
 
 # The tests against real processes get the machine to themselves. They build the command, which Go's test cache
 # does not see, so they always run.
-test: lint
+test: lint browser
 	go test -race -timeout 30m $$(go list ./... | grep -v /e2e)
 	go test -race -timeout 30m -count=1 ./e2e/...
+
+# The dashboard's test is skipped without Chromium. Where that takes no password, install it.
+browser:
+	@command -v chromium >/dev/null || { [ "$$(id -u)" = 0 ] && apt-get update -qq && apt-get install -qq --no-install-recommends chromium fonts-dejavu-core; } \
+		|| echo "The dashboard will not be tested in a browser; install chromium for that."
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \

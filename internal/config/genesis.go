@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -66,6 +67,12 @@ func (c *Chain) ByteLimit() uint64 { return c.GasLimit / 100 }
 // Ether returns n ether in wei.
 func Ether(n uint64) *uint256.Int {
 	return new(uint256.Int).Mul(uint256.NewInt(n), uint256.NewInt(1e18))
+}
+
+// InEther returns an amount of wei roughly, for showing it.
+func InEther(wei uint256.Int) float64 {
+	ether, _ := new(big.Rat).SetFrac(wei.ToBig(), big.NewInt(1e18)).Float64()
+	return ether
 }
 
 // DefaultGenesis returns the documented defaults, without keys, for a network whose blocks 0 stand at start.

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -24,17 +23,8 @@ import (
 // lag outlasts the way from any promise to its seal.
 const lag = 10 * time.Second
 
-// signSwap signs a leg for each chain with a new key. On a local network every address has funds.
-func (s *story) signSwap() (txs []*types.Transaction) {
-	key, _ := crypto.GenerateKey() // the system's randomness does not fail
-	pool, price := common.HexToAddress("0x5eaf00d"), big.NewInt(params.GWei)
-	for _, chain := range s.chains {
-		id := new(big.Int).SetUint64(chain.ChainID)
-		txs = append(txs, types.MustSignNewTx(key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
-			ChainID: id, To: &pool, Value: big.NewInt(params.Ether), Gas: 180_000, GasTipCap: price, GasFeeCap: price,
-		}))
-	}
-	return txs
+func (s *story) signSwap() []*types.Transaction {
+	return devnet.SignSwap(s.chains[0].ChainID, s.chains[1].ChainID)
 }
 
 // swap gets a verified promise for a new swap. Like a wallet, it asks again if the network is not ready.

@@ -92,6 +92,12 @@ func InjectAt(ctx context.Context, dir string, f Fault, d time.Duration, applied
 	return receive()
 }
 
+// Runs reports whether a process owns a network in dir, and so can be asked for faults.
+func Runs(dir string) bool {
+	conn, err := dialControl(dir)
+	return err == nil && conn.Close() == nil
+}
+
 func dialControl(dir string) (*net.UnixConn, error) {
 	handle, err := os.Open(dir)
 	if err != nil {

@@ -12,8 +12,6 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/limit"
@@ -41,14 +39,7 @@ func (l httpLog) Handle(ctx context.Context, r slog.Record) error {
 }
 
 func (n *Node) routeOperations(registry *prometheus.Registry) {
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_ready", Help: "1 if the node has caught up."}, func() float64 {
-		if n.status(context.Background())["ready"] == true {
-			return 1
-		}
-		return 0
-	})
-	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	n.routeMetrics(registry)
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.Mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if n.status(r.Context())["ready"] != true {

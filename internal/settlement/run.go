@@ -61,6 +61,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))
 	follower.ServeFeed(n.Mux)
 	follower.Measure(n.Metrics)
+	n.Gauge("keelhaul_settlement_leader", "1 if this member leads.", nil, node.OneIf(log.Leading))
+	n.Gauge("keelhaul_settlement_backlog_blocks", "Blocks that are cut, and that this member has yet to store and judge.", nil,
+		func() float64 { return max(0, float64(member.height)-float64(follower.Head().Height)) })
 	offerTransfers(n, follower)
 	return follower.Beside(ctx, n, gate{member, follower}, keeper.run)
 }

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/monitor"
+)
+
+type statusCmd struct {
+	Config string        `xor:"network" required:"" type:"path" placeholder:"DIR" help:"The configuration directory. No key is needed."`
+	Dir    string        `xor:"network" required:"" type:"path" placeholder:"D" help:"Or the directory of a local network."`
+	Wait   time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, for there to be no problem."`
+	JSON   bool          `help:"Print JSON."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	network, err := config.Load(cmp.Or(c.Config, devnet.ConfigDir(c.Dir)))
+	if err != nil {
+		return err
+	}
+	m, deadline := monitor.New(network, 2*time.Second), time.Now().Add(c.Wait)
+	overview := m.Look(ctx)
+	// A rate takes two looks.
+	for overview.Traffic == nil || len(overview.Problems) > 0 && time.Now().Before(deadline) {
+		time.Sleep(time.Second / 2)
+		if overview = m.Look(ctx); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if c.JSON {
+		err = printJSON(overview)
+	} else {
+		err = overview.Print(os.Stdout)
+	}
+	if err == nil && len(overview.Problems) > 0 {
+		err = errors.New("the network has problems; docs/operating.md says what to do about each")
+	}
+	return err
+}
+
+// targetsCmd prints the file that Prometheus' file_sd_configs reads.
+type targetsCmd struct {
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory."`
+}
+
+func (c *targetsCmd) Run() error {
+	network, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	var groups []map[string]any
+	for _, node := range network.Nodes {
+		labels := map[string]string{"node": node.Name, "role": string(node.Role)}
+		if node.HTTPS {
+			labels["__scheme__"] = "https"
+		}
+		groups = append(groups, map[string]any{"targets": []string{node.HTTP}, "labels": labels})
+	}
+	return printJSON(groups)
+}
+
+func printJSON(v any) error {
+	out := json.NewEncoder(os.Stdout)
+	out.SetIndent("", "  ")
+	return out.Encode(v)
+}

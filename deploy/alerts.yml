@@ -1,0 +1,151 @@
+# Each alert has a runbook in docs/operating.md. The rules expect the job and the labels that prometheus.yml gives.
+groups:
+  - name: keelhaul
+    rules:
+      - alert: KeelhaulNoLeader
+        expr: absent(keelhaul_sequencer_leader == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No sequencer leads, so no promises are made."
+          runbook: docs/operating.md#noleader
+
+      - alert: KeelhaulSettlementStalled
+        expr: absent(delta(keelhaul_settlement_block{role="settlement"}[20s]) > 0)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Settlement cuts no blocks, so nothing is final or paid, and promising stops."
+          runbook: docs/operating.md#settlementstalled
+
+      - alert: KeelhaulChainRefusing
+        expr: |
+          max by (chain) (keelhaul_sequencer_chain_accepting + keelhaul_sequencer_chain_paused) == 0
+          and on () keelhaul_sequencer_leader == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.chain }} gets no promises, and is not paused."
+          runbook: docs/operating.md#chainrefusing
+
+      - alert: KeelhaulDebt
+        expr: max(keelhaul_debt_ether) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Penalties of {{ $value }} ether are owed and cannot be paid."
+          runbook: docs/operating.md#debt
+
+      - alert: KeelhaulBondSlashed
+        expr: max(keelhaul_burned_ether) > min_over_time(max(keelhaul_burned_ether)[1h:5s])
+        labels: {severity: critical}
+        annotations:
+          summary: "Two receipts contradict each other, and the bond has been slashed."
+          runbook: docs/operating.md#bondslashed
+
+      - alert: KeelhaulNoSpareReplica
+        expr: |
+          sum by (role) (keelhaul_ready{role=~"sequencer|settlement"})
+          <= ceil(count by (role) (up{job="keelhaul"}) / 2)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The loss of one more {{ $labels.role }} node would stop the network."
+          runbook: docs/operating.md#nosparereplica
+
+      - alert: KeelhaulPromisesBroken
+        expr: max(keelhaul_promises_broken) - min_over_time(max(keelhaul_promises_broken)[5m:5s]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} promises were broken in five minutes."
+          runbook: docs/operating.md#promisesbroken
+
+      - alert: KeelhaulNodeDown
+        expr: up{job="keelhaul"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not answer."
+          runbook: docs/operating.md#nodedown
+
+      - alert: KeelhaulNodeNotReady
+        expr: keelhaul_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} runs, and has not caught up."
+          runbook: docs/operating.md#nodenotready
+
+      - alert: KeelhaulLeaderFlapping
+        expr: max(increase(keelhaul_sequencer_leader_changes_total[10m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader keeps changing."
+          runbook: docs/operating.md#leaderflapping
+
+      - alert: KeelhaulSignerUnknown
+        expr: keelhaul_sequencer_signer_unknown == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot lead, because its signing key is not registered."
+          runbook: docs/operating.md#signerunknown
+
+      - alert: KeelhaulChainPaused
+        expr: max by (chain) (keelhaul_sequencer_chain_paused) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.chain }} has been paused for half an hour."
+          runbook: docs/operating.md#chainpaused
+
+      - alert: KeelhaulFinalityBehind
+        expr: keelhaul_chain_sealed_block - keelhaul_chain_final_block > 3
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value }} sealed blocks that are not final."
+          runbook: docs/operating.md#finalitybehind
+
+      - alert: KeelhaulOracleBehind
+        expr: scalar(max(keelhaul_settlement_block)) - keelhaul_settlement_block > 15
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value }} settlement blocks behind."
+          runbook: docs/operating.md#oraclebehind
+
+      - alert: KeelhaulCollateralLow
+        expr: |
+          max(keelhaul_sequencer_reserved_ether) > 0.3 * max(keelhaul_sequencer_escrow_ether)
+          or sum(rate(keelhaul_gateway_requests_total{outcome="collateral_exhausted"}[1m])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Open promises reserve so much of the escrow that new ones may be refused."
+          runbook: docs/operating.md#collaterallow
+
+      - alert: KeelhaulSlowReceipts
+        expr: histogram_quantile(0.99, sum by (le) (rate(keelhaul_gateway_forward_seconds_bucket[1m]))) > 0.015
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 from gateway to leader and back is {{ $value | humanizeDuration }}."
+          runbook: docs/operating.md#slowreceipts
+
+      - alert: KeelhaulOverloaded
+        expr: |
+          sum by (node) (rate(keelhaul_gateway_requests_total{outcome=~"overloaded|unavailable|outcome_unknown"}[1m]))
+          / sum by (node) (rate(keelhaul_gateway_requests_total[1m])) > 0.01
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot serve {{ $value | humanizePercentage }} of its requests."
+          runbook: docs/operating.md#overloaded
+
+      - alert: KeelhaulDiskLow
+        expr: keelhaul_disk_free_bytes < 8 * 2^30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value | humanize1024 }}B of disk left."
+          runbook: docs/operating.md#disklow

@@ -1,0 +1,116 @@
+// Uses the dashboard of a fresh local network as a person would. Arguments: chromium, the gateway, patience in ms.
+
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+
+const [executablePath, gateway, patience] = process.argv.slice(2);
+const browser = await chromium.launch({ executablePath });
+const page = await browser.newPage();
+page.setDefaultTimeout(Number(patience));
+
+const mishaps = [];
+page.on("pageerror", (error) => mishaps.push(error.stack));
+page.on("console", (message) => message.type() === "error" && mishaps.push(message.text()));
+page.on("request", (request) => request.url().startsWith(`${gateway}/`) || mishaps.push(`it loads ${request.url()}`));
+
+const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor({ state: "attached" });
+const text = (selector) => page.locator(selector).innerText();
+const isSound = () => shows("#health.good", "All 16 nodes are ready");
+
+// send presses a button until a promise is made. A slow machine may be refused, as any client may.
+async function send(button) {
+  for (;;) {
+    await isSound();
+    const answered = page.waitForResponse((response) => response.request().postData()?.includes('"keelhaul_promise"'));
+    await page.click(button);
+    const answer = await (await answered).json();
+    if (answer.result) return answer.result;
+    assert.match(answer.error.data.reason, /chain_lagging|unavailable/);
+    await page.waitForTimeout(1000);
+  }
+}
+
+const follows = (receipt) => shows("#trace b", new RegExp(`^Promise ${Number(receipt.promise.sequence)}$`));
+
+async function lookUp(query) {
+  await page.fill("#lookup input", query);
+  await page.click("#lookup button");
+}
+
+async function aBundleIsKept() {
+  const receipt = await send("#send");
+  await follows(receipt);
+  await shows("#trace .good", "Honored");
+  assert.match(await text("#trace"), /Ferrow leg\s.*landed, and final\.\s+Quay leg\s.*landed, and final/);
+  await shows("#honored strong", /^1$/);
+  await shows("[data-chain=quay] .final title", `Block ${Number(receipt.promise.legs[1].blockNumber)}: 1 leg, 0.009% full`);
+  for (const chart of ["#rate", "#latency"]) assert.match(await page.getAttribute(`${chart} path.good`, "d"), /^M[\d.]+ [\d.]+/);
+  return receipt;
+}
+
+async function lookupsFindIt(receipt) {
+  await lookUp(`0x${"12".repeat(32)}`);
+  await shows("#trace .bad", "paste the receipt");
+  await lookUp(receipt.promise.requestId);
+  await follows(receipt);
+  await lookUp(JSON.stringify({ ...receipt, promise: { ...receipt.promise, penalty: "0xffff" } }));
+  await shows("#trace .bad", "invalid_receipt");
+  await lookUp(JSON.stringify({ result: receipt }));
+  await shows("#trace .good", "Honored");
+}
+
+async function aWalletsTransactionIsFound() {
+  const [raw] = await (await page.request.post(`${gateway}/dashboard/controls/swap/quay`)).json();
+  const data = { jsonrpc: "2.0", id: 1, method: "eth_sendRawTransaction", params: [raw] };
+  const post = async () => (await (await page.request.post(`${gateway}/chain/ferrow`, { data })).json()).result;
+  let hash;
+  while (!(hash = await post())) await isSound();
+  await lookUp(hash);
+  await shows("#trace li", new RegExp(`Ferrow leg${hash.slice(0, 10)}.*landed`));
+}
+
+async function theLeaderDies() {
+  await isSound();
+  const leader = await text("#leader strong");
+  await page.click("#kill");
+  await shows("#events li", `${leader} is down`);
+  await shows("#events li", /leads, in epoch/);
+  await shows("#rate line.election");
+  await shows("#events li", `${leader} is ready`);
+  await shows(`[data-node=${leader}]`, "standby");
+}
+
+async function aLagIsPaidFor() {
+  await follows(await send("#lag"));
+  await shows("[data-chain=quay]", "refusing");
+  await page.request.post(gateway, { data: { jsonrpc: "2.0", id: 1, method: "keelhaul_promise", params: [{}] } });
+  await shows("#refusals .key", "malformed");
+  await shows("#trace .bad", /Broken.*has been paid 0.0036 ether/);
+  assert.match(await text("#trace"), /Ferrow leg\s.*landed, and final\.\s+Quay leg\s.*missed/);
+  await shows("#broken", "0.0036 ether paid");
+  await shows("#collateral div", "Paid out0.0036");
+  await isSound();
+}
+
+async function silenceIsShown() {
+  await page.route("**/overview", (route) => route.abort());
+  await shows("body.stale #health.bad", "This gateway does not answer");
+  await page.unroute("**/overview");
+  await isSound();
+}
+
+try {
+  await page.goto(`${gateway}/dashboard`);
+  await shows("#receipts strong", /^0$/);
+  await lookupsFindIt(await aBundleIsKept());
+  await aWalletsTransactionIsFound();
+  await theLeaderDies();
+  await aLagIsPaidFor();
+  assert.deepEqual(mishaps, []);
+  await silenceIsShown();
+} catch (error) {
+  console.error(mishaps, await text("body"));
+  throw error;
+} finally {
+  await browser.close();
+}

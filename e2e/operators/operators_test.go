@@ -1,0 +1,154 @@
+// Package operators tests what an operator looks at: the dashboard, keelhaul status, and the files in deploy.
+package operators
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/monitor"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func run(t *testing.T, name string, args ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), name, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %v: %v\n%s", name, args, err, output)
+	}
+	return string(output)
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	check(t, err)
+	return string(text)
+}
+
+func TestDashboardInABrowser(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if _, noNpm := exec.LookPath("npm"); err != nil || noNpm != nil {
+		t.Skip("install chromium, Node.js and npm to test the dashboard in a browser")
+	}
+	run(t, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
+	network := harness.Start(t, devnet.Options{})
+	run(t, "node", "dashboard.js", chromium, network.Gateway(0), fmt.Sprint(harness.Patience.Milliseconds()))
+}
+
+func TestStatusAndMetrics(t *testing.T) {
+	network := harness.Start(t, devnet.Options{})
+	testDeployedMetricsExist(t, network)
+	if text := run(t, harness.Binary, "status", "--dir", network.Dir, "--wait", harness.Patience.String()); !strings.Contains(text, "All 16 nodes are ready") {
+		t.Fatalf("a sound network's status:\n%s", text)
+	}
+
+	killed, _, err := network.Inject(t.Context(), devnet.Fault{Do: "kill", Target: "leader"})
+	check(t, err)
+	_, _, err = network.Inject(t.Context(), devnet.Fault{Do: "pause", Target: "quay"})
+	check(t, err)
+	var o monitor.Overview
+	harness.Eventually(t, "status names both faults, and fails", func() error {
+		text, failure := exec.Command(harness.Binary, "status", "--config", network.Config.Dir, "--json").Output()
+		check(t, json.Unmarshal(text, &o))
+		if want := []string{"quay lags, and gets no promises", killed[0] + " is down", "quay is down"}; failure == nil || !slices.Equal(o.Problems, want) {
+			return fmt.Errorf("it found %q, and ended with %v", o.Problems, failure)
+		}
+		return nil
+	})
+
+	metrics := scrape(t, network.Config.Locate(o.Leader).URL())
+	for _, want := range []string{
+		`keelhaul_ready 1`, `keelhaul_sequencer_leader 1`, `keelhaul_sequencer_leader_changes_total [1-9]`,
+		`keelhaul_sequencer_epoch [2-9]`, `keelhaul_sequencer_escrow_ether 1e\+06`,
+		`keelhaul_sequencer_chain_accepting{chain="quay"} 0`, `keelhaul_sequencer_chain_delay_seconds{chain="quay"} [1-9]`,
+	} {
+		if !regexp.MustCompile("(?m)^" + want).MatchString(metrics) {
+			t.Errorf("the new leader's metrics lack %s", want)
+		}
+	}
+}
+
+func scrape(t *testing.T, url string) string {
+	t.Helper()
+	response, err := http.Get(url + "/metrics")
+	check(t, err)
+	text, err := io.ReadAll(response.Body)
+	check(t, errors.Join(err, response.Body.Close()))
+	return string(text)
+}
+
+// testDeployedMetricsExist scrapes the targets that Prometheus would, and looks for every metric that the alerts,
+// Grafana and the runbooks name, with every label value that they select.
+func testDeployedMetricsExist(t *testing.T, network *harness.Network) {
+	var groups []struct {
+		Targets []string
+		Labels  struct{ Role config.Role }
+	}
+	check(t, json.Unmarshal([]byte(run(t, harness.Binary, "targets", "--config", network.Config.Dir)), &groups))
+	var series []string
+	for _, group := range groups {
+		for line := range strings.Lines(scrape(t, "http://"+group.Targets[0])) {
+			series = append(series, fmt.Sprintf(`%s job="keelhaul" role=%q`, strings.Replace(line, "{", " ", 1), group.Labels.Role))
+		}
+	}
+	selectors, matchers := regexp.MustCompile(`\b((?:keelhaul|process)_[a-z0-9_]+)\b(\{[^}]*\})?`), regexp.MustCompile(`(\w+)(?:=~|!=|=)"([^"]*)"`)
+	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana.json", "../../docs/operating.md"} {
+		named := selectors.FindAllStringSubmatch(strings.ReplaceAll(read(t, path), `\"`, `"`), -1)
+		if len(named) == 0 {
+			t.Errorf("%s names no metric", path)
+		}
+		for _, selector := range named {
+			labels := []string{""}
+			for _, matcher := range matchers.FindAllStringSubmatch(selector[2], -1) {
+				for value := range strings.SplitSeq(matcher[2], "|") {
+					labels = append(labels, fmt.Sprintf("%s=%q", matcher[1], value))
+				}
+			}
+			for _, label := range labels {
+				if !slices.ContainsFunc(series, func(s string) bool { return strings.HasPrefix(s, selector[1]+" ") && strings.Contains(s, label) }) {
+					t.Errorf("%s names %s %s, which no node has", path, selector[1], label)
+				}
+			}
+		}
+	}
+}
+
+func TestEveryAlertHasARunbook(t *testing.T) {
+	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/operating.md")
+	alerts := regexp.MustCompile(`alert: Keelhaul(\w+)`).FindAllStringSubmatch(rules, -1)
+	if runbooks := strings.Count(guide, "\n### "); runbooks != len(alerts) {
+		t.Errorf("there are %d alerts and %d runbooks", len(alerts), runbooks)
+	}
+	for _, alert := range alerts {
+		if name := alert[1]; !strings.Contains(guide, "\n### "+name+"\n") || !strings.Contains(rules, "operating.md#"+strings.ToLower(name)+"\n") {
+			t.Errorf("%s has no runbook, or does not link to it", name)
+		}
+	}
+}
+
+func TestPrometheusTakesTheRules(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("install Prometheus, for promtool, to check the syntax of the alerts")
+	}
+	run(t, "promtool", "check", "config", "../../deploy/prometheus.yml")
+}

@@ -1,0 +1,79 @@
+package monitor
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+)
+
+// Print writes the overview for a terminal, with the problems last, where the eye is.
+func (o *Overview) Print(w io.Writer) error {
+	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(out, "NODE\tSTATE\tPROGRESS")
+	for _, n := range o.Nodes {
+		state := string(n.State)
+		if n.Leader {
+			state += ", leads"
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\n", n.Name, state, n.Detail)
+	}
+	fmt.Fprintln(out, "\nCHAIN\tSTATE\tLAG\tSEALED\tFINAL\tLAST BLOCK")
+	for _, c := range o.Chains {
+		c.print(out)
+	}
+	fmt.Fprintln(out)
+	o.printTotals(out)
+	fmt.Fprintln(out)
+	if len(o.Problems) == 0 {
+		fmt.Fprintf(out, "All %d nodes are ready, and every chain gets promises.\n", len(o.Nodes))
+	}
+	for _, problem := range o.Problems {
+		fmt.Fprintln(out, "PROBLEM:", problem)
+	}
+	return out.Flush()
+}
+
+func (c *Chain) print(out io.Writer) {
+	promises, delay, blocks := "refusing", "-", "-\t-\t-"
+	if c.Accepting {
+		promises = "accepting"
+	} else if c.Paused {
+		promises = "paused"
+	}
+	if c.DelayMs != nil {
+		delay = fmt.Sprintf("%d ms", *c.DelayMs)
+	}
+	if i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.Number == c.Sealed }); i >= 0 {
+		blocks = fmt.Sprintf("%d\t%d\t%.0f%% full, %d legs", c.Sealed, c.Final, 100*c.Blocks[i].Full, c.Blocks[i].Legs)
+	}
+	fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", c.Name, promises, delay, blocks)
+}
+
+func (o *Overview) printTotals(out io.Writer) {
+	if o.Leader != "" {
+		fmt.Fprintf(out, "Leader\t%s, in epoch %d, with %d promises outstanding\n", o.Leader, o.Epoch, o.Outstanding)
+	}
+	if t := o.Traffic; t != nil {
+		fmt.Fprintf(out, "Receipts\t%.0f a second", t.ReceiptsPerSecond)
+		if t.P99Ms != nil {
+			fmt.Fprintf(out, "; from gateway to leader and back, p50 %.1f ms and p99 %.1f ms", *t.P50Ms, *t.P99Ms)
+		}
+		fmt.Fprintln(out)
+		for _, reason := range slices.Sorted(maps.Keys(t.RefusedPerSecond)) {
+			fmt.Fprintf(out, "Refused\t%.0f a second as %s\n", t.RefusedPerSecond[reason], reason)
+		}
+	}
+	if g := o.Game; g != nil {
+		e := g.Ether
+		fmt.Fprintf(out, "Verdicts\t%d honored, %d broken and %d pending, at settlement block %d\n", g.Honored, g.Broken, g.Pending, g.SettlementBlock)
+		fmt.Fprintf(out, "Ether\t%s in escrow, %s of it reserved; %s in the bond; %s paid out\n", ether(e.Escrow), ether(e.Reserved), ether(e.Bond), ether(e.Paid))
+	}
+}
+
+func ether(amount float64) string {
+	rounded, _ := strconv.ParseFloat(fmt.Sprintf("%.4f", amount), 64)
+	return strconv.FormatFloat(rounded, 'f', -1, 64)
+}

@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/node"
+)
+
+// noteEpoch counts the leaders that commit an entry, except those that this replica meets while it catches up.
+// The rest of this file runs only when someone asks for /status or /metrics.
+func (s *Sequencer) noteEpoch(epoch uint64) {
+	if epoch != s.appliedEpoch && s.appliedEpoch != 0 && !s.readyAt.IsZero() {
+		s.leaderChanges++
+	}
+	s.appliedEpoch = epoch
+}
+
+// chainHealth is what one replica knows of one chain.
+type chainHealth struct {
+	Name      string  `json:"name"`
+	DelayMs   *uint64 `json:"delayMs"` // nil until the chain has answered
+	Accepting bool    `json:"accepting"`
+	Paused    bool    `json:"paused"`
+}
+
+func (s *Sequencer) chainHealth(chain int) chainHealth {
+	health := chainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
+	if sighting := s.chains[chain].best(s.now); sighting.Known {
+		health.DelayMs = &sighting.DelayMs
+	}
+	health.Accepting = s.Serving() && s.slot(chain).Accepting
+	return health
+}
+
+func (s *Sequencer) status() (ready bool, extra map[string]any) {
+	chains := make([]chainHealth, len(s.chains))
+	for i := range chains {
+		chains[i] = s.chainHealth(i)
+	}
+	return s.Log.Current(), map[string]any{
+		"leader": s.Serving(), "epoch": s.Log.Term(), "sequence": s.book.NextSequence - 1,
+		"outstanding": s.book.Outstanding(time.Now().UnixMilli()), "chains": chains,
+		"signer": *s.signer, "registered": s.view != nil && !s.unregistered(),
+	}
+}
+
+// measure registers the replica's gauges.
+func (h *nodeHost) measure() {
+	s := h.sequencer
+	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(s.Serving))
+	h.Gauge("keelhaul_sequencer_signer_unknown", "1 if settlement does not list this replica's key, so that it cannot lead.", nil,
+		node.OneIf(s.unregistered))
+	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
+		func() float64 { return float64(s.Log.Term()) })
+	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,
+		func() float64 { return float64(s.book.NextSequence - 1) })
+	h.Gauge("keelhaul_sequencer_outstanding", "Promises whose blocks have not all sealed.", nil,
+		func() float64 { return float64(s.book.Outstanding(time.Now().UnixMilli())) })
+	h.Gauge("keelhaul_sequencer_reserved_ether", "The penalties of all open promises, recorded or not.", nil,
+		func() float64 { return config.InEther(s.book.Reserved()) })
+	h.Gauge("keelhaul_sequencer_escrow_ether", "The escrow that may back promises, reserved or not.", nil,
+		func() float64 { return config.InEther(s.book.Escrow) })
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_leader_changes_total", Help: "New leaders that this replica has seen since it caught up."},
+		h.Reading(func() float64 { return float64(s.leaderChanges) }))
+	for i, c := range s.chains {
+		chain := prometheus.Labels{"chain": c.name}
+		h.Gauge("keelhaul_sequencer_chain_delay_seconds", "The round trip of a leg from the replica that is nearest, or the wait so far.", chain,
+			func() float64 { return float64(s.chains[i].best(s.now).DelayMs) / 1000 })
+		h.Gauge("keelhaul_sequencer_chain_accepting", "1 if this replica leads and makes promises on the chain.", chain,
+			node.OneIf(func() bool { return s.chainHealth(i).Accepting }))
+		h.Gauge("keelhaul_sequencer_chain_paused", "1 if the operator has paused the chain.", chain,
+			node.OneIf(func() bool { return s.book.Paused(i) }))
+	}
+}
