@@ -112,5 +112,5 @@ func (k *keeper) fetch(ctx context.Context, peer string) error {
 	if err != nil && ctx.Err() == nil {
 		k.node.Log.Warn("could not fetch the record; will try again", "member", peer, "error", err)
 	}
-	return nil
+	return k.Sync() // The log cannot give these blocks again after a power cut, and the peer's disk may be the next to go.
 }
