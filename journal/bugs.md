@@ -21,3 +21,4 @@
 | Review of settlement | One slow reader could take all 64 places at the record's feed, and starve the oracles | One bound for all | Each address answers for its readers' memory |
 | failover.json, seed 1 | When a paused leader woke, its successor answered nothing for 1.7 s | The woken replica answered 200 queued heartbeats at once, and raft read and sent it a megabyte of old log for each, on the leader's loop | Heartbeat responses are merged, and catching up from disk is paced at 110 MB/s |
 | `TestTheOperatorsCommands`, with the race detector on two busy cores | **Open.** With no fault, a promise missed its block, and was paid; followers twice lost the leader | Probably starvation: with the detector the test uses 190 s of CPU in under a minute | None yet; the test is unchanged |
+| Ten pauses and isolations of the leader in 30 s | 19 requests were refused with `sender_recovering`, though nothing had missed | A replica that woke reported its second-old acknowledgements as fresh, and so as the best | The age of a replica's last answer counts as delay |

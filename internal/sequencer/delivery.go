@@ -81,7 +81,8 @@ func (c *chainLink) own(now time.Time) protocol.Sighting {
 	if c.last == nil {
 		return protocol.Sighting{}
 	}
-	delay := c.roundTrip
+	// A replica that has stood still has sent no pings, and knows as little as one whose pings went unanswered.
+	delay := max(c.roundTrip, now.Sub(c.answered.sent)-2*beatEvery)
 	if len(c.unanswered) > 0 {
 		delay = max(delay, now.Sub(c.unanswered[0].sent))
 	}
