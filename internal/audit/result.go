@@ -51,6 +51,8 @@ type Result struct {
 	Own, All Verdicts
 	// Misses groups the own broken promises by the second in which they were asked for and the chain that they missed.
 	Misses map[Miss]int
+	// PaidWithin has, for each of those groups, the longest wait in milliseconds from the seal to the payment.
+	PaidWithin map[Miss]uint64
 	// ToPayment has, for each wait in milliseconds from a missed seal to its payment, the number of own promises.
 	ToPayment map[uint64]int
 	// Blocks lists the final blocks that were read, by chain and number.
@@ -81,7 +83,7 @@ type Fill struct {
 }
 
 func newResult() *Result {
-	return &Result{Counts: map[Rule]int{}, Misses: map[Miss]int{}, ToPayment: map[uint64]int{}, Epochs: map[uint64]bool{}}
+	return &Result{Counts: map[Rule]int{}, Misses: map[Miss]int{}, PaidWithin: map[Miss]uint64{}, ToPayment: map[uint64]int{}, Epochs: map[uint64]bool{}}
 }
 
 func (r *Result) violate(rule Rule, format string, args ...any) {

@@ -62,13 +62,16 @@ func (a *auditor) checkPayment(r *history.Request, broken *history.Broken, heigh
 }
 
 func (a *auditor) noteMiss(r *history.Request, missedLegs []uint64, height uint64) {
-	firstSeal := ^history.Time(0)
+	block, longest := a.record.summary(height), uint64(0)
 	for _, i := range missedLegs {
 		leg := &r.Legs[i]
-		firstSeal = min(firstSeal, a.Seal(leg))
-		a.Misses[Miss{int(leg.Chain), int(r.Scheduled.Duration() / time.Second)}]++
+		miss := Miss{int(leg.Chain), int(r.Scheduled.Duration() / time.Second)}
+		if a.Misses[miss]++; block != nil {
+			waitMs := uint64(a.At(block.timeMs).Since(a.Seal(leg)).Duration().Milliseconds())
+			longest, a.PaidWithin[miss] = max(longest, waitMs), max(a.PaidWithin[miss], waitMs)
+		}
 	}
-	if block := a.record.summary(height); block != nil {
-		a.ToPayment[uint64(a.At(block.timeMs).Since(firstSeal).Duration().Milliseconds())]++
+	if block != nil {
+		a.ToPayment[longest]++
 	}
 }

@@ -77,10 +77,11 @@ type Others struct {
 
 // Misses counts the legs that missed on one chain, of promises that were asked for in a stretch of seconds.
 type Misses struct {
-	Chain string `json:"chain"`
-	From  int    `json:"from"`
-	To    int    `json:"to"`
-	Legs  int    `json:"legs"`
+	Chain        string `json:"chain"`
+	From         int    `json:"from"`
+	To           int    `json:"to"`
+	Legs         int    `json:"legs"`
+	PaidWithinMs uint64 `json:"paidWithinMs"` // of their seals
 }
 
 // A Phase covers the valid requests that were scheduled in it.
@@ -156,6 +157,7 @@ func (r *Report) addVerdicts(run *history.Run, result *audit.Result) {
 		}
 		stretch := &r.Misses[len(r.Misses)-1]
 		stretch.To, stretch.Legs = miss.Second+1, stretch.Legs+result.Misses[miss]
+		stretch.PaidWithinMs = max(stretch.PaidWithinMs, result.PaidWithin[miss])
 	}
 }
 
