@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	shell "github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -70,7 +71,7 @@ func (f *follower) add(b *record.Block) {
 	}
 }
 
-// pull takes what some member has beyond the head.
+// pull takes what some member has beyond the head. A member then syncs, as its keeper does.
 func (f *follower) pull() {
 	if f.pulling {
 		return
@@ -85,6 +86,9 @@ func (f *follower) pull() {
 		f.pulling = false
 		for _, b := range blocks {
 			f.add(b.Block)
+		}
+		if f.owner.Role == config.Settlement {
+			f.store.synced = len(f.store.blocks)
 		}
 	})
 }

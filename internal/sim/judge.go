@@ -74,7 +74,8 @@ type logPoint struct {
 	replog.Point
 }
 
-// An override gives up the end of the log, so it starts a new count.
+// An override gives up the end of the log, and may put a deposed leader's in its place. So what replicas apply in
+// its terms is compared apart from what they applied before.
 type logIndex struct {
 	role       config.Role
 	overridden bool
@@ -140,7 +141,7 @@ func (j *judge) applied(r *replica) {
 	}
 	r.judged = p
 	j.durable(r, "applies")
-	if key := (logIndex{r.Role, p.Term > 1<<30, p.Index}); !agree(j.terms, key, p.Term) {
+	if key := (logIndex{r.Role, r.log.Term() > 1<<30, p.Index}); !agree(j.terms, key, p.Term) {
 		j.violate(OneLog, "%s applies entry %v, where another replica had term %d", r.Name, p, j.terms[key])
 	}
 }

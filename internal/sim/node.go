@@ -40,6 +40,7 @@ type node struct {
 	down, paused int
 	held         []event // during a pause
 	dirty        bool    // a Flush is due
+	tickedAt     millis
 
 	skew     millis
 	slowness millis   // added to all work on the disk
@@ -106,9 +107,9 @@ func (n *node) step() {
 	if !n.running() {
 		return
 	}
-	if turn%tickEvery == 0 {
+	if since := n.now - n.tickedAt; n.dirty && since >= tickEvery || since.duration() >= shell.Rest(n.Role) {
 		n.actor.Tick(n.clock())
-		n.dirty, n.harmed = true, n.harmed && !n.program.ready()
+		n.tickedAt, n.dirty, n.harmed = n.now, true, n.harmed && !n.program.ready()
 	}
 	if held := n.held; len(held) > 0 {
 		n.held = nil

@@ -62,6 +62,7 @@ func (r *replica) open(election time.Duration, machine replog.Machine) {
 		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10),
 	}
 	r.log = must(replog.New(r.clock(), c, replog.Stored{Ballot: d.ballot, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
+	r.judged = d.at
 }
 
 // witnessed shows the judge every entry that a machine is given.

@@ -1,0 +1,59 @@
+# The seeded simulation, and what it found
+
+**Problem.** The failures that matter need several things to go wrong within milliseconds of each other. Real
+processes reach a few such moments in a minute, and never the same one twice.
+
+**Choice.** `internal/sim` drives the real cores in one goroutine, a millisecond at a time. Its package comment gives the
+three scripts and the bounds of each, and `judge.go` the rules. A seed takes about 0.11 s of one core, and 1 s under `-race`.
+
+    go test ./internal/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000   # a range, on all cores
+    go test ./internal/sim -run Seeds -v -first 42 -seeds 1                  # one seed's story
+
+- It has its own judge. `audit` sees only what clients see, and allows for strangers and for real clocks. The
+  simulation sees every disk, and can be exact.
+- Transactions are signed once and shared by all seeds, and a storm draws from a random part of the faults, so that
+  rare combinations are common in some seeds.
+- A seed replays exactly on the same code. Any change to what nodes send moves the small draws, so an old seed keeps
+  much of its story, but may no longer hit its bug. `TestRegressions` is cheap insurance; the wide runs are the test.
+- It does not run the I/O: the mesh, `disk`, each `run.go`, the chain's and the follower's stores, and settlement's
+  keeper have stand-ins. Nor does it reach the sizes at which frames, entries or caches are full.
+
+## Planted bugs
+
+They are planted from the test's side, in the wiring between a replica and its simulated host.
+
+| bug | caught by | first seed |
+| --- | --- | --- |
+| signing before the fsync | an entry applied while on no majority of disks; later, sequencers that stay down for a lost promise | 0; 95 |
+| voting from a suspect disk | two different entries applied at one index | 7 |
+| a successor that forgets the last batch | books that differ; one sequence number promised twice | 2 |
+
+## Bugs found
+
+1. **A chain missed every leg, for ever** (seed 1141). Its pulls had backed off to 800 ms during an outage, and then its
+   source restarted without a hangup. Under light load each leg was sealed out before that wait ended, which reset the
+   wait but not the backoff. *Fix:* the backoff ends when nothing is owed.
+2. **An outage too short for an election cost a longer gap than one that caused it** (seeds 39 and 1340: 511 and
+   674 ms). The gateway noticed a lost frame only after 500 ms. *Fix:* Standings are numbered, and a gap in them starts
+   a session at once. The timer starts at 200 ms, or four round trips, and grows fourfold.
+3. **A leader that came back just too late cost two timeouts** (seeds 3080 and 3221: 512 and 514 ms). A candidate's
+   term deposed it just after the others had heard it again, and Raft tells nobody that a leader has stepped down.
+   *Fix:* every envelope says whether its sender leads, and followers take a no as they take a hangup.
+4. **After an override, an entry was committed on one disk of five, and the cluster never recovered** (seed 6577). A fetched
+   checkpoint replaces the stored one before raft takes it. The override came in between, so the new leader handed out a
+   checkpoint of the history that it had given up, and followers acknowledged it as the leader's log. *Fix:* a fetch
+   answers only the invitation that began it, and a replica whose fetch raft did not take saves its own checkpoint
+   before it campaigns.
+5. **Settlement lost final blocks, and stopped for good** (seed 6505). A member that installed a peer's checkpoint
+   fetched the blocks below it, but did not sync them. The other disks were then lost, and its power failed. *Fix:* the
+   keeper syncs what it fetches. Unrelated changes moved this seed off the bug, so its story was played with 600 other
+   streams of small draws: 2 failed before the fix, and none after.
+
+## Mistakes in the tests
+
+- A slow disk counted as healed while a write that it had delayed was still under way, so the next "single" fault was a
+  second one (seeds 3495, 4868, 5598). The fault now ends with that write.
+- After an override, a deposed leader's entries may rightly take the place of lost ones (seed 3376). Logs are now
+  compared by the era in which an entry is applied, not that in which it was written.
+- The forwarder's own test reached `unavailable` only by luck, 22 times in 300,000 requests, and not at all after fix 2.
+  Each of its seeds now ends with an outage long enough for it.
