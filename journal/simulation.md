@@ -20,13 +20,14 @@ three scripts and the bounds of each, and `judge.go` the rules. A seed takes abo
 
 ## Planted bugs
 
-They are planted from the test's side, in the wiring between a replica and its simulated host.
+They are planted from the test's side, in the wiring between a replica and its simulated host. Each was caught within
+the first hundred seeds.
 
-| bug | caught by | first seed |
-| --- | --- | --- |
-| signing before the fsync | an entry applied while on no majority of disks; later, sequencers that stay down for a lost promise | 0; 95 |
-| voting from a suspect disk | two different entries applied at one index | 7 |
-| a successor that forgets the last batch | books that differ; one sequence number promised twice | 2 |
+| bug | caught by |
+| --- | --- |
+| signing before the fsync | an entry applied while on no majority of disks; later, sequencers that stay down for a lost promise |
+| voting from a suspect disk | two different entries applied at one index |
+| a successor that forgets the last batch | books that differ; one sequence number promised twice |
 
 ## Bugs found
 
