@@ -43,6 +43,8 @@ type Table struct {
 	shards    []shard
 	digest    *uint256.Int // nil until someone asks for it
 	snapshots []*Snapshot
+	warm      []probe
+	warmed    uint64 // so that Warm's loads are not optimised away
 }
 
 // A shard is an open-addressed index. A slot has 32 bits of the address's hash, then the row's number plus one.
@@ -64,6 +66,36 @@ func (t *Table) Get(address common.Address) Account {
 		return t.row(uint32(*slot) - 1).account()
 	}
 	return Account{Balance: t.initial}
+}
+
+// Warm brings the addresses' rows into the processor's cache. Each loop's loads are independent, so they overlap.
+func (t *Table) Warm(addresses []common.Address) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.warm = t.warm[:0]
+	for i := 0; i < len(addresses) && t.shards != nil; i++ {
+		hash := maphash.Bytes(t.seed, addresses[i][:])
+		if slots := t.shards[hash%shardCount].slots; len(slots) > 0 {
+			t.warm = append(t.warm, probe{slots, hash >> 32})
+		}
+	}
+	for _, p := range t.warm {
+		t.warmed += p.slots[p.tag&uint64(len(p.slots)-1)]
+	}
+	for _, p := range t.warm {
+		for i := p.tag; p.slots[i&uint64(len(p.slots)-1)] != 0; i++ {
+			if slot := p.slots[i&uint64(len(p.slots)-1)]; slot>>32 == p.tag {
+				r := t.row(uint32(slot) - 1)
+				t.warmed += uint64(r.address[0]) + r.high // It may span two lines.
+				break
+			}
+		}
+	}
+}
+
+type probe struct {
+	slots []uint64
+	tag   uint64
 }
 
 // Transfer spends from's next nonce and debit, which the caller has checked, and credits value. The rest of the

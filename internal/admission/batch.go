@@ -79,6 +79,9 @@ func (b *Book) doChores(steps int) {
 func (b *Book) closeLegs(steps int) {
 	for _, c := range b.chains {
 		for ; steps > 0 && c.closing(); steps-- {
+			if block := c.blocks[0]; block.Closed%warmGroup == 0 {
+				b.warmLegs(c, block.legs[block.Closed:min(len(block.legs), int(block.Closed)+warmGroup)])
+			}
 			l := c.closeLeg()
 			if l.batch == nil {
 				continue

@@ -48,8 +48,9 @@ type Book struct {
 	swept    int      // the batches before this one have all their penalties released
 	requests map[requestKey]uint64
 
-	request protocol.Request // scratch
-	plan    plan
+	group  [warmGroup]protocol.Request // this and the rest are scratch
+	warmer warmer
+	plan   plan
 }
 
 type totals struct {
@@ -118,10 +119,18 @@ func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []De
 	decisions = make([]Decision, 0, len(frame)/400+1)
 	batch := &Batch{Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, statements: b.plan.statements[:0]}
 	for in := (wire.Reader{Rest: frame}); in.More(); {
-		if protocol.ReadRequest(&in, &b.request); in.Err != nil {
+		group := b.group[:0]
+		for in.More() && len(group) < warmGroup {
+			if protocol.ReadRequest(&in, &b.group[len(group)]); in.Err == nil {
+				group = b.group[:len(group)+1]
+			}
+		}
+		b.warmRequests(group)
+		for i := range group {
+			decisions, legs = append(decisions, b.decide(e, &group[i], batch)), legs+len(group[i].Txs)
+		}
+		if in.Err != nil {
 			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
-		} else {
-			decisions, legs = append(decisions, b.decide(e, &b.request, batch)), legs+len(b.request.Txs)
 		}
 	}
 	if batch.Count() > 0 { // It will be kept for a minute, so it gets a buffer of just its size.

@@ -16,14 +16,17 @@ type checkpoints struct {
 	borrowed bool
 }
 
-// planCheckpoint draws the next interval, so that replicas do not all write theirs at once.
+// planCheckpoint draws the next interval, so that replicas do not all write theirs at once. A restart has to apply
+// the log since the checkpoint, so checkpoints come as often as they can without costing more than half as many
+// bytes as the log.
 func (r *Replica) planCheckpoint() {
-	r.grown, r.due = 0, r.CheckpointBytes-r.random.Int64N(r.CheckpointBytes*2/5+1)
+	longest := min(max(2*r.size, r.CheckpointBytes/4), r.CheckpointBytes)
+	r.due = longest - r.random.Int64N(longest/4+1)
 }
 
 // The last part of the log before a checkpoint is kept, for followers that are only a little behind.
 func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
-	if r.grown <= r.due-r.CheckpointBytes/4 {
+	if r.grown <= r.due*3/4 {
 		r.keepFrom = entry.GetIndex() - 1
 	}
 	r.grown += int64(len(entry.Data)) + entryOverhead
@@ -31,10 +34,17 @@ func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
 
 func (r *Replica) checkpointIfDue() {
 	if (r.grown >= r.due || r.borrowed) && !r.busy {
-		r.busy, r.pruneTo = true, r.keepFrom
-		r.planCheckpoint()
-		r.host.SaveCheckpoint(r.applied, r.machine.Checkpoint())
+		r.busy, r.pruneTo, r.grown, r.written = true, r.keepFrom, 0, new(counter)
+		write, written := r.machine.Checkpoint(), r.written
+		r.host.SaveCheckpoint(r.applied, func(w io.Writer) error { return write(io.MultiWriter(w, written)) })
 	}
+}
+
+type counter struct{ bytes int64 }
+
+func (c *counter) Write(p []byte) (int, error) {
+	c.bytes += int64(len(p))
+	return len(p), nil
 }
 
 // Saved tells the replica that its checkpoint is durable.

@@ -12,6 +12,7 @@ import (
 
 const (
 	beatsPerElection = 10
+	beatsPerGreeting = 4 // while all is well
 	// A leader whose disk has been silent for this long, while a follower's has not, hands over.
 	slowDisk = time.Second
 	// A replica with more committed entries than this to apply could not serve at once.
@@ -26,7 +27,7 @@ type timers struct {
 	lastLeader         uint64
 	silence            time.Duration // since the leader was heard
 	campaignAt         time.Duration // of silence
-	attempts           int
+	beats, attempts    int
 	retiring           bool
 }
 
@@ -60,8 +61,11 @@ func (r *Replica) Tick(now time.Time) {
 }
 
 func (r *Replica) beat(s raft.BasicStatus) {
+	// Under a leader, heartbeats and their responses say all that a greeting would.
+	r.beats++
+	greet := s.Lead == raft.None || !r.trusted || r.beats%beatsPerGreeting == 0
 	for i, p := range r.peers {
-		if id := uint64(i + 1); id != r.id {
+		if id := uint64(i + 1); id != r.id && (greet || p.suspect) {
 			r.sendEnvelope(id, p.boot, nil)
 		}
 	}
