@@ -127,8 +127,8 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	_, start := s.inject("rewind", "sequencers")
 	start()
 	// They agree with each other and elect a leader. Only the witnesses keep it from serving.
-	awaitReady(t, slices.DeleteFunc(s.Nodes(), func(n devnet.Node) bool { return n.Role != config.Sequencer }))
-	s.overrides(lost)
+	awaitReady(t, slices.DeleteFunc(s.Nodes(), func(n devnet.Node) bool { return n.Role == config.Gateway }))
+	first := s.overrides(lost)
 
 	// A deposed leader is left, with entries that were never committed. One replica is empty, and one out of reach.
 	deposed, others := s.leader(config.Sequencer)
@@ -141,7 +141,7 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	_, missing := s.inject("pause", others[1])
 	survivor()
 	empty()
-	s.overrides(lost)
+	second := s.overrides(lost)
 	missing()
 	s.awaitExit(others[1])
 	s.awaitText(s.logOf(others[1]), "empty the data directory")
@@ -160,24 +160,36 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	_, start = s.inject("wipe", "ferrow")
 	start()
 	awaitReady(t, s.Nodes())
-	s.auditDisaster()
+	s.auditDisaster(first, second)
+}
+
+// A disaster is an override, and the last promise known to be in the record before it.
+type disaster struct {
+	recorded      uint64
+	ordered, done time.Time
 }
 
 // auditDisaster excuses just what an override gives up: the time of the outage, the same answer to a request from
 // before it, and a verdict, unless its holder claims it, on a lost promise that settlement had not heard of.
-func (s *scene) auditDisaster() {
+func (s *scene) auditDisaster(disasters ...disaster) {
 	s.endLoad()
 	dirs, _ := filepath.Glob(filepath.Join(s.output, "history", "*"))
 	saved, err := history.Open(dirs...)
 	check(s.t, err)
-	var receipts uint64
+	var receipts, mayBeLost uint64
 	all := saved.Requests
 	saved.Requests = func(yield func(*history.Request) bool) {
 		for r := range all {
 			if r.Kind == workload.Valid && r.Outcome == history.Promised {
 				receipts++
+				if slices.ContainsFunc(disasters, func(d disaster) bool { return r.Receipt.Sequence-d.recorded < 1<<20 }) {
+					mayBeLost++
+				}
 			}
-			if forgotten := r.Kind == workload.Duplicate && r.Refusal == refusal.ChainLagging; !forgotten && !yield(r) {
+			spans := slices.ContainsFunc(disasters, func(d disaster) bool {
+				return r.Scheduled < saved.At(d.done.UnixMilli()) && r.Done() > saved.At(d.ordered.UnixMilli())
+			})
+			if forgotten := spans && r.Kind == workload.Duplicate && r.Refusal == refusal.ChainLagging; !forgotten && !yield(r) {
 				return
 			}
 		}
@@ -186,20 +198,24 @@ func (s *scene) auditDisaster() {
 	check(s.t, saved.Err())
 	unjudged := int(receipts - result.Own.Honored - result.Own.Broken)
 	s.t.Logf("%d receipts, %d broken, %d lost and unjudged", receipts, result.Own.Broken, unjudged)
+	check(s.t, expect(unjudged <= int(mayBeLost), "only %d receipts lay between the record and an override", mayBeLost))
 	for rule, count := range result.Counts {
 		check(s.t, expect(rule == audit.FailoverGap || rule == audit.JudgedOnce && count == unjudged, "the audit found %q", result.Violations()))
 	}
 }
 
 // overrides checks that nothing is served before an override, and that the sender of a lost promise goes on after it.
-func (s *scene) overrides(lost *promise.Receipt) {
+func (s *scene) overrides(lost *promise.Receipt) disaster {
 	t := s.t
 	next := bundle(s.a.next(ferrow))
 	s.isDown(next)
 	fails(t, "--accept-lost-promises", s.admin("override")...)
+	d := disaster{recorded: lost.Promise.Sequence, ordered: time.Now()}
 	succeeds(t, s.admin("override", "--accept-lost-promises")...)
+	d.done = time.Now()
 	r := s.g.promise(t, next)
 	p, q := lost.Promise, r.Promise
 	check(t, expect(r.Batch.Epoch > lost.Batch.Epoch && q.Sequence > p.Sequence+1<<20 && q.Legs[0].BlockNumber > p.Legs[0].BlockNumber, "%+v does not step over %+v", r, lost))
 	s.g.kept(t, r)
+	return d
 }

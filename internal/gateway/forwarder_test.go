@@ -330,9 +330,11 @@ func (w *world) admit(t *testing.T, s *protocol.Submit) {
 
 func TestOrderUnderLossAndFailover(t *testing.T) {
 	outcomes := map[refusal.Reason]int{}
-	for seed := range uint64(100) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for run := range uint64(200) {
+		seed, eager := run/2, []int{2, eagerFrames}[run%2]
+		t.Run(fmt.Sprint("seed ", seed, " with a window of ", eager), func(t *testing.T) {
 			w := &world{rig: newRig(), random: rand.New(rand.NewPCG(seed, 0)), epoch: 1}
+			w.eager = eager
 			for step := range 3000 {
 				if step%1500 == 0 {
 					w.loss = []float64{0.01, 0.1, 0.5, 1}[w.random.IntN(4)]
