@@ -60,7 +60,7 @@ type Tuning struct {
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`
-	// A replicated log is checkpointed, and pruned, whenever it has grown by CheckpointMiB.
+	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB.
 	CheckpointMiB int64 `toml:"checkpoint_mib"`
 	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`

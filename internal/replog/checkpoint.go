@@ -1,13 +1,19 @@
 package replog
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"io"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // entryOverhead makes a log of tiny entries reach a checkpoint too.
 const entryOverhead = 64
 
 type checkpoints struct {
-	busy       bool  // saving or fetching; one at a time, so that an older file never replaces a newer one
-	grown, due int64 // bytes applied since the last checkpoint, and at which the next is taken
+	busy       bool     // saving or fetching; one at a time, so that an older file never replaces a newer one
+	grown, due int64    // bytes applied since the last checkpoint, and at which the next is taken
+	size       int64    // of the last one that was saved
+	written    *counter // the host's to change, until it calls Saved
 	keepFrom   uint64
 	pruneTo    uint64
 	invitation *pb.Message // the MsgSnap that the fetch under way answers
@@ -49,7 +55,8 @@ func (c *counter) Write(p []byte) (int, error) {
 
 // Saved tells the replica that its checkpoint is durable.
 func (r *Replica) Saved(at Point) {
-	r.busy, r.borrowed = false, false
+	r.busy, r.borrowed, r.size = false, false, r.written.bytes
+	r.planCheckpoint()
 	r.store.compact(at, r.pruneTo)
 	r.write(Write{Prune: r.store.base.Index}, nil)
 }
@@ -84,5 +91,5 @@ func (r *Replica) Fetched(at Point, install func()) {
 	}
 	r.Log.Info("installed a peer's checkpoint", "index", at.Index)
 	install()
-	r.planCheckpoint()
+	r.grown = 0
 }
