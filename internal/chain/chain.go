@@ -108,7 +108,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	case *Verified:
 		c.onLegs(now, sender, m)
 	case *protocol.Hangup:
-		c.onHangup(sender)
+		c.onHangup(now, sender)
 	}
 }
 

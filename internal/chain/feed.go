@@ -90,10 +90,11 @@ func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	}
 }
 
-func (c *Chain) onHangup(r *replica) {
+func (c *Chain) onHangup(now time.Time, r *replica) {
 	*r = replica{name: r.name}
-	if c.feed.source == r {
+	if c.feed.source == r { // which only a trusted chain has
 		c.feed.source = nil
+		c.tendFeed(now)
 	}
 }
 

@@ -5,10 +5,24 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
 )
 
-// TickEvery is how often an Actor ticks.
+// TickEvery is how often an Actor ticks while events keep its loop awake.
 const TickEvery = 5 * time.Millisecond
+
+// Rest is how long a role's loop goes without a tick when nothing happens. Waking a process costs far more than
+// the tick, so only the roles that a receipt waits for keep fine timers. See journal/idle.md.
+func Rest(role config.Role) time.Duration {
+	switch role {
+	case config.Gateway, config.Sequencer:
+		return TickEvery
+	case config.Oracle:
+		return 20 * TickEvery
+	}
+	return 5 * TickEvery
+}
 
 const (
 	eventQueue   = 4096 // a full queue stops the goroutines that feed it, and through TCP their senders
@@ -48,9 +62,9 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	}
 	n.Log.Info("started", "url", n.URL())
 
-	ticker := time.NewTicker(TickEvery)
-	defer ticker.Stop()
-	var leftAt time.Time
+	rested := time.NewTimer(TickEvery)
+	defer rested.Stop()
+	var tickedAt, leftAt time.Time
 	for {
 		select {
 		case err := <-n.failed:
@@ -60,20 +74,25 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 			for range len(n.events) {
 				n.dispatch(actor, <-n.events)
 			}
-		case <-ticker.C:
-			now := time.Now()
+		case <-rested.C:
+		}
+		now := time.Now()
+		tick := now.Sub(tickedAt) >= TickEvery
+		if tick {
+			tickedAt = now
+			rested.Reset(Rest(n.Role))
 			actor.Tick(now)
-			if ctx.Err() == nil {
-				break
-			}
-			if leftAt.IsZero() {
-				leftAt = now
-			}
-			if n.Leaving == nil || n.Leaving(now) || now.Sub(leftAt) > leaveTimeout {
-				return nil
-			}
 		}
 		actor.Flush(time.Now())
+		if !tick || ctx.Err() == nil {
+			continue
+		}
+		if leftAt.IsZero() {
+			leftAt = now
+		}
+		if n.Leaving == nil || n.Leaving(now) || now.Sub(leftAt) > leaveTimeout {
+			return nil
+		}
 	}
 }
 

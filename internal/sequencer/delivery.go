@@ -52,18 +52,28 @@ func (s *Sequencer) stream() {
 
 // ping follows stream, so that a chain which pulls from this replica can answer at once.
 func (s *Sequencer) ping() {
-	report := new(protocol.Report)
 	for i := range s.chains {
 		c := &s.chains[i]
-		report.Chains = append(report.Chains, c.own(s.now))
 		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), Mark: s.book.Mark(i), Final: s.book.Final(i), Leading: s.reign != nil}
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-maxPings):], ping{s.now, m.Final})
 		s.host.Send(c.name, m)
 	}
+}
+
+// report shares this replica's sightings with whoever may have to decide by them soon, or else with all.
+func (s *Sequencer) report(toAll bool) {
 	// The pings of a replica that is behind ask too little of a chain to say anything about its delay.
-	if s.Log.Current() {
-		for _, peer := range s.peers {
+	if !s.Log.Current() {
+		return
+	}
+	report := new(protocol.Report)
+	for i := range s.chains {
+		report.Chains = append(report.Chains, s.chains[i].own(s.now))
+	}
+	leader := s.Log.Leader()
+	for _, peer := range s.peers {
+		if toAll || leader == "" || leader == peer {
 			s.host.Send(peer, report)
 		}
 	}

@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	beatEvery      = 25 * time.Millisecond // pings to the chains, reports to the peers, standing to the gateways
-	viewEvery      = 100 * time.Millisecond
+	beatEvery      = 25 * time.Millisecond  // pings to the chains, reports to the leader, its standing to the gateways
+	slowBeatEvery  = 100 * time.Millisecond // asking for views, and what followers say to all but the leader
 	statementBytes = 1 << 20
 )
 
@@ -64,7 +64,7 @@ type Sequencer struct {
 
 	appliedEpoch, leaderChanges uint64
 
-	lastFlush, lastBeat, lastAsked, lastWarned, lastStepped time.Time
+	lastFlush, lastBeat, lastSlowBeat, lastWarned, lastStepped time.Time
 }
 
 // New returns the sequencer name, with an empty book. The seed differs at every start.
@@ -141,23 +141,32 @@ func (s *Sequencer) Tick(now time.Time) {
 	}
 	if now.Sub(s.lastBeat) >= beatEvery {
 		s.lastBeat = now
-		s.ping()
-		s.stand()
-		s.stepAside()
-	}
-	if now.Sub(s.lastAsked) >= viewEvery {
-		s.lastAsked = now
-		want := new(protocol.WantView)
-		for i := range s.chains {
-			want.Final = append(want.Final, s.book.Final(i))
-		}
-		for _, member := range s.members {
-			s.host.Send(member, want)
-		}
+		s.beat()
 	}
 	if s.reign != nil {
 		s.reign.mayIdle = true
 		s.fillGaps()
+	}
+}
+
+func (s *Sequencer) beat() {
+	slow := s.now.Sub(s.lastSlowBeat) >= slowBeatEvery
+	s.report(slow)
+	s.ping()
+	if slow || s.reign != nil {
+		s.stand()
+	}
+	s.stepAside()
+	if !slow {
+		return
+	}
+	s.lastSlowBeat = s.now
+	want := new(protocol.WantView)
+	for i := range s.chains {
+		want.Final = append(want.Final, s.book.Final(i))
+	}
+	for _, member := range s.members {
+		s.host.Send(member, want)
 	}
 }
 
