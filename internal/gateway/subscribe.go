@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,46 +36,42 @@ func newFeed(net *config.Network) *feed {
 }
 
 func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var page json.RawMessage
-	return &page, f.pull(ctx, &page, p.Any()...)
+	return f.pull(ctx, p.Any()...)
 }
 
-func (f *feed) pull(ctx context.Context, page any, params ...any) error {
+func (f *feed) pull(ctx context.Context, params ...any) (page jsonrpc.Encoded, err error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	if f.pulls.Acquire(ctx, 1) != nil {
-		return refusal.Overloaded.Because("too many clients are reading the record")
+		return nil, refusal.Overloaded.Because("too many clients are reading the record")
 	}
 	defer f.pulls.Release(1)
-	err := f.oracles.Call(ctx, page, "keelhaul_getEvents", params...)
-	if jsonrpc.Inconclusive(err) {
-		return refusal.Unavailable.Because("no oracle answers")
+	if err = f.oracles.Call(ctx, &page, "keelhaul_getEvents", params...); jsonrpc.Inconclusive(err) {
+		return nil, refusal.Unavailable.Because("no oracle answers")
 	}
-	return err
+	return page, err
 }
 
 // subscribe reads the first page before it answers, so that a bad start is the call's own error.
 func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
-	page := new(oracle.Events)
-	if err := f.pull(ctx, page, p.Any()...); err != nil {
+	text, err := f.pull(ctx, p.Any()...)
+	if err != nil {
 		return nil, err
 	}
-	topic, unsent := p[0], true
-	next := func(ctx context.Context) ([]json.RawMessage, error) {
-		if unsent {
-			unsent = false
-			return page.Items, nil
+	var page oracle.Events
+	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
+		for text == nil && ctx.Err() == nil {
+			if !page.More {
+				f.awaitBlockAfter(ctx, page.SettlementBlock)
+			}
+			text, err = f.pull(ctx, p[0], page.Next)
+			if errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited) {
+				page.More = false // and so wait, and go on from the same place
+			} else if err != nil {
+				return nil, err
+			}
 		}
-		if !page.More {
-			f.awaitBlockAfter(ctx, page.SettlementBlock)
-		}
-		fresh := new(oracle.Events)
-		err := f.pull(ctx, fresh, topic, page.Next)
-		if errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited) {
-			page.More = false // and so wait, and go on from the same place
-			return nil, nil
-		}
-		page = fresh
+		err, text = cmp.Or(ctx.Err(), page.Decode(text)), nil
 		return page.Items, err
 	}
 	return &jsonrpc.Stream{Notification: "keelhaul_subscription", Next: next}, nil

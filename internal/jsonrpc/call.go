@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/valyala/fastjson"
+
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -41,7 +43,11 @@ func callObject(id int, method string, params []any) map[string]any {
 }
 
 func decodeResult(text json.RawMessage, result any) error {
-	if result == nil {
+	switch result := result.(type) {
+	case nil:
+		return nil
+	case *Encoded:
+		*result = Encoded(text)
 		return nil
 	}
 	return json.Unmarshal(text, result)
@@ -104,6 +110,12 @@ func exchange(ctx context.Context, url string, body []byte) (text []byte, status
 }
 
 func readAnswer(text []byte, url, status string) (json.RawMessage, error) {
+	// This package's own answers need no slow pass to find their result.
+	if rest, ok := bytes.CutPrefix(text, []byte(`{"jsonrpc":"2.0","id":1,"result":`)); ok {
+		if result, ok := bytes.CutSuffix(rest, []byte("}")); ok && modest(result) && fastjson.ValidateBytes(result) == nil {
+			return result, nil
+		}
+	}
 	var answer Answer
 	switch err := json.Unmarshal(text, &answer); {
 	case err == nil && answer.Error != nil:

@@ -154,9 +154,11 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 	if stream, ok := result.(*Stream); ok {
 		return subscribe(d.ctx, m, stream)
 	}
-	text, err := json.Marshal(result)
-	if err != nil {
-		return nil, err
+	text, ok := result.(Encoded)
+	if !ok {
+		if text, err = json.Marshal(result); err != nil {
+			return nil, err
+		}
 	}
 	size := int64(len(text))
 	if d.held.Add(size) > maxResultBytes || !d.client.Hold(size) {
@@ -164,5 +166,5 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 		return nil, refusal.Overloaded.Because("too many results wait for this client, which should ask for less at once")
 	}
 	m.held.Add(size)
-	return encoded(text), nil
+	return text, nil
 }

@@ -159,16 +159,18 @@ func (m *message) appendAnswer(b []byte) []byte {
 
 type appender interface{ AppendJSON([]byte) []byte }
 
-// encoded is a result that is JSON already.
-type encoded []byte
+// Encoded is a result that is valid JSON already. Sending and receiving one skips encoding/json, which would take
+// several times as long as all the rest for a large result.
+type Encoded []byte
 
-func (e encoded) AppendJSON(b []byte) []byte { return append(b, e...) }
+// AppendJSON appends e.
+func (e Encoded) AppendJSON(b []byte) []byte { return append(b, e...) }
 
 func (c *call) appendAnswer(b []byte) []byte {
 	b = append(append(b, `{"jsonrpc":"2.0","id":`...), c.id...)
 	result, ok := c.result.(appender)
 	if !ok && c.err == nil {
-		var text encoded
+		var text Encoded
 		text, c.err = json.Marshal(c.result)
 		result = text
 	}

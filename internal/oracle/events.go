@@ -3,9 +3,11 @@ package oracle
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -30,10 +32,43 @@ type Cursor struct {
 
 // Events is a page of promises or verdicts. Without More, it reaches the end of SettlementBlock.
 type Events struct {
-	Items           []json.RawMessage `json:"items"`
-	Next            Cursor            `json:"next"`
-	More            bool              `json:"more"`
-	SettlementBlock quantity          `json:"settlementBlock"`
+	Items           []json.RawMessage
+	Next            Cursor
+	More            bool
+	SettlementBlock quantity
+}
+
+// encode and Decode are written by hand because encoding/json cannot keep up with 40,000 events a second.
+func (e *Events) encode() jsonrpc.Encoded {
+	next, _ := json.Marshal(e.Next) // has no field that can fail
+	text := fmt.Appendf(nil, `{"next":%s,"more":%t,"settlementBlock":"%s","items":[`, next, e.More, e.SettlementBlock)
+	for i, item := range e.Items {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = append(text, item...)
+	}
+	return append(text, "]}"...)
+}
+
+var parsers fastjson.ParserPool
+
+// Decode replaces e with a result of keelhaul_getEvents.
+func (e *Events) Decode(text jsonrpc.Encoded) error {
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	v, err := parser.ParseBytes(text)
+	if err != nil || !v.Exists("next") {
+		return errors.New("an oracle sent a malformed page; tell the operator")
+	}
+	*e = Events{More: v.GetBool("more")}
+	all := make([]byte, 0, len(text))
+	for _, item := range v.GetArray("items") {
+		start := len(all)
+		all = item.MarshalTo(all)
+		e.Items = append(e.Items, all[start:])
+	}
+	return errors.Join(json.Unmarshal(v.Get("next").MarshalTo(nil), &e.Next), e.SettlementBlock.UnmarshalText(v.GetStringBytes("settlementBlock")))
 }
 
 // A pager fills one page.
@@ -55,17 +90,20 @@ func (f *Follower) getEvents(ctx context.Context, p jsonrpc.Params) (any, error)
 	}
 	defer readers.Release(1)
 	head := f.Head()
-	page := &pager{store: f.store, Events: Events{Items: []json.RawMessage{}, SettlementBlock: quantity(head.Height)}}
+	page := &pager{store: f.store, Events: Events{SettlementBlock: quantity(head.Height)}}
 	if cursor != nil {
 		page.Next = *cursor
 	}
+	var err error
 	switch topic {
 	case "promises":
-		return &page.Events, page.fill(head.Recorded, page.addPromises)
+		err = page.fill(head.Recorded, page.addPromises)
 	case "verdicts":
-		return &page.Events, page.fill(head.Height, page.addVerdicts)
+		err = page.fill(head.Height, page.addVerdicts)
+	default:
+		err = refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
 	}
-	return nil, refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
+	return page.encode(), err
 }
 
 // fill calls add, which moves the cursor on, until the page is full or the cursor has passed last.

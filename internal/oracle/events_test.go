@@ -22,7 +22,8 @@ func readEvents(t *testing.T, f *Follower, topic string, cursor Cursor) (lines [
 		if err != nil {
 			return lines, pages, err
 		}
-		page := result.(*Events)
+		var page Events
+		must(t, page.Decode(result.(jsonrpc.Encoded)))
 		for _, item := range page.Items {
 			var e struct {
 				Sequence, SettlementBlock quantity
