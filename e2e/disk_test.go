@@ -75,10 +75,12 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		if paused == "follower" {
 			full, others[0] = others[0], leader
 		}
-		request := bundle(s.a.next(ferrow))
+		// All three may stop before these two have reached the chain, so no later nonce depends on them.
+		a, b := s.g.newAccount(), s.g.newAccount()
+		request, lastRequest := bundle(a.next(ferrow)), bundle(b.next(ferrow))
 		before := s.g.promise(t, request)
 		_, empty := s.inject("wipe", others[0])
-		s.g.promise(t, bundle(s.a.next(ferrow))) // which the full copy must hold, with all before it
+		last := s.g.promise(t, lastRequest) // which the full copy must hold, with all before it
 		_, stale := s.inject("rewind", others[1])
 		_, resume := s.inject("pause", full)
 		empty()
@@ -94,7 +96,10 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		after := s.g.promise(t, held)
 		t.Logf("service resumed %s after the paused %s", time.Since(resumed), paused)
 		samePromise(t, s.g, request, before)
+		samePromise(t, s.g, lastRequest, last)
 		s.g.kept(t, after)
+		s.keptOrPaid(before, a)
+		s.keptOrPaid(last, b)
 	}
 
 	awaitReady(t, s.Nodes())

@@ -87,12 +87,7 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 
 	resume()
 	// The other follower may hold the request, and commit it only now, too late for its block.
-	if r := s.g.promise(t, request); s.g.landed(t, r.Promise.Legs[0]) {
-		s.g.kept(t, r)
-	} else {
-		equal(t, "the verdict on a leg that missed", s.g.awaitVerdict(t, r).Status, "broken")
-		equal(t, "the payment", s.g.paidTo(t, b), r.Promise.Penalty.Dec())
-	}
+	s.keptOrPaid(s.g.promise(t, request), b)
 	s.serves()
 	s.restart(leader)
 	s.inject("kill", followers[1])

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
 	"github.com/keelhaul/keelhaul/internal/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const backgroundWorkload = "testdata/background.json"
@@ -111,6 +112,18 @@ func (s *scene) inject(do, target string) (name string, undo func()) {
 func (s *scene) serves() {
 	s.t.Helper()
 	s.g.kept(s.t, s.g.promise(s.t, bundle(s.a.next(ferrow), s.a.next(almsgate))))
+}
+
+// keptOrPaid is for the only promise of an account, with one leg that a fault may have kept from its chain.
+func (s *scene) keptOrPaid(r *promise.Receipt, a *account) {
+	s.t.Helper()
+	if s.g.landed(s.t, r.Promise.Legs[0]) {
+		s.g.kept(s.t, r)
+		return
+	}
+	s.t.Logf("promise %d missed its block", r.Promise.Sequence)
+	equal(s.t, "the verdict on a leg that missed", s.g.awaitVerdict(s.t, r).Status, "broken")
+	equal(s.t, "the payment", s.g.paidTo(s.t, a), r.Promise.Penalty.Dec())
 }
 
 // isDown checks that a request gets neither a promise nor a verdict on itself, for as long as the gateway holds it.

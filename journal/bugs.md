@@ -11,7 +11,7 @@
 | Review of the override | A replica that was only paused could acknowledge a log that it did not hold | Only its checkpoint was held against the leader's log | All that it has applied is |
 | Review of recovery | Gateways would ignore the leader for ever if all disks went back over an election, with no promise lost | They never followed a lower epoch | They do after 5 s without a leader |
 | Review of replacement | Gateways and oracles kept calling a replaced node's old HTTP address | Only the mesh read `network.toml` again | All addresses go through `Network.Locate` |
-| `TestARollingRestartRefusesAndBreaksNothing`, with the race detector, on two cores of a busy machine | No receipt for 9.6 s | Not proved. The load generator itself ran up to 31 s late, and was behind before the first fault | Open: needs a run on two idle cores |
+| `TestARollingRestartRefusesAndBreaksNothing` and `TestTheOperatorsCommands`, with the race detector on two cores | No receipt for 9.6 s; a promise missed its block with no fault, and was paid | Starvation: under the detector the nodes need 3.7 cores at that load, and on two a receipt takes seconds even with no fault | Idle nodes wake less, and small machines run them without the detector; see [idle.md](idle.md). Both tests are unchanged |
 | Review of the game | For 300 blocks a retired key's new receipts verified against `signers`, and could not be claimed | It was listed for a horizon, but bound only for a reach | It binds for whatever it can sign while listed |
 | Review of the game | A sequencer with an unregistered key gave receipts that bound nobody | It never looked | Views name the active signers; it hands over and does not serve |
 | `FuzzCheckpoint` of settlement | 20 bytes allocated a gibibyte; a chain could do the same to a sequencer after an override | `rlp.Decode` on a stream believes any length | `wire.ReadRLP` grows as bytes arrive |
@@ -20,5 +20,6 @@
 | Review of the mesh | A sequencer's own certificate could panic it with a `Report` | It is not among its own peers | That connection is refused |
 | Review of settlement | One slow reader could take all 64 places at the record's feed, and starve the oracles | One bound for all | Each address answers for its readers' memory |
 | failover.json, seed 1 | When a paused leader woke, its successor answered nothing for 1.7 s | The woken replica answered 200 queued heartbeats at once, and raft read and sent it a megabyte of old log for each, on the leader's loop | Heartbeat responses are merged, and catching up from disk is paced at 110 MB/s |
-| `TestTheOperatorsCommands`, with the race detector on two busy cores | **Open.** With no fault, a promise missed its block, and was paid; followers twice lost the leader | Probably starvation: with the detector the test uses 190 s of CPU in under a minute | None yet; the test is unchanged |
 | Ten pauses and isolations of the leader in 30 s | 19 requests were refused with `sender_recovering`, though nothing had missed | A replica that woke reported its second-old acknowledgements as fresh, and so as the best | The age of a replica's last answer counts as delay |
+| `TestARollingRestartRefusesAndBreaksNothing`, while ticks were made lazier | A leader stopped without logging its successor | The loop could leave between a message and its `Flush` | It leaves only after a `Flush` |
+| `TestOnlyAFullCopyBringsServiceBack`, on two cores | `nonce_too_high` after the recovery | The test stopped all three sequencers, for longer than the cut-off, just after a promise, and took that promise's delivery for granted | The test: each such promise has its own sender, must be remembered exactly, and must be kept or paid |

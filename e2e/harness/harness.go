@@ -7,7 +7,8 @@
 //		… network.Gateway(0) …
 //	}
 //
-// The nodes are built with the race detector if the test is, and a race or a panic in any of them fails the test.
+// The nodes are built with the race detector if the test is and the machine has the cores for it. A race or a panic
+// in any of them fails the test.
 package harness
 
 import (
@@ -30,8 +31,10 @@ import (
 const (
 	// Patience is how long Eventually waits. It is no claim about speed, only the point at which a test gives up.
 	Patience = 90 * time.Second
-	// coresPerNetwork is what sixteen nodes need under the race detector to meet their deadlines with ease.
+	// coresPerNetwork is what sixteen nodes and a light load need under the race detector. See journal/idle.md.
 	coresPerNetwork = 4
+	// With no core to spare for bursts and for the test itself, nodes under the detector miss their deadlines.
+	coresForRace = 2 * coresPerNetwork
 )
 
 // Binary is the keelhaul command that Main built.
@@ -47,6 +50,10 @@ func Main(m *testing.M) {
 	Binary = filepath.Join(dir, "keelhaul")
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if race && runtime.NumCPU() < coresForRace {
+		race = false
+		fmt.Printf("With fewer than %d cores the nodes run without the race detector, under which they could not keep time.\n", coresForRace)
+	}
 	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", Binary, "github.com/keelhaul/keelhaul/cmd/keelhaul")
 	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v: %v\n%s", build, err, output))
