@@ -30,9 +30,10 @@ func (r *Replica) planCheckpoint() {
 	r.due = longest - r.random.Int64N(longest/4+1)
 }
 
-// The last part of the log before a checkpoint is kept, for followers that are only a little behind.
+// The last part of the log before a checkpoint is kept, for followers that are a little behind or that have just
+// fetched the checkpoint before.
 func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
-	if r.grown <= r.due*3/4 {
+	if r.grown <= max(0, r.due-r.CheckpointBytes/4) {
 		r.keepFrom = entry.GetIndex() - 1
 	}
 	r.grown += int64(len(entry.Data)) + entryOverhead
