@@ -21,7 +21,6 @@ type Reply struct {
 	Decisions []admission.Decision
 
 	Received, Proposed, Committed time.Time
-	admitted                      time.Time // the host's to note: the core's clock stands still while it admits
 }
 
 // A Signer turns decisions into receipts. It does all the hashing that a promise needs, off the loop.
