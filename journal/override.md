@@ -13,10 +13,15 @@ vouches for a bare majority with the best logs, because with more, two empty dis
 
 | hard case | what happens |
 | --- | --- |
-| The survivor is a deposed leader, and its last entries contradict the lost log | It cannot tell which were committed. The book drops every leg that is not final, never signs an earlier promise again, and takes from the chains what really landed. |
-| More blocks were lost than a view of settlement describes (64) | The book asks the chain for every block, a megabyte at a time. |
+| The survivor is a deposed leader, and its last entries contradict the lost log | It cannot tell which were committed. The book drops every leg that is not final, never signs an earlier promise again, and takes each chain's own accounts once the closed blocks are final. |
+| The chain has pruned the lost blocks, or has been rebuilt without their bodies | Only its accounts are needed. They enter the log in pieces of 4,096. |
 | The missing replica returns | If it has applied what the others gave up, it stops and asks for an empty disk. Otherwise its log is overwritten. |
 | A replica is missed, or the command dies half way | Any leader of the new era overrides. If none is elected, run it again. |
+
+**Second mistake: adopting the lost transactions one by one.** It needed bodies that a chain prunes within minutes at
+full load, so a rehearsal left two chains closed for good. And 11 of 100,000 simulated seeds ended with wrong accounts,
+all in disasters as far as we looked. We did not trace those further, since taking the chain's accounts whole removes
+both problems, with less code.
 
 **Limits.**
 - Stop the replicas that cannot be reached. A majority that still serves out of sight would go on signing.
@@ -24,8 +29,7 @@ vouches for a bare majority with the best logs, because with more, two empty dis
   reached their chain break, and are paid.
 - A lost promise that settlement had not recorded is judged only when its holder claims it.
 - A deposed leader's last statements may be recorded, and paid, though nobody holds their receipts.
-- A chain needs the bodies of its blocks since the surviving log's last final one. If it has pruned them, or lost its own
-  disk too, it stays closed, and the leader's log says so. Override before `retain_mib` has gone by.
+- A chain that has lost its own disk too has no accounts to give, and stays closed.
 - The clock of the machine that gives the order must not be behind the date of an earlier override.
 
 Tested by `TestLostPromisesKeepTheSequencersDownUntilAnOverride` in `e2e`, and by the book's own tests.

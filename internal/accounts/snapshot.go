@@ -48,7 +48,7 @@ func (s *Snapshot) Release() {
 // initial one, which is usually short.
 func (s *Snapshot) Write(w io.Writer) error {
 	defer s.Release()
-	for b := binary.AppendUvarint(nil, uint64(s.rows)); len(b) > 0; b = s.step(b[:0]) {
+	for b := binary.AppendUvarint(nil, uint64(s.rows)); len(b) > 0; b = s.step(b[:0], snapshotStep) {
 		if _, err := w.Write(b); err != nil {
 			return err
 		}
@@ -56,11 +56,20 @@ func (s *Snapshot) Write(w io.Writer) error {
 	return nil
 }
 
-func (s *Snapshot) step(b []byte) []byte {
+// Pieces is Write into one or more parts of at most that many rows, each of which Merge can read.
+func (s *Snapshot) Pieces(rows uint32) (pieces [][]byte) {
+	defer s.Release()
+	for len(pieces) == 0 || s.next < s.rows {
+		pieces = append(pieces, s.step(binary.AppendUvarint(nil, uint64(min(rows, s.rows-s.next))), rows))
+	}
+	return pieces
+}
+
+func (s *Snapshot) step(b []byte, rows uint32) []byte {
 	t := s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for end := min(s.rows, s.next+snapshotStep); s.next < end; s.next++ {
+	for end := min(s.rows, s.next+rows); s.next < end; s.next++ {
 		r, changed := s.old[s.next]
 		if !changed {
 			r = *t.row(s.next)
@@ -76,6 +85,16 @@ func (s *Snapshot) step(b []byte) []byte {
 // Load reads what Snapshot.Write wrote, and no further.
 func Load(in *bufio.Reader, initial *uint256.Int) (*Table, error) {
 	t := New(initial)
+	if err := t.Merge(in); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// Merge sets the accounts of a snapshot, or of one of its pieces.
+func (t *Table) Merge(in *bufio.Reader) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	rows, err := binary.ReadUvarint(in)
 	var r row
 	for ; err == nil && rows > 0; rows-- {
@@ -84,12 +103,12 @@ func Load(in *bufio.Reader, initial *uint256.Int) (*Table, error) {
 		low, lowErr := binary.ReadVarint(in)
 		high, highErr := binary.ReadVarint(in)
 		a := Account{nonce, uint256.Int{uint64(low), uint64(high)}}
-		a.Balance.Sub(initial, &a.Balance)
+		a.Balance.Sub(&t.initial, &a.Balance)
 		t.store(t.open(r.address), a)
 		err = errors.Join(addressErr, nonceErr, lowErr, highErr)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load accounts: %w", err)
+		return fmt.Errorf("load accounts: %w", err)
 	}
-	return t, nil
+	return nil
 }

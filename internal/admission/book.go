@@ -93,8 +93,8 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	for _, p := range e.Pauses {
 		b.chains[p.Chain].Paused = p.Paused
 	}
-	for i := range e.Adopted {
-		b.chains[e.Adopted[i].Chain].adopt(&e.Adopted[i])
+	if e.Adopted != nil {
+		b.chains[e.Adopted.Chain].adopt(e.Adopted, b.genesis.InitialBalance)
 	}
 	if e.View != nil {
 		b.settle(e.View)
@@ -196,7 +196,7 @@ func (b *Book) override(epoch uint64, o *Override) {
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	clear(b.requests)
 	for i, c := range b.chains {
-		c.Closed, c.blocks, c.marked, c.Stuck = max(c.Closed, o.Closed[i]), nil, 0, 0
+		c.Closed, c.blocks, c.marked, c.Adopting = max(c.Closed, o.Closed[i]), nil, 0, true
 		clear(c.senders)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/holiman/uint256"
 	"pgregory.net/rapid"
 
+	"github.com/keelhaul/keelhaul/internal/accounts"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -251,9 +252,11 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 3, Voids: []uint32{1}})
+	r.adopt(3, 2) // too soon: block 7 may yet hold a lost promise
+	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.view.Chains[ferrow].Final = 7
-	r.apply(Entry{Adopted: []Adoption{{r.Gaps()[0], []protocol.Landed{r.landed(spend{from: 3}), {}, r.landed(spend{from: 2})}}}})
 	r.apply(Entry{View: &r.view})
+	r.adopt(3, 2)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 3}))
 	r.at(r.promised(spend{from: 2, nonce: 1}).Legs[0], 8, 0)
@@ -263,9 +266,17 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	}
 }
 
-func (r *rig) landed(s spend) protocol.Landed {
-	tx := r.request(s).Txs[0]
-	return protocol.Landed{From: tx.From, Raw: tx.Raw}
+// adopt gives the book Ferrow's accounts, in which each of the senders has spent a nonce for each time it is named.
+func (r *rig) adopt(senders ...byte) {
+	table := accounts.New(r.g.InitialBalance)
+	for _, sender := range senders {
+		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
+	}
+	pieces := table.Snapshot().Pieces(1)
+	for i, piece := range pieces {
+		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
+		r.apply(Entry{Adopted: &Adoption{ferrow, i == 0, i == len(pieces)-1, piece}})
+	}
 }
 
 func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
@@ -276,13 +287,8 @@ func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
 	for c.Final = last; len(c.Landings) < protocol.MaxLandings; {
 		c.Landings = append(c.Landings, protocol.Landing{Block: last - protocol.MaxLandings + 1 + uint64(len(c.Landings)), Count: 1})
 	}
-	for r.apply(Entry{View: &r.view}); len(r.Gaps()) > 0; {
-		a := Adoption{Gap: r.Gaps()[0]}
-		if a.Known.Block >= first && a.Known.Count == 0 {
-			a.Txs = append(a.Txs, r.landed(spend{from: 1, nonce: a.Known.Block - first}))
-		}
-		r.apply(Entry{Adopted: []Adoption{a}, View: &r.view})
-	}
+	r.apply(Entry{View: &r.view})
+	r.adopt(bytes.Repeat([]byte{1}, last-first+1)...)
 	r.at(r.promised(spend{from: 1, nonce: last - first + 1}).Legs[0], last+1, 0)
 }
 

@@ -1,7 +1,8 @@
 package admission
 
 import (
-	"cmp"
+	"bufio"
+	"bytes"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,11 +25,11 @@ type chain struct {
 }
 
 type chainTotals struct {
-	First  uint64 // the first block whose cut-off has not passed; it never goes back
-	Final  uint64
-	Closed uint64 // by an override: no promises until this block is final
-	Stuck  uint64 // a final block that has legs which the book lacks, or 0
-	Paused bool   // by the operator
+	First    uint64 // the first block whose cut-off has not passed; it never goes back
+	Final    uint64
+	Closed   uint64 // while Adopting, the last block that may hold a leg
+	Adopting bool   // the accounts cannot be trusted: no promises until the chain's own have replaced them
+	Paused   bool   // by the operator
 }
 
 type sender struct {
@@ -57,8 +58,8 @@ type blockTotals struct {
 }
 
 type leg struct {
-	raw      []byte // empty for an adopted void
-	batch    *Batch // nil if adopted, or long since judged
+	raw      []byte
+	batch    *Batch // nil if long since judged
 	sequence uint64
 	from     common.Address
 
@@ -69,8 +70,7 @@ type leg struct {
 }
 
 func (c *chain) accepts(gate *Gate) bool {
-	overridden := c.Final < c.Closed || len(c.blocks) > 0 && c.blocks[0].Number <= c.Closed
-	return gate.First > 0 && !c.Paused && !overridden && c.Stuck == 0 && len(c.blocks) < protocol.MaxLandings
+	return gate.First > 0 && !c.Paused && !c.Adopting && len(c.blocks) < protocol.MaxLandings
 }
 
 func (c *chain) nextNonce(address common.Address) uint64 {
@@ -113,7 +113,7 @@ func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	c.senders[l.from] = s
 }
 
-// read parses a leg again. It was parsed when it was admitted, so only an adopted void fails, and costs nothing.
+// read parses a leg again. It was parsed when it was admitted.
 func (c *chain) read(l *leg) (tx ethtx.Tx, debit uint256.Int) {
 	if tx.Parse(l.raw) == nil {
 		_, debit = tx.Cost(c.BaseFee)
@@ -152,32 +152,26 @@ func (c *chain) doubt(address common.Address) {
 
 // settle notes which legs of the newly final blocks landed. Closing them is left to the chores.
 func (c *chain) settle(view *protocol.ChainView) {
-	final := view.Final
-	c.Stuck = 0
-	if c.Final < c.Closed && len(view.Landings) == protocol.MaxLandings && view.Landings[0].Block > c.Final+1 {
-		c.Stuck = c.Final + 1 // More was lost than a view describes, so the chain is asked for every block.
-		return
-	}
 	for _, landing := range view.Landings {
 		if landing.Block <= c.Final {
 			continue
 		}
 		b := c.block(landing.Block)
-		if b == nil || int(landing.Count) > len(b.legs) {
-			c.Stuck, final = landing.Block, landing.Block-1
-			break
+		if b == nil || int(landing.Count) > len(b.legs) { // Someone else has written there: see Override.
+			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, c.tail().Number)
+		} else {
+			b.Landed, b.Voids = landing.Count, landing.Voids
 		}
-		b.Landed, b.Voids = landing.Count, landing.Voids
 	}
 	for _, b := range c.blocks {
-		if b.Number > c.Final && b.Number <= final {
+		if b.Number > c.Final && b.Number <= view.Final {
 			c.doubtFrom(b, b.Landed)
 			for _, position := range b.Voids {
 				c.doubt(b.legs[position].from)
 			}
 		}
 	}
-	c.Final = max(c.Final, final)
+	c.Final = max(c.Final, view.Final)
 }
 
 func (c *chain) block(number uint64) *block {
@@ -187,46 +181,17 @@ func (c *chain) block(number uint64) *block {
 	return nil
 }
 
-func (c *chain) gap() protocol.Cursor {
-	if b := c.block(c.Stuck); b != nil {
-		return protocol.Cursor{Block: c.Stuck, Count: uint32(len(b.legs))}
-	}
-	return protocol.Cursor{Block: c.Stuck}
-}
+func (c *chain) readyToAdopt() bool { return c.Adopting && c.Final >= c.Closed && len(c.blocks) == 0 }
 
-// adopt adds what the book lacks of the block that it is stuck on. The next view then finds the block complete.
-func (c *chain) adopt(a *Adoption) {
-	if c.Stuck == 0 || a.Known != c.gap() {
+func (c *chain) adopt(a *Adoption, initial *uint256.Int) {
+	if !c.readyToAdopt() {
 		return
 	}
-	b := c.block(c.Stuck)
-	if len(a.Txs) == 0 {
-		if b != nil {
-			b.landAsAdopted()
-		}
-		c.Final, c.Stuck = c.Stuck, 0
-		return
+	if a.First {
+		c.accounts = accounts.New(initial)
 	}
-	if b == nil {
-		b = &block{blockTotals: blockTotals{Number: c.Stuck}}
-		c.blocks = append(c.blocks, b)
-		slices.SortFunc(c.blocks, func(x, y *block) int { return cmp.Compare(x.Number, y.Number) })
-	}
-	b.recipients, b.Doubted = map[common.Address]uint64{}, 0
-	for _, landed := range a.Txs {
-		l := leg{raw: landed.Raw, from: landed.From}
-		tx, debit := c.read(&l)
-		c.place(b, l, &tx, &debit)
-	}
-}
-
-// landAsAdopted does without a view, for a block whose legs all came from the chain.
-func (b *block) landAsAdopted() {
-	b.Landed = uint32(len(b.legs))
-	for position, l := range b.legs {
-		if len(l.raw) == 0 {
-			b.Voids = append(b.Voids, uint32(position))
-		}
+	if c.accounts.Merge(bufio.NewReader(bytes.NewReader(a.Accounts))) == nil && a.Last {
+		c.Adopting = false
 	}
 }
 

@@ -22,7 +22,7 @@ type Entry struct {
 
 	View     *protocol.View `rlp:"nil"`
 	Override *Override      `rlp:"nil"`
-	Adopted  []Adoption
+	Adopted  *Adoption      `rlp:"nil"`
 	Pauses   []Pause
 
 	Frames [][]byte `rlp:"-"` // each a run of protocol.AppendRequest, and the source of one batch
@@ -52,17 +52,12 @@ type Pause struct {
 	Paused bool
 }
 
-// An Adoption enters the transactions of lost promises that landed anyway, so that the accounts stay right. With
-// none, it says that the block ends there.
+// An Adoption is a piece of a chain's own accounts. Lost promises may have landed, so the book takes those in place
+// of its own, once nothing is open there.
 type Adoption struct {
-	Gap
-	Txs []protocol.Landed
-}
-
-// A Gap is the end of a final block that the book does not know: the positions from Known on.
-type Gap struct {
-	Chain uint8
-	Known protocol.Cursor
+	Chain       uint8
+	First, Last bool
+	Accounts    []byte // one of accounts.Snapshot.Pieces
 }
 
 // Encode returns the entry's bytes for the log.

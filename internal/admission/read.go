@@ -95,20 +95,18 @@ func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
 }
 
 // FinalAccounts captures a chain's accounts as of its last final block. It returns nil while that block is being
-// closed, which is soon over.
+// closed, which is soon over, and while Adopting.
 func (b *Book) FinalAccounts(chain int) (block uint64, snapshot *accounts.Snapshot) {
-	if c := b.chains[chain]; !c.closing() {
+	if c := b.chains[chain]; !c.closing() && !c.Adopting {
 		return c.Final, c.accounts.Snapshot()
 	}
 	return 0, nil
 }
 
-// Gaps returns the final blocks that hold transactions of lost promises. Their chains wait for an Adoption.
-func (b *Book) Gaps() (gaps []Gap) {
-	for i, c := range b.chains {
-		if c.Stuck > 0 && !c.closing() { // which keeps adoptions from outrunning the chores
-			gaps = append(gaps, Gap{uint8(i), c.gap()})
-		}
-	}
-	return gaps
+// Adopting reports whether the book has given up a chain's accounts, and waits for the chain's own.
+func (b *Book) Adopting(chain int) bool { return b.chains[chain].Adopting }
+
+// Wanted reports whether it is time for an Adoption, and returns the block that must be final in it.
+func (b *Book) Wanted(chain int) (block uint64, wanted bool) {
+	return b.chains[chain].Closed, b.chains[chain].readyToAdopt()
 }

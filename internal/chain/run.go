@@ -27,7 +27,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Prepare, n.Status = p.prepare, p.status
 	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Call}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
-	n.Mesh.Offer(protocol.LandedTxs, reads.sendLanded)
+	n.Mesh.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()
 	return errors.Join(n.Run(ctx, p), stop())
 }

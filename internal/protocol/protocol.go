@@ -195,16 +195,10 @@ type Sighting struct {
 // block as 8 big-endian bytes, then an accounts.Snapshot. The chain is the one that asks.
 const FinalState = "final-state"
 
-// LandedTxs names the transfer in which a chain gives a sequencer the end of a sealed block, after an operator's
-// override. The argument is the RLP of a Cursor in a final block, and the reply the RLP of a []Landed for about a
-// megabyte of the positions after it. The list is empty only at the block's end.
-const LandedTxs = "landed-txs"
-
-// Landed is the transaction at one position. Raw is empty if the position is void.
-type Landed struct {
-	From common.Address
-	Raw  []byte
-}
+// ChainAccounts names the transfer in which a chain gives a sequencer its accounts, after an operator's override.
+// The argument is the RLP of a block that must be final, and after which nothing has been promised. The reply is the
+// RLP of accounts.Snapshot.Pieces.
+const ChainAccounts = "chain-accounts"
 
 // Between settlement and the others.
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,9 +24,9 @@ const (
 // A reign is the state of a leader that serves, for one epoch.
 type reign struct {
 	epoch    uint64
-	sessions map[string]session // by gateway
-	queue    []*Reply           // frames to propose
-	queued   int                // bytes
+	sessions map[caller]session
+	queue    []*Reply // frames to propose
+	queued   int      // bytes
 	proposed []*Reply
 
 	clock      time.Time // up to which entries have accounted for elapsed time
@@ -47,35 +48,53 @@ const (
 	probing
 )
 
-type session struct{ boot, number, nextFrame uint64 }
+// A caller is one start of a gateway.
+type caller struct {
+	gateway string
+	boot    uint64
+}
+
+type session struct{ number, nextFrame uint64 }
 
 func (r *reign) take(now time.Time, gateway string, m *protocol.Submit) {
-	s := r.sessions[gateway]
-	if m.Frame == 0 && (m.Boot != s.boot || m.Session > s.number) {
-		s = session{boot: m.Boot, number: m.Session}
+	s := r.sessions[caller{gateway, m.Boot}]
+	if m.Frame == 0 && m.Session > s.number {
+		s = session{number: m.Session}
 	}
-	if m.Epoch != r.epoch || s != (session{m.Boot, m.Session, m.Frame}) || r.queued > queueBytes {
+	if m.Epoch != r.epoch || s != (session{m.Session, m.Frame}) || r.queued > queueBytes {
 		return
 	}
 	s.nextFrame++
-	r.sessions[gateway] = s
+	r.sessions[caller{gateway, m.Boot}] = s
 	r.queue, r.queued = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: now}), r.queued+len(m.Requests)
 }
 
 // checkReign starts or ends this replica's service. A reign that ends never resumes in the same epoch with frames
-// missing: its sessions go with it, so the gateways start new ones.
+// missing: its sessions end with it, so the gateways start new ones.
 func (s *Sequencer) checkReign() {
 	leading := s.Log.Leading() && !s.unregistered()
 	switch r := s.reign; {
 	case r != nil && (r.epoch != s.Log.Term() || !leading && s.Log.Pending() == 0 || s.lacksPromises()):
 		s.reign = nil
 	case r == nil && leading && s.Log.Pending() == 0 && s.heardWitnesses() && !s.lacksPromises():
-		s.reign = &reign{epoch: s.Log.Term(), sessions: map[string]session{}, clock: s.now}
+		s.reign = &reign{epoch: s.Log.Term(), sessions: s.endSessions(), clock: s.now}
 		s.logger.Info("serving", "epoch", s.reign.epoch, "nextSequence", s.book.NextSequence)
 	default:
 		return
 	}
 	s.stand()
+}
+
+// endSessions keeps each gateway's session number, so that a late copy of an old frame cannot pass for a new
+// session if a reign resumes in its epoch, as after a hand-over that failed.
+func (s *Sequencer) endSessions() map[caller]session {
+	if s.sessions == nil || s.sessionsOf != s.Log.Term() {
+		s.sessions, s.sessionsOf = map[caller]session{}, s.Log.Term()
+	}
+	for c, old := range s.sessions {
+		s.sessions[c] = session{old.number, math.MaxUint64}
+	}
+	return s.sessions
 }
 
 func (s *Sequencer) heardWitnesses() bool {
@@ -126,7 +145,7 @@ func (s *Sequencer) propose() bool {
 	pending := s.Log.Pending()
 	room := pending == 0 || pending < entriesInFlight && (r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing)
 	override := !r.overridden && s.overriding()
-	news := s.view.Height >= r.viewHeight || len(r.adopted) > 0 || len(r.pauses) > 0 || override
+	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
 	chores := r.mayIdle && pending == 0 && len(r.queue) == 0 && s.book.Busy()
 	if r.doubt == probing && pending == 0 {
 		r.doubt = none
@@ -135,8 +154,11 @@ func (s *Sequencer) propose() bool {
 		return false
 	}
 	elapsed := s.now.Sub(r.clock).Truncate(time.Millisecond)
-	entry := &admission.Entry{ElapsedMs: millis(elapsed), Stale: s.stale(), Adopted: r.adopted, Pauses: r.pauses}
-	r.clock, r.mayIdle, r.adopted, r.pauses = r.clock.Add(elapsed), false, nil, nil
+	entry := &admission.Entry{ElapsedMs: millis(elapsed), Stale: s.stale(), Pauses: r.pauses}
+	r.clock, r.mayIdle, r.pauses = r.clock.Add(elapsed), false, nil
+	if len(r.adoptions) > 0 {
+		entry.Adopted, r.adoptions = &r.adoptions[0], r.adoptions[1:]
+	}
 	r.proposedAt = s.now
 	for i := range s.chains {
 		entry.Gates = append(entry.Gates, s.gate(i))

@@ -11,11 +11,11 @@ import (
 
 // orders is what the operator has set in motion, as far as it concerns one reign.
 type orders struct {
-	pauses      []admission.Pause // to propose
-	unconfirmed []func()          // one for each pause, proposed or not
-	overridden  bool              // the override has been proposed
-	filling     [config.MaxChains]admission.Gap
-	adopted     []admission.Adoption
+	pauses      []admission.Pause        // to propose
+	unconfirmed []func()                 // one for each pause, proposed or not
+	overridden  bool                     // the override has been proposed
+	fetched     [config.MaxChains]uint64 // the block for which the accounts have been asked
+	adoptions   []admission.Adoption     // to propose
 }
 
 // Pause stops new promises on a chain, or lets them resume. Open ones are delivered as ever. It calls done once
@@ -73,22 +73,25 @@ func (s *Sequencer) planOverride(gates []admission.Gate) *admission.Override {
 	return o
 }
 
-func (s *Sequencer) fillGaps() {
-	for _, gap := range s.book.Gaps() {
-		if filling := &s.reign.filling[gap.Chain]; *filling != gap {
-			*filling = gap
-			s.host.Fill(gap)
+func (s *Sequencer) fetchAccounts() {
+	for chain := range s.chains {
+		if block, wanted := s.book.Wanted(chain); wanted && s.reign.fetched[chain] != block {
+			s.reign.fetched[chain] = block
+			s.host.FetchAccounts(chain, block)
 		}
 	}
 }
 
-// Adopt takes the result of Host.Fill. If its Txs is nil, and not just empty, the fetch failed and is tried again.
-func (s *Sequencer) Adopt(a admission.Adoption) {
-	switch r := s.reign; {
-	case r == nil:
-	case a.Txs == nil:
-		r.filling[a.Chain] = admission.Gap{}
-	default:
-		r.adopted = append(r.adopted, a)
+// Adopt takes the result of Host.FetchAccounts. With no pieces, the fetch failed and is tried again.
+func (s *Sequencer) Adopt(chain int, block uint64, pieces [][]byte) {
+	r := s.reign
+	if r == nil || r.fetched[chain] != block {
+		return
+	}
+	if len(pieces) == 0 {
+		r.fetched[chain] = 0
+	}
+	for i, piece := range pieces {
+		r.adoptions = append(r.adoptions, admission.Adoption{Chain: uint8(chain), First: i == 0, Last: i == len(pieces)-1, Accounts: piece})
 	}
 }

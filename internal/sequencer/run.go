@@ -14,14 +14,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
-	"github.com/keelhaul/keelhaul/internal/wire"
 )
 
 // A gateway has at most some dozens of frames in flight. Replies beyond the bound are dropped, and asked for again.
@@ -99,19 +97,18 @@ func (h *nodeHost) answer(replies <-chan decided) {
 	}
 }
 
-func (h *nodeHost) Fill(gap admission.Gap) {
+func (h *nodeHost) FetchAccounts(chain int, block uint64) {
 	go func() {
-		adoption := admission.Adoption{Gap: gap}
-		argument, _ := rlp.EncodeToBytes(gap.Known)
-		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[gap.Chain].Name, protocol.LandedTxs, argument, func(in *bufio.Reader) error {
-			return wire.ReadRLP(in, &adoption.Txs)
+		var pieces [][]byte
+		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) error {
+			return rlp.Decode(in, &pieces)
 		})
 		if err != nil {
-			h.Log.Warn("could not fetch the transactions of lost promises; will try again", "error", err)
-			adoption.Txs = nil
+			h.Log.Warn("could not fetch a chain's accounts; will try again", "error", err)
+			pieces = nil
 			time.Sleep(time.Second)
 		}
-		h.Post(func(time.Time) { h.sequencer.Adopt(adoption) })
+		h.Post(func(time.Time) { h.sequencer.Adopt(chain, block, pieces) })
 	}()
 }
 
@@ -123,8 +120,9 @@ func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) erro
 	var snapshot *accounts.Snapshot
 	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
 		err := h.Call(context.Background(), func() {
-			if current = h.sequencer.Log.Current(); current {
-				block, snapshot = h.sequencer.book.FinalAccounts(h.Net.Genesis.ChainByName(asker.Name))
+			chain := h.Net.Genesis.ChainByName(asker.Name)
+			if current = h.sequencer.Log.Current() && !h.sequencer.book.Adopting(chain); current {
+				block, snapshot = h.sequencer.book.FinalAccounts(chain)
 			}
 		})
 		if err != nil || !current {

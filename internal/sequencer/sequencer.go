@@ -36,8 +36,8 @@ type Host interface {
 	protocol.Sender
 	// Reply signs the reply with a Signer, and sends it to its gateway.
 	Reply(*Reply)
-	// Fill fetches what the book lacks of a final block from its chain, and calls Adopt.
-	Fill(admission.Gap)
+	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
+	FetchAccounts(chain int, block uint64)
 }
 
 // A Sequencer is one replica. Its methods must run on one goroutine.
@@ -53,7 +53,10 @@ type Sequencer struct {
 	signer  *common.Address // see SignAs
 
 	gateways, peers, members []string
-	standings                uint64 // sent so far
+
+	sessions   map[caller]session // of the last reign
+	sessionsOf uint64             // its epoch
+	standings  uint64             // sent so far
 
 	chains  []chainLink
 	view    *protocol.View // the newest
@@ -145,7 +148,7 @@ func (s *Sequencer) Tick(now time.Time) {
 	}
 	if s.reign != nil {
 		s.reign.mayIdle = true
-		s.fillGaps()
+		s.fetchAccounts()
 	}
 }
 

@@ -4,12 +4,9 @@ import (
 	"bufio"
 	"io"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	shell "github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 )
 
@@ -67,19 +64,18 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.after(1, func() { s.Send(reply.Gateway, must(s.signer.Answer(reply))) })
 }
 
-func (s *sequencerNode) Fill(gap admission.Gap) {
-	adoption := admission.Adoption{Gap: gap}
-	s.fetch(s.chains[gap.Chain].node, func() bool {
-		rest := s.judge.final[gap.Chain][gap.Known.Block].Hashes[gap.Known.Count:]
-		adoption.Txs = []protocol.Landed{}
-		for _, hash := range rest[:min(len(rest), 1+s.random.IntN(16))] {
-			var landed protocol.Landed
-			if hash != (common.Hash{}) {
-				landed = protocol.Landed{From: s.clients.txs[hash].From, Raw: s.clients.txs[hash].Raw}
-			}
-			adoption.Txs = append(adoption.Txs, landed)
+func (s *sequencerNode) FetchAccounts(chain int, block uint64) {
+	var pieces [][]byte
+	s.fetch(s.chains[chain].node, func() bool {
+		state := s.chains[chain].core.State()
+		if state == nil {
+			return false
 		}
-		s.note("lost legs adopted")
-		return true
-	}, func(bool) { s.core.Adopt(adoption) })
+		snapshot := state.AccountsAfter(block)
+		if snapshot != nil {
+			pieces = snapshot.Pieces(uint32(1 + s.random.IntN(16)))
+			s.note("accounts adopted")
+		}
+		return snapshot != nil
+	}, func(bool) { s.core.Adopt(chain, block, pieces) })
 }

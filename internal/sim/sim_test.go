@@ -87,7 +87,7 @@ func TestSeeds(t *testing.T) {
 // checkReach keeps the simulation from going blind: it must still get the system into each of these situations.
 func checkReach(t *testing.T, totals map[string]int) {
 	wanted := []string{
-		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "lost legs adopted", "disaster: witnessed", "disaster: abrupt",
+		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts adopted", "disaster: witnessed", "disaster: abrupt",
 		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering", "refused: chain_lagging",
 		"refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high", "refused: unavailable",
 	}

@@ -1,0 +1,40 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/mesh"
+)
+
+// pieceRows keep the log entry that carries them to a few milliseconds of a sequencer's time.
+const pieceRows = 4096
+
+// AccountsAfter captures the accounts if that block is final, and otherwise returns nil.
+func (s *State) AccountsAfter(block uint64) *accounts.Snapshot {
+	if s.final < block {
+		return nil
+	}
+	return s.accounts.Snapshot()
+}
+
+// sendAccounts is the transfer protocol.ChainAccounts.
+func (a *api) sendAccounts(asker config.Node, argument []byte, w io.Writer) error {
+	var block uint64
+	if asker.Role != config.Sequencer || rlp.DecodeBytes(argument, &block) != nil {
+		return mesh.ErrForbidden
+	}
+	var snapshot *accounts.Snapshot
+	if err := a.read(context.Background(), func(s *State) { snapshot = s.AccountsAfter(block) }); err != nil {
+		return err
+	}
+	if snapshot == nil {
+		return errors.New("that block is not yet known to be final")
+	}
+	return rlp.Encode(w, snapshot.Pieces(pieceRows))
+}
