@@ -74,17 +74,18 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 			for range len(n.events) {
 				n.dispatch(actor, <-n.events)
 			}
+			actor.Flush(time.Now()) // first, so that a tick that is due passes on what these events brought
 		case <-rested.C:
 		}
 		now := time.Now()
-		tick := now.Sub(tickedAt) >= TickEvery
-		if tick {
-			tickedAt = now
-			rested.Reset(Rest(n.Role))
-			actor.Tick(now)
+		if now.Sub(tickedAt) < TickEvery {
+			continue
 		}
+		tickedAt = now
+		rested.Reset(Rest(n.Role))
+		actor.Tick(now)
 		actor.Flush(time.Now())
-		if !tick || ctx.Err() == nil {
+		if ctx.Err() == nil {
 			continue
 		}
 		if leftAt.IsZero() {

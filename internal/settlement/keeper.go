@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	feedTransfer  = "record"
-	fetchPatience = 3 * time.Second
-	fetchRetry    = 200 * time.Millisecond
+	feedTransfer   = "record"
+	fetchPatience  = 3 * time.Second
+	obtainPatience = time.Minute // without a new block; a rebuild takes a whole window before it shows one
+	fetchRetry     = 200 * time.Millisecond
 )
 
 // A keeper seals, folds and stores cuts on its own goroutine. What its disk lacks and the log no longer gives it,
@@ -28,6 +29,8 @@ type keeper struct {
 
 	cuts     chan *Cut
 	height   atomic.Uint64 // the machine's; raised after the cut is queued
+	wanted   atomic.Uint64 // the height of a peer's checkpoint
+	running  atomic.Bool
 	fetching atomic.Bool
 	stopped  chan struct{}
 }
@@ -64,7 +67,23 @@ func (k *keeper) Secure(height uint64) error {
 	return k.Sync()
 }
 
+func (k *keeper) Obtain(height uint64) error {
+	if !k.running.Load() {
+		return nil
+	}
+	k.wanted.Store(height)
+	for head := k.Head(); head.Height < height; head = k.Head() {
+		select {
+		case <-head.Passed:
+		case <-time.After(obtainPatience):
+			return errors.New("the blocks behind the checkpoint do not arrive")
+		}
+	}
+	return k.Sync()
+}
+
 func (k *keeper) run(ctx context.Context) (err error) {
+	k.running.Store(true)
 	defer close(k.stopped)
 	retry := time.NewTicker(fetchRetry)
 	defer retry.Stop()
@@ -75,7 +94,7 @@ func (k *keeper) run(ctx context.Context) (err error) {
 		case cut := <-k.cuts:
 			err = k.add(cut)
 		case <-retry.C:
-			if k.Head().Height < k.height.Load() && len(k.peers) > 0 {
+			if k.Head().Height < max(k.height.Load(), k.wanted.Load()) && len(k.peers) > 0 {
 				turn++
 				err = k.fetch(ctx, k.peers[turn%len(k.peers)])
 			}

@@ -62,6 +62,9 @@ type Keeper interface {
 	Skip(height uint64)
 	// Secure waits until the record is durable up to height. It is called off the loop.
 	Secure(height uint64) error
+	// Obtain is Secure for a peer's checkpoint, whose blocks have to be fetched. It may give up. At a start, when
+	// the checkpoint is the member's own, it does nothing.
+	Obtain(height uint64) error
 	// View returns the game after the last block that was kept, with all its landings.
 	View() *protocol.View
 }
@@ -220,6 +223,10 @@ func (m *Machine) Restore(r *bufio.Reader) (install func(), err error) {
 	}
 	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {
 		return nil, fmt.Errorf("settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it", s.Version, len(s.Chains))
+	}
+	// With a checkpoint, a member says that it holds all that came before. That has to be true of the blocks too.
+	if err := m.keeper.Obtain(s.Height); err != nil {
+		return nil, err
 	}
 	return func() {
 		m.state = s

@@ -67,6 +67,7 @@ func (l rigLog) Flush(time.Time) {
 func (r *rig) Send(_ string, message any) { r.sent = append(r.sent, message) }
 func (r *rig) Skip(uint64)                {}
 func (r *rig) Secure(uint64) error        { return nil }
+func (r *rig) Obtain(uint64) error        { return nil }
 func (r *rig) View() *protocol.View       { return &r.view }
 
 func (r *rig) Keep(cut *Cut) {

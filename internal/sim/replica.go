@@ -158,7 +158,12 @@ func (r *replica) FetchCheckpoint(from string) {
 	}, func(ok bool) {
 		var install func()
 		if ok {
-			install = must(r.machine.Restore(reader(theirs.checkpoint)))
+			var err error
+			if install, err = r.machine.Restore(reader(theirs.checkpoint)); err != errWouldBlock {
+				must(0, err)
+			}
+		}
+		if install != nil {
 			r.disk.at, r.disk.checkpoint = theirs.at, theirs.checkpoint
 			r.counts["checkpoint fetched"]++
 		}

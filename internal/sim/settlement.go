@@ -23,10 +23,11 @@ type memberNode struct {
 	core   *settlement.Member
 	cuts   []*settlement.Cut // that wait to be folded
 	height uint64            // the machine's
+	wanted uint64            // that of a peer's checkpoint
 }
 
 func (m *memberNode) boot() shell.Actor {
-	m.cuts, m.height = nil, 0
+	m.cuts, m.height, m.wanted, m.core = nil, 0, 0, nil
 	m.resume()
 	machine := settlement.NewMachine(m.Genesis, m)
 	m.open(memberElection, machine)
@@ -59,9 +60,17 @@ func (m *memberNode) Secure(height uint64) error {
 	return nil
 }
 
+func (m *memberNode) Obtain(height uint64) error {
+	if m.core == nil {
+		return nil
+	}
+	m.wanted = height
+	return m.Secure(height)
+}
+
 // fillRecord fetches the blocks that the log no longer gives.
 func (m *memberNode) fillRecord() {
-	if m.state.Height < m.height && len(m.cuts) == 0 {
+	if m.state.Height < max(m.height, m.wanted) && len(m.cuts) == 0 {
 		m.pull()
 	}
 	m.after(pullEvery, m.fillRecord)
