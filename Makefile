@@ -1,4 +1,4 @@
-# Everything here needs only Go, a C compiler and make. Go fetches the modules and staticcheck that go.mod pins.
+# Everything here needs Go, a C compiler and make, and some tests npm. Go fetches the modules and staticcheck that go.mod pins.
 
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1

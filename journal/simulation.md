@@ -50,6 +50,21 @@ the first hundred seeds.
    keeper syncs what it fetches. Unrelated changes moved this seed off the bug, so its story was played with 600 other
    streams of small draws: 2 failed before the fix, and none after.
 
+## The wide runs
+
+Seeds 0 to 99,999 took 80 s on eight 8-core virtual machines, and 15 failed. The few thousand before them had shown none of these.
+
+6. **Wrong accounts after an override** (11 seeds, such as 12405). *Fix:* the book takes each chain's accounts whole; see
+   [override.md](override.md).
+7. **A refused request was admitted** (3 seeds, such as 5109). The leader kept one session for each gateway, and forgot it
+   when its reign was interrupted, so a late or doubled copy of an old first frame could pass for a new session. We found
+   that by reading, and did not trace the seeds; they pass with it mended. *Fix:* session numbers are kept for the epoch,
+   and for each start of a gateway.
+8. **Settlement lost final blocks** (seed 14340). A member took a peer's checkpoint, and the lead, before it had fetched the
+   blocks behind it. Then the other two disks were lost. *Fix:* the checkpoint waits for the blocks.
+
+After 6 and 7, only seed 14340 of the same 100,000 failed. After 8, at `d345f66`, **seeds 0 to 199,999 all passed.**
+
 ## Mistakes in the tests
 
 - A slow disk counted as healed while a write that it had delayed was still under way, so the next "single" fault was a
