@@ -25,6 +25,11 @@ One run each, on a busy machine, so trust the switches more than the cores:
 | gap when it is paused, and isolated | 272, 277 ms | 292, 264 ms |
 | promises broken by a lag of 3 s | 72 | 70 |
 
+**What failed.** At first a tick that was due came before the events' `Flush`, so on a starved machine committed legs
+waited for the next one. `TestOnlyAFullCopyBringsServiceBack` stops every sequencer just after a promise. On two cores
+that promise missed its block in none of 17 runs before the change, 5 of 19 with that order, and 2 of 20 with `Flush`
+first. The table is from before that correction.
+
 **Left alone.** Pings and their answers are now most of the messages, but they are the lag detector. One processor for
 each node saved another fifth when idle, but was no faster under load, and lets a checkpoint hold up the loop.
 
