@@ -24,3 +24,4 @@
 | `TestARollingRestartRefusesAndBreaksNothing`, while ticks were made lazier | A leader stopped without logging its successor | The loop could leave between a message and its `Flush` | It leaves only after a `Flush` |
 | `TestOnlyAFullCopyBringsServiceBack`, on two cores | `nonce_too_high` after the recovery | The test stopped all three sequencers, for longer than the cut-off, just after a promise, and took that promise's delivery for granted | The test: each such promise has its own sender, must be remembered exactly, and must be kept or paid |
 | [The independent check](checks.md#what-fell-short), on separate machines | No receipt for 537 ms, 1.5 s after a failover | Not proved. Later the same leader's event loop stood still for 521 ms while idle; its disk and network did not | Open |
+| Three times the load that three sequencers with 24 MiB/s disks can serve | After 16 s of clean refusals, no receipt for 10 s, a hand-over, and 10,023 promises broken and paid | Checkpoints were paced by the clock alone. On a disk slower than that pace they queued in front of the log's fsync, on all three at once | Each piece of a checkpoint waits for the one before. The same run then broke nothing and held no election |

@@ -83,8 +83,10 @@ type pacedWriter struct {
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.file.Write(p)
-	for w.size += int64(n); w.written+paceBytes <= w.size; w.written += paceBytes {
+	for w.size += int64(n); err == nil && w.written+paceBytes <= w.size; w.written += paceBytes {
 		pace(w.file, w.written)
+		// On a device that is slower than the pace, pieces would otherwise pile up in front of the log's fsync.
+		err = awaitWriteBack(w.file, w.written, paceBytes)
 	}
 	return n, err
 }

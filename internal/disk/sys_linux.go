@@ -16,3 +16,11 @@ func preallocate(f *os.File, bytes int64) { _ = unix.Fallocate(int(f.Fd()), 0, 0
 func writeBack(f *os.File, offset, bytes int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, bytes, unix.SYNC_FILE_RANGE_WRITE)
 }
+
+// awaitWriteBack may report an error that a later sync then does not, so the caller must not drop it.
+func awaitWriteBack(f *os.File, offset, bytes int64) error {
+	if err := unix.SyncFileRange(int(f.Fd()), offset, bytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE); err != unix.ENOSYS {
+		return os.NewSyscallError("sync_file_range", err)
+	}
+	return nil
+}
