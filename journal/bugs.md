@@ -25,3 +25,4 @@
 | `TestOnlyAFullCopyBringsServiceBack`, on two cores | `nonce_too_high` after the recovery | The test stopped all three sequencers, for longer than the cut-off, just after a promise, and took that promise's delivery for granted | The test: each such promise has its own sender, must be remembered exactly, and must be kept or paid |
 | [The independent check](checks.md#what-fell-short), on separate machines | No receipt for 537 ms, 1.5 s after a failover | Not proved. Later the same leader's event loop stood still for 521 ms while idle; its disk and network did not | Open |
 | Three times the load that three sequencers with 24 MiB/s disks can serve | After 16 s of clean refusals, no receipt for 10 s, a hand-over, and 10,023 promises broken and paid | Checkpoints were paced by the clock alone. On a disk slower than that pace they queued in front of the log's fsync, on all three at once | Each piece of a checkpoint waits for the one before. The same run then broke nothing and held no election |
+| Independent review, by reading, of the change to `TestOnlyAFullCopyBringsServiceBack` | The test was changed, and then a real delay turned up behind its failure | The old test was wrong: when all three sequencers stop, a promise need only be remembered, and kept or paid. But lazier ticks had also made legs, which stream only on a tick, wait for one tick more; d345f66 fixed that order | The new test is stricter on what is promised (both receipts, their verdicts, the exact payment), but not as strict on delivery: it passes even if both always miss, so it would not have caught that delay. Not tightened, since demanding delivery needs a wait between the faults. The loop loses no tick, but a chain now notices a silent source up to about 40 ms later. Open: [2 misses in 20 runs against none in 17](idle.md) neither shows nor rules out a remaining delay |
