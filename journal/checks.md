@@ -68,6 +68,47 @@ A gap is a time without a new promise, as the check saw it; it lists those over 
 The machine was replaced with `keelhaul admin replace` on each host's copy of the configuration. The guide's `ship`, with ssh and
 systemd, was not run. Overload, the override, damaged disks and a lying operator were not part of this check.
 
+## The check again, after the last fixes
+
+**Commit d345f66**, by another person who wrote none of it: one run of each schedule, with the same load, seeds and
+virtual machines, but for the one that B had destroyed. **No promise was violated.** The check judged 67,570 + 68,135
+promises, and the audit 9,488,235 + 9,781,682.
+
+| | fault | gap, ms | broken |
+| --- | --- | --- | --- |
+| A | Power loss of the leader; the same with the clocks apart | 294; 284 | 0 |
+| A | The leader cut off for 6 s | 305 | 0 |
+| A | A hand-over back to it, 13 s after the healing | **378, with refusals** | 0 |
+| A | One way: nobody hears the leader; it does not hear its followers | 276; 303 | 0 |
+| A | Lost packets; a slow disk; the chains' clocks stepped (some 45,000 refusals) | none | 0 |
+| B | Power loss of all sequencers | 7,174, then 373 | 218 |
+| B | Power loss of three chains; of settlement; of a follower while the leader is cut off from the chains | none | 0 |
+| B | Power loss of the leader, three chains and a gateway | 277 | 0 |
+| B | Power loss of every node | 17,153 | 7,184 |
+| B | The leader's machine destroyed; its replacement was trusted 17.3 s after its start | 278 | 0 |
+| B | Then power loss of the leader | 267 | 0 |
+
+| CPU stolen from each sequencer's machine, s | before | during A | during B |
+| --- | --- | --- | --- |
+| sequencer-1 | 10.7 | 0.7 | 0.6 |
+| sequencer-2, which had the 537 ms stall | 259.4 | 4.2 | 0.7 |
+| sequencer-3, and its replacement | 0.2, 1.5 | 16.9 | 1.3, 0.2 |
+
+What fell short:
+
+- **A planned hand-over refused 16,343 of the load's requests as `unavailable`, for 0.4 s.** The book says that only when
+  the leader's view of settlement is over 15 s old. So it seems that this replica had no new view in the 13 s after its
+  partition healed, and took the lead anyway. **The cause is open.** In one repeat on an idle network, its links to
+  settlement were back within a second. The other hand-overs refused nothing.
+- The 537 ms stall did not recur, though the same machine led at the same point. It lost little CPU this time, which
+  fits steal as the cause, but does not prove it.
+- p99 was 40 ms over all of A. Three 2 s windows with no fault had 190 to 320 ms, and one after the combined fault 684 ms.
+- The loss of every node broke 7,184 promises, against 2,065 before. They were paid up to 13 s after the missed seal, as
+  settlement was down too. In all of B, 44,448 requests went unanswered.
+- After that outage, about 0.5% of the load was refused until the end, 95 s later. It may be the load's own nonces, out of
+  step after unanswered requests: neither judge found a wrong nonce. We did not trace it.
+- Neither schedule has an override, or makes a settlement member fetch a checkpoint, so the last two fixes were only read.
+
 ## Tests that were changed after they failed
 
 | change | judgement |
@@ -78,3 +119,13 @@ systemd, was not run. Overload, the override, damaged disks and a lying operator
 | It excuses refused duplicates, and unjudged promises | Right in kind, but it excused any number, at any time. Now a duplicate must span an override, and no more may be unjudged than were made between the last recorded promise and an override. |
 | The forwarder's tests pin the window at 2 frames | Right for the scripted ones. But no forwarder test ran the shipped 16, so the randomized one now runs its seeds with both. |
 | The gateway's test expects 3 decode samples | Right, and as strict: a malformed request never reaches the timed step, and is still counted. |
+| The simulation's slow disk ends with its last delayed write | Right: that script allows one fault at a time. No limit moved, and storms still overlap faults. |
+| It compares logs by the era in which an entry is applied | Right, and the same without an override. Across one, books are still compared at each index and term. |
+| Each seed of the forwarder's test ends with a long outage | Right, and stricter: it only adds steps, so that `unavailable` is reached by design. |
+| The three narrowings above (4262ba7) | Right, and each is stricter. Unjudged promises are bounded in number, not matched one by one. |
+| Nodes run without the race detector on fewer than 8 cores | **Less strict there**, and the same on larger machines. The reason holds, and no limit, load or seed moved. But it was measured on two cores only, and a small machine now finds no race between a node's goroutines that the unit tests miss. Run `make test` on a large one too. |
+| The full-copy test lets two promises be kept or paid (also 59bf086) | Right: all three sequencers may stop before those reach the chain. It no longer demands that they land, but checks each verdict, payment and repeated receipt. |
+| The book's override tests adopt accounts | Right. They assert what they did, and that an early or partial adoption opens nothing. |
+| The simulation's host adopts accounts | Right: it now asks the real chain, and the judge still executes every final block itself and compares. **One guard is weaker:** any override reaches "accounts adopted", while "lost legs adopted" needed a lost leg to have landed. Not restored. |
+| The simulation's host lets a checkpoint fetch fail until the blocks are there | Right, and no rule changed. The real keeper waits instead, for up to a minute without a block, and that wait is not simulated. |
+| The gateway test's leader promises block 1, not 1000 | Right, and as strict: the client now rejects a distant block, which its own test holds, and no assertion here reads the number. |
