@@ -72,7 +72,7 @@ systemd, was not run. Overload, the override, damaged disks and a lying operator
 
 **Commit d345f66**, by another person who wrote none of it: one run of each schedule, with the same load, seeds and
 virtual machines, but for the one that B had destroyed. **No promise was violated.** The check judged 67,570 + 68,135
-promises, and the audit 9,488,235 + 9,781,682.
+promises, and the audit 9,488,235 + 9,781,682. The later change to the pacing of checkpoints (85d3d2b) was not in it.
 
 | | fault | gap, ms | broken |
 | --- | --- | --- | --- |
