@@ -124,7 +124,7 @@ What fell short:
 | Each seed of the forwarder's test ends with a long outage | Right, and stricter: it only adds steps, so that `unavailable` is reached by design. |
 | The three narrowings above (4262ba7) | Right, and each is stricter. Unjudged promises are bounded in number, not matched one by one. |
 | Nodes run without the race detector on fewer than 8 cores | **Less strict there**, and the same on larger machines. The reason holds, and no limit, load or seed moved. But it was measured on two cores only, and a small machine now finds no race between a node's goroutines that the unit tests miss. Run `make test` on a large one too. |
-| The full-copy test lets two promises be kept or paid (also 59bf086) | Right: all three sequencers may stop before those reach the chain. It no longer demands that they land, but checks each verdict, payment and repeated receipt. |
+| The full-copy test lets two promises be kept or paid (also 59bf086) | Right for the second, which all three sequencers may stop before delivering. Too loose for the first: the loss of one sequencer may break nothing, so the test should await it as kept. |
 | The book's override tests adopt accounts | Right. They assert what they did, and that an early or partial adoption opens nothing. |
 | The simulation's host adopts accounts | Right: it now asks the real chain, and the judge still executes every final block itself and compares. **One guard is weaker:** any override reaches "accounts adopted", while "lost legs adopted" needed a lost leg to have landed. Not restored. |
 | The simulation's host lets a checkpoint fetch fail until the blocks are there | Right, and no rule changed. The real keeper waits instead, for up to a minute without a block, and that wait is not simulated. |
