@@ -75,11 +75,12 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		if paused == "follower" {
 			full, others[0] = others[0], leader
 		}
-		// All three may stop before these two have reached the chain, so no later nonce depends on them.
+		// All three may stop before the last has reached the chain, so no later nonce depends on it.
 		a, b := s.g.newAccount(), s.g.newAccount()
 		request, lastRequest := bundle(a.next(ferrow)), bundle(b.next(ferrow))
 		before := s.g.promise(t, request)
 		_, empty := s.inject("wipe", others[0])
+		s.g.kept(t, before) // The loss of one may break nothing.
 		last := s.g.promise(t, lastRequest) // which the full copy must hold, with all before it
 		_, stale := s.inject("rewind", others[1])
 		_, resume := s.inject("pause", full)
@@ -98,7 +99,6 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		samePromise(t, s.g, request, before)
 		samePromise(t, s.g, lastRequest, last)
 		s.g.kept(t, after)
-		s.keptOrPaid(before, a)
 		s.keptOrPaid(last, b)
 	}
 

@@ -23,6 +23,8 @@
 | Ten pauses and isolations of the leader in 30 s | 19 requests were refused with `sender_recovering`, though nothing had missed | A replica that woke reported its second-old acknowledgements as fresh, and so as the best | The age of a replica's last answer counts as delay |
 | `TestARollingRestartRefusesAndBreaksNothing`, while ticks were made lazier | A leader stopped without logging its successor | The loop could leave between a message and its `Flush` | It leaves only after a `Flush` |
 | `TestOnlyAFullCopyBringsServiceBack`, on two cores | `nonce_too_high` after the recovery | The test stopped all three sequencers, for longer than the cut-off, just after a promise, and took that promise's delivery for granted | The test: each such promise has its own sender, must be remembered exactly, and must be kept or paid |
-| [The independent check](checks.md#what-fell-short), on separate machines | No receipt for 537 ms, 1.5 s after a failover | Not proved. Later the same leader's event loop stood still for 521 ms while idle; its disk and network did not | Open |
+| [The independent check](checks.md#what-fell-short), on separate machines | No receipt for 537 ms, 1.5 s after a failover | Not proved. Later the same leader's event loop stood still for 521 ms while idle; its disk and network did not. That machine had 258 s of stolen CPU time, against 11 s on its peer | Open; probably the machine |
 | Three times the load that three sequencers with 24 MiB/s disks can serve | After 16 s of clean refusals, no receipt for 10 s, a hand-over, and 10,023 promises broken and paid | Checkpoints were paced by the clock alone. On a disk slower than that pace they queued in front of the log's fsync, on all three at once | Each piece of a checkpoint waits for the one before. The same run then broke nothing and held no election |
-| Independent review, by reading, of the change to `TestOnlyAFullCopyBringsServiceBack` | The test was changed, and then a real delay turned up behind its failure | The old test was wrong: when all three sequencers stop, a promise need only be remembered, and kept or paid. But lazier ticks had also made legs, which stream only on a tick, wait for one tick more; d345f66 fixed that order | The new test is stricter on what is promised (both receipts, their verdicts, the exact payment), but not as strict on delivery: it passes even if both always miss, so it would not have caught that delay. Not tightened, since demanding delivery needs a wait between the faults. The loop loses no tick, but a chain now notices a silent source up to about 40 ms later. Open: [2 misses in 20 runs against none in 17](idle.md) neither shows nor rules out a remaining delay |
+| Independent review, by reading, of the change to `TestOnlyAFullCopyBringsServiceBack` | The test was changed, and then a real delay turned up behind its failure | The old test was wrong: when all three sequencers stop, a promise need only be remembered, and kept or paid. But lazier ticks had also made legs, which stream only on a tick, wait for one tick more; d345f66 fixed that order | The new test is stricter on what is promised (both receipts, their verdicts, the exact payment), but not as strict on delivery: it passes even if both always miss, so it would not have caught that delay. On the reviewer's advice it now demands, before the second fault, that the promise made before the first is kept. The loop loses no tick, but a chain now notices a silent source up to about 40 ms later. Open: [2 misses in 20 runs against none in 17](idle.md) neither shows nor rules out a remaining delay |
+| Review of the new adoption of accounts | After an override, a pending nonce could read 0; and a malformed piece could reopen a chain with accounts missing | The query ignored that the table was being replaced; pieces were not checked | It answers `unavailable`; the leader checks every piece before it proposes any |
+| The second independent check | A planned hand-over refused 16,343 requests as `unavailable`, for 0.4 s | Not proved. The new leader's partition had healed 13 s before, and its view of settlement seems to have been stale | Open |

@@ -144,6 +144,9 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		if int(r.Chain) >= len(b.chains) {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
+		if b.chains[r.Chain].Adopting {
+			return Decision{Refusal: refusal.Unavailable}
+		}
 		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
 	}
 	if sequence, known := b.requests[requestKey(r.ID[:])]; known {

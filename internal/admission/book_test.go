@@ -275,6 +275,7 @@ func (r *rig) adopt(senders ...byte) {
 	pieces := table.Snapshot().Pieces(1)
 	for i, piece := range pieces {
 		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
+		r.refused(refusal.Unavailable, &protocol.Request{Ask: protocol.AskNonce, Chain: ferrow})
 		r.apply(Entry{Adopted: &Adoption{ferrow, i == 0, i == len(pieces)-1, piece}})
 	}
 }

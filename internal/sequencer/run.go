@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -101,7 +102,13 @@ func (h *nodeHost) FetchAccounts(chain int, block uint64) {
 	go func() {
 		var pieces [][]byte
 		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) error {
-			return rlp.Decode(in, &pieces)
+			err := rlp.Decode(in, &pieces)
+			for _, piece := range pieces { // A bad one must not reach the log, where nothing could be done about it.
+				if err == nil {
+					_, err = accounts.Load(bufio.NewReader(bytes.NewReader(piece)), h.Net.Genesis.InitialBalance)
+				}
+			}
+			return err
 		})
 		if err != nil {
 			h.Log.Warn("could not fetch a chain's accounts; will try again", "error", err)
