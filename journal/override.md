@@ -27,8 +27,7 @@ both problems, with less code.
 - Stop the replicas that cannot be reached. A majority that still serves out of sight would go on signing.
 - Each chain is closed until every block that may have been open is final: about ten slots. Open promises that had not
   reached their chain break, and are paid.
-- A lost promise that settlement had not recorded is judged only when its holder claims it.
-- A deposed leader's last statements may be recorded, and paid, though nobody holds their receipts.
+- A promise from before the override that settlement had not recorded is judged only when its holder claims it.
 - A chain that has lost its own disk too has no accounts to give, and stays closed.
 - The clock of the machine that gives the order must not be behind the date of an earlier override.
 

@@ -64,6 +64,13 @@ Seeds 0 to 99,999 took 80 s on eight 8-core virtual machines, and 15 failed. The
    blocks behind it. Then the other two disks were lost. *Fix:* the checkpoint waits for the blocks.
 
 After 6 and 7, only seed 14340 of the same 100,000 failed. After 8, at `d345f66`, **seeds 0 to 199,999 all passed.**
+The next 100,000 found one more:
+
+9. **One sequence number for two promises, after an override** (seed 247632). The survivor was a deposed leader. Its last
+   statement, which nobody had been given, went to settlement, and then a lost receipt with that number was claimed.
+   *Fix:* statements from before an override are no longer published. Seeds 200,000 to 299,999 then passed.
+
+Each hundred thousand has found less, but the last still found one, so there are probably more.
 
 ## Mistakes in the tests
 

@@ -109,7 +109,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 			s.witness = max(s.witness, sighting.Sequence)
 		}
 	case *protocol.WantStatements:
-		if statements := s.book.Statements(m.From, statementBytes); statements != nil {
+		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overriding() {
 			s.host.Send(from, statements)
 		}
 	case *protocol.View:

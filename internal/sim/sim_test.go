@@ -103,7 +103,7 @@ func checkReach(t *testing.T, totals map[string]int) {
 
 // These seeds found the bugs of journal/simulation.md.
 func TestRegressions(t *testing.T) {
-	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340} {
+	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632} {
 		report(t, seed, Run(seed, nil))
 	}
 }
