@@ -28,3 +28,4 @@
 | Independent review, by reading, of the change to `TestOnlyAFullCopyBringsServiceBack` | The test was changed, and then a real delay turned up behind its failure | The old test was wrong: when all three sequencers stop, a promise need only be remembered, and kept or paid. But lazier ticks had also made legs, which stream only on a tick, wait for one tick more; d345f66 fixed that order | The new test is stricter on what is promised (both receipts, their verdicts, the exact payment), but not as strict on delivery: it passes even if both always miss, so it would not have caught that delay. On the reviewer's advice it now demands, before the second fault, that the promise made before the first is kept. The loop loses no tick, but a chain now notices a silent source up to about 40 ms later. Open: [2 misses in 20 runs against none in 17](idle.md) neither shows nor rules out a remaining delay |
 | Review of the new adoption of accounts | After an override, a pending nonce could read 0; and a malformed piece could reopen a chain with accounts missing | The query ignored that the table was being replaced; pieces were not checked | It answers `unavailable`; the leader checks every piece before it proposes any |
 | The second independent check | A planned hand-over refused 16,343 requests as `unavailable`, for 0.4 s | Not proved. The new leader's partition had healed 13 s before, and its view of settlement seems to have been stale | Open |
+| failover.json, seed 2, and disks.json, seed 3, on a slow machine | A gap of 539 ms at the pause, against an aim of 500; a sequencer ready after 24 s, against 20 | The election took 263 ms, and the first commit 266 more. The only follower had restarted 9 s before and was still catching up. Replay runs at about twice real time there | Open: needs cheaper, more frequent checkpoints, or a faster book |

@@ -19,7 +19,7 @@ chain, block, position and transaction. The genesis hash salts the domain, so a 
 - *A batch is one gateway's frame,* not one log entry. The frames of an entry are then hashed and signed in parallel,
   and a gateway gets a tree with only its own leaves, which keeps proofs short.
 - *The book keeps statements, not hashes or trees.* Standbys never hash. A request that comes again costs rehashing its
-  batch, at most 256 promises.
+  batch, at most 256 promises. We underrated that: see [repeats.md](repeats.md).
 - *Statements travel without their sequence number or signature* from the sequencers to settlement: 113 bytes at 1.3
   legs. Settlement knows the sender by its certificate. Checking a signature for every batch would cost each of five
   processes a tenth of a core and prove nothing that a receipt does not.
