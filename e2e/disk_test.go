@@ -80,7 +80,7 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		request, lastRequest := bundle(a.next(ferrow)), bundle(b.next(ferrow))
 		before := s.g.promise(t, request)
 		_, empty := s.inject("wipe", others[0])
-		s.g.kept(t, before) // The loss of one may break nothing.
+		s.g.kept(t, before)                 // The loss of one may break nothing.
 		last := s.g.promise(t, lastRequest) // which the full copy must hold, with all before it
 		_, stale := s.inject("rewind", others[1])
 		_, resume := s.inject("pause", full)

@@ -80,7 +80,7 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 // Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
 func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
 	batches := b.batches[b.after(max(from, b.Fence)):] // What an override has disowned may contradict a lost receipt.
-	if len(batches) == 0 || from <= b.Recorded { // What is recorded may be forgotten, and must not pass for a jump.
+	if len(batches) == 0 || from <= b.Recorded {       // What is recorded may be forgotten, and must not pass for a jump.
 		return nil
 	}
 	m := &protocol.Statements{First: max(from, batches[0].First), Jump: from < batches[0].First}
