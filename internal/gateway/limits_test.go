@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -105,25 +106,34 @@ func TestOneAddressCannotTakeAllConnectionsOrMemory(t *testing.T) {
 	s := newSite(t, func(n *config.Topology) {
 		n.Tuning.Limits.AddressConnections, n.Tuning.Limits.AddressMemoryMiB = 40, 96
 	})
-	var held []net.Conn
-	hold := func(ip, text string) {
-		conn := must(dialerAt(ip).Dial("tcp", s.Nodes[0].HTTP))
-		held = append(held, conn)
-		go io.WriteString(conn, text)
+	holding, release := context.WithCancel(t.Context())
+	defer release()
+	dial := func(ip string) (net.Conn, error) {
+		conn, err := dialerAt(ip).DialContext(holding, "tcp", s.Nodes[0].HTTP)
+		if err == nil {
+			context.AfterFunc(holding, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	// The probe below competes for the same memory, and may get an upload refused near its end. That one starts again.
+	upload := func(text string) {
+		for conn, err := dial("127.0.0.3"); err == nil; conn, err = dial("127.0.0.3") {
+			io.WriteString(conn, text)
+			conn.Read(make([]byte, 1))
+			conn.Close()
+		}
 	}
 	large := slotsCall + strings.Repeat(" ", 8<<20)
 	for range 40 {
-		hold("127.0.0.2", "")
+		must(dial("127.0.0.2"))
 	}
 	for range 2 { // each nearly half of the address's memory
-		hold("127.0.0.3", fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", jsonrpc.MaxMessageBytes, strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)))
+		go upload(fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", jsonrpc.MaxMessageBytes, strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)))
 	}
 	s.wantFrom("127.0.0.2", "", slotsCall, "result", 0)
 	s.untilFrom("127.0.0.3", slotsCall, "overloaded")
 	s.wantFrom("127.0.0.4", "", large, "result", 1)
-	for _, conn := range held {
-		conn.Close()
-	}
+	release()
 	s.untilFrom("127.0.0.2", slotsCall, "result")
 	s.untilFrom("127.0.0.3", large, "result")
 }
