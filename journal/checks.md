@@ -129,3 +129,38 @@ What fell short:
 | The simulation's host adopts accounts | Right: it now asks the real chain, and the judge still executes every final block itself and compares. **One guard is weaker:** any override reaches "accounts adopted", while "lost legs adopted" needed a lost leg to have landed. Not restored. |
 | The simulation's host lets a checkpoint fetch fail until the blocks are there | Right, and no rule changed. The real keeper waits instead, for up to a minute without a block, and that wait is not simulated. |
 | The gateway test's leader promises block 1, not 1000 | Right, and as strict: the client now rejects a distant block, which its own test holds, and no assertion here reads the number. |
+
+## The check a third time
+
+**Commit c157005**, by a third person who wrote none of it: one run of each schedule, with the same load and seeds, on the same
+virtual machines but for two fresh ones. **Neither judge found a violation**: the check judged 67,655 + 66,690 promises, and the audit
+9,470,975 + 9,640,724. **But A broke 3,636 promises, where both earlier runs broke none.** The judges accept a broken promise
+that is paid. The later change to overrides (0e79d43) was not in it, and neither schedule has an override.
+
+| | fault | gap, ms | broken |
+| --- | --- | --- | --- |
+| A | Power loss of the leader; the same with the clocks apart | 284; 276 | 0 |
+| A | The leader cut off; nobody hears it; it does not hear its followers | 279; 265; 297 | 0 |
+| A | No fault in force, 3 s after that last partition healed | none | **3,636** |
+| A | Hand-overs; lost packets; a slow disk; the chains' clocks stepped | none | 0 |
+| B | Power loss of all sequencers | 6,194, then 448 | 270 |
+| B | Power loss of three chains; of settlement; of a follower while the leader is cut off from the chains | none | 0 |
+| B | Power loss of the leader, three chains and a gateway | 278 | 0 |
+| B | Power loss of every node | 21,734 | 14,610 |
+| B | The leader's machine destroyed; its replacement was trusted 18.9 s after its start | 283 | 0 |
+| B | Then power loss of sequencer-1, which this time did not lead | none | 0 |
+
+What fell short:
+
+- **The 3,636 broken promises are unexplained.** All were made within about a second, missed on ferrow or brindle, and were paid within
+  2.8 s. Then 23,245 requests were refused as `chain_lagging`. Both chains share a virtual machine, whose three chains asked for a
+  source 15, 12 and 8 times over the run, against 4 each on the other. Receipts flowed at a p99 under 12 ms, and no sequencer, chain or settlement member
+  logged a warning then. That fits a stall of that machine or its tunnel, and eight unrelated machines had left the network in the 25 s before.
+  But a fault in delivery after the healing is not ruled out, so this run does not confirm that one sequencer's loss breaks nothing.
+- **The hand-over's refusals did not recur**: A refused nothing as `unavailable`. Sequencer-1 served 2 ms after its election, and
+  settlement kept one leader and warned of nothing then. That fault stays open, as nothing was changed for it. The code still lets a replica
+  take a hand-over however old its view of settlement is, and a link warns only after 40 failed dials, up to 20 s in a partition.
+- The loss of every node took 21.7 s against 17.2, and broke twice as many promises, paid up to 16.4 s after the missed seal. After each
+  of the two outages, one of the check's promises broke that was made as service resumed. In all of B, 35,886 requests went unanswered.
+- After that outage, about 0.25% of the load was again refused until the end, and four 2 s windows with no failover had a p99 of 100 to 260 ms.
+  p99 was 26 ms over all of A.
