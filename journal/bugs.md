@@ -29,3 +29,5 @@
 | Review of the new adoption of accounts | After an override, a pending nonce could read 0; and a malformed piece could reopen a chain with accounts missing | The query ignored that the table was being replaced; pieces were not checked | It answers `unavailable`; the leader checks every piece before it proposes any |
 | The second independent check | A planned hand-over refused 16,343 requests as `unavailable`, for 0.4 s | Not proved. The new leader's partition had healed 13 s before, and its view of settlement seems to have been stale | Open |
 | failover.json, seed 2, and disks.json, seed 3, on a slow machine | A gap of 539 ms at the pause, against an aim of 500; a sequencer ready after 24 s, against 20 | The election took 263 ms, and the first commit 266 more. The only follower had restarted 9 s before and was still catching up. Replay runs at about twice real time there | Open: needs cheaper, more frequent checkpoints, or a faster book |
+| The third independent check | 3,636 promises broke, and were paid, on two chains of one machine, 3 s after a one-way partition had healed | Not proved. That machine's chains pulled again 8 to 15 times, against 4 on the other. A stall of the machine or its tunnel fits; a bug in delivery is not ruled out | Open |
+| `TestOneAddressCannotTakeAllConnectionsOrMemory` | It failed in about 1 run of 30 | The test was wrong: its probe competed with its own uploads for the last bytes. Restarting the uploads did not help (10 failures in 205) | It waits until they have been read: 126 runs passed, and an independent review found it as strict |

@@ -1,13 +1,14 @@
 package gateway
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -106,34 +107,31 @@ func TestOneAddressCannotTakeAllConnectionsOrMemory(t *testing.T) {
 	s := newSite(t, func(n *config.Topology) {
 		n.Tuning.Limits.AddressConnections, n.Tuning.Limits.AddressMemoryMiB = 40, 96
 	})
-	holding, release := context.WithCancel(t.Context())
-	defer release()
-	dial := func(ip string) (net.Conn, error) {
-		conn, err := dialerAt(ip).DialContext(holding, "tcp", s.Nodes[0].HTTP)
-		if err == nil {
-			context.AfterFunc(holding, func() { conn.Close() })
-		}
-		return conn, err
-	}
-	// The probe below competes for the same memory, and may get an upload refused near its end. That one starts again.
-	upload := func(text string) {
-		for conn, err := dial("127.0.0.3"); err == nil; conn, err = dial("127.0.0.3") {
-			io.WriteString(conn, text)
-			conn.Read(make([]byte, 1))
-			conn.Close()
-		}
+	var held []net.Conn
+	hold := func(ip, text string) {
+		conn := must(dialerAt(ip).Dial("tcp", s.Nodes[0].HTTP))
+		held = append(held, conn)
+		must(io.WriteString(conn, text))
 	}
 	large := slotsCall + strings.Repeat(" ", 8<<20)
 	for range 40 {
-		must(dial("127.0.0.2"))
+		hold("127.0.0.2", "")
 	}
 	for range 2 { // each nearly half of the address's memory
-		go upload(fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", jsonrpc.MaxMessageBytes, strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)))
+		hold("127.0.0.3", fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", jsonrpc.MaxMessageBytes, strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)))
 	}
+	// The probe competes for the same memory, and would get an upload refused if it came before that had been read.
+	queued := regexp.MustCompile(`0300007F:.* 01 [0:]*[1-9A-F][0-9A-F:]* `) // a socket of 127.0.0.3 with bytes in a queue
+	for queued.Match(must(os.ReadFile("/proc/net/tcp"))) {
+		time.Sleep(tick)
+	}
+	time.Sleep(20 * tick) // from the last read to its charge
 	s.wantFrom("127.0.0.2", "", slotsCall, "result", 0)
 	s.untilFrom("127.0.0.3", slotsCall, "overloaded")
 	s.wantFrom("127.0.0.4", "", large, "result", 1)
-	release()
+	for _, conn := range held {
+		conn.Close()
+	}
 	s.untilFrom("127.0.0.2", slotsCall, "result")
 	s.untilFrom("127.0.0.3", large, "result")
 }
