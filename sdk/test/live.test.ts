@@ -8,7 +8,7 @@ import { mkdtempSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os'
 import { join } from 'node:path'
 import { json } from 'node:stream/consumers'
-import { describe, test } from 'node:test'
+import { describe, test, type TestContext } from 'node:test'
 import { fileURLToPath } from 'node:url'
 import { createWalletClient, type Hex, http, parseEther } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
@@ -21,6 +21,26 @@ const friend = '0x00000000000000000000000000000000000ca201'
 function newClient(config = {}) {
   const account = privateKeyToAccount(generatePrivateKey())
   return createWalletClient({ account, transport: http(`${gateway}/chain/ferrow`) }).extend(keelhaulActions(config))
+}
+
+/** Keeps a page open until the test ends. Should the test die first, the debugging pipe closes, and Chromium with it. */
+function browse(t: TestContext, chromium: string, page: string) {
+  const profile = mkdtempSync(join(tmpdir(), 'keelhaul-browser'))
+  const flags = ['--headless', '--disable-gpu', '--disable-quic', '--no-first-run', '--disable-background-networking', '--disable-component-update', '--disable-sync']
+  if (process.getuid?.() === 0) flags.push('--no-sandbox')
+  const browser = spawn(chromium, [...flags, '--remote-debugging-pipe', `--user-data-dir=${profile}`, page], {
+    detached: true,
+    env: { ...process.env, TMPDIR: profile },
+    stdio: ['ignore', 'ignore', 'pipe', 'pipe', 'pipe'],
+  })
+  // Its children write to the profile too, so the whole group must end. They share its stderr, which closes with the last.
+  browser.stderr?.resume()
+  const closed = once(browser, 'close')
+  t.after(async () => {
+    if (browser.pid) process.kill(-browser.pid, 'SIGKILL')
+    await closed
+    rmSync(profile, { recursive: true })
+  })
 }
 
 describe('against a network', { concurrency: 2 }, () => {
@@ -40,16 +60,7 @@ describe('against a network', { concurrency: 2 }, () => {
       if (request.method === 'POST') result.dispatchEvent(new MessageEvent('posted', { data: await json(request) }))
       response.end(request.url === '/main.js' ? outputFiles[0]?.text : '<!doctype html><meta charset=utf-8><script src=main.js></script>')
     })
-    const profile = mkdtempSync(join(tmpdir(), 'keelhaul-browser'))
-    const flags = ['--headless', '--disable-gpu', '--disable-quic', '--no-first-run', '--disable-background-networking', '--disable-component-update', '--disable-sync']
-    if (process.getuid?.() === 0) flags.push('--no-sandbox')
-    const browser = spawn(CHROMIUM, [...flags, '--remote-debugging-port=0', `--user-data-dir=${profile}`, page], { stdio: 'ignore' })
-    const closed = once(browser, 'close')
-    t.after(async () => {
-      browser.kill()
-      await closed
-      rmSync(profile, { recursive: true, maxRetries: 20 })
-    })
+    browse(t, CHROMIUM, page)
     const [posted] = await once(result, 'posted', { signal: AbortSignal.timeout(120_000) })
     assert.deepEqual(posted.data, ['honored', 'honored'])
   })
