@@ -112,9 +112,13 @@ func (k *socket) stream(s *subscription) {
 }
 
 func (k *socket) notify(s *subscription, member string, values []json.RawMessage) error {
-	const closing = "}}"
+	const closing, maxFrameHeader = "}}", 10
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,%q:`, s.Notification, s.id, member)
-	var frames []byte
+	size := 0
+	for _, value := range values {
+		size += maxFrameHeader + len(opening) + len(value) + len(closing)
+	}
+	frames := make([]byte, 0, size)
 	for _, value := range values {
 		frames = appendFrameHeader(frames, len(opening)+len(value)+len(closing))
 		frames = append(append(append(frames, opening...), value...), closing...)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
@@ -20,7 +21,9 @@ const (
 	maxScanned = 1 << 16
 	// A block's ruling is one read from the disk, which costs as much as scanning this many statements.
 	rulingCost        = 64
-	statementsPerRead = 1024
+	statementsPerRead = 512
+	// An event's JSON takes about this much, and each leg of a promise this much more.
+	eventBytes, legBytes = 320, 130
 )
 
 // A Cursor is a place among the record's promises or verdicts. It means the same at every node.
@@ -41,7 +44,11 @@ type Events struct {
 // encode and Decode are written by hand because encoding/json cannot keep up with 40,000 events a second.
 func (e *Events) encode() jsonrpc.Encoded {
 	next, _ := json.Marshal(e.Next) // has no field that can fail
-	text := fmt.Appendf(nil, `{"next":%s,"more":%t,"settlementBlock":"%s","items":[`, next, e.More, e.SettlementBlock)
+	size := 256
+	for _, item := range e.Items {
+		size += len(item) + 1
+	}
+	text := fmt.Appendf(make([]byte, 0, size), `{"next":%s,"more":%t,"settlementBlock":"%s","items":[`, next, e.More, e.SettlementBlock)
 	for i, item := range e.Items {
 		if i > 0 {
 			text = append(text, ',')
@@ -121,28 +128,45 @@ func (p *pager) fill(last uint64, add func() error) (err error) {
 
 func (p *pager) full() bool { return p.bytes >= jsonrpc.StreamBytes || p.scanned >= maxScanned }
 
-func (p *pager) wants(beneficiary common.Address) bool {
-	p.scanned++
-	return p.Next.Beneficiary == nil || *p.Next.Beneficiary == beneficiary
+// takes reports whether an event passes the filter, and if so counts the room for it.
+func (p *pager) takes(beneficiary common.Address, legs int) bool {
+	if p.scanned++; p.Next.Beneficiary != nil && *p.Next.Beneficiary != beneficiary {
+		return false
+	}
+	p.bytes += eventBytes + legBytes*legs
+	return true
 }
 
-func (p *pager) add(item []byte) { p.Items, p.bytes = append(p.Items, item), p.bytes+len(item) }
+func (p *pager) add(item []byte) { p.Items = append(p.Items, item) }
 
 func (p *pager) addPromises() error {
 	body, recordedAt, err := p.store.Statements(uint64(*p.from), statementsPerRead)
 	if err != nil {
 		return err
 	}
+	wanted, hashes, passed := p.scan(body)
+	*p.from = quantity(body.First + passed)
+	for i := range wanted {
+		item := wanted[i].AppendJSON(make([]byte, 0, 640))
+		p.add(fmt.Appendf(item[:len(item)-1], `,"promiseHash":"%#x","settlementBlock":"%#x"}`, hashes[i][:], recordedAt))
+	}
+	return nil
+}
+
+// scan takes as many of body's promises as the page has room for, and says how many it went past.
+// They are hashed together because one by one that was half of a page's cost.
+func (p *pager) scan(body *record.Body) (wanted []promise.Promise, hashes []common.Hash, passed uint64) {
 	for statement := range body.Promises {
+		if passed++; p.takes(statement.Beneficiary, len(statement.Legs)) {
+			kept := *statement
+			kept.Legs = slices.Clone(kept.Legs) // the next statement overwrites them
+			wanted = append(wanted, kept)
+		}
 		if p.full() {
 			break
 		}
-		if *p.from = quantity(statement.Sequence + 1); p.wants(statement.Beneficiary) {
-			item := statement.AppendJSON(make([]byte, 0, 640))
-			p.add(fmt.Appendf(item[:len(item)-1], `,"promiseHash":"%#x","settlementBlock":"%#x"}`, statement.Hash().Bytes(), recordedAt))
-		}
 	}
-	return nil
+	return wanted, promise.HashAll(wanted), passed
 }
 
 // addVerdicts goes through one block: the promise log's honored promises, then the other honored, then the broken.
@@ -170,7 +194,7 @@ func (p *pager) addVerdicts() error {
 		if p.full() {
 			return nil
 		}
-		if v := &others[uint64(p.Next.Skip)-passed]; p.wants(v.Beneficiary) {
+		if v := &others[uint64(p.Next.Skip)-passed]; p.takes(v.Beneficiary, 0) {
 			p.addVerdict(v)
 		}
 	}
@@ -183,12 +207,11 @@ func (p *pager) addHonored(first, count uint64) error {
 	if err != nil {
 		return err
 	}
-	body.Promises(func(s *promise.Promise, _ []byte) bool {
-		if p.Next.Skip++; p.wants(s.Beneficiary) {
-			p.addVerdict(&record.Breach{Sequence: s.Sequence, PromiseHash: s.Hash(), Beneficiary: s.Beneficiary})
-		}
-		return !p.full()
-	})
+	wanted, hashes, passed := p.scan(body)
+	p.Next.Skip += quantity(passed)
+	for i, s := range wanted {
+		p.addVerdict(&record.Breach{Sequence: s.Sequence, PromiseHash: hashes[i], Beneficiary: s.Beneficiary})
+	}
 	return nil
 }
 
