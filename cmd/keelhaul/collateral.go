@@ -111,8 +111,11 @@ func (f *moveFlags) send(ctx context.Context, move *record.Move) error {
 		return err
 	}
 	fmt.Printf("Move %d is in the record.\n", move.Nonce)
-	if move.Kind == record.Withdraw {
+	switch move.Kind {
+	case record.Withdraw:
 		fmt.Printf("The amount stays liable for %d settlement blocks.\n", oracle.Horizon(s.Genesis))
+	case record.RetireSigner:
+		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n", oracle.Horizon(s.Genesis))
 	}
 	return s.show(ctx)
 }

@@ -58,7 +58,7 @@ var reasons = [Count]struct {
 	BlockFull:           {"block_full", -32003, "there is no room within maxBlocksAhead; raise it, or try again in a slot"},
 	AccountBusy:         {"account_busy", -32003, "the recipient has used its share of the block; try again in a slot"},
 	SenderRecovering:    {"sender_recovering", -32003, "an earlier transaction of the sender may have missed its block; wait a slot or two, then go on from the chain's nonce"},
-	ChainLagging:        {"chain_lagging", -32003, "the chain is behind; try again when keelhaul_slots shows it accepting"},
+	ChainLagging:        {"chain_lagging", -32003, "the chain is behind or paused; try again when keelhaul_slots shows it accepting"},
 	CollateralExhausted: {"collateral_exhausted", -32003, "all of the escrow backs open promises; try again in a slot"},
 	ExposureLimit:       {"exposure_limit", -32003, "open penalties for this chain or beneficiary are at their cap; try again in a slot"},
 	PenaltyTooLow:       {"penalty_too_low", -32003, "the penalty would be below minPenalty; pay a higher fee or ask for less"},
