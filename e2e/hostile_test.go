@@ -28,12 +28,13 @@ import (
 
 var measure = flag.Bool("measure", false, "measure honest clients beside hostile ones, which needs a large and idle machine")
 
-// An attack is a hostile client at 127.0.0.2. It runs until its context ends.
+// An attack is a hostile client at 127.0.0.2, or next door: at the honest clients' address. It runs until its context ends.
 type attack struct {
 	*gateway
 	ctx     context.Context
 	t       *testing.T
 	dialer  net.Dialer
+	delay   time.Duration // before it sends
 	running sync.WaitGroup
 	sent    atomic.Int64 // calls
 }
@@ -55,6 +56,9 @@ func TestBesideHostileClients(t *testing.T) {
 		{name: "slow", attack: slow},
 		{name: "replay", attack: replay},
 		{name: "swarm", attack: flood(16)},
+		{name: "swarm-wide", attack: flood(500)},
+		{name: "swarm-next-door", attack: func(a *attack) { a.dialer.LocalAddr = nil; flood(16)(a) }},
+		{name: "swarm-sudden", attack: func(a *attack) { a.delay = 10 * time.Second; flood(16)(a) }},
 		{"swarm-limited", flood(16), config.Limits{AddressRate: 12_000}},
 		{"flood-lifted", flood(1), config.Limits{ConnectionRate: lifted, SenderRate: lifted}},
 		{"garbage-lifted", garbage, config.Limits{ConnectionRate: lifted}},
@@ -91,7 +95,7 @@ func measureBeside(t *testing.T, begin func(*attack), changed config.Limits) {
 func (a *attack) send(messages []string, calls int64, readAnswers bool) {
 	web := &http.Client{Transport: &http.Transport{DialContext: a.dialer.DialContext}}
 	a.running.Go(func() {
-		for a.ctx.Err() == nil {
+		for time.Sleep(a.delay); a.ctx.Err() == nil; {
 			ws, _, err := websocket.Dial(a.ctx, a.url, &websocket.DialOptions{HTTPClient: web})
 			if err != nil {
 				time.Sleep(100 * time.Millisecond)

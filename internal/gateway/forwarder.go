@@ -95,7 +95,7 @@ func (f *Forwarder[T]) Slots() []protocol.Slot { return f.slots }
 // Backlog returns how many requests have no Result yet.
 func (f *Forwarder[T]) Backlog() int { return f.count }
 
-// Overloaded reports whether new requests should be refused before any work is spent on them.
+// Overloaded reports whether more requests come than the leader takes.
 func (f *Forwarder[T]) Overloaded() bool { return f.strained || f.full() }
 
 // Idle reports whether no frame is in flight.

@@ -11,6 +11,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -37,9 +38,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle("/{$}", g.server())
 	for i, chain := range n.Net.Genesis.Chains {
 		server := wallet.Server(n.Net, i, g)
-		server.Ordered["eth_sendBundle"] = g.bundleMethod
+		server.Ordered["eth_sendBundle"], server.Admit = g.bundleMethod, g.admit
 		for name, method := range server.Ordered {
-			server.Ordered[name] = g.guard(method)
+			server.Ordered[name] = g.counted(method)
 		}
 		n.Mux.Handle("/chain/"+chain.Name, server)
 		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
@@ -59,13 +60,17 @@ type gateway struct {
 	*Forwarder[ticket]      // on the loop only
 	closing            bool // likewise; see drain
 
-	node       *node.Node
-	genesis    *config.Genesis
-	metrics    *metrics
-	line       line
-	senders    *limit.Senders
-	newest     uint64      // the highest promise that this gateway has seen; on the loop only
-	overloaded atomic.Bool // the Forwarder's last word, for the connections' goroutines
+	node    *node.Node
+	genesis *config.Genesis
+	metrics *metrics
+	line    line
+	senders *limit.Senders
+	newest  uint64 // the highest promise that this gateway has seen; on the loop only
+
+	answered int          // since the last Flush; on the loop only
+	shedder  shedder      // likewise
+	ceiling  atomic.Int64 // its last word, for the connections' goroutines
+	refused  atomic.Bool  // theirs, for it
 }
 
 // A ticket is who waits for a request. The reply is a *promise.Receipt, nil for none, or a uint64 for a nonce.
@@ -77,21 +82,24 @@ type ticket struct {
 }
 
 func newGateway(n *node.Node) *gateway {
-	return &gateway{
+	g := &gateway{
 		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		line:    line{wake: make(chan struct{}, 1)},
 	}
+	g.ceiling.Store(math.MaxInt64)
+	return g
 }
 
 // Flush leaves the building of receipts to another goroutine. The backlog's bound is also the bound on those.
 func (g *gateway) Flush(now time.Time) {
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
+		g.answered += len(results)
 		g.chargeSenders(now, results)
 		go g.reply(now, results)
 	}
 	g.line.want(now, g.Idle())
-	g.overloaded.Store(g.Overloaded())
+	g.setCeiling(now)
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }
 
@@ -120,13 +128,9 @@ func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
 	}
 }
 
-// guard refuses a request for a promise in overload, before method spends anything on it.
-func (g *gateway) guard(method jsonrpc.Ordered) jsonrpc.Ordered {
+// counted counts the requests for a promise that method refuses at once.
+func (g *gateway) counted(method jsonrpc.Ordered) jsonrpc.Ordered {
 	return func(params []*fastjson.Value) (jsonrpc.Start, error) {
-		if g.overloaded.Load() || g.line.overloaded.Load() {
-			g.metrics.count(refusal.Overloaded)
-			return nil, refusal.Overloaded
-		}
 		start, err := method(params)
 		if err != nil {
 			g.metrics.count(err)

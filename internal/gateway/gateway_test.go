@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -182,6 +183,7 @@ func (l *leader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
 
 func TestPromisesQueriesAndMetrics(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
+	s.serve("settlement-1", jsonrpc.Methods{"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return s.Genesis.Signers, nil }})
 	c := must(client.Dial(ctx, s.url))
 	if status, _ := s.get("/readyz"); status == http.StatusOK || must(c.Slots(ctx))[0].Accepting {
 		t.Error("ready or accepting with no leader")
@@ -262,8 +264,10 @@ func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 		g.Submit(time.Now(), nil, ticket{})
 	}
 	g.Flush(time.Now())
-	if _, err := g.guard(g.promiseMethod)(nil); !errors.Is(err, refusal.Overloaded) {
-		t.Fatalf("got %v", err)
+	answer := httptest.NewRecorder()
+	g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise"}`)))
+	if !strings.Contains(answer.Body.String(), `"reason":"overloaded"`) {
+		t.Fatalf("got %s", answer.Body)
 	}
 }
 

@@ -14,10 +14,13 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/limit"
+	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -155,4 +158,37 @@ func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
 	if took := time.Since(began); took < 700*time.Millisecond {
 		t.Fatalf("a second's worth of mistakes took %v", took)
 	}
+}
+
+// The answers are held back, so what waits, and thus who is refused, does not depend on timing.
+func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
+	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
+	g.ceiling.Store(1000)
+	held := make(chan jsonrpc.Reply, jsonrpc.MaxBatch)
+	web := &http.Server{Handler: &jsonrpc.Server{Admit: g.admit, Ordered: map[string]jsonrpc.Ordered{
+		"hold": func([]*fastjson.Value) (jsonrpc.Start, error) {
+			return func(reply jsonrpc.Reply) { held <- reply }, nil
+		},
+		"work": func([]*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
+	}}}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go limit.NewGate(config.DefaultLimits(), nil).Serve(web, listener, nil)
+	defer web.Close()
+	s := &site{t: t, url: "http://" + listener.Addr().String()}
+	calls := func(count int, method string) string {
+		return batchOf(count, func(uint64) string { return `{"jsonrpc":"2.0","id":1,"method":"` + method + `"}` })
+	}
+
+	answered := make(chan string)
+	go func() { answered <- s.postFrom("127.0.0.2", "", calls(500, "hold")) }()
+	first := <-held
+	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"overloaded"`, 3)
+	s.wantFrom("127.0.0.3", "", calls(1000, "work"), `"reason":"block_full"`, 1000)
+	first(nil, nil)
+	for range 499 {
+		(<-held)(nil, nil)
+	}
+	<-answered
+	g.ceiling.Store(1) // Neither the answered nor the refused calls have left any load behind.
+	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"block_full"`, 3)
 }

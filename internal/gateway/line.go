@@ -65,6 +65,12 @@ func (l *line) join(e *errand) bool {
 	return room
 }
 
+func (l *line) length() (count, bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting), l.bytes
+}
+
 // want tells the line whether the Forwarder is waiting for requests.
 func (l *line) want(now time.Time, wanted bool) {
 	l.mu.Lock()
@@ -110,10 +116,14 @@ func (l *line) take(now time.Time) (turn []*errand) {
 	}
 	count := min(len(l.waiting), maxTurn)
 	turn, l.waiting = l.waiting[:count:count], l.waiting[count:]
+	overloaded := l.strain.observe(now, len(l.waiting) > 0 && now.Sub(l.waiting[0].started) >= slowQueue)
+	l.overloaded.Store(overloaded)
 	for _, e := range turn {
-		l.bytes -= e.size
+		// A gateway that spends its cores on refusals would take many seconds over what it let in at first.
+		if l.bytes -= e.size; overloaded && e.ask == protocol.AskPromise && now.Sub(e.started) >= burstPatience {
+			e.err = refusal.Overloaded
+		}
 	}
-	l.overloaded.Store(l.strain.observe(now, len(l.waiting) > 0 && now.Sub(l.waiting[0].started) >= slowQueue))
 	if count > 0 {
 		l.wanted, l.taken = false, now
 	}
@@ -130,7 +140,7 @@ func recoverSenders(turn []*errand) {
 	for _, e := range turn {
 		size += e.size
 		for i := range e.request.Txs {
-			if tx := &e.request.Txs[i]; tx.Hash == (common.Hash{}) { // The wallet endpoints recover their own.
+			if tx := &e.request.Txs[i]; e.err == nil && tx.Hash == (common.Hash{}) { // The wallet endpoints recover their own.
 				txs, owners = append(txs, tx), append(owners, e)
 			}
 		}
@@ -168,7 +178,9 @@ func (g *gateway) pass(turn []*errand) {
 	}
 	g.node.Post(func(now time.Time) {
 		for _, e := range turn {
-			if e.err == nil && !g.closing {
+			if e.err != nil {
+				g.answered++
+			} else if !g.closing {
 				g.Submit(now, e.data, e.ticket)
 			}
 		}

@@ -1,6 +1,12 @@
 package gateway
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/limit"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+)
 
 const (
 	burstPatience    = time.Second // to work off a failover's backlog, or the clients of a dead gateway
@@ -15,7 +21,7 @@ type strain struct {
 	overloaded time.Time // when it last had stood for too long
 }
 
-// observe notes whether there is a queue now, and reports whether to refuse work.
+// observe notes whether there is a queue now, and reports whether that is overload.
 func (s *strain) observe(now time.Time, queueing bool) bool {
 	if !queueing {
 		s.since = time.Time{}
@@ -33,4 +39,66 @@ func (s *strain) observe(now time.Time, queueing bool) bool {
 	}
 	s.overloaded = now
 	return true
+}
+
+// leastRoom is the room in lasting overload. A lone client then keeps between a fifth and a third of it waiting:
+// from some 2,500 units on a few connections to 4,096, which fill the eager frames, on many.
+const leastRoom = 3 * eagerFrames * maxFrameRequests
+
+// A shedder decides who is refused in overload: whoever weighs more than the room that the backlog leaves. So the
+// heaviest client stops the backlog's growth while there is still room for every lighter one, at whatever speed the
+// sequencers go. See limit.Load.Weight.
+type shedder struct {
+	room  int64     // in units
+	until time.Time // when overload is over, unless it shows again
+}
+
+// A pressure is what a shedder is told, each time the backlog has changed.
+type pressure struct {
+	backlog  int64 // in units
+	answered int64 // likewise, since the last time
+	strained bool  // the backlog is too long or too old
+	refused  bool  // somebody was, since the last time
+}
+
+// ceiling returns the weight from which a client is refused.
+func (s *shedder) ceiling(now time.Time, p pressure) int64 {
+	shedding := now.Before(s.until)
+	if !shedding {
+		s.room = math.MaxInt64
+	}
+	// Shedding keeps the queue short, so it is refusals that show that the overload lasts.
+	if p.strained || shedding && p.refused {
+		s.until = now.Add(overloadMemory)
+	} else if !shedding {
+		return math.MaxInt64
+	}
+	// The room shrinks no faster than the backlog can, or the light clients would be refused until that had drained.
+	s.room = max(leastRoom, min(s.room-2*p.answered, 4*p.backlog))
+	return s.room - p.backlog
+}
+
+// setCeiling follows each Flush.
+func (g *gateway) setCeiling(now time.Time) {
+	count, bytes := g.line.length()
+	count, bytes = count+g.count, bytes+g.bytes
+	units := count + bytes/limit.UnitBytes
+	ceiling := g.shedder.ceiling(now, pressure{
+		backlog: int64(units), answered: int64(g.answered * units / max(count, 1)), refused: g.refused.Swap(false),
+		strained: g.Overloaded() || g.line.overloaded.Load() || count >= maxBacklog || bytes >= maxBacklogBytes,
+	})
+	if g.answered = 0; g.full() {
+		ceiling = 0
+	}
+	g.ceiling.Store(ceiling)
+}
+
+// admit is the servers' Admit.
+func (g *gateway) admit(load limit.Load, calls int) bool {
+	if load.Weight() < g.ceiling.Load() {
+		return true
+	}
+	g.refused.Store(true)
+	g.metrics.outcomes[refusal.Overloaded].Add(float64(calls))
+	return false
 }

@@ -50,11 +50,36 @@ func (in *intake) Read(p []byte) (int, error) {
 
 func (in *intake) release() { in.client.Release(in.held) }
 
-// admit charges for a message, and refuses its calls before any work if the client is over its rate.
-func (d *dispatcher) admit(m *message, size int) {
-	if m.client = d.client; !d.client.Admit(max(len(m.calls), size/limit.UnitBytes)) {
+// charge charges for a message, and refuses its calls before any work if the client is over its rate.
+func (d *dispatcher) charge(m *message, units int) {
+	if m.client = d.client; !d.client.Admit(units) {
 		for i := range m.calls {
 			m.calls[i].err = refusal.RateLimited
+		}
+	}
+}
+
+// shed refuses a message's Ordered calls if the server does not admit them, and otherwise adds to the client's load.
+func (d *dispatcher) shed(m *message, units int64) {
+	ordered := func(c *call) bool { return c.err == nil && d.server.Ordered[string(c.method)] != nil }
+	count := 0
+	for i := range m.calls {
+		if ordered(&m.calls[i]) {
+			count++
+		}
+	}
+	if count == 0 || d.server.Admit == nil {
+		return
+	}
+	if d.server.Admit(d.client.Begin(units), count) {
+		m.load = units
+		return
+	}
+	d.client.End(units)
+	d.client.Shed(count)
+	for i := range m.calls {
+		if c := &m.calls[i]; ordered(c) {
+			c.err = refusal.Overloaded
 		}
 	}
 }

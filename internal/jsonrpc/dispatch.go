@@ -56,10 +56,12 @@ func (d *dispatcher) dispatch(text []byte) error {
 		defer parsers.Put(parser)
 	}
 	m := parse(parser, text)
-	d.admit(m, len(text))
+	units := max(len(m.calls), len(text)/limit.UnitBytes)
+	d.charge(m, units)
 	if err := d.unwritten.Acquire(d.ctx, int64(len(m.calls))); err != nil {
 		return err
 	}
+	d.shed(m, int64(units))
 	m.done = d.done
 	m.waiting.Store(int32(len(m.calls)))
 	d.prepareAll(m.calls)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -50,6 +51,9 @@ type Reply func(result any, err error)
 type Server struct {
 	Methods Methods
 	Ordered map[string]Ordered
+	// Admit, if set, is asked about each message that has Ordered calls. If it says no, they are refused as overloaded,
+	// before any work and all together, so that a batch is left with no holes.
+	Admit func(load limit.Load, calls int) bool
 	// Written, if set, is told how long each message took from its last reply until it was written.
 	Written func(time.Duration)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
@@ -277,7 +278,8 @@ func FuzzServer(f *testing.F) {
 	}
 	handler := jsonrpc.Handler(jsonrpc.Methods{"nothing": methods["nothing"], "claim": methods["claim"], "full": methods["full"]})
 	f.Fuzz(func(t *testing.T, text string) {
-		answer, _ := io.ReadAll(post(handler, text).Body)
+		var answer []byte
+		fuzztest.Frugal(t, []byte(text), func() { answer, _ = io.ReadAll(post(handler, text).Body) })
 		if len(answer) > 0 && !json.Valid(answer) || strings.Contains(string(answer), "through a bug") {
 			t.Fatalf("answered %s", answer)
 		}

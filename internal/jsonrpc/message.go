@@ -23,6 +23,7 @@ type message struct {
 	calls      []call
 	batch      bool
 	client     *limit.Client
+	load       int64        // what it adds to its client's, until its last reply
 	waiting    atomic.Int32 // calls without a reply
 	held       atomic.Int64 // bytes of encoded results
 	subscribed atomic.Bool  // its answer carries the id of a subscription
@@ -135,6 +136,7 @@ func (c *call) reply(result any, err error) {
 		c.message.client.Blame()
 	}
 	if m := c.message; m.waiting.Add(-1) == 0 {
+		m.client.End(m.load)
 		m.answered = time.Now()
 		m.done(m)
 	}

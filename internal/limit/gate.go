@@ -27,8 +27,8 @@ type Gate struct {
 }
 
 type account struct {
-	calls, dials        bucket
-	connections, memory gauge
+	calls, dials              bucket
+	connections, memory, load gauge
 }
 
 type keyAccount struct {
@@ -80,6 +80,7 @@ type conn struct {
 	gate    *Gate
 	address *account
 	pace    bucket
+	load    gauge
 	closed  sync.Once
 }
 
