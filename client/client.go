@@ -10,6 +10,8 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // A Client is safe for concurrent use, and needs no closing. Concurrent calls have no order; a Pipeline has.
@@ -19,6 +21,8 @@ type Client struct {
 
 	gateways *rota
 	network  atomic.Pointer[Network]
+	askedMs  atomic.Int64 // for network; by the wall clock, which goes on while a machine sleeps
+	renewals singleflight.Group
 }
 
 // Dial learns the network from the first of the gateways that answers. A URL is like http://host:port, and may end

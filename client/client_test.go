@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"math/big"
 	"net/http"
@@ -94,6 +95,7 @@ func scripted(script ...any) jsonrpc.Method {
 func clientOf(urls ...string) *Client {
 	c := newClient(urls)
 	c.network.Store(&network)
+	c.askedMs.Store(time.Now().UnixMilli())
 	return c
 }
 
@@ -183,6 +185,35 @@ func TestANewSignerIsLearntAndAStrangerIsNot(t *testing.T) {
 	for _, want := range []error{nil, promise.ErrInvalidReceipt} {
 		if _, err := c.GetReceipt(t.Context(), forged.Promise.RequestID); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func TestARetiredSignerIsForgotten(t *testing.T) {
+	rotated := maps.Clone(described)
+	rotated["signers"] = []common.Address{{1}}
+	for name, c := range map[string]struct {
+		network any
+		want    error
+	}{
+		"still listed": {described, nil},
+		"retired":      {rotated, promise.ErrInvalidReceipt},
+		"nobody says":  {refusal.RateLimited, ErrRateLimited},
+	} {
+		server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+			"keelhaul_network": scripted(c.network), "keelhaul_promise": scripted(receipt()), "keelhaul_getReceipt": scripted(receipt()),
+		}))
+		t.Cleanup(server.Close)
+		aged := func() *Client {
+			client := clientOf(server.URL)
+			client.askedMs.Add(-networkLife.Milliseconds())
+			return client
+		}
+		if _, err := aged().Promise(t.Context(), txs, Options{}); !errors.Is(err, c.want) {
+			t.Errorf("%s: Promise got %v, want %v", name, err, c.want)
+		}
+		if _, err := aged().GetReceipt(t.Context(), receipt().Promise.RequestID); !errors.Is(err, c.want) {
+			t.Errorf("%s: GetReceipt got %v, want %v", name, err, c.want)
 		}
 	}
 }

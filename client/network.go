@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 	"time"
@@ -116,8 +117,25 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 // receipt with a Network of your own too.
 func (c *Client) Network() *Network { return c.network.Load() }
 
+// networkLife is how long a list of signers is believed. A key that has left the list binds for another 30 s. A
+// gateway's list may be 10 s old, and the call that follows may take 10 more.
+const networkLife = 10 * time.Second
+
+// renew comes before a receipt is asked for, so that none is accepted from a retired key, and a failure loses none.
+func (c *Client) renew(ctx context.Context) error {
+	if time.Since(time.UnixMilli(c.askedMs.Load())).Abs() < networkLife {
+		return nil
+	}
+	select {
+	case shared := <-c.renewals.DoChan("", func() (any, error) { return nil, c.refresh(context.WithoutCancel(ctx)) }):
+		return shared.Err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: gave up on keelhaul_network (%w)", ErrUnavailable, ctx.Err())
+	}
+}
+
 func (c *Client) refresh(ctx context.Context) error {
-	n := new(Network)
+	n, asked := new(Network), time.Now()
 	if err := c.gateways.read(ctx, n, "keelhaul_network"); err != nil {
 		return err
 	}
@@ -125,6 +143,7 @@ func (c *Client) refresh(ctx context.Context) error {
 		return errors.New("the gateways now describe another network; check their URLs, and dial again")
 	}
 	c.network.Store(n)
+	c.askedMs.Store(asked.UnixMilli())
 	return nil
 }
 

@@ -41,7 +41,11 @@ func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options 
 func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	var calls []*call
 	var asked []*Future
+	stale := c.renew(ctx)
 	for _, p := range requests {
+		if p.err = stale; stale != nil {
+			continue
+		}
 		var param any
 		if param, p.err = p.request.param(); p.err == nil {
 			calls, asked = append(calls, &call{params: []any{param}, result: new(promise.Receipt)}), append(asked, p)
@@ -81,6 +85,9 @@ func (r *Request) param() (any, error) {
 
 // GetReceipt returns the verified receipt of a recent request, or nil if there is none. See promise.RequestID.
 func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promise.Receipt, error) {
+	if err := c.renew(ctx); err != nil {
+		return nil, err
+	}
 	var receipt *promise.Receipt
 	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID); err != nil || receipt == nil {
 		return nil, err

@@ -5,14 +5,27 @@ import { parseReceipt, type Receipt, type Wire } from './receipt.js'
 import type { Outcome, Rota } from './rota.js'
 import { checkReceipt, type Request, verifyReceipt } from './verify.js'
 
+/**
+ * How long a list of signers is believed. A key that has left the list binds for another 30 s. A gateway's list may be
+ * 10 s old, and the call that follows may take 10 more.
+ */
+const networkLifeMs = 10_000
+
 /** Asks the gateways for receipts, and returns none that it has not checked. */
 export class Gateways {
   private known?: Network
+  private askedMs = 0
+  private renewal?: Promise<Network>
 
   constructor(private readonly rota: Rota) {}
 
+  /** Comes before a receipt is asked for, so that none is accepted from a retired key, and a failure loses none. */
   async network(): Promise<Network> {
-    return this.known ?? this.refresh()
+    if (this.known && Math.abs(Date.now() - this.askedMs) < networkLifeMs) return this.known
+    this.renewal ??= this.refresh().finally(() => {
+      this.renewal = undefined
+    })
+    return this.renewal
   }
 
   /** Asks in order, and gives each request a receipt or an error. */
@@ -37,6 +50,7 @@ export class Gateways {
   }
 
   async receipt(requestId: Hash): Promise<Receipt | null> {
+    await this.network()
     const found = await this.rota.call<Wire<Receipt> | null>({ name: 'keelhaul_getReceipt' }, requestId)
     if (!found) return null
     const receipt = parseReceipt(found)
@@ -56,7 +70,7 @@ export class Gateways {
    */
   private async check(check: (network: Network) => Promise<unknown>) {
     try {
-      await check(await this.network())
+      await check(this.known ?? (await this.network()))
     } catch (error) {
       if (!(error instanceof InvalidReceiptError) || (error.flaw !== 'signer' && error.flaw !== 'deadline')) throw error
       await check(await this.refresh().catch(() => Promise.reject(error)))
@@ -64,10 +78,12 @@ export class Gateways {
   }
 
   private async refresh(): Promise<Network> {
+    const askedMs = Date.now()
     const network = parseNetwork(await this.rota.call({ name: 'keelhaul_network' }))
     if (this.known && this.known.domain.salt !== network.domain.salt)
       throw new Error('the gateways now describe another network; check their URLs, and make a new client')
     this.known = network
+    this.askedMs = askedMs
     return network
   }
 }

@@ -74,8 +74,8 @@ test('a signed receipt must answer the request fairly', async () => {
 
 /** A gateway that gives each of script in turn, and then the last for ever, to all but keelhaul_network. */
 function gateway(t: TestContext, ...script: (Reason | 'crash' | 'silence' | object)[]) {
-  const described = JSON.parse(JSON.stringify(network, (_, v) => (typeof v === 'bigint' ? toHex(v) : v)))
   return serve(t, async (request, response) => {
+    const described = JSON.parse(JSON.stringify(network, (_, v) => (typeof v === 'bigint' ? toHex(v) : v)))
     const [{ id, method }] = (await json(request)) as [{ id: number; method: string }]
     const answer = method === 'keelhaul_network' ? described : script.length > 1 ? script.shift() : script[0]
     if (answer === 'crash') response.destroy()
@@ -88,6 +88,18 @@ async function connect(t: TestContext, ...scripts: Parameters<typeof gateway>[1]
   const gateways = await Promise.all(scripts.map((script) => gateway(t, ...script)))
   return createClient({ transport: http(gateways[0]) }).extend(keelhaulActions({ gateways })).keelhaul
 }
+
+test('a retired signer is forgotten', async (t) => {
+  t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
+  const [asker, looker] = [await connect(t, [good]), await connect(t, [good])]
+  const calls = [() => asker.promise({ txs }), () => looker.getReceipt({ requestId: good.promise.requestId })]
+  for (const call of calls) await call()
+  const { signers } = network
+  t.after(() => Object.assign(network, { signers }))
+  network.signers = [signer.address]
+  t.mock.timers.tick(10_000)
+  for (const call of calls) await assert.rejects(call, { flaw: 'signer' })
+})
 
 describe('retries', { concurrency: true }, () => {
   const cases: [string, Reason | undefined, ...Parameters<typeof gateway>[1][][]][] = [
