@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"pgregory.net/rapid"
 
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -175,7 +176,8 @@ func FuzzReceipt(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r := new(promise.Receipt)
-		if r.UnmarshalJSON(text) != nil {
+		var err error
+		if fuzztest.Frugal(t, text, func() { err = r.UnmarshalJSON(text) }); err != nil {
 			return
 		}
 		if again := decode(t, r.AppendJSON(nil)); !reflect.DeepEqual(again, r) {

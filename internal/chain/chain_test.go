@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
@@ -280,6 +281,6 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newRig(t)
 		r.records = [][]byte{first, second}
-		r.restore(nil) // must not panic
+		fuzztest.Frugal(t, slices.Concat(first, second), func() { r.restore(nil) })
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -129,9 +130,11 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if err := compare(raw); err != nil {
-			t.Fatal(err)
-		}
+		fuzztest.Frugal(t, raw, func() {
+			if err := compare(raw); err != nil {
+				t.Fatal(err)
+			}
+		})
 	})
 }
 

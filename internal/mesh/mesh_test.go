@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
@@ -121,6 +122,17 @@ func TestAStrangerIsTurnedAway(t *testing.T) {
 	}
 }
 
+func TestANodeOfAnotherVersionIsTurnedAway(t *testing.T) {
+	network, _, _ := serveSequencer(t)
+	self, _ := network.Node("sequencer")
+	newer := join(t, network, "gateway")
+	newer.tls.NextProtos = []string{"keelhaul/next"}
+	if conn, err := newer.dial(t.Context(), self, hello{}); err == nil {
+		conn.Close()
+		t.Fatal("it connected")
+	}
+}
+
 func TestATransferEndsWithTheSendersVerdict(t *testing.T) {
 	network, sequencer, _ := serveSequencer(t)
 	content := bytes.Repeat([]byte("keelhaul"), writeBytes/3)
@@ -150,7 +162,11 @@ func FuzzFrames(f *testing.F) {
 		f.Add(appendFrame(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		message, err := newFrameReader(bytes.NewReader(frame)).message(func(*protocol.Route) bool { return true })
+		var message any
+		var err error
+		fuzztest.Frugal(t, frame, func() {
+			message, err = newFrameReader(bytes.NewReader(frame)).message(func(*protocol.Route) bool { return true })
+		})
 		if err == nil && !bytes.HasPrefix(frame, appendMessage(nil, message)) {
 			t.Fatal("a frame has two encodings")
 		}

@@ -102,7 +102,10 @@ func (h *nodeHost) FetchAccounts(chain int, block uint64) {
 	go func() {
 		var pieces [][]byte
 		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) error {
-			err := rlp.Decode(in, &pieces)
+			whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length the chain claims.
+			if err == nil {
+				err = rlp.DecodeBytes(whole, &pieces)
+			}
 			for _, piece := range pieces { // A bad one must not reach the log, where nothing could be done about it.
 				if err == nil {
 					_, err = accounts.Load(bufio.NewReader(bytes.NewReader(piece)), h.Net.Genesis.InitialBalance)

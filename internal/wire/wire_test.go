@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -56,7 +57,7 @@ func FuzzStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second promise.Promise
 		in := wire.Reader{Rest: data}
-		if in.Statement(&first, 1); in.Err != nil {
+		if fuzztest.Frugal(t, data, func() { in.Statement(&first, 1) }); in.Err != nil {
 			if in.More() {
 				t.Fatal("a loop over More would not end")
 			}
