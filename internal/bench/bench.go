@@ -17,20 +17,24 @@ import (
 	"github.com/keelhaul/keelhaul/internal/bench/watch"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/history"
 	"github.com/keelhaul/keelhaul/internal/workload"
 )
 
 const (
-	// A garbage collection delays requests for some 30 ms. Memory that is never touched, but counts as live, makes
-	// it come only after this much garbage: every 20 s at 40,000 requests a second.
-	ballastBytes = 2 << 30
 	// The generator needs about a core for this many requests a second, and some to spare. Given more, Go's
 	// scheduler spends them on looking for work, and both the generator and the nodes beside it get slower.
 	ratePerCore, spareCores = 8000, 4
 	// leadIn lets the pollers see every node before the first request.
 	leadIn = time.Second
 )
+
+// A garbage collection delays requests for some 30 ms. This makes it come every 20 s at 40,000 requests a second.
+var tuneHeap = sync.OnceFunc(func() {
+	heap.Prepare(3 << 30)
+	heap.Pace(2 << 30)
+})
 
 // Options describe one load generator's part in a run.
 type Options struct {
@@ -64,7 +68,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := o.check(); err != nil {
 		return err
 	}
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	tuneHeap()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s := &session{Options: o, run: &history.Run{Genesis: o.Config.Genesis, Workload: o.Workload, Share: o.Share, Shares: o.Shares}}
