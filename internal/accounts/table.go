@@ -8,11 +8,13 @@ package accounts
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/maphash"
 	"sync"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/cold"
 )
 
 const (
@@ -35,7 +37,6 @@ type row struct {
 // A Table is safe for one writer and any readers.
 type Table struct {
 	initial uint256.Int
-	seed    maphash.Seed
 
 	mu        sync.Mutex
 	pages     []*[pageRows]row
@@ -43,8 +44,6 @@ type Table struct {
 	shards    []shard
 	digest    *uint256.Int // nil until someone asks for it
 	snapshots []*Snapshot
-	warm      []probe
-	warmed    uint64 // so that Warm's loads are not optimised away
 }
 
 // A shard is an open-addressed index. A slot has 32 bits of the address's hash, then the row's number plus one.
@@ -55,7 +54,7 @@ type shard struct {
 
 // New returns a table in which every address has that balance.
 func New(initial *uint256.Int) *Table {
-	return &Table{initial: *initial, seed: maphash.MakeSeed()}
+	return &Table{initial: *initial}
 }
 
 // Get returns the state of an address.
@@ -68,34 +67,23 @@ func (t *Table) Get(address common.Address) Account {
 	return Account{Balance: t.initial}
 }
 
-// Warm brings the addresses' rows into the processor's cache. Each loop's loads are independent, so they overlap.
-func (t *Table) Warm(addresses []common.Address) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.warm = t.warm[:0]
-	for i := 0; i < len(addresses) && t.shards != nil; i++ {
-		hash := maphash.Bytes(t.seed, addresses[i][:])
-		if slots := t.shards[hash%shardCount].slots; len(slots) > 0 {
-			t.warm = append(t.warm, probe{slots, hash >> 32})
-		}
-	}
-	for _, p := range t.warm {
-		t.warmed += p.slots[p.tag&uint64(len(p.slots)-1)]
-	}
-	for _, p := range t.warm {
-		for i := p.tag; p.slots[i&uint64(len(p.slots)-1)] != 0; i++ {
-			if slot := p.slots[i&uint64(len(p.slots)-1)]; slot>>32 == p.tag {
-				r := t.row(uint32(slot) - 1)
-				t.warmed += uint64(r.address[0]) + r.high // It may span two lines.
-				break
-			}
-		}
+// PrefetchSlot starts to bring an address's place in the index into the processor's cache. It takes no lock, which
+// would wait for the earlier ones, so only the writer may call it.
+func (t *Table) PrefetchSlot(address *common.Address) {
+	if s, tag := t.locate(address); s != nil && len(s.slots) > 0 {
+		cold.Prefetch(unsafe.Pointer(&s.slots[tag&uint64(len(s.slots)-1)]))
 	}
 }
 
-type probe struct {
-	slots []uint64
-	tag   uint64
+// PrefetchRow does the same for its row. It should follow PrefetchSlot, once that has had time.
+func (t *Table) PrefetchRow(address *common.Address) {
+	s, tag := t.locate(address)
+	for i := tag; s != nil && len(s.slots) > 0 && s.slots[i&uint64(len(s.slots)-1)] != 0; i++ {
+		if slot := s.slots[i&uint64(len(s.slots)-1)]; slot>>32 == tag {
+			cold.Prefetch(unsafe.Pointer(t.row(uint32(slot) - 1)))
+			return
+		}
+	}
 }
 
 // Transfer spends from's next nonce and debit, which the caller has checked, and credits value. The rest of the
@@ -156,14 +144,18 @@ func (t *Table) hash(r *row) (hash uint256.Int) {
 	return hash
 }
 
+func (t *Table) locate(address *common.Address) (s *shard, tag uint64) {
+	if t.shards == nil {
+		return nil, 0
+	}
+	hash := cold.Hash(address)
+	return &t.shards[hash%shardCount], hash >> 32
+}
+
 // find returns the slot of an address, or the free one where it belongs, or nil if its shard has none yet.
 func (t *Table) find(address common.Address) (s *shard, slot *uint64, tag uint64) {
-	if t.shards == nil {
-		return nil, nil, 0
-	}
-	hash := maphash.Bytes(t.seed, address[:])
-	s, tag = &t.shards[hash%uint64(len(t.shards))], hash>>32
-	for i := tag; len(s.slots) > 0; i++ {
+	s, tag = t.locate(&address)
+	for i := tag; s != nil && len(s.slots) > 0; i++ {
 		slot = &s.slots[i&uint64(len(s.slots)-1)]
 		if *slot == 0 || *slot>>32 == tag && t.row(uint32(*slot)-1).address == address {
 			break

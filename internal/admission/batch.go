@@ -40,6 +40,9 @@ func (b *Batch) Promise(i int, p *promise.Promise) {
 	in.Statement(p, b.First+uint64(i))
 }
 
+// A statement starts with its request id.
+func (b *Batch) key(i int) *requestKey { return (*requestKey)(b.statements[b.starts[i]:]) }
+
 func (b *Batch) next() uint64 { return b.First + uint64(b.Count()) }
 
 func (b *Batch) add(p *promise.Promise) {
@@ -79,9 +82,7 @@ func (b *Book) doChores(steps int) {
 func (b *Book) closeLegs(steps int) {
 	for _, c := range b.chains {
 		for ; steps > 0 && c.closing(); steps-- {
-			if block := c.blocks[0]; block.Closed%warmGroup == 0 {
-				b.warmLegs(c, block.legs[block.Closed:min(len(block.legs), int(block.Closed)+warmGroup)])
-			}
+			b.warmLegs(c, c.blocks[0].legs[c.blocks[0].Closed:])
 			l := c.closeLeg()
 			if l.batch == nil {
 				continue
@@ -110,8 +111,11 @@ func (b *Book) sweep(steps int) {
 func (b *Book) forget(steps int) {
 	for steps > 0 && b.forgettable() {
 		batch := b.batches[0]
+		for i := range batch.Count() {
+			b.requests.Prefetch(batch.key(i))
+		}
 		for i := 0; i < batch.Count() && batch.First >= b.Fence; i++ {
-			delete(b.requests, requestKey(batch.Statement(i))) // A statement starts with its request id.
+			b.requests.Delete(batch.key(i))
 		}
 		b.batches, b.swept, steps = b.batches[1:], b.swept-1, steps-batch.Count()
 	}

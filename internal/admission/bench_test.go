@@ -3,6 +3,7 @@ package admission
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -22,7 +24,9 @@ func BenchmarkReplay(b *testing.B) {
 	for i := range g.Chains {
 		g.Chains[i].GasLimit = 1e10
 	}
+	heap.Prepare(8 << 30) // as a sequencer does
 	log := steadyLog(g, b.N)
+	runtime.GC()
 	book := New(g)
 	b.ResetTimer()
 	for _, data := range log {

@@ -20,6 +20,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/cold"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -46,11 +47,10 @@ type Book struct {
 
 	batches  []*Batch // by sequence number
 	swept    int      // the batches before this one have all their penalties released
-	requests map[requestKey]uint64
+	requests cold.Map[requestKey, uint64]
 
-	group  [warmGroup]protocol.Request // this and the rest are scratch
-	warmer warmer
-	plan   plan
+	group [warmGroup]protocol.Request // this and the plan are scratch
+	plan  plan
 }
 
 type totals struct {
@@ -66,6 +66,8 @@ type totals struct {
 // A requestKey is half of a request id, which is as hard to hit and half the memory.
 type requestKey [16]byte
 
+func keyOf(id *common.Hash) *requestKey { return (*requestKey)(id[:]) }
+
 // A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
 type Decision struct {
 	Refusal refusal.Reason
@@ -76,10 +78,9 @@ type Decision struct {
 
 // New returns the book of a network that has made no promises.
 func New(g *config.Genesis) *Book {
-	b := &Book{genesis: g, totals: totals{NextSequence: 1}, requests: map[requestKey]uint64{}}
-	b.collateral.beneficiaries = map[common.Address]uint256.Int{}
+	b := &Book{genesis: g, totals: totals{NextSequence: 1}}
 	for i := range g.Chains {
-		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], accounts: accounts.New(g.InitialBalance), senders: map[common.Address]sender{}})
+		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], accounts: accounts.New(g.InitialBalance)})
 	}
 	return b
 }
@@ -119,12 +120,7 @@ func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []De
 	decisions = make([]Decision, 0, len(frame)/400+1)
 	batch := &Batch{Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, statements: b.plan.statements[:0]}
 	for in := (wire.Reader{Rest: frame}); in.More(); {
-		group := b.group[:0]
-		for in.More() && len(group) < warmGroup {
-			if protocol.ReadRequest(&in, &b.group[len(group)]); in.Err == nil {
-				group = b.group[:len(group)+1]
-			}
-		}
+		group := protocol.ReadRequests(&in, b.group[:])
 		b.warmRequests(group)
 		for i := range group {
 			decisions, legs = append(decisions, b.decide(e, &group[i], batch)), legs+len(group[i].Txs)
@@ -149,7 +145,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		}
 		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
 	}
-	if sequence, known := b.requests[requestKey(r.ID[:])]; known {
+	if sequence, known := b.requests.Get(keyOf(&r.ID)); known {
 		return Decision{Number: sequence, Batch: b.batchOf(sequence)}
 	}
 	if r.Ask == protocol.AskReceipt {
@@ -186,7 +182,7 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 		b.batches = append(b.batches, batch)
 	}
 	batch.add(p)
-	b.requests[requestKey(r.ID[:])] = p.Sequence
+	*b.requests.Open(keyOf(&r.ID)) = p.Sequence
 	b.collateral.reserve(b.genesis, p)
 	return Decision{Number: p.Sequence, Batch: batch}
 }
@@ -197,9 +193,9 @@ func (b *Book) override(epoch uint64, o *Override) {
 	b.doChores(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
-	clear(b.requests)
+	b.requests.Clear()
 	for i, c := range b.chains {
 		c.Closed, c.blocks, c.marked, c.Adopting = max(c.Closed, o.Closed[i]), nil, 0, true
-		clear(c.senders)
+		c.senders.Clear()
 	}
 }

@@ -238,7 +238,7 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	}
 	r.apply(Entry{ElapsedMs: rememberMs})
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
-	if len(r.requests)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
+	if r.requests.Len()+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
 		t.Fatal("the promise was never forgotten")
 	}
 }
@@ -354,7 +354,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 					t.Fatal("the restored book differs, or more than the escrow is reserved")
 				}
 				for _, c := range r.chains {
-					for address, s := range c.senders {
+					for address, s := range c.senders.All() {
 						if balance := c.accounts.Get(address).Balance; s.debit.Gt(&balance) {
 							t.Fatalf("%s has promised more than it has", address)
 						}
@@ -367,7 +367,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				finalize(chain, func(uint32) uint32 { return 0 })
 			}
 		}
-		if reserved := r.Reserved(); !reserved.IsZero() || len(r.collateral.beneficiaries)+len(r.chains[0].senders)+len(r.chains[1].senders) > 0 {
+		if reserved := r.Reserved(); !reserved.IsZero() || r.collateral.beneficiaries.Len()+r.chains[0].senders.Len()+r.chains[1].senders.Len() > 0 {
 			t.Fatal("something is still open when every block is final")
 		}
 	})

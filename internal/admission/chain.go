@@ -9,6 +9,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/cold"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -19,9 +20,10 @@ type chain struct {
 	*config.Chain
 	chainTotals
 	accounts *accounts.Table
-	senders  map[common.Address]sender // those with open legs
-	marked   int                       // how many of them are recovering
-	blocks   []*block                  // those with open legs, in order
+	senders  cold.Map[common.Address, sender] // those with open legs
+	marked   int                              // how many of them are recovering
+	blocks   []*block                         // those with open legs, in order
+	busy     cold.Map[common.Address, uint64] // the gas of each recipient in the last block
 }
 
 type chainTotals struct {
@@ -43,7 +45,6 @@ type block struct {
 	blockTotals
 	legs       []leg // only ever appended to, so a checkpoint can share it
 	gas, bytes uint64
-	recipients map[common.Address]uint64 // gas; only while the block is the last
 }
 
 type blockTotals struct {
@@ -74,18 +75,18 @@ func (c *chain) accepts(gate *Gate) bool {
 }
 
 func (c *chain) nextNonce(address common.Address) uint64 {
-	if s, open := c.senders[address]; open {
+	if s, open := c.senders.Get(&address); open {
 		return s.nonce
 	}
 	return c.accounts.Get(address).Nonce
 }
 
-// tail returns the only block that may take the next leg without a spill. Earlier ones are closed.
-func (c *chain) tail() block {
+// tail returns the only block that may take the next leg without a spill, and what it holds. Earlier ones are closed.
+func (c *chain) tail() (number, gas, bytes uint64) {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number >= c.First {
-		return *c.blocks[n-1]
+		return c.blocks[n-1].Number, c.blocks[n-1].gas, c.blocks[n-1].bytes
 	}
-	return block{blockTotals: blockTotals{Number: c.First}}
+	return c.First, 0, 0
 }
 
 // open returns the block with that number, which must not be before the last.
@@ -96,9 +97,10 @@ func (c *chain) open(number uint64) *block {
 		if last.Number == number {
 			return last
 		}
-		last.recipients, expected = nil, len(last.legs)
+		expected = len(last.legs)
 	}
-	fresh := &block{blockTotals: blockTotals{Number: number}, legs: make([]leg, 0, expected+expected/8), recipients: map[common.Address]uint64{}}
+	c.busy.Clear()
+	fresh := &block{blockTotals: blockTotals{Number: number}, legs: make([]leg, 0, expected+expected/8)}
 	c.blocks = append(c.blocks, fresh)
 	return fresh
 }
@@ -106,11 +108,10 @@ func (c *chain) open(number uint64) *block {
 func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	l.to, l.debit, l.value = tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])
 	b.legs, b.gas, b.bytes = append(b.legs, l), b.gas+tx.Gas, b.bytes+uint64(len(l.raw))
-	b.recipients[tx.To] += tx.Gas
-	s := c.senders[l.from]
+	*c.busy.Open(&tx.To) += tx.Gas
+	s := c.senders.Open(&l.from)
 	s.nonce, s.legs = tx.Nonce+1, s.legs+1
 	s.debit.Add(&s.debit, debit)
-	c.senders[l.from] = s
 }
 
 // read parses a leg again. It was parsed when it was admitted.
@@ -143,9 +144,8 @@ func (c *chain) doubtFrom(b *block, position uint32) {
 }
 
 func (c *chain) doubt(address common.Address) {
-	if s := c.senders[address]; !s.recovering {
+	if s := c.senders.Open(&address); !s.recovering {
 		s.recovering = true
-		c.senders[address] = s
 		c.marked++
 	}
 }
@@ -158,7 +158,8 @@ func (c *chain) settle(view *protocol.ChainView) {
 		}
 		b := c.block(landing.Block)
 		if b == nil || int(landing.Count) > len(b.legs) { // Someone else has written there: see Override.
-			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, c.tail().Number)
+			tail, _, _ := c.tail()
+			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, tail)
 		} else {
 			b.Landed, b.Voids = landing.Count, landing.Voids
 		}
@@ -206,15 +207,14 @@ func (c *chain) closeLeg() *leg {
 	if _, void := slices.BinarySearch(b.Voids, b.Closed); b.Closed < b.Landed && !void {
 		c.accounts.Transfer(l.from, l.to, &debit, &value)
 	}
-	if s := c.senders[l.from]; s.legs == 1 {
-		delete(c.senders, l.from)
+	if s := c.senders.Open(&l.from); s.legs == 1 {
 		if s.recovering {
 			c.marked--
 		}
+		c.senders.Delete(&l.from)
 	} else {
 		s.legs--
 		s.debit.Sub(&s.debit, &debit)
-		c.senders[l.from] = s
 	}
 	if b.Closed++; int(b.Closed) == len(b.legs) {
 		c.blocks = slices.Delete(c.blocks, 0, 1)

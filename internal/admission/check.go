@@ -67,7 +67,7 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	tx, planned := &txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
 	account := c.accounts.Get(tx.From)
-	s, open := c.senders[tx.From]
+	s, open := c.senders.Get(&tx.From)
 	if !open {
 		s.nonce = account.Nonce
 	}
@@ -104,15 +104,17 @@ func (b *Book) findBlock(r *protocol.Request, i int) refusal.Reason {
 			}
 		}
 	}
-	tail := c.tail()
-	if tail.gas+gas > c.GasLimit || tail.bytes+bytes > c.ByteLimit() {
-		tail = block{blockTotals: blockTotals{Number: tail.Number + 1}}
+	tail, tailGas, tailBytes := c.tail()
+	if planned.block = tail; tailGas+gas > c.GasLimit || tailBytes+bytes > c.ByteLimit() {
+		planned.block++
+	} else if tailBytes > 0 {
+		promised, _ := c.busy.Get(&tx.To)
+		recipientGas += promised
 	}
-	planned.block = tail.Number
 	switch {
-	case gas > c.GasLimit || bytes > c.ByteLimit() || tail.Number >= c.First+r.MaxBlocksAhead:
+	case gas > c.GasLimit || bytes > c.ByteLimit() || planned.block >= c.First+r.MaxBlocksAhead:
 		return refusal.BlockFull
-	case (tail.recipients[tx.To]+recipientGas)*10_000 > c.GasLimit*b.genesis.AccountGasShareBps:
+	case recipientGas*10_000 > c.GasLimit*b.genesis.AccountGasShareBps:
 		return refusal.AccountBusy
 	}
 	return refusal.None

@@ -91,7 +91,7 @@ func (c *chain) recovering() (list []common.Address) {
 	if c.marked == 0 {
 		return nil
 	}
-	for address, s := range c.senders {
+	for address, s := range c.senders.All() {
 		if s.recovering {
 			list = append(list, address)
 		}
@@ -145,7 +145,7 @@ func (b *Book) restoreBatches(in *bufio.Reader, head *savedHead) error {
 			}
 			batch.starts, batch.open = append(batch.starts, start), append(batch.open, state...)
 			if p.Sequence >= b.Fence {
-				b.requests[requestKey(p.RequestID[:])] = p.Sequence
+				*b.requests.Open(keyOf(&p.RequestID)) = p.Sequence
 			}
 			if state[0] != released {
 				b.collateral.reserve(b.genesis, p)

@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/cold"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
@@ -14,7 +15,7 @@ import (
 type collateral struct {
 	reserved      uint256.Int
 	chains        [config.MaxChains]uint256.Int
-	beneficiaries map[common.Address]uint256.Int
+	beneficiaries cold.Map[common.Address, uint256.Int]
 }
 
 func (c *collateral) check(g *config.Genesis, escrow *uint256.Int, p *promise.Promise, named uint16) refusal.Reason {
@@ -25,7 +26,7 @@ func (c *collateral) check(g *config.Genesis, escrow *uint256.Int, p *promise.Pr
 	if over(c.reserved, 10_000) {
 		return refusal.CollateralExhausted
 	}
-	if over(c.beneficiaries[p.Beneficiary], g.BeneficiaryExposureBps) {
+	if open, _ := c.beneficiaries.Get(&p.Beneficiary); over(open, g.BeneficiaryExposureBps) {
 		return refusal.ExposureLimit
 	}
 	for i := range g.Chains {
@@ -51,9 +52,7 @@ func (c *collateral) add(g *config.Genesis, p *promise.Promise, amount uint256.I
 			c.chains[chain].Add(&c.chains[chain], &amount)
 		}
 	}
-	if open := c.beneficiaries[p.Beneficiary]; open.Add(&open, &amount).IsZero() {
-		delete(c.beneficiaries, p.Beneficiary)
-	} else {
-		c.beneficiaries[p.Beneficiary] = open
+	if open := c.beneficiaries.Open(&p.Beneficiary); open.Add(open, &amount).IsZero() {
+		c.beneficiaries.Delete(&p.Beneficiary)
 	}
 }

@@ -41,8 +41,8 @@ func (b *Book) Outstanding(unixMs int64) (count uint64) {
 func (b *Book) Slot(chain int, gate *Gate) protocol.Slot {
 	c := *b.chains[chain]
 	c.First = max(c.First, gate.First, gate.Due+1)
-	tail := c.tail()
-	return protocol.Slot{OpenBlock: tail.Number, GasLeft: c.GasLimit - min(tail.gas, c.GasLimit), Accepting: c.accepts(gate)}
+	tail, gas, _ := c.tail()
+	return protocol.Slot{OpenBlock: tail, GasLeft: c.GasLimit - min(gas, c.GasLimit), Accepting: c.accepts(gate)}
 }
 
 // Mark returns the end of a chain's stream of legs.

@@ -1,83 +1,62 @@
 package admission
 
 import (
-	"github.com/ethereum/go-ethereum/common"
+	"unsafe"
 
-	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/cold"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 // The book's tables are far larger than the processor's caches, and a decision is a chain of lookups that each wait
-// for memory. Looked up beforehand, many at a time and in tight loops, the misses overlap. Nothing in this file has
-// any effect but on the caches.
+// for memory. Asked for beforehand, the misses overlap. Nothing in this file has any effect but on the caches.
 
-// warmGroup requests or legs are warmed at a time.
-const warmGroup = 64
-
-type warmer struct {
-	from        [config.MaxChains][]common.Address
-	all, payees []common.Address
-	hits        int // so that the lookups are not optimised away
-}
+// warmGroup requests are warmed at a time.
+const warmGroup = 32
 
 func (b *Book) warmRequests(requests []protocol.Request) {
-	w := &b.warmer
-	for i := range requests {
-		if _, hit := b.requests[requestKey(requests[i].ID[:])]; hit {
-			w.hits++
-		}
-	}
-	for i := range requests {
-		for j := range requests[i].Txs {
-			tx := &requests[i].Txs[j]
-			if chain := b.genesis.ChainByID(tx.ChainID); chain >= 0 {
-				w.from[chain] = append(w.from[chain], tx.From)
-			}
-			if j == 0 {
-				w.payees = append(w.payees, tx.From)
+	eachLeg := func(do func(*chain, *ethtx.Tx)) {
+		for i := range requests {
+			for j := range requests[i].Txs {
+				if chain := b.genesis.ChainByID(requests[i].Txs[j].ChainID); chain >= 0 {
+					do(b.chains[chain], &requests[i].Txs[j])
+				}
 			}
 		}
 	}
-	for i, c := range b.chains {
-		b.warmChain(c, w.from[i], w.from[i])
-		w.from[i] = w.from[i][:0]
+	eachLeg(func(c *chain, tx *ethtx.Tx) {
+		c.accounts.PrefetchSlot(&tx.From)
+		c.senders.Prefetch(&tx.From)
+		c.busy.Prefetch(&tx.To)
+	})
+	for i := range requests {
+		if r := &requests[i]; len(r.Txs) > 0 {
+			b.requests.Prefetch(keyOf(&r.ID))
+			b.collateral.beneficiaries.Prefetch(&r.Txs[0].From)
+		}
 	}
-	b.warmPayees()
+	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchRow(&tx.From) })
 }
 
+// warmLegs is called before each leg is closed, with those that are left. It looks further ahead for what has to be
+// read before the next address is known.
 func (b *Book) warmLegs(c *chain, legs []leg) {
-	w := &b.warmer
-	from, all := w.from[0], w.all
-	for i := range legs {
-		from, all = append(from, legs[i].from), append(all, legs[i].from, legs[i].to)
+	const near, far = 4, 8
+	if len(legs) <= 2*far {
+		return
 	}
-	for i := range legs {
-		if batch := legs[i].batch; batch != nil {
-			index := legs[i].sequence - batch.First
-			w.hits += int(batch.open[index]) + int(batch.statements[batch.starts[index]+common.HashLength])
-		}
+	cold.Prefetch(unsafe.Pointer(&legs[2*far]))
+	l := &legs[far]
+	c.accounts.PrefetchSlot(&l.from)
+	c.accounts.PrefetchSlot(&l.to)
+	c.senders.Prefetch(&l.from)
+	b.collateral.beneficiaries.Prefetch(&l.from) // The first leg's sender, which most legs share.
+	l = &legs[near]
+	c.accounts.PrefetchRow(&l.from)
+	c.accounts.PrefetchRow(&l.to)
+	if l.batch != nil {
+		i := l.sequence - l.batch.First
+		cold.Prefetch(unsafe.Pointer(&l.batch.open[i]))
+		cold.Prefetch(unsafe.Pointer(&l.batch.statements[l.batch.starts[i]]))
 	}
-	b.warmChain(c, from, all)
-	w.payees = append(w.payees, from...) // The first leg's sender, which most legs share.
-	b.warmPayees()
-	w.from[0], w.all = from[:0], all[:0]
-}
-
-func (b *Book) warmChain(c *chain, senders, accounts []common.Address) {
-	c.accounts.Warm(accounts)
-	for i := range senders {
-		if _, hit := c.senders[senders[i]]; hit {
-			b.warmer.hits++
-		}
-	}
-}
-
-func (b *Book) warmPayees() {
-	w := &b.warmer
-	for i := range w.payees {
-		if _, hit := b.collateral.beneficiaries[w.payees[i]]; hit {
-			w.hits++
-		}
-	}
-	w.payees = w.payees[:0]
 }

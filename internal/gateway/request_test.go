@@ -114,7 +114,7 @@ func FuzzTheLeaderCanReadWhatIsForwarded(f *testing.F) {
 			return
 		}
 		in := wire.Reader{Rest: protocol.AppendRequest(nil, &r)}
-		if protocol.ReadRequest(&in, new(protocol.Request)); err != nil || in.Err != nil || in.More() {
+		if protocol.ReadRequests(&in, make([]protocol.Request, 1)); err != nil || in.Err != nil || in.More() {
 			t.Fatal(err, in.Err)
 		}
 	})

@@ -1,11 +1,14 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/lanes/keccak"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -27,7 +30,7 @@ type Request struct {
 	Salt           common.Hash
 	MaxBlocksAhead uint64 // 1 to config.MaxBlocksAhead
 	MinPenalty     uint256.Int
-	ID             common.Hash // for AskPromise, ReadRequest derives it
+	ID             common.Hash // for AskPromise, ReadRequests derives it
 	Chain          uint8
 	Sender         common.Address
 }
@@ -50,8 +53,30 @@ func AppendRequest(b []byte, r *Request) []byte {
 	return b
 }
 
-// ReadRequest reads what AppendRequest wrote into r, reusing r.Txs. The transactions point into the input.
-func ReadRequest(in *wire.Reader, r *Request) {
+// ReadRequests reads what AppendRequest wrote, until room is full or the input ends or fails, and returns the whole
+// requests. It reuses their Txs, which then point into the input.
+func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
+	for len(requests) < len(room) && in.More() {
+		if readRequest(in, &room[len(requests)]); in.Err == nil {
+			requests = room[:len(requests)+1]
+		}
+	}
+	ids := make([]common.Hash, len(requests))
+	keccak.SumAll(ids, func(i int, b []byte) []byte { // as promise.RequestID does, one at a time
+		for j := range requests[i].Txs {
+			b = append(b, requests[i].Txs[j].Hash[:]...)
+		}
+		return append(b, requests[i].Salt[:]...)
+	})
+	for i := range requests {
+		if requests[i].Ask == AskPromise {
+			requests[i].ID = ids[i]
+		}
+	}
+	return requests
+}
+
+func readRequest(in *wire.Reader, r *Request) {
 	*r = Request{Ask: Ask(in.UpTo(uint64(AskNonce))), Txs: r.Txs[:0]}
 	switch r.Ask {
 	case AskReceipt:
@@ -63,17 +88,15 @@ func ReadRequest(in *wire.Reader, r *Request) {
 	}
 	salt := in.Amount()
 	r.Salt, r.MinPenalty, r.MaxBlocksAhead = salt.Bytes32(), in.Amount(), in.UpTo(config.MaxBlocksAhead)
-	var hashes [promise.MaxLegs]common.Hash
 	for i := range in.UpTo(promise.MaxLegs) {
-		r.Txs = append(r.Txs, ethtx.Tx{})
+		r.Txs = slices.Grow(r.Txs, 1)[:i+1]
 		tx, hash, from := &r.Txs[i], in.Hash(), in.Address()
 		if tx.Parse(in.Bytes()) != nil {
 			in.Fail()
 		}
-		tx.Hash, tx.From, hashes[i] = hash, from, hash
+		tx.Hash, tx.From = hash, from
 	}
 	if len(r.Txs) == 0 || r.MaxBlocksAhead == 0 {
 		in.Fail()
 	}
-	r.ID = promise.RequestID(hashes[:len(r.Txs)], r.Salt)
 }

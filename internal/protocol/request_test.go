@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -31,8 +32,9 @@ func samples(t testing.TB) []protocol.Request {
 
 func read(data []byte) (r protocol.Request, ok bool) {
 	in := wire.Reader{Rest: data}
-	protocol.ReadRequest(&in, &r)
-	return r, in.Err == nil && !in.More()
+	room := make([]protocol.Request, 1)
+	count := len(protocol.ReadRequests(&in, room))
+	return room[0], count == 1 && in.Err == nil && !in.More()
 }
 
 func TestARequestIsReadBackOnlyWhole(t *testing.T) {
@@ -54,8 +56,9 @@ func FuzzReadRequest(f *testing.F) {
 		f.Add(protocol.AppendRequest(nil, &r))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		first, ok := read(data)
-		if !ok {
+		var first protocol.Request
+		var ok bool
+		if fuzztest.Frugal(t, data, func() { first, ok = read(data) }); !ok {
 			return
 		}
 		bounded := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs && first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= config.MaxBlocksAhead
