@@ -115,6 +115,21 @@ func TestTheChainChangesItsSource(t *testing.T) {
 	}
 }
 
+// The source is a replica that falls behind its leader. It delivers without pause, at a third of the rate.
+func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
+	r := newReadyRig(t)
+	for beat := range uint32(10) {
+		r.legs(1, beat, alice.pay(uint64(beat)))
+		r.ping("b", protocol.Cursor{Block: 1, Count: beat + 1})
+		r.ping("a", protocol.Cursor{Block: 1, Count: 30 + 3*beat})
+		r.ping("c", protocol.Cursor{Block: 1, Count: 30 + 3*beat})
+		if r.run(25 * time.Millisecond); r.feed.source.name != "b" {
+			break
+		}
+	}
+	want(t, "pulls", r.pulls(), "stop b, pull c")
+}
+
 func TestASlowAnswerToAPullBringsNoStorm(t *testing.T) {
 	r := newReadyRig(t)
 	for range 4 * time.Second / (25 * time.Millisecond) {

@@ -17,6 +17,9 @@ const (
 	silence = 100 * time.Millisecond
 	// leaderStay is how long the chain pulls from the leader before it tries a standby again.
 	leaderStay = time.Second
+	// A source that keeps delivering, but is this far behind another replica, is left too. It may be the chain that is
+	// slow, and then a change only makes it verify some legs twice, so that is tried seldom.
+	trickle, trickleRest = 150 * time.Millisecond, 5 * time.Second
 	// maxPings covers 6 s of Pings. Forgetting the oldest costs nothing, as a Pong answers all earlier ones.
 	maxPings = 256
 )
@@ -28,15 +31,21 @@ type feed struct {
 	pulled    time.Time // when the source was last asked
 	fruitless int       // pulls since the source last delivered, or nothing was owed
 	behind    time.Time // since when a replica has been ahead, with no leg taken; zero if none is
+	outrun    time.Time // when a source was last left for trickling
 }
 
 type replica struct {
 	name        string
 	heard       time.Time // zero after a hangup
 	last        protocol.Ping
-	waiting     []protocol.Ping
+	waiting     []waitingPing
 	satisfiedMs int64 // the Ping.SentMs last answered
 	stopped     time.Time
+}
+
+type waitingPing struct {
+	protocol.Ping
+	since time.Time
 }
 
 func (f *feed) replica(name string) *replica {
@@ -83,7 +92,7 @@ func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	if len(r.waiting) == maxPings {
 		r.waiting = r.waiting[1:]
 	}
-	r.waiting = append(r.waiting, *ping)
+	r.waiting = append(r.waiting, waitingPing{*ping, now})
 	// The leader has enough to do. Only a standby that is ahead of the cursor has shown that it keeps up.
 	if f := &c.feed; f.source != nil && f.source.last.Leading && !ping.Leading && c.ahead(r) && now.Sub(f.pulled) >= leaderStay {
 		c.pull(now, r)
@@ -135,7 +144,7 @@ func (c *Chain) tendFeed(now time.Time) {
 	} else if f.behind.IsZero() {
 		f.behind = now
 	}
-	if f.source != nil && (f.behind.IsZero() || now.Sub(f.behind) < f.patience()) {
+	if f.source != nil && (f.behind.IsZero() || now.Sub(f.behind) < f.patience()) && !c.trickling(now) {
 		return
 	}
 	next := f.best(func(r *replica) (rank uint64) {
@@ -149,6 +158,19 @@ func (c *Chain) tendFeed(now time.Time) {
 	if next != nil {
 		c.pull(now, next)
 	}
+}
+
+// trickling reports whether it is time to give up on the source, for lacking what another has had for a while.
+func (c *Chain) trickling(now time.Time) bool {
+	f := &c.feed
+	outruns := func(r *replica) bool {
+		return f.live(r) && len(r.waiting) > 0 && now.Sub(r.waiting[0].since) >= trickle && f.source.last.Mark.Compare(r.waiting[0].Mark) < 0
+	}
+	if now.Sub(f.outrun) < trickleRest || now.Sub(f.pulled) < trickle || !slices.ContainsFunc(f.replicas, outruns) {
+		return false
+	}
+	f.outrun = now
+	return true
 }
 
 func (c *Chain) pull(now time.Time, r *replica) {

@@ -27,6 +27,7 @@ func Rest(role config.Role) time.Duration {
 const (
 	eventQueue   = 4096 // a full queue stops the goroutines that feed it, and through TCP their senders
 	leaveTimeout = 3 * time.Second
+	longStall    = 200 * time.Millisecond // enough to help break a promise, so it is logged
 )
 
 // ErrStopped is the error of a Call on a node that has stopped.
@@ -80,6 +81,9 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 		now := time.Now()
 		if now.Sub(tickedAt) < TickEvery {
 			continue
+		}
+		if still := now.Sub(tickedAt); still > Rest(n.Role)+longStall && !tickedAt.IsZero() {
+			n.Log.Warn("this node stood still; look at its machine", "for", still.Round(time.Millisecond))
 		}
 		tickedAt = now
 		rested.Reset(Rest(n.Role))
