@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,6 +35,21 @@ func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 	s.serves()
 	r := s.auditUnharmed()
 	check(t, expect(r.LeaderChanges >= 3, "the leader changed only %d times", r.LeaderChanges))
+}
+
+// Promising stops once the view of settlement is half the grace period old, so the cut lasts longer than that.
+func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
+	const grace = 24 * time.Second
+	s := underLoad(t, devnet.Options{Genesis: func(g *config.Genesis) { g.GraceBlocks = uint64(grace.Milliseconds() / g.SettlementBlockMs) }})
+	leader, _ := s.leader(config.Sequencer)
+	response, err := http.Post(s.node(leader).URL+"/fault", "application/json", strings.NewReader(`{"block":["settlement"]}`))
+	check(t, err)
+	response.Body.Close()
+	check(t, expect(response.StatusCode < 300, "the cut was refused: %s", response.Status))
+	for cut := time.Now(); time.Since(cut) < grace*2/3; {
+		s.serves()
+	}
+	s.auditUnharmed()
 }
 
 func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {

@@ -43,6 +43,7 @@ var Routes = []Route{
 	{WantView{}, []config.Role{config.Sequencer, config.Rollup}, settlement},
 	{View{}, settlement, []config.Role{config.Sequencer, config.Rollup}},
 	{Offer{}, settlement, settlement},
+	{Relay{}, sequencer, sequencer},
 }
 
 var (
@@ -66,6 +67,7 @@ type Raft struct {
 	Suspect bool    // the sender has not caught up since it started
 	Vouched bool    // an operator has said that it counts all the same
 	Fit     bool    // the sender could lead at once
+	Saving  bool    // the sender is writing a checkpoint
 	Leading bool    // Raft tells nobody when a leader steps down
 	Message []byte  // empty for a greeting
 	Entries []Entry // of Message, kept apart so that the sender's loop need not copy them
@@ -251,6 +253,11 @@ type View struct {
 	Signers  []common.Address `rlp:"optional"` // those that are not retired
 }
 
+// Relay passes each new View on to the other sequencers, so that a leader need not reach settlement itself.
+type Relay struct {
+	View *View
+}
+
 // MaxLandings is how many of a chain's newest non-empty blocks settlement can describe in a View. Sequencers never
 // have promises in more blocks that are not final.
 const MaxLandings = 64
@@ -260,7 +267,8 @@ type ChainView struct {
 	Final     uint64
 	FinalHash common.Hash
 	Accepted  uint64    // the last block that settlement holds, perhaps for its next block
-	Landings  []Landing // the non-empty final blocks after WantView.Final, in order
+	Landings  []Landing // the non-empty final blocks after After, in order
+	After     uint64    `rlp:"optional"` // from WantView.Final
 }
 
 // A Landing says which positions of a final block hold a transaction: the first Count, less the Voids.

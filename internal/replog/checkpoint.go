@@ -2,6 +2,7 @@ package replog
 
 import (
 	"io"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -39,8 +40,13 @@ func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
 	r.grown += int64(len(entry.Data)) + entryOverhead
 }
 
+// Replicas take turns, as far as waiting half an interval allows, so that a majority always has a quiet disk.
 func (r *Replica) checkpointIfDue() {
-	if (r.grown >= r.due || r.borrowed) && !r.busy {
+	due := r.due
+	if slices.ContainsFunc(r.peers, func(p peer) bool { return p.saving }) {
+		due += r.due / 2
+	}
+	if (r.grown >= due || r.borrowed) && !r.busy {
 		r.busy, r.pruneTo, r.grown, r.written = true, r.keepFrom, 0, new(counter)
 		write, written := r.machine.Checkpoint(), r.written
 		r.host.SaveCheckpoint(r.applied, func(w io.Writer) error { return write(io.MultiWriter(w, written)) })

@@ -167,7 +167,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	r.now = now
 	switch message := message.(type) {
 	case *protocol.Hangup:
-		r.peer(id).fit = false
+		r.peer(id).fit, r.peer(id).saving = false, false
 		r.leaderGone(id)
 	case *protocol.Raft:
 		r.meet(id, message)
@@ -367,5 +367,5 @@ func (r *Replica) send(m addressed) {
 
 func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte, entries ...protocol.Entry) {
 	leading := r.raft.BasicStatus().RaftState == raft.StateLeader
-	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Leading: leading, Message: message, Entries: entries})
+	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Saving: r.busy && r.invitation == nil, Leading: leading, Message: message, Entries: entries})
 }

@@ -38,6 +38,7 @@ type trust struct {
 type peer struct {
 	boot         uint64
 	suspect, fit bool
+	saving       bool
 	pacing       pacing
 	fedAt        time.Time // when it was last sent entries
 	vouched      bool
@@ -77,6 +78,7 @@ func (r *Replica) meet(id uint64, envelope *protocol.Raft) {
 		}
 	}
 	p.suspect, p.vouched, p.fit = p.suspect && envelope.Suspect, p.vouched || envelope.Vouched, envelope.Fit
+	p.saving = envelope.Saving
 }
 
 // screen returns what raft may see in place of m: nothing, m, or m with votes that were held back.

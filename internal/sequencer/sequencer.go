@@ -113,20 +113,33 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 			s.host.Send(from, statements)
 		}
 	case *protocol.View:
-		s.see(m)
+		if s.see(m) {
+			for _, peer := range s.peers {
+				s.host.Send(peer, &protocol.Relay{View: m})
+			}
+		}
+	case *protocol.Relay:
+		s.see(m.View)
 	default:
 		s.Log.Receive(now, from, message)
 	}
 }
 
-func (s *Sequencer) see(view *protocol.View) {
+// see reports whether the view is of a new height.
+func (s *Sequencer) see(view *protocol.View) (news bool) {
 	if len(view.Chains) != len(s.chains) || s.view != nil && view.Height < s.view.Height {
-		return
+		return false
 	}
-	if s.view == nil || view.Height > s.view.Height {
+	for i := range view.Chains {
+		if view.Chains[i].After > s.book.Final(i) { // It was made for another book, and leaves out landings that this one needs.
+			return false
+		}
+	}
+	if news = s.view == nil || view.Height > s.view.Height; news {
 		s.viewAt = s.now
 	}
 	s.view, s.witness = view, max(s.witness, view.Accepted, view.Recorded)
+	return news
 }
 
 // Tick does what is due. Call it every few milliseconds: legs are streamed once a tick.

@@ -220,7 +220,10 @@ func (m *Member) view(known []uint64) *protocol.View {
 	for chain := range view.Chains {
 		c := &view.Chains[chain]
 		c.Accepted = m.machine.Chains[chain].Number
-		c.Landings = c.Landings[sort.Search(len(c.Landings), func(i int) bool { return chain < len(known) && c.Landings[i].Block > known[chain] }):]
+		if c.After = c.Final; chain < len(known) {
+			c.After = known[chain]
+		}
+		c.Landings = c.Landings[sort.Search(len(c.Landings), func(i int) bool { return c.Landings[i].Block > c.After }):]
 	}
 	return &view
 }
