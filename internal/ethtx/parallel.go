@@ -7,14 +7,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/lanes/secp256k1"
 )
 
-// RecoverInParallel is RecoverAll on as many cores as get at least four passes, or a quarter of a millisecond.
+// RecoverInParallel is RecoverAll on as many cores as get about a quarter of a millisecond of work, or more.
 func RecoverInParallel(txs []*Tx, errs []error) {
-	pass := 1
-	if secp256k1.InLanes() {
-		pass = secp256k1.Lanes
-	}
-	cores := max(1, min(len(txs)/(4*pass), runtime.GOMAXPROCS(0)))
-	share := (len(txs) + cores*pass - 1) / (cores * pass) * pass
+	pace := secp256k1.ThisPace()
+	cores := max(1, min(len(txs)/pace.Share, runtime.GOMAXPROCS(0)))
+	share := (len(txs) + cores*pace.Pass - 1) / (cores * pace.Pass) * pace.Pass
 	var others sync.WaitGroup
 	for len(txs) > share {
 		theirs, theirErrs := txs[:share], errs[:share]

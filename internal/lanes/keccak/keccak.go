@@ -1,9 +1,10 @@
-// Package keccak computes Ethereum's Keccak-256 of eight messages at a time, in the lanes of AVX-512. On other
-// processors, or with the build tag purego, go-ethereum hashes them one by one. The sums are the same either way.
+// Package keccak computes Ethereum's Keccak-256 of eight messages at a time, in the lanes of AVX-512 or AVX2. On
+// other processors, or with the build tag purego, go-ethereum hashes them one by one. The sums are the same either way.
 package keccak
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,6 +15,18 @@ const (
 	lanes = 8
 	rate  = 136 // bytes in a block
 )
+
+// A path is a way to hash.
+type path uint8
+
+const (
+	byLibrary path = iota
+	byAVX2
+	byAVX512
+)
+
+// using is the fastest path that this processor has. Only tests change it.
+var using = paths()[0]
 
 // A state is eight sponges, by word and then by lane.
 type state [25][lanes]uint64
@@ -36,7 +49,7 @@ var pool = sync.Pool{New: func() any { return &sponges{state: new(state)} }}
 // It asks for each message once, in order.
 func SumAll(sums []common.Hash, message func(i int, b []byte) []byte) {
 	s := pool.Get().(*sponges)
-	if supported {
+	if using != byLibrary {
 		s.sumAll(sums, message)
 	} else {
 		for l, i := &s.lanes[0], 0; i < len(sums); i++ {
@@ -61,13 +74,25 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 				l.read += rate
 			}
 		}
-		permute(s.state)
+		s.permute()
 		for i := range s.lanes {
 			if l := &s.lanes[i]; l.sum != nil && l.read == len(l.buffer) {
 				s.state.squeeze(i, l.sum)
 				l.sum = nil
 				finished++
 			}
+		}
+	}
+}
+
+func (s *sponges) permute() {
+	if using == byAVX512 {
+		permuteAVX512(s.state)
+		return
+	}
+	for first := 0; first < lanes; first += 4 {
+		if slices.ContainsFunc(s.lanes[first:first+4], func(l lane) bool { return l.sum != nil }) {
+			permuteAVX2(s.state, first)
 		}
 	}
 }

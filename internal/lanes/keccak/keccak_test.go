@@ -9,6 +9,18 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
+func (p path) String() string {
+	return [...]string{byLibrary: "library", byAVX2: "AVX2", byAVX512: "AVX-512"}[p]
+}
+
+// onEveryPath calls f with each path that this processor has in use.
+func onEveryPath(f func()) {
+	defer func(was path) { using = was }(using)
+	for _, using = range paths() {
+		f()
+	}
+}
+
 func compare(t *testing.T, messages [][]byte) {
 	sums, asked := make([]common.Hash, len(messages)), 0
 	SumAll(sums, func(i int, b []byte) []byte {
@@ -20,17 +32,16 @@ func compare(t *testing.T, messages [][]byte) {
 	})
 	for i, m := range messages {
 		if want := crypto.Keccak256Hash(m); sums[i] != want {
-			t.Fatalf("message %d of %d, with %d bytes: got %v, want %v", i, len(messages), len(m), sums[i], want)
+			t.Fatalf("%v: message %d of %d, with %d bytes: got %v, want %v", using, i, len(messages), len(m), sums[i], want)
 		}
 	}
 }
 
 func TestAgreesWithGoEthereum(t *testing.T) {
-	defer func(was bool) { supported = was }(supported)
 	source, noise := rand.NewChaCha8([32]byte{}), make([]byte, 1<<18)
 	source.Read(noise)
 	random := rand.New(source)
-	for _, supported = range []bool{supported, false} {
+	onEveryPath(func() {
 		var messages [][]byte
 		for size := range 5 * rate {
 			messages = append(messages, noise[size:][:size])
@@ -43,7 +54,7 @@ func TestAgreesWithGoEthereum(t *testing.T) {
 			}
 			compare(t, messages)
 		}
-	}
+	})
 }
 
 func FuzzAgreesWithGoEthereum(f *testing.F) {
@@ -54,20 +65,19 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 			n := min(int(cut), len(data))
 			messages, data = append(messages, data[:n]), data[n:]
 		}
-		compare(t, messages)
+		onEveryPath(func() { compare(t, messages) })
 	})
 }
 
 func BenchmarkSumAll(b *testing.B) {
-	defer func(was bool) { supported = was }(supported)
-	for _, supported = range []bool{supported, false} {
+	onEveryPath(func() {
 		for _, c := range []struct{ messages, bytes int }{{1, 64}, {64, 64}, {64, 450}} {
-			b.Run(fmt.Sprintf("lanes=%t/%dx%d", supported, c.messages, c.bytes), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%v/%dx%d", using, c.messages, c.bytes), func(b *testing.B) {
 				sums, message := make([]common.Hash, c.messages), make([]byte, c.bytes)
 				for b.Loop() {
 					SumAll(sums, func(_ int, b []byte) []byte { return append(b, message...) })
 				}
 			})
 		}
-	}
+	})
 }

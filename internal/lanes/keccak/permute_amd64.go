@@ -4,9 +4,18 @@ package keccak
 
 import "golang.org/x/sys/cpu"
 
-var supported = cpu.X86.HasAVX512F
+// paths returns those that this processor has, the fastest first.
+func paths() (all []path) {
+	if cpu.X86.HasAVX512F {
+		all = append(all, byAVX512)
+	}
+	if cpu.X86.HasAVX2 {
+		all = append(all, byAVX2)
+	}
+	return append(all, byLibrary)
+}
 
-//lint:ignore U1000 permute reads them.
+//lint:ignore U1000 The assembly reads them.
 var roundConstants = [24]uint64{
 	0x0000000000000001, 0x0000000000008082, 0x800000000000808a, 0x8000000080008000,
 	0x000000000000808b, 0x0000000080000001, 0x8000000080008081, 0x8000000000008009,
@@ -17,4 +26,9 @@ var roundConstants = [24]uint64{
 }
 
 //go:noescape
-func permute(s *state)
+func permuteAVX512(s *state)
+
+// permuteAVX2 permutes four lanes, from the first, which is 0 or 4.
+//
+//go:noescape
+func permuteAVX2(s *state, first int)

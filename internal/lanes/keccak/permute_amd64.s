@@ -25,8 +25,8 @@
 	VMOVDQU64 a, (320*y)(DI); VMOVDQU64 b, (320*y+64)(DI); VMOVDQU64 c, (320*y+128)(DI); \
 	VMOVDQU64 d, (320*y+192)(DI); VMOVDQU64 e, (320*y+256)(DI)
 
-// func permute(s *state)
-TEXT ·permute(SB), NOSPLIT, $0-8
+// func permuteAVX512(s *state)
+TEXT ·permuteAVX512(SB), NOSPLIT, $0-8
 	MOVQ s+0(FP), DI
 	LEAQ ·roundConstants(SB), SI
 	XORQ CX, CX

@@ -2,7 +2,8 @@
 
 package keccak
 
-// With no lanes, SumAll never reaches the permutation.
-var supported = false
+// With no lanes, SumAll never reaches the permutations.
+func paths() []path { return []path{byLibrary} }
 
-func permute(*state) { panic("no lanes") }
+func permuteAVX512(*state)    { panic("no lanes") }
+func permuteAVX2(*state, int) { panic("no lanes") }

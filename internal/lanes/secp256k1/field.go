@@ -4,7 +4,7 @@ import "github.com/holiman/uint256"
 
 // An element is one number modulo p in each lane, in radix 2^52, by limb and then by lane. Limbs 0 to 3 are below
 // 2^52, and limb 4 below 2^48 + 2^8, so the number is below 2p. Every operation takes any such element and gives
-// another, as field_amd64.s argues, so the formulas have no bounds to keep track of.
+// another, as the assembly argues, so the formulas have no bounds to keep track of.
 type element [5][Lanes]uint64
 
 // limbs are one lane of an element.

@@ -4,7 +4,16 @@ package secp256k1
 
 import "golang.org/x/sys/cpu"
 
-var supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+// paths returns those that this processor has, the fastest first.
+func paths() (all []path) {
+	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA {
+		all = append(all, byIFMA)
+	}
+	if cpu.X86.HasAVX2 && cpu.X86.HasFMA {
+		all = append(all, byAVX2)
+	}
+	return append(all, byLibrary)
+}
 
 // mul sets z to x·y.
 //

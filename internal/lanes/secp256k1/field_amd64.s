@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // Each register holds one limb of eight numbers. Every routine takes and gives elements within the bounds in field.go
@@ -40,6 +41,9 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 #define A3 Z29
 #define A4 Z30
 #define T Z31
+
+// UNLESS_IFMA hands the call to field_avx2_amd64.s. Choosing in Go would cost every operation a second call.
+#define UNLESS_IFMA(other) CMPB ·using(SB), $const_byIFMA; JEQ 2(PC); JMP other
 
 #define ZERO(r) VPXORQ r, r, r
 #define TWICE(r) VPADDQ r, r, r
@@ -84,6 +88,7 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 
 // func mul(z, x, y *element)
 TEXT ·mul(SB), NOSPLIT, $0-24
+	UNLESS_IFMA(·mulAVX2(SB))
 	MOVQ z+0(FP), DI
 	MOVQ x+8(FP), SI
 	MOVQ y+16(FP), DX
@@ -99,6 +104,7 @@ TEXT ·mul(SB), NOSPLIT, $0-24
 // func square(z, x *element)
 // The columns come to the same as in mul: each product of two different limbs twice, and each square once.
 TEXT ·square(SB), NOSPLIT, $0-16
+	UNLESS_IFMA(·squareAVX2(SB))
 	MOVQ z+0(FP), DI
 	MOVQ x+8(FP), SI
 	BEGIN
@@ -119,6 +125,7 @@ TEXT ·square(SB), NOSPLIT, $0-16
 
 // func subtract(z *element, m uint64, x *element, n uint64, y *element)
 TEXT ·subtract(SB), NOSPLIT, $0-40
+	UNLESS_IFMA(·subtractAVX2(SB))
 	MOVQ z+0(FP), DI
 	MOVQ m+8(FP), AX
 	MOVQ x+16(FP), SI

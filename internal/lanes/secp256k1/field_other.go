@@ -3,7 +3,7 @@
 package secp256k1
 
 // With no lanes, RecoverAll never reaches the field.
-var supported = false
+func paths() []path { return []path{byLibrary} }
 
 func mul(_, _, _ *element)                                            { panic("no lanes") }
 func square(_, _ *element)                                            { panic("no lanes") }

@@ -6,10 +6,28 @@ import (
 	"testing"
 )
 
-func needLanes(t testing.TB) {
-	if !supported {
-		t.Skip("this processor has no AVX-512 IFMA")
+func (p path) String() string {
+	return [...]string{byLibrary: "library", byAVX2: "AVX2", byIFMA: "IFMA"}[p]
+}
+
+// onEveryPath calls f with each path that this processor has in use.
+func onEveryPath(f func()) {
+	defer func(was path) { using = was }(using)
+	for _, using = range paths() {
+		f()
 	}
+}
+
+// inLanes runs a test on each path that has lanes.
+func inLanes(t *testing.T, test func(*testing.T)) {
+	if using == byLibrary {
+		t.Skip("this processor has no lanes")
+	}
+	onEveryPath(func() {
+		if using != byLibrary {
+			t.Run(using.String(), test)
+		}
+	})
 }
 
 var (
@@ -17,15 +35,16 @@ var (
 	primeLimbs = limbs{0xFFFFEFFFFFC2F, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}
 )
 
-// edgy draws an element whose limbs are mostly at or beside zero, p's limb, 2^48 or their bound.
+// edgy draws an element whose limbs are mostly at or beside zero, p's limb, 2^48 or their bound, or are 2^51, whose
+// odd multiples are the ties when AVX2 rounds a product.
 func edgy(random *rand.Rand) (z element) {
 	for lane := range Lanes {
-		kind := random.IntN(5)
+		kind := random.IntN(6)
 		for i, bound := range limbBounds {
 			if random.IntN(4) == 0 {
-				kind = random.IntN(5)
+				kind = random.IntN(6)
 			}
-			limb := []uint64{0, primeLimbs[i], 1 << 48, bound - 1, random.Uint64()}[kind]
+			limb := []uint64{0, primeLimbs[i], 1 << 48, bound - 1, 1 << 51, random.Uint64()}[kind]
 			z[i][lane] = (limb + []uint64{0, 0, 0, 1, bound - 1}[random.IntN(5)]) % bound
 		}
 	}
@@ -40,8 +59,9 @@ func (l limbs) big() *big.Int {
 	return n
 }
 
-func TestFieldAtItsBounds(t *testing.T) {
-	needLanes(t)
+func TestFieldAtItsBounds(t *testing.T) { inLanes(t, fieldAtItsBounds) }
+
+func fieldAtItsBounds(t *testing.T) {
 	p, random := prime.ToBig(), rand.New(rand.NewPCG(1, 1))
 	var x, y, z element
 	check := func(op string, want func(x, y *big.Int) *big.Int) {
@@ -58,7 +78,7 @@ func TestFieldAtItsBounds(t *testing.T) {
 		}
 		z = x
 	}
-	for round := range 10_000 * *effort {
+	for round := range 12_000 * *effort {
 		x, y = edgy(random), edgy(random)
 		z = x // so that each result overwrites its input
 		check("get", func(x, _ *big.Int) *big.Int { return x })

@@ -1,4 +1,4 @@
-// Package secp256k1 recovers public keys eight at a time, in the lanes of AVX-512 IFMA.
+// Package secp256k1 recovers public keys eight at a time, in the lanes of AVX-512 IFMA, or of AVX2 with FMA.
 //
 // The answer for every input is go-ethereum's, which is libsecp256k1's. The lanes give a key only where every step
 // was an ordinary one, and never refuse a signature: whatever they do not finish goes to the library, as does
@@ -18,12 +18,6 @@ import (
 // Lanes is how many signatures one pass recovers. It costs the same with fewer.
 const Lanes = 8
 
-// minLanes is the fewest signatures for which a pass beats the library.
-const minLanes = 2
-
-// InLanes reports whether this processor has them.
-func InLanes() bool { return supported }
-
 // A Recovery is a signed digest, and what RecoverAll finds.
 type Recovery struct {
 	Digest    [32]byte
@@ -37,7 +31,7 @@ type Recovery struct {
 func RecoverAll(all []Recovery) {
 	for group := range slices.Chunk(all, Lanes) {
 		var done [Lanes]bool
-		if supported && len(group) >= minLanes {
+		if using != byLibrary && len(group) >= paces[using].fewest {
 			done = pass(group)
 		}
 		for i := range group {

@@ -137,14 +137,15 @@ func compare(t *testing.T, all []Recovery) {
 			want = make([]byte, 65)
 		}
 		if c.Valid != (err == nil) || !bytes.Equal(c.Key[:], want[1:]) {
-			t.Fatalf("digest %x, signature %x: got %x, %t, want %x, %v", c.Digest, c.Signature, c.Key, c.Valid, want[1:], err)
+			t.Fatalf("%v: digest %x, signature %x: got %x, %t, want %x, %v", using, c.Digest, c.Signature, c.Key, c.Valid, want[1:], err)
 		}
 	}
 }
 
 // Kinds are mixed within a batch, so that a lane that spoils its neighbours is seen.
-func TestAgreesWithLibsecp256k1(t *testing.T) {
-	needLanes(t)
+func TestAgreesWithLibsecp256k1(t *testing.T) { inLanes(t, agreesWithLibsecp256k1) }
+
+func agreesWithLibsecp256k1(t *testing.T) {
 	for seed := range uint64(10 * *effort) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -165,8 +166,9 @@ func TestAgreesWithLibsecp256k1(t *testing.T) {
 }
 
 // Agreement would prove nothing if the library did all the work, or if the collisions missed.
-func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) {
-	needLanes(t)
+func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) { inLanes(t, finishesOrGivesUp) }
+
+func finishesOrGivesUp(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 300 {
 		group, want := make([]Recovery, Lanes), [Lanes]bool{}
@@ -185,8 +187,8 @@ func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) {
 }
 
 func TestWithoutLanes(t *testing.T) {
-	defer func(was bool) { supported = was }(supported)
-	supported = false
+	defer func(was path) { using = was }(using)
+	using = byLibrary
 	random := rand.New(rand.NewPCG(4, 4))
 	var all []Recovery
 	for _, kind := range slices.Repeat(kinds, 10) {
@@ -223,7 +225,7 @@ func FuzzAgreesWithLibsecp256k1(f *testing.F) {
 		all := slices.Repeat([]Recovery{neighbour}, Lanes)
 		copy(all[lane%Lanes].Digest[:], digest)
 		copy(all[lane%Lanes].Signature[:], sig)
-		compare(t, all)
+		onEveryPath(func() { compare(t, all) })
 	})
 }
 
@@ -232,12 +234,14 @@ func BenchmarkRecoverAll(b *testing.B) {
 	for i := range all {
 		all[i] = ordinary(random)
 	}
-	for _, size := range []int{1, 2, 8, 64} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			b.ReportAllocs()
-			for at := 0; b.Loop(); at = (at + size) % len(all) {
-				RecoverAll(all[at : at+size])
-			}
-		})
-	}
+	onEveryPath(func() {
+		for _, size := range []int{1, 2, 4, 8, 64} {
+			b.Run(fmt.Sprint(using, "/", size), func(b *testing.B) {
+				b.ReportAllocs()
+				for at := 0; b.Loop(); at = (at + size) % len(all) {
+					RecoverAll(all[at : at+size])
+				}
+			})
+		}
+	})
 }

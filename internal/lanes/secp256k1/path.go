@@ -1,0 +1,31 @@
+package secp256k1
+
+// A path is a way to recover keys.
+type path uint8
+
+const (
+	byLibrary path = iota
+	byAVX2
+	byIFMA
+)
+
+// using is the fastest path that this processor has. Only tests change it.
+var using = paths()[0]
+
+// A Pace says how a path is best fed.
+type Pace struct {
+	Pass  int // signatures that are recovered together, at the same cost if there are fewer
+	Share int // signatures that take about a quarter of a millisecond, and so are worth a core
+
+	fewest int // signatures for which a pass beats the library
+}
+
+// The times are in journal/lanes.md.
+var paces = [...]Pace{
+	byLibrary: {Pass: 1, Share: 4},
+	byAVX2:    {Pass: Lanes, Share: Lanes, fewest: 4},
+	byIFMA:    {Pass: Lanes, Share: 4 * Lanes, fewest: 2},
+}
+
+// ThisPace returns the Pace of this processor.
+func ThisPace() Pace { return paces[using] }
