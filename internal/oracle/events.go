@@ -21,9 +21,9 @@ const (
 	maxScanned = 1 << 16
 	// A block's ruling is one read from the disk, which costs as much as scanning this many statements.
 	rulingCost        = 64
-	statementsPerRead = 512
-	// An event's JSON takes about this much, and each leg of a promise this much more.
-	eventBytes, legBytes = 320, 130
+	statementsPerRead = 1024
+	// About how much JSON each takes. A promise's legs are extra.
+	verdictBytes, promiseBytes, legBytes = 250, 320, 130
 )
 
 // A Cursor is a place among the record's promises or verdicts. It means the same at every node.
@@ -129,11 +129,11 @@ func (p *pager) fill(last uint64, add func() error) (err error) {
 func (p *pager) full() bool { return p.bytes >= jsonrpc.StreamBytes || p.scanned >= maxScanned }
 
 // takes reports whether an event passes the filter, and if so counts the room for it.
-func (p *pager) takes(beneficiary common.Address, legs int) bool {
+func (p *pager) takes(beneficiary common.Address, bytes int) bool {
 	if p.scanned++; p.Next.Beneficiary != nil && *p.Next.Beneficiary != beneficiary {
 		return false
 	}
-	p.bytes += eventBytes + legBytes*legs
+	p.bytes += bytes
 	return true
 }
 
@@ -144,7 +144,7 @@ func (p *pager) addPromises() error {
 	if err != nil {
 		return err
 	}
-	wanted, hashes, passed := p.scan(body)
+	wanted, hashes, passed := p.scan(body, promiseBytes, legBytes)
 	*p.from = quantity(body.First + passed)
 	for i := range wanted {
 		item := wanted[i].AppendJSON(make([]byte, 0, 640))
@@ -155,9 +155,9 @@ func (p *pager) addPromises() error {
 
 // scan takes as many of body's promises as the page has room for, and says how many it went past.
 // They are hashed together because one by one that was half of a page's cost.
-func (p *pager) scan(body *record.Body) (wanted []promise.Promise, hashes []common.Hash, passed uint64) {
+func (p *pager) scan(body *record.Body, bytesEach, bytesPerLeg int) (wanted []promise.Promise, hashes []common.Hash, passed uint64) {
 	for statement := range body.Promises {
-		if passed++; p.takes(statement.Beneficiary, len(statement.Legs)) {
+		if passed++; p.takes(statement.Beneficiary, bytesEach+bytesPerLeg*len(statement.Legs)) {
 			kept := *statement
 			kept.Legs = slices.Clone(kept.Legs) // the next statement overwrites them
 			wanted = append(wanted, kept)
@@ -194,7 +194,7 @@ func (p *pager) addVerdicts() error {
 		if p.full() {
 			return nil
 		}
-		if v := &others[uint64(p.Next.Skip)-passed]; p.takes(v.Beneficiary, 0) {
+		if v := &others[uint64(p.Next.Skip)-passed]; p.takes(v.Beneficiary, verdictBytes) {
 			p.addVerdict(v)
 		}
 	}
@@ -207,7 +207,7 @@ func (p *pager) addHonored(first, count uint64) error {
 	if err != nil {
 		return err
 	}
-	wanted, hashes, passed := p.scan(body)
+	wanted, hashes, passed := p.scan(body, verdictBytes, 0)
 	p.Next.Skip += quantity(passed)
 	for i, s := range wanted {
 		p.addVerdict(&record.Breach{Sequence: s.Sequence, PromiseHash: hashes[i], Beneficiary: s.Beneficiary})
