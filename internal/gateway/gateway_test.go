@@ -139,8 +139,7 @@ func (l *leader) Receive(_ time.Time, from string, message any) {
 	}
 	a := &protocol.Answer{Boot: s.Boot, Session: s.Session, Frame: s.Frame}
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
-		var r protocol.Request
-		protocol.ReadRequest(&in, &r)
+		r := protocol.ReadRequests(&in, make([]protocol.Request, 1))[0]
 		a.Outcomes = append(a.Outcomes, l.decide(&r, a))
 	}
 	l.node.Mesh.Send(from, a)
