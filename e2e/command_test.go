@@ -243,6 +243,7 @@ func TestDemo(t *testing.T) {
 	t.Parallel()
 	dir, _ := harness.Room(t)
 	story := succeeds(t, "demo", "--dir", dir)
+	check(t, expect(strings.Contains(story, "/dashboard"), "the demo did not give the dashboard's address:\n%s", story))
 	check(t, expect(strings.Contains(story, "kept or paid"), "the demo did not reach its end:\n%s", story))
 	check(t, expect(len(runningIn(dir)) == 0, "left behind: %q", runningIn(dir)))
 }
