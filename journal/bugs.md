@@ -31,3 +31,6 @@
 | failover.json, seed 2, and disks.json, seed 3, on a slow machine | A gap of 539 ms at the pause, against an aim of 500; a sequencer ready after 24 s, against 20 | The election took 263 ms, and the first commit 266 more. The only follower had restarted 9 s before and was still catching up. Replay runs at about twice real time there | Open: needs cheaper, more frequent checkpoints, or a faster book |
 | The third independent check | 3,636 promises broke, and were paid, on two chains of one machine, 3 s after a one-way partition had healed | Not proved. That machine's chains pulled again 8 to 15 times, against 4 on the other. A stall of the machine or its tunnel fits; a bug in delivery is not ruled out | Open |
 | `TestOneAddressCannotTakeAllConnectionsOrMemory` | It failed in about 1 run of 30 | The test was wrong: its probe competed with its own uploads for the last bytes. Restarting the uploads did not help (10 failures in 205) | It waits until they have been read: 126 runs passed, and an independent review found it as strict |
+| Review of the decoders | A chain could again make a sequencer allocate any length, after an override | The check of its accounts brought `rlp.Decode` on a stream back | The bytes are read first |
+| Review of key rotation | Both clients accepted a retired key for as long as they lived, and a gateway with no oracle served old signers | They asked only on a failure; it kept its last list for ever | Clients renew after 10 s; a gateway asks settlement too, and after 10 s of silence says `unavailable` |
+| The SDK's test in a browser | Its clean-up failed once, with `ENOTEMPTY` | The test waited for Chromium's first process only, and its children still wrote to the profile | It ends the whole group, and waits for the last. 20 runs passed and left nothing behind |

@@ -23,8 +23,3 @@ the p99 there has not been measured.
 
 **The buttons** kill processes, so they need all of: a testing genesis, a `keelhaul up` that owns the network, a
 loopback peer, a loopback `Host`, and the page's own origin. Without the last two, any site could press them.
-
-**Found by following docs/operating.md.** After a machine was replaced, all three sequencers' disks were emptied. The
-override reopened four chains. The two that had been rebuilt stayed closed, because a rebuilt chain has only the hashes
-of its old blocks. [override.md](override.md) knows this limit, and the guide now states it. To lift it, the book would
-have to take a chain's accounts in place of its transactions.
