@@ -42,6 +42,40 @@ another's money, or make a gateway and a chain on different processors disagree 
 - The tests hold the field against `math/big` at its bounds, and 200,000 recoveries against libsecp256k1. They include
   signatures solved to collide at a random addition of the ladder, and check that the lanes give up those and finish
   ordinary ones. `-effort 15`, three million recoveries, passed once. Eleven bugs planted by hand were all caught.
-- `-tags purego`, or `GODEBUG=cpu.avx512f=off` with no rebuild, turns the lanes off.
+- `-tags purego`, or `GODEBUG=cpu.avx512f=off,cpu.avx2=off` with no rebuild, turns the lanes off.
 
-On a processor without IFMA the tests of the lanes are skipped, so run them on one that has it after any change.
+The tests and fuzzers run every path that the processor has, so after any change run them on one with IFMA.
+
+## Without AVX-512
+
+**Problem.** On Zen 2, Zen 3 and most Intel desktops everything fell back to the libraries, and recovery took 8.5 cores.
+
+**Options.** Nanoseconds for eight field operations, the least of many runs on a very busy Zen 5. The last two rows were
+sketches in C, never checked for their answers.
+
+| | multiply | square | `llvm-mca`'s cycles to multiply: Zen 2, Zen 3, Skylake |
+| --- | --- | --- | --- |
+| **AVX2 with FMA, five limbs of 52 bits as doubles** | 97 | 78 | 203, 186, 198 |
+| AVX2 `VPMULUDQ`, nine limbs of 29 bits | 116 | 84 | 222, 165, 188 |
+| `MULX` and `ADX`, four limbs of 64 bits | 171 | not written | 345, 450, 210 |
+
+**Choice.** FMA. It is about as fast as 29-bit limbs, and it keeps the elements and the one bound of IFMA, so only the
+three routines are new. The formulas, the tables and the tests are shared. Two fused operations split a product
+exactly; `field_avx2_amd64.s` has the proof. Keccak got a permutation for four lanes, under the same sponge.
+
+**Result,** taking turns on one core.
+
+| | library | AVX2 | AVX-512 |
+| --- | --- | --- | --- |
+| a key, in a batch of eight: least of 3,000 | 44.9 µs | **20.5 µs** | 8.8 µs |
+| the same: median | 62.9 µs | **28.7 µs** | 12.7 µs |
+| hashing 64 messages of 450 bytes: least of 20 runs | 101 µs | **33 µs** | 13 µs |
+| hashing a lone short message | 471 ns | 523 ns | 347 ns |
+
+All of this is Zen 5 running AVX2 code, not an older processor. A pass costs nearly four library calls, so
+fewer than four signatures still go to the library. It is also long enough to be worth a core of its own.
+
+With AVX2, two million recoveries agreed with libsecp256k1, and the field's test caught all of seven bugs planted by hand.
+
+**Not kept.** Inverting the eight z together outside the lanes takes 3 to 6 µs for 14 to 16, which is about 5% of a
+pass, and ties each lane's key to the others. Another form of the fused instruction changed nothing.
