@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -220,7 +221,7 @@ func (m *Member) view(known []uint64) *protocol.View {
 	for chain := range view.Chains {
 		c := &view.Chains[chain]
 		c.Accepted = m.machine.Chains[chain].Number
-		if c.After = c.Final; chain < len(known) {
+		if c.After = math.MaxUint64; chain < len(known) {
 			c.After = known[chain]
 		}
 		c.Landings = c.Landings[sort.Search(len(c.Landings), func(i int) bool { return c.Landings[i].Block > c.After }):]
