@@ -117,7 +117,9 @@ func (n *Node) deliver(from string, message any) {
 	if n.Prepare != nil {
 		message = n.Prepare(from, message)
 	}
-	n.enqueue(event{from: from, message: message})
+	if message != nil {
+		n.enqueue(event{from: from, message: message})
+	}
 }
 
 func (n *Node) enqueue(e event) {
