@@ -31,10 +31,7 @@ const (
 )
 
 // A garbage collection delays requests for some 30 ms. This makes it come every 20 s at 40,000 requests a second.
-var tuneHeap = sync.OnceFunc(func() {
-	heap.Prepare(3 << 30)
-	heap.Pace(2 << 30)
-})
+var tuneHeap = sync.OnceFunc(func() { <-heap.Tend(2<<30, 3<<30) })
 
 // Options describe one load generator's part in a run.
 type Options struct {

@@ -21,6 +21,7 @@ import (
 const (
 	checkpointRatio    = 4
 	minCheckpointBytes = 4 << 20
+	checkpointRate     = 10 << 20 // bytes a second
 )
 
 const tidyEvery = 250 * time.Millisecond
@@ -170,7 +171,7 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	checkpoint := s.Checkpoint(d.log.Next())
 	d.checkpointing, d.grown = true, 0
 	d.chores <- func(context.Context) error {
-		if err := d.write(checkpoint); err != nil {
+		if err := d.write(checkpoint, checkpointRate); err != nil {
 			return err
 		}
 		d.node.Post(func(time.Time) {
@@ -181,8 +182,8 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	}
 }
 
-func (d *diskStore) write(c *Checkpoint) error {
-	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error { return errors.Join(c.Write(w), d.log.Sync()) })
+func (d *diskStore) write(c *Checkpoint, bytesPerSecond float64) error {
+	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error { return errors.Join(c.Write(d.log.Unhurried(w, bytesPerSecond)), d.log.Sync()) })
 	if err == nil {
 		d.history.checkpointed(c.Final.Number)
 	}

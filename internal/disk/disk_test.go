@@ -113,3 +113,27 @@ func TestFileIsWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacedFileShrinksOnlyIfNobodyElseHasIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		keep func(path string) error
+		size int64
+	}{
+		"unwanted": {func(string) error { return nil }, freeBytes},
+		"linked":   {func(path string) error { return os.Link(path, path+".backup") }, 3 * freeBytes},
+		"being read": {func(path string) error {
+			f, err := openToRead(path)
+			t.Cleanup(func() { f.Close() })
+			return err
+		}, 3 * freeBytes},
+	} {
+		path := filepath.Join(t.TempDir(), "file")
+		f, err := os.Create(path)
+		must(t, errors.Join(err, f.Truncate(3*freeBytes), c.keep(path), os.Remove(path)))
+		shrink(f)
+		info, err := f.Stat()
+		if must(t, errors.Join(err, f.Close())); info.Size() != c.size {
+			t.Errorf("%s: %d bytes are left, want %d", name, info.Size(), c.size)
+		}
+	}
+}

@@ -45,16 +45,23 @@ func WriteFile(path string, write func(io.Writer) error) error {
 		os.Remove(f.Name())
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
+	// The old file is freed only once the new name is durable: until then a power cut could bring it back.
+	old, openErr := os.OpenFile(path, os.O_WRONLY, 0)
+	if err = os.Rename(f.Name(), path); err == nil {
+		err = syncDir(filepath.Dir(path))
 	}
-	return syncDir(filepath.Dir(path))
+	if openErr == nil && err == nil {
+		free(old)
+	} else if openErr == nil {
+		old.Close()
+	}
+	return err
 }
 
 // ReadFile checks all of a file that WriteFile wrote, and only then gives it to read. The error wraps
 // fs.ErrNotExist or ErrCorrupt if the file is missing or damaged.
 func ReadFile(path string, read func(*bufio.Reader) error) error {
-	f, err := os.Open(path)
+	f, err := openToRead(path)
 	if err != nil {
 		return err
 	}
@@ -71,6 +78,28 @@ func ReadFile(path string, read func(*bufio.Reader) error) error {
 		return fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
 	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), paceBytes))
+}
+
+// Unhurried returns a writer for a checkpoint of l, that keeps to bytesPerSecond since l needs the same disk. It
+// speeds up if l grows at more than two thirds of that, because l cannot be pruned until it is done.
+func (l *Log) Unhurried(out io.Writer, bytesPerSecond float64) io.Writer {
+	return &unhurried{out: out, log: l, rate: bytesPerSecond, from: l.appended.Load(), start: time.Now()}
+}
+
+type unhurried struct {
+	out           io.Writer
+	log           *Log
+	rate          float64
+	from, written int64
+	start         time.Time
+}
+
+func (u *unhurried) Write(p []byte) (int, error) {
+	for u.written > paceBytes+(u.log.appended.Load()-u.from)*3/2 && float64(u.written) > u.rate*time.Since(u.start).Seconds() {
+		time.Sleep(paceRest)
+	}
+	u.written += int64(len(p))
+	return u.out.Write(p)
 }
 
 // Paced returns a writer that fills the empty file f without a burst of writes to the device.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,9 +39,10 @@ type Options struct {
 // A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
 // includes all that was synced. One goroutine may change it while others read and sync.
 type Log struct {
-	dir     string
-	options Options
-	buffer  []byte
+	dir      string
+	options  Options
+	buffer   []byte
+	appended atomic.Int64 // bytes, since Open
 
 	mu       sync.RWMutex
 	segments []*segment // never empty
@@ -151,9 +153,13 @@ func (l *Log) Append(parts ...[]byte) error {
 	binary.LittleEndian.PutUint32(l.buffer, uint32(len(l.buffer)-headerBytes))
 	binary.LittleEndian.PutUint32(l.buffer[4:], checksum(s.next(), l.buffer[headerBytes:]))
 	start := s.size()
-	if _, err := s.file.WriteAt(l.buffer, start); err != nil {
-		return err
+	// Linux may cache one write in pieces of 2 MiB, which then reach the device whole, whatever the pace.
+	for done := 0; done < len(l.buffer); done += paceBytes {
+		if _, err := s.file.WriteAt(l.buffer[done:min(len(l.buffer), done+paceBytes)], start+int64(done)); err != nil {
+			return err
+		}
 	}
+	l.appended.Add(int64(len(l.buffer)))
 	l.mu.Lock()
 	s.ends = append(s.ends, start+int64(len(l.buffer)))
 	l.mu.Unlock()
@@ -171,7 +177,7 @@ func (l *Log) Sync() error {
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	if !l.options.Urgent {
-		l.trickle(0)
+		l.trickle(l.options.Spread / 2)
 	}
 	for _, u := range l.unsynced() {
 		if err := syncData(u.file); err != nil {
@@ -285,9 +291,19 @@ func (l *Log) Prune(number uint64) error {
 	l.mu.Unlock()
 	l.flushing.Unlock()
 	for _, s := range dropped { // oldest first, so that a crash leaves no hole
-		if err := s.remove(); err != nil {
+		if err := os.Remove(s.file.Name()); err != nil {
 			return err
 		}
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	// If a power cut brought one back without its end, the log would be cut there.
+	if err := syncDir(l.dir); err != nil {
+		return err
+	}
+	for _, s := range dropped {
+		free(s.file)
 	}
 	return nil
 }

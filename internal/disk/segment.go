@@ -57,9 +57,9 @@ func scanSegments(dir string, readOnly bool) ([]*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	mode := os.O_RDWR
+	open := func(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDWR, 0) }
 	if readOnly {
-		mode = os.O_RDONLY
+		open = openToRead
 	}
 	segments := make([]*segment, len(paths))
 	var scans errgroup.Group
@@ -71,7 +71,7 @@ func scanSegments(dir string, readOnly bool) ([]*segment, error) {
 			if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first); err != nil {
 				return fmt.Errorf("%s is not in this version's format; run the version that wrote it", path)
 			}
-			if s.file, err = os.OpenFile(path, mode, 0); err != nil {
+			if s.file, err = open(path); err != nil {
 				return err
 			}
 			return s.scan()

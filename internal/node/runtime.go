@@ -37,8 +37,7 @@ func (n *Node) TuneProcess() {
 		cores := runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(max(2, min(cores, 2*cores*a.weight/n.weightOfHost()+1)))
 	}
-	heap.Prepare(a.hugeHeap)
-	heap.Pace(a.garbage)
+	heap.Tend(a.garbage, a.hugeHeap)
 	// Linux keeps a niceness for each thread, and new threads inherit it.
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {

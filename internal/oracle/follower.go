@@ -75,7 +75,7 @@ type Head struct {
 func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Follower, error) {
 	store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{
 		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
-		Spread:       time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 3 / 4,
+		Spread:       time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)

@@ -208,6 +208,7 @@ type Legs struct {
 
 // Report tells the other sequencers what one has heard from the chains, so that an acknowledgement to any counts.
 type Report struct {
+	Next   uint64 // the sequence number that the sender's book has reached
 	Chains []Sighting
 }
 

@@ -22,7 +22,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 )
 
-const checkpointTransfer = "checkpoint"
+const (
+	checkpointTransfer = "checkpoint"
+	checkpointRate     = 40 << 20 // bytes a second
+)
 
 // A nodeHost keeps a replica's log, ballot and checkpoint in a node's data directory.
 type nodeHost struct {
@@ -176,7 +179,7 @@ func (h *nodeHost) SaveCheckpoint(at Point, write func(io.Writer) error) {
 	go func() {
 		start := time.Now()
 		err := disk.WriteFile(h.path("checkpoint"), func(out io.Writer) error {
-			return errors.Join(binary.Write(out, binary.BigEndian, at), write(out))
+			return errors.Join(binary.Write(out, binary.BigEndian, at), write(h.log.Unhurried(out, checkpointRate)))
 		})
 		if err != nil {
 			h.Fail(err)

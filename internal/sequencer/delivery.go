@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -63,11 +65,12 @@ func (s *Sequencer) ping() {
 
 // report shares this replica's sightings with whoever may have to decide by them soon, or else with all.
 func (s *Sequencer) report(toAll bool) {
+	s.progress = append(s.progress[max(0, len(s.progress)-maxPings):], progress{s.book.NextSequence, s.now})
 	// The pings of a replica that is behind ask too little of a chain to say anything about its delay.
 	if !s.Log.Current() {
 		return
 	}
-	report := new(protocol.Report)
+	report := &protocol.Report{Next: s.book.NextSequence}
 	for i := range s.chains {
 		report.Chains = append(report.Chains, s.chains[i].own(s.now))
 	}
@@ -76,6 +79,26 @@ func (s *Sequencer) report(toAll bool) {
 		if toAll || leader == "" || leader == peer {
 			s.host.Send(peer, report)
 		}
+	}
+}
+
+// progress is where this replica's book stood at one beat.
+type progress struct {
+	next uint64
+	at   time.Time
+}
+
+// takeReport adds to a peer's delays the time by which its book trails this one. A replica whose log arrives late
+// cannot know that, and a chain that pulls from it answers its pings at once, however late the legs are.
+func (s *Sequencer) takeReport(from string, m *protocol.Report) {
+	var lag time.Duration
+	if i := sort.Search(len(s.progress), func(i int) bool { return s.progress[i].next > m.Next }); i < len(s.progress) {
+		lag = s.now.Sub(s.progress[i].at)
+	}
+	for i, sighting := range m.Chains[:min(len(m.Chains), len(s.chains))] {
+		sighting.DelayMs, sighting.ArrivalMs = sighting.DelayMs+millis(lag), sighting.ArrivalMs+millis(lag)
+		s.chains[i].reports[slices.Index(s.peers, from)] = report{sighting, s.now}
+		s.witness = max(s.witness, sighting.Sequence)
 	}
 }
 

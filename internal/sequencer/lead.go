@@ -12,7 +12,7 @@ import (
 const (
 	// While an entry is on its way, frames gather for the next, until it is full or entrySpacing has passed. That
 	// needs no timer, since under such load the loop is never idle for long.
-	entrySpacing    = 700 * time.Microsecond
+	entrySpacing    = time.Millisecond
 	entriesInFlight = 16
 	entryBytes      = 256 << 10
 	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.

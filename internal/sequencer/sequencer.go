@@ -58,12 +58,13 @@ type Sequencer struct {
 	sessionsOf uint64             // its epoch
 	standings  uint64             // sent so far
 
-	chains  []chainLink
-	view    *protocol.View // the newest
-	viewAt  time.Time      // when its height was first seen
-	witness uint64         // the highest promise that settlement or a chain has heard of
-	readyAt time.Time      // when this replica caught up
-	reign   *reign         // nil unless this replica serves requests
+	chains   []chainLink
+	progress []progress
+	view     *protocol.View // the newest
+	viewAt   time.Time      // when its height was first seen
+	witness  uint64         // the highest promise that settlement or a chain has heard of
+	readyAt  time.Time      // when this replica caught up
+	reign    *reign         // nil unless this replica serves requests
 
 	appliedEpoch, leaderChanges uint64
 
@@ -104,10 +105,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		c := &s.chains[s.network.Genesis.ChainByName(from)]
 		c.streaming, c.streamed = !m.Stop, m.From
 	case *protocol.Report:
-		for i, sighting := range m.Chains[:min(len(m.Chains), len(s.chains))] {
-			s.chains[i].reports[slices.Index(s.peers, from)] = report{sighting, now}
-			s.witness = max(s.witness, sighting.Sequence)
-		}
+		s.takeReport(from, m)
 	case *protocol.WantStatements:
 		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overriding() {
 			s.host.Send(from, statements)
