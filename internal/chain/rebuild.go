@@ -62,7 +62,7 @@ func (d *diskStore) rebuild(ctx context.Context, target Target) (*State, error) 
 		return nil, err
 	}
 	state.head().resume = d.log.Next()
-	return state, d.write(state.Checkpoint(d.log.Next()), math.Inf(1))
+	return state, d.write(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
 }
 
 func (d *diskStore) fetchState(ctx context.Context, sequencer string, final protocol.Header) (state *State, err error) {

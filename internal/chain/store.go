@@ -170,8 +170,8 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	}
 	checkpoint := s.Checkpoint(d.log.Next())
 	d.checkpointing, d.grown = true, 0
-	d.chores <- func(context.Context) error {
-		if err := d.write(checkpoint, checkpointRate); err != nil {
+	d.chores <- func(ctx context.Context) error {
+		if err := d.write(ctx, checkpoint, checkpointRate); err != nil {
 			return err
 		}
 		d.node.Post(func(time.Time) {
@@ -182,8 +182,10 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	}
 }
 
-func (d *diskStore) write(c *Checkpoint, bytesPerSecond float64) error {
-	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error { return errors.Join(c.Write(d.log.Unhurried(w, bytesPerSecond)), d.log.Sync()) })
+func (d *diskStore) write(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
+	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error {
+		return errors.Join(c.Write(d.log.Unhurried(ctx, w, bytesPerSecond)), d.log.Sync())
+	})
 	if err == nil {
 		d.history.checkpointed(c.Final.Number)
 	}

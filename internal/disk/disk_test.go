@@ -3,12 +3,14 @@ package disk
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -135,5 +137,28 @@ func TestAReplacedFileShrinksOnlyIfNobodyElseHasIt(t *testing.T) {
 		if must(t, errors.Join(err, f.Close())); info.Size() != c.size {
 			t.Errorf("%s: %d bytes are left, want %d", name, info.Size(), c.size)
 		}
+	}
+}
+
+func TestAnUnhurriedWriterWaitsUntilTheLogGrowsOrTheNodeStops(t *testing.T) {
+	l, err := Open(t.TempDir(), Options{Urgent: true, SegmentBytes: 1 << 20})
+	must(t, err)
+	defer l.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	out, piece := l.Unhurried(ctx, io.Discard, 1), make([]byte, 2*paceBytes)
+	out.Write(piece)
+	for _, release := range []func(){func() { must(t, l.Append(piece[:paceBytes])) }, stop} {
+		written := make(chan struct{})
+		go func() {
+			out.Write(piece)
+			close(written)
+		}()
+		select {
+		case <-written:
+			t.Fatal("it did not wait")
+		case <-time.After(20 * time.Millisecond):
+		}
+		release()
+		<-written
 	}
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -81,12 +82,14 @@ func ReadFile(path string, read func(*bufio.Reader) error) error {
 }
 
 // Unhurried returns a writer for a checkpoint of l, that keeps to bytesPerSecond since l needs the same disk. It
-// speeds up if l grows at more than two thirds of that, because l cannot be pruned until it is done.
-func (l *Log) Unhurried(out io.Writer, bytesPerSecond float64) io.Writer {
-	return &unhurried{out: out, log: l, rate: bytesPerSecond, from: l.appended.Load(), start: time.Now()}
+// speeds up if l grows at more than two thirds of that, because l cannot be pruned until it is done. Once ctx has
+// ended it waits no more, so that it does not hold up a node that stops.
+func (l *Log) Unhurried(ctx context.Context, out io.Writer, bytesPerSecond float64) io.Writer {
+	return &unhurried{ctx: ctx, out: out, log: l, rate: bytesPerSecond, from: l.appended.Load(), start: time.Now()}
 }
 
 type unhurried struct {
+	ctx           context.Context
 	out           io.Writer
 	log           *Log
 	rate          float64
@@ -95,7 +98,7 @@ type unhurried struct {
 }
 
 func (u *unhurried) Write(p []byte) (int, error) {
-	for u.written > paceBytes+(u.log.appended.Load()-u.from)*3/2 && float64(u.written) > u.rate*time.Since(u.start).Seconds() {
+	for u.written > paceBytes+(u.log.appended.Load()-u.from)*3/2 && float64(u.written) > u.rate*time.Since(u.start).Seconds() && u.ctx.Err() == nil {
 		time.Sleep(paceRest)
 	}
 	u.written += int64(len(p))

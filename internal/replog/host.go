@@ -179,7 +179,7 @@ func (h *nodeHost) SaveCheckpoint(at Point, write func(io.Writer) error) {
 	go func() {
 		start := time.Now()
 		err := disk.WriteFile(h.path("checkpoint"), func(out io.Writer) error {
-			return errors.Join(binary.Write(out, binary.BigEndian, at), write(h.log.Unhurried(out, checkpointRate)))
+			return errors.Join(binary.Write(out, binary.BigEndian, at), write(h.log.Unhurried(context.Background(), out, checkpointRate)))
 		})
 		if err != nil {
 			h.Fail(err)
