@@ -1,0 +1,115 @@
+package sequencer
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fuzztest"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/replog"
+)
+
+// A rig is a sequencer that leads a log of its own, and whose messages go nowhere. Whatever takes several replicas
+// is tested in package sim.
+type rig struct {
+	*Sequencer
+	host *deafHost
+	now  time.Time
+}
+
+// A deafHost has only the methods that such a sequencer calls.
+type deafHost struct {
+	replog.Host
+	writes int
+}
+
+func (*deafHost) Send(string, any)          {}
+func (*deafHost) Reply(*Reply)              {}
+func (*deafHost) FetchAccounts(int, uint64) {}
+func (*deafHost) Wake()                     {}
+func (h *deafHost) Write(replog.Write)      { h.writes++ }
+
+func newRig(t *testing.T) *rig {
+	r := &rig{host: new(deafHost), now: time.Unix(1e9, 0)}
+	network, quiet := &config.Network{Genesis: config.DefaultGenesis(r.now)}, slog.New(slog.DiscardHandler)
+	network.Tuning = config.DefaultTuning()
+	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}}
+	r.Sequencer = New(network, "leader", 1, r.host, quiet)
+	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointBytes: 1 << 30, Log: quiet}
+	var err error
+	if r.Log, err = replog.New(r.now, c, replog.Stored{}, r.host, r.Sequencer); err != nil {
+		t.Fatal(err)
+	}
+	r.Receive(r.now, "settlement", &protocol.View{Escrow: new(uint256.Int), Chains: make([]protocol.ChainView, len(r.chains))})
+	if r.run(2 * witnessWait); !r.Serving() {
+		t.Fatal("the sequencer does not serve")
+	}
+	return r
+}
+
+func (r *rig) run(d time.Duration) {
+	for range d / beatEvery {
+		r.now = r.now.Add(beatEvery)
+		r.Tick(r.now)
+		r.Flush(r.now)
+		writes := r.host.writes
+		r.host.writes = 0
+		r.Log.Synced(r.now, writes)
+	}
+}
+
+// The chain pulls from the follower, and so answers its pings at once, however late the follower's log arrives.
+func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
+	const delayMs = 2
+	for _, c := range []struct {
+		trails time.Duration
+		open   bool
+	}{{0, true}, {100 * time.Millisecond, true}, {600 * time.Millisecond, false}} {
+		r := newRig(t)
+		reached := r.book.NextSequence
+		for range c.trails / beatEvery {
+			r.book.NextSequence++
+			r.run(beatEvery)
+		}
+		r.now = r.now.Add(beatEvery) // The lag counts from the first beat that saw the book move on.
+		chainMs := uint64(r.now.UnixMilli())
+		r.Receive(r.now, "follower", &protocol.Report{Next: reached, Chains: []protocol.Sighting{{Known: true, DelayMs: delayMs, ArrivalMs: chainMs + delayMs}}})
+
+		want := delayMs + millis(c.trails)
+		if got := r.chains[0].best(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
+			t.Errorf("%v behind: the delay is %d ms and legs arrive in %d; want %d", c.trails, got.DelayMs, got.ArrivalMs-chainMs, want)
+		}
+		if open := r.gate(0).First > 0; open != c.open {
+			t.Errorf("%v behind: the chain gets promises: %t", c.trails, open)
+		}
+	}
+}
+
+// FuzzOrder lets the operator choose the order. One that a book cannot apply would be in the log of every replica.
+func FuzzOrder(f *testing.F) {
+	for _, order := range []Order{
+		{}, {Pause: &admission.Pause{Chain: 1, Paused: true}}, {Pause: &admission.Pause{Chain: 6}},
+		{HandOver: true}, {HandOver: true, To: "nobody"}, {OverrideAt: 1e9}, {OverrideAt: 1<<64 - 1},
+	} {
+		argument, _ := rlp.EncodeToBytes(&order)
+		f.Add(argument)
+	}
+	f.Fuzz(func(t *testing.T, argument []byte) {
+		var order Order
+		var err error
+		if fuzztest.Frugal(t, argument, func() { err = rlp.DecodeBytes(argument, &order) }); err != nil {
+			return
+		}
+		r, done := newRig(t), make(chan error, 2)
+		r.carryOut(&order, done)
+		if r.run(time.Second); len(done) != 1 {
+			t.Fatalf("%+v was answered %d times", order, len(done))
+		}
+	})
+}
