@@ -29,8 +29,9 @@ type listing struct {
 
 // A lister asks for the signers every time, so that a client which meets a new signer learns of it at once.
 type lister struct {
-	sources []relay
-	last    atomic.Pointer[listing]
+	sources  []relay
+	patience time.Duration
+	last     atomic.Pointer[listing]
 }
 
 // list passes over a node whose record is old, as it may be cut off. If all are old, then settlement is down, the
@@ -39,7 +40,7 @@ type lister struct {
 func (l *lister) list(ctx context.Context, now time.Time) (*listing, error) {
 	var newest *listing
 	for _, source := range l.sources {
-		if next := (&listing{asked: now}); next.fetch(ctx, source) && (newest == nil || next.cut().After(newest.cut())) {
+		if next := (&listing{asked: now}); next.fetch(ctx, source, l.patience) && (newest == nil || next.cut().After(newest.cut())) {
 			if newest = next; now.Sub(next.cut()) < signersLife {
 				break
 			}
@@ -55,8 +56,8 @@ func (l *lister) list(ctx context.Context, now time.Time) (*listing, error) {
 	return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")
 }
 
-func (l *listing) fetch(ctx context.Context, source relay) bool {
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
+func (l *listing) fetch(ctx context.Context, source relay, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if source.group.Call(ctx, &l.signers, "keelhaul_getSigners") != nil {
 		return false
@@ -80,7 +81,7 @@ func networkMethod(genesis *config.Genesis, sources ...relay) jsonrpc.Method {
 			"baseFee": hexutil.Uint64(c.BaseFee), "offsetMs": hexutil.Uint64(c.OffsetMs),
 		})
 	}
-	domain, signers := genesis.Domain(), &lister{sources: sources}
+	domain, signers := genesis.Domain(), &lister{sources: sources, patience: listPatience}
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		if err := p.Bind(); err != nil {
 			return nil, err

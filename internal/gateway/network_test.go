@@ -31,7 +31,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	defer oracle.Close()
 	member := httptest.NewServer(jsonrpc.Handler(listed(now, rotated)))
 	defer member.Close()
-	l := lister{sources: []relay{{group: jsonrpc.NewGroup(relayPatience, oracle.URL)}, {group: jsonrpc.NewGroup(relayPatience, member.URL)}}}
+	l := lister{patience: time.Minute, sources: []relay{{group: jsonrpc.NewGroup(relayPatience, oracle.URL)}, {group: jsonrpc.NewGroup(relayPatience, member.URL)}}}
 	wantRotated := func(when string, after time.Duration) {
 		if got, err := l.list(t.Context(), now.Add(after)); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 			t.Fatalf("%s: got %+v, %v", when, got, err)

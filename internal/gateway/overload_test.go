@@ -73,24 +73,20 @@ func (c *crowd) offer(from *caller) bool {
 }
 
 func TestTheHeaviestClientLosesFirst(t *testing.T) {
-	for name, cast := range map[string]func(home, away *int64) (honest, flood []*caller){
-		"16 connections": func(home, away *int64) (_, _ []*caller) {
-			return callers(100, home, 10, 1), callers(16, away, 5, 100)
-		},
-		"the largest batches": func(home, away *int64) (_, _ []*caller) {
-			return callers(100, home, 10, 1), callers(16, away, 50, 1000)
-		},
-		"at the same address": func(home, _ *int64) (_, _ []*caller) {
-			return callers(100, home, 10, 1), callers(16, home, 5, 100)
-		},
-		"many light connections, beside a market maker's one": func(home, away *int64) (_, _ []*caller) {
-			return callers(1, home, 1, 8), callers(3000, away, 10, 1)
-		},
-	} {
-		c := crowd{now: time.Unix(1e9, 0), limit: math.MaxInt64}
-		honest, flood := cast(new(int64), new(int64))
+	home, away := new(int64), new(int64)
+	for name, cast := range map[string]struct {
+		honest, flood []*caller
+		lostAtOnset   int64
+	}{
+		"16 connections":      {callers(100, home, 10, 1), callers(16, away, 5, 100), 0},
+		"the largest batches": {callers(100, home, 10, 1), callers(16, away, 50, 1000), 0},
+		"at the same address": {callers(100, home, 10, 1), callers(16, home, 5, 100), 0},
 		// While the flood's first backlog is worked off, it gets so little that a market maker can be as heavy.
-		if _, refused := c.run(3*time.Second, honest, flood); refused[0] > 100 {
+		"many light connections, beside a market maker's one": {callers(1, home, 1, 8), callers(3000, away, 10, 1), 32},
+	} {
+		c, honest, flood := crowd{now: time.Unix(1e9, 0), limit: math.MaxInt64}, cast.honest, cast.flood
+		*home, *away = 0, 0
+		if _, refused := c.run(3*time.Second, honest, flood); refused[0] > cast.lostAtOnset {
 			t.Errorf("%s: %d honest calls refused as the flood began", name, refused[0])
 		}
 		served, refused := c.run(2*time.Second, honest, flood)
