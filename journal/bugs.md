@@ -34,4 +34,5 @@
 | Review of the decoders | A chain could again make a sequencer allocate any length, after an override | The check of its accounts brought `rlp.Decode` on a stream back | The bytes are read first |
 | Review of key rotation | Both clients accepted a retired key for as long as they lived, and a gateway with no oracle served old signers | They asked only on a failure; it kept its last list for ever | Clients renew after 10 s; a gateway asks settlement too, and after 10 s of silence says `unavailable` |
 | The SDK's test in a browser | Its clean-up failed once, with `ENOTEMPTY` | The test waited for Chromium's first process only, and its children still wrote to the profile | It ends the whole group, and waits for the last. 20 runs passed and left nothing behind |
-| All 25 fuzz targets, for 15 s each | `FuzzFrames` failed as its time ran out, and saved no input; the others passed | Not known: its message was not kept | Open. It has since passed 60 s, and 1,500,000 inputs |
+| All 25 fuzz targets, for 15 s each | `FuzzFrames` failed as its time ran out, and saved no input; the others passed | Its message was not kept. It fits a race in Go 1.26's fuzzer, which can report its own deadline as a failure (golang/go#75804) | Give `-fuzztime` a count, such as `1000000x`. It has since passed 60 s, and 1,500,000 inputs |
+| An independent review | A chain that was stopped during a checkpoint would wait for it, some 10 s at 3 million accounts, and a local network kills after 5 | The checkpoint kept to 10 MB/s | It hurries once the node stops |

@@ -164,3 +164,25 @@ What fell short:
   of the two outages, one of the check's promises broke that was made as service resumed. In all of B, 35,886 requests went unanswered.
 - After that outage, about 0.25% of the load was again refused until the end, and four 2 s windows with no failover had a p99 of 100 to 260 ms.
   p99 was 26 ms over all of A.
+
+## An independent review of 0724474 to ca2fb22
+
+Someone who wrote none of it read the changes, but for the spreading of bodies, and ran single unit tests, with no network.
+Nothing was found that loses data, changes a decision of the book or lets replicas differ.
+
+| changed test | judgement |
+| --- | --- |
+| `TestTheHeaviestClientLosesFirst` allowed 100 honest refusals as a flood begins | **Too loose.** The model has no clock or chance. Three cases lose none, and the market maker 32, and those are now the limits. Those 32 are [a shortfall of the shedder](limits.md#shedding), and stay. |
+| `TestOverloadIsRefusedBeforeDecoding` goes through the server | Stricter: it also shows that the server asks. Its call would be malformed if it were decoded. |
+| `TestPromisesQueriesAndMetrics` has a settlement member | Right: a gateway no longer falls back on the genesis, which a test of its own holds. |
+| The SDK's browser test ends Chromium's whole group | The same assertion, and a stricter clean-up, with no retries. Read, and not run. |
+| The clients' tests start with fresh signers; the book's, the reader's and the lanes' follow new interfaces | As strict. The lanes run on every path, and the fuzz targets also bound allocation. |
+| `TestOldSignersAreNotServed`, new | It needed answers within 750 ms, which a loaded machine may not give. The test's lister now waits a minute. |
+
+Left open:
+
+- `Raft` and `Report` gained fields under the same version, so sequencers from before and after cannot replicate together.
+- `ChainView.After` is optional, so that older logs can be read. An explicit zero is a second encoding of a view. That harms
+  nothing, but `FuzzFrames` will fail if it finds one.
+- With 8 cores or more, a gateway touches 768 MiB as it starts and a sequencer 512, whatever memory the machine has.
+- The raft message in an envelope is not fuzzed: it is a peer's, and raft panics by design at what no peer may say.

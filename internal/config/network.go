@@ -62,7 +62,8 @@ type Tuning struct {
 	LagLimit time.Duration `toml:"lag_limit"`
 	// SpreadBodies has gateways send requests to every sequencer, so that the leader sends on only their digests.
 	SpreadBodies bool `toml:"spread_bodies"`
-	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB.
+	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB, or by half as much again if
+	// the replica must wait for its turn.
 	CheckpointMiB int64 `toml:"checkpoint_mib"`
 	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
