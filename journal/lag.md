@@ -31,3 +31,10 @@ more were common on the machines that we used, and each would become a burst of 
 
 **A wrong guess.** We took the last round trip as the delay whenever no ping was outstanding. A replica that wakes from
 a pause has none outstanding, and so passed off second-old news as the best. Now age counts as delay.
+
+**Another, which broke promises.** "The leader takes the best" trusted a follower whose own log arrives late. Such a follower cannot
+know that, its pings ask for too little, and a chain that pulls from it answers them at once. And the chain kept any source that
+delivered something every 50 ms. At 200,000 requests a second, with the leader's link full, that broke 109,915 promises on two
+chains with no fault at all. Now the leader adds to a follower's delays the time by which its book trails, and a chain leaves a source that is
+150 ms behind another replica. Four runs at that rate since then broke none. It also fits the 3,636 that
+[a check](checks.md) saw break while a deposed leader was catching up, though a stall of that machine fits as well.

@@ -26,3 +26,23 @@ changes were not measured one by one, and the first two rows include the fix in 
 **What failed.** Go has no switch for huge pages, so the heap is grown untouched, marked, and freed. The race detector
 touches all of it: sixteen nodes took 4 GiB each and the machine ran out of memory. It is now sequencers only, and never
 under the detector.
+
+## The first touch of a page
+
+**Problem.** A system-wide profile had 13% of a sequencer's core in clearing fresh huge pages, on the loop and on the links'
+readers. On a virtual machine the host backs each 4 KiB of such a page as it is touched, and one fault took up to 15 ms. So the huge
+pages above had bought their median with the tail, for as long as the heap grew.
+
+| tried | result |
+| --- | --- |
+| A goroutine that populates pages ahead of the heap, with `madvise` | p99 from 53 to 27 ms on the busy machine, together with [the new book](book.md) |
+| All of the first gigabytes at once, beside the load | Worse: 5 GB of faults slowed the whole machine for 12 s, to a median of 22 ms. The generator now finishes its own before it starts, by which time the nodes have too |
+| `madvise` at all | Turns of the loop of 12 to 16 ms remained, 15 to 18 a minute. It holds the address space's lock, for which the runtime's own `mmap` would wait |
+| **An atomic write of nothing, from the goroutine that also starts collections** | Chosen; those stalls went. A fault cannot be preempted, so from any other goroutine it could hold up a stop of the world |
+| Shorter time slices, `SCHED_IDLE` for chains, a niceness of -15 for sequencers | No gain; shorter slices doubled the time spent waiting for a core |
+
+**Collections** now start from `internal/heap`, with the runtime's own goal twice as far off. Left to itself it starts late, and
+makes whoever allocates help: 10 to 35 ms of that in each of a gateway's collections, and now 1 to 5. The load generator's 4,000
+goroutines still help for 60 ms in all, every 18 s, which delays some 1,000 requests and is charged to the network.
+
+**The cost** is memory: on eight cores or more, a gateway holds 0.8 GiB and a sequencer 0.5 from their start, even when idle.

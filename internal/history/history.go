@@ -238,6 +238,9 @@ type Usage struct {
 
 	// These are its host's, and zero unless it is the only node there.
 	SentBytes, ReceivedBytes uint64
+
+	// Only of a load generator: the CPU time that its machine, if virtual, wanted and was not given.
+	Stolen Time `rlp:"optional"`
 }
 
 // A Bucket counts the times that a stage took at most Within. A stage's buckets ascend to one without a bound.

@@ -20,7 +20,9 @@ type Report struct {
 	Counts
 	ReceiptsPerSecond float64            `json:"receiptsPerSecond"`
 	LatencyMs         map[string]float64 `json:"latencyMs"`
-	LatenessMs        map[string]float64 `json:"latenessMs"` // the part of the latency before a request was first written
+	LatenessMs        map[string]float64 `json:"latenessMs"`       // the part of the latency before a request was first written
+	RefusalLatencyMs  map[string]float64 `json:"refusalLatencyMs"` // LatencyMs is of all requests, however they ended
+	StolenCores       float64            `json:"stolenCores"`      // from a load generator's virtual machine, in the worst second
 	ToSealMs          map[string]float64 `json:"toSealMs"`
 	LongestGapMs      float64            `json:"longestGapMs"`
 	Faults            []Fault            `json:"faults"`

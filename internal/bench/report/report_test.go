@@ -97,12 +97,12 @@ func TestCoresSurviveARestart(t *testing.T) {
 		if at > 10 {
 			cpu -= 5 * second
 		}
-		samples = append(samples, &history.Usage{At: at * second, Node: "a", Role: "oracle", CPU: cpu, MemoryBytes: uint64(at) << 20})
+		samples = append(samples, &history.Usage{At: at * second, Node: "a", Role: "oracle", CPU: cpu, MemoryBytes: uint64(at) << 20, Stolen: at / 15 * 3 * second})
 	}
 	r := new(Report)
 	r.addUsage(&history.History{Run: *run, Usage: slices.Values(samples)})
-	if math.Abs(r.Cores["oracle"]-0.5) > 1e-9 || r.PeakMemoryMiB["oracle"] != 29 {
-		t.Errorf("cores %v, memory %v", r.Cores, r.PeakMemoryMiB)
+	if math.Abs(r.Cores["oracle"]-0.5) > 1e-9 || r.PeakMemoryMiB["oracle"] != 29 || r.StolenCores != 3 {
+		t.Errorf("cores %v, memory %v, stolen %v", r.Cores, r.PeakMemoryMiB, r.StolenCores)
 	}
 }
 

@@ -36,6 +36,12 @@ func (r *Report) printTraffic(w io.Writer) {
 	fmt.Fprintf(w, "  rate\t%.0f receipts a second; the longest gap was %.0f ms\n", r.ReceiptsPerSecond, r.LongestGapMs)
 	fmt.Fprintf(w, "  latency\t%s; p99 %.2f ms in the worst 10 s\n", describeMs(r.LatencyMs), r.LatencyMs["worstWindowP99"])
 	fmt.Fprintf(w, "  of it, sending late\t%s\n", describeMs(r.LatenessMs))
+	if len(r.Refused) > 0 {
+		fmt.Fprintf(w, "  of refusals alone\t%s\n", describeMs(r.RefusalLatencyMs))
+	}
+	if r.StolenCores >= 0.5 {
+		fmt.Fprintf(w, "  stolen CPU\tup to %.1f cores in a second: this machine is virtual and its host is busy, which adds to the latency\n", r.StolenCores)
+	}
 	fmt.Fprintf(w, "  to the promised seal\tp50 %.0f, p99 %.0f ms\n", r.ToSealMs["p50"], r.ToSealMs["p99"])
 	fmt.Fprintf(w, "  leader changes\t%d\n", r.LeaderChanges)
 	for _, kind := range slices.Sorted(maps.Keys(r.Noise)) {

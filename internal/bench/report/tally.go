@@ -18,12 +18,12 @@ type tally struct {
 	run    *history.Run
 	report *Report
 
-	latency, lateness, toSeal Histogram
-	phases                    []Histogram
-	seconds, windows          []Histogram // by scheduled time; windows count from the first measured phase
-	measured                  []span
-	faults                    []span // each until the next
-	lastReceipt               history.Time
+	latency, refusals, lateness, toSeal Histogram
+	phases                              []Histogram
+	seconds, windows                    []Histogram // by scheduled time; windows count from the first measured phase
+	measured                            []span
+	faults                              []span // each until the next
+	lastReceipt                         history.Time
 }
 
 type span struct{ from, to history.Time }
@@ -112,6 +112,9 @@ func (t *tally) add(r *history.Request) {
 	case history.Promised:
 		t.addReceipt(r, phase)
 	case history.Refused:
+		if phase.Measured {
+			t.refusals.Add(r.Latency)
+		}
 		for i := range r.Legs {
 			phase.Chains[r.Legs[i].Chain].LegsRefused++
 		}
@@ -160,6 +163,7 @@ func (t *tally) finish() {
 		r.ReceiptsPerSecond = float64(r.Receipts) / measured.Duration().Seconds()
 	}
 	r.LatencyMs, r.LatenessMs = t.latency.percentiles(), t.lateness.percentiles()
+	r.RefusalLatencyMs = t.refusals.percentiles()
 	r.ToSealMs = map[string]float64{"p50": t.toSeal.Ms(0.5), "p99": t.toSeal.Ms(0.99)}
 	for i := range t.windows {
 		r.LatencyMs["worstWindowP99"] = max(r.LatencyMs["worstWindowP99"], t.windows[i].Ms(0.99))

@@ -38,6 +38,7 @@ func (r *Report) addUsage(h *history.History) {
 			if overlap := between.overlap(s); overlap > 0 {
 				share := float64(overlap) / float64(between.to-between.from)
 				node.add(grown, share/length)
+				r.StolenCores = max(r.StolenCores, float64(sample.Stolen.Since(node.last.Stolen))/float64(between.to-between.from))
 				for _, b := range grown.Buckets {
 					stages[b.Stage].add(b, share)
 				}

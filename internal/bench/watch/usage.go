@@ -32,10 +32,15 @@ func PollSelf(ctx context.Context, run *history.Run, dir string, out *history.Wr
 	}
 	every(ctx, usageEvery, func() {
 		written, _ := self.IO() // Not every kernel keeps it.
+		var machine procfs.Stat
+		if system, err := procfs.NewDefaultFS(); err == nil {
+			machine, _ = system.Stat()
+		}
 		if stat, err := self.Stat(); err == nil {
 			out.Usage.Add(&history.Usage{
 				At: history.TimeOf(time.Since(run.Start())), Node: fmt.Sprint("bench-", run.Share+1), Role: "bench", WrittenBytes: written.WriteBytes,
 				CPU: history.TimeOf(workload.Seconds(stat.CPUTime())), MemoryBytes: uint64(stat.ResidentMemory()), DiskBytes: diskBytes(dir),
+				Stolen: history.TimeOf(workload.Seconds(machine.CPUTotal.Steal)),
 			})
 		}
 	})
