@@ -11,7 +11,7 @@ import (
 
 // rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
 // new version: a replica that guessed could sign something else than its peers.
-const rulesVersion = 1
+const rulesVersion = 2
 
 // An Entry is one step of the sequencers' log: requests, and all that the leader knew of the world when it ordered
 // them. Nothing else enters a decision.

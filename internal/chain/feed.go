@@ -148,7 +148,7 @@ func (c *Chain) tendFeed(now time.Time) {
 		return
 	}
 	next := f.best(func(r *replica) (rank uint64) {
-		for _, merit := range []bool{c.ahead(r), r != f.source, !r.last.Leading} { // weightiest first
+		for _, merit := range []bool{c.ahead(r), f.outruns(now, r), r != f.source, !r.last.Leading} { // weightiest first
 			if rank *= 2; merit {
 				rank++
 			}
@@ -160,12 +160,15 @@ func (c *Chain) tendFeed(now time.Time) {
 	}
 }
 
-// trickling reports whether it is time to give up on the source, for lacking what another has had for a while.
+// outruns reports whether r has had, for a while, legs that the source lacks.
+func (f *feed) outruns(now time.Time, r *replica) bool {
+	return f.source != nil && f.live(r) && len(r.waiting) > 0 && now.Sub(r.waiting[0].since) >= trickle && f.source.last.Mark.Compare(r.waiting[0].Mark) < 0
+}
+
+// trickling reports whether it is time to give up on a source that is outrun.
 func (c *Chain) trickling(now time.Time) bool {
 	f := &c.feed
-	outruns := func(r *replica) bool {
-		return f.live(r) && len(r.waiting) > 0 && now.Sub(r.waiting[0].since) >= trickle && f.source.last.Mark.Compare(r.waiting[0].Mark) < 0
-	}
+	outruns := func(r *replica) bool { return f.outruns(now, r) }
 	if now.Sub(f.outrun) < trickleRest || now.Sub(f.pulled) < trickle || !slices.ContainsFunc(f.replicas, outruns) {
 		return false
 	}

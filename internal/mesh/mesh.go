@@ -21,7 +21,7 @@ import (
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
-const version = "keelhaul/1"
+const version = "keelhaul/2"
 
 const handshakeTimeout = 2 * time.Second
 

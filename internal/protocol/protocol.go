@@ -298,7 +298,7 @@ type ChainView struct {
 	FinalHash common.Hash
 	Accepted  uint64    // the last block that settlement holds, perhaps for its next block
 	Landings  []Landing // the non-empty final blocks after After, in order
-	After     uint64    `rlp:"optional"` // from WantView.Final
+	After     uint64    // from WantView.Final
 }
 
 // A Landing says which positions of a final block hold a transaction: the first Count, less the Voids.
