@@ -60,8 +60,6 @@ type Tuning struct {
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`
-	// SpreadBodies has gateways send requests to every sequencer, so that the leader sends on only their digests.
-	SpreadBodies bool `toml:"spread_bodies"`
 	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB, or by half as much again if
 	// the replica must wait for its turn.
 	CheckpointMiB int64 `toml:"checkpoint_mib"`

@@ -19,7 +19,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/bodies"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/dashboard"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
@@ -83,12 +82,8 @@ type ticket struct {
 }
 
 func newGateway(n *node.Node) *gateway {
-	var sequencers protocol.Sender = n.Mesh
-	if n.Net.Tuning.SpreadBodies {
-		sequencers = bodies.Spreader{Sender: n.Mesh, Sequencers: n.Net.Names(config.Sequencer)}
-	}
 	g := &gateway{
-		Forwarder: NewForwarder[ticket](sequencers, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
+		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		line:    line{wake: make(chan struct{}, 1)},
 	}

@@ -75,22 +75,15 @@ func (l *link) pump(conn *tls.Conn) error {
 		case <-ctx.Done():
 			return io.EOF
 		case message := <-l.queue:
-			buffer = l.append(buffer[:0], message)
+			buffer = appendMessage(buffer[:0], message)
 		}
 		for len(l.queue) > 0 && len(buffer) < writeBytes {
-			buffer = l.append(buffer, <-l.queue)
+			buffer = appendMessage(buffer, <-l.queue)
 		}
 		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}
 	}
-}
-
-func (l *link) append(buffer []byte, message any) []byte {
-	if rewrite := l.mesh.Rewrite; rewrite != nil {
-		message = rewrite(l.peer.Name, message)
-	}
-	return appendMessage(buffer, message)
 }
 
 func (m *Mesh) receive(conn net.Conn, in *frameReader, peer config.Node, deliver func(string, any)) error {

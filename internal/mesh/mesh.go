@@ -31,9 +31,6 @@ var peerLimits = config.Limits{Connections: 8192, AddressConnections: 1024}
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
-	// Rewrite, if set before the first Send, replaces each message on its link's goroutine.
-	Rewrite func(to string, message any) any
-
 	network *config.Network
 	self    config.Node
 	tls     *tls.Config

@@ -117,9 +117,7 @@ func (n *Node) deliver(from string, message any) {
 	if n.Prepare != nil {
 		message = n.Prepare(from, message)
 	}
-	if message != nil {
-		n.enqueue(event{from: from, message: message})
-	}
+	n.enqueue(event{from: from, message: message})
 }
 
 func (n *Node) enqueue(e event) {

@@ -44,9 +44,6 @@ var Routes = []Route{
 	{View{}, settlement, []config.Role{config.Sequencer, config.Rollup}},
 	{Offer{}, settlement, settlement},
 	{Relay{}, sequencer, sequencer},
-	{Copy{}, gateway, sequencer},
-	{Abridged{}, sequencer, sequencer},
-	{Missed{}, sequencer, sequencer},
 }
 
 var (
@@ -82,33 +79,7 @@ type Entry struct {
 	Data []byte
 }
 
-// Abridged is a Raft message whose entries lack the frames that the receiver should have had as a Copy. See package
-// bodies.
-type Abridged struct {
-	Raft    Raft // without entries
-	Entries []AbridgedEntry
-}
-
-// An AbridgedEntry is an Entry in pieces.
-type AbridgedEntry struct {
-	Term   uint64
-	Pieces []Piece
-}
-
-// A Piece stands for its bytes, and then for the frame with that SHA-256, if it names one.
-type Piece struct {
-	Bytes, Then []byte
-}
-
-// Missed says that an Abridged message had to be dropped, and asks for whole ones.
-type Missed struct{}
-
 // Between gateways and sequencers.
-
-// Copy gives the followers the requests of a Submit, if the network spreads bodies.
-type Copy struct {
-	Requests []byte
-}
 
 // Standing is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
 type Standing struct {

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/bodies"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/mesh"
@@ -54,10 +53,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
 		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's admission to its signed answer."),
-	}
-	if n.Net.Tuning.SpreadBodies {
-		pool := bodies.NewPool(n.Mesh)
-		n.Prepare, n.Mesh.Rewrite = pool.Incoming, pool.Outgoing
 	}
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
 	h.sequencer = s
