@@ -11,29 +11,36 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// snapshotStep rows are encoded under one hold of the lock: a few microseconds.
-const snapshotStep = 256
+// snapshotStep rows are copied under one hold of the lock: a microsecond or two.
+const snapshotStep = 128
 
 // A Snapshot is a table as it was at one moment. Taking it costs nothing; until it has been written, the table
 // sets aside the old value of each row that it changes ahead of the writer.
 type Snapshot struct {
 	table      *Table
 	next, rows uint32
-	old        map[uint32]row
+	old        [][]oldRow // by page
+	kept       []uint64   // a bit for each row in old
+}
+
+type oldRow struct {
+	number uint32
+	row
 }
 
 // Snapshot captures the table. The caller must then call Write or Release.
 func (t *Table) Snapshot() *Snapshot {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := &Snapshot{table: t, rows: t.rows, old: map[uint32]row{}}
+	s := &Snapshot{table: t, rows: t.rows, old: make([][]oldRow, len(t.pages)), kept: make([]uint64, t.rows/64+1)}
 	t.snapshots = append(t.snapshots, s)
 	return s
 }
 
 func (s *Snapshot) preserve(number uint32) {
-	if _, kept := s.old[number]; !kept && s.next <= number && number < s.rows {
-		s.old[number] = *s.table.row(number)
+	if bit := uint64(1) << (number % 64); s.next <= number && number < s.rows && s.kept[number/64]&bit == 0 {
+		s.kept[number/64] |= bit
+		s.old[number/pageRows] = append(s.old[number/pageRows], oldRow{number, *s.table.row(number)})
 	}
 }
 
@@ -65,21 +72,37 @@ func (s *Snapshot) Pieces(rows uint32) (pieces [][]byte) {
 	return pieces
 }
 
+// step encodes up to that many rows.
 func (s *Snapshot) step(b []byte, rows uint32) []byte {
-	t := s.table
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for end := min(s.rows, s.next+rows); s.next < end; s.next++ {
-		r, changed := s.old[s.next]
-		if !changed {
-			r = *t.row(s.next)
+	var room [snapshotStep]row
+	for end := min(s.rows, s.next+rows); s.next < end; {
+		for _, r := range s.take(room[:min(end-s.next, snapshotStep, pageRows-s.next%pageRows)]) {
+			a := r.account()
+			a.Balance.Sub(&s.table.initial, &a.Balance)
+			b = binary.AppendUvarint(append(b, r.address[:]...), r.nonce)
+			b = binary.AppendVarint(binary.AppendVarint(b, int64(a.Balance[0])), int64(a.Balance[1]))
 		}
-		a := r.account()
-		a.Balance.Sub(&t.initial, &a.Balance)
-		b = binary.AppendUvarint(append(b, r.address[:]...), r.nonce)
-		b = binary.AppendVarint(binary.AppendVarint(b, int64(a.Balance[0])), int64(a.Balance[1]))
 	}
 	return b
+}
+
+// take fills rows with the next ones, all of one page, as they were. It holds the lock only to copy them: the table's
+// writer would otherwise go to sleep on it, for far longer than it is held.
+func (s *Snapshot) take(rows []row) []row {
+	first, page := s.next, s.next/pageRows
+	s.table.mu.Lock()
+	copy(rows, s.table.pages[page][first%pageRows:])
+	old := s.old[page]
+	if s.next += uint32(len(rows)); s.next%pageRows == 0 {
+		s.old[page] = nil
+	}
+	s.table.mu.Unlock()
+	for _, o := range old {
+		if i := o.number - first; i < uint32(len(rows)) {
+			rows[i] = o.row
+		}
+	}
+	return rows
 }
 
 // Load reads what Snapshot.Write wrote, and no further.
