@@ -186,3 +186,75 @@ Left open:
   nothing, but `FuzzFrames` will fail if it finds one.
 - With 8 cores or more, a gateway touches 768 MiB as it starts and a sequencer 512, whatever memory the machine has.
 - The raft message in an envelope is not fuzzed: it is a peer's, and raft panics by design at what no peer may say.
+
+## The check a fourth time, with new schedules
+
+**Commit 2e09dcf**, by a fourth person who wrote none of it, on seventeen 8-core virtual machines: one for each sequencer and
+each of four gateways, five or six for the chains, settlement and the oracles, three for the load, and a spare. Everything ran once.
+In A, B and C, one gateway and two chains ran without AVX-512. **Neither judge found a violation, and the loss of one sequencer broke nothing.**
+
+First steady.json, with no fault. Every audit was clean, with nothing refused or broken, and no election. **No seed held a p99 under 15 ms.**
+Times are in ms. The echo is bare TCP, from a load machine to a gateway's. After seed 1, a sequencer and two chains left machines that had lost CPU.
+
+| seed | p50 | p99 | worst 10 s | median to the seal | echo p50, p99 | fsync p50 | CPU stolen, s: sequencers; gateways |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 10.2 | 18.6 | 23.4 | 1,675 | 1.7, 5.2 | 0.55 | 1, 26, 104; 15, 1, 2, 13 |
+| 2 | 14.8 | 29.7 | 32.5 | 1,671 | 2.8, 9.9 | 0.65 | 74, 50, 2; 115, 4, 4, 140 |
+| 3 | 14.6 | 27.6 | 29.5 | 1,671 | 2.4, 7.6 | 0.61 | 1, 93, 7; 81, 2, 6, 106 |
+
+Then three schedules of about four minutes, at 40,000 requests a second. C was added after B, to aim at B's slow replacement.
+In each, the host took up to 2 cores from a sequencer in its worst second.
+
+| promise | test | result |
+| --- | --- | --- |
+| Receipts verify; honored, or paid in full and once; promise order; no position twice; the same promise for a minute; a refusal leaves no trace; no overbooking; oracles agree; collateral is conserved | check, on 51,483 + 40,777 + 41,851 promises; audit, on 11,142,174 + 9,154,039 + 9,150,917 | held |
+| One sequencer's loss breaks nothing, with a gap of at most 500 ms and no second gap | A and C | held: at most 377 ms, and none unanswered |
+| A hand-over refuses nothing | eight under load, four of them to a leader that had been partitioned | held |
+| Every receipt outlives the loss of all sequencers | B, four times | held |
+| Clocks that are apart give no wrong answer | A | held |
+| An empty sequencer catches up within 20 s | B and C | **29.1 and 22.4 s** |
+| Overload brings bounded memory and no election | overload.json, disks at 24 MiB/s, audited | held: at most 1,222 MiB, and none broken |
+| Overload brings quick refusals | the same | **only after 3 s**; p50 3 ms, p99 3,015 ms |
+| The cores keep every guarantee | simulation, 100,300 seeds from 600000 | all passed |
+
+Gaps are as the check saw them. Broken counts all clients in A and C, and only the check's own in B, where 56,059 broke in all and were paid.
+
+| | fault | gap, ms | broken |
+| --- | --- | --- | --- |
+| A | Power loss of the leader | 303 | 0 |
+| A | The leader cut off for 17 s; nobody hears it; it does not hear its followers. A hand-over to it 12 to 13 s after each healing | 352; 283; 335 | 0 |
+| A | Each follower's link capped for 10 s, both ways, at 150 and at 80 Mbit/s | none | 0 |
+| A | The leader cut off from settlement for 24 s; it went on serving | none | 0 |
+| A | 8% of the leader's packets lost; its disk at 8 MiB/s, so that it handed over | none | 0 |
+| A | Clocks of the leader at +7 s, a follower at -3 s and a gateway at -4 s, then power loss of the leader | 272 | 0 |
+| A | Two chains' clock stepped -2 s and back; 8,902 refusals, the only ones in A | none | 0 |
+| B | Power loss of all sequencers | 4,729, then 2,741 and 2,013 | 1 |
+| B | The same while one wrote a checkpoint | 4,643, then 1,126 and 496 | 22 |
+| B | The same, with one frozen 50 ms after its checkpoint replaced the last, and another writing its own | 12,436 | 8 |
+| B | Power loss of every node at once, restarted after 4 s | 15,709 | 259 |
+| B | Power loss of a settlement member, the leader, two chains and a gateway, within 2 s | 307 | 0 |
+| B | The leader's machine destroyed, and replaced at another address | 285 | 0 |
+| C | Power loss of the leader, while a follower loses 3% of its packets | 274 | 0 |
+| C | The leader hears nobody for 18 s; a hand-over to it was declined until it was ready, 10 s after the healing | 377 | 0 |
+| C | A follower replaced by an empty one while the leader writes a checkpoint | none | 0 |
+
+What fell short:
+
+- **An empty sequencer fetches two checkpoints if the leader saves one meanwhile.** Both times it installed the older one, the leader
+  pruned the log behind the newer, and it began again. Pruning does not wait for a follower that is catching up. In B the
+  load had ended for the last 14 s of the 29, and the new machine lost no CPU. In C the load went on.
+- **Overload begins slowly.** The first three seconds' requests waited for up to 3.9 s, where the guarantees say 2.6, and 29,218 were
+  refused as `unavailable`. Almost none of the next three seconds' was served. After that 40,000 a second were, with a p99 of about 450 ms.
+- **Service is poor for some seconds after an outage.** Twice the check's light clients met further gaps, while the load got receipts.
+  After each of the four outages, promises broke that were made in the first two seconds of service: 13 of the check's.
+- The loss of every node at once broke most of the promises of its last two seconds, far more than the staggered losses above. Payment took up to 13.6 s.
+- From B's first outage to its end, about 0.8% of the load was refused for its nonce. As before, neither judge found a wrong nonce, and we did not trace it.
+- B's last fault came after its load had ended, so C has it instead. Not tried: the override, damaged disks, five sequencers, a lagging chain and a lying operator.
+
+Neither the 3,636 broken promises nor the hand-over's refusals recurred, and no node logged a stall.
+
+| changed test, read and not run | judgement |
+| --- | --- |
+| `TestTheHeaviestClientLosesFirst` (d40593c) | Stricter: the same four casts, with limits of 0, 0, 0 and 32 for 100. |
+| `TestOldSignersAreNotServed` (d40593c) | The same assertions. It no longer needs an answer within 750 ms, which was not its subject; the gateway keeps that limit. |
+| `TestCoresSurviveARestart` (9f65c3c) | Stricter: it keeps both assertions, and adds one on stolen CPU. |
