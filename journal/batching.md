@@ -40,4 +40,4 @@ A restart replays the log since the checkpoint. With one every 1.2 to 2 GB, serv
 back on the shared machine, 21 of them replay. Checkpoints now come when the log has grown by twice their size: 18 s in
 the same test on a busier machine. That raised the sequencers' writes from 94 to 123 MB/s, on a disk that does 300, and
 it shows in the p99. It is a poor trade either way. Two thirds of a young checkpoint is the last 70 s of statements, which never
-change; writing each only once is the next thing to try.
+change; [disk.md](disk.md) and [book.md](book.md) go on from here.

@@ -25,3 +25,10 @@ requests will need before it decides the first, and looks eight legs ahead when 
   kind of file to fetch, check and prune. [Pacing](disk.md) removed the harm without it, so it was not built.
 - Moving the book to a goroutine of its own would save an acknowledgement some 0.3 ms of waiting, and take the loop out of the
   simulation's reach. Not built.
+
+## A snapshot's lock
+
+A first soak, stopped after ten minutes, had 44 of its 297 two-second spells over 15 ms. While the leader wrote its accounts to a
+checkpoint, admission's p90 went from 0.6 to 3.2 ms. The writer looked up every row in a Go map of changed rows, under the table's lock, and the loop
+went to sleep on that lock for each account. Changed rows are now listed by page, and the lock is held only to copy 128 rows.
+Short runs have too few accounts to show this. The gain is not measured: the host was busy for most of the next soak.

@@ -27,12 +27,14 @@
 | Three times the load that three sequencers with 24 MiB/s disks can serve | After 16 s of clean refusals, no receipt for 10 s, a hand-over, and 10,023 promises broken and paid | Checkpoints were paced by the clock alone. On a disk slower than that pace they queued in front of the log's fsync, on all three at once | Each piece of a checkpoint waits for the one before. The same run then broke nothing and held no election |
 | Independent review, by reading, of the change to `TestOnlyAFullCopyBringsServiceBack` | The test was changed, and then a real delay turned up behind its failure | The old test was wrong: when all three sequencers stop, a promise need only be remembered, and kept or paid. But lazier ticks had also made legs, which stream only on a tick, wait for one tick more; d345f66 fixed that order | The new test is stricter on what is promised (both receipts, their verdicts, the exact payment), but not as strict on delivery: it passes even if both always miss, so it would not have caught that delay. On the reviewer's advice it now demands, before the second fault, that the promise made before the first is kept. The loop loses no tick, but a chain now notices a silent source up to about 40 ms later. Open: [2 misses in 20 runs against none in 17](idle.md) neither shows nor rules out a remaining delay |
 | Review of the new adoption of accounts | After an override, a pending nonce could read 0; and a malformed piece could reopen a chain with accounts missing | The query ignored that the table was being replaced; pieces were not checked | It answers `unavailable`; the leader checks every piece before it proposes any |
-| The second independent check | A planned hand-over refused 16,343 requests as `unavailable`, for 0.4 s | Not proved. The new leader's partition had healed 13 s before, and its view of settlement seems to have been stale | Open |
-| failover.json, seed 2, and disks.json, seed 3, on a slow machine | A gap of 539 ms at the pause, against an aim of 500; a sequencer ready after 24 s, against 20 | The election took 263 ms, and the first commit 266 more. The only follower had restarted 9 s before and was still catching up. Replay runs at about twice real time there | Open: needs cheaper, more frequent checkpoints, or a faster book |
-| The third independent check | 3,636 promises broke, and were paid, on two chains of one machine, 3 s after a one-way partition had healed | Not proved. That machine's chains pulled again 8 to 15 times, against 4 on the other. A stall of the machine or its tunnel fits; a bug in delivery is not ruled out | Open |
+| The second independent check | A planned hand-over refused 16,343 requests as `unavailable`, for 0.4 s | Not proved. The new leader's partition had healed 13 s before, and its view of settlement seems to have been stale | Sequencers pass each new view to each other. `TestALeaderThatCannotReachSettlementServesOn` gets `unavailable` without that; eight hand-overs in the next check refused nothing |
+| failover.json, seed 2, and disks.json, seed 3, on a slow machine | A gap of 539 ms at the pause, against an aim of 500; a sequencer ready after 24 s, against 20 | The election took 263 ms, and the first commit 266 more. The only follower had restarted 9 s before and was still catching up. Replay runs at about twice real time there | [A faster book](book.md). On three seeds, gaps were then at most 268 ms, and a sequencer was ready within 11.7 s |
+| The third independent check | 3,636 promises broke, and were paid, on two chains of one machine, 3 s after a one-way partition had healed | Not proved. That machine's chains pulled again 8 to 15 times, against 4 on the other. A stall of the machine or its tunnel fits; a bug in delivery is not ruled out | The next row found a bug in delivery that fits. It did not recur in the next check |
+| 200,000 requests a second on separate machines; sequencers short of cores | 109,915 and 1,003 promises broke, and were paid, with no fault | By reading: a follower whose log came late passed for the quickest way to a chain, and the chain kept it as its source | See [lag.md](lag.md). Two unit tests fail without the fixes; since then four runs at that rate and three with starved sequencers broke nothing |
 | `TestOneAddressCannotTakeAllConnectionsOrMemory` | It failed in about 1 run of 30 | The test was wrong: its probe competed with its own uploads for the last bytes. Restarting the uploads did not help (10 failures in 205) | It waits until they have been read: 126 runs passed, and an independent review found it as strict |
 | Review of the decoders | A chain could again make a sequencer allocate any length, after an override | The check of its accounts brought `rlp.Decode` on a stream back | The bytes are read first |
 | Review of key rotation | Both clients accepted a retired key for as long as they lived, and a gateway with no oracle served old signers | They asked only on a failure; it kept its last list for ever | Clients renew after 10 s; a gateway asks settlement too, and after 10 s of silence says `unavailable` |
 | The SDK's test in a browser | Its clean-up failed once, with `ENOTEMPTY` | The test waited for Chromium's first process only, and its children still wrote to the profile | It ends the whole group, and waits for the last. 20 runs passed and left nothing behind |
 | All 25 fuzz targets, for 15 s each | `FuzzFrames` failed as its time ran out, and saved no input; the others passed | Its message was not kept. It fits a race in Go 1.26's fuzzer, which can report its own deadline as a failure (golang/go#75804) | Give `-fuzztime` a count, such as `1000000x`. It has since passed 60 s, and 1,500,000 inputs |
 | An independent review | A chain that was stopped during a checkpoint would wait for it, some 10 s at 3 million accounts, and a local network kills after 5 | The checkpoint kept to 10 MB/s | It hurries once the node stops |
+| The fourth independent check | An empty sequencer took 22 and 29 s to catch up | It fetched a second checkpoint, after the leader had pruned behind a new one. Keeping the log for it would take about as long, at the paced 110 MB/s | Open. It costs time only |

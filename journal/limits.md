@@ -81,4 +81,4 @@ answers, so the median is a refusal's. Every audit was clean, and there was no e
 - In the test's model, a market maker with 8% of the capacity lost 736 requests while a flood's first backlog drained,
   since the flood is then squeezed to its size. With a connection's factor at two in place of three, it loses 32.
 - Open: the first second of a flood looks like a failover's backlog, and is let in. Refusals that queue in a full network
-  link, before the gateway, are beyond it. Why starved sequencers break promises was not looked into.
+  link, before the gateway, are beyond it. Starved sequencers no longer break promises; see [lag.md](lag.md).

@@ -70,7 +70,8 @@ The next 100,000 found one more:
    statement, which nobody had been given, went to settlement, and then a lost receipt with that number was claimed.
    *Fix:* statements from before an override are no longer published. Seeds 200,000 to 299,999 then passed.
 
-Each hundred thousand has found less, but the last still found one, so there are probably more.
+Each hundred thousand has found less, but the last still found one, so there are probably more. Since then, 124,000 seeds from
+400,000 at `ca2fb22`, and 100,300 from 600,000 at `2e09dcf`, found none.
 
 ## Mistakes in the tests
 
