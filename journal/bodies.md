@@ -18,7 +18,8 @@ rate). Each pair ran back to back on the same machines; which one led was left t
 | the same, seed 3 | 10.3, 33.7 | 10.6, 28.7 | 4.4, 5.3 |
 | 120,000, 4 | 11.8, 51 | 11.3, 35 | 5.3, 5.7 |
 | 120,000, 16 | 13.2, 25.1 | 11.3, 25.8 | 5.8, 6.8 |
-| 200,000, 4 | 84, 530; 93% served | 26, 1,851; 92% served | 6.2, 6.7 |
+| 200,000, 4, with checkpoints as by default | 32, 825; 92% served, and [109,915 broken](lag.md) | 29, 1,030; 91% served | |
+| 200,000, 4, with rarer checkpoints, as in the next row | 84, 530; 93% served | 26, 1,851; 92% served | 6.2, 6.7 |
 | 200,000, 16, 30 million accounts | 28, 236; **all served** | 33, 272; 93% served | |
 
 It halves what the leader sends (244 to 118 MB/s at 120,000), and has a gateway send each body three times.

@@ -41,6 +41,9 @@ pages above had bought their median with the tail, for as long as the heap grew.
 | **An atomic write of nothing, from the goroutine that also starts collections** | Chosen; those stalls went. A fault cannot be preempted, so from any other goroutine it could hold up a stop of the world |
 | Shorter time slices, `SCHED_IDLE` for chains, a niceness of -15 for sequencers | No gain; shorter slices doubled the time spent waiting for a core |
 
+Run alternately on another 32-core machine, 26 s each, the first row and the new book showed no gain above the noise: the worst window was
+115, 133 and 24 ms before, and **252**, 29 and 21 after. Both ranges follow the time for which the host withheld the cores.
+
 **Collections** now start from `internal/heap`, with the runtime's own goal twice as far off. Left to itself it starts late, and
 makes whoever allocates help: 10 to 35 ms of that in each of a gateway's collections, and now 1 to 5. The load generator's 4,000
 goroutines still help for 60 ms in all, every 18 s, which delays some 1,000 requests and is charged to the network.
