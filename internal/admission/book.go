@@ -28,17 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A request gets the same promise for this long: the documented minute, and the time that an answer may take.
-const rememberMs = 70_000
-
-// Each entry does some steps of each chore, half again as many as its own legs will cause. Any faster, and the
-// 52,000 legs that become final at once each second would hold up the requests behind them.
-const (
-	choresPerEntry = 8
-	choresWhenIdle = 512
-)
-
-// A Book holds the promises that are open, and those of the last minute.
+// A Book holds the promises that are open, and those of the last rememberMs.
 type Book struct {
 	genesis *config.Genesis
 	totals
@@ -116,6 +106,16 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	}
 }
 
+func (b *Book) settle(view *protocol.View) {
+	if view.Height < b.Height {
+		return
+	}
+	b.Height, b.Recorded, b.Escrow = view.Height, view.Recorded, *view.Escrow
+	for i, c := range b.chains {
+		c.settle(&view.Chains[i])
+	}
+}
+
 func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []Decision, legs int) {
 	decisions = make([]Decision, 0, len(frame)/400+1)
 	batch := &Batch{Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, statements: b.plan.statements[:0]}
@@ -129,7 +129,7 @@ func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []De
 			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
 		}
 	}
-	if batch.Count() > 0 { // It will be kept for a minute, so it gets a buffer of just its size.
+	if batch.Count() > 0 { // It will be kept for over a minute, so it gets a buffer of just its size.
 		b.plan.statements, batch.statements = batch.statements, append([]byte(nil), batch.statements...)
 	}
 	return decisions, legs

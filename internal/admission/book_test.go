@@ -3,6 +3,7 @@ package admission
 import (
 	"bufio"
 	"bytes"
+	"maps"
 	"math/big"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/cold"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -97,6 +99,8 @@ func (r *rig) finalize(chain int, landing protocol.Landing) {
 	c.Final, c.Landings = landing.Block, append(c.Landings, landing)
 	r.settleView()
 }
+
+func size[K cold.Key, V any](m *cold.Map[K, V]) int { return len(maps.Collect(m.All())) }
 
 func promiseOf(d Decision) (p promise.Promise) {
 	d.Batch.Promise(int(d.Number-d.Batch.First), &p)
@@ -238,7 +242,7 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	}
 	r.apply(Entry{ElapsedMs: rememberMs})
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
-	if r.requests.Len()+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
+	if size(&r.requests)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
 		t.Fatal("the promise was never forgotten")
 	}
 }
@@ -367,7 +371,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				finalize(chain, func(uint32) uint32 { return 0 })
 			}
 		}
-		if reserved := r.Reserved(); !reserved.IsZero() || r.collateral.beneficiaries.Len()+r.chains[0].senders.Len()+r.chains[1].senders.Len() > 0 {
+		if reserved := r.Reserved(); !reserved.IsZero() || size(&r.collateral.beneficiaries)+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {
 			t.Fatal("something is still open when every block is final")
 		}
 	})

@@ -114,14 +114,6 @@ func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	s.debit.Add(&s.debit, debit)
 }
 
-// read parses a leg again. It was parsed when it was admitted.
-func (c *chain) read(l *leg) (tx ethtx.Tx, debit uint256.Int) {
-	if tx.Parse(l.raw) == nil {
-		_, debit = tx.Cost(c.BaseFee)
-	}
-	return tx, debit
-}
-
 // pass takes the leader's word on the chain. A leg that is unacknowledged at its seal stops its sender at once:
 // whoever saw the miss before the book did could otherwise buy promises that are sure to break.
 func (c *chain) pass(gate *Gate) {

@@ -122,14 +122,6 @@ func (m *Map[K, V]) Delete(key *K) {
 	s.used--
 }
 
-// Len returns the number of keys.
-func (m *Map[K, V]) Len() (keys int) {
-	for i := 0; m.shards != nil && i < shardCount; i++ {
-		keys += m.shards[i].used
-	}
-	return keys
-}
-
 // Clear removes everything, and keeps the room.
 func (m *Map[K, V]) Clear() {
 	for i := 0; m.shards != nil && i < shardCount; i++ {
