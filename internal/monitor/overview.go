@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer"
 )
 
 // An Overview is a network at one moment.
@@ -48,12 +49,7 @@ type Chain struct {
 }
 
 // ChainGate is what the sequencers know of a chain.
-type ChainGate struct {
-	Name      string  `json:"name"`
-	DelayMs   *uint64 `json:"delayMs"`
-	Accepting bool    `json:"accepting"`
-	Paused    bool    `json:"paused"`
-}
+type ChainGate = sequencer.ChainHealth
 
 // ChainBlocks is what a chain says of itself. It has no blocks while it is down, or unsure of its disk.
 type ChainBlocks struct {

@@ -9,25 +9,18 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 )
 
-// noteEpoch counts the leaders that commit an entry, except those that this replica meets while it catches up.
-// The rest of this file runs only when someone asks for /status or /metrics.
-func (s *Sequencer) noteEpoch(epoch uint64) {
-	if epoch != s.appliedEpoch && s.appliedEpoch != 0 && !s.readyAt.IsZero() {
-		s.leaderChanges++
-	}
-	s.appliedEpoch = epoch
-}
+// What is in this file runs only when someone asks for /status or /metrics.
 
-// chainHealth is what one replica knows of one chain.
-type chainHealth struct {
+// ChainHealth is what one replica knows of one chain, as its /status shows it.
+type ChainHealth struct {
 	Name      string  `json:"name"`
 	DelayMs   *uint64 `json:"delayMs"` // nil until the chain has answered
 	Accepting bool    `json:"accepting"`
 	Paused    bool    `json:"paused"`
 }
 
-func (s *Sequencer) chainHealth(chain int) chainHealth {
-	health := chainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
+func (s *Sequencer) chainHealth(chain int) ChainHealth {
+	health := ChainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
 	if sighting := s.chains[chain].best(s.now); sighting.Known {
 		health.DelayMs = &sighting.DelayMs
 	}
@@ -36,7 +29,7 @@ func (s *Sequencer) chainHealth(chain int) chainHealth {
 }
 
 func (s *Sequencer) status() (ready bool, extra map[string]any) {
-	chains := make([]chainHealth, len(s.chains))
+	chains := make([]ChainHealth, len(s.chains))
 	for i := range chains {
 		chains[i] = s.chainHealth(i)
 	}

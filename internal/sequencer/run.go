@@ -1,23 +1,14 @@
 package sequencer
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/mesh"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
@@ -96,48 +87,4 @@ func (h *nodeHost) answer(replies <-chan decided) {
 		h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
 		h.signing.Observe(time.Since(reply.admitted).Seconds())
 	}
-}
-
-func (h *nodeHost) FetchAccounts(chain int, block uint64) {
-	go func() {
-		var pieces [][]byte
-		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) error {
-			whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length the chain claims.
-			if err == nil {
-				err = rlp.DecodeBytes(whole, &pieces)
-			}
-			for _, piece := range pieces { // A bad one must not reach the log, where nothing could be done about it.
-				if err == nil {
-					_, err = accounts.Load(bufio.NewReader(bytes.NewReader(piece)), h.Net.Genesis.InitialBalance)
-				}
-			}
-			return err
-		})
-		if err != nil {
-			h.Log.Warn("could not fetch a chain's accounts; will try again", "error", err)
-			pieces = nil
-			time.Sleep(time.Second)
-		}
-		h.Post(func(time.Time) { h.sequencer.Adopt(chain, block, pieces) })
-	}()
-}
-
-func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) error {
-	if asker.Role != config.Rollup {
-		return mesh.ErrForbidden
-	}
-	var block uint64
-	var snapshot *accounts.Snapshot
-	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
-		err := h.Call(context.Background(), func() {
-			chain := h.Net.Genesis.ChainByName(asker.Name)
-			if current = h.sequencer.Log.Current() && !h.sequencer.book.Adopting(chain); current {
-				block, snapshot = h.sequencer.book.FinalAccounts(chain)
-			}
-		})
-		if err != nil || !current {
-			return errors.Join(errors.New("this sequencer has not caught up"), err)
-		}
-	}
-	return errors.Join(binary.Write(w, binary.BigEndian, block), snapshot.Write(w))
 }

@@ -54,9 +54,8 @@ type Sequencer struct {
 
 	gateways, peers, members []string
 
-	sessions   map[caller]session // of the last reign
-	sessionsOf uint64             // its epoch
-	standings  uint64             // sent so far
+	sessions  sessions
+	standings uint64 // sent so far
 
 	chains   []chainLink
 	progress []progress
@@ -95,9 +94,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	s.now = now
 	switch m := message.(type) {
 	case *protocol.Submit:
-		if s.reign != nil {
-			s.reign.take(now, from, m)
-		}
+		s.take(from, m)
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].pong(now, m)
 		s.witness = max(s.witness, m.Sequence)
@@ -111,33 +108,12 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 			s.host.Send(from, statements)
 		}
 	case *protocol.View:
-		if s.see(m) {
-			for _, peer := range s.peers {
-				s.host.Send(peer, &protocol.Relay{View: m})
-			}
-		}
+		s.takeView(m)
 	case *protocol.Relay:
 		s.see(m.View)
 	default:
 		s.Log.Receive(now, from, message)
 	}
-}
-
-// see reports whether the view is of a new height.
-func (s *Sequencer) see(view *protocol.View) (news bool) {
-	if len(view.Chains) != len(s.chains) || s.view != nil && view.Height < s.view.Height {
-		return false
-	}
-	for i := range view.Chains {
-		if view.Chains[i].After > s.book.Final(i) { // It was made for another book, and leaves out landings that this one needs.
-			return false
-		}
-	}
-	if news = s.view == nil || view.Height > s.view.Height; news {
-		s.viewAt = s.now
-	}
-	s.view, s.witness = view, max(s.witness, view.Accepted, view.Recorded)
-	return news
 }
 
 // Tick does what is due. Call it every few milliseconds: legs are streamed once a tick.
@@ -171,16 +147,9 @@ func (s *Sequencer) beat() {
 		s.stand()
 	}
 	s.stepAside()
-	if !slow {
-		return
-	}
-	s.lastSlowBeat = s.now
-	want := new(protocol.WantView)
-	for i := range s.chains {
-		want.Final = append(want.Final, s.book.Final(i))
-	}
-	for _, member := range s.members {
-		s.host.Send(member, want)
+	if slow {
+		s.lastSlowBeat = s.now
+		s.askForView()
 	}
 }
 
@@ -214,6 +183,14 @@ func (s *Sequencer) Apply(term uint64, data []byte) {
 	if r := s.reign; r != nil && r.epoch == term {
 		r.confirm(len(entry.Pauses))
 	}
+}
+
+// noteEpoch counts the leaders that commit an entry, except those that this replica meets while it catches up.
+func (s *Sequencer) noteEpoch(epoch uint64) {
+	if epoch != s.appliedEpoch && s.appliedEpoch != 0 && !s.readyAt.IsZero() {
+		s.leaderChanges++
+	}
+	s.appliedEpoch = epoch
 }
 
 // Checkpoint is part of replog.Machine.
