@@ -13,7 +13,6 @@ package replog
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -23,7 +22,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
@@ -38,6 +36,23 @@ type Machine interface {
 	// Restore decodes a checkpoint, on another goroutine and without touching the state. If install is then
 	// called, it replaces the state, between two calls of Apply.
 	Restore(*bufio.Reader) (install func(), err error)
+}
+
+// A Host is the world around a Replica. Only Read may block, and no method calls the replica before it returns.
+type Host interface {
+	protocol.Sender
+	// Write queues w behind earlier writes, and calls Synced when it is durable.
+	Write(w Write)
+	// Read returns a durable entry.
+	Read(index uint64) (*pb.Entry, error)
+	// SaveCheckpoint replaces the stored checkpoint, and calls Saved.
+	SaveCheckpoint(at Point, write func(io.Writer) error)
+	// FetchCheckpoint replaces the stored checkpoint with a member's, passes it to Machine.Restore, and calls Fetched.
+	FetchCheckpoint(from string)
+	// Wake asks for another Flush.
+	Wake()
+	// Fail stops the replica for good.
+	Fail(err error)
 }
 
 // Config describes one replica.
@@ -75,19 +90,6 @@ type Replica struct {
 	toApply   []*pb.Message
 	applied   Point
 	appliedAt time.Time
-}
-
-// A pendingWrite holds back what may be said only once the write is durable.
-type pendingWrite struct {
-	since     time.Time
-	first     uint64 // the lowest entry that it changes, or 0
-	responses []addressed
-}
-
-// An addressed message is bound to the start of the peer that it was made for.
-type addressed struct {
-	*pb.Message
-	toBoot uint64
 }
 
 // New starts a replica on what its disk holds. The machine is already at stored.Checkpoint.
@@ -158,44 +160,6 @@ func (r *Replica) Propose(data []byte) bool {
 	return ok
 }
 
-// Receive takes a message from a peer. It ignores all but protocol.Raft and protocol.Hangup.
-func (r *Replica) Receive(now time.Time, from string, message any) {
-	id := uint64(slices.Index(r.Members, from) + 1)
-	if id == 0 || id == r.id {
-		return
-	}
-	r.now = now
-	switch message := message.(type) {
-	case *protocol.Hangup:
-		r.peer(id).fit, r.peer(id).saving = false, false
-		r.leaderGone(id)
-	case *protocol.Raft:
-		r.meet(id, message)
-		m := new(pb.Message)
-		if len(message.Message) > 0 && message.ToBoot == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
-			for i, e := range message.Entries {
-				m.Entries = append(m.Entries, &pb.Entry{Index: new(m.GetIndex() + 1 + uint64(i)), Term: new(e.Term), Data: e.Data})
-			}
-			r.step(m, message.Suspect && !message.Vouched)
-		}
-		if !message.Leading {
-			r.leaderGone(id)
-		}
-	}
-}
-
-func (r *Replica) step(m *pb.Message, suspect bool) {
-	for _, m := range r.screen(m, suspect) {
-		if m.GetType() == pb.MsgSnap && r.fetchCheckpoint(m) {
-			m = &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term}
-		}
-		_ = r.raft.Step(m) // refuses only what a peer should not send
-		if s := r.raft.BasicStatus(); s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm() && m.GetType() != pb.MsgPreVote {
-			r.hearLeader(s.Lead)
-		}
-	}
-}
-
 // Flush sends, writes and applies whatever the calls before it have made ready.
 func (r *Replica) Flush(now time.Time) {
 	r.now = now
@@ -257,115 +221,4 @@ func (r *Replica) drain() {
 		}
 	}
 	r.checkTrust()
-}
-
-// persist puts entries in the store at once, so that they can be applied as soon as any majority has them, with
-// or without this disk. Only the votes and acknowledgements wait for the fsync.
-func (r *Replica) persist(m *pb.Message) {
-	w := Write{Entries: m.Entries}
-	if ballot := (Ballot{m.GetTerm(), m.GetVote()}); m.Term != nil && ballot != r.store.ballot {
-		r.store.ballot, w.Ballot = ballot, &ballot
-	}
-	if m.Snapshot != nil {
-		r.applied = Point{m.Snapshot.Metadata.GetIndex(), m.Snapshot.Metadata.GetTerm()}
-		r.store.reset(r.applied)
-		w.Reset = r.applied.Index + 1
-		if !r.trusted {
-			r.marker = 0
-		}
-	}
-	r.store.append(m.Entries)
-	r.findMarker(m.Entries)
-	var responses []addressed
-	for _, response := range m.Responses {
-		if response.GetType() == pb.MsgStorageAppendResp {
-			_ = r.raft.Step(response)
-		} else {
-			responses = append(responses, r.address(response))
-		}
-	}
-	r.write(w, responses)
-}
-
-func (r *Replica) write(w Write, responses []addressed) {
-	switch {
-	case w.Ballot != nil || w.Reset > 0 || w.Prune > 0 || len(w.Entries) > 0:
-		pending := pendingWrite{since: r.now, first: w.Reset, responses: responses}
-		if len(w.Entries) > 0 {
-			pending.first = w.Entries[0].GetIndex()
-		}
-		r.writes = append(r.writes, pending)
-		r.host.Write(w)
-	case len(r.writes) > 0:
-		last := &r.writes[len(r.writes)-1]
-		last.responses = append(last.responses, responses...)
-	default:
-		r.respond(responses)
-	}
-}
-
-// Synced tells the replica that its oldest count writes are durable.
-func (r *Replica) Synced(now time.Time, count int) {
-	r.now = now
-	done := r.writes[:count]
-	r.writes = r.writes[count:]
-	for _, w := range done {
-		r.respond(w.responses)
-	}
-	r.store.evict(r.durable())
-}
-
-// durable returns the index up to which the disk agrees with the store.
-func (r *Replica) durable() uint64 {
-	index := r.store.last()
-	for _, w := range r.writes {
-		if w.first > 0 {
-			index = min(index, w.first-1)
-		}
-	}
-	return index
-}
-
-func (r *Replica) respond(responses []addressed) {
-	for _, response := range responses {
-		if response.GetTo() == r.id {
-			r.step(response.Message, !r.votes())
-			continue
-		}
-		if isVote(response.Message) && !response.GetReject() {
-			r.yield()
-		}
-		r.send(response)
-	}
-}
-
-func (r *Replica) address(m *pb.Message) addressed { return addressed{m, r.peer(m.GetTo()).boot} }
-
-func (r *Replica) send(m addressed) {
-	if m.GetType() == pb.MsgSnap { // It is only an invitation to fetch one, and is repeated until that is done.
-		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-	}
-	if isReplication(m.Message) && !r.peer(m.GetTo()).cleared(m.GetTerm()) {
-		return
-	}
-	if p := r.peer(m.GetTo()); m.GetType() == pb.MsgApp && len(m.Entries) > 0 {
-		p.fedAt = r.now
-	} else if m.GetType() == pb.MsgApp && r.now.Sub(p.fedAt) < r.Election/beatsPerElection/2 {
-		return // News of a commit can go with the next entry or heartbeat, which halves the messages under load.
-	}
-	entries := make([]protocol.Entry, len(m.Entries))
-	for i, e := range m.Entries {
-		entries[i] = protocol.Entry{Term: e.GetTerm(), Data: e.Data}
-	}
-	m.Entries = nil
-	encoded, err := proto.Marshal(m.Message)
-	if err != nil {
-		panic(fmt.Sprintf("encode %v: %v", m.GetType(), err))
-	}
-	r.sendEnvelope(m.GetTo(), m.toBoot, encoded, entries...)
-}
-
-func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte, entries ...protocol.Entry) {
-	leading := r.raft.BasicStatus().RaftState == raft.StateLeader
-	r.host.Send(r.Members[to-1], &protocol.Raft{Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched, Fit: r.fit(), Saving: r.busy && r.invitation == nil, Leading: leading, Message: message, Entries: entries})
 }

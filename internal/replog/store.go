@@ -1,14 +1,11 @@
 package replog
 
 import (
-	"io"
 	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 // A Point names an entry of the log.
@@ -30,23 +27,6 @@ type Write struct {
 	Reset   uint64      // drop every entry; the next will have this index
 	Entries []*pb.Entry // replace the log from the first one's index on
 	Prune   uint64      // entries before this index may go
-}
-
-// A Host is the world around a Replica. Only Read may block, and no method calls the replica before it returns.
-type Host interface {
-	protocol.Sender
-	// Write queues w behind earlier writes, and calls Synced when it is durable.
-	Write(w Write)
-	// Read returns a durable entry.
-	Read(index uint64) (*pb.Entry, error)
-	// SaveCheckpoint replaces the stored checkpoint, and calls Saved.
-	SaveCheckpoint(at Point, write func(io.Writer) error)
-	// FetchCheckpoint replaces the stored checkpoint with a member's, passes it to Machine.Restore, and calls Fetched.
-	FetchCheckpoint(from string)
-	// Wake asks for another Flush.
-	Wake()
-	// Fail stops the replica for good.
-	Fail(err error)
 }
 
 // cacheBytes of durable entries stay in memory, about a second's worth, for followers that are a little behind.
