@@ -4,13 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 const (
@@ -83,39 +80,5 @@ func (l *link) pump(conn *tls.Conn) error {
 		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}
-	}
-}
-
-func (m *Mesh) receive(conn net.Conn, in *frameReader, peer config.Node, deliver func(string, any)) error {
-	m.mu.Lock()
-	older := m.inbound[peer.Name]
-	m.inbound[peer.Name] = conn
-	m.mu.Unlock()
-	if older != nil {
-		older.SetDeadline(time.Now())
-	}
-	line := delayLine{faults: &m.faults, role: peer.Role, deliver: func(message any) { deliver(peer.Name, message) }}
-	defer func() {
-		m.mu.Lock()
-		current := m.inbound[peer.Name] == conn
-		m.mu.Unlock()
-		if current {
-			line.pass(&protocol.Hangup{})
-		}
-		line.close()
-	}()
-	if m.self.Role != config.Sequencer || peer.Role != config.Gateway && peer.Role != config.Rollup {
-		in.limit = maxFrameBytes
-	}
-	allowed := func(route *protocol.Route) bool {
-		_, raft := route.Message.(protocol.Raft)
-		return slices.Contains(route.From, peer.Role) && slices.Contains(route.To, m.self.Role) && (!raft || peer.Role == m.self.Role)
-	}
-	for {
-		message, err := in.message(allowed)
-		if err != nil {
-			return err
-		}
-		line.pass(message)
 	}
 }

@@ -8,26 +8,18 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
 const version = "keelhaul/2"
 
 const handshakeTimeout = 2 * time.Second
-
-// A stranger's connection costs a goroutine and a handshake until it times out. A host's nodes need one for each
-// peer and a few for transfers, and dial a dead peer 40 times a second.
-var peerLimits = config.Limits{Connections: 8192, AddressConnections: 1024}
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
@@ -64,54 +56,10 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 // Close ends every connection.
 func (m *Mesh) Close() { m.close() }
 
-// Serve accepts peers until Close. It calls deliver on one goroutine for each peer.
-func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message any)) {
-	listener = limit.NewGate(peerLimits, nil).Listen(listener)
-	context.AfterFunc(m.ctx, func() { listener.Close() })
-	for m.ctx.Err() == nil {
-		conn, err := listener.Accept()
-		if err != nil {
-			time.Sleep(10 * time.Millisecond) // out of descriptors, perhaps
-			continue
-		}
-		go func() {
-			defer conn.Close()
-			defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-			if err := m.welcome(tls.Server(conn, m.tls), deliver); err != nil && !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
-				m.log.Debug("connection ended", "from", conn.RemoteAddr(), "error", err)
-			}
-		}()
-	}
-}
-
 // A hello says what a connection is for: a transfer, or messages if it names none.
 type hello struct {
 	Transfer string
 	Argument []byte
-}
-
-func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
-	conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err := conn.Handshake(); err != nil {
-		return err
-	}
-	in := newFrameReader(conn)
-	in.limit = smallFrameBytes
-	var h hello
-	if err := in.decode(&h); err != nil {
-		return err
-	}
-	conn.SetDeadline(time.Time{})
-	name := conn.ConnectionState().PeerCertificates[0].Subject.CommonName
-	peer, known := m.network.Node(name)
-	switch {
-	case h.Transfer != "" && (known || name == config.OperatorName):
-		peer.Name = name
-		return m.serveTransfer(conn, peer, h)
-	case known && name != m.self.Name:
-		return m.receive(conn, in, peer, deliver)
-	}
-	return fmt.Errorf("%q is not a peer of this node", name)
 }
 
 func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*tls.Conn, error) {

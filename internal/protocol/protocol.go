@@ -5,6 +5,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -26,9 +27,15 @@ type Route struct {
 	From, To []config.Role
 }
 
+// Allows reports whether one role may send the message to another. Raft stays within a role, which has its own log.
+func (r *Route) Allows(from, to config.Role) bool {
+	_, raft := r.Message.(Raft)
+	return slices.Contains(r.From, from) && slices.Contains(r.To, to) && (!raft || from == to)
+}
+
 // Routes grows only at its end.
 var Routes = []Route{
-	{Raft{}, replicated, replicated}, // and only within a role
+	{Raft{}, replicated, replicated},
 	{Standing{}, sequencer, gateway},
 	{Submit{}, gateway, sequencer},
 	{Answer{}, sequencer, gateway},

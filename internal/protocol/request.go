@@ -62,7 +62,8 @@ func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 		}
 	}
 	ids := make([]common.Hash, len(requests))
-	keccak.SumAll(ids, func(i int, b []byte) []byte { // as promise.RequestID does, one at a time
+	// These are promise.RequestID's bytes, hashed eight at a time. A test holds the two together.
+	keccak.SumAll(ids, func(i int, b []byte) []byte {
 		for j := range requests[i].Txs {
 			b = append(b, requests[i].Txs[j].Hash[:]...)
 		}

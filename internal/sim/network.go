@@ -42,12 +42,7 @@ func (n *node) detour() millis {
 }
 
 func (n *node) talksTo(peer *node) bool {
-	return slices.ContainsFunc(protocol.Routes, func(r protocol.Route) bool {
-		if _, raft := r.Message.(protocol.Raft); raft && n.Role != peer.Role {
-			return false
-		}
-		return slices.Contains(r.From, n.Role) && slices.Contains(r.To, peer.Role)
-	})
+	return slices.ContainsFunc(protocol.Routes, func(r protocol.Route) bool { return r.Allows(n.Role, peer.Role) })
 }
 
 // fetch is a bulk transfer. If the peer can be reached, serve runs there and says whether it succeeded.

@@ -1,5 +1,5 @@
 // Package wire encodes the few things that exist once per request, where RLP's reflection and copies would cost
-// more than admitting the request does. Everything else between nodes is RLP.
+// more than admitting the request does. Everything else between nodes is RLP, which ReadRLP takes off a stream.
 package wire
 
 import (
