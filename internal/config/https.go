@@ -37,10 +37,6 @@ func issueHTTPS(files map[string][]byte, t Topology) {
 	}
 }
 
-func encodeKey(key any) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})
-}
-
 // PublicTLS returns the settings with which a node serves its clients, or nil if it serves plain HTTP.
 func (n *Network) PublicTLS(node Node) (*tls.Config, error) {
 	if !node.HTTPS {

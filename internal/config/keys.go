@@ -89,6 +89,10 @@ func issueCertificates(files map[string][]byte, t Topology) {
 	}
 }
 
+func encodeKey(key any) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})
+}
+
 // TLS returns the settings with which name proves who it is, and demands the same of the other end.
 func (n *Network) TLS(name string) (*tls.Config, error) {
 	cert, err := tls.LoadX509KeyPair(filepath.Join(n.Dir, keyFile(name, "crt")), filepath.Join(n.Dir, keyFile(name, "key")))

@@ -57,15 +57,3 @@ func (m *moves) topology(n *Network) *Topology {
 	}
 	return new(m.latest)
 }
-
-// SaveTopology replaces network.toml in one step, so that a running node never sees half of it.
-func (n *Network) SaveTopology() error {
-	if err := n.Topology.Validate(n.Genesis); err != nil {
-		return err
-	}
-	path := filepath.Join(n.Dir, TopologyFile)
-	if err := os.WriteFile(path+".new", must(toml.Marshal(n.Topology)), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}

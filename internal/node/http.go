@@ -18,6 +18,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/mesh"
 )
 
+// FinishHTTP stops taking HTTP connections, and waits until the requests in progress are answered or ctx ends.
+// WebSockets stay open.
+func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
+
 // gate gives API keys and the gateways' rate to gateways only.
 func (n *Node) gate() *limit.Gate {
 	limits := n.Net.Tuning.Limits
@@ -81,9 +85,4 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	if n.Mesh != nil { // An oracle has no peers to be cut off from.
 		n.Mesh.Inject(fault)
 	}
-}
-
-// Latency registers a histogram of seconds, fine enough for a budget of 15 ms.
-func (n *Node) Latency(name, help string) prometheus.Histogram {
-	return n.Metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(25e-6, 1.5, 30)})
 }

@@ -62,7 +62,10 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 		go n.Mesh.Serve(n.peer, n.deliver)
 	}
 	n.Log.Info("started", "url", n.URL())
+	return n.loop(ctx, actor)
+}
 
+func (n *Node) loop(ctx context.Context, actor Actor) error {
 	rested := time.NewTimer(TickEvery)
 	defer rested.Stop()
 	var tickedAt, leftAt time.Time
@@ -100,10 +103,6 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 		}
 	}
 }
-
-// FinishHTTP stops taking HTTP connections, and waits until the requests in progress are answered or ctx ends.
-// WebSockets stay open.
-func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 
 func (n *Node) dispatch(actor Actor, e event) {
 	if e.run != nil {

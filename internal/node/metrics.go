@@ -25,6 +25,11 @@ func (n *Node) Gauge(name, help string, labels prometheus.Labels, read func() fl
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, n.Reading(read))
 }
 
+// Latency registers a histogram of seconds, fine enough for a budget of 15 ms.
+func (n *Node) Latency(name, help string) prometheus.Histogram {
+	return n.Metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(25e-6, 1.5, 30)})
+}
+
 // OneIf makes a gauge's value of a condition.
 func OneIf(holds func() bool) func() float64 {
 	return func() float64 {

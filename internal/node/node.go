@@ -81,19 +81,8 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 			n.release()
 		}
 	}()
-	if n.publicTLS, err = network.PublicTLS(self); err != nil {
+	if err = n.claimPorts(); err != nil {
 		return nil, err
-	}
-	if n.public, err = listen(self.HTTP); err != nil {
-		return nil, err
-	}
-	if role != config.Oracle {
-		if n.peer, err = listen(self.Peer); err != nil {
-			return nil, err
-		}
-		if n.Mesh, err = mesh.New(network, name, n.Log); err != nil {
-			return nil, err
-		}
 	}
 	if dataDir != "" {
 		if err = n.claimDataDir(); err != nil {
@@ -102,6 +91,20 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	}
 	n.routeOperations(registry)
 	return n, nil
+}
+
+func (n *Node) claimPorts() (err error) {
+	if n.publicTLS, err = n.Net.PublicTLS(n.Node); err != nil {
+		return err
+	}
+	if n.public, err = listen(n.HTTP); err != nil || n.Role == config.Oracle {
+		return err
+	}
+	if n.peer, err = listen(n.Peer); err != nil {
+		return err
+	}
+	n.Mesh, err = mesh.New(n.Net, n.Name, n.Log)
+	return err
 }
 
 // listen binds a loopback address as it is, and any other on all interfaces: the name by which others reach a

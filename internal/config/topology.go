@@ -1,0 +1,157 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+)
+
+// A Role is what a node does.
+type Role string
+
+// The five roles.
+const (
+	Gateway    Role = "gateway"
+	Sequencer  Role = "sequencer"
+	Rollup     Role = "chain"
+	Settlement Role = "settlement"
+	Oracle     Role = "oracle"
+)
+
+// Roles lists them in the order in which a request meets them.
+var Roles = []Role{Gateway, Sequencer, Rollup, Settlement, Oracle}
+
+// A Node is one process. A chain's node has the chain's name.
+type Node struct {
+	Name string `toml:"name"`
+	Role Role   `toml:"role"`
+	HTTP string `toml:"http"`           // host:port for JSON-RPC, status and metrics
+	Peer string `toml:"peer,omitempty"` // host:port for other nodes; oracles have none
+	// HTTPS makes a gateway serve its clients over TLS only, with keys/NAME.https.crt and keys/NAME.https.key.
+	HTTPS bool `toml:"https,omitempty"`
+}
+
+// URL returns the node's HTTP address, without a trailing slash.
+func (n Node) URL() string {
+	if n.HTTPS {
+		return "https://" + n.HTTP
+	}
+	return "http://" + n.HTTP
+}
+
+// Tuning holds what an operator may change at any restart. Safety depends on none of it.
+type Tuning struct {
+	// Election is how long a sequencer waits for a silent leader.
+	Election time.Duration `toml:"election"`
+	// Cutoff is how long before its seal a block closes, on top of the chain's measured delay.
+	Cutoff time.Duration `toml:"cutoff"`
+	// LagLimit is the delay beyond which a chain gets no promises.
+	LagLimit time.Duration `toml:"lag_limit"`
+	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB, or by half as much again if
+	// the replica must wait for its turn.
+	CheckpointMiB int64 `toml:"checkpoint_mib"`
+	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
+	RetainMiB int64         `toml:"retain_mib"`
+	RetainFor time.Duration `toml:"retain_for"`
+
+	Limits Limits `toml:"limits"`
+}
+
+// DefaultTuning suits nodes within a few milliseconds of each other.
+func DefaultTuning() Tuning {
+	return Tuning{
+		Election: 250 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
+		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
+	}
+}
+
+// Topology is the content of network.toml.
+type Topology struct {
+	Tuning  Tuning   `toml:"tuning"`
+	Nodes   []Node   `toml:"node"`
+	APIKeys []APIKey `toml:"api_key,omitempty"`
+}
+
+// Of returns the nodes of one role, in the order of the file. A replica's place in that order is its identity in
+// the replicated log, so replicas may change address but not place.
+func (t *Topology) Of(role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.Role != role })
+}
+
+// Names returns the names of Of(role).
+func (t *Topology) Names(role Role) (names []string) {
+	for _, n := range t.Of(role) {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// Node finds a node by name.
+func (t *Topology) Node(name string) (Node, bool) {
+	if i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return t.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+// Validate reports the first reason why these nodes could not run the network g.
+func (t *Topology) Validate(g *Genesis) error {
+	seen := map[string]bool{OperatorName: true}
+	for _, n := range t.Nodes {
+		if n.Name == "" || seen[n.Name] {
+			return fmt.Errorf("give each node a name of its own; %q is empty or taken", n.Name)
+		}
+		seen[n.Name] = true
+		if err := n.validate(g); err != nil {
+			return err
+		}
+	}
+	for _, role := range Roles {
+		if len(t.Of(role)) == 0 {
+			return fmt.Errorf("add a node with role %q", role)
+		}
+	}
+	if len(t.Of(Sequencer))%2 == 0 || len(t.Of(Settlement))%2 == 0 {
+		return errors.New("use an odd number of sequencers, and of settlement members")
+	}
+	if len(t.Of(Rollup)) != len(g.Chains) {
+		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))
+	}
+	if err := t.Tuning.validate(); err != nil {
+		return err
+	}
+	return t.validateLimits()
+}
+
+func (n Node) validate(g *Genesis) error {
+	if !slices.Contains(Roles, n.Role) {
+		return fmt.Errorf("%s has role %q; use one of %v", n.Name, n.Role, Roles)
+	}
+	if _, _, err := net.SplitHostPort(n.HTTP); err != nil {
+		return fmt.Errorf("set %s's http to host:port: %w", n.Name, err)
+	}
+	if _, _, err := net.SplitHostPort(n.Peer); err != nil && n.Role != Oracle {
+		return fmt.Errorf("set %s's peer to host:port: %w", n.Name, err)
+	}
+	if n.HTTPS && n.Role != Gateway {
+		return fmt.Errorf("remove https from %s; only gateways serve it", n.Name)
+	}
+	if n.Role == Rollup && g.ChainByName(n.Name) < 0 {
+		return fmt.Errorf("%s is no chain of the genesis; name a chain's node after the chain", n.Name)
+	}
+	return nil
+}
+
+func (t *Tuning) validate() error {
+	switch {
+	case t.Election < 20*time.Millisecond:
+		return errors.New("set tuning.election to at least 20ms")
+	case t.LagLimit <= 0 || t.LagLimit >= t.Cutoff:
+		return errors.New("set tuning.lag_limit above zero and below tuning.cutoff, so that a chain is refused before it can miss a block")
+	case t.CheckpointMiB < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
+		return errors.New("set tuning.checkpoint_mib, retain_mib and retain_for above zero")
+	}
+	return nil
+}
