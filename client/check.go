@@ -10,14 +10,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const (
-	defaultBlocksAhead = 3
-	// clockSlack is how far this machine's clock may be from the chains'.
-	clockSlack = 30 * time.Second
-)
+// clockSlack is how far this machine's clock may be from the chains'.
+const clockSlack = 30 * time.Second
 
 var errUntimely = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidReceipt)
 
@@ -70,7 +68,7 @@ func (n *Network) checkTimes(p *promise.Promise, request Request) error {
 	if request.Answered.IsZero() {
 		return nil
 	}
-	ahead := time.Duration(min(cmp.Or(request.MaxBlocksAhead, defaultBlocksAhead), most)) * n.Slot
+	ahead := time.Duration(min(cmp.Or(request.MaxBlocksAhead, config.DefaultBlocksAhead), most)) * n.Slot
 	if seal.Sub(request.Answered) > ahead+clockSlack {
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock", errUntimely, seal)
 	}

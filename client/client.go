@@ -1,5 +1,5 @@
 // Package client asks Keelhaul's gateways for promises, and follows them to their verdicts. The program in example/
-// uses all of it.
+// shows how.
 //
 // A receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway dies,
 // falls silent or cannot tell the outcome, the Client sends the same call to the next, for up to ten seconds.
@@ -8,9 +8,13 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -43,10 +47,62 @@ func newClient(urls []string) *Client {
 	return &Client{Record: &Record{gateways}, gateways: gateways}
 }
 
-// A Record is the settlement record, as gateways or settlement members show it.
-type Record struct{ nodes *rota }
+// Network returns the network as the gateways last described it. Do not change it. To trust no gateway, check each
+// receipt with a Network of your own too.
+func (c *Client) Network() *Network { return c.network.Load() }
 
-// NewRecord reads the record at one or more nodes. Settlement members need nothing that the operator runs.
-func NewRecord(url string, more ...string) *Record {
-	return &Record{&rota{urls: append([]string{url}, more...)}}
+// networkLife is how long a list of signers is believed. A key that has left the list binds for another 30 s. A
+// gateway's list may be 10 s old, and the call that follows may take 10 more.
+const networkLife = 10 * time.Second
+
+// renew comes before a receipt is asked for, so that none is accepted from a retired key, and a failure loses none.
+func (c *Client) renew(ctx context.Context) error {
+	if time.Since(time.UnixMilli(c.askedMs.Load())).Abs() < networkLife {
+		return nil
+	}
+	select {
+	case shared := <-c.renewals.DoChan("", func() (any, error) { return nil, c.refresh(context.WithoutCancel(ctx)) }):
+		return shared.Err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: gave up on keelhaul_network (%w)", ErrUnavailable, ctx.Err())
+	}
+}
+
+func (c *Client) refresh(ctx context.Context) error {
+	n, asked := new(Network), time.Now()
+	if err := c.gateways.read(ctx, n, "keelhaul_network"); err != nil {
+		return err
+	}
+	if known := c.Network(); known != nil && known.Domain != n.Domain {
+		return errors.New("the gateways now describe another network; check their URLs, and dial again")
+	}
+	c.network.Store(n)
+	c.askedMs.Store(asked.UnixMilli())
+	return nil
+}
+
+// A Slot is a chain's open block.
+type Slot struct {
+	ChainID, OpenBlock, GasLeft uint64
+	Accepting                   bool
+}
+
+// Slots returns each chain's open block.
+func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
+	var in []struct {
+		ChainID, OpenBlock, GasLeft hexutil.Uint64
+		Accepting                   bool
+	}
+	err = c.gateways.read(ctx, &in, "keelhaul_slots")
+	for _, s := range in {
+		slots = append(slots, Slot{uint64(s.ChainID), uint64(s.OpenBlock), uint64(s.GasLeft), s.Accepting})
+	}
+	return slots, err
+}
+
+// Nonce returns an address's next nonce on the chain with that name, counting its open promises.
+func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
+	var nonce hexutil.Uint64
+	err := c.gateways.one(ctx, method{path: "chain/" + chain, name: "eth_getTransactionCount", doubt: ErrUnavailable}, &nonce, address, "pending")
+	return uint64(nonce), err
 }

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math/big"
 	"slices"
 	"time"
@@ -111,57 +109,4 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		return errors.New("it has no chains, or no settlementBlockMs")
 	}
 	return nil
-}
-
-// Network returns the network as the gateways last described it. Do not change it. To trust no gateway, check each
-// receipt with a Network of your own too.
-func (c *Client) Network() *Network { return c.network.Load() }
-
-// networkLife is how long a list of signers is believed. A key that has left the list binds for another 30 s. A
-// gateway's list may be 10 s old, and the call that follows may take 10 more.
-const networkLife = 10 * time.Second
-
-// renew comes before a receipt is asked for, so that none is accepted from a retired key, and a failure loses none.
-func (c *Client) renew(ctx context.Context) error {
-	if time.Since(time.UnixMilli(c.askedMs.Load())).Abs() < networkLife {
-		return nil
-	}
-	select {
-	case shared := <-c.renewals.DoChan("", func() (any, error) { return nil, c.refresh(context.WithoutCancel(ctx)) }):
-		return shared.Err
-	case <-ctx.Done():
-		return fmt.Errorf("%w: gave up on keelhaul_network (%w)", ErrUnavailable, ctx.Err())
-	}
-}
-
-func (c *Client) refresh(ctx context.Context) error {
-	n, asked := new(Network), time.Now()
-	if err := c.gateways.read(ctx, n, "keelhaul_network"); err != nil {
-		return err
-	}
-	if known := c.Network(); known != nil && known.Domain != n.Domain {
-		return errors.New("the gateways now describe another network; check their URLs, and dial again")
-	}
-	c.network.Store(n)
-	c.askedMs.Store(asked.UnixMilli())
-	return nil
-}
-
-// A Slot is a chain's open block.
-type Slot struct {
-	ChainID, OpenBlock, GasLeft uint64
-	Accepting                   bool
-}
-
-// Slots returns each chain's open block.
-func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
-	var in []struct {
-		ChainID, OpenBlock, GasLeft hexutil.Uint64
-		Accepting                   bool
-	}
-	err = c.gateways.read(ctx, &in, "keelhaul_slots")
-	for _, s := range in {
-		slots = append(slots, Slot{uint64(s.ChainID), uint64(s.OpenBlock), uint64(s.GasLeft), s.Accepting})
-	}
-	return slots, err
 }

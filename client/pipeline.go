@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -66,15 +65,15 @@ type Future struct {
 }
 
 // Wait returns the receipt, checked as by Client.Promise.
-func (p *Future) Wait() (*promise.Receipt, error) {
-	<-p.done
-	return p.receipt, p.err
+func (f *Future) Wait() (*promise.Receipt, error) {
+	<-f.done
+	return f.receipt, f.err
 }
 
 // Txs waits, and returns what was signed. After ErrOutcomeUnknown, give it to Client.Promise with the same options.
-func (p *Future) Txs() []*types.Transaction {
-	<-p.done
-	return p.request.Txs
+func (f *Future) Txs() []*types.Transaction {
+	<-f.done
+	return f.request.Txs
 }
 
 // Send queues a request for one promise over 1 to 16 calls, and returns at once.
@@ -160,11 +159,4 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 		p.nonces[chainID] += count
 	}
 	return txs, nil
-}
-
-// Nonce returns an address's next nonce on the chain with that name, counting its open promises.
-func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
-	var nonce hexutil.Uint64
-	err := c.gateways.one(ctx, method{path: "chain/" + chain, name: "eth_getTransactionCount", doubt: ErrUnavailable}, &nonce, address, "pending")
-	return uint64(nonce), err
 }

@@ -32,9 +32,9 @@ type Request struct {
 // Promise asks for one promise over 1 to 16 signed transactions, and checks the receipt with Network.Check. The
 // same transactions and salt get the same promise for at least a minute.
 func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options Options) (*promise.Receipt, error) {
-	p := &Future{request: Request{Txs: txs, Options: options}}
-	c.promiseAll(ctx, []*Future{p})
-	return p.receipt, p.err
+	f := &Future{request: Request{Txs: txs, Options: options}}
+	c.promiseAll(ctx, []*Future{f})
+	return f.receipt, f.err
 }
 
 // promiseAll asks in order, and gives each request a receipt or an error.
@@ -42,26 +42,26 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	var calls []*call
 	var asked []*Future
 	stale := c.renew(ctx)
-	for _, p := range requests {
-		if p.err = stale; stale != nil {
+	for _, f := range requests {
+		if f.err = stale; stale != nil {
 			continue
 		}
 		var param any
-		if param, p.err = p.request.param(); p.err == nil {
-			calls, asked = append(calls, &call{params: []any{param}, result: new(promise.Receipt)}), append(asked, p)
+		if param, f.err = f.request.param(); f.err == nil {
+			calls, asked = append(calls, &call{params: []any{param}, result: new(promise.Receipt)}), append(asked, f)
 		}
 	}
 	if len(calls) > 0 {
 		c.gateways.batch(ctx, method{name: "keelhaul_promise", doubt: ErrOutcomeUnknown}, calls)
 	}
 	now := time.Now()
-	for i, p := range asked {
+	for i, f := range asked {
 		receipt := calls[i].result.(*promise.Receipt)
-		if p.request.Answered, p.err = now, calls[i].err; p.err == nil {
-			p.err = c.check(ctx, receipt, func(n *Network) error { return n.Check(receipt, p.request) })
+		if f.request.Answered, f.err = now, calls[i].err; f.err == nil {
+			f.err = c.check(ctx, receipt, func(n *Network) error { return n.Check(receipt, f.request) })
 		}
-		if p.err == nil {
-			p.receipt = receipt
+		if f.err == nil {
+			f.receipt = receipt
 		}
 	}
 }

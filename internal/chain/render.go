@@ -15,13 +15,6 @@ import (
 // demand them.
 type object map[string]any
 
-type feeHistory struct {
-	Oldest   hexutil.Uint64     `json:"oldestBlock"`
-	BaseFees []hexutil.Uint64   `json:"baseFeePerGas"`
-	Ratios   []float64          `json:"gasUsedRatio"`
-	Rewards  [][]hexutil.Uint64 `json:"reward,omitempty"`
-}
-
 // block renders a block. In the list of hashes a void position is the zero hash; a list of whole transactions
 // leaves it out, and each has its position.
 func (a *api) block(e *entry, full bool) (object, error) {

@@ -6,18 +6,13 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
-
-const maxFeeHistory = 1024 // blocks, as in go-ethereum
 
 // api answers Ethereum's JSON-RPC. It visits the event loop for the tips and for one account, and does the rest
 // beside it.
@@ -223,57 +218,4 @@ func (a *api) account(render func(accounts.Account) any) jsonrpc.Method {
 		}
 		return render(account()), nil
 	}
-}
-
-func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var count math.HexOrDecimal64
-	var newest tag
-	var percentiles *[]float64
-	if err := p.Bind(&count, &newest, &percentiles); err != nil {
-		return nil, err
-	}
-	if percentiles != nil && len(*percentiles) > 100 {
-		return nil, refusal.Malformed.Because("ask for at most 100 percentiles")
-	}
-	t, err := a.tips(ctx)
-	if err != nil {
-		return nil, err
-	}
-	oldest, err := a.history.oldest()
-	if err != nil {
-		return nil, err
-	}
-	end := min(newest.at(t), t.latest) + 1
-	first := max(end-min(end, uint64(count), maxFeeHistory), min(oldest, end-1))
-	fees := feeHistory{Oldest: hexutil.Uint64(first), BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.BaseFee)}, Ratios: []float64{}}
-	for number := first; number < end; number++ {
-		e, err := a.history.block(number)
-		if err != nil {
-			return nil, err
-		}
-		fees.BaseFees = append(fees.BaseFees, fees.BaseFees[0])
-		fees.Ratios = append(fees.Ratios, float64(e.header.GasUsed)/float64(a.rules.GasLimit))
-		if percentiles != nil { // Wallets take their tip from these, and need none.
-			fees.Rewards = append(fees.Rewards, make([]hexutil.Uint64, len(*percentiles)))
-		}
-	}
-	return fees, nil
-}
-
-// estimateGas returns the intrinsic gas, which is all that a transaction needs here.
-func estimateGas(_ context.Context, p jsonrpc.Params) (any, error) {
-	var call struct {
-		To          *common.Address
-		Data, Input hexutil.Bytes
-		AccessList  types.AccessList
-	}
-	if err := p[:min(len(p), 1)].Bind(&call); err != nil {
-		return nil, err
-	}
-	if len(call.Input) > 0 {
-		call.Data = call.Input
-	}
-	gas := ethtx.IntrinsicGas(call.Data, call.To == nil)
-	gas += uint64(len(call.AccessList))*params.TxAccessListAddressGas + uint64(call.AccessList.StorageKeys())*params.TxAccessListStorageKeyGas
-	return hexutil.Uint64(gas), nil
 }

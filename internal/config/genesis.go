@@ -26,6 +26,9 @@ const MaxChains = 16
 // of one promise can land, and so how much history a verdict needs.
 const MaxBlocksAhead = 8
 
+// DefaultBlocksAhead is the maxBlocksAhead of a request that names none.
+const DefaultBlocksAhead = 3
+
 // Genesis holds the rules of a network. Its hash salts every signature. Amounts are in wei.
 type Genesis struct {
 	SettlementChainID uint64           `json:"settlementChainId"`

@@ -25,7 +25,7 @@ func (tx *Tx) Recover() error {
 }
 
 // RecoverAll recovers each transaction, and puts its error or nil in errs, which is as long as txs. On a processor
-// with lanes, every secp256k1.Lanes transactions, or part of that, cost little more than one alone.
+// with lanes, that is several times cheaper than one by one: see secp256k1.Pace.
 func RecoverAll(txs []*Tx, errs []error) {
 	inRange := make([]int, 0, len(txs))
 	for i, tx := range txs {

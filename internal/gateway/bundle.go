@@ -43,7 +43,7 @@ func readBundle(genesis *config.Genesis, params []*fastjson.Value, now time.Time
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
 	}
-	bundle, r := params[0], &protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: defaultBlocksAhead}
+	bundle, r := params[0], &protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
 	if r.Txs, err = readTransactions(genesis, bundle.GetArray("txs")); err != nil {
 		return nil, err
 	}

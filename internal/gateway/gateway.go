@@ -5,8 +5,8 @@
 // A request that was ever forwarded ends in a receipt, a refusal that the log has confirmed, or outcome_unknown:
 // the gateway refuses on its own only what no sequencer has seen.
 //
-// The Forwarder is pure and runs on the node's loop. JSON runs on the connections' goroutines, and
-// cryptography in the line between the two.
+// The Forwarder is pure and runs on the node's loop. JSON runs on the connections' goroutines, and the recovery of
+// senders in the line between the two. Only a wallet's plain transaction is recovered on its connection.
 package gateway
 
 import (
@@ -20,40 +20,13 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/dashboard"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
-	"github.com/keelhaul/keelhaul/internal/wallet"
 	"github.com/keelhaul/keelhaul/promise"
 )
-
-var errSenderLimited = refusal.RateLimited.Because("this sender has had its share of promises")
-
-// Run runs a gateway until ctx ends.
-func Run(ctx context.Context, n *node.Node) error {
-	g := newGateway(n)
-	n.Mux.Handle("/{$}", g.server())
-	for i, chain := range n.Net.Genesis.Chains {
-		server := wallet.Server(n.Net, i, g)
-		server.Ordered["eth_sendBundle"], server.Admit = g.bundleMethod, g.admit
-		for name, method := range server.Ordered {
-			server.Ordered[name] = g.counted(method)
-		}
-		n.Mux.Handle("/chain/"+chain.Name, server)
-		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
-	}
-	dashboard.Mount(n.Mux, n.Net)
-	n.Status = func() (bool, map[string]any) {
-		leader, epoch := g.Leader()
-		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}
-	}
-	ctx = g.drained(ctx)
-	go g.line.run(ctx, g.pass)
-	return n.Run(ctx, g)
-}
 
 // A gateway is the node's actor, and the wallet endpoints' backend.
 type gateway struct {

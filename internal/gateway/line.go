@@ -160,6 +160,8 @@ func recoverSenders(turn []*errand) {
 	}
 }
 
+var errSenderLimited = refusal.RateLimited.Because("this sender has had its share of promises")
+
 // pass refuses the errands that failed, and hands the rest to the Forwarder.
 func (g *gateway) pass(turn []*errand) {
 	now := time.Now()

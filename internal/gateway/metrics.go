@@ -20,7 +20,7 @@ func newMetrics(n *node.Node) *metrics {
 		Name: "keelhaul_gateway_requests_total", Help: "Requests for a promise, by outcome: receipt, or the error's reason.",
 	}, []string{"outcome"})
 	m := &metrics{
-		decode:  n.Latency("keelhaul_gateway_decode_seconds", "Time from a request's arrival until its senders are recovered, with the wait for the next frame."),
+		decode:  n.Latency("keelhaul_gateway_decode_seconds", "Time from a request's arrival until its senders are recovered, with the wait for its turn."),
 		forward: n.Latency("keelhaul_gateway_forward_seconds", "Time from a request's decoding until the leader's answer."),
 		reply:   n.Latency("keelhaul_gateway_reply_seconds", "Time from an answer's being ready until it is written to the client."),
 		backlog: n.Metrics.NewGauge(prometheus.GaugeOpts{Name: "keelhaul_gateway_backlog", Help: "Requests that wait for the leader."}),

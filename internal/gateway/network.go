@@ -20,6 +20,12 @@ const (
 	listPatience = 3 * relayPatience
 )
 
+// A settlementHead ties the game's clock to real time.
+type settlementHead struct {
+	Number hexutil.Uint64 `json:"number"`
+	TimeMs hexutil.Uint64 `json:"timeMs"`
+}
+
 // A listing is the signers and the newest settlement block, as a node told them at some time.
 type listing struct {
 	signers []common.Address

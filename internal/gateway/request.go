@@ -13,15 +13,13 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const defaultBlocksAhead = 3
-
 // readPromiseRequest reads the parameter of keelhaul_promise and applies every rule that needs neither state nor
 // cryptography.
 func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
 	}
-	*r = protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: defaultBlocksAhead}
+	*r = protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
 	params[0].GetObject().Visit(func(name []byte, v *fastjson.Value) {
 		if err == nil && string(name) != "txs" {
 			err = readOption(name, v, r)

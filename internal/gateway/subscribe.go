@@ -93,9 +93,3 @@ func (f *feed) awaitBlockAfter(ctx context.Context, block hexutil.Uint64) {
 	case <-ctx.Done():
 	}
 }
-
-// A settlementHead ties the game's clock to real time.
-type settlementHead struct {
-	Number hexutil.Uint64 `json:"number"`
-	TimeMs hexutil.Uint64 `json:"timeMs"`
-}

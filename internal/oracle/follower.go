@@ -1,14 +1,10 @@
 package oracle
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -30,10 +26,6 @@ const (
 	recordDir      = "record"
 	checkpointFile = "fold.checkpoint"
 )
-
-// checkpointEvery is in blocks. Each checkpoint is written only when the next is taken, so that it still has its
-// blocks if the store loses its end, and so that a replay of a pruned record always has some to judge afresh.
-const checkpointEvery = 30
 
 // MaxLag is how many blocks a node may be behind and still answer.
 const MaxLag = 8
@@ -96,72 +88,6 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	return f, nil
 }
 
-// recover folds the stored blocks, and on the way takes again the checkpoint that was still to be written.
-func (f *Follower) recover(ctx context.Context) (err error) {
-	if f.state, err = resume(f.genesis, f.dir, f.store); err != nil {
-		return err
-	}
-	f.savedAt = f.state.Height
-	_, last := f.store.Range()
-	if due := max(f.savedAt+checkpointEvery, last-min(last, checkpointEvery)); due <= last {
-		if err := refold(ctx, f.state, f.store, due); err != nil {
-			return err
-		}
-		f.taken, f.takenAt = f.state.Checkpoint(), due
-	}
-	return refold(ctx, f.state, f.store, last)
-}
-
-// resume returns the newest state from which the store's blocks can be folded.
-func resume(g *config.Genesis, dir string, store *record.Store) (state *State, err error) {
-	err = disk.ReadFile(filepath.Join(dir, checkpointFile), func(r *bufio.Reader) error {
-		encoded, err := io.ReadAll(r)
-		if err == nil {
-			state, err = Restore(g, encoded)
-		}
-		return err
-	})
-	switch first, last := store.Range(); {
-	case err == nil && first <= state.oldestNeeded() && state.Height <= last:
-		return state, nil
-	case first == 1:
-		return NewState(g), nil
-	default:
-		return nil, errors.Join(fmt.Errorf("%w: no checkpoint fits blocks %d to %d", record.ErrDamaged, first, last), err)
-	}
-}
-
-// refold judges stored blocks again, up to last, and checks that it comes to the stored digests.
-func refold(ctx context.Context, state *State, store *record.Store, last uint64) error {
-	for state.Height < last && ctx.Err() == nil {
-		b, err := store.Block(state.Height + 1)
-		if err != nil {
-			return err
-		}
-		if _, err := state.Fold(b, store); err != nil {
-			return fmt.Errorf("%w: %w", record.ErrDamaged, err)
-		}
-		if stored, _, err := store.Ruling(b.Number); err != nil || stored.Digest != state.Digest {
-			return errors.Join(fmt.Errorf("%w: block %d is now judged differently than when it was stored", record.ErrDamaged, b.Number), err)
-		}
-	}
-	return ctx.Err()
-}
-
-// oldestNeeded returns the first block that the fold can still ask about.
-func (s *State) oldestNeeded() uint64 { return oldestNeeded(s.Height, s.horizon) }
-
-func oldestNeeded(height, horizon uint64) uint64 { return max(height, horizon) - horizon + 1 }
-
-// reset empties the disk. The checkpoint goes first, so that a crash never leaves one beside other blocks.
-func (f *Follower) reset(first uint64) error {
-	f.taken, f.takenAt, f.savedAt = nil, 0, 0
-	if err := os.Remove(filepath.Join(f.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return f.store.Reset(first)
-}
-
 // Close syncs and releases the store.
 func (f *Follower) Close() error { return errors.Join(f.store.Sync(), f.store.Close()) }
 
@@ -216,31 +142,6 @@ func (f *Follower) fold(b *record.Block) error {
 		f.state = nil
 	}
 	return err
-}
-
-// tidy writes a checkpoint when one is due, and prunes behind it.
-func (f *Follower) tidy() error {
-	if f.state.Height < f.turn || f.taken != nil && f.state.Height < f.takenAt+checkpointEvery {
-		return nil
-	}
-	if f.taken != nil {
-		if err := f.save(f.taken, f.takenAt); err != nil {
-			return err
-		}
-	}
-	f.taken, f.takenAt = f.state.Checkpoint(), f.state.Height
-	return f.store.Prune(oldestNeeded(f.savedAt, f.state.horizon), f.tuning.RetainMiB<<20, uint64(f.tuning.RetainFor.Milliseconds()))
-}
-
-func (f *Follower) save(checkpoint []byte, height uint64) error {
-	if err := f.store.Sync(); err != nil {
-		return err
-	}
-	f.savedAt = height
-	return disk.WriteFile(filepath.Join(f.dir, checkpointFile), func(w io.Writer) error {
-		_, err := w.Write(checkpoint)
-		return err
-	})
 }
 
 // inspect runs look on the state, which matches the store meanwhile.

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/semaphore"
@@ -99,14 +100,7 @@ func describeRollup(r *record.Rollup) object {
 	}
 }
 
-func describePromise(p *promise.Promise) object {
-	return object{
-		"sequence": quantity(p.Sequence), "requestId": p.RequestID, "beneficiary": p.Beneficiary, "penalty": wei(p.Penalty), "deadline": quantity(p.Deadline),
-		"legs": each(p.Legs, func(leg *promise.Leg) object {
-			return object{"chainId": quantity(leg.ChainID), "blockNumber": quantity(leg.BlockNumber), "position": quantity(leg.Position), "txHash": leg.TxHash}
-		}),
-	}
-}
+func describePromise(p *promise.Promise) json.RawMessage { return p.AppendJSON(nil) }
 
 func describeAction(encoded []byte) object {
 	described := object{"bytes": hexutil.Bytes(encoded)}

@@ -7,9 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/node"
@@ -77,36 +74,3 @@ type idle struct{}
 func (idle) Receive(time.Time, string, any) {}
 func (idle) Tick(time.Time)                 {}
 func (idle) Flush(time.Time)                {}
-
-// Status returns what the follower adds to /status.
-func (f *Follower) Status() map[string]any {
-	head, ether := f.Head(), config.InEther
-	c := &head.Collateral
-	return map[string]any{
-		"settlementBlock": head.Height, "digest": head.Digest, "recorded": head.Recorded,
-		"honored": head.Honored, "broken": head.Broken, "pending": head.Pending,
-		"ether": map[string]float64{
-			"escrow": ether(c.Escrow), "reserved": ether(c.Reserved), "bond": ether(c.Bond),
-			"burned": ether(c.Burned), "debt": ether(c.Debt), "paid": ether(head.Paid),
-		},
-	}
-}
-
-// Measure registers the follower's metrics.
-func (f *Follower) Measure(metrics promauto.Factory) {
-	gauge := func(name, help string, value func(*Head) float64) {
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_" + name, Help: help}, func() float64 { return value(f.Head()) })
-	}
-	ether := config.InEther
-	gauge("settlement_block", "The last settlement block that was judged.", func(h *Head) float64 { return float64(h.Height) })
-	gauge("recorded_sequence", "The last promise of the log that is in the record.", func(h *Head) float64 { return float64(h.Recorded) })
-	gauge("promises_pending", "Recorded promises that await a verdict.", func(h *Head) float64 { return float64(h.Pending) })
-	gauge("promises_honored", "Promises honored since the genesis.", func(h *Head) float64 { return float64(h.Honored) })
-	gauge("promises_broken", "Promises broken since the genesis.", func(h *Head) float64 { return float64(h.Broken) })
-	gauge("escrow_ether", "The escrow, with its reserved part.", func(h *Head) float64 { return ether(h.Collateral.Escrow) })
-	gauge("reserved_ether", "The escrow that backs recorded promises.", func(h *Head) float64 { return ether(h.Collateral.Reserved) })
-	gauge("bond_ether", "The bond.", func(h *Head) float64 { return ether(h.Collateral.Bond) })
-	gauge("burned_ether", "What has been slashed from the bond and burned.", func(h *Head) float64 { return ether(h.Collateral.Burned) })
-	gauge("paid_ether", "Penalties paid at verdicts since the genesis.", func(h *Head) float64 { return ether(h.Paid) })
-	gauge("debt_ether", "Penalties that could not be paid.", func(h *Head) float64 { return ether(h.Collateral.Debt) })
-}

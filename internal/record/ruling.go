@@ -34,7 +34,7 @@ type Span struct {
 	First, Count uint64
 }
 
-// A Breach is a broken promise.
+// A Breach is a broken promise. Ruling.Tracked borrows it for honored ones, with Paid and Missed zero.
 type Breach struct {
 	Sequence    uint64
 	PromiseHash common.Hash

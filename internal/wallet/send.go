@@ -4,24 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
-)
-
-const (
-	blocksAhead = 3 // keelhaul_promise's default
-	// maxSending bounds the transactions of one chain that wait for an answer: over a second of the whole load.
-	maxSending = 1 << 16
 )
 
 // phrases holds go-ethereum's words for some refusals. Wallets search an error's message for them.
@@ -96,9 +90,8 @@ type answer struct {
 
 func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 	answered := make(chan answer, 1)
-	e.backend.Promise(&protocol.Request{
-		Ask: protocol.AskPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: blocksAhead, ID: promise.RequestID([]common.Hash{tx.Hash}, salt),
-	}, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
+	request := &protocol.Request{Ask: protocol.AskPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: config.DefaultBlocksAhead}
+	e.backend.Promise(request, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
 	return answered
 }
 
@@ -131,40 +124,4 @@ func (e *endpoint) broken(p *promise.Promise) (bool, error) {
 		return false, refusal.OutcomeUnknown.Because("the transaction has a promise, but no oracle says whether it broke")
 	}
 	return verdict.Status == "broken", nil
-}
-
-// A turn is one transaction's place among those of its sender. First requests go out at once and in order; any
-// later request waits until the turn before has ended.
-type turn struct {
-	ended      chan struct{}
-	askedAgain bool
-}
-
-type turns struct {
-	mu    sync.Mutex
-	last  map[common.Address]*turn
-	count int
-}
-
-// take returns the sender's last turn, if it has not ended, and a new one, unless there are too many.
-func (t *turns) take(sender common.Address) (before, mine *turn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.count == maxSending {
-		return nil, nil
-	}
-	before, mine = t.last[sender], &turn{ended: make(chan struct{})}
-	t.last[sender] = mine
-	t.count++
-	return before, mine
-}
-
-func (t *turns) end(sender common.Address, mine *turn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.last[sender] == mine {
-		delete(t.last, sender)
-	}
-	t.count--
-	close(mine.ended)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
@@ -23,7 +24,7 @@ const (
 
 // sendRawTransactionSync is EIP-7966's method. It always waits for the promise, so a timeout means that there is one.
 func (e *endpoint) sendRawTransactionSync(params []*fastjson.Value) (jsonrpc.Start, error) {
-	timeout := time.Duration((blocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
+	timeout := time.Duration((config.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
 	if len(params) == 2 {
 		timeout, params = readTimeout(params[1], timeout), params[:1]
 	}

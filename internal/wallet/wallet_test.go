@@ -55,7 +55,8 @@ func newWorld(t *testing.T) *world {
 func (w *world) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := slices.IndexFunc(w.promises, func(p promise.Promise) bool { return p.RequestID == r.ID })
+	id := promise.RequestID([]common.Hash{r.Txs[0].Hash}, r.Salt) // as a sequencer derives it
+	i := slices.IndexFunc(w.promises, func(p promise.Promise) bool { return p.RequestID == id })
 	switch {
 	case i >= 0:
 	case r.Txs[0].Nonce < w.nonce:
@@ -66,7 +67,7 @@ func (w *world) Promise(r *protocol.Request, reply func(*promise.Receipt, error)
 		return
 	default:
 		i, w.salts = len(w.promises), append(w.salts, r.Salt)
-		w.promises = append(w.promises, promise.Promise{Sequence: uint64(i), RequestID: r.ID, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
+		w.promises = append(w.promises, promise.Promise{Sequence: uint64(i), RequestID: id, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
 		w.nonce++
 	}
 	reply(&promise.Receipt{Promise: w.promises[i]}, nil)

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/dashboard"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/wallet"
+)
+
+// Run runs a gateway until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	g := newGateway(n)
+	n.Mux.Handle("/{$}", g.server())
+	for i, chain := range n.Net.Genesis.Chains {
+		server := wallet.Server(n.Net, i, g)
+		server.Ordered["eth_sendBundle"], server.Admit = g.bundleMethod, g.admit
+		for name, method := range server.Ordered {
+			server.Ordered[name] = g.counted(method)
+		}
+		n.Mux.Handle("/chain/"+chain.Name, server)
+		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
+	}
+	dashboard.Mount(n.Mux, n.Net)
+	n.Status = func() (bool, map[string]any) {
+		leader, epoch := g.Leader()
+		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}
+	}
+	ctx = g.drained(ctx)
+	go g.line.run(ctx, g.pass)
+	return n.Run(ctx, g)
+}

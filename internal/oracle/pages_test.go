@@ -1,0 +1,41 @@
+package oracle
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestPagesHoldEachStatementAsAReceiptDoes(t *testing.T) {
+	body := record.Body{First: 7, Count: statementsPerPage + 1}
+	var want, got []promise.Promise
+	for i := range body.Count {
+		p := promise.Promise{
+			Sequence: body.First + i, RequestID: common.Hash{1}, Beneficiary: common.Address{2}, Deadline: 3,
+			Legs: []promise.Leg{{ChainID: 4, BlockNumber: 5, Position: uint32(i), TxHash: common.Hash{6}}},
+		}
+		p.Penalty.SetUint64(i).Lsh(&p.Penalty, 60)
+		want, body.Statements = append(want, p), wire.AppendStatement(body.Statements, &p)
+	}
+	b, err := record.Seal(1, 1, common.Hash{}, &body)
+	must(t, err)
+	for offset := new(quantity); offset != nil; {
+		var items []any
+		items, offset, err = (&page{List: "statements", Offset: *offset}).of(b)
+		must(t, err)
+		for _, item := range items {
+			var p promise.Promise
+			must(t, p.FromJSON(fastjson.MustParseBytes(mustJSON(t, item))))
+			got = append(got, p)
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("the pages have %d statements that are not the block's %d", len(got), len(want))
+	}
+}
