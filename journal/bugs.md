@@ -38,3 +38,6 @@
 | All 25 fuzz targets, for 15 s each | `FuzzFrames` failed as its time ran out, and saved no input; the others passed | Its message was not kept. It fits a race in Go 1.26's fuzzer, which can report its own deadline as a failure (golang/go#75804) | Give `-fuzztime` a count, such as `1000000x`. It has since passed 60 s, and 1,500,000 inputs |
 | An independent review | A chain that was stopped during a checkpoint would wait for it, some 10 s at 3 million accounts, and a local network kills after 5 | The checkpoint kept to 10 MB/s | It hurries once the node stops |
 | The fourth independent check | An empty sequencer took 22 and 29 s to catch up | It fetched a second checkpoint, after the leader had pruned behind a new one. Keeping the log for it would take about as long, at the paced 110 MB/s | Open. It costs time only |
+| A reading of the bench | A run that SIGUSR1 ended during a ramp reported the ramp's target as its `rate` | The phase was shortened, and kept its `rampTo` | It ends at the rate that it reached |
+| Two independent checks | After the loss of all sequencers, up to 0.8% of the load was refused for its nonce until the end | No wrong answer. Requests were admitted by way of a gateway that their client had left, while the copy was refused as `overloaded`. Each such sender is refused once, when it is next drawn | Documented in [outage.md](outage.md); no code changed |
+| The fourth independent check | Promises from the first 2 s of renewed service broke | They were made before the outage. The check dates a promise by its receipt, which came when the request was sent again | The guarantees are corrected; no code changed |

@@ -106,7 +106,7 @@ What fell short:
 - The loss of every node broke 7,184 promises, against 2,065 before. They were paid up to 13 s after the missed seal, as
   settlement was down too. In all of B, 44,448 requests went unanswered.
 - After that outage, about 0.5% of the load was refused until the end, 95 s later. It may be the load's own nonces, out of
-  step after unanswered requests: neither judge found a wrong nonce. We did not trace it.
+  step after unanswered requests: neither judge found a wrong nonce. It was [traced later](outage.md).
 - Neither schedule has an override, or makes a settlement member fetch a checkpoint, so the last two fixes were only read.
 
 ## Tests that were changed after they failed
@@ -247,8 +247,9 @@ What fell short:
   refused as `unavailable`. Almost none of the next three seconds' was served. After that 40,000 a second were, with a p99 of about 450 ms.
 - **Service is poor for some seconds after an outage.** Twice the check's light clients met further gaps, while the load got receipts.
   After each of the four outages, promises broke that were made in the first two seconds of service: 13 of the check's.
+  It [turned out](outage.md) that they were made before the outage, and only their receipts came then.
 - The loss of every node at once broke most of the promises of its last two seconds, far more than the staggered losses above. Payment took up to 13.6 s.
-- From B's first outage to its end, about 0.8% of the load was refused for its nonce. As before, neither judge found a wrong nonce, and we did not trace it.
+- From B's first outage to its end, about 0.8% of the load was refused for its nonce. As before, neither judge found a wrong nonce. It was [traced later](outage.md).
 - B's last fault came after its load had ended, so C has it instead. Not tried: the override, damaged disks, five sequencers, a lagging chain and a lying operator.
 
 Neither the 3,636 broken promises nor the hand-over's refusals recurred, and no node logged a stall.
