@@ -64,15 +64,13 @@ func (w *Workload) Arrivals(g *config.Genesis) iter.Seq[Arrival] {
 
 // moments yields a Poisson process at scale times the phase's rate. A ramp is drawn at its peak, and thinned.
 func (p *Phase) moments(random *rand.Rand, scale float64) iter.Seq[float64] {
-	last := p.lastRate()
-	peak := max(p.Rate, last)
+	peak := max(p.Rate, p.lastRate())
 	return func(yield func(float64) bool) {
 		for at := 0.0; peak > 0; {
 			if at += random.ExpFloat64() / (peak * scale); at >= p.Seconds {
 				return
 			}
-			rate := p.Rate + (last-p.Rate)*at/p.Seconds
-			if random.Float64()*peak < rate && !yield(at) {
+			if random.Float64()*peak < p.rateAt(at) && !yield(at) {
 				return
 			}
 		}

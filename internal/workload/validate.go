@@ -21,8 +21,6 @@ const (
 	maxDataBytes = ethtx.MaxBytes - 256
 )
 
-var faultKinds = []string{"kill", "wipe", "rewind", "corrupt", "pause", "isolate", "cut", "lag"}
-
 // problems gathers everything that is wrong with a file, so that it can be mended in one go.
 type problems []error
 
@@ -49,7 +47,7 @@ func (w *Workload) validate() error {
 	}
 	for i, f := range w.Faults {
 		p.need(f.At >= 0 && f.At <= w.Duration().Seconds(), "set faults[%d].at to between 0 and %g, when the phases end", i, w.Duration().Seconds())
-		p.need(slices.Contains(faultKinds, f.Do), "faults[%d].do is %q; use one of %v", i, f.Do, faultKinds)
+		p.need(slices.Contains(FaultKinds, f.Do), "faults[%d].do is %q; use one of %v", i, f.Do, FaultKinds)
 		p.need(f.Target != "", "give faults[%d] a target", i)
 		p.need(f.For == nil || *f.For >= 0 && *f.For <= maxSeconds, "set faults[%d].for to a number of seconds, or leave it out", i)
 		p.need(f.Do != "lag" || f.Ms > 0, "set faults[%d].ms to the lag in milliseconds", i)

@@ -135,3 +135,14 @@ func TestScalingKeepsBlocksAsFull(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestARampThatIsCutShortEndsAtTheRateThatItReached(t *testing.T) {
+	w, err := Parse([]byte(example))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cut := w.Until(17500 * time.Millisecond)
+	if cut.Duration() != 17500*time.Millisecond || cut.PeakRate() != 6000 || w.PeakRate() != 8000 {
+		t.Errorf("it lasts %v and peaks at %v, and the whole peaks at %v", cut.Duration(), cut.PeakRate(), w.PeakRate())
+	}
+}
