@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
@@ -131,11 +128,7 @@ func (f *settlementFlags) connect() (*settlementClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	var urls []string
-	for _, member := range network.Of(config.Settlement) {
-		urls = append(urls, member.URL())
-	}
-	return &settlementClient{network, jsonrpc.NewGroup(3*time.Second, urls...)}, nil
+	return &settlementClient{network, jsonrpc.NewGroup(3*time.Second, network.URLs(config.Settlement)()...)}, nil
 }
 
 func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {
@@ -165,16 +158,6 @@ func (s *settlementClient) show(ctx context.Context) error {
 	line("debt", &c.Debt)
 	for _, signer := range signers {
 		fmt.Printf("%-15s %s\n", "signer", signer)
-	}
-	return nil
-}
-
-type etherAmount struct{ wei uint256.Int }
-
-func (a *etherAmount) UnmarshalText(text []byte) error {
-	amount, ok := new(big.Rat).SetString(string(text))
-	if !ok || amount.Sign() <= 0 || !amount.Mul(amount, big.NewRat(params.Ether, 1)).IsInt() || a.wei.SetFromBig(amount.Num()) {
-		return fmt.Errorf("%q is not an amount of ether; give a number above zero with at most 18 decimals", text)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ type initCmd struct {
 	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
 	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, for keelhaul bench --config."`
-	Rate       *float64 `placeholder:"N" help:"Scale the workload's block capacities, for keelhaul bench --rate N."`
+	Rate       *float64 `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
 	HTTPS      bool     `help:"Make the gateways serve TLS, with certificates of their own until you replace those."`
 	Testing    bool     `help:"Let anyone who can reach a node inject faults into it. Never for production."`
 }

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"os"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -107,10 +105,4 @@ func describe(network *client.Network, receipt *promise.Receipt) {
 		fmt.Printf("  %-9s block %d (seals at %s), position %d: %s\n", chain.Name, leg.BlockNumber, network.Seal(leg).Format(time.TimeOnly), leg.Position, leg.TxHash)
 	}
 	fmt.Printf("Unless every leg is final in its place by settlement block %d, %s is paid %s ether.\n", p.Deadline, p.Beneficiary, inEther(p.Penalty.ToBig()))
-}
-
-func inEther(wei *big.Int) string {
-	ether := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether))
-	digits, _ := ether.FloatPrec()
-	return ether.FloatString(digits)
 }

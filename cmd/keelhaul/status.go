@@ -45,27 +45,6 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	return err
 }
 
-// targetsCmd prints the file that Prometheus' file_sd_configs reads.
-type targetsCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory."`
-}
-
-func (c *targetsCmd) Run() error {
-	network, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
-	var groups []map[string]any
-	for _, node := range network.Nodes {
-		labels := map[string]string{"node": node.Name, "role": string(node.Role)}
-		if node.HTTPS {
-			labels["__scheme__"] = "https"
-		}
-		groups = append(groups, map[string]any{"targets": []string{node.HTTP}, "labels": labels})
-	}
-	return printJSON(groups)
-}
-
 func printJSON(v any) error {
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")

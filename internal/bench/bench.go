@@ -105,10 +105,7 @@ func (o *Options) check() error {
 
 // prepare does everything that takes time, and then fixes the start.
 func (s *session) prepare(ctx context.Context) (err error) {
-	var gateways []string
-	for _, gateway := range s.Config.Of(config.Gateway) {
-		gateways = append(gateways, gateway.URL())
-	}
+	gateways := s.Config.URLs(config.Gateway)()
 	// Accounts are named after a time, so that they are new even on a network that has run this workload before.
 	named := s.Start
 	if named.IsZero() {

@@ -163,9 +163,8 @@ func (s *story) openPromises(ctx context.Context) ([]*promise.Receipt, error) {
 
 // unsealed counts the promises whose first block was not due at that time.
 func (s *story) unsealed(receipts []*promise.Receipt, at time.Time) (count int) {
-	rules := s.keelhaul.Network()
 	for _, r := range receipts {
-		if rules.GenesisTime.Add(s.chains[0].Offset + time.Duration(r.Promise.Legs[0].BlockNumber)*rules.Slot).After(at) {
+		if s.keelhaul.Network().Seal(r.Promise.Legs[0]).After(at) {
 			count++
 		}
 	}

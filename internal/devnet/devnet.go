@@ -212,10 +212,14 @@ func (n *Network) cluster() (c Cluster) {
 	return c
 }
 
-// publish writes cluster.json. The caller holds n.mu.
+// publish writes cluster.json in one step, so that a reader never sees half of it. The caller holds n.mu.
 func (n *Network) publish() error {
 	text, _ := json.MarshalIndent(n.cluster(), "", "  ") // has no field that can fail
-	return replaceFile(ClusterFile(n.dir), append(text, '\n'))
+	path := ClusterFile(n.dir)
+	if err := os.WriteFile(path+".new", append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // of returns the members that have one of the roles.

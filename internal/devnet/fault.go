@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/workload"
 )
 
 // A Fault is one of docs/workloads.md. Ms is the delay of a lag.
@@ -29,8 +30,6 @@ const (
 	cut     = "cut"
 	lag     = "lag"
 )
-
-var faultKinds = []string{kill, wipe, rewind, corrupt, pause, isolate, cut, lag}
 
 func (f Fault) harmsDisk() bool { return f.Do == wipe || f.Do == rewind || f.Do == corrupt }
 func (f Fault) kills() bool     { return f.Do == kill || f.harmsDisk() }
@@ -98,8 +97,8 @@ func (n *Network) aim(f Fault) ([]*member, error) {
 		return nil, errors.New("the network is stopping")
 	case !n.Config.Genesis.Testing:
 		return nil, errors.New("this network was not made for testing, and takes no faults")
-	case !slices.Contains(faultKinds, f.Do):
-		return nil, fmt.Errorf("%q is no fault; use one of %s", f.Do, strings.Join(faultKinds, ", "))
+	case !slices.Contains(workload.FaultKinds, f.Do):
+		return nil, fmt.Errorf("%q is no fault; use one of %s", f.Do, strings.Join(workload.FaultKinds, ", "))
 	case f.Do == lag && f.Ms <= 0:
 		return nil, errors.New("say how long the lag is, with ms above zero")
 	case f.Do == lag && n.Config.Genesis.ChainByName(f.Target) < 0:

@@ -42,4 +42,8 @@ func (h *Histogram) Ms(fraction float64) float64 {
 	return 0
 }
 
+func (h *Histogram) percentiles() map[string]float64 {
+	return map[string]float64{"p50": h.Ms(0.5), "p99": h.Ms(0.99), "p999": h.Ms(0.999), "max": h.Ms(1)}
+}
+
 func ms(span history.Time) float64 { return float64(span) / 1000 }

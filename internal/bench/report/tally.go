@@ -188,7 +188,3 @@ func (t *tally) recovery(from history.Time) *float64 {
 	}
 	return nil
 }
-
-func (h *Histogram) percentiles() map[string]float64 {
-	return map[string]float64{"p50": h.Ms(0.5), "p99": h.Ms(0.99), "p999": h.Ms(0.999), "max": h.Ms(1)}
-}
