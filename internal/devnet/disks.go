@@ -22,7 +22,7 @@ import (
 const (
 	trashBytesPerSecond = 256 << 20
 	// liveSegments is how many segments of a log a node may still change: the newest, and the one before it.
-	// All its other files are only ever deleted or replaced whole.
+	// All its other files are only ever deleted or replaced whole, while they have a second name.
 	liveSegments = 2
 	chunk        = 64 << 10
 )
@@ -94,13 +94,15 @@ func filesUnder(dir string) (files []file) {
 	return files
 }
 
+func isSpare(f file) bool { return filepath.Ext(f.path) == disk.SpareSuffix }
+
 // clone makes to a copy of the directory from. Files that can no longer change are shared, as hard links.
 func clone(from, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
 	copied := map[string]int{}
-	for _, f := range filesUnder(from) {
+	for _, f := range slices.DeleteFunc(filesUnder(from), isSpare) {
 		target := filepath.Join(to, f.path[len(from):])
 		dir := filepath.Dir(target)
 		if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -139,8 +141,11 @@ func copySparse(f file, target string) error {
 	return errors.Join(err, out.Truncate(f.Size()), out.Close(), os.Chtimes(target, time.Time{}, f.ModTime()))
 }
 
-// usedLength returns the length of a file without its trailing zeros: log segments are preallocated.
+// usedLength returns the length of a file without what follows its data: old bytes in a reused log segment, or zeros.
 func usedLength(f *os.File, size int64) (int64, error) {
+	if used, err := disk.SegmentLength(f.Name()); err == nil {
+		return used, nil
+	}
 	buffer, zeros := make([]byte, chunk), make([]byte, chunk)
 	for end := size; end > 0; end -= chunk {
 		start := max(0, end-chunk)
@@ -158,7 +163,7 @@ func usedLength(f *os.File, size int64) (int64, error) {
 // corruptNewest flips bytes in the middle of the most recently changed file that holds data, if any does: a
 // gateway has none.
 func corruptNewest(dir string) error {
-	for _, f := range filesUnder(dir) {
+	for _, f := range slices.DeleteFunc(filesUnder(dir), isSpare) {
 		if flipped, err := flipMiddle(f); flipped || err != nil {
 			return err
 		}

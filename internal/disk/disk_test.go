@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -160,5 +161,84 @@ func TestAnUnhurriedWriterWaitsUntilTheLogGrowsOrTheNodeStops(t *testing.T) {
 		}
 		release()
 		<-written
+	}
+}
+
+func TestOldBytesInAReusedSegmentAreNoRecord(t *testing.T) {
+	dir, options := t.TempDir(), Options{SegmentBytes: 2 * pageBytes}
+	l, err := Open(dir, options)
+	must(t, err)
+	// A client plants, where the reused file's first record will end, what would be the next one in this segment.
+	old, planted := l.last(), make([]byte, 2*pageBytes)
+	binary.LittleEndian.PutUint32(planted[pageBytes-headerBytes+4:], old.checksum(3, nil))
+	before, err := old.file.Stat()
+	must(t, errors.Join(err, l.Append(planted), l.Append(planted), l.Prune(1), l.Append(make([]byte, pageBytes-headerBytes))))
+	if after, err := l.last().file.Stat(); err != nil || !os.SameFile(before, after) {
+		t.Fatalf("the pruned segment was not reused: %v", err)
+	}
+	if used, err := SegmentLength(l.last().file.Name()); used != pageBytes {
+		t.Errorf("its records take %d bytes, want %d: %v", used, pageBytes, err)
+	}
+	must(t, l.Close())
+	l, err = Open(dir, options)
+	must(t, err)
+	defer l.Close()
+	if l.First() != 1 || l.Next() != 3 {
+		t.Fatalf("the log has %d to %d, want 1 to 3", l.First(), l.Next())
+	}
+}
+
+func TestAFileIsWrittenOverOnlyIfNobodyElseHasIt(t *testing.T) {
+	holds := map[string]func(path string) (*os.File, error){
+		"unwanted":   os.Open,
+		"being read": openToRead,
+		"linked": func(path string) (*os.File, error) {
+			must(t, os.Link(path, filepath.Join(t.TempDir(), "backup")))
+			return os.Open(path)
+		},
+	}
+	// Each writes text so that the file before the last is the next to be reused, and returns the newest file.
+	l, err := Open(t.TempDir(), Options{SegmentBytes: 1})
+	must(t, err)
+	defer l.Close()
+	path := filepath.Join(t.TempDir(), "file")
+	writers := map[string]func(text string) string{
+		"log": func(text string) string {
+			must(t, errors.Join(l.Append([]byte(text)), l.Prune(l.Next())))
+			return l.last().file.Name()
+		},
+		"file": func(text string) string {
+			must(t, WriteFile(path, func(w io.Writer) error { _, err := io.WriteString(w, text); return err }))
+			must(t, ReadFile(path, func(*bufio.Reader) error { return nil }))
+			return path
+		},
+	}
+	for kind, write := range writers {
+		for name, hold := range holds {
+			held, err := hold(write("the first"))
+			must(t, err)
+			write("second")
+			write("third")
+			content, err := io.ReadAll(held)
+			must(t, errors.Join(err, held.Close()))
+			if kept := bytes.Contains(content, []byte("the first")); kept == (name == "unwanted") {
+				t.Errorf("a %s that is %s was kept: %v", kind, name, kept)
+			}
+		}
+	}
+}
+
+func TestALogThatStopsGrowingGivesUpItsSpares(t *testing.T) {
+	dir := t.TempDir()
+	l, err := Open(dir, Options{SegmentBytes: 1})
+	must(t, err)
+	for range 20 {
+		must(t, l.Append([]byte("keel")))
+	}
+	must(t, errors.Join(l.Prune(18), l.Close()))
+	l, err = Open(dir, Options{SegmentBytes: 1})
+	must(t, errors.Join(err, l.Prune(19), l.Close()))
+	if files, _ := os.ReadDir(dir); len(files) != 4 {
+		t.Fatalf("%d files are left, want one segment and three spares", len(files))
 	}
 }

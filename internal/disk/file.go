@@ -26,8 +26,9 @@ func pace(f *os.File, offset int64) {
 }
 
 // WriteFile replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
+// The old one stays beside it as a spare, for the next call to write over.
 func WriteFile(path string, write func(io.Writer) error) error {
-	f, err := os.Create(path + ".new")
+	f, err := openSpare(path + SpareSuffix)
 	if err != nil {
 		return err
 	}
@@ -40,23 +41,25 @@ func WriteFile(path string, write func(io.Writer) error) error {
 		_, err = f.Write(sum.Sum(nil))
 	}
 	if err == nil {
-		err = f.Sync()
+		err = endHere(f)
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
 		os.Remove(f.Name())
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	// The old file is freed only once the new name is durable: until then a power cut could bring it back.
-	old, openErr := os.OpenFile(path, os.O_WRONLY, 0)
-	if err = os.Rename(f.Name(), path); err == nil {
-		err = syncDir(filepath.Dir(path))
+	if err := swap(f.Name(), path); err != nil {
+		return err
 	}
-	if openErr == nil && err == nil {
-		free(old)
-	} else if openErr == nil {
-		old.Close()
+	return syncDir(filepath.Dir(path))
+}
+
+// endHere durably cuts f where it was last written.
+func endHere(f *os.File) error {
+	size, err := f.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
 	}
-	return err
+	return errors.Join(f.Truncate(size), f.Sync())
 }
 
 // ReadFile checks all of a file that WriteFile wrote, and only then gives it to read. The error wraps
@@ -105,7 +108,7 @@ func (u *unhurried) Write(p []byte) (int, error) {
 	return u.out.Write(p)
 }
 
-// Paced returns a writer that fills the empty file f without a burst of writes to the device.
+// Paced returns a writer that fills f from its start, without a burst of writes to the device.
 func Paced(f *os.File) io.Writer { return &pacedWriter{file: f} }
 
 type pacedWriter struct {

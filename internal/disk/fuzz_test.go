@@ -3,9 +3,7 @@ package disk
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/fuzztest"
@@ -19,7 +17,7 @@ func FuzzSegmentsAndFiles(f *testing.F) {
 	}
 	err = errors.Join(l.Append([]byte("keel")), l.Append([]byte("haul")))
 	size := l.Size()
-	path := filepath.Join(dir, fmt.Sprintf(segmentName, 0))
+	path := l.last().file.Name()
 	err = errors.Join(err, l.Close())
 	seed, readErr := os.ReadFile(path)
 	if err := errors.Join(err, readErr); err != nil {

@@ -42,6 +42,7 @@ type Log struct {
 	dir      string
 	options  Options
 	buffer   []byte
+	spares   spares
 	appended atomic.Int64 // bytes, since Open
 
 	mu       sync.RWMutex
@@ -99,6 +100,9 @@ func (l *Log) load() error {
 	if err := removeAll(found[good:]); err != nil {
 		return err
 	}
+	if err := l.spares.find(l.dir); err != nil {
+		return err
+	}
 	if good == 0 {
 		return l.addSegment(0)
 	}
@@ -151,17 +155,19 @@ func (l *Log) Append(parts ...[]byte) error {
 		l.buffer = append(l.buffer, part...)
 	}
 	binary.LittleEndian.PutUint32(l.buffer, uint32(len(l.buffer)-headerBytes))
-	binary.LittleEndian.PutUint32(l.buffer[4:], checksum(s.next(), l.buffer[headerBytes:]))
-	start := s.size()
+	binary.LittleEndian.PutUint32(l.buffer[4:], s.checksum(s.next(), l.buffer[headerBytes:]))
+	start, end := s.size(), s.size()+int64(len(l.buffer))
+	// To write part of a page in a reused file, Linux might first have to read it.
+	l.buffer = append(l.buffer, make([]byte, -end&(pageBytes-1))...)
 	// Linux may cache one write in pieces of 2 MiB, which then reach the device whole, whatever the pace.
 	for done := 0; done < len(l.buffer); done += paceBytes {
 		if _, err := s.file.WriteAt(l.buffer[done:min(len(l.buffer), done+paceBytes)], start+int64(done)); err != nil {
 			return err
 		}
 	}
-	l.appended.Add(int64(len(l.buffer)))
+	l.appended.Add(end - start)
 	l.mu.Lock()
-	s.ends = append(s.ends, start+int64(len(l.buffer)))
+	s.ends = append(s.ends, end)
 	l.mu.Unlock()
 	if !l.options.Urgent && s.size()/paceBytes > start/paceBytes {
 		select {
@@ -232,7 +238,7 @@ func (l *Log) Read(number uint64) ([]byte, error) {
 	if _, err := s.file.ReadAt(record, start); err != nil {
 		return nil, err
 	}
-	if binary.LittleEndian.Uint32(record[4:]) != checksum(number, record[headerBytes:]) {
+	if binary.LittleEndian.Uint32(record[4:]) != s.checksum(number, record[headerBytes:]) {
 		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
 	}
 	return record[headerBytes:], nil
@@ -290,22 +296,10 @@ func (l *Log) Prune(number uint64) error {
 	l.segments = slices.Clone(l.segments[keep:])
 	l.mu.Unlock()
 	l.flushing.Unlock()
-	for _, s := range dropped { // oldest first, so that a crash leaves no hole
-		if err := os.Remove(s.file.Name()); err != nil {
-			return err
-		}
-	}
 	if len(dropped) == 0 {
 		return nil
 	}
-	// If a power cut brought one back without its end, the log would be cut there.
-	if err := syncDir(l.dir); err != nil {
-		return err
-	}
-	for _, s := range dropped {
-		free(s.file)
-	}
-	return nil
+	return l.spares.add(l.dir, dropped)
 }
 
 // Reset drops every record, and numbers the next one first.
@@ -317,7 +311,7 @@ func (l *Log) Reset(first uint64) error {
 	if err := removeAll(l.segments); err != nil {
 		return err
 	}
-	s, err := createSegment(l.dir, first, l.options.SegmentBytes)
+	s, err := l.createSegment(first)
 	if err != nil {
 		return err
 	}
@@ -337,7 +331,7 @@ func (l *Log) Close() (err error) {
 }
 
 func (l *Log) addSegment(first uint64) error {
-	s, err := createSegment(l.dir, first, l.options.SegmentBytes)
+	s, err := l.createSegment(first)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,15 +15,18 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A record is its length, its checksum and its bytes. A segment's name has its first record and the format's version.
+// A record is its length, its checksum and its bytes. A segment's name has its first record, its salt and the format's
+// version.
 const (
 	headerBytes = 8
-	segmentName = "%020d.v1.log"
+	segmentName = "%020d.%08x.v2.log"
+	pageBytes   = 4096
 )
 
 type segment struct {
 	file  *os.File
 	first uint64
+	salt  uint32
 	ends  []int64 // where each record ends
 
 	written, synced int64 // guarded by Log.flushing
@@ -38,17 +42,31 @@ func (s *segment) size() int64 {
 }
 
 // checksum covers the record's number too, so a record in the wrong place is a bad one, and so are zeros.
-func checksum(number uint64, record []byte) uint32 {
-	return crc32.Update(uint32(number)<<1|1, castagnoli, record)
+// Behind the last record of a reused file lie bytes that clients chose. Without the salt they could forge a record there.
+func (s *segment) checksum(number uint64, record []byte) uint32 {
+	return crc32.Update((uint32(number)+s.salt)<<1|1, castagnoli, record)
 }
 
-func createSegment(dir string, first uint64, bytes int64) (*segment, error) {
-	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf(segmentName, first)), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
-	if err != nil {
+func (l *Log) createSegment(first uint64) (s *segment, err error) {
+	s = &segment{first: first, salt: rand.Uint32()}
+	path := filepath.Join(l.dir, fmt.Sprintf(segmentName, s.first, s.salt))
+	if err := l.spares.reuse(path); err != nil {
 		return nil, err
 	}
-	preallocate(file, bytes)
-	return &segment{file: file, first: first}, nil
+	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644); err != nil {
+		return nil, err
+	}
+	preallocate(s.file, l.options.SegmentBytes)
+	return s, nil
+}
+
+// SegmentLength returns how many bytes the good records of a segment file take. It fails for any other file.
+func SegmentLength(path string) (int64, error) {
+	s, err := scanSegment(path, true)
+	if err != nil {
+		return 0, err
+	}
+	return s.size(), s.file.Close()
 }
 
 // scanSegments opens the segments of dir in order, each with its records up to the first bad one.
@@ -57,27 +75,32 @@ func scanSegments(dir string, readOnly bool) ([]*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	open := func(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDWR, 0) }
-	if readOnly {
-		open = openToRead
-	}
 	segments := make([]*segment, len(paths))
 	var scans errgroup.Group
 	scans.SetLimit(4)
 	for i, path := range paths {
-		s := new(segment)
-		segments[i] = s
 		scans.Go(func() (err error) {
-			if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first); err != nil {
-				return fmt.Errorf("%s is not in this version's format; run the version that wrote it", path)
-			}
-			if s.file, err = open(path); err != nil {
-				return err
-			}
-			return s.scan()
+			segments[i], err = scanSegment(path, readOnly)
+			return err
 		})
 	}
 	return segments, scans.Wait()
+}
+
+func scanSegment(path string, readOnly bool) (s *segment, err error) {
+	s = new(segment)
+	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil {
+		return nil, fmt.Errorf("%s is not in this version's format; run the version that wrote it", path)
+	}
+	if readOnly {
+		s.file, err = openToRead(path)
+	} else {
+		s.file, err = os.OpenFile(path, os.O_RDWR, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, s.scan()
 }
 
 func (s *segment) scan() error {
@@ -101,7 +124,7 @@ func (s *segment) scan() error {
 		if _, err := io.ReadFull(in, record); err != nil {
 			return err
 		}
-		if binary.LittleEndian.Uint32(header[4:]) != checksum(s.next(), record) {
+		if binary.LittleEndian.Uint32(header[4:]) != s.checksum(s.next(), record) {
 			break
 		}
 		s.ends = append(s.ends, end)

@@ -24,3 +24,12 @@ func awaitWriteBack(f *os.File, offset, bytes int64) error {
 	}
 	return nil
 }
+
+// swap exchanges two files, or moves the first if there is no second or the file system cannot.
+func swap(from, to string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE)
+	if err == unix.ENOENT || err == unix.EINVAL || err == unix.ENOSYS {
+		return os.Rename(from, to)
+	}
+	return os.NewSyscallError("renameat2", err)
+}
