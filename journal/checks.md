@@ -259,3 +259,8 @@ Neither the 3,636 broken promises nor the hand-over's refusals recurred, and no 
 | `TestTheHeaviestClientLosesFirst` (d40593c) | Stricter: the same four casts, with limits of 0, 0, 0 and 32 for 100. |
 | `TestOldSignersAreNotServed` (d40593c) | The same assertions. It no longer needs an answer within 750 ms, which was not its subject; the gateway keeps that limit. |
 | `TestCoresSurviveARestart` (9f65c3c) | Stricter: it keeps both assertions, and adds one on stolen CPU. |
+
+An independent review read, and did not run, the changes from 25cfd4f to 71e02e2. Every changed test is as strict as before, as are the
+`corrupt` and `rewind` faults. The audit and the history were only moved, and the load is the same. In the reuse of files it found no
+way to take old bytes for a record. It did find that a crash while `Prune` overlaps a `Reset` or another `Prune` can leave a hole, at
+which the log is cut, and that a read-only spare makes `WriteFile` fail.
