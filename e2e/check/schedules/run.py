@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""Plays each schedule beside the recorder, and leaves the evidence in OUT for verdict.py.
+
+usage: run.py BIN OUT [SCHEDULE...]     BIN holds keelhaul and check, which is e2e/check
+"""
+import gzip
+import json
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+PORT = 26000
+HOSTS = {"gateways": 2, "sequencers": 3, "chains": 6, "settlement": 3, "oracles": 2}
+
+
+def urls(first, count):
+    return [f"http://127.0.0.1:{PORT + first + i}" for i in range(count)]
+
+
+GATEWAYS, SETTLEMENT, ORACLES = urls(0, 2), urls(11, 3), urls(14, 2)
+
+
+class Run:
+    def __init__(self, binaries, out, name):
+        self.keelhaul, self.check = binaries / "keelhaul", binaries / "check"
+        self.out, self.net = out / name, out / name / "net"
+        self.workload = Path(__file__).with_name(name + ".json")
+        self.facts = {"aimed": []}
+
+    def now(self):
+        return time.time() - self.facts["start"]
+
+    def wait_until(self, second):
+        time.sleep(max(0, second - self.now()))
+
+    def fault(self, do, target):
+        fault = {"do": do, "target": target, "at": self.now(), "for": 1, "spares": self.spares()}
+        fault["exit"] = subprocess.run([self.keelhaul, "fault", "--dir", self.net, do, target, "--for", "1s"]).returncode
+        self.facts["aimed"].append(fault)
+
+    def spares(self):
+        """Names the nodes that have pruned a log, and so write over old segments."""
+        return [d.name for d in sorted((self.net / "data").iterdir()) if any(d.glob("**/*.log.spare"))]
+
+    def strike_settlement_leader(self, do, second):
+        self.wait_until(second)
+        for url in SETTLEMENT:
+            status = json.load(urllib.request.urlopen(url + "/status", timeout=2))
+            if status.get("leader"):
+                return self.fault(do, status["name"])
+
+    def kill_sequencers_in_checkpoint(self, first, last):
+        """Strikes while a checkpoint is written over an older one: its spare lay still, and now changes."""
+        still = {}
+        self.wait_until(first - 5)
+        while self.now() < last:
+            for spare in self.net.glob("data/sequencer-*/**/checkpoint.spare"):
+                age = time.time() - spare.stat().st_mtime
+                if age < 0.2 and still.get(spare) and self.now() > first:
+                    time.sleep(0.2)
+                    return self.fault("kill", "sequencers")
+                still[spare] = age > 2
+            time.sleep(0.05)
+
+    def configure(self, tuning, genesis):
+        config = self.net / "config"
+        hosts = [f"--{role}=" + ",".join(["127.0.0.1"] * n) for role, n in HOSTS.items()]
+        init = [self.keelhaul, "init", "--dir", config, "--testing", f"--port={PORT}", "--workload", self.workload]
+        subprocess.run(init + hosts, check=True, stdout=subprocess.DEVNULL)
+        topology, rules = config / "network.toml", config / "genesis.json"
+        for key, value in tuning.items():
+            topology.write_text(re.sub(rf"{key} = \d+", f"{key} = {value}", topology.read_text()))
+        rules.write_text(json.dumps(json.loads(rules.read_text()) | genesis))
+
+    def record(self, outages):
+        seconds = sum(phase["seconds"] for phase in json.loads(self.workload.read_text())["phases"])
+        nodes = ["--gateways", ",".join(GATEWAYS), "--settlement", ",".join(SETTLEMENT), "--oracles", ",".join(ORACLES)]
+        command = [self.check, "run", self.out / "record.json.gz", f"--for={seconds - 1}s", f"--outages={outages}"]
+        self.wait_until(0)
+        with open(self.out / "check.txt", "w") as log:
+            self.facts["check"] = subprocess.run(command + nodes, stdout=log, stderr=log).returncode
+
+    def replay(self):
+        """Judges the record afresh, up to the last block whose digest the recorder has from an oracle."""
+        verdicts = json.load(gzip.open(self.out / "record.json.gz"))["Verdicts"]
+        last = max(int(blocks[-1]["SettlementBlock"], 16) for blocks in verdicts.values())
+        command = [self.keelhaul, "replay", "--dir", self.net, "--json", f"--to={last}"]
+        with open(self.out / "replay.json", "w") as log:
+            self.facts["replay"] = subprocess.run(command, stdout=log).returncode
+
+    def play(self, aim, outages=0, tuning=None, genesis=None):
+        self.out.mkdir(parents=True)
+        self.configure(tuning or {}, genesis or {})
+        command = [self.keelhaul, "bench", "--workload", self.workload, "--dir", self.net, "--report", self.out / "report.json"]
+        bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        helpers = [threading.Thread(target=self.record, args=[outages]), threading.Thread(target=aim, args=[self])]
+        with open(self.out / "bench.txt", "w", buffering=1) as log:
+            for line in bench.stdout:
+                log.write(line)
+                if start := re.match(r"Running .* from (\d+):(\d+):(\d+)", line):
+                    self.facts["start"] = time.mktime(time.localtime()[:3] + tuple(map(int, start.groups())) + (0, 0, -1))
+                    for helper in helpers:
+                        helper.start()
+                elif line.startswith("Waiting for the last verdicts"):
+                    bench.send_signal(signal.SIGSTOP)  # or it would stop the network under the recorder
+                    for helper in helpers:
+                        helper.join()
+                    bench.send_signal(signal.SIGCONT)
+                elif line.startswith("Auditing"):
+                    self.replay()
+        self.facts["bench"] = bench.wait()
+        self.facts["spares"] = self.spares()
+        (self.out / "facts.json").write_text(json.dumps(self.facts))
+        shutil.move(self.net / "logs", self.out / "logs")
+        shutil.rmtree(self.net)
+
+
+# What a workload file cannot say: faults that are aimed by the network's state, and settings that bring pruning forward.
+SCHEDULES = {
+    "single": dict(aim=lambda run: run.strike_settlement_leader("wipe", 41.52)),
+    "combined": dict(aim=lambda run: run.strike_settlement_leader("corrupt", 124), tuning={"retain_mib": 64}, genesis={"claimWindow": 10}),
+    "outages": dict(aim=lambda run: run.kill_sequencers_in_checkpoint(36, 70), outages=4, tuning={"checkpoint_mib": 768}),
+}
+
+if __name__ == "__main__":
+    for name in sys.argv[3:] or SCHEDULES:
+        Run(Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve(), name).play(**SCHEDULES[name])
