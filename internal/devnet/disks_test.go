@@ -2,12 +2,15 @@ package devnet
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
 // writeAged writes a file that was last changed age ago.
@@ -80,5 +83,22 @@ func TestCorruptFlipsTheMiddleOfTheNewestData(t *testing.T) {
 	check(t, corruptNewest(dir))
 	if !maps.Equal(contents(t, dir), want) {
 		t.Fatal("other bytes were flipped than the middle ones of log/newest")
+	}
+}
+
+func TestCorruptHitsARecordAndNotTheOldBytesOfASpareOrAReusedSegment(t *testing.T) {
+	dir, options := t.TempDir(), disk.Options{SegmentBytes: chunk}
+	log, err := disk.Open(dir, options)
+	check(t, err)
+	data := bytes.Repeat([]byte{1}, chunk)
+	check(t, errors.Join(log.Append(data), log.Append(data), log.Prune(1), log.Append(data[:100]), log.Prune(2), log.Close()))
+	writeAged(t, filepath.Join(dir, "checkpoint"+disk.SpareSuffix), data, -time.Hour)
+
+	check(t, corruptNewest(dir))
+	log, err = disk.Open(dir, options)
+	check(t, err)
+	defer log.Close()
+	if log.Next() != 2 {
+		t.Fatalf("the next record is %d, want the damaged one, 2", log.Next())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -240,5 +241,37 @@ func TestALogThatStopsGrowingGivesUpItsSpares(t *testing.T) {
 	must(t, errors.Join(err, l.Prune(19), l.Close()))
 	if files, _ := os.ReadDir(dir); len(files) != 4 {
 		t.Fatalf("%d files are left, want one segment and three spares", len(files))
+	}
+}
+
+// A segment from before a Reset would, after a crash, be taken for the log, and all that was synced since be dropped.
+func TestAResetLeavesNothingOfAPruneUnderWay(t *testing.T) {
+	const segments = 500
+	dir := t.TempDir()
+	l, err := Open(dir, Options{SegmentBytes: 1})
+	must(t, err)
+	defer l.Close()
+	for range segments {
+		must(t, l.Append(nil))
+	}
+	pruned := make(chan error)
+	go func() { pruned <- l.Prune(segments) }()
+	for l.First() == 0 {
+		runtime.Gosched()
+	}
+	must(t, l.Reset(2*segments))
+	left, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	if must(t, errors.Join(err, <-pruned)); len(left) != 1 {
+		t.Fatalf("%d segments were left, want the new one alone", len(left))
+	}
+}
+
+// An archive that is interrupted may leave a read-only file.
+func TestAFileMayBeReplacedByShorterOnesEvenIfItIsReadOnly(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(path, nil, 0o444))
+	for size := 4; size > 0; size-- {
+		must(t, WriteFile(path, func(w io.Writer) error { _, err := w.Write(make([]byte, size)); return err }))
+		must(t, ReadFile(path, func(in *bufio.Reader) error { _, err := in.Discard(size); return err }))
 	}
 }

@@ -44,8 +44,7 @@ func WriteFile(path string, write func(io.Writer) error) error {
 		err = endHere(f)
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
-		os.Remove(f.Name())
-		return fmt.Errorf("write %s: %w", path, err)
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, free(f.Name())))
 	}
 	if err := swap(f.Name(), path); err != nil {
 		return err

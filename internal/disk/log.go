@@ -31,7 +31,7 @@ type Options struct {
 	SegmentBytes int64 // the unit of pruning; 64 MiB by default
 	Urgent       bool  // Sync writes at once, without pacing
 	ReadOnly     bool  // Open repairs nothing, and only reads work
-	// Spread slows the writeback of each large record so that it takes about this long. It is for logs that
+	// Spread slows the writeback of all that is waiting so that it takes about this long. It is for logs that
 	// several nodes append to at the same moment.
 	Spread time.Duration
 }
@@ -48,6 +48,7 @@ type Log struct {
 	mu       sync.RWMutex
 	segments []*segment // never empty
 
+	pruning  sync.Mutex // one Prune or Reset at a time, or a crash could leave a hole; taken before flushing
 	flushing sync.Mutex // one writeback at a time; taken before mu
 	dirty    chan struct{}
 }
@@ -217,8 +218,12 @@ func (l *Log) unsynced() (list []unsynced) {
 
 // trickle writes back whole pieces, so that neither Sync nor the kernel later finds a burst to write.
 func (l *Log) trickle(spread time.Duration) {
-	for _, u := range l.unsynced() {
-		rest := spread/time.Duration((u.upTo-u.written)/paceBytes+1) - paceRest
+	list, pieces := l.unsynced(), int64(1)
+	for _, u := range list {
+		pieces += (u.upTo - u.written) / paceBytes
+	}
+	rest := spread/time.Duration(pieces) - paceRest
+	for _, u := range list {
 		for ; u.written+paceBytes <= u.upTo; u.written += paceBytes {
 			pace(u.file, u.written)
 			time.Sleep(rest)
@@ -289,6 +294,8 @@ func (l *Log) Cut(number uint64) error {
 
 // Prune drops whole segments that lie before number, so some older records may stay.
 func (l *Log) Prune(number uint64) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
 	l.flushing.Lock()
 	l.mu.Lock()
 	keep := max(0, l.index(number))
@@ -304,6 +311,8 @@ func (l *Log) Prune(number uint64) error {
 
 // Reset drops every record, and numbers the next one first.
 func (l *Log) Reset(first uint64) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	l.mu.Lock()

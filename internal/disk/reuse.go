@@ -71,10 +71,9 @@ func (s *spares) reuse(path string) error {
 }
 
 // openSpare opens the spare at path to be written over, or else a new file there.
-func openSpare(path string) (f *os.File, err error) {
-	if writable(path) {
-		err = syncDir(filepath.Dir(path)) // If its last writer died, a power cut could still give it its old name.
-	} else {
+func openSpare(path string) (*os.File, error) {
+	err := syncDir(filepath.Dir(path)) // If its last writer died, a power cut could still give it its old name.
+	if err == nil && !writable(path) {
 		err = free(path)
 	}
 	if err != nil {
@@ -83,9 +82,9 @@ func openSpare(path string) (f *os.File, err error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
 }
 
-// writable reports whether there is a file at path that has no other name and no reader.
+// writable reports whether there is a file at path that may be written, and has no other name and no reader.
 func writable(path string) bool {
-	f, err := os.Open(path)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return false
 	}
@@ -120,7 +119,7 @@ func free(path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return err
+		return os.Remove(path) // all at once, as it must be if it is read-only
 	}
 	if err := os.Remove(path); err != nil {
 		return errors.Join(err, f.Close())

@@ -18,7 +18,7 @@ import (
 // items. The manifest is written last, and its counts reveal a stream that has lost its end.
 const (
 	manifestFile = "run.json"
-	format       = 2
+	format       = 3
 	chunkBytes   = 128 << 10
 	// A log takes its space a segment at a time, and keeps a file open for each.
 	busySegment, quietSegment = 8 << 20, 1 << 20

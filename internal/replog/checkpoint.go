@@ -17,6 +17,7 @@ type checkpoints struct {
 	written    *counter // the host's to change, until it calls Saved
 	keepFrom   uint64
 	pruneTo    uint64
+	offered    uint64      // the index of the last one that a peer was given
 	invitation *pb.Message // the MsgSnap that the fetch under way answers
 	// The stored checkpoint is a peer's that raft did not take. After an override it may be of a history that was
 	// given up, so this replica must not lead, and hand it to others, until it has saved its own.
@@ -66,6 +67,13 @@ func (r *Replica) Saved(at Point) {
 	r.planCheckpoint()
 	r.store.compact(at, r.pruneTo)
 	r.write(Write{Prune: r.store.base.Index}, nil)
+}
+
+// Offer captures the state for a peer that fetches a checkpoint. The stored one can be a minute old, and the log since
+// then would take the peer longer than the checkpoint itself. The caller must call write, as Machine.Checkpoint says.
+func (r *Replica) Offer() (at Point, write func(io.Writer) error) {
+	r.offered = r.applied.Index
+	return r.applied, r.machine.Checkpoint()
 }
 
 // fetchCheckpoint answers the leader's word that this replica is behind the start of its log. It reports false if

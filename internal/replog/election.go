@@ -25,6 +25,7 @@ const (
 type timers struct {
 	lastTick, lastBeat time.Time
 	lastLeader         uint64
+	announced          uint64        // the commit index of the leader, which may lie far beyond this log
 	silence            time.Duration // since the leader was heard
 	campaignAt         time.Duration // of silence
 	beats, attempts    int
@@ -45,6 +46,7 @@ func (r *Replica) Tick(now time.Time) {
 	}
 	if s.RaftState == raft.StateLeader {
 		r.hearLeader(r.id)
+		r.announced = s.GetCommit()
 		return
 	}
 	// While it remembers a leader, raft ignores candidates. Everyone forgets before anyone campaigns.
@@ -105,8 +107,11 @@ func (r *Replica) behind() bool {
 	return r.diskIsSlow() || r.invitation != nil || r.borrowed || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
 }
 
-// Current reports whether the replica has caught up, and is keeping up with a leader.
-func (r *Replica) Current() bool { return r.CaughtUp() && !r.behind() && r.silence < 4*r.Election }
+// Current reports whether the replica has caught up, and is keeping up with a leader. Until then, the loss of
+// another replica stops service for as long as this one takes to get the rest of the log.
+func (r *Replica) Current() bool {
+	return r.CaughtUp() && !r.behind() && r.announced <= r.applied.Index+fitBacklog && r.silence < 4*r.Election
+}
 
 func (r *Replica) fit() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
 

@@ -57,10 +57,12 @@ func Open(n *node.Node, election time.Duration, checkpointBytes int64, machine M
 		if asker.Role != n.Role {
 			return mesh.ErrForbidden
 		}
-		return disk.ReadFile(h.path("checkpoint"), func(in *bufio.Reader) error {
-			_, err := in.WriteTo(w)
+		var at Point
+		var write func(io.Writer) error
+		if err := n.Call(context.Background(), func() { at, write = h.replica.Offer() }); err != nil {
 			return err
-		})
+		}
+		return errors.Join(binary.Write(w, binary.BigEndian, at), write(w))
 	})
 	go h.writeLoop()
 	return h.replica, nil

@@ -46,6 +46,9 @@ func (r *Replica) step(m *pb.Message, suspect bool) {
 		_ = r.raft.Step(m) // refuses only what a peer should not send
 		if s := r.raft.BasicStatus(); s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm() && m.GetType() != pb.MsgPreVote {
 			r.hearLeader(s.Lead)
+			if m.GetType() == pb.MsgApp { // A heartbeat tells of no more than this log holds.
+				r.announced = m.GetCommit()
+			}
 		}
 	}
 }

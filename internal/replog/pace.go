@@ -47,8 +47,8 @@ func (r *Replica) pace(m *pb.Message) bool {
 func (r *Replica) releaseHeld(elapsed time.Duration) {
 	for i := range r.peers {
 		p := &r.peers[i].pacing
-		p.allowance = min(0, p.allowance+int(catchUpBytes*elapsed/time.Second))
-		if m := p.held; m != nil && p.allowance == 0 {
+		p.allowance = min(0, p.allowance) + int(catchUpBytes*elapsed/time.Second)
+		if m := p.held; m != nil && p.allowance >= 0 {
 			before := r.store.bytesRead
 			p.held = nil
 			_ = r.raft.Step(m)

@@ -47,7 +47,7 @@ type Host interface {
 	Read(index uint64) (*pb.Entry, error)
 	// SaveCheckpoint replaces the stored checkpoint, and calls Saved.
 	SaveCheckpoint(at Point, write func(io.Writer) error)
-	// FetchCheckpoint replaces the stored checkpoint with a member's, passes it to Machine.Restore, and calls Fetched.
+	// FetchCheckpoint replaces the stored checkpoint with a member's Offer, passes it to Machine.Restore, and calls Fetched.
 	FetchCheckpoint(from string)
 	// Wake asks for another Flush.
 	Wake()

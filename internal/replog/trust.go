@@ -147,7 +147,7 @@ func (r *Replica) proposeMarkers() {
 	for i := range r.peers {
 		// A marker inside a checkpoint would never be seen by a replica that starts from that checkpoint.
 		p := &r.peers[i]
-		marked := p.marked.Term == s.GetTerm() && p.marked.Index >= r.store.checkpoint.Index
+		marked := p.marked.Term == s.GetTerm() && p.marked.Index >= max(r.store.checkpoint.Index, r.offered)
 		if p.boot != 0 && p.suspect && !marked && r.raft.Propose(append(binary.BigEndian.AppendUint64(nil, p.boot), markerEntry)) == nil {
 			p.marked = Point{r.store.last(), s.GetTerm()}
 		}

@@ -153,8 +153,16 @@ func (r *replica) FetchCheckpoint(from string) {
 	peer := r.replicas(r.Role)[slices.Index(r.log.Members, from)]
 	var theirs logDisk
 	r.fetch(peer.node, func() bool {
-		theirs = peer.disk
-		return theirs.checkpoint != nil
+		at, write := peer.log.Offer()
+		var sent bytes.Buffer
+		if err := write(&sent); errors.Is(err, errWouldBlock) {
+			return false
+		} else if err != nil {
+			panic(err)
+		}
+		theirs.at, theirs.checkpoint = at, sent.Bytes()
+		r.judge.saved(peer, at, theirs.checkpoint)
+		return true
 	}, func(ok bool) {
 		var install func()
 		if ok {
