@@ -260,7 +260,18 @@ Neither the 3,636 broken promises nor the hand-over's refusals recurred, and no 
 | `TestOldSignersAreNotServed` (d40593c) | The same assertions. It no longer needs an answer within 750 ms, which was not its subject; the gateway keeps that limit. |
 | `TestCoresSurviveARestart` (9f65c3c) | Stricter: it keeps both assertions, and adds one on stolen CPU. |
 
-An independent review read, and did not run, the changes from 25cfd4f to 71e02e2. Every changed test is as strict as before, as are the
+An independent review read the changes from 25cfd4f to 71e02e2. Every changed test is as strict as before, as are the
 `corrupt` and `rewind` faults. The audit and the history were only moved, and the load is the same. In the reuse of files it found no
 way to take old bytes for a record. It did find that a crash while `Prune` overlaps a `Reset` or another `Prune` can leave a hole, at
-which the log is cut, and that a read-only spare makes `WriteFile` fail.
+which the log is cut, and that a read-only spare makes `WriteFile` fail. Both were fixed in fe49e04.
+
+A second review planted 13 bugs in `internal/disk` and `internal/devnet`, and their tests caught 11. One of the others only shows to a user
+who is not root, and these runs were root's; the other, a reader that skips `stillNamed`, has no test. It also read fe49e04, and found no hole in safety.
+
+- The test of `Current` fails without its fix. No test failed when the leader gave no new marker after an offer, 140 simulated seeds included;
+  `TestALeaderMarksASuspectPeerAgainAfterAnOffer` now does. Those seeds also pass without the `borrowed` guard, which stays untested.
+- The simulation keeps every rule, and now judges offers too. It writes an offer at once, and fails the fetch where settlement's keeper would wait.
+- Only the replica that made an offer knows of it. If it was deposed, and the offer holds its successor's marker, the peer stays suspect until the next checkpoint.
+- A settlement member's readiness still rests on its marker alone, and so does the last check's measure of catching up.
+- Holding the bench for the recorder, and replaying to the recorder's last block, move no limit: waits are measured in block time, and a replay that falls short fails.
+  `verdict.py` exited with 0 even when a promise failed, and now exits with 1. Its promise 10 would also hold if the case never arose.

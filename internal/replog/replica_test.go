@@ -2,6 +2,7 @@ package replog
 
 import (
 	"encoding/binary"
+	"io"
 	"log/slog"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ func (s *sink) Write(Write)        { s.writes++ }
 func (*sink) Send(string, any)     {}
 func (*sink) Wake()                {}
 func (*sink) Apply(uint64, []byte) {}
+
+func (*sink) Checkpoint() func(io.Writer) error { return nil }
 
 func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 	const commit = 4 * fitBacklog
@@ -48,5 +51,54 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 		if near := last+1+fitBacklog >= commit; !r.CaughtUp() || r.Current() != near {
 			t.Fatalf("with %d of %d entries, caught up is %v and current is %v", last+1, commit, r.CaughtUp(), r.Current())
 		}
+	}
+}
+
+// A peer that starts from an offer never sees the marker inside it, and would stay suspect until the next checkpoint.
+func TestALeaderMarksASuspectPeerAgainAfterAnOffer(t *testing.T) {
+	now, host := time.Unix(0, 0), new(sink)
+	c := Config{Members: []string{"leader", "suspect", "other"}, Self: "leader", Election: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	settle := func() {
+		for r.Flush(now); host.writes > 0; r.Flush(now) {
+			writes := host.writes
+			host.writes = 0
+			r.Synced(now, writes)
+		}
+	}
+	answer := func(from uint64, kind pb.MessageType) {
+		message, err := proto.Marshal(&pb.Message{Type: &kind, From: &from, To: &r.id, Term: new(uint64(1)), Index: new(r.Last().Index)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Receive(now, c.Members[from-1], &protocol.Raft{Boot: from, ToBoot: r.boot, Suspect: from == 2, Message: message})
+		settle()
+	}
+	r.Receive(now, "suspect", &protocol.Raft{Boot: 2, Suspect: true})
+	r.Receive(now, "other", &protocol.Raft{Boot: 3})
+	if err := r.raft.Campaign(); err != nil {
+		t.Fatal(err)
+	}
+	settle()
+	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
+		answer(2, kind)
+		answer(3, kind)
+	}
+	answer(3, pb.MsgAppResp)
+	if !r.Leading() || r.Pending() != 0 {
+		t.Fatalf("leading is %v with %d entries pending, want the first markers applied", r.Leading(), r.Pending())
+	}
+
+	at, _ := r.Offer()
+	settle()
+	after, err := r.store.Entries(at.Index+1, r.Last().Index+1, messageBytes)
+	if err != nil || len(after) != 1 {
+		t.Fatalf("%d entries follow the offer, want one marker; error: %v", len(after), err)
+	}
+	if boot, _ := markerOf(after[0]); boot != 2 {
+		t.Fatalf("the marker is for boot %d, want the suspect peer's", boot)
 	}
 }

@@ -125,7 +125,11 @@ PROMISES = [
 
 if __name__ == "__main__":
     runs = [Evidence(Path(sys.argv[1], name)) for name in sys.argv[2:] or ALL]
+    failed = False
     for promise, schedules, test in PROMISES:
         if results := [(e.name, *test(e)) for e in runs if e.name in schedules]:
             notes = "; ".join(f"{name}{'' if ok else ' FAILED'} {note}" for name, ok, note in results)
-            print("held  " if all(ok for _, ok, _ in results) else "FAILED", f"{promise}: {notes}")
+            held = all(ok for _, ok, _ in results)
+            failed = failed or not held
+            print("held  " if held else "FAILED", f"{promise}: {notes}")
+    sys.exit(failed)
