@@ -20,7 +20,7 @@ type checkpoints struct {
 	offered    uint64      // the index of the last one that a peer was given
 	invitation *pb.Message // the MsgSnap that the fetch under way answers
 	// The stored checkpoint is a peer's that raft did not take. After an override it may be of a history that was
-	// given up, so this replica must not lead, and hand it to others, until it has saved its own.
+	// given up, so this replica saves its own at once, and must not lead until then.
 	borrowed bool
 }
 
