@@ -1,44 +1,52 @@
 # The last check
 
-Someone who wrote none of the system listed the promises afresh, and fixed [three new schedules](../e2e/check/schedules), with
-their seeds and limits, before the first run. Each plays steady.json's traffic at 40,000 requests a second on one 32-core machine,
-with the recorder `e2e/check` beside it. A promise holds only if the load's audit and the recorder both find nothing.
+Two people who wrote none of the system listed its promises afresh, and fixed new schedules, seeds and limits before each run. All play steady.json's
+traffic at 40,000 requests a second, with the recorder `e2e/check` beside it. A promise holds only if the load's audit and the recorder both find nothing.
+
+**Commit 1d26c9f: nothing was lost, given twice or left unpaid, but two timing checks failed in D, and are open** (failures 4 and 5).
+
+The first [three schedules](../e2e/check/schedules) ran on one 32-core machine, at fe49e04, whose nodes differ by a comment:
 
     go build -o bin/ ./cmd/keelhaul ./e2e/check
     e2e/check/schedules/run.py bin run/final && e2e/check/schedules/verdict.py run/final
 
-| schedule | faults |
-| --- | --- |
-| single, 124 s | One sequencer at a time killed, isolated, corrupted, rewound, wiped and paused, most with a gateway or an oracle. Settlement's leader wiped during a failover. |
-| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` is 64 and `claimWindow` 10, so chains and settlement write over old files. |
-| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed, with one disk corrupted. `checkpoint_mib` is 768. |
+A to D ran once each on twelve 8-core virtual machines: one for each sequencer and each of three gateways, three for the chains, settlement and the oracles,
+two for the load and one for the recorder. Their network goes through tunnels, and their speed varies. A *loss* is a loss of power, which drops unsynced writes.
 
-## One machine, commit 71e02e2
-
-The audit judged 4,870,528 + 5,890,560 + 4,486,803 promises, and the recorder 23,080 + 28,300 + 20,544. Combined ran twice; see failure 3.
+| schedule | faults | promises judged by the audit; broken and paid, of all clients |
+| --- | --- | --- |
+| single, 124 s | One sequencer at a time killed, isolated, corrupted, rewound, wiped and paused, most with a gateway or an oracle. Settlement's leader wiped during a failover. | 4,871,240; 0 |
+| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,900,063; 5,389 |
+| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,479,263; 550 |
+| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 178 s, and loss of the leader 0.4 s after it is ready. | 9,108,705; 0 |
+| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 7,019,049; 12,442 |
+| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,507,203; 13,774 |
+| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 128 s, and loss of the leader 3 s into the transfer. | 7,289,951; 105 |
 
 | | promise | test | result |
 | --- | --- | --- | --- |
-| 1 | A receipt verifies, with the stated penalty | both judges | held |
-| 2, 3 | Honored, or paid whole and once | both | held; 18 + 5,369 + 215 broke and were paid |
-| 4, 5 | Promise order; no position or number twice; fenced epochs | both | held |
-| 6 | The same request gets the same promise | both | held |
-| 7, 8 | Nothing is overcommitted; a refusal leaves no trace | both | held, but blocks were seldom full |
-| 9, 10 | Pending nonces; no sure penalties | recorder; audit | held |
-| 11 | Oracles and a replay agree | both, and `keelhaul replay` | held |
+| 1 | A receipt verifies, with the stated penalty | both judges, all runs | held |
+| 2, 3 | Honored, or paid whole and once | the same | held |
+| 4, 5 | Promise order; no position or number twice; fenced epochs | the same | held |
+| 6 | The same request gets the same promise | the same | held |
+| 7, 8 | Nothing is overcommitted; a refusal leaves no trace | the same | held, but blocks were seldom full |
+| 9 | The pending nonce counts every promise | recorder | held |
+| 10 | No sure penalties | audit | no violation, but **no case was counted** |
+| 11 | Oracles and a replay agree | both; `keelhaul replay`, in A to D from each member's disk | held |
 | 12, 13 | Finality; collateral is conserved | both | held |
-| 14 | A failover takes at most 3 s | both | held |
-| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single | **failed: 742 ms, 18 broken**; the other five losses of a leader took at most 370 ms |
-| 16 | A chain's fault harms no other; a lag is paid within 5 s | combined | held; 1.8 and 2.7 s |
-| 17 | A bad disk catches up, a sequencer's within 20 s | the nodes' logs | 17.4 s to "trusted", but see failures 1 and 2 |
-| 18 | Service is back within 16 s of an outage | outages | held; gaps of 4.3, 4.6 and 8.0 s |
-| 19 | p99 under 15 ms | the 10 s before each schedule's faults | held; 9.2, 7.4 and 5.5 ms |
+| 14 | A failover takes at most 3 s | both | **the audit failed D: 7.7 s** (failure 4); held in the rest |
+| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A, C and D | held: at most 260; 306 ms |
+| 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C | held, but see failure 6; 2.4 s. Chains cut off from settlement for 5 s were paid for within 5.4 s |
+| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to D: until `/readyz` | 7.9 s; empty in A 12.6 s, any other restart at most 9.3 s; **empty in D 28.2 s** (failure 5) |
+| 18 | Service is back within 16 s of an outage | outages; B, C and D | held: gaps of at most 8.2; 7.8 s, time down included |
+| 19 | p99 under 15 ms | one machine: the 10 s before the faults; A and C whole, faults included | held: 6.1, 7.0 and 5.7; 13.9 and 12.5 ms |
+| 20 | Nothing is signed before it is durable | both, A to D | held |
+| 24 | Clocks that are apart give no wrong answer | both, A and C | held; a chain's step forward broke 47 legs, which were paid |
 
-These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) name more tests for each; none of those below was run here.
+These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) name more tests for each; none of those below was run in this check.
 
 | | promise | test |
 | --- | --- | --- |
-| 20, 24 | Nothing is signed before it is durable; clocks apart | `TestSeeds`; separate machines |
 | 21 | Admission in the order sent | `TestPipelinedRequestsKeepTheirOrderThroughAFailover` |
 | 22 | Overload; exhausted collateral | `TestBacklogIsBounded`, `TestPenaltiesStayWithinTheCollateral`; no test overloads a whole network |
 | 23 | A leader without settlement; five sequencers; a full disk | `TestALeaderThatCannotReachSettlementServesOn`, `TestFiveSequencersSurviveTheLossOfTwo`, `TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging` |
@@ -48,18 +56,23 @@ These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) nam
 | 28 | Bounded for ever | `workloads/soak.json` only |
 | 29 | Wallets; strangers; the runbook | `TestUsers`, `TestAProductionNetworkIsClosedToStrangers`; no test runs the systemd units or the Docker image |
 
-The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` passed on this commit.
+The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` passed on 71e02e2.
 
 ## Every failure seen
 
-1. **The leader was wiped 21 s after a follower had been rewound: 742 ms without a receipt, and 18 promises broke.** The follower
-   had logged "caught up, and trusted" 2.7 s before. The election took under 30 ms, but the winner served only 705 ms later.
-   The follower was trusted at its marker, index 65,248, which was then 17 s old. So it was probably still far behind, and nothing
-   could commit until it had the rest. Then its real catch-up took over 20 s, and row 17 measures too early a moment. **Open.**
-2. **A rewound oracle took about 114 s to answer again**, most of them without load, in the second run of combined. In the first it had not
-   answered after 22 s, when the network stopped. With the default `retain_mib` a wiped one took 9 s, at block 60. No time is promised. It may be
-   that small segments make each block wait for the log's spread write-back. The oracles never pruned, so their reuse of files is untested. **Open.**
-3. **The check's own fault: the bench stopped the network under the recorder**, in combined and outages. The recorder failed both for missing
-   evidence: no accounts or payments read, and in combined 323 verdicts not fetched by hash and no digest to hold the replay against.
-   Now `run.py` holds the bench until the recorder is done, and replays to the recorder's last block. No fault, seed or limit moved.
-   Combined was run again for that, and held. Outages has not been, and the change still needs a second person's review.
+1. **Single, on 71e02e2: the leader was wiped 21 s after a follower had been rewound. There was no receipt for 742 ms, and 18 promises broke.**
+   The follower had been trusted at a marker that was 17 s old, and was still far behind. Mended in fe49e04: a rebuilt replica gets the state as of now,
+   and is ready only when it is near the leader.
+2. **Combined, on 71e02e2: a rewound oracle took about 114 s to answer again.** Mended in fe49e04: its backlog is spread once, not once a segment.
+3. **The check's own fault, on 71e02e2: the bench stopped the network under the recorder**, which failed combined and outages for missing evidence.
+   Now `run.py` holds the bench until the recorder is done. No fault, seed or limit moved, and [a second person reviewed it](checks.md).
+4. **D: the audit reported 7.7 s without a receipt "while a majority is up". Open.** One sequencer was empty and the leader had lost power, so only one
+   had the log, and the guarantees exclude that. The recorder had been told of this one outage beforehand, and passed. The audit must see an outage
+   for itself, and forgets that a node was ready only when a poll fails. The emptied node was away for 1 s and a poll waits for 2, so probably none did.
+5. **D: the emptied sequencer was ready 28.2 s after its start, and 22.0 s after the leader's restart, where the limit was 20. Open.** The broken transfer
+   took 5 s to time out, which here was no longer than the leader's return. The leader then gave its state as it was just after its restart: index 94,333, of 111,088 in its log.
+   So the follower had to fetch and apply the rest, under load. It installed that state at 16.2 s, and was trusted at 20.7.
+6. **Combined, on fe49e04: no receipt for 865 ms (1,062 for the recorder), 3 s after the last fault had ended, and one of the recorder's promises broke on brindle**,
+   which no fault had touched for 38 s. It was paid. There was no election, and no node logged a stall. `verdict.py` holds only the load's misses against promise 16. **Unexplained.**
+7. **The check's own fault: A's last fault came after its load**, since steps that waited delayed the rest. It was the loss of the leader during a transfer,
+   so D has that under load. Without load, the emptied sequencer was ready after 19.0 s.
