@@ -28,6 +28,7 @@ const (
 // A Status is what a node's /status says. The last five fields belong to sequencers and to oracles.
 type Status struct {
 	Name            string
+	PID             int
 	Role            config.Role
 	Ready           bool
 	Leader          bool

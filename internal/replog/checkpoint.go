@@ -76,6 +76,12 @@ func (r *Replica) Offer() (at Point, write func(io.Writer) error) {
 	return r.applied, r.machine.Checkpoint()
 }
 
+// replaying reports whether this leader is applying a long backlog, as after a restart, so that an Offer would be old.
+// It is false once that has stalled, because a commit may be waiting for the very peer that needs the offer.
+func (r *Replica) replaying() bool {
+	return r.Pending() > fitBacklog && (r.now.Sub(r.appliedAt) < r.Election || r.now.Sub(r.electedAt) < r.Election)
+}
+
 // fetchCheckpoint answers the leader's word that this replica is behind the start of its log. It reports false if
 // raft can deal with the message as it is.
 func (r *Replica) fetchCheckpoint(m *pb.Message) bool {

@@ -130,7 +130,10 @@ func (h *nodeHost) writeLoop() {
 			h.Fail(fmt.Errorf("the log cannot be written, so this replica stops; free or replace the disk and start it again: %w", err))
 			return
 		}
-		h.fsync.Observe(time.Since(start).Seconds())
+		took := time.Since(start)
+		if h.fsync.Observe(took.Seconds()); took > h.replica.Election {
+			h.Log.Warn("the log's disk stood still", "for", took)
+		}
 		h.Post(func(now time.Time) { h.replica.Synced(now, len(writes)) })
 	}
 }

@@ -64,6 +64,9 @@ func (r *Replica) address(m *pb.Message) addressed { return addressed{m, r.peer(
 func (r *Replica) send(m addressed) {
 	if m.GetType() == pb.MsgSnap { // It is only an invitation to fetch one, and is repeated until that is done.
 		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		if r.replaying() {
+			return
+		}
 	}
 	if isReplication(m.Message) && !r.peer(m.GetTo()).cleared(m.GetTerm()) {
 		return

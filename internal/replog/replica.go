@@ -90,6 +90,7 @@ type Replica struct {
 	toApply   []*pb.Message
 	applied   Point
 	appliedAt time.Time
+	electedAt time.Time // when the newest leader became known
 }
 
 // New starts a replica on what its disk holds. The machine is already at stored.Checkpoint.
@@ -207,6 +208,7 @@ func (r *Replica) drain() {
 	for r.proposeMarkers(); r.raft.HasReady(); r.proposeMarkers() {
 		ready := r.raft.Ready()
 		if ready.SoftState != nil && ready.Lead != raft.None {
+			r.electedAt = r.now
 			r.Log.Info("new leader", "leader", r.Leader(), "term", r.Term())
 		}
 		for _, m := range ready.Messages {

@@ -102,3 +102,39 @@ func TestALeaderMarksASuspectPeerAgainAfterAnOffer(t *testing.T) {
 		t.Fatalf("the marker is for boot %d, want the suspect peer's", boot)
 	}
 }
+
+type invitations struct {
+	sink
+	sent int
+}
+
+func (h *invitations) Send(string, any) { h.sent++ }
+
+func TestALeaderInvitesNobodyToFetchWhileItReplays(t *testing.T) {
+	now, host := time.Unix(0, 0), new(invitations)
+	c := Config{Members: []string{"leader", "empty", "other"}, Self: "leader", Election: time.Second, Log: slog.New(slog.DiscardHandler)}
+	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.peer(2).boot = 2
+	for index := range uint64(2 * fitBacklog) {
+		r.store.append([]*pb.Entry{{Index: new(index + 1), Term: new(uint64(1))}})
+	}
+	long := now.Add(-c.Election)
+	for name, step := range map[string]struct {
+		applied              uint64
+		appliedAt, electedAt time.Time
+		sent                 int
+	}{
+		"just elected": {0, long, now, 0},
+		"replaying":    {1, now, long, 0},
+		"stalled":      {1, long, long, 1},
+		"done":         {2 * fitBacklog, now, now, 1},
+	} {
+		r.applied.Index, r.appliedAt, r.electedAt, host.sent = step.applied, step.appliedAt, step.electedAt, 0
+		if r.send(r.address(&pb.Message{Type: pb.MsgSnap.Enum(), To: new(uint64(2))})); host.sent != step.sent {
+			t.Errorf("%s: %d invitations, want %d", name, host.sent, step.sent)
+		}
+	}
+}

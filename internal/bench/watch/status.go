@@ -17,7 +17,7 @@ const statusEvery = 250 * time.Millisecond
 // health says whether a node counts as up. One that has been ready stays up while it answers, because a replica
 // may call itself unready for want of a leader, which is just the delay that the audit must not excuse.
 type health struct {
-	trusted bool // has been ready since it last failed to answer
+	trusted bool // has been ready since it last failed to answer, or started
 	faults  int
 }
 
@@ -51,7 +51,8 @@ func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	h := w.health[node.Name]
-	h.trusted = err == nil && (h.trusted || status.Ready)
+	// A quick restart can fall between two polls, or within one that waits.
+	h.trusted = err == nil && (h.trusted && status.PID == last.PID || status.Ready)
 	w.health[node.Name] = h
 	switch sighting := (history.Sighting{At: w.now(), Node: node.Name}); {
 	case node.Role == config.Oracle && status.Digest != "" && status != last:
