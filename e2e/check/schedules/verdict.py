@@ -13,6 +13,22 @@ from pathlib import Path
 from run import SCHEDULES
 
 
+def recorded_misses(record, start):
+    """Yields each missed leg of the recorder's promises as the load reports its own: by the second in which it was asked for."""
+    chains = {int(c["ChainID"], 16): c["Name"] for c in record["Network"]["Chains"]}
+    missed = {b["Sequence"]: b["MissedLegs"] for vs in record["Verdicts"].values() for v in vs for b in v["Broken"] or []}
+    asked, promises = {}, {}
+    for call in record["Calls"]:
+        if call["Method"] == "keelhaul_promise":
+            asked.setdefault(call["Request"], []).append(call["Sent"])
+        if call["Method"] in ("keelhaul_promise", "keelhaul_getReceipt") and call.get("Result"):
+            promises[call["Request"]] = call["Result"]["promise"]
+    for request, promise in promises.items():
+        for leg in missed.get(promise["sequence"], []):
+            second = int(min(map(datetime.fromisoformat, asked[request])).timestamp() - start)
+            yield {"chain": chains[int(promise["legs"][int(leg, 16)]["chainId"], 16)], "from": second, "to": second + 1}
+
+
 class Evidence:
     def __init__(self, path):
         self.name = path.name
@@ -20,7 +36,8 @@ class Evidence:
         self.facts, self.report, self.replay = (json.loads((path / f"{n}.json").read_text()) for n in ("facts", "report", "replay"))
         self.bench, self.check = (path / "bench.txt").read_text(), (path / "check.txt").read_text()
         self.logs = {log.stem: log.read_text() for log in (path / "logs").iterdir()}
-        self.verdicts = json.load(gzip.open(path / "record.json.gz"))["Verdicts"]
+        record = json.load(gzip.open(path / "record.json.gz"))
+        self.verdicts, self.recorded_misses = record["Verdicts"], list(recorded_misses(record, self.facts["start"]))
         self.gaps = [int(ms) for ms in re.findall(r"no new promise for (\d+) ms", self.check)]
 
 
@@ -50,9 +67,9 @@ def one_loss_is_harmless(e):
 
 def others_are_unharmed(e):
     """A chain may miss only what was asked for from 8 s before a fault on it, which is as far as a promise reaches, until 10 s after."""
-    faults = e.workload["faults"]
-    stray = [m for m in e.report["misses"] if not any(f["target"] == m["chain"] and f["at"] - 8 <= m["from"] and m["to"] <= f["at"] + f["for"] + 10 for f in faults)]
-    return not stray, f"stray misses: {stray}"
+    faults, misses = e.workload["faults"], e.report["misses"] + e.recorded_misses
+    stray = [m for m in misses if not any(f["target"] == m["chain"] and f["at"] - 8 <= m["from"] and m["to"] <= f["at"] + f["for"] + 10 for f in faults)]
+    return not stray, f"{len(e.recorded_misses)} of the recorder's legs missed; stray misses: {stray}"
 
 
 def lag_is_paid_soon(e):
