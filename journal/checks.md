@@ -275,3 +275,7 @@ who is not root, and these runs were root's; the other, a reader that skips `sti
 - A settlement member's readiness still rests on its marker alone, and so does the last check's measure of catching up.
 - Holding the bench for the recorder, and replaying to the recorder's last block, move no limit: waits are measured in block time, and a replay that falls short fails.
   `verdict.py` exited with 0 even when a promise failed, and now exits with 1. Its promise 10 would also hold if the case never arose.
+
+A third review read 596e817, and ran none of its unit tests. The audit is as strict: a new pid does what a failed poll did, and excuses only the time until that node is first ready.
+`replaying` cannot hold an invitation back for ever: a leader has at most 16 proposals in flight, so its backlog drains, or else stalls, which ends the guard after an election timeout.
+Both new tests would fail without their fixes, but the second sets `electedAt` by hand, and does not show that an invitation is repeated. The guard did not mend [failure 5](final.md#every-failure-seen).
