@@ -41,3 +41,7 @@
 | A reading of the bench | A run that SIGUSR1 ended during a ramp reported the ramp's target as its `rate` | The phase was shortened, and kept its `rampTo` | It ends at the rate that it reached |
 | Two independent checks | After the loss of all sequencers, up to 0.8% of the load was refused for its nonce until the end | No wrong answer. Requests were admitted by way of a gateway that their client had left, while the copy was refused as `overloaded`. Each such sender is refused once, when it is next drawn | Documented in [outage.md](outage.md); no code changed |
 | The fourth independent check | Promises from the first 2 s of renewed service broke | They were made before the outage. The check dates a promise by its receipt, which came when the request was sent again | The guarantees are corrected; no code changed |
+| [The last check](final.md) | The leader's loss broke 18 promises, 20 s after a follower had restarted on an old disk | The follower said that it was ready, 17 s behind | See [catching-up.md](catching-up.md) |
+| The last check | An oracle took 114 s to catch up, with small segments | Each segment's writeback was spread over a whole block's time | All that waits is spread once |
+| Review of [reuse](reuse.md), by reading | A crash could have cost a replica its synced log | An older bug: a prune in the background could overlap a reset or another prune, and leave a hole, at which the log is cut | They take turns. `TestAResetLeavesNothingOfAPruneUnderWay` |
+| The same review | A read-only file could become a spare; a spare could be freed before its name was durable; a failed write freed one all at once | Oversights in the new code | Mended. The first one's test cannot fail as root |

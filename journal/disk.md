@@ -27,7 +27,7 @@ One run after each step, on a host whose other tenants came and went, so the tab
 
 **Tried and left.** An fsync of 32 kB took 0.60 ms as we do it, 0.40 with `O_DIRECT`, and 0.33 in a file written beforehand.
 `O_DIRECT` would send a returning follower's reads to the device, on the leader's loop. Writing files beforehand doubles the
-bytes, and reusing them helps only after the first prune. Compression gains 7%, since the workloads' calldata is random.
+bytes, and reusing them helps only after the first prune; [we later did](reuse.md). Compression gains 7%, since the workloads' calldata is random.
 
 **A wrong guess.** Every 17 s the whole machine was five times slower for 3 s, and we suspected our own pruning. The host was
-withholding five to nine cores. The bench now reports stolen CPU time, so that nobody hunts for that again.
+withholding five to nine cores. The bench now reports stolen CPU time, so that nobody hunts for that again. A host can also [slow the memory](soak.md) and steal nothing.

@@ -62,6 +62,23 @@ These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) nam
 
 The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` passed on 71e02e2.
 
+## The shared workloads
+
+All at `596e817`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
+The series on B lost 4 to 21 cores to its host, so it shows what holds on a starved machine. The same workloads at `1d26c9f`, on a quiet B, all had clean audits.
+
+| workload | machine | audit | result |
+| --- | --- | --- | --- |
+| smoke | B | clean | 63 broken by its lag, and paid |
+| steady | A, three seeds | clean | worst 10 s at most 8.8 ms |
+| soak | A | clean | none broken; worst 10 s 12.9 ms, [with the page cache held down](soak.md) | |
+| hot-blocks | A; starved B | clean | worst 10 s 8.9; **179 ms** |
+| failover | A; starved B | clean | none broken or unanswered; gaps at most 266; **867 ms** (failure 9) |
+| lag | starved B | clean | only the lagging and the halted chain missed; the lag was paid within 0.9 s |
+| disks | starved B | clean | one node's fault: gaps at most 186 ms; all three sequencers: 13.1 s, and 3,626 broken and paid |
+| overload | starved B | clean | 58% refused; none broken or unanswered, and no election |
+| double | A, three seeds; starved B | clean; **not clean** | all served, worst 10 s **20 to 36 ms**; failure 10 |
+
 ## Every failure seen
 
 1. **Single, on 71e02e2: the leader was wiped 21 s after a follower had been rewound. There was no receipt for 742 ms, and 18 promises broke.**
@@ -88,5 +105,10 @@ The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPasses
    so D has that under load. Without load, the emptied sequencer was ready after 19.0 s. In the repeat that fault came 6 s before the load's end.
 8. **On 596e817, p99 was over 15 ms without any fault: in single, in combined and on the separate machines. Open.** Before, it was 6.1, 7.0 and 5.7 ms on one machine,
    and 13.9 and 12.5 over all of A and C. The commit adds next to nothing to a request's path, and both hosts were worse, but no run compared the two commits side by side.
-   The one machine's memory was about three times slower for some seconds in every 14, as a bare probe showed when it was idle, and p99 rose and fell with about that period.
+   The one machine's memory was [about three times slower](soak.md) for some seconds in every 14, as a bare probe showed when it was idle, and p99 rose and fell with about that period.
+   Once that had stopped, steady.json on the same commit had 4.3 to 7.6 ms; the schedules were not run again.
    The twelve machines were new ones. One gateway's lost 257 to 365 s of CPU to its host in each run, and in A to D the median second had a p99 of 18 to 24 ms.
+9. **failover.json on the starved B: a gap of 867 ms at the pause**, against 500. Nothing broke. The median request took 34 ms in that run. Not traced.
+10. **double.json on B, with up to 20 cores stolen: the audit was not clean**, 74% went unanswered, and there was no receipt for 13.6 s. Nothing broke. **We did not keep the violation's text.**
+    Two runs confined to ten and six cores collapsed likewise, and their only violation was that of 3 s without a receipt: the generator itself sent 15 and 61 s late at the median,
+    past its own timeout. That fits, but is not proof that the first was the same.
