@@ -99,18 +99,18 @@ class Run:
         self.configure(tuning or {}, genesis or {})
         command = [self.keelhaul, "bench", "--workload", self.workload, "--dir", self.net, "--report", self.out / "report.json"]
         bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        helpers = [threading.Thread(target=self.record, args=[outages]), threading.Thread(target=aim, args=[self])]
+        threads = [threading.Thread(target=self.record, args=[outages]), threading.Thread(target=aim, args=[self])]
         with open(self.out / "bench.txt", "w", buffering=1) as log:
             for line in bench.stdout:
                 log.write(line)
                 if start := re.match(r"Running .* from (\d+):(\d+):(\d+)", line):
                     self.facts["start"] = time.mktime(time.localtime()[:3] + tuple(map(int, start.groups())) + (0, 0, -1))
-                    for helper in helpers:
-                        helper.start()
+                    for thread in threads:
+                        thread.start()
                 elif line.startswith("Waiting for the last verdicts"):
                     bench.send_signal(signal.SIGSTOP)  # or it would stop the network under the recorder
-                    for helper in helpers:
-                        helper.join()
+                    for thread in threads:
+                        thread.join()
                     bench.send_signal(signal.SIGCONT)
                 elif line.startswith("Auditing"):
                     self.replay()
