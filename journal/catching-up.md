@@ -6,8 +6,8 @@ The follower had fetched the leader's stored checkpoint, which was 36 s old. It 
 
 | option | verdict |
 | --- | --- |
-| Send the log faster | It is read on the leader's loop, and shares the disk. Applying a minute of log takes 15 s at any pace. Not built, but the pace no longer loses part of each tick |
-| Fetch from the replica with the newest checkpoint | Still 13 to 40 s old. Not built |
+| Send the log faster | It is read on the leader's loop, and shares the disk. We estimate 15 s to apply a minute of log, at any pace. Not built, but the pace no longer loses part of each tick |
+| Fetch from the replica with the newest checkpoint | Still 13 to 40 s old, by the intervals between checkpoints. Not built |
 | **The peer captures its state when asked, and streams it** | Chosen. The book's captures cost nothing to take, and several may be open |
 
 A replica is now ready only within 256 entries of the commit that the leader announces. (Settlement's members still go by the marker.) The same schedule then had a gap of 24 ms

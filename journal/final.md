@@ -65,7 +65,7 @@ The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPasses
 ## The shared workloads
 
 All at `596e817`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
-The series on B lost 4 to 21 cores to its host, so it shows what holds on a starved machine. The same workloads at `1d26c9f`, on a quiet B, all had clean audits.
+The series on B lost 4 to 21 cores to its host, so it shows what holds on a starved machine. At `1d26c9f` each had a clean audit on a quieter machine: lag, disks, overload and double on B, and the other two on A.
 
 | workload | machine | audit | result |
 | --- | --- | --- | --- |

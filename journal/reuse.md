@@ -20,5 +20,5 @@ The runs in bold lost eight to ten cores to their host. On B, which is short of 
 The gain on A rests on one pair of runs, and **did not repeat**: three later runs at `596e817` had 30, 36 and 20 ms. We keep it for the quicker fsync.
 Nor did it mend [the soak](soak.md), for which it was made.
 
-**The cost.** A format change; a disk that shrinks only at the second prune after `retain_mib` is lowered; and Linux charges the sequencers with up to a fifth more bytes written.
+**The cost.** A format change; a disk that shrinks only at the second prune after `retain_mib` is lowered; and Linux charges the sequencers with up to a quarter more bytes written.
 An independent review found three faults in it, and an older one beside it; see [bugs](bugs.md).
