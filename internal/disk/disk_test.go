@@ -13,7 +13,9 @@ import (
 	"runtime"
 	"testing"
 	"time"
+	"unsafe"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 )
 
@@ -273,5 +275,40 @@ func TestAFileMayBeReplacedByShorterOnesEvenIfItIsReadOnly(t *testing.T) {
 	for size := 4; size > 0; size-- {
 		must(t, WriteFile(path, func(w io.Writer) error { _, err := w.Write(make([]byte, size)); return err }))
 		must(t, ReadFile(path, func(in *bufio.Reader) error { _, err := in.Discard(size); return err }))
+	}
+}
+
+func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
+	cached := func(f *os.File) bool {
+		page, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+		must(t, err)
+		defer unix.Munmap(page)
+		var resident byte
+		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&page[0])), 1, uintptr(unsafe.Pointer(&resident))); errno != 0 {
+			t.Skip("this system does not say what is cached:", errno)
+		}
+		return resident&1 == 1
+	}
+	l, err := Open(t.TempDir(), Options{SegmentBytes: paceBytes})
+	must(t, err)
+	defer l.Close()
+	record := bytes.Repeat([]byte{7}, paceBytes)
+	for range cachedSegments + 1 {
+		must(t, errors.Join(l.Append(record), l.Sync()))
+	}
+	oldest, kept := l.segments[0].file, l.segments[1].file
+	if !cached(kept) {
+		t.Error("one of the newest segments was dropped")
+	}
+	if uncache(kept); cached(kept) {
+		t.Skip("this file system keeps everything in memory")
+	}
+	for deadline := time.Now().Add(time.Minute); cached(oldest); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the oldest segment is still cached")
+		}
+	}
+	if got, err := l.Read(0); err != nil || !bytes.Equal(got, record) {
+		t.Errorf("its record came back changed; error: %v", err)
 	}
 }

@@ -13,17 +13,12 @@ import (
 	"time"
 )
 
-// Background writes go in pieces of paceBytes, each followed by a rest: at most about 100 MB/s for each writer,
+// Background writes go in pieces of paceBytes, paceRest apart: at most about 120 MB/s for each writer,
 // and never more than a millisecond of the device's time in front of an fsync.
 const (
 	paceBytes = 256 << 10
 	paceRest  = 2 * time.Millisecond
 )
-
-func pace(f *os.File, offset int64) {
-	writeBack(f, offset, paceBytes)
-	time.Sleep(paceRest)
-}
 
 // WriteFile replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
 // The old one stays beside it as a spare, for the next call to write over.
@@ -113,14 +108,18 @@ func Paced(f *os.File) io.Writer { return &pacedWriter{file: f} }
 type pacedWriter struct {
 	file          *os.File
 	size, written int64
+	next          time.Time // for a piece
 }
 
+// Write leaves its last piece on the way, so that the caller makes the next one meanwhile.
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.file.Write(p)
 	for w.size += int64(n); err == nil && w.written+paceBytes <= w.size; w.written += paceBytes {
-		pace(w.file, w.written)
+		time.Sleep(time.Until(w.next))
 		// On a device that is slower than the pace, pieces would otherwise pile up in front of the log's fsync.
-		err = awaitWriteBack(w.file, w.written, paceBytes)
+		err = awaitWriteBack(w.file, max(0, w.written-paceBytes), paceBytes)
+		writeBack(w.file, w.written, paceBytes)
+		w.next = time.Now().Add(paceRest)
 	}
 	return n, err
 }

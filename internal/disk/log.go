@@ -26,6 +26,10 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// Of a log that is not urgent, only the newest segments stay in the page cache. The rest are seldom read before a restart,
+// and left to Linux they would come to many times the memory of the node itself.
+const cachedSegments = 8
+
 // Options configure a Log. The zero value suits a log that nobody is waiting for.
 type Options struct {
 	SegmentBytes int64 // the unit of pruning; 64 MiB by default
@@ -73,6 +77,7 @@ func Open(dir string, options Options) (*Log, error) {
 		for range l.dirty {
 			l.flushing.Lock()
 			l.trickle(options.Spread)
+			l.uncacheOne()
 			l.flushing.Unlock()
 		}
 	}()
@@ -161,10 +166,12 @@ func (l *Log) Append(parts ...[]byte) error {
 	// To write part of a page in a reused file, Linux might first have to read it.
 	l.buffer = append(l.buffer, make([]byte, -end&(pageBytes-1))...)
 	// Linux may cache one write in pieces of 2 MiB, which then reach the device whole, whatever the pace.
-	for done := 0; done < len(l.buffer); done += paceBytes {
-		if _, err := s.file.WriteAt(l.buffer[done:min(len(l.buffer), done+paceBytes)], start+int64(done)); err != nil {
+	for at, rest := start, l.buffer; len(rest) > 0; {
+		n, err := s.file.WriteAt(rest[:min(len(rest), int(paceBytes-at%paceBytes))], at)
+		if err != nil {
 			return err
 		}
+		at, rest = at+int64(n), rest[n:]
 	}
 	l.appended.Add(end - start)
 	l.mu.Lock()
@@ -222,12 +229,23 @@ func (l *Log) trickle(spread time.Duration) {
 	for _, u := range list {
 		pieces += (u.upTo - u.written) / paceBytes
 	}
-	rest := spread/time.Duration(pieces) - paceRest
+	rest := max(paceRest, spread/time.Duration(pieces))
 	for _, u := range list {
 		for ; u.written+paceBytes <= u.upTo; u.written += paceBytes {
-			pace(u.file, u.written)
+			writeBack(u.file, u.written, paceBytes)
 			time.Sleep(rest)
 		}
+	}
+}
+
+// uncacheOne drops an old segment from the page cache; only one, because a Sync may be waiting.
+func (l *Log) uncacheOne() {
+	l.mu.RLock()
+	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
+	l.mu.RUnlock()
+	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
+		uncache(old[i].file)
+		old[i].uncached = true
 	}
 }
 

@@ -29,7 +29,9 @@ type segment struct {
 	salt  uint32
 	ends  []int64 // where each record ends
 
-	written, synced int64 // guarded by Log.flushing
+	// Guarded by Log.flushing.
+	written, synced int64
+	uncached        bool
 }
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.ends)) }

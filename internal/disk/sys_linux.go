@@ -8,10 +8,12 @@ import (
 
 func syncData(f *os.File) error { return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))) }
 
-// The next two are hints. If the disk is full or failing, the write or the sync says so. That is why writeBack
+// The next three are hints. If the disk is full or failing, the write or the sync says so. That is why writeBack
 // does not wait for the result: waiting would take the error away from the sync.
 
 func preallocate(f *os.File, bytes int64) { _ = unix.Fallocate(int(f.Fd()), 0, 0, bytes) }
+
+func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 func writeBack(f *os.File, offset, bytes int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, bytes, unix.SYNC_FILE_RANGE_WRITE)
