@@ -77,7 +77,8 @@ func (r *Replica) Offer() (at Point, write func(io.Writer) error) {
 }
 
 // replaying reports whether this leader is applying a long backlog, as after a restart, so that an Offer would be old.
-// It is false once that has stalled, because a commit may be waiting for the very peer that needs the offer.
+// A replica that it hands over to will have a fresh one. It is false once the replay has stalled, because a commit may
+// be waiting for the very peer that needs the offer.
 func (r *Replica) replaying() bool {
 	return r.Pending() > fitBacklog && (r.now.Sub(r.appliedAt) < r.Election || r.now.Sub(r.electedAt) < r.Election)
 }

@@ -75,8 +75,13 @@ func (r *Replica) beat(s raft.BasicStatus) {
 		return
 	}
 	r.raft.Tick()
-	if r.diskIsSlow() && s.GetCommit() > r.durable() && s.LeadTransferee == raft.None && r.HandOver("") == nil {
+	switch {
+	case s.LeadTransferee != raft.None:
+	case r.diskIsSlow() && s.GetCommit() > r.durable() && r.HandOver("") == nil:
 		r.Log.Warn("handing over: this disk is slow")
+	// The best log wins an election, even on a replica that has just restarted and will need seconds to apply it.
+	case r.trusted && r.applied.Term < s.GetTerm() && s.GetCommit() > r.applied.Index+fitBacklog && r.HandOver("") == nil:
+		r.Log.Info("handing over: another replica has applied the log already")
 	}
 }
 

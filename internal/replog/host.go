@@ -62,7 +62,7 @@ func Open(n *node.Node, election time.Duration, checkpointBytes int64, machine M
 		if err := n.Call(context.Background(), func() { at, write = h.replica.Offer() }); err != nil {
 			return err
 		}
-		return errors.Join(binary.Write(w, binary.BigEndian, at), write(w))
+		return encodeCheckpoint(w, at, write)
 	})
 	go h.writeLoop()
 	return h.replica, nil
@@ -94,6 +94,11 @@ func (h *nodeHost) load(segmentBytes int64) (stored Stored, err error) {
 	}
 	h.Log.Info("log loaded, and suspect until caught up", "checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next)
 	return stored, nil
+}
+
+// encodeCheckpoint calls write even after an error, as Machine.Checkpoint asks.
+func encodeCheckpoint(w io.Writer, at Point, write func(io.Writer) error) error {
+	return errors.Join(binary.Write(w, binary.BigEndian, at), write(w))
 }
 
 func (h *nodeHost) restore(in *bufio.Reader) (at Point, install func(), err error) {
@@ -184,7 +189,7 @@ func (h *nodeHost) SaveCheckpoint(at Point, write func(io.Writer) error) {
 	go func() {
 		start := time.Now()
 		err := disk.WriteFile(h.path("checkpoint"), func(out io.Writer) error {
-			return errors.Join(binary.Write(out, binary.BigEndian, at), write(h.log.Unhurried(context.Background(), out, checkpointRate)))
+			return encodeCheckpoint(h.log.Unhurried(context.Background(), out, checkpointRate), at, write)
 		})
 		if err != nil {
 			h.Fail(err)
