@@ -83,8 +83,9 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	return errors.Join(receipt.VerifyProof(), g.checkSignature(receipt))
 }
 
-// signatures remembers recent batches, each in the slot that its root picks.
-type signatures [1 << 16]atomic.Pointer[signedBatch]
+// signatures remembers recent batches, each in the slot that its root picks. Every garbage collection has to walk
+// them while requests wait, so it holds only a few seconds' worth.
+type signatures [1 << 12]atomic.Pointer[signedBatch]
 
 type signedBatch struct {
 	batch     promise.Batch
@@ -94,7 +95,7 @@ type signedBatch struct {
 
 func (g *Generator) checkSignature(receipt *promise.Receipt) error {
 	batch, signature := receipt.Batch, receipt.Signature
-	slot := &g.signatures[int(batch.Root[0])<<8|int(batch.Root[1])]
+	slot := &g.signatures[int(batch.Root[0])<<4|int(batch.Root[1])>>4]
 	known := slot.Load()
 	if known == nil || known.batch != batch || known.signature != signature {
 		known = &signedBatch{batch, signature, sync.OnceValue(func() error {
