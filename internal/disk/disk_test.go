@@ -296,11 +296,8 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 	for range cachedSegments + 1 {
 		must(t, errors.Join(l.Append(record), l.Sync()))
 	}
-	oldest, kept := l.segments[0].file, l.segments[1].file
-	if !cached(kept) {
-		t.Error("one of the newest segments was dropped")
-	}
-	if uncache(kept); cached(kept) {
+	oldest, probe := l.segments[0].file, l.last().file
+	if must(t, unix.Fadvise(int(probe.Fd()), 0, 0, unix.FADV_DONTNEED)); cached(probe) {
 		t.Skip("this file system keeps everything in memory")
 	}
 	for deadline := time.Now().Add(time.Minute); cached(oldest); time.Sleep(time.Millisecond) {
@@ -308,6 +305,11 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 			t.Fatal("the oldest segment is still cached")
 		}
 	}
+	l.flushing.Lock()
+	if l.uncacheOne(); l.segments[1].uncached {
+		t.Error("one of the newest segments was dropped")
+	}
+	l.flushing.Unlock()
 	if got, err := l.Read(0); err != nil || !bytes.Equal(got, record) {
 		t.Errorf("its record came back changed; error: %v", err)
 	}

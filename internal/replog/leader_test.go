@@ -78,22 +78,26 @@ func (e elected) hear(from uint64, fit bool, m *pb.Message) {
 }
 
 func TestALeaderThatMustReplayHandsOverToOneThatNeedNot(t *testing.T) {
+	const marker = 4*fitBacklog + 1 // the leader's, after the old entries and raft's own
 	for name, c := range map[string]struct {
 		fit, replayed bool
+		acked         uint64
 		heir          string
 	}{
-		"the other has the state": {true, false, "second"},
-		"the other replays too":   {false, false, ""},
-		"the replay is over":      {true, true, ""},
+		"the other has the state": {true, false, marker, "second"},
+		"the other replays too":   {false, false, marker, ""},
+		"the replay is over":      {true, true, marker, ""},
+		"its vote does not count": {true, false, marker - 1, ""},
 	} {
 		e := elect(t)
-		e.hear(2, c.fit, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(e.Last().Index)})
+		e.hear(2, c.fit, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &c.acked})
 		for c.replayed && e.Pending() > 0 {
 			e.flush()
 		}
 		e.Tick(e.now.Add(e.Election / beatsPerElection))
-		if e.flush(); e.host.heir != c.heir {
-			t.Errorf("%s: it handed over to %q, want %q", name, e.host.heir, c.heir)
+		e.flush()
+		if passing := e.raft.BasicStatus().LeadTransferee != 0; e.host.heir != c.heir || passing != (c.heir != "") {
+			t.Errorf("%s: handing over is %v, to %q; want %q", name, passing, e.host.heir, c.heir)
 		}
 	}
 }
