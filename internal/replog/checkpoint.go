@@ -19,6 +19,7 @@ type checkpoints struct {
 	pruneTo    uint64
 	offered    uint64      // the index of the last one that a peer was given
 	invitation *pb.Message // the MsgSnap that the fetch under way answers
+	triedSkip  bool        // since this start; see shortcut.go
 	// The stored checkpoint is a peer's that raft did not take. After an override it may be of a history that was
 	// given up, so this replica saves its own at once, and must not lead until then.
 	borrowed bool
@@ -43,6 +44,11 @@ func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
 
 // Replicas take turns, as far as waiting half an interval allows, so that a majority always has a quiet disk.
 func (r *Replica) checkpointIfDue() {
+	if !r.busy && !r.borrowed && r.longReplay() {
+		if r.tryShortcut(); !r.trusted { // A checkpoint under way would stand in the shortcut's way.
+			return
+		}
+	}
 	due := r.due
 	if slices.ContainsFunc(r.peers, func(p peer) bool { return p.saving }) {
 		due += r.due / 2
@@ -91,7 +97,7 @@ func (r *Replica) fetchCheckpoint(m *pb.Message) bool {
 	}
 	if !r.busy {
 		r.busy, r.invitation = true, m
-		r.host.FetchCheckpoint(r.Members[m.GetFrom()-1])
+		r.host.FetchCheckpoint(r.Members[m.GetFrom()-1], r.applied.Index)
 	}
 	return true
 }
@@ -104,6 +110,10 @@ func (r *Replica) Fetched(at Point, install func()) {
 		return
 	}
 	r.drain()
+	if m == nil {
+		r.skipTo(at, install)
+		return
+	}
 	before := r.applied
 	_ = r.raft.Step(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Snapshot: r.store.snapshot(at)})
 	r.drain()

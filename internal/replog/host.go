@@ -200,21 +200,23 @@ func (h *nodeHost) SaveCheckpoint(at Point, write func(io.Writer) error) {
 	}()
 }
 
-func (h *nodeHost) FetchCheckpoint(from string) {
+func (h *nodeHost) FetchCheckpoint(from string, atLeast uint64) {
 	go func() {
 		var at Point
 		var install func()
 		err := h.Mesh.Fetch(context.Background(), from, checkpointTransfer, nil, func(in *bufio.Reader) error {
 			return disk.WriteFile(h.path("checkpoint"), func(out io.Writer) (err error) {
 				copied := bufio.NewReaderSize(io.TeeReader(in, out), 256<<10)
-				if at, install, err = h.restore(copied); err == nil {
+				if at, install, err = h.restore(copied); err == nil && at.Index < atLeast {
+					err = fmt.Errorf("%s offers entry %d, and this replica has applied %d", from, at.Index, atLeast)
+				} else if err == nil {
 					_, err = io.Copy(io.Discard, copied) // to the sender's word that it is whole
 				}
 				return err
 			})
 		})
 		if err != nil {
-			h.Log.Warn("could not fetch a checkpoint; will try again", "error", err)
+			h.Log.Warn("could not fetch a checkpoint", "error", err)
 			install = nil
 			time.Sleep(100 * time.Millisecond)
 		}

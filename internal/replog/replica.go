@@ -13,6 +13,7 @@ package replog
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"log"
 	"log/slog"
@@ -48,7 +49,8 @@ type Host interface {
 	// SaveCheckpoint replaces the stored checkpoint, and calls Saved.
 	SaveCheckpoint(at Point, write func(io.Writer) error)
 	// FetchCheckpoint replaces the stored checkpoint with a member's Offer, passes it to Machine.Restore, and calls Fetched.
-	FetchCheckpoint(from string)
+	// It must fail, and replace nothing, if the offer is older than atLeast: the log might not continue it.
+	FetchCheckpoint(from string, atLeast uint64)
 	// Wake asks for another Flush.
 	Wake()
 	// Fail stops the replica for good.
@@ -61,14 +63,14 @@ type Config struct {
 	Self            string
 	Election        time.Duration // of silence before a follower looks for a new leader
 	CheckpointBytes int64
+	ApplyBytes      uint64 // in one Flush, so that a replica with a backlog still answers its peers; 128 KiB by default
 	Seed            uint64 // different at every start
 	Log             *slog.Logger
 }
 
 const (
 	messageBytes  = 256 << 10
-	inflightBytes = 2 << 20   // to one follower, which bounds what a slow one buffers and what one response causes
-	applyBytes    = 128 << 10 // in one Flush, so that a replica with a backlog still answers its peers
+	inflightBytes = 2 << 20 // to one follower, which bounds what a slow one buffers and what one response causes
 )
 
 // A Replica is one member of the log. Its methods must run on one goroutine.
@@ -114,7 +116,7 @@ func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*R
 		ID: r.id, Storage: r.store, Applied: stored.Checkpoint.Index,
 		HeartbeatTick: 1, ElectionTick: 2 * beatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes, MaxCommittedSizePerReady: applyBytes,
+		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes, MaxCommittedSizePerReady: cmp.Or(c.ApplyBytes, 128<<10),
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	return r, err

@@ -26,6 +26,8 @@ type replica struct {
 	wiring
 	judged replog.Point   // the last applied entry that the judge saw
 	tamper func(*replica) // lets a test plant a bug in the wiring, at every start
+
+	applyBytes uint64 // in a millisecond; by default any backlog here is applied at once
 }
 
 // wiring is what connects a replog.Replica to the world.
@@ -59,7 +61,7 @@ func (r *replica) open(election time.Duration, machine replog.Machine) {
 	}
 	c := replog.Config{
 		Members: r.Names(r.Role), Self: r.Name, Election: election, Seed: r.random.Uint64(), Log: r.logger.With("node", r.Name),
-		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10),
+		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10), ApplyBytes: r.applyBytes,
 	}
 	r.log = must(replog.New(r.clock(), c, replog.Stored{Ballot: d.ballot, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
 	r.judged = d.at
@@ -149,7 +151,7 @@ func (r *replica) SaveCheckpoint(at replog.Point, write func(io.Writer) error) {
 	})
 }
 
-func (r *replica) FetchCheckpoint(from string) {
+func (r *replica) FetchCheckpoint(from string, atLeast uint64) {
 	peer := r.replicas(r.Role)[slices.Index(r.log.Members, from)]
 	var theirs logDisk
 	r.fetch(peer.node, func() bool {
@@ -165,7 +167,7 @@ func (r *replica) FetchCheckpoint(from string) {
 		return true
 	}, func(ok bool) {
 		var install func()
-		if ok {
+		if ok && theirs.at.Index >= atLeast {
 			var err error
 			if install, err = r.machine.Restore(reader(theirs.checkpoint)); err != errWouldBlock {
 				must(0, err)
@@ -175,7 +177,12 @@ func (r *replica) FetchCheckpoint(from string) {
 			r.disk.at, r.disk.checkpoint = theirs.at, theirs.checkpoint
 			r.counts["checkpoint fetched"]++
 		}
-		r.after(1, func() { r.log.Fetched(theirs.at, install) })
+		r.after(1, func() {
+			before := r.log.Applied()
+			if r.log.Fetched(theirs.at, install); r.log.Applied() != before && r.log.Leader() != "" && r.log.Leader() != from {
+				r.counts["state taken from a follower"]++
+			}
+		})
 	})
 }
 

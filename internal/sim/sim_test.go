@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/config"
 )
 
 var (
@@ -98,6 +101,25 @@ func checkReach(t *testing.T, totals map[string]int) {
 		if totals[what] == 0 {
 			t.Errorf("no seed came to %q", what)
 		}
+	}
+}
+
+// With one entry applied in a millisecond, a restart's replay lasts long enough for faults and transfers to overtake it.
+func TestSlowReplays(t *testing.T) {
+	count, shortcuts := cmp.Or(*seedCount, 60), 0
+	eachSeed(*firstSeed, count, func(seed uint64) Result {
+		w := newWorld(seed, nil)
+		for _, r := range slices.Concat(w.replicas(config.Sequencer), w.replicas(config.Settlement)) {
+			r.applyBytes = 1
+		}
+		return w.play()
+	}, func(seed uint64, r Result) bool {
+		report(t, seed, r)
+		shortcuts += r.Counts["state taken from a follower"]
+		return true
+	})
+	if t.Logf("%d seeds took %d shortcuts", count, shortcuts); shortcuts == 0 {
+		t.Error("no replay was cut short")
 	}
 }
 
