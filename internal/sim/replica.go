@@ -182,6 +182,7 @@ func (r *replica) FetchCheckpoint(from string, atLeast uint64) {
 			if r.log.Fetched(theirs.at, install); r.log.Applied() != before && r.log.Leader() != "" && r.log.Leader() != from {
 				r.counts["state taken from a follower"]++
 			}
+			r.judge.applied(r) // now, before an override in this same millisecond changes the replica's term
 		})
 	})
 }

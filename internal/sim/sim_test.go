@@ -106,7 +106,7 @@ func checkReach(t *testing.T, totals map[string]int) {
 
 // With one entry applied in a millisecond, a restart's replay lasts long enough for faults and transfers to overtake it.
 func TestSlowReplays(t *testing.T) {
-	count, shortcuts := cmp.Or(*seedCount, 60), 0
+	count, shortcuts := cmp.Or(*seedCount, 150), 0
 	eachSeed(*firstSeed, count, func(seed uint64) Result {
 		w := newWorld(seed, nil)
 		for _, r := range slices.Concat(w.replicas(config.Sequencer), w.replicas(config.Settlement)) {
@@ -118,14 +118,14 @@ func TestSlowReplays(t *testing.T) {
 		shortcuts += r.Counts["state taken from a follower"]
 		return true
 	})
-	if t.Logf("%d seeds took %d shortcuts", count, shortcuts); shortcuts == 0 {
-		t.Error("no replay was cut short")
+	if t.Logf("%d seeds took %d shortcuts", count, shortcuts); shortcuts < 6 {
+		t.Error("too few replays were cut short")
 	}
 }
 
 // These seeds found the bugs of journal/simulation.md.
 func TestRegressions(t *testing.T) {
-	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632} {
+	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632, 1220989} {
 		report(t, seed, Run(seed, nil))
 	}
 }
