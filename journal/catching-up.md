@@ -15,6 +15,34 @@ and broke nothing. On separate machines an empty sequencer was ready after 12.6 
 
 **The cost.** The leader encodes its whole book once more. While it did, single seconds had a p99 of 17 to 79 ms, and disks.json's rewound leader had a recovery of 5.1 s.
 
-**Open.** If the leader loses power during the transfer, the empty replica is ready 24 s after the leader's restart. At first the restarted leader offered the state that it had not yet
-replayed; now it invites nobody until it has. That gained nothing: loading, replaying and the transfer still follow each other. The third replica has the state at hand all along,
-so it should lead, or at least be fetched from. A replica that is far behind, but still within the leader's log, also still takes the slow way.
+## A restarted leader
+
+If the leader lost power during the transfer, the empty replica was ready 24 s after the leader's restart. At first the restarted leader offered the state that it had not yet
+replayed, so we made it invite nobody until it had. That alone gained nothing: loading, replaying and the transfer still followed each other, while the third replica had the state at hand.
+
+Now a leader that must replay hands over to a replica that need not, and the fetched file is written while its next piece is decoded. The same faults took **17.0 and 13.2 s** at `814e903`,
+with the hand-over within 30 ms of the election, and 12.0 and 11.9 on faster machines at `0a3b4de`. If the heir falls silent just then, the leader serves 500 ms later than it could have.
+
+## A long replay
+
+The next check found a follower that needed 25.5 s on its own disk. Its checkpoint was 53 s old, and it applied the log at 3.6 times real time.
+
+| option | verdict |
+| --- | --- |
+| Write no checkpoint during a replay | Our first guess, and wrong: it applied about 2,600 entries a second before that checkpoint began, and 2,800 after |
+| Checkpoint more often | We estimate that 20 s needs one under 30 s old, and each takes 12 s to write. Not built |
+| Fetch from the leader | A rebuild shows what that costs its receipts. Not built |
+| **Race the replay against a transfer from the other follower** | Chosen. The log stays, so the replica goes on acknowledging; only the applying is skipped |
+
+It starts when three eighths of `checkpoint_mib` are left to apply. Old and new ran alternately on one 32-core machine at 40,000 a second, with a follower killed for 6 s at 92 s and again at 126 s:
+
+| seconds until ready | first restart | second restart | worst 10 s p99, ms |
+| --- | --- | --- | --- |
+| `814e903` | 14.9, 11.8, 15.6 | 19.1, 16.5, **21.7** | 15.2, 11.0, 26.8 (7 cores stolen) |
+| `0a3b4de` | 10.9, 11.3, 10.8, each by a skip | 11.7, 13.2, 12.2, by replay from that newer checkpoint | 10.6, 24.0 (6 stolen), 10.9 |
+
+A review found that our first version stored the peer's state before looking at its age, so an old one and a crash would have cost the replica its log.
+It also found that the simulation applied any backlog at once, and so never came here. `TestSlowReplays` does: 20,000 seeds took about 1,600 shortcuts and broke no rule, and it catches a skip that installs nothing.
+
+**Left.** With no other follower ready, as after a total outage, the replay is as long as before. A replica that is far behind, but still within the leader's log, first takes that log the slow way.
+The second book costs its memory until the race is over.

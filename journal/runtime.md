@@ -48,4 +48,13 @@ Run alternately on another 32-core machine, 26 s each, the first row and the new
 makes whoever allocates help: 10 to 35 ms of that in each of a gateway's collections, and now 1 to 5. The load generator's 4,000
 goroutines still help for 60 ms in all, every 18 s, which delays some 1,000 requests and is charged to the network.
 
+That is also the slow second that we had blamed on a paused leader's catching up: it comes every 17.7 s in failover.json, with or without faults, and at 48 s the two happen to meet.
+
+| tried | the generator's collection |
+| --- | --- |
+| Pace a lagging follower also from memory (the wrong guess) | no change in that second; dropped |
+| Remember 4,096 checked signatures, not 65,536 | 14 to 16 ms, from 13 to 19; kept |
+| 24 threads during a collection, not 9 | 14 to 15 ms, for over twice the CPU; dropped |
+| Stacks that never shrink | 11 to 14 ms, within the noise; dropped |
+
 **The cost** is memory: on eight cores or more, a gateway holds 0.8 GiB and a sequencer 0.5 from their start, even when idle.

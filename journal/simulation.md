@@ -79,5 +79,7 @@ Each hundred thousand has found less, but the last still found one, so there are
   second one (seeds 3495, 4868, 5598). The fault now ends with that write.
 - After an override, a deposed leader's entries may rightly take the place of lost ones (seed 3376). Logs are now
   compared by the era in which an entry is applied, not that in which it was written.
+- A checkpoint installed in the same millisecond as an override was filed under the later era (seed 1220989, one of 180,000 at `0a3b4de`).
+  The judge now looks at the moment of the install. A second person found that as strict, and the seed is a regression test.
 - The forwarder's own test reached `unavailable` only by luck, 22 times in 300,000 requests, and not at all after fix 2.
   Each of its seeds now ends with an outage long enough for it.

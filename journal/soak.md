@@ -20,5 +20,18 @@ oracles' records, and of the bench's history (`posix_fadvise` with `POSIX_FADV_D
 The slowdown never came: p99 9.5 ms, **12.9 in the worst 10 s**, and 1,756 seconds under 15 ms. That is one run, and the host may simply have been kinder.
 The tail still crept up in the last ten minutes, so there is little slack.
 
-**Not built.** The nodes could drop those pages themselves. It would cost every restart a scan of up to 2.5 GB from the device, also on a machine with memory to spare,
-unless old segments were checked lazily. A limit on the page cache, such as systemd's `MemoryHigh=`, should do the same from outside; we have not tried it.
+**In the nodes**, since `814e903`: every log but a replica's keeps only its newest eight segments in the page cache, which then stays near 21 GiB. Three soaks then had no lasting slowdown at that point.
+But only one of them held 15 ms:
+
+| seed | p99, ms | worst 10 s, ms | seconds over 15 ms, by sixths of the run | the host |
+| --- | --- | --- | --- | --- |
+| 1, at `814e903` | 9.3 | 13.1 | 7, 1, 3, 2, 2, 1 | the memory loop took 9 ms before the run |
+| 2, at `0a3b4de` | 11.3 | **16.5** | 54, 11, 10, 12, 1, 0 | it took 13 ms before, and 7 after |
+| 3, at `0a3b4de` | **17.4** | **30.6** | 9, 12, 88, 188, 132, 161 | it stole up to 6.5 cores, and 0.31 on average, against 0.03 in the others |
+
+Seed 2's slow seconds came at the start, so they are no effect of a long run. In seed 3, 9% of the seconds with under 0.1 cores stolen were over 15 ms, and 80% of those with over 0.5.
+The design has too little slack for such a host.
+
+**The cost** is at a restart, which checks the old segments from the device. We ran old and new alternately, three times each, and killed nodes after 107 s of load.
+A node was ready at most 0.5 s later. But when all three settlement members restarted on the sequencers' disk, one second had a p99 of **105 to 162 ms**, where it had had 14 to 34; a chain's restart gave 42 to 66, against 10 to 27.
+With a full record there is about twice as much to read. Checking old segments only when they are first read would avoid that; it is not built.
