@@ -33,5 +33,5 @@ Seed 2's slow seconds came at the start, so they are no effect of a long run. In
 The design has too little slack for such a host.
 
 **The cost** is at a restart, which checks the old segments from the device. We ran old and new alternately, three times each, and killed nodes after 107 s of load.
-A node was ready at most 0.5 s later. But when all three settlement members restarted on the sequencers' disk, one second had a p99 of **105 to 162 ms**, where it had had 14 to 34; a chain's restart gave 42 to 66, against 10 to 27.
+A node was ready at most 0.4 s later in two of the pairs, and up to 1.3 s in the third, where the new code lost 15 cores to the host. But when all three settlement members restarted on the sequencers' disk, one second had a p99 of **105 to 162 ms**, where it had had 14 to 34; a chain's restart gave 42 to 66, against 10 to 27.
 With a full record there is about twice as much to read. Checking old segments only when they are first read would avoid that; it is not built.
