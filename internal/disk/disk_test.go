@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -85,6 +86,36 @@ func TestLogMatchesASlice(outer *testing.T) {
 				}
 			},
 		})
+	})
+}
+
+func TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt(outer *testing.T) {
+	rapid.Check(outer, func(t *rapid.T) {
+		dir := outer.TempDir()
+		l, err := Open(dir, Options{})
+		must(t, err)
+		record := make([]byte, rapid.IntRange(1, 3*pageBytes+1).Draw(t, "length"))
+		rand.Read(record)
+		must(t, errors.Join(l.Append([]byte("before")), l.Append([]byte("cut")), l.Cut(1), l.Append(record), l.Append([]byte("after"))))
+		if rapid.Bool().Draw(t, "reopen") {
+			must(t, l.Close())
+			l, err = Open(dir, Options{})
+			must(t, err)
+		}
+		defer l.Close()
+		at := rapid.IntRange(0, len(record)-1).Draw(t, "at")
+		s, start, _ := l.locate(1)
+		_, err = s.file.WriteAt([]byte{^record[at]}, start+headerBytes+int64(at))
+		must(t, err)
+
+		from := rapid.IntRange(0, len(record)-1).Draw(t, "from")
+		part := make([]byte, rapid.IntRange(1, len(record)-from).Draw(t, "size"))
+		err = l.ReadAt(1, part, int64(from))
+		if near := from/pageBytes <= at/pageBytes && at/pageBytes <= (from+len(part)-1)/pageBytes; near != errors.Is(err, ErrCorrupt) {
+			t.Fatalf("the part shares a page with the damage: %v; error: %v", near, err)
+		} else if !near && (err != nil || !bytes.HasPrefix(record[from:], part)) {
+			t.Fatalf("an undamaged part was read wrongly; error: %v", err)
+		}
 	})
 }
 

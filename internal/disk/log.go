@@ -162,7 +162,7 @@ func (l *Log) Append(parts ...[]byte) error {
 	}
 	binary.LittleEndian.PutUint32(l.buffer, uint32(len(l.buffer)-headerBytes))
 	binary.LittleEndian.PutUint32(l.buffer[4:], s.checksum(s.next(), l.buffer[headerBytes:]))
-	start, end := s.size(), s.size()+int64(len(l.buffer))
+	start, end, sums := s.size(), s.size()+int64(len(l.buffer)), pageSums(l.buffer[headerBytes:])
 	// To write part of a page in a reused file, Linux might first have to read it.
 	l.buffer = append(l.buffer, make([]byte, -end&(pageBytes-1))...)
 	// Linux may cache one write in pieces of 2 MiB, which then reach the device whole, whatever the pace.
@@ -175,7 +175,7 @@ func (l *Log) Append(parts ...[]byte) error {
 	}
 	l.appended.Add(end - start)
 	l.mu.Lock()
-	s.ends = append(s.ends, end)
+	s.add(end, sums)
 	l.mu.Unlock()
 	if !l.options.Urgent && s.size()/paceBytes > start/paceBytes {
 		select {
@@ -267,16 +267,24 @@ func (l *Log) Read(number uint64) ([]byte, error) {
 	return record[headerBytes:], nil
 }
 
-// ReadAt fills p from a record, starting at offset. The record was checked by Open, but is not checked again.
+// ReadAt fills p from a record, starting at offset, after checking the pages that it lies in.
 func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	s, start, end := l.locate(number)
-	if start += headerBytes + offset; s == nil || offset < 0 || start+int64(len(p)) > end {
+	if start += headerBytes; s == nil || offset < 0 || start+offset+int64(len(p)) > end {
 		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
 	}
-	_, err := s.file.ReadAt(p, start)
-	return err
+	from, to := offset&^(pageBytes-1), min(end-start, (offset+int64(len(p))+pageBytes-1)&^(pageBytes-1))
+	pages := make([]byte, to-from)
+	if _, err := s.file.ReadAt(pages, start+from); err != nil {
+		return err
+	}
+	if sums := pageSums(pages); !slices.Equal(sums, s.sums[number-s.first][from/pageBytes:][:len(sums)]) {
+		return fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+	}
+	copy(p, pages[offset-from:])
+	return nil
 }
 
 // Len returns the length of a record, or 0 if there is none.
@@ -300,7 +308,8 @@ func (l *Log) Cut(number uint64) error {
 	dropped := l.segments[keep:]
 	l.segments = l.segments[:keep]
 	s := l.last()
-	s.ends = s.ends[:min(number, s.next())-s.first]
+	kept := min(number, s.next()) - s.first
+	s.ends, s.sums = s.ends[:kept], s.sums[:kept]
 	s.synced, s.written = min(s.synced, s.size()), min(s.written, s.size())
 	// Old bytes must not stay behind the end, where they could pass for records again.
 	if err := errors.Join(removeAll(dropped), s.file.Truncate(s.size()), s.file.Sync(), syncDir(l.dir)); err != nil {

@@ -27,7 +27,8 @@ type segment struct {
 	file  *os.File
 	first uint64
 	salt  uint32
-	ends  []int64 // where each record ends
+	ends  []int64    // where each record ends
+	sums  [][]uint32 // of each pageBytes of each record, so that a part can be checked without reading the whole
 
 	// Guarded by Log.flushing.
 	written, synced int64
@@ -41,6 +42,18 @@ func (s *segment) size() int64 {
 		return 0
 	}
 	return s.ends[len(s.ends)-1]
+}
+
+func (s *segment) add(end int64, sums []uint32) {
+	s.ends, s.sums = append(s.ends, end), append(s.sums, sums)
+}
+
+func pageSums(record []byte) []uint32 {
+	sums := make([]uint32, 0, len(record)/pageBytes+1)
+	for page := range slices.Chunk(record, pageBytes) {
+		sums = append(sums, crc32.Checksum(page, castagnoli))
+	}
+	return sums
 }
 
 // checksum covers the record's number too, so a record in the wrong place is a bad one, and so are zeros.
@@ -129,7 +142,7 @@ func (s *segment) scan() error {
 		if binary.LittleEndian.Uint32(header[4:]) != s.checksum(s.next(), record) {
 			break
 		}
-		s.ends = append(s.ends, end)
+		s.add(end, pageSums(record))
 	}
 	s.written, s.synced = s.size(), s.size()
 	return nil
