@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
@@ -53,8 +55,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		defer cancel()
 		k.writeAnswers()
 	}()
-	for k.readMessage(ws) == nil {
-	}
+	k.readMessages(ws)
 }
 
 // chatter charges for a control frame, of which the library would read any number between two messages.
@@ -64,13 +65,20 @@ func chatter(ctx context.Context) {
 	client.Wait(ctx)
 }
 
-func (k *socket) readMessage(ws *websocket.Conn) error {
-	k.client.Wait(k.ctx)
-	// With a context that can end, the library would register and remove a callback for every read.
-	_, reader, err := ws.Reader(context.Background())
-	if err != nil {
-		return err
+func (k *socket) readMessages(ws *websocket.Conn) {
+	var reader io.Reader
+	var err error
+	read := func() { err = k.readMessage(reader) }
+	for err == nil {
+		k.client.Wait(k.ctx)
+		// With a context that can end, the library would register and remove a callback for every read.
+		if _, reader, err = ws.Reader(context.Background()); err == nil {
+			heap.Borrow(read)
+		}
 	}
+}
+
+func (k *socket) readMessage(reader io.Reader) error {
 	text := buffers.Get().(*bytes.Buffer)
 	defer release(text)
 	in := intake{reader: reader, client: k.client, large: k.hurry}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/history"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -60,14 +62,17 @@ func (c *client) rouse() {
 // channel would queue for its lock.
 func (c *client) write(ctx context.Context) {
 	var arrivals []workload.Arrival
-	for <-c.wake; ctx.Err() == nil; <-c.wake {
-		c.inboxMu.Lock()
-		arrivals, c.inbox = c.inbox, arrivals[:0]
-		c.inboxMu.Unlock()
+	send := func() {
 		for i := range arrivals {
 			c.prepare(&arrivals[i])
 			c.flush()
 		}
+	}
+	for <-c.wake; ctx.Err() == nil; <-c.wake {
+		c.inboxMu.Lock()
+		arrivals, c.inbox = c.inbox, arrivals[:0]
+		c.inboxMu.Unlock()
+		heap.Borrow(send)
 		if c.connection() == nil && c.dial(ctx, silenceLimit.Duration()/2) != nil {
 			time.Sleep(redialRest)
 			c.rouse()
@@ -215,15 +220,19 @@ func (c *client) read(ctx context.Context, conn *websocket.Conn) {
 	defer c.abandon(conn)
 	defer context.AfterFunc(ctx, func() { conn.CloseNow() })()
 	var message bytes.Buffer
-	for {
+	var reader io.Reader
+	var err error
+	stay := true
+	receive := func() {
 		message.Reset()
-		_, reader, err := conn.Reader(context.Background())
-		if err == nil {
-			_, err = message.ReadFrom(reader)
-		}
-		if err != nil || !c.receive(c.now(), message.Bytes()) {
+		_, err := message.ReadFrom(reader)
+		stay = err == nil && c.receive(c.now(), message.Bytes())
+	}
+	for stay {
+		if _, reader, err = conn.Reader(context.Background()); err != nil {
 			return
 		}
+		heap.Borrow(receive)
 	}
 }
 
