@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,7 +18,7 @@ type appetite struct {
 	weight   int    // its share of the cores, among the nodes of one host
 	garbage  uint64 // bytes that may pile up between collections
 	hugeHeap int    // bytes of heap to put on huge pages, for the roles that a receipt waits for
-	niceness int    // above zero for roles that no receipt waits for
+	niceness int32  // above zero for roles that no receipt waits for
 }
 
 var appetites = map[config.Role]appetite{
@@ -38,11 +39,22 @@ func (n *Node) TuneProcess() {
 		runtime.GOMAXPROCS(max(2, min(cores, 2*cores*a.weight/n.weightOfHost()+1)))
 	}
 	heap.Tend(a.garbage, a.hugeHeap)
-	// Linux keeps a niceness for each thread, and new threads inherit it.
-	threads, _ := os.ReadDir("/proc/self/task")
+	if a.niceness > 0 {
+		giveWay(a.niceness)
+	}
+}
+
+// giveWay lets the threads that a receipt waits for take a core from this process. Niceness alone does not, if each
+// node has a session or a control group of its own. But Linux lets a shorter time slice interrupt a longer one.
+func giveWay(niceness int32) {
+	attr := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: niceness}
+	if runtime.NumCPU() >= 8 { // With fewer, it could wait so long that a promise misses its block.
+		attr.Policy, attr.Runtime = unix.SCHED_BATCH, uint64(10*time.Millisecond)
+	}
+	threads, _ := os.ReadDir("/proc/self/task") // New threads inherit it.
 	for _, thread := range threads {
-		if id, err := strconv.Atoi(thread.Name()); err == nil && a.niceness > 0 {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, id, a.niceness)
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetAttr(id, &attr, 0)
 		}
 	}
 }
