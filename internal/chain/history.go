@@ -33,6 +33,7 @@ type history struct {
 	bytes  int64    // of the blocks' records
 	index  index
 	floor  uint64 // the last block that a restart does not need
+	failed error  // a record was followed only in part, so nothing here can be believed
 }
 
 // An entry never changes once it is among the blocks.
@@ -58,7 +59,7 @@ func newHistory(log *disk.Log, g *config.Genesis, chain int) *history {
 func (h *history) erase() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.next, h.blocks, h.open, h.bytes, h.index.generations, h.floor = h.log.Next(), nil, nil, 0, nil, 0
+	h.next, h.blocks, h.open, h.bytes, h.index.generations, h.floor, h.failed = h.log.Next(), nil, nil, 0, nil, 0, nil
 	return h.log.Reset(h.next)
 }
 
@@ -89,12 +90,12 @@ func (h *history) tidy(now time.Time, tuning *config.Tuning) error {
 }
 
 func (h *history) follow() error {
-	for ; h.next < h.log.Next(); h.next++ {
+	for ; h.failed == nil && h.next < h.log.Next(); h.next++ {
 		if err := h.add(h.next); err != nil {
-			return fmt.Errorf("index record %d: %w", h.next, err)
+			h.failed = fmt.Errorf("index record %d: %w", h.next, err)
 		}
 	}
-	return nil
+	return h.failed
 }
 
 func (h *history) add(record uint64) error {

@@ -1,12 +1,15 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -25,10 +28,12 @@ type served struct {
 	*rig
 	api *api
 	url string
+	dir string
 }
 
 func serve(t *testing.T, r *rig) *served {
-	log, err := disk.Open(t.TempDir(), disk.Options{SegmentBytes: 1})
+	dir := t.TempDir()
+	log, err := disk.Open(dir, disk.Options{SegmentBytes: 1})
 	want(t, "error", err, nil)
 	t.Cleanup(func() { log.Close() })
 	a := &api{rules: r.state.rules(), history: newHistory(log, r.genesis, 0), chain: r.Chain, onLoop: func(_ context.Context, f func()) error {
@@ -37,7 +42,7 @@ func serve(t *testing.T, r *rig) *served {
 	}}
 	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
 	t.Cleanup(server.Close)
-	return &served{r, a, server.URL}
+	return &served{r, a, server.URL, dir}
 }
 
 func (s *served) flush() {
@@ -123,6 +128,35 @@ func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 	want(t, "a block's hash", call[*types.Receipt](s, "eth_getTransactionReceipt", b.hash), nil)
 	want(t, "fees", string(call[json.RawMessage](s, "eth_feeHistory", 1, "0x0", []int{50})),
 		`{"oldestBlock":"0x0","baseFeePerGas":["0x5f5e100","0x5f5e100"],"gasUsedRatio":[0],"reward":[["0x0"]]}`)
+}
+
+func TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		s, hash := serve(t, newReadyRig(t)), hashOf(alice.pay(0))
+		s.legs(1, 0, alice.pay(0))
+		s.legs(1, 1, alice.pay(1))
+		s.seal()
+		s.flush()
+		if followed {
+			call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false)
+		} else { // The damage is met at the seal, after its run has been read once.
+			want(t, "error", s.api.history.add(0), nil)
+			s.api.history.next++
+		}
+		files, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
+		stored, err := os.ReadFile(files[0])
+		want(t, "the hash is in the first record", err == nil && bytes.Contains(stored, hash[:]), true)
+		stored[bytes.Index(stored, hash[:])] ^= 1
+		want(t, "error", os.WriteFile(files[0], stored, 0o644), nil)
+
+		for range 2 {
+			for method, params := range map[string][]any{"eth_getBlockByNumber": {"0x1", false}, "eth_getTransactionReceipt": {hash}} {
+				if err := jsonrpc.Call(t.Context(), s.url, nil, method, params...); err == nil || errors.Is(err, refusal.Pruned) {
+					t.Fatalf("%s, with the block followed %v: got %v, want a failure", method, followed, err)
+				}
+			}
+		}
+	}
 }
 
 func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -8,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -200,6 +202,9 @@ func (s *Store) readAt(number uint64, p []byte, offset uint32) error {
 	err := s.log.ReadAt(number, p, int64(offset))
 	if err != nil && number < s.log.First() { // Prune drops the files before the index.
 		return refusal.Pruned
+	}
+	if errors.Is(err, disk.ErrCorrupt) {
+		return fmt.Errorf("%w: %w; restart this node", ErrDamaged, err)
 	}
 	return err
 }
