@@ -42,7 +42,8 @@ type Status struct {
 func (node Node) Status(ctx context.Context) (Status, error) { return statusAt(ctx, node.URL) }
 
 func statusAt(ctx context.Context, url string) (s Status, err error) {
-	return s, ask(ctx, url+"/status", nil, &s)
+	err = ask(ctx, url+"/status", nil, &s)
+	return s, err
 }
 
 // Nodes restart at the same address, where a kept connection would fail the first POST.

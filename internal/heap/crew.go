@@ -1,7 +1,9 @@
 package heap
 
 import (
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"sync"
 )
 
@@ -54,6 +56,11 @@ func takeHand() (h *hand) {
 func newHand() *hand {
 	h := new(hand)
 	h.resume, h.stop = iter.Pull(func(rest func(struct{}) bool) {
+		defer func() {
+			if cause := recover(); cause != nil { // Pull would pass it on without saying where it happened.
+				panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+			}
+		}()
 		for h.work(); rest(struct{}{}); {
 			h.work()
 		}

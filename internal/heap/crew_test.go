@@ -1,6 +1,8 @@
 package heap
 
 import (
+	"fmt"
+	"regexp"
 	"runtime"
 	"sync"
 	"testing"
@@ -42,7 +44,7 @@ func TestBorrowAllocatesNothing(t *testing.T) {
 func TestAPanicInBorrowedWorkReachesOnlyItsCaller(t *testing.T) {
 	defer func() {
 		cause, ran := recover(), false
-		if Borrow(func() { ran = true }); cause != "cause" || !ran {
+		if Borrow(func() { ran = true }); !regexp.MustCompile(`(?s)^cause.*crew_test.go`).MatchString(fmt.Sprint(cause)) || !ran {
 			t.Fatalf("the caller recovered %v, and the next work ran: %v", cause, ran)
 		}
 	}()

@@ -34,8 +34,8 @@ type tender struct {
 // Unless GOGC is set, it collects after a fixed amount of garbage. The default, after the heap has doubled, is many
 // times a second for a small heap, and gigabytes of waste for a large one.
 //
-// It puts the next hugeBytes of heap on huge pages, and touches each before the heap grows into it: on a virtual
-// machine the first touch can take 15 ms. Until its first collection a heap grows faster than that can follow, so where
+// It puts the next hugeBytes of heap on huge pages, and on amd64 touches each before the heap grows into it: on a
+// virtual machine the first touch can take 15 ms. Until its first collection a heap grows faster than that can follow, so where
 // there are cores to spare that much is touched at once. The channel is closed when it has been.
 func Tend(garbage uint64, hugeBytes int) <-chan struct{} {
 	t, ready := &tender{garbage: garbage, pages: reserve(hugeBytes)}, make(chan struct{})

@@ -18,7 +18,7 @@ type appetite struct {
 	weight   int    // its share of the cores, among the nodes of one host
 	garbage  uint64 // bytes that may pile up between collections
 	hugeHeap int    // bytes of heap to put on huge pages, for the roles that a receipt waits for
-	niceness int32  // above zero for roles that no receipt waits for
+	niceness int    // above zero for roles that no receipt waits for
 }
 
 var appetites = map[config.Role]appetite{
@@ -32,29 +32,27 @@ var appetites = map[config.Role]appetite{
 // TuneProcess fits the Go runtime to the node's role, where GOMAXPROCS and GOGC do not say otherwise. It is for
 // a process that runs this node and nothing else.
 func (n *Node) TuneProcess() {
-	a := appetites[n.Role]
+	a, cores := appetites[n.Role], runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {
 		// Sixteen runtimes that each believe in all the cores spend them on spinning, and on bursts of collection.
-		cores := runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(max(2, min(cores, 2*cores*a.weight/n.weightOfHost()+1)))
 	}
 	heap.Tend(a.garbage, a.hugeHeap)
 	if a.niceness > 0 {
-		giveWay(a.niceness)
+		giveWay(a.niceness, cores)
 	}
 }
 
 // giveWay lets the threads that a receipt waits for take a core from this process. Niceness alone does not, if each
-// node has a session or a control group of its own. But Linux lets a shorter time slice interrupt a longer one.
-func giveWay(niceness int32) {
-	attr := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: niceness}
-	if runtime.NumCPU() >= 8 { // With fewer, it could wait so long that a promise misses its block.
-		attr.Policy, attr.Runtime = unix.SCHED_BATCH, uint64(10*time.Millisecond)
-	}
-	threads, _ := os.ReadDir("/proc/self/task") // New threads inherit it.
+// node has a session or a control group of its own. But since 6.12 Linux lets a shorter time slice interrupt a longer one.
+func giveWay(niceness, cores int) {
+	longSlices := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(niceness), Runtime: uint64(10 * time.Millisecond)}
+	threads, _ := os.ReadDir("/proc/self/task") // New threads inherit both.
 	for _, thread := range threads {
-		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.SchedSetAttr(id, &attr, 0)
+		id, _ := strconv.Atoi(thread.Name())
+		_ = unix.Setpriority(unix.PRIO_PROCESS, id, niceness)
+		if cores >= 8 { // With fewer, a chain could wait so long that a promise misses its block.
+			_ = unix.SchedSetAttr(id, &longSlices, 0)
 		}
 	}
 }
