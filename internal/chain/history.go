@@ -45,6 +45,14 @@ type entry struct {
 	resume uint64 // the first record that later blocks need
 }
 
+// size is that of the block's hashes. The stored bytes would change with a rebuild, which brings no bodies.
+func (e *entry) size() (bytes uint64) {
+	for _, p := range e.pieces {
+		bytes += uint64(p.hashes) * common.HashLength
+	}
+	return bytes
+}
+
 // A piece is a record with some of a block's hashes.
 type piece struct {
 	record uint64

@@ -21,7 +21,7 @@ func (a *api) block(e *entry, full bool) (object, error) {
 	h := &e.header
 	block := object{
 		"number": hexutil.Uint64(h.Number), "hash": e.hash, "parentHash": h.ParentHash,
-		"transactionsRoot": h.TxRoot, "stateRoot": h.StateDigest, "size": hexutil.Uint64(e.bytes),
+		"transactionsRoot": h.TxRoot, "stateRoot": h.StateDigest, "size": hexutil.Uint64(e.size()),
 		"gasLimit": hexutil.Uint64(a.rules.GasLimit), "gasUsed": hexutil.Uint64(h.GasUsed), "baseFeePerGas": hexutil.Uint64(a.rules.BaseFee),
 		"timestamp": hexutil.Uint64(a.history.genesis.SealMs(a.history.chain, h.Number) / 1000),
 

@@ -115,6 +115,7 @@ func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 	b := s.seal()
 
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByHash", b.hash, false).Transactions, alice.pay(0), nil, legacy, listed)
+	want(t, "size", call[struct{ Size hexutil.Uint64 }](s, "eth_getBlockByNumber", "latest", false).Size, 4*common.HashLength)
 	want(t, "gas", call[types.Header](s, "eth_getBlockByNumber", "latest", false).GasUsed, 74_000+gas)
 	full := call[struct{ Transactions []*types.Transaction }](s, "eth_getBlockByNumber", "latest", true).Transactions
 	want(t, "transactions", len(full), 3)
