@@ -45,3 +45,6 @@
 | The last check | An oracle took 114 s to catch up, with small segments | Each segment's writeback was spread over a whole block's time | All that waits is spread once |
 | Review of [reuse](reuse.md), by reading | A crash could have cost a replica its synced log | An older bug: a prune in the background could overlap a reset or another prune, and leave a hole, at which the log is cut | They take turns. `TestAResetLeavesNothingOfAPruneUnderWay` |
 | The same review | A read-only file could become a spare; a spare could be freed before its name was durable; a failed write freed one all at once | Oversights in the new code | Mended. The first one's test cannot fail as root |
+| Reading the code | A disk that garbled an old block under a running node made it answer wrongly: 282 times, when the check later tried it on the old code | Parts of a record were read unchecked, since its checksum covers the whole | A checksum for each 4 KiB is kept in memory. `TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt` |
+| Review of that fix, by reading | After one failed read, a chain denied landed transactions | The second try at a half-indexed block took it for a pruned one | The first failure stays. `TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied` |
+| [The last check](final.md) | A final block's `size` changed when its chain was rebuilt | It was the stored bytes, and a rebuild brings no bodies | It is the size of the list of hashes |

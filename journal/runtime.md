@@ -8,8 +8,8 @@ small heap was collected about twenty times for every 15,000 requests, while a s
 
 - Each node takes a share of the cores by its role, among the nodes that `network.toml` puts on its host, with room to
   burst to twice that. A node alone on its machine keeps them all.
-- A collection comes after a fixed amount of garbage, 128 to 512 MB by role, not after the heap has doubled.
-- Chains, settlement and oracles run at a lower priority. They have hundreds of milliseconds to spare; a receipt has none.
+- A collection comes after a fixed amount of garbage, 128 to 768 MB by role, not after the heap has doubled.
+- Chains, settlement and oracles run at a lower priority. They have hundreds of milliseconds to spare; a receipt has none. ([Niceness alone did nothing](slack.md).)
 - A sequencer's heap is on huge pages, because its cost is cache and TLB misses in large tables.
 
 **Measured.** 12 s at 40,000 a second on the shared machine, one run each, so these show a direction and no more. The
@@ -24,7 +24,7 @@ changes were not measured one by one, and the first two rows include the fix in 
 `BenchmarkReplay`, which is the book alone, took 10.8 µs a request on small pages and 9.7 on huge ones.
 
 **What failed.** Go has no switch for huge pages, so the heap is grown untouched, marked, and freed. The race detector
-touches all of it: sixteen nodes took 4 GiB each and the machine ran out of memory. It is now sequencers only, and never
+touches all of it: sixteen nodes took 4 GiB each and the machine ran out of memory. It is now only for sequencers, gateways and the generator, and never
 under the detector.
 
 ## The first touch of a page
@@ -46,9 +46,9 @@ Run alternately on another 32-core machine, 26 s each, the first row and the new
 
 **Collections** now start from `internal/heap`, with the runtime's own goal twice as far off. Left to itself it starts late, and
 makes whoever allocates help: 10 to 35 ms of that in each of a gateway's collections, and now 1 to 5. The load generator's 4,000
-goroutines still help for 60 ms in all, every 18 s, which delays some 1,000 requests and is charged to the network.
+goroutines still helped for 60 ms in all, every 18 s, which delayed some 1,000 requests and was charged to the network. [That is mended](slack.md).
 
-That is also the slow second that we had blamed on a paused leader's catching up: it comes every 17.7 s in failover.json, with or without faults, and at 48 s the two happen to meet.
+That is also the slow second that we had blamed on a paused leader's catching up: it came every 17.7 s in failover.json, with or without faults, and at 48 s the two happened to meet.
 
 | tried | the generator's collection |
 | --- | --- |
