@@ -11,6 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
+const storedBytes = 8 << 10 // of each old entry
+
 // An elected is replica 1 of three. It has just restarted and won term 2, and has applied none of its old entries.
 type elected struct {
 	*Replica
@@ -18,14 +20,15 @@ type elected struct {
 	host *recorder
 }
 
-// A recorder is a host with a log of term 1. It notes whom the replica tells to take over.
+// A recorder is a host with a log of term 1. It notes whom the replica tells to take over, and what it sends.
 type recorder struct {
 	sink
 	heir string
+	ends map[string][]uint64 // by peer, the last index of each message with entries
 }
 
 func (h *recorder) Read(index uint64) (*pb.Entry, error) {
-	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: make([]byte, 8<<10)}, nil
+	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: make([]byte, storedBytes)}, nil
 }
 
 func (h *recorder) Send(to string, message any) {
@@ -36,12 +39,15 @@ func (h *recorder) Send(to string, message any) {
 	if m.GetType() == pb.MsgTimeoutNow {
 		h.heir = to
 	}
+	if entries := message.(*protocol.Raft).Entries; len(entries) > 0 {
+		h.ends[to] = append(h.ends[to], m.GetIndex()+uint64(len(entries)))
+	}
 }
 
-func elect(t *testing.T) elected {
-	host := new(recorder)
+func elect(t *testing.T, next uint64) elected {
+	host := &recorder{ends: map[string][]uint64{}}
 	c := Config{Members: []string{"leader", "second", "third"}, Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
-	r, err := New(time.Unix(0, 0), c, Stored{First: 1, Next: 4 * fitBacklog}, host, host)
+	r, err := New(time.Unix(0, 0), c, Stored{First: 1, Next: next}, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,13 +74,17 @@ func (e elected) flush() {
 }
 
 func (e elected) hear(from uint64, fit bool, m *pb.Message) {
+	e.Receive(e.now, e.Members[from-1], e.envelope(from, fit, m))
+	e.flush()
+}
+
+func (e elected) envelope(from uint64, fit bool, m *pb.Message) *protocol.Raft {
 	m.From, m.To, m.Term = &from, &e.id, new(uint64(2))
 	message, err := proto.Marshal(m)
 	if err != nil {
 		e.t.Fatal(err)
 	}
-	e.Receive(e.now, e.Members[from-1], &protocol.Raft{Boot: from, ToBoot: e.boot, Fit: fit, Message: message})
-	e.flush()
+	return &protocol.Raft{Boot: from, ToBoot: e.boot, Fit: fit, Message: message}
 }
 
 func TestALeaderThatMustReplayHandsOverToOneThatNeedNot(t *testing.T) {
@@ -89,7 +99,7 @@ func TestALeaderThatMustReplayHandsOverToOneThatNeedNot(t *testing.T) {
 		"the replay is over":      {true, true, marker, ""},
 		"its vote does not count": {true, false, marker - 1, ""},
 	} {
-		e := elect(t)
+		e := elect(t, 4*fitBacklog)
 		e.hear(2, c.fit, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &c.acked})
 		for c.replayed && e.Pending() > 0 {
 			e.flush()
@@ -99,5 +109,36 @@ func TestALeaderThatMustReplayHandsOverToOneThatNeedNot(t *testing.T) {
 		if passing := e.raft.BasicStatus().LeadTransferee != 0; e.host.heir != c.heir || passing != (c.heir != "") {
 			t.Errorf("%s: handing over is %v, to %q; want %q", name, passing, e.host.heir, c.heir)
 		}
+	}
+}
+
+func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
+	const next, tick, roundTrip, designLoad = 20_000, 5 * time.Millisecond, 100 * time.Millisecond, 27 << 20
+	e := elect(t, next)
+	e.hear(2, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(next + 1))}) // so the leader has entries to apply
+	e.hear(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(1))})
+	e.Tick(e.now.Add(tick)) // Only this first filling of the window is done at once.
+	e.flush()
+	e.Tick(e.now.Add(roundTrip))
+	var acked uint64
+	for range time.Second / roundTrip {
+		ends := e.host.ends["third"]
+		e.host.ends["third"] = nil
+		for _, end := range ends {
+			if end < next { // not the first probes
+				acked = end
+				e.Receive(e.now, "third", e.envelope(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &end}))
+			}
+		}
+		for range roundTrip / tick {
+			before := e.store.bytesRead
+			if e.Tick(e.now.Add(tick)); e.store.bytesRead-before > 1<<20 {
+				t.Fatalf("the leader's loop read %d bytes in one tick", e.store.bytesRead-before)
+			}
+			e.flush()
+		}
+	}
+	if got := acked * storedBytes; got < 2*designLoad {
+		t.Fatalf("the follower got %d bytes in a second, in which the log grows by %d", got, designLoad)
 	}
 }

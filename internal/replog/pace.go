@@ -14,9 +14,9 @@ import (
 const catchUpBytes = 110 << 20
 
 type pacing struct {
-	beatAt    time.Time   // when a response to a heartbeat was last passed on
-	held      *pb.Message // the newest acknowledgement that has to wait
-	allowance int         // bytes; below zero while a debt is paid off
+	beatAt    time.Time     // when a response to a heartbeat was last passed on
+	held      []*pb.Message // acknowledgements that have to wait; bounded by the messages in flight
+	allowance int           // bytes; below zero while a debt is paid off
 }
 
 // pace reports whether raft may see a follower's response now.
@@ -38,20 +38,19 @@ func (r *Replica) pace(m *pb.Message) bool {
 		p.held = nil
 		return true
 	}
-	p.held = m
+	p.held = append(p.held, m)
 	return false
 }
 
 // releaseHeld passes on acknowledgements as the allowance permits. Each makes raft send more entries, and what the
-// store reads for those is charged.
+// store reads for those is charged. They go one by one, since the newest alone would refill the whole window at once.
 func (r *Replica) releaseHeld(elapsed time.Duration) {
 	for i := range r.peers {
 		p := &r.peers[i].pacing
 		p.allowance = min(0, p.allowance) + int(catchUpBytes*elapsed/time.Second)
-		if m := p.held; m != nil && p.allowance >= 0 {
+		for ; len(p.held) > 0 && p.allowance >= 0; p.held = p.held[1:] {
 			before := r.store.bytesRead
-			p.held = nil
-			_ = r.raft.Step(m)
+			_ = r.raft.Step(p.held[0])
 			p.allowance -= r.store.bytesRead - before
 		}
 	}

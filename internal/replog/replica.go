@@ -69,8 +69,9 @@ type Config struct {
 }
 
 const (
-	messageBytes  = 256 << 10
-	inflightBytes = 2 << 20 // to one follower, which bounds what a slow one buffers and what one response causes
+	messageBytes = 256 << 10
+	// A follower gets at most this much in each round trip, its fsync included. That is the design load at 300 ms.
+	inflightBytes = 8 << 20
 )
 
 // A Replica is one member of the log. Its methods must run on one goroutine.
