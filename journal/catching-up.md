@@ -44,5 +44,19 @@ It starts when three eighths of `checkpoint_mib` are left to apply. Old and new 
 A review found that our first version stored the peer's state before looking at its age, so an old one and a crash would have cost the replica its log.
 It also found that the simulation applied any backlog at once, and so never came here. `TestSlowReplays` does: 20,000 seeds took about 1,600 shortcuts and broke no rule, and it catches a skip that installs nothing.
 
+## A window too small
+
+[The check](final.md) then found a follower that stayed some 5,000 entries behind for two minutes, until the load ended. It was mostly idle, and the leader's host took two cores.
+A follower got at most 2 MiB in each round trip, its fsync and every queue included, so at 75 ms it could never gain. We paused one for 8 s at 40,000 a second, on separate machines, one run each:
+
+| window | delay added to what it sends | behind |
+| --- | --- | --- |
+| 2 MiB | 40 ms | nothing after 15 s. The rate was the window's, and TCP reported the sender as the limit |
+| 2 MiB | 65 ms | **still 7.6 s after 30 s** |
+| **8 MiB** | 65 ms | nothing after 20 s |
+
+That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. Held acknowledgements now go on one by one, or each would make the leader's loop read the whole window.
+**The cost:** it still does so once, as the follower comes back. In failover.json that second had a p99 of 13, 17 and 22 ms, against 16, 17 and 12 before.
+
 **Left.** With no other follower ready, as after a total outage, the replay is as long as before. A replica that is far behind, but still within the leader's log, first takes that log the slow way.
 The second book costs its memory until the race is over.

@@ -2,30 +2,32 @@
 
 People who wrote none of the system listed its promises afresh, and fixed schedules, seeds and limits before each run. All play steady.json's
 traffic at 40,000 requests a second, with the recorder `e2e/check` beside it. A promise holds only if the load's audit and the recorder both find nothing.
-The tables are of the last repeat, in which each schedule ran once. Later commits change only tests and documents.
+Each schedule ran once on each commit named.
 
-**Commit 0a3b4de: nothing was lost, given twice or left unpaid.** Every limit on gaps and restarts held. **The 15 ms did not: one schedule had 15.7 without a fault** (failure 16).
+**Nothing was lost, given twice or left unpaid. But the check has not passed.** The tables are of `9e93ca2`, the last commit on which all of it ran. There **15 ms did not hold, and one restart took 123 s** (failures 16 and 19).
+`5ba90d7` changes the nodes to mend the second, and has had [only part of the check](#on-5ba90d7).
 
 The first [three schedules](../e2e/check/schedules) ran on one 32-core virtual machine:
 
     go build -o bin/ ./cmd/keelhaul ./e2e/check
     e2e/check/schedules/run.py bin run/final && e2e/check/schedules/verdict.py run/final
 
-[A to F](../e2e/check/schedules/machines) ran on twelve 8-core virtual machines: one for each sequencer and each of three gateways, three for the chains, settlement and the oracles,
+[A to G](../e2e/check/schedules/machines) ran on twelve 8-core virtual machines: one for each sequencer and each of three gateways, three for the chains, settlement and the oracles,
 two for the load and one for the recorder. Their network goes through tunnels, and their speed varies. A *loss* is a loss of power, which drops unsynced writes.
 The first scripts for A to D were lost, and the schedules rebuilt from their logs, with times right to about a second. B's and C's slow disks were not on record, and are now slower than the logs suggest.
 
 | schedule | faults | promises judged by the audit; broken and paid, of all clients |
 | --- | --- | --- |
 | single, 124 s | One sequencer at a time killed, isolated, corrupted, rewound, wiped and paused, most with a gateway or an oracle. Settlement's leader wiped during a failover. | 4,871,240; 0 |
-| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,848,915; 5,194 |
-| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,503,775; 571 |
-| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,964,919; 196 |
-| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,878,473; 22,749 |
-| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,468,243; 13,347 |
-| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 129 s, and loss of the leader 3 s into the transfer. | 7,350,492; 77 |
-| E, 265 s, seed 7205 | Loss of the leader while blocks are full, and while a chain lags. A quorum that needs a follower 8 s behind. Loss of an emptied follower during and after its transfer. Loss of two leaders during one transfer. Loss of each end of a shortcut. | 9,729,081; 6,176 |
+| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,849,148; 5,276 |
+| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,542,535; 611 |
+| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,959,564; 126 |
+| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,554,686; 11,792 |
+| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,360,335; 13,722 |
+| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 129 s, and loss of the leader 3 s into the transfer. | 7,310,071; 268 |
+| E, 265 s, seed 7205 | Loss of the leader while blocks are full, and while a chain lags. A quorum that needs a follower 8 s behind. Loss of an emptied follower during and after its transfer. Loss of two leaders during one transfer. Loss of each end of a shortcut. Two lags that end just after a seal. | 9,420,905; 14,555 |
 | F, 230 s, seed 7206 | A follower loses power as it writes over a checkpoint, and in two shortcuts. It skips in the third, leads, loses power, restarts from the peer's state and leads again. | 9,109,605; 0 |
+| G, 150 s, seed 7207 | Twice: two chains, a member and an oracle are garbled as they run, and asked for old history. Loss of the leader while 1,800 WebSockets stand still in a message. Loss of the garbled machine. | 5,767,633; 0 |
 
 | | promise | test | result |
 | --- | --- | --- | --- |
@@ -35,20 +37,22 @@ The first scripts for A to D were lost, and the schedules rebuilt from their log
 | 6 | The same request gets the same promise | the same | held |
 | 7, 8 | Nothing is overcommitted; a refusal leaves no trace | the same | held; in E a chain's blocks were full for 20 s, through a failover |
 | 9, 31 | The pending nonce counts every promise; sequence numbers have no gaps | recorder | held |
-| 10 | No sure penalties | audit | no violation, and senders were refused as `sender_recovering` in A to E; **but none in E's lag, which aimed at it** (failure 15) |
+| 10 | No sure penalties | audit | held; E drew 10,989 refusals as `sender_recovering` |
 | 11 | Oracles and a replay agree | both; `keelhaul replay`, in A to F from each member's disk | held |
 | 12, 13 | Finality; collateral is conserved | both | held |
-| 14 | A failover takes at most 3 s | both | held; 1.8 s when E's quorum needed a follower that was behind |
-| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held: at most 284; 294 ms. When A lost a gateway too, one second had a p99 of 668 ms |
-| 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held; 2.4 and 2.1 s. Chains cut off from settlement for 5 s were paid for within 5.5 s |
-| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to F: until `/readyz` | held: 6.1 s; on its own disk 14.6, and empty 8.4. With leaders lost meanwhile the limit counts from the last one's restart: 14.0 s, which in E is **26.5 from its own start** |
-| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 7.3 and 8.7 s |
-| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | **failed: 15.7**, 13.6 and 11.9; 13.3; 10.8 ms. **F, which has no such limit, had 17.2** (failure 16) |
+| 14 | A failover takes at most 3 s | both | held; 1.1 s when E's quorum needed a follower that was behind |
+| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held: at most 275; 337 ms. When A lost a gateway too, one second had a p99 of 700 ms |
+| 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held; 2.4 and 2.2 s. Chains cut off from settlement for 5 s were paid for within 5.4 s |
+| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to F: until `/readyz` | **failed: 123 s in C** (failure 19). Otherwise 5.9 s; on its own disk 16.9, and empty 8.6. With others lost meanwhile the limit counts from the last one's restart: 16.7 s, and up to **27.7 from its own start** |
+| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 7.2 and 12.1 s |
+| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | **failed**: 10.6, 10.1 and **21.4; 351; 21.2 ms**. The others have no such limit, and had 19 to 47 in their median second (failure 16) |
 | 20 | Nothing is signed before it is durable | both, A to F | held |
 | 24 | Clocks that are apart give no wrong answer | both, A and C | held |
-| 30 | A dead gateway, oracle or settlement member stops nothing | single, combined; A, C | held |
+| 30 | A dead gateway, oracle or settlement member stops nothing | single, combined; A, C, G | held |
+| 34 | A garbled disk under a running node gives no wrong answer | G | held in 11,523 reads |
+| 35 | A client that stalls in a message harms nobody | G | held |
 
-The simulation played 180,000 seeds from 1100000. One failed, by a fault of its judge (failure 14).
+The simulation played 100,800 seeds from 1300000 and 50,400 from 1500000. None failed.
 
 These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) name more tests for each; none of those below was run in this check.
 
@@ -68,19 +72,25 @@ The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPasses
 
 ## The shared workloads
 
-All at `0a3b4de`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
+All at `9e93ca2`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
 
 | workload | machine | audit | result |
 | --- | --- | --- | --- |
-| smoke | B | clean | 59 broken by its lag, and paid |
-| steady | A, three seeds | clean | worst 10 s **16.0**, 14.7 and 14.6 ms |
-| hot-blocks | A, three seeds | clean | worst 10 s **16.1**, 13.3 and 14.7 ms |
-| failover | A, three seeds | clean | none broken or unanswered; gaps at most 267 ms; **p99 took over 2 s to come back at least once on each seed** |
-| soak | A, two seeds | clean | none broken; worst 10 s **16.5 and 30.6 ms** (failure 16) |
+| smoke | B | clean | 61 broken by its lag, and paid |
+| steady | A and B, three seeds each | clean | worst 10 s at most 13.5 ms |
+| hot-blocks | likewise | clean | worst 10 s **15.4** ms once, and otherwise at most 11.3 |
+| failover | likewise | clean | none broken or unanswered; gaps at most 280 ms; p99 back within 2 s, but **some later seconds over 15 ms** |
+| soak | A, two seeds | clean | none broken; worst 10 s **30.9 and 17.3 ms** (failure 16) |
 | lag | B | clean | only the lagging and the halted chain missed; the lag was paid within 0.9 s |
-| disks | B | clean | one node's fault: gaps at most 32 ms; all three sequencers: 7.3 s, and 156 broken and paid |
+| disks | B | clean | one node's fault: gaps at most 45 ms; all three sequencers: 6.5 s, and 128 broken and paid |
 | overload | B | clean | all served, and no election; so it was no overload there |
-| double | B | clean | all served, worst 10 s **94 ms** |
+| double | B | clean | all served, worst 10 s **35 ms** |
+
+## On 5ba90d7
+
+The three schedules on one machine held every limit, with a p99 of 10.3, 10.5 and 8.4 ms. A, C, D and E judged 34 million promises, and held every limit but the 15 ms: **18.3 in A and 32.7 in C**.
+One loss cost at most 323 ms, and the slowest restart took 17.5 s as the limit counts. **B, F and G have not run on it.**
+The simulation passed 31,500 seeds, and `TestSlowReplays` 600. On B every shared workload but soak and double had a clean audit, and `make demo` and `make test` passed, with warm caches.
 
 ## Every failure seen
 
@@ -124,8 +134,13 @@ All at `0a3b4de`, run by the author. `make demo` and `make test` passed on it to
     And its limit for promise 17 at first excused failure 11. It was tightened, and a second person reviewed that.
 14. **The simulation's own fault, on 0a3b4de: seed 1220989 reported two entries at one index.** Its judge filed a checkpoint as after an override that came later in the same millisecond.
     [Mended](simulation.md) in 67aaa72, and reviewed by a second person; the seed passes, and so do the 15,000 around it.
-15. **The check's own fault: E's lag refused no sender behind a missed leg**, so its judge failed promise 10 for want of a case. E was not changed or run again.
+15. **The check's own fault: E's lag refused no sender behind a missed leg**, so its judge failed promise 10 for want of a case. 9ba358c adds two short lags, which give the case; a second person found E as strict.
 16. **On 0a3b4de, 15 ms is not held reliably. Open.** Single had 15.7 ms before its faults, and was not run again. Right after it, steady.json was as slow on 596e817 as on this commit. F's median second had 17.2 ms, while the hosts took 909 s of CPU, against 60 in A. [Both soaks](soak.md) missed, and so did
     [eleven of twelve runs](../docs/performance.md#separate-machines) of steady.json on other separate machines.
+    On 9e93ca2 it failed in outages, A and C, and in two soaks. The hosts took much CPU each time, which is a likely cause, not a proven one. See [slack](slack.md).
+17. **G, on fffbab0: a rebuilt chain gave old blocks another `size`.** Mended in 9e93ca2. A, D and E had run on fffbab0 too, and held their limits.
+18. **The check's own fault, in that run: it garbled a block that the recorder had yet to read**, which failed three rules. Such a segment is now garbled up to 6 s later.
+    A second person found that as strict, though no block is now damaged before it is final.
+19. **C, on 9e93ca2: a sequencer was ready 123 s after its restart, only when the load ended.** [Probably mended](catching-up.md#a-window-too-small) in 5ba90d7. C then took 9.6 s, but on less busy hosts.
 
-`TestSlowReplays`, which is new, first asked for six shortcuts in 60 seeds. That was a guess, and it found four. It now asks for six in 150; its rules for safety did not change.
+`TestSlowReplays`, which is new, first asked for six shortcuts in 60 seeds. That was a guess, and it found four. It now asks for six in 150; its rules for safety did not change, and a second person has accepted that.
