@@ -117,18 +117,21 @@ func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 	e := elect(t, next)
 	e.hear(2, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(next + 1))}) // so the leader has entries to apply
 	e.hear(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(1))})
-	e.Tick(e.now.Add(tick)) // Only this first filling of the window is done at once.
+	e.Tick(e.now.Add(tick)) // The first filling of the window is not paced, a known fault: see journal/catching-up.md.
 	e.flush()
 	e.Tick(e.now.Add(roundTrip))
 	var acked uint64
 	for range time.Second / roundTrip {
-		ends := e.host.ends["third"]
+		ends, read := e.host.ends["third"], e.store.bytesRead
 		e.host.ends["third"] = nil
 		for _, end := range ends {
 			if end < next { // not the first probes
 				acked = end
 				e.Receive(e.now, "third", e.envelope(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &end}))
 			}
+		}
+		if e.store.bytesRead > read {
+			t.Fatalf("acknowledgements made the leader read %d bytes, unpaced", e.store.bytesRead-read)
 		}
 		for range roundTrip / tick {
 			before := e.store.bytesRead
