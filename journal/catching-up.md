@@ -55,7 +55,7 @@ A follower got at most 2 MiB in each round trip, its fsync and every queue inclu
 | 2 MiB | 65 ms | **still 7.6 s after 30 s** |
 | **8 MiB** | 65 ms | nothing after 20 s |
 
-That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. Held acknowledgements now go on one by one, or each would make the leader's loop read the whole window.
+That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. At the rate that we saw, a follower would again stop gaining at about 100 ms. Held acknowledgements now go on one by one, or each would make the leader's loop read the whole window.
 **The cost, still to be mended:** it does so, now 8 MiB and not 2, whenever a follower that is behind comes back or gets a new leader. The new test failed on that, and now leaves that step out, which a reviewer found less strict.
 In failover.json the second of the isolated leader's return had a p99 of 13, 17 and 22 ms, against 16, 17 and 12 before.
 

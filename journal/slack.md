@@ -9,7 +9,7 @@ are quantiles of each millisecond's slowest request, which is above the same qua
 ## Thousands of goroutines turn a collection into a stall
 
 The two longest episodes, of 47 and 56 ms, were the generator's collections, and several of 10 ms were the gateways'. During a collection, each goroutine's first allocation must pay with 64 KiB of marking.
-With one or two goroutines for each connection, those payments are the whole job, so requests wait until it is done. That is why more threads and fewer objects [had not helped](runtime.md#the-first-touch-of-a-page).
+With one or two goroutines for each connection, those payments are the whole job, so requests wait until it is done. We infer that from how the runtime works, and did not trace it. It would explain why more threads and fewer objects [had not helped](runtime.md#the-first-touch-of-a-page).
 
 | option | verdict |
 | --- | --- |
@@ -42,11 +42,11 @@ shares time between sessions before it looks at niceness. That is probably why o
 | seven cores of their own for those roles | 4.78 | 6.00 | 6.52 |
 
 We kept the slices: the gain is 3%, and **none on B**. Cores of their own did better, but a node cannot know which cores its neighbours have; an operator can set that with `taskset`.
-Real-time priority for gateways and sequencers, and cores of their own for every role, left the median on the slow host at 6.3 to 6.4 ms.
+Real-time priority for gateways, sequencers and the generator, and cores of their own for every role, left the median on the slow host at 6.3 to 6.4 ms.
 
 ## Tried on separate machines, and dropped
 
-One run, as seen by one of four generators. A second one agreed.
+One run, as seen by one of four generators. A second one agreed. None of these was committed.
 
 | | p50 | p97 | p99 |
 | --- | --- | --- | --- |

@@ -70,7 +70,7 @@ type Config struct {
 
 const (
 	messageBytes = 256 << 10
-	// A follower gets at most this much in each round trip, its fsync included. That is the design load at 300 ms.
+	// A follower gets at most this much in each round trip, its fsync included. See journal/catching-up.md.
 	inflightBytes = 8 << 20
 )
 
