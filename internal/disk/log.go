@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,6 +49,7 @@ type Log struct {
 	buffer   []byte
 	spares   spares
 	appended atomic.Int64 // bytes, since Open
+	warned   sync.Once
 
 	mu       sync.RWMutex
 	segments []*segment // never empty
@@ -262,7 +264,7 @@ func (l *Log) Read(number uint64) ([]byte, error) {
 		return nil, err
 	}
 	if binary.LittleEndian.Uint32(record[4:]) != s.checksum(number, record[headerBytes:]) {
-		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+		return nil, l.damaged(number)
 	}
 	return record[headerBytes:], nil
 }
@@ -281,10 +283,19 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 		return err
 	}
 	if sums := pageSums(pages); !slices.Equal(sums, s.sums[number-s.first][from/pageBytes:][:len(sums)]) {
-		return fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+		return l.damaged(number)
 	}
 	copy(p, pages[offset-from:])
 	return nil
+}
+
+// damaged also tells the operator, since the error may go only to a client; but once, since a client can repeat it.
+func (l *Log) damaged(number uint64) error {
+	err := fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+	l.warned.Do(func() {
+		slog.Error("the disk has changed what was stored; check it, and restart this node", "error", err)
+	})
+	return err
 }
 
 // Len returns the length of a record, or 0 if there is none.

@@ -63,7 +63,8 @@ func (g *Group) Call(ctx context.Context, result any, method string, params ...a
 		select {
 		case <-impatient:
 		case a := <-answers:
-			if Inconclusive(a.err) {
+			// An internal error, as from a damaged disk, is that server's own.
+			if e, ok := errors.AsType[*Error](a.err); ok && e.Code == CodeInternal || Inconclusive(a.err) {
 				failures = append(failures, a.err)
 				continue
 			}

@@ -246,7 +246,7 @@ func TestCallReturnsTheRefusal(t *testing.T) {
 	}
 }
 
-func TestGroupGetsPastDeadPausedAndUnreadyServers(t *testing.T) {
+func TestGroupGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 	var asked atomic.Int32
 	paused := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
 		<-ctx.Done()
@@ -260,7 +260,13 @@ func TestGroupGetsPastDeadPausedAndUnreadyServers(t *testing.T) {
 	if err := jsonrpc.NewGroup(time.Hour, dead, unready).Call(t.Context(), nil, "repeat", 1); !jsonrpc.Inconclusive(err) || asked.Load() != 1 {
 		t.Fatalf("after %d calls: %v", asked.Load(), err)
 	}
-	group := jsonrpc.NewGroup(10*time.Millisecond, paused, dead, unready, serve(t, jsonrpc.Handler(methods)))
+	damaged := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) {
+		return nil, errors.New("damaged data")
+	}}))
+	if err := jsonrpc.NewGroup(time.Hour, damaged, dead).Call(t.Context(), nil, "repeat", 1); jsonrpc.Inconclusive(err) || err == nil {
+		t.Fatalf("the only answer, an internal error, came back as %v", err)
+	}
+	group := jsonrpc.NewGroup(10*time.Millisecond, paused, dead, unready, damaged, serve(t, jsonrpc.Handler(methods)))
 	var result string
 	if err := group.Call(t.Context(), &result, "repeat", 2, "a"); err != nil || result != "aa" {
 		t.Fatalf("got %q, %v", result, err)

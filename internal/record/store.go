@@ -70,7 +70,7 @@ func OpenStore(dir string, options disk.Options) (*Store, error) {
 
 func (s *Store) loadIndex(number uint64) error {
 	var length [4]byte
-	if err := s.log.ReadAt(number, length[:], 0); err != nil {
+	if err := s.readAt(number, length[:], 0); err != nil {
 		return err
 	}
 	encoded := make([]byte, min(int(binary.BigEndian.Uint32(length[:])), s.log.Len(number)))

@@ -24,10 +24,12 @@ type elected struct {
 type recorder struct {
 	sink
 	heir string
+	read int                 // bytes
 	ends map[string][]uint64 // by peer, the last index of each message with entries
 }
 
 func (h *recorder) Read(index uint64) (*pb.Entry, error) {
+	h.read += storedBytes
 	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: make([]byte, storedBytes)}, nil
 }
 
@@ -117,12 +119,9 @@ func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 	e := elect(t, next)
 	e.hear(2, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(next + 1))}) // so the leader has entries to apply
 	e.hear(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(1))})
-	e.Tick(e.now.Add(tick)) // The first filling of the window is not paced, a known fault: see journal/catching-up.md.
-	e.flush()
-	e.Tick(e.now.Add(roundTrip))
 	var acked uint64
 	for range time.Second / roundTrip {
-		ends, read := e.host.ends["third"], e.store.bytesRead
+		ends, read := e.host.ends["third"], e.host.read
 		e.host.ends["third"] = nil
 		for _, end := range ends {
 			if end < next { // not the first probes
@@ -130,18 +129,54 @@ func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 				e.Receive(e.now, "third", e.envelope(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &end}))
 			}
 		}
-		if e.store.bytesRead > read {
-			t.Fatalf("acknowledgements made the leader read %d bytes, unpaced", e.store.bytesRead-read)
+		if e.host.read > read {
+			t.Fatalf("acknowledgements made the leader read %d bytes, unpaced", e.host.read-read)
 		}
 		for range roundTrip / tick {
-			before := e.store.bytesRead
-			if e.Tick(e.now.Add(tick)); e.store.bytesRead-before > 1<<20 {
-				t.Fatalf("the leader's loop read %d bytes in one tick", e.store.bytesRead-before)
+			before := e.host.read
+			if e.Tick(e.now.Add(tick)); e.host.read-before > 1<<20 {
+				t.Fatalf("the leader's loop read %d bytes in one tick", e.host.read-before)
 			}
 			e.flush()
 		}
 	}
 	if got := acked * storedBytes; got < 2*designLoad {
 		t.Fatalf("the follower got %d bytes in a second, in which the log grows by %d", got, designLoad)
+	}
+}
+
+func TestProposalsDoNotHurryAFollowerThatIsBehindUnlessTheQuorumNeedsIt(t *testing.T) {
+	const entries, tick = 2000, 5 * time.Millisecond // all in the leader's memory
+	e := elect(t, 2)
+	ack := func(from, index uint64) { e.hear(from, true, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &index}) }
+	sent := func() int {
+		ends := e.host.ends["third"]
+		return int(ends[len(ends)-1]) * storedBytes
+	}
+	propose := func() {
+		if e.flush(); !e.Propose(make([]byte, storedBytes)) {
+			t.Fatal("the leader takes no proposal")
+		}
+		e.flush()
+	}
+	ack(2, e.Last().Index)
+	for range entries {
+		propose()
+		ack(2, e.Last().Index)
+	}
+	e.Tick(e.now.Add(tick))
+	ack(3, 2)
+	for range 100 {
+		propose()
+	}
+	if got := sent(); got < messageBytes || got > 1<<20 {
+		t.Fatalf("the follower got %d bytes in one tick", got)
+	}
+	if ends := e.host.ends["second"]; ends[len(ends)-1] != e.Last().Index {
+		t.Fatalf("the other follower got %d entries of %d", ends[len(ends)-1], e.Last().Index)
+	}
+	e.Tick(e.now.Add(e.Election / 5))
+	if ack(3, 3); sent() < inflightBytes {
+		t.Fatalf("with no commit for a while, the follower got only %d bytes", sent())
 	}
 }

@@ -14,9 +14,15 @@ import (
 const catchUpBytes = 110 << 20
 
 type pacing struct {
-	beatAt    time.Time     // when a response to a heartbeat was last passed on
-	held      []*pb.Message // acknowledgements that have to wait; bounded by the messages in flight
-	allowance int           // bytes; below zero while a debt is paid off
+	beatAt time.Time     // when a response to a heartbeat was last passed on
+	held   []*pb.Message // acknowledgements that have to wait; bounded by the messages in flight
+}
+
+// A ration limits what the store hands out for followers that are behind. Even from memory, a whole window at once
+// would stand before the next receipt, on the leader's link and on a shared disk.
+type ration struct {
+	upTo uint64 // the last entry that counts; 0 while there is no service to protect
+	left int    // bytes; below zero while a debt is paid off
 }
 
 // pace reports whether raft may see a follower's response now.
@@ -32,9 +38,7 @@ func (r *Replica) pace(m *pb.Message) bool {
 		p.beatAt = r.now
 		return true
 	}
-	// If nothing is being applied, there is no service to protect, and the quorum may be waiting for this follower.
-	busy := r.now.Sub(r.appliedAt) < r.Election/5
-	if !busy || m.GetReject() || m.GetIndex() >= r.store.cachedFrom {
+	if m.GetReject() || m.GetIndex() >= min(r.store.ration.upTo, r.store.cachedFrom) {
 		p.held = nil
 		return true
 	}
@@ -42,16 +46,17 @@ func (r *Replica) pace(m *pb.Message) bool {
 	return false
 }
 
-// releaseHeld passes on acknowledgements as the allowance permits. Each makes raft send more entries, and what the
-// store reads for those is charged. They go one by one, since the newest alone would refill the whole window at once.
-func (r *Replica) releaseHeld(elapsed time.Duration) {
+// renewRation also passes on held acknowledgements while the ration lasts. Each makes raft send more entries, so
+// a few are kept for later ticks, when nothing else might prompt it.
+func (r *Replica) renewRation(elapsed time.Duration) {
+	ration := &r.store.ration
+	ration.left = min(0, ration.left) + int(catchUpBytes*elapsed/time.Second)
+	if r.now.Sub(r.appliedAt) >= r.Election/5 { // The quorum may be waiting for a follower that is behind.
+		ration.upTo = 0
+	}
 	for i := range r.peers {
-		p := &r.peers[i].pacing
-		p.allowance = min(0, p.allowance) + int(catchUpBytes*elapsed/time.Second)
-		for ; len(p.held) > 0 && p.allowance >= 0; p.held = p.held[1:] {
-			before := r.store.bytesRead
+		for p := &r.peers[i].pacing; len(p.held) > 0 && ration.left >= 0; p.held = p.held[1:] {
 			_ = r.raft.Step(p.held[0])
-			p.allowance -= r.store.bytesRead - before
 		}
 	}
 }

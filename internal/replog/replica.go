@@ -117,8 +117,9 @@ func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*R
 		ID: r.id, Storage: r.store, Applied: stored.Checkpoint.Index,
 		HeartbeatTick: 1, ElectionTick: 2 * beatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes, MaxCommittedSizePerReady: cmp.Or(c.ApplyBytes, 128<<10),
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
+		MaxCommittedSizePerReady: min(cmp.Or(c.ApplyBytes, 128<<10), messageBytes-1), // The store tells the two apart.
+		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	return r, err
 }
@@ -181,6 +182,7 @@ func (r *Replica) Flush(now time.Time) {
 			_ = r.raft.Step(response)
 		}
 	}
+	r.store.ration.upTo = max(r.applied.Index, r.store.cachedFrom-1)
 	r.checkpointIfDue()
 	r.drain()
 	if len(r.toApply) > 0 {

@@ -43,7 +43,7 @@ type store struct {
 	cachedFrom uint64
 	cache      []*pb.Entry
 	cached     int // bytes
-	bytesRead  int // from the disk
+	ration     ration
 }
 
 // openStore also reports whether the stored entries continue the stored checkpoint. If not, they are left out.
@@ -147,9 +147,15 @@ func (s *store) Term(index uint64) (uint64, error) {
 	return s.terms[sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index > index })-1].Term, nil
 }
 
+// Entries returns none if they are to be sent, which raft shows by their limit, and the ration is used up. Raft takes
+// that as having nothing to send, and asks again with the next proposal or response.
 func (s *store) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err error) {
 	if from <= s.base.Index {
 		return nil, raft.ErrCompacted
+	}
+	rationed := maxBytes == messageBytes && from <= s.ration.upTo
+	if rationed && s.ration.left < 0 {
+		return nil, nil
 	}
 	for index, bytes := from, uint64(0); index < to; index++ {
 		var entry *pb.Entry
@@ -157,13 +163,13 @@ func (s *store) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err err
 			entry = s.cache[index-s.cachedFrom]
 		} else if entry, err = s.host.Read(index); err != nil {
 			return nil, err // Raft panics, and the next start cuts the log at the damage.
-		} else {
-			s.bytesRead += len(entry.Data)
 		}
 		if bytes += uint64(len(entry.Data)) + entryOverhead; bytes > maxBytes && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, entry)
+		if entries = append(entries, entry); rationed {
+			s.ration.left -= len(entry.Data)
+		}
 	}
 	return entries, nil
 }
