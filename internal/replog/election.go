@@ -38,7 +38,7 @@ func (r *Replica) Tick(now time.Time) {
 	// Time in which this process did not run says nothing about the leader.
 	elapsed := min(now.Sub(r.lastTick), beat)
 	r.now, r.lastTick, r.silence = now, now, r.silence+elapsed
-	r.renewRation(elapsed)
+	r.feedLaggards(elapsed)
 	s := r.raft.BasicStatus()
 	if now.Sub(r.lastBeat) >= beat {
 		r.lastBeat = now

@@ -13,7 +13,7 @@ import (
 
 const storedBytes = 8 << 10 // of each old entry
 
-// An elected is replica 1 of three. It has just restarted and won term 2, and has applied none of its old entries.
+// An elected is replica 1 of three or more. It has just restarted and won term 2, and has applied none of its old entries.
 type elected struct {
 	*Replica
 	t    *testing.T
@@ -46,23 +46,25 @@ func (h *recorder) Send(to string, message any) {
 	}
 }
 
-func elect(t *testing.T, next uint64) elected {
+func elect(t *testing.T, next uint64, more ...string) elected {
 	host := &recorder{ends: map[string][]uint64{}}
-	c := Config{Members: []string{"leader", "second", "third"}, Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
+	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
 	r, err := New(time.Unix(0, 0), c, Stored{First: 1, Next: next}, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
 	e := elected{r, t, host}
-	r.Receive(r.now, "second", &protocol.Raft{Boot: 2})
-	r.Receive(r.now, "third", &protocol.Raft{Boot: 3})
+	for i, name := range c.Members[1:] {
+		r.Receive(r.now, name, &protocol.Raft{Boot: uint64(i + 2)})
+	}
 	if err := r.raft.Campaign(); err != nil {
 		t.Fatal(err)
 	}
 	e.flush()
 	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
-		e.hear(2, false, &pb.Message{Type: &kind})
-		e.hear(3, false, &pb.Message{Type: &kind})
+		for i := range c.Members[1:] {
+			e.hear(uint64(i+2), false, &pb.Message{Type: &kind})
+		}
 	}
 	return e
 }
@@ -164,8 +166,8 @@ func TestProposalsDoNotHurryAFollowerThatIsBehindUnlessTheQuorumNeedsIt(t *testi
 		propose()
 		ack(2, e.Last().Index)
 	}
-	e.Tick(e.now.Add(tick))
 	ack(3, 2)
+	e.Tick(e.now.Add(tick))
 	for range 100 {
 		propose()
 	}
@@ -176,7 +178,30 @@ func TestProposalsDoNotHurryAFollowerThatIsBehindUnlessTheQuorumNeedsIt(t *testi
 		t.Fatalf("the other follower got %d entries of %d", ends[len(ends)-1], e.Last().Index)
 	}
 	e.Tick(e.now.Add(e.Election / 5))
-	if ack(3, 3); sent() < inflightBytes {
+	if e.flush(); sent() < inflightBytes {
 		t.Fatalf("with no commit for a while, the follower got only %d bytes", sent())
+	}
+}
+
+func TestFollowersThatAreBehindDoNotShareARation(t *testing.T) {
+	const next, tick, ticks = 20_000, 5 * time.Millisecond, 10
+	e := elect(t, next, "fourth", "fifth")
+	starts := map[uint64]uint64{2: next + 1, 3: next + 1, 4: 1, 5: next / 2}
+	for from := uint64(2); from <= 5; from++ {
+		if starts[from] < next {
+			e.hear(from, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: new(uint64(next - 1)), RejectHint: new(starts[from])})
+		}
+		e.hear(from, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(starts[from])})
+	}
+	for range ticks {
+		e.Tick(e.now.Add(tick))
+		e.flush()
+	}
+	for _, from := range []uint64{4, 5} {
+		ends := e.host.ends[e.Members[from-1]]
+		got, due := int(ends[len(ends)-1]-starts[from])*storedBytes, int(catchUpBytes*ticks*tick/time.Second)
+		if got < due || got > due+2*messageBytes {
+			t.Errorf("follower %d got %d bytes, want about %d", from, got, due)
+		}
 	}
 }

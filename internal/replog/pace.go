@@ -3,7 +3,9 @@ package replog
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // Raft answers every response from a follower that is behind with more of the log, as fast as it can. From the
@@ -14,15 +16,40 @@ import (
 const catchUpBytes = 110 << 20
 
 type pacing struct {
-	beatAt time.Time     // when a response to a heartbeat was last passed on
-	held   []*pb.Message // acknowledgements that have to wait; bounded by the messages in flight
+	beatAt time.Time   // when a response to a heartbeat was last passed on
+	held   *pb.Message // the newest acknowledgement, until the window that it frees has been filled
 }
 
-// A ration limits what the store hands out for followers that are behind. Even from memory, a whole window at once
+// A ration limits what the store hands out for each follower that is behind. Even from memory, a whole window at once
 // would stand before the next receipt, on the leader's link and on a shared disk.
 type ration struct {
-	upTo uint64 // the last entry that counts; 0 while there is no service to protect
-	left int    // bytes; below zero while a debt is paid off
+	upTo    uint64 // the last entry that counts; 0 while there is no service to protect
+	perTick int    // bytes
+	// Raft does not say for whom it reads, so a follower is known by the next entry that it needs.
+	spent map[uint64]int
+}
+
+func (r *ration) allows(next uint64) bool { return next > r.upTo || r.spent[next] <= r.perTick }
+
+func (r *ration) charge(from uint64, entries []*pb.Entry) {
+	if from > r.upTo {
+		return
+	}
+	spent := r.spent[from]
+	for _, entry := range entries {
+		spent += len(entry.Data)
+	}
+	delete(r.spent, from)
+	r.spent[from+uint64(len(entries))] = spent
+}
+
+func (r *ration) renew(elapsed time.Duration) {
+	for next := range r.spent {
+		if r.spent[next] -= r.perTick; r.spent[next] <= 0 {
+			delete(r.spent, next)
+		}
+	}
+	r.perTick = int(catchUpBytes * elapsed / time.Second)
 }
 
 // pace reports whether raft may see a follower's response now.
@@ -38,25 +65,42 @@ func (r *Replica) pace(m *pb.Message) bool {
 		p.beatAt = r.now
 		return true
 	}
-	if m.GetReject() || m.GetIndex() >= min(r.store.ration.upTo, r.store.cachedFrom) {
+	if m.GetReject() || m.GetIndex() >= r.store.ration.upTo || r.nextFor(m.GetFrom()) > r.store.ration.upTo {
 		p.held = nil
 		return true
 	}
-	p.held = append(p.held, m)
+	p.held = m
 	return false
 }
 
-// renewRation also passes on held acknowledgements while the ration lasts. Each makes raft send more entries, so
-// a few are kept for later ticks, when nothing else might prompt it.
-func (r *Replica) renewRation(elapsed time.Duration) {
-	ration := &r.store.ration
-	ration.left = min(0, ration.left) + int(catchUpBytes*elapsed/time.Second)
+// feedLaggards gives each follower that is behind its ration, tick by tick, until its window is full.
+func (r *Replica) feedLaggards(elapsed time.Duration) {
+	r.store.ration.renew(elapsed)
 	if r.now.Sub(r.appliedAt) >= r.Election/5 { // The quorum may be waiting for a follower that is behind.
-		ration.upTo = 0
+		r.store.ration.upTo = 0
 	}
 	for i := range r.peers {
-		for p := &r.peers[i].pacing; len(p.held) > 0 && ration.left >= 0; p.held = p.held[1:] {
-			_ = r.raft.Step(p.held[0])
+		for p := &r.peers[i].pacing; p.held != nil; {
+			ack := p.held
+			_ = r.raft.Step(ack)
+			next := r.nextFor(ack.GetFrom())
+			if !r.store.ration.allows(next) {
+				break
+			}
+			// Raft acts on an acknowledgement only once, but answers every heartbeat's response with one more message.
+			_ = r.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: ack.From, To: ack.To, Term: ack.Term})
+			if r.nextFor(ack.GetFrom()) == next {
+				p.held = nil
+			}
 		}
 	}
+}
+
+func (r *Replica) nextFor(follower uint64) (next uint64) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == follower {
+			next = p.Next
+		}
+	})
+	return next
 }

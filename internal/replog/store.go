@@ -48,7 +48,7 @@ type store struct {
 
 // openStore also reports whether the stored entries continue the stored checkpoint. If not, they are left out.
 func openStore(host Host, members int, stored Stored) (s *store, fits bool, err error) {
-	s = &store{host: host, members: new(pb.ConfState), ballot: stored.Ballot}
+	s = &store{host: host, members: new(pb.ConfState), ballot: stored.Ballot, ration: ration{spent: map[uint64]int{}}}
 	for id := range uint64(members) {
 		s.members.Voters = append(s.members.Voters, id+1)
 	}
@@ -153,8 +153,8 @@ func (s *store) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err err
 	if from <= s.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	rationed := maxBytes == messageBytes && from <= s.ration.upTo
-	if rationed && s.ration.left < 0 {
+	sending := maxBytes == messageBytes
+	if sending && !s.ration.allows(from) {
 		return nil, nil
 	}
 	for index, bytes := from, uint64(0); index < to; index++ {
@@ -167,9 +167,10 @@ func (s *store) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err err
 		if bytes += uint64(len(entry.Data)) + entryOverhead; bytes > maxBytes && len(entries) > 0 {
 			break
 		}
-		if entries = append(entries, entry); rationed {
-			s.ration.left -= len(entry.Data)
-		}
+		entries = append(entries, entry)
+	}
+	if sending {
+		s.ration.charge(from, entries)
 	}
 	return entries, nil
 }
