@@ -181,6 +181,9 @@ func TestProposalsDoNotHurryAFollowerThatIsBehindUnlessTheQuorumNeedsIt(t *testi
 	if e.flush(); sent() < inflightBytes {
 		t.Fatalf("with no commit for a while, the follower got only %d bytes", sent())
 	}
+	if ack(3, uint64(sent()/storedBytes)); sent() < 2*inflightBytes {
+		t.Fatalf("its acknowledgement brought it only to %d bytes", sent())
+	}
 }
 
 func TestFollowersThatAreBehindDoNotShareARation(t *testing.T) {

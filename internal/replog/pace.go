@@ -49,7 +49,7 @@ func (r *ration) renew(elapsed time.Duration) {
 			delete(r.spent, next)
 		}
 	}
-	r.perTick = int(catchUpBytes * elapsed / time.Second)
+	r.perTick = int(catchUpBytes * min(elapsed, 20*time.Millisecond) / time.Second) // or one stall would make the next
 }
 
 // pace reports whether raft may see a follower's response now.
