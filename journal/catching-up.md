@@ -55,9 +55,23 @@ A follower got at most 2 MiB in each round trip, its fsync and every queue inclu
 | 2 MiB | 65 ms | **still 7.6 s after 30 s** |
 | **8 MiB** | 65 ms | nothing after 20 s |
 
-That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. At the rate that we saw, a follower would again stop gaining at about 100 ms. Held acknowledgements now go on one by one, or each would make the leader's loop read the whole window.
-**The cost, still to be mended:** it does so, now 8 MiB and not 2, whenever a follower that is behind comes back or gets a new leader. The new test failed on that, and now leaves that step out, which a reviewer found less strict.
-In failover.json the second of the isolated leader's return had a p99 of 13, 17 and 22 ms, against 16, 17 and 12 before.
+That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. At the rate that we saw, a follower would again stop gaining at about 100 ms.
+
+## A ration for each follower
+
+With that window, the leader read and sent 8 MiB in one turn whenever a follower that was behind came back or got a new leader. Only acknowledgements were paced, and only reads from the disk were counted.
+A new test failed on that, and we left the step out, which a reviewer found less strict. In failover.json the second of the isolated leader's return had a p99 of 13, 17 and 22 ms, against 16, 17 and 12 with 2 MiB.
+
+| option | verdict |
+| --- | --- |
+| Pass on held acknowledgements one by one (`5ba90d7`) | Misses the first fill of the window, and what each proposal sends: 8.5 MiB in one tick |
+| One ration for all followers, in the store (`06d457e`) | A review starved a second follower with it, among five replicas: 8,144 entries behind, and growing |
+| **A ration for each follower** (`839abcb`) | Chosen. Once it is spent, the store gives raft nothing to send, from memory or disk, until the next tick |
+
+The step is back in the test, which a reviewer found stricter than each earlier version. Another new test had to acknowledge and tick in the other order for the last design; a second reviewer accepted that.
+On A, at `b18effb`, that second is under 15 ms on all three seeds. But no run on A compared the two commits, and on B, run alternately, [the host's noise was larger than any gain](../docs/performance.md#faults).
+
+**The cost.** The ration is lifted only after 50 ms in which nothing was applied, so a quorum that suddenly needs that follower waits so much longer.
 
 **Left.** With no other follower ready, as after a total outage, the replay is as long as before. A replica that is far behind, but still within the leader's log, first takes that log the slow way.
 The second book costs its memory until the race is over.
