@@ -135,13 +135,17 @@ func (j *judge) step() {
 }
 
 func (j *judge) applied(r *replica) {
+	// An override raises the term at once, but a replay goes on by the word of the last leader until there is another.
+	if r.log.Leader() != "" {
+		r.overridden = r.log.Term() > 1<<30
+	}
 	p := r.log.Applied()
 	if p == r.judged || p.Index == 0 {
 		return
 	}
 	r.judged = p
 	j.durable(r, "applies")
-	if key := (logIndex{r.Role, r.log.Term() > 1<<30, p.Index}); !agree(j.terms, key, p.Term) {
+	if key := (logIndex{r.Role, r.overridden, p.Index}); !agree(j.terms, key, p.Term) {
 		j.violate(OneLog, "%s applies entry %v, where another replica had term %d", r.Name, p, j.terms[key])
 	}
 }

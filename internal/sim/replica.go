@@ -27,6 +27,7 @@ type replica struct {
 	judged replog.Point   // the last applied entry that the judge saw
 	tamper func(*replica) // lets a test plant a bug in the wiring, at every start
 
+	overridden bool   // the last leader that it knew had a term of the override
 	applyBytes uint64 // in a millisecond; by default any backlog here is applied at once
 }
 
@@ -64,7 +65,7 @@ func (r *replica) open(election time.Duration, machine replog.Machine) {
 		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10), ApplyBytes: r.applyBytes,
 	}
 	r.log = must(replog.New(r.clock(), c, replog.Stored{Ballot: d.ballot, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
-	r.judged = d.at
+	r.judged, r.overridden = d.at, r.log.Term() > 1<<30
 }
 
 // witnessed shows the judge every entry that a machine is given.

@@ -107,13 +107,7 @@ func checkReach(t *testing.T, totals map[string]int) {
 // With one entry applied in a millisecond, a restart's replay lasts long enough for faults and transfers to overtake it.
 func TestSlowReplays(t *testing.T) {
 	count, shortcuts := cmp.Or(*seedCount, 150), 0
-	eachSeed(*firstSeed, count, func(seed uint64) Result {
-		w := newWorld(seed, nil)
-		for _, r := range slices.Concat(w.replicas(config.Sequencer), w.replicas(config.Settlement)) {
-			r.applyBytes = 1
-		}
-		return w.play()
-	}, func(seed uint64, r Result) bool {
+	eachSeed(*firstSeed, count, runSlowly, func(seed uint64, r Result) bool {
 		report(t, seed, r)
 		shortcuts += r.Counts["state taken from a follower"]
 		return true
@@ -123,11 +117,20 @@ func TestSlowReplays(t *testing.T) {
 	}
 }
 
+func runSlowly(seed uint64) Result {
+	w := newWorld(seed, nil)
+	for _, r := range slices.Concat(w.replicas(config.Sequencer), w.replicas(config.Settlement)) {
+		r.applyBytes = 1
+	}
+	return w.play()
+}
+
 // These seeds found the bugs of journal/simulation.md.
 func TestRegressions(t *testing.T) {
 	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632, 1220989} {
 		report(t, seed, Run(seed, nil))
 	}
+	report(t, 1760673, runSlowly(1760673))
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
