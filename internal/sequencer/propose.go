@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -29,9 +30,26 @@ const (
 
 // take queues a gateway's frame, or drops it.
 func (s *Sequencer) take(gateway string, m *protocol.Submit) {
-	if r := s.reign; r != nil && r.queued <= queueBytes && s.sessions.advance(gateway, m) {
-		r.queue, r.queued = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now}), r.queued+len(m.Requests)
+	r := s.reign
+	if r == nil || r.queued > queueBytes || !s.sessions.advance(gateway, m) {
+		return
 	}
+	if m.Frame == 0 {
+		r.abandon(caller{gateway, m.Boot})
+	}
+	r.queue, r.queued = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now}), r.queued+len(m.Requests)
+}
+
+// abandon drops what is queued of a gateway's earlier sessions, as if the link had lost it. Nobody would read those
+// answers, and on a slow disk the frames would hold up their own copies until the gateway gave up on them too.
+func (r *reign) abandon(c caller) {
+	r.queue = slices.DeleteFunc(r.queue, func(reply *Reply) bool {
+		stale := c == caller{reply.Gateway, reply.Submit.Boot}
+		if stale {
+			r.queued -= len(reply.Submit.Requests)
+		}
+		return stale
+	})
 }
 
 // propose puts one entry in the log, if there is room and reason.

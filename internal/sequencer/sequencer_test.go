@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,11 +27,12 @@ type rig struct {
 // A deafHost has only the methods that such a sequencer calls.
 type deafHost struct {
 	replog.Host
-	writes int
+	writes   int
+	answered []*protocol.Submit
 }
 
 func (*deafHost) Send(string, any)          {}
-func (*deafHost) Reply(*Reply)              {}
+func (h *deafHost) Reply(r *Reply)          { h.answered = append(h.answered, r.Submit) }
 func (*deafHost) FetchAccounts(int, uint64) {}
 func (*deafHost) Wake()                     {}
 func (h *deafHost) Write(replog.Write)      { h.writes++ }
@@ -88,6 +90,25 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 		if open := r.gate(0).First > 0; open != c.open {
 			t.Errorf("%v behind: the chain gets promises: %t", c.trails, open)
 		}
+	}
+}
+
+func TestANewSessionTakesThePlaceOfThatGatewaysQueuedFramesOnly(t *testing.T) {
+	r := newRig(t)
+	submit := func(gateway string, boot, session, frame uint64) *protocol.Submit {
+		m := &protocol.Submit{Boot: boot, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: protocol.AppendRequest(nil, new(protocol.Request))}
+		r.Receive(r.now, gateway, m)
+		return m
+	}
+	want := []*protocol.Submit{submit("a", 1, 1, 0)}
+	r.Flush(r.now) // That one is in the log, and waits for the disk.
+	submit("a", 1, 1, 1)
+	want = append(want, submit("b", 1, 1, 0), submit("a", 2, 1, 0))
+	submit("a", 1, 1, 2)
+	want = append(want, submit("a", 1, 2, 0), submit("a", 1, 2, 1))
+	submit("a", 1, 1, 0) // A late copy starts no session.
+	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.reign.queued != 0 {
+		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.reign.queued, len(want))
 	}
 }
 
