@@ -49,3 +49,4 @@
 | Review of that fix, by reading | After one failed read, a chain denied landed transactions | The second try at a half-indexed block took it for a pruned one | The first failure stays. `TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied` |
 | [The last check](final.md) | A final block's `size` changed when its chain was rebuilt | It was the stored bytes, and a rebuild brings no bodies | It is the size of the list of hashes |
 | The last check, in G | A node with a garbled disk logged nothing, and a gateway passed on a member's errors although two others were sound | The error went only to the client, and counted as an answer | It is logged once. After an internal error the next server is asked, so the call waits for its deadline if that one is paused |
+| The last check, in H | With a quorum that needed a slow disk, a tenth of what that disk can carry was served | The leader's queue was full of frames that their gateways had given up | See [resends.md](resends.md) |

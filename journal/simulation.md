@@ -81,5 +81,7 @@ Each hundred thousand has found less, but the last still found one, so there are
   compared by the era in which an entry is applied, not that in which it was written.
 - A checkpoint installed in the same millisecond as an override was filed under the later era (seed 1220989, one of 180,000 at `0a3b4de`).
   The judge now looks at the moment of the install. A second person found that as strict, and the seed is a regression test.
+- So was an entry that a replica was still replaying when an override raised its term (seed 1760673, one of 42,000 slow ones at `b18effb`). The era is now that of the last leader that the replica knew.
+  A second person found the old judge wrong and the new as strict. They agreed on 1,922 seeds, 795 of them with planted bugs, though this rule fired in none.
 - The forwarder's own test reached `unavailable` only by luck, 22 times in 300,000 requests, and not at all after fix 2.
   Each of its seeds now ends with an outage long enough for it.

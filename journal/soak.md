@@ -35,3 +35,18 @@ The design has too little slack for such a host.
 **The cost** is at a restart, which checks the old segments from the device. We ran old and new alternately, three times each, and killed nodes after 107 s of load.
 A node was ready at most 0.4 s later in two of the pairs, and up to 1.3 s in the third, where the new code lost 15 cores to the host. But when all three settlement members restarted on the sequencers' disk, one second had a p99 of **105 to 162 ms**, where it had had 14 to 34; a chain's restart gave 42 to 66, against 10 to 27.
 With a full record there is about twice as much to read. Checking old segments only when they are first read would avoid that; it is not built.
+
+## A disk that slows down
+
+On another machine of the same kind, two soaks at `b18effb` had **723 and 909 ms** in their worst 10 s, with a median of 4 ms. The first had next to no stolen time, and three sleeping threads of real-time priority never woke 20 ms late in its last 25 minutes.
+The slow seconds came in stretches of up to a minute, about every two. In one that we watched, the nodes wrote a steady 220 MB/s, and the device's mean time for a write rose from 0.09 ms to between 0.2 and 1.0.
+
+So we ran a bare probe with no node, once each way, for 250 s. Three processes each wrote and fsynced 28 kB a millisecond, and the second to finish counted.
+
+| probe | p99 by 10 s, ms |
+| --- | --- |
+| the three logs alone, 84 MB/s | 0.6 to 8.3 |
+| beside 140 MB/s in pieces of 256 KiB, as from checkpoints, chains, settlement and oracles | up to 14.5 for 160 s, and then **19 to 58** |
+
+That disk cannot hold 15 ms under what sixteen nodes write, whatever they compute. The probe did not reach the soaks' 700 ms, so the nodes may add to it; [resent frames](resends.md) may have.
+About half of the 140 is checkpoints. Making them give way while the log's fsync is slow is the next thing to try.
