@@ -38,7 +38,7 @@ With a full record there is about twice as much to read. Checking old segments o
 
 ## A disk that slows down
 
-On another machine of the same kind, two soaks at `b18effb` had **723 and 909 ms** in their worst 10 s, with a median of 4 ms. The first had next to no stolen time, and three sleeping threads of real-time priority never woke 20 ms late in its last 25 minutes.
+On another machine of the same kind, two soaks at `b18effb` had **723 and 909 ms** in their worst 10 s, with a median of 4 ms. The first lost at most 1.4 cores to its host, and three sleeping threads of real-time priority never woke 20 ms late in its last 25 minutes.
 The slow seconds came in stretches of up to a minute, about every two. In one that we watched, the nodes wrote a steady 220 MB/s, and the device's mean time for a write rose from 0.09 ms to between 0.2 and 1.0.
 
 So we ran a bare probe with no node, once each way, for 250 s. Three processes each wrote and fsynced 28 kB a millisecond, and the second to finish counted.
