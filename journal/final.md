@@ -4,30 +4,31 @@ People who wrote none of the system listed its promises afresh, and fixed schedu
 traffic at 40,000 requests a second, with the recorder `e2e/check` beside it. A promise holds only if the load's audit and the recorder both find nothing.
 Each schedule ran once on each commit named.
 
-**Nothing was lost, given twice or left unpaid. But the check has not passed.** The tables are of `9e93ca2`, the last commit on which all of it ran. There **15 ms did not hold, and one restart took 123 s** (failures 16 and 19).
-`5ba90d7` changes the nodes to mend the second, and has had [only part of the check](#on-5ba90d7).
+**Nothing was lost, given twice or left unpaid. But the check has not passed.** The tables are of `5c51ec9`, the last change to the nodes.
+On one machine every limit held. On separate ones, **four limits of time failed** (failures 16 and 24 to 26); on other machines, [the commit before](#earlier-commits) had failed two.
 
 The first [three schedules](../e2e/check/schedules) ran on one 32-core virtual machine:
 
     go build -o bin/ ./cmd/keelhaul ./e2e/check
     e2e/check/schedules/run.py bin run/final && e2e/check/schedules/verdict.py run/final
 
-[A to G](../e2e/check/schedules/machines) ran on twelve 8-core virtual machines: one for each sequencer and each of three gateways, three for the chains, settlement and the oracles,
+[A to H](../e2e/check/schedules/machines) ran on twelve 8-core virtual machines: one for each sequencer and each of three gateways, three for the chains, settlement and the oracles,
 two for the load and one for the recorder. Their network goes through tunnels, and their speed varies. A *loss* is a loss of power, which drops unsynced writes.
 The first scripts for A to D were lost, and the schedules rebuilt from their logs, with times right to about a second. B's and C's slow disks were not on record, and are now slower than the logs suggest.
 
 | schedule | faults | promises judged by the audit; broken and paid, of all clients |
 | --- | --- | --- |
 | single, 124 s | One sequencer at a time killed, isolated, corrupted, rewound, wiped and paused, most with a gateway or an oracle. Settlement's leader wiped during a failover. | 4,871,240; 0 |
-| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,849,148; 5,276 |
-| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,542,535; 611 |
-| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,959,564; 126 |
-| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,554,686; 11,792 |
-| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,360,335; 13,722 |
-| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 129 s, and loss of the leader 3 s into the transfer. | 7,310,071; 268 |
-| E, 265 s, seed 7205 | Loss of the leader while blocks are full, and while a chain lags. A quorum that needs a follower 8 s behind. Loss of an emptied follower during and after its transfer. Loss of two leaders during one transfer. Loss of each end of a shortcut. Two lags that end just after a seal. | 9,420,905; 14,555 |
+| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,875,401; 5,331 |
+| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,595,750; 431 |
+| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,949,125; 419 |
+| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,380,228; 14,524 |
+| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,307,295; 13,752 |
+| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 129 s, and loss of the leader 3 s into the transfer. | 7,331,829; 177 |
+| E, 265 s, seed 7205 | Loss of the leader while blocks are full, and while a chain lags. A quorum that needs a follower 8 s behind. Loss of an emptied follower during and after its transfer. Loss of two leaders during one transfer. Loss of each end of a shortcut. Two lags that end just after a seal. | 9,365,413; 20,289 |
 | F, 230 s, seed 7206 | A follower loses power as it writes over a checkpoint, and in two shortcuts. It skips in the third, leads, loses power, restarts from the peer's state and leads again. | 9,109,605; 0 |
-| G, 150 s, seed 7207 | Twice: two chains, a member and an oracle are garbled as they run, and asked for old history. Loss of the leader while 1,800 WebSockets stand still in a message. Loss of the garbled machine. | 5,767,633; 0 |
+| G, 150 s, seed 7207 | Twice: two chains, a member and an oracle are garbled as they run, and asked for old history. Loss of the leader while 1,800 WebSockets stand still in a message. Loss of the garbled machine. | 5,765,739; 0 |
+| H, 210 s, seed 7208 | While a follower is far behind: a hand-over, loss of the leader, a pause of the other follower, a slow disk at the leader. A quorum that needs a slow disk. | 7,532,325; 6,983 |
 
 | | promise | test | result |
 | --- | --- | --- | --- |
@@ -35,24 +36,24 @@ The first scripts for A to D were lost, and the schedules rebuilt from their log
 | 2, 3 | Honored, or paid whole and once | the same | held |
 | 4, 5 | Promise order; no position or number twice; fenced epochs | the same | held |
 | 6 | The same request gets the same promise | the same | held |
-| 7, 8 | Nothing is overcommitted; a refusal leaves no trace | the same | held; in E a chain's blocks were full for 20 s, through a failover |
+| 7, 8 | Nothing is overcommitted; a refusal leaves no trace | the same | held |
 | 9, 31 | The pending nonce counts every promise; sequence numbers have no gaps | recorder | held |
-| 10 | No sure penalties | audit | held; E drew 10,989 refusals as `sender_recovering` |
+| 10 | No sure penalties | audit | held |
 | 11 | Oracles and a replay agree | both; `keelhaul replay`, in A to F from each member's disk | held |
 | 12, 13 | Finality; collateral is conserved | both | held |
-| 14 | A failover takes at most 3 s | both | held; 1.1 s when E's quorum needed a follower that was behind |
-| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held: at most 275; 337 ms. When A lost a gateway too, one second had a p99 of 700 ms |
-| 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held; 2.4 and 2.2 s. Chains cut off from settlement for 5 s were paid for within 5.4 s |
-| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to F: until `/readyz` | **failed: 123 s in C** (failure 19). Otherwise 5.9 s; on its own disk 16.9, and empty 8.6. With others lost meanwhile the limit counts from the last one's restart: 16.7 s, and up to **27.7 from its own start** |
-| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 7.2 and 12.1 s |
-| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | **failed**: 10.6, 10.1 and **21.4; 351; 21.2 ms**. The others have no such limit, and had 19 to 47 in their median second (failure 16) |
+| 14 | A failover takes at most 3 s | both | **failed: 4.5 s in E and 3.4 in H**, each time with a quorum that needed a follower which was behind (failure 24) |
+| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held on one machine, at 266 ms. **Failed in D: 1,018 ms** (failure 25); single losses otherwise cost at most 305 |
+| 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held |
+| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to F: until `/readyz` | held on one machine, at 6.0 s. **Failed in A, D, E, F and H: up to 34.8 s** (failure 26). With others lost meanwhile the limit counts from the last one's restart; from its own start one took 47.3 |
+| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 6.3 and 14.2 s |
+| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | held on one machine: 9.1, 8.6 and 7.6. **Failed in C and A: 27.5 and 28.0 ms**. The others have no such limit, and had 14 to 46 in their median second (failure 16) |
 | 20 | Nothing is signed before it is durable | both, A to F | held |
 | 24 | Clocks that are apart give no wrong answer | both, A and C | held |
 | 30 | A dead gateway, oracle or settlement member stops nothing | single, combined; A, C, G | held |
-| 34 | A garbled disk under a running node gives no wrong answer | G | held in 11,523 reads |
+| 34 | A garbled disk under a running node gives no wrong answer | G | held in 10,397 reads |
 | 35 | A client that stalls in a message harms nobody | G | held |
 
-The simulation played 100,800 seeds from 1300000 and 50,400 from 1500000. None failed.
+The simulation played 15,000 seeds from 1900000, and `TestSlowReplays` 8,000 from 1950000. None failed.
 
 These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) name more tests for each; none of those below was run in this check.
 
@@ -67,30 +68,33 @@ These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) nam
 | 28 | Bounded for ever | `workloads/soak.json` only |
 | 29 | Wallets; strangers; the runbook | `TestUsers`, `TestAProductionNetworkIsClosedToStrangers`; no test runs the systemd units or the Docker image |
 | 33 | Promising stops after 15 s without settlement | `TestHeightStandsStillThroughAnOutageAndWaitsForTheFold` |
+| 36 | Withdrawals, retired keys, debts and slashing | [The game](../docs/guarantees.md#the-game) has their tests |
+
+A checker found more that has no row here: a pause outlives leaders, an unknown format is refused, a replay from an archive, the limits on hostile clients, and what the clients verify.
+Only failover.json reaches the brief's 80,000 outstanding promises.
 
 The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` are part of `make test`.
 
 ## The shared workloads
 
-All at `9e93ca2`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
+All but the soak at `5c51ec9`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
 
 | workload | machine | audit | result |
 | --- | --- | --- | --- |
-| smoke | B | clean | 61 broken by its lag, and paid |
-| steady | A and B, three seeds each | clean | worst 10 s at most 13.5 ms |
-| hot-blocks | likewise | clean | worst 10 s **15.4** ms once, and otherwise at most 11.3 |
-| failover | likewise | clean | none broken or unanswered; gaps at most 280 ms; p99 back within 2 s, but **some later seconds over 15 ms** |
-| soak | A, two seeds | clean | none broken; worst 10 s **30.9 and 17.3 ms** (failure 16) |
+| smoke | B | clean | 59 broken by its lag, and paid |
+| steady | A and B, three seeds each | clean | worst 10 s **34** ms once, and otherwise at most 12.6 |
+| hot-blocks | likewise | clean | worst 10 s **97** ms once, with 13 cores stolen, and otherwise at most 11.9 |
+| failover | likewise | clean | none broken or unanswered; gaps at most 271 ms; p99 back within 1.15 s, but **one later second over 15 ms on A, and 12 on B** |
+| soak, **at `b18effb`** | A, two seeds | clean | none broken; worst 10 s **723 and 909 ms** (failure 23) |
 | lag | B | clean | only the lagging and the halted chain missed; the lag was paid within 0.9 s |
-| disks | B | clean | one node's fault: gaps at most 45 ms; all three sequencers: 6.5 s, and 128 broken and paid |
-| overload | B | clean | all served, and no election; so it was no overload there |
-| double | B | clean | all served, worst 10 s **35 ms** |
+| disks | B | clean | one node's fault: gaps at most 52 ms; all three sequencers: 7.6 s, and 344 broken and paid |
+| overload | B | clean | 2.8% refused |
+| double | B | clean | all served, worst 10 s **138 ms** |
 
-## On 5ba90d7
+## Earlier commits
 
-The three schedules on one machine held every limit, with a p99 of 10.3, 10.5 and 8.4 ms. A, C, D and E judged 34 million promises, and held every limit but the 15 ms: **18.3 in A and 32.7 in C**.
-One loss cost at most 323 ms, and the slowest restart took 17.5 s as the limit counts. **B, F and G have not run on it.**
-The simulation passed 31,500 seeds, and `TestSlowReplays` 600. On B every shared workload but soak and double had a clean audit, and `make demo` and `make test` passed, with warm caches.
+`b18effb` had all eleven schedules too, on other machines, and the three on one machine held. A to H judged 64 million promises, and held every limit but the 15 ms (**15.4 in A, 17.5 in C**) and H's 3 s (failure 20).
+There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of a sequencer 14.2 s. `5ba90d7` had all but B, F, G and H, and failed only the 15 ms.
 
 ## Every failure seen
 
@@ -142,5 +146,15 @@ The simulation passed 31,500 seeds, and `TestSlowReplays` 600. On B every shared
 18. **The check's own fault, in that run: it garbled a block that the recorder had yet to read**, which failed three rules. Such a segment is now garbled up to 6 s later.
     A second person found that as strict, though no block is now damaged before it is final.
 19. **C, on 9e93ca2: a sequencer was ready 123 s after its restart, only when the load ended.** [Probably mended](catching-up.md#a-window-too-small) in 5ba90d7. C then took 9.6 s, but on less busy hosts.
+20. **H, on b18effb: no receipt for 4.2 s when the quorum needed a slow disk, and few after that.** [Mended in part](resends.md) in 5c51ec9: that step then had gaps of at most 2.5 s, but still served under 8,000 a second.
+21. **The simulation's own fault, on b18effb: slow seed 1760673 reported two entries at one index.** [Mended](simulation.md) in 6685df0, and reviewed by a second person.
+22. **The check's own faults.** On b18effb its judge compared the load's gap with the recorder's in an outage that outlasted both, and failed A. It was corrected, and two others found it as strict.
+    On 5c51ec9, **B and C stopped their machines with SIGSTOP and then cut the power one by one**. That is a weaker test of fsync, the outages lasted up to 6.4 s longer, and nobody has reviewed it. On b18effb the losses were at one instant.
+23. **On b18effb, two soaks had 723 and 909 ms**, on [a disk that slowed down](soak.md#a-disk-that-slows-down). And **double.json on B once broke 578 promises with no fault**, in a gap of 1.6 s with up to 7.6 cores stolen.
+    They were paid. We did not keep the logs, and five more runs broke none. Open.
+24. **On 5c51ec9, no receipt for 4.5 s in E and 3.4 in H, each followed by a second gap, of 1.0 and 2.4 s. Open.** The quorum needed a follower that was behind; on b18effb those steps took 1.4 and 0.8 s. The second gaps are not traced.
+25. **D, on 5c51ec9: a gap of 1,018 ms with no second fault and no election**, while a follower caught up. Nothing broke. Not traced. **Open.**
+26. **On 5c51ec9, sequencers took 21 to 35 s to catch up, in five schedules. Open.** One in H was ready only when the load ended. These machines were slower: in A, admission took 0.30 ms where it had taken 0.13, and a transfer, which the commit does not touch, 12.5 s for 5.7.
+    That is the likely cause of 24 too, but **no run compared the two commits on the same separate machines**, and stolen time does not explain it. On the one machine they took 5.5 and 6.0 s. A replica gains on the log too slowly to have slack for a machine of half the speed.
 
 `TestSlowReplays`, which is new, first asked for six shortcuts in 60 seeds. That was a guess, and it found four. It now asks for six in 150; its rules for safety did not change, and a second person has accepted that.

@@ -20,7 +20,7 @@ The same two faults, for 6 s at 40,000 a second, with no checkpoint under way. O
 | `b18effb` | 0 | 0 | 1,227 | 1,756 | 1,737 | 1,921 |
 | `5c51ec9` | 38 | 10,631 | 22,370 | 18,401 | 20,324 | 20,807 |
 
-In schedule H itself the gap there fell from 4.2 s to 2.4, but a second one of 2.5 followed, and H failed [elsewhere](final.md#every-failure-seen).
+In schedule H itself the gap there fell from 4.2 s to 2.4, but a second one of 2.5 followed, under 8,000 a second were served, and H failed [elsewhere](final.md#every-failure-seen).
 
 **Left.** A reviewer ran the real forwarder and queue against a model of a slow log. At 8 MiB/s the change took the answers from none to 85,000; **at 4 MiB/s there were none either way**.
 Once the queue is over 2 s long, a light gateway loses its place with each new session, and gets nothing into the log. It got no answers before, either.
