@@ -93,7 +93,7 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 	}
 }
 
-func TestANewSessionTakesThePlaceOfThatGatewaysQueuedFramesOnly(t *testing.T) {
+func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	r := newRig(t)
 	submit := func(gateway string, boot, session, frame uint64) *protocol.Submit {
 		m := &protocol.Submit{Boot: boot, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: protocol.AppendRequest(nil, new(protocol.Request))}

@@ -137,7 +137,7 @@ func (j *judge) step() {
 func (j *judge) applied(r *replica) {
 	// An override raises the term at once, but a replay goes on by the word of the last leader until there is another.
 	if r.log.Leader() != "" {
-		r.overridden = r.log.Term() > 1<<30
+		r.overridden = r.inOverridesTerm()
 	}
 	p := r.log.Applied()
 	if p == r.judged || p.Index == 0 {

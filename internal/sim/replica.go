@@ -65,8 +65,10 @@ func (r *replica) open(election time.Duration, machine replog.Machine) {
 		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10), ApplyBytes: r.applyBytes,
 	}
 	r.log = must(replog.New(r.clock(), c, replog.Stored{Ballot: d.ballot, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
-	r.judged, r.overridden = d.at, r.log.Term() > 1<<30
+	r.judged, r.overridden = d.at, r.inOverridesTerm()
 }
+
+func (r *replica) inOverridesTerm() bool { return r.log.Term() > 1<<30 }
 
 // witnessed shows the judge every entry that a machine is given.
 type witnessed struct {
