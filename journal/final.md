@@ -45,7 +45,7 @@ The first scripts for A to D were lost, and the schedules rebuilt from their log
 | 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held on one machine, at 266 ms. **Failed in D: 1,018 ms** (failure 25); single losses otherwise cost at most 305 |
 | 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held |
 | 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to F: until `/readyz` | held on one machine, at 6.0 s. **Failed in A, D, E, F and H: up to 34.8 s** (failure 26). With others lost meanwhile the limit counts from the last one's restart; from its own start one took 47.3 |
-| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 6.3 and 14.2 s |
+| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 6.3 and 14.2 s. Of the requests sent during outages, 15,019 in B and 54 in E were never answered; no limit covers that |
 | 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | held on one machine: 9.1, 8.6 and 7.6. **Failed in C and A: 27.5 and 28.0 ms**. The others have no such limit, and had 14 to 46 in their median second (failure 16) |
 | 20 | Nothing is signed before it is durable | both, A to F | held |
 | 24 | Clocks that are apart give no wrong answer | both, A and C | held |

@@ -48,5 +48,5 @@ So we ran a bare probe with no node, once each way, for 250 s. Three processes e
 | the three logs alone, 84 MB/s | 0.6 to 8.3 |
 | beside 140 MB/s in pieces of 256 KiB, as from checkpoints, chains, settlement and oracles | up to 14.5 for 160 s, and then **19 to 58** |
 
-That disk cannot hold 15 ms under what sixteen nodes write, whatever they compute. The probe did not reach the soaks' 700 ms, so the nodes may add to it; [resent frames](resends.md) may have.
+So at times that disk misses 15 ms under what sixteen nodes write, with no node at all. That rests on one run, and the first soak's last 11 minutes had no slow second. The probe did not reach the soaks' 700 ms, so the nodes may add to it; [resent frames](resends.md) may have.
 About half of the 140 is checkpoints. Making them give way while the log's fsync is slow is the next thing to try.
