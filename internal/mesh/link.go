@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"sync"
 	"time"
@@ -58,14 +57,16 @@ func (l *link) run() {
 	}
 }
 
-func (l *link) pump(conn *tls.Conn) error {
+func (l *link) pump(conn *braid) error {
 	ctx, cancel := context.WithCancel(l.mesh.ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	go func() { // The peer never writes, so this returns when it is gone.
-		io.Copy(io.Discard, conn)
-		cancel()
-	}()
+	context.AfterFunc(ctx, conn.close)
+	for _, s := range conn.strands {
+		go func() { // The peer never writes, so this returns when the connection is gone.
+			s.in.Peek(1)
+			cancel()
+		}()
+	}
 	var buffer []byte
 	for {
 		select {

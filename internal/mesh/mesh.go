@@ -6,9 +6,12 @@
 package mesh
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -17,7 +20,7 @@ import (
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
-const version = "keelhaul/2"
+const version = "keelhaul/3"
 
 const handshakeTimeout = 2 * time.Second
 
@@ -34,7 +37,8 @@ type Mesh struct {
 
 	mu      sync.Mutex
 	offers  map[string]Transfer
-	inbound map[string]net.Conn
+	inbound map[string]*braid
+	loose   map[looseKey]*looseBraid
 }
 
 // New returns a mesh that can send and fetch as name, which is a node or config.OperatorName.
@@ -44,7 +48,10 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 		return nil, err
 	}
 	settings.NextProtos = []string{version}
-	m := &Mesh{network: network, tls: settings, log: log, links: map[string]*link{}, offers: map[string]Transfer{}, inbound: map[string]net.Conn{}}
+	m := &Mesh{
+		network: network, tls: settings, log: log,
+		links: map[string]*link{}, offers: map[string]Transfer{}, inbound: map[string]*braid{}, loose: map[looseKey]*looseBraid{},
+	}
 	m.self, _ = network.Node(name)
 	m.ctx, m.close = context.WithCancel(context.Background())
 	for _, peer := range network.Nodes {
@@ -56,20 +63,45 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 // Close ends every connection.
 func (m *Mesh) Close() { m.close() }
 
-// A hello says what a connection is for: a transfer, or messages if it names none.
+// A hello opens each connection. It says what the braid is for: a transfer, or messages if it names none.
 type hello struct {
 	Transfer string
 	Argument []byte
+	Braid    uint64 // random, and the same on all its strands
+	Strand   uint8
 }
 
-func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*tls.Conn, error) {
+// dial tries one connection before the others, since a peer that is down is dialled many times a second.
+func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*braid, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	b := &braid{strands: make([]strand, m.strandsTo(peer))}
+	errs := make([]error, len(b.strands))
+	h.Braid = rand.Uint64()
+	b.strands[0], errs[0] = m.dialStrand(ctx, peer, h)
+	var dialling sync.WaitGroup
+	for i := 1; i < len(b.strands) && errs[0] == nil; i++ {
+		h := h
+		h.Strand = uint8(i)
+		dialling.Go(func() { b.strands[i], errs[i] = m.dialStrand(ctx, peer, h) })
+	}
+	dialling.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		b.close()
+		return nil, err
+	}
+	return b, nil
+}
+
+func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello) (strand, error) {
 	// A lost SYN is repeated only after a second; a fresh attempt is sooner.
 	dialer := net.Dialer{Timeout: 500 * time.Millisecond, Control: giveUpOnSilence}
+	if m.strandsTo(peer) > 1 {
+		dialer.KeepAlive = -1 // One lost probe would count as silence, and end the braid. The peer still sends its own.
+	}
 	raw, err := dialer.DialContext(ctx, "tcp", m.network.Locate(peer.Name).Peer)
 	if err != nil {
-		return nil, err
+		return strand{}, err
 	}
 	settings := m.tls.Clone()
 	settings.ServerName = peer.Name
@@ -79,7 +111,7 @@ func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*tls.Conn, 
 	}
 	if err != nil {
 		raw.Close()
-		return nil, err
+		return strand{}, err
 	}
-	return conn, nil
+	return strand{conn, bufio.NewReader(conn)}, nil
 }

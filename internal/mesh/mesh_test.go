@@ -42,6 +42,8 @@ func create(t *testing.T, address string) *config.Network {
 	for _, role := range config.Roles {
 		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
 	}
+	topology.Nodes = append(topology.Nodes, config.Node{Name: "replica", Role: config.Sequencer, HTTP: address, Peer: address})
+	topology.Nodes = append(topology.Nodes, config.Node{Name: "third", Role: config.Sequencer, HTTP: address, Peer: address})
 	network, err := config.Create(t.TempDir(), g, topology)
 	if err != nil {
 		t.Fatal(err)
@@ -101,8 +103,8 @@ func TestANodesOwnCertificateIsNoPeers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(time.Minute))
+	defer conn.close()
+	conn.setDeadline(time.Now().Add(time.Minute))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("the connection was not closed: %v", err)
 	}
@@ -128,7 +130,7 @@ func TestANodeOfAnotherVersionIsTurnedAway(t *testing.T) {
 	newer := join(t, network, "gateway")
 	newer.tls.NextProtos = []string{"keelhaul/next"}
 	if conn, err := newer.dial(t.Context(), self, hello{}); err == nil {
-		conn.Close()
+		conn.close()
 		t.Fatal("it connected")
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // A stranger's connection costs a goroutine and a handshake until it times out. A host's nodes need one for each
-// peer and a few for transfers, and dial a dead peer 40 times a second.
+// peer, or eight between replicas, and some for transfers, and dial a dead peer 40 times a second.
 var peerLimits = config.Limits{Connections: 8192, AddressConnections: 1024}
 
 // Serve accepts peers until Close. It calls deliver on one goroutine for each peer.
@@ -52,24 +52,73 @@ func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
 	conn.SetDeadline(time.Time{})
 	name := conn.ConnectionState().PeerCertificates[0].Subject.CommonName
 	peer, known := m.network.Node(name)
-	switch {
+	var serve func(*braid) error
+	switch peer.Name = name; {
 	case h.Transfer != "" && (known || name == config.OperatorName):
-		peer.Name = name
-		return m.serveTransfer(conn, peer, h)
+		serve = func(b *braid) error { return m.serveTransfer(b, peer, h) }
 	case known && name != m.self.Name:
-		return m.receive(conn, in, peer, deliver)
+		serve = func(b *braid) error { return m.receive(b, peer, deliver) }
+	default:
+		return fmt.Errorf("%q is not a peer of this node", name)
 	}
-	return fmt.Errorf("%q is not a peer of this node", name)
+	return m.gather(peer, h, strand{conn, in.in}, serve)
+}
+
+// A looseBraid waits for the rest of its strands.
+type looseBraid struct {
+	braid
+	missing int
+	over    chan struct{} // closed when it has been served, or given up
+}
+
+type looseKey struct {
+	peer  string
+	braid uint64
+}
+
+// gather adds a strand to its braid, and returns when that is over. The last strand to come serves it.
+func (m *Mesh) gather(peer config.Node, h hello, s strand, serve func(*braid) error) error {
+	key, count := looseKey{peer.Name, h.Braid}, m.strandsTo(peer)
+	m.mu.Lock()
+	b := m.loose[key]
+	if int(h.Strand) >= count || b != nil && b.strands[h.Strand].conn != nil {
+		m.mu.Unlock()
+		return fmt.Errorf("%s has one connection too many", peer.Name)
+	}
+	if b == nil {
+		b = &looseBraid{braid{strands: make([]strand, count)}, count, make(chan struct{})}
+		m.loose[key] = b
+		defer time.AfterFunc(handshakeTimeout, func() { m.giveUp(key, b) }).Stop()
+	}
+	b.strands[h.Strand] = s
+	if b.missing--; b.missing > 0 {
+		m.mu.Unlock()
+		<-b.over
+		return nil
+	}
+	delete(m.loose, key)
+	m.mu.Unlock()
+	defer close(b.over)
+	return serve(&b.braid)
+}
+
+func (m *Mesh) giveUp(key looseKey, b *looseBraid) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.loose[key] == b {
+		delete(m.loose, key)
+		close(b.over)
+	}
 }
 
 // receive delivers a peer's messages until the connection ends, or a newer one of that peer replaces it.
-func (m *Mesh) receive(conn net.Conn, in *frameReader, peer config.Node, deliver func(string, any)) error {
+func (m *Mesh) receive(conn *braid, peer config.Node, deliver func(string, any)) error {
 	m.mu.Lock()
 	older := m.inbound[peer.Name]
 	m.inbound[peer.Name] = conn
 	m.mu.Unlock()
 	if older != nil {
-		older.SetDeadline(time.Now())
+		older.setDeadline(time.Now())
 	}
 	line := delayLine{faults: &m.faults, role: peer.Role, deliver: func(message any) { deliver(peer.Name, message) }}
 	defer func() {
@@ -81,8 +130,9 @@ func (m *Mesh) receive(conn net.Conn, in *frameReader, peer config.Node, deliver
 		}
 		line.close()
 	}()
-	if m.self.Role != config.Sequencer || peer.Role != config.Gateway && peer.Role != config.Rollup {
-		in.limit = maxFrameBytes
+	in := newFrameReader(conn)
+	if m.self.Role == config.Sequencer && (peer.Role == config.Gateway || peer.Role == config.Rollup) {
+		in.limit = smallFrameBytes
 	}
 	allowed := func(route *protocol.Route) bool { return route.Allows(peer.Role, m.self.Role) }
 	for {

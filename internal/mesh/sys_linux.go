@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,4 +16,14 @@ func giveUpOnSilence(_, _ string, conn syscall.RawConn) error {
 		// By default a lost packet waits 200 ms, nearly an election's worth. Linux has this setting since 6.15.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, retransmitMicros)
 	})
+}
+
+// unsent returns how much of what was written to a TCP connection has yet to leave, or 0 if it cannot tell.
+func unsent(conn net.Conn) (bytes int) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD) })
+		}
+	}
+	return bytes
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -31,14 +30,14 @@ func (m *Mesh) Offer(name string, transfer Transfer) {
 	m.offers[name] = transfer
 }
 
-// Fetch asks a peer for a transfer, on a connection of its own, and gives it to read. The reader returns io.EOF
+// Fetch asks a peer for a transfer, on connections of its own, and gives it to read. The reader returns io.EOF
 // only if the peer's Transfer succeeded; otherwise it returns the peer's error.
 func (m *Mesh) Fetch(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
 	peer := m.links[from].peer
 	conn, err := m.dial(ctx, peer, hello{Transfer: name, Argument: argument})
 	if err == nil {
-		defer conn.NetConn().Close()
-		defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+		defer conn.close()
+		defer context.AfterFunc(ctx, conn.close)()
 		err = read(bufio.NewReaderSize(&chunkReader{frames: newFrameReader(watched{conn, m, peer.Role})}, writeBytes))
 	}
 	if err != nil {
@@ -47,7 +46,7 @@ func (m *Mesh) Fetch(ctx context.Context, from, name string, argument []byte, re
 	return nil
 }
 
-func (m *Mesh) serveTransfer(conn net.Conn, peer config.Node, h hello) error {
+func (m *Mesh) serveTransfer(conn *braid, peer config.Node, h hello) error {
 	m.mu.Lock()
 	transfer := m.offers[h.Transfer]
 	m.mu.Unlock()
@@ -115,7 +114,7 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 
 // watched fails a transfer that has fallen silent or that a fault cuts.
 type watched struct {
-	conn net.Conn
+	conn *braid
 	mesh *Mesh
 	role config.Role
 }
@@ -127,6 +126,6 @@ func (w watched) do(op func([]byte) (int, error), p []byte) (int, error) {
 	if w.mesh.faults.blocks(w.role) {
 		return 0, errors.New("cut off by a fault")
 	}
-	w.conn.SetDeadline(time.Now().Add(transferSilence))
+	w.conn.setDeadline(time.Now().Add(transferSilence))
 	return op(p)
 }

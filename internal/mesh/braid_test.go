@@ -1,0 +1,112 @@
+package mesh
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/rand"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// serveReplica returns the sequencer that listens, and another that can dial it.
+func serveReplica(t *testing.T) (server, replica *Mesh, inbox <-chan received) {
+	network, server, inbox := serveSequencer(t)
+	return server, join(t, network, "replica"), inbox
+}
+
+// Nobody reads until more has been written than one connection can hold, so the writer has to use others.
+func TestABraidSpillsOverAndKeepsItsOrder(t *testing.T) {
+	server, replica, _ := serveReplica(t)
+	content := make([]byte, 64<<20)
+	rand.Read(content)
+	server.Offer("file", func(_ config.Node, _ []byte, w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+	conn, err := replica.dial(t.Context(), server.self, hello{Transfer: "file"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.close()
+	conn.setDeadline(time.Now().Add(time.Minute))
+	if _, err := conn.strands[1].in.Peek(1); err != nil {
+		t.Fatalf("nothing came on the second connection: %v", err)
+	}
+	if got, err := io.ReadAll(&chunkReader{frames: newFrameReader(conn)}); err != nil || !bytes.Equal(got, content) {
+		t.Fatalf("got %d bytes, not those that were sent: %v", len(got), err)
+	}
+}
+
+// A connection that has been idle starts slowly, so traffic that one can carry should stay on it.
+func TestABraidKeepsToOneConnectionWhileThatKeepsUp(t *testing.T) {
+	server, replica, inbox := serveReplica(t)
+	conn, err := replica.dial(t.Context(), server.self, hello{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.close()
+	for range 100 {
+		if _, err := conn.Write(appendMessage(nil, &protocol.Raft{Message: make([]byte, 30<<10)})); err != nil || conn.writing != 0 {
+			t.Fatalf("went to connection %d: %v", conn.writing, err)
+		}
+		<-inbox
+	}
+}
+
+// The reader may be waiting on just that one, while the writer goes on with another.
+func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
+	server, replica, inbox := serveReplica(t)
+	replica.Send("sequencer", new(protocol.Raft))
+	<-inbox
+	server.mu.Lock()
+	server.inbound["replica"].strands[replicaStrands/2].conn.NetConn().Close()
+	server.mu.Unlock()
+	if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+		t.Fatal("no hangup")
+	}
+	for ; len(inbox) == 0; time.Sleep(redialRest) {
+		replica.Send("sequencer", new(protocol.Raft))
+	}
+	if _, ok := (<-inbox).message.(*protocol.Raft); !ok {
+		t.Fatal("no message")
+	}
+}
+
+func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
+	server, replica, inbox := serveReplica(t)
+	gateway := join(t, server.network, "gateway")
+	var all []strand
+	for _, c := range []struct {
+		from *Mesh
+		hello
+	}{{replica, hello{Strand: 3}}, {replica, hello{Strand: 3}}, {replica, hello{Strand: replicaStrands}}, {gateway, hello{Strand: 1}}} {
+		s, err := c.from.dialStrand(t.Context(), server.self, c.hello)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.conn.Close()
+		all = append(all, s)
+	}
+	for i, s := range all {
+		s.conn.SetDeadline(time.Now().Add(time.Minute))
+		if _, err := s.in.ReadByte(); err != io.EOF {
+			t.Errorf("connection %d was not closed: %v", i, err)
+		}
+	}
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	if len(server.loose) > 0 || len(inbox) > 0 {
+		t.Errorf("%d braids are still waiting, and %d messages came", len(server.loose), len(inbox))
+	}
+}
+
+func TestAPieceCannotNameAConnectionThatIsNotThere(t *testing.T) {
+	b := &braid{strands: []strand{{in: bufio.NewReader(bytes.NewReader([]byte{1, 1, 0, 0, 'a', 0, 1, 0, 0, 'b'}))}}}
+	if got, err := io.ReadAll(b); err == nil {
+		t.Fatalf("read %q", got)
+	}
+}
