@@ -17,9 +17,13 @@ const (
 	maxFrameBytes    = 1 << 20 // but a larger request goes alone
 	eagerFrames      = 16      // with fewer in flight, a request goes at once
 	maxFrames        = 32      // in flight, reached only with full frames
+	// Behind a slow disk fewer are, or requests would expire in the leader's queue, and the disk be spent on them.
+	minFrames = 2
+	slowTrip  = 500 * time.Millisecond
 
 	leaderSilence = time.Second // 40 missed Standings
-	// To send a frame again gives up the answers on their way, so the wait for one follows the last round trip.
+	// To send a frame again gives up the answers on their way, so the wait for one follows the last round trip. It
+	// does not run while the leader says that it holds the frame.
 	firstPatience = 200 * time.Millisecond
 	lastPatience  = 2 * time.Second
 	patienceRatio = 4 // to that round trip, or to the last wait if it was in vain
@@ -47,8 +51,9 @@ type Forwarder[T any] struct {
 
 	session, frame uint64
 	answered       bool          // in this session
-	awaited        time.Time     // since when flights[0] has been first
+	awaited        time.Time     // since when flights[0] has been first, with no word of it
 	patience       time.Duration // for it
+	window         int           // how many frames may be in flight
 
 	flights      []flight[T]  // sent in this session
 	again        []request[T] // sent in an earlier session, so perhaps admitted
@@ -83,7 +88,7 @@ type Result[T any] struct {
 
 // NewForwarder returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
 func NewForwarder[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
-	return &Forwarder[T]{sender: sender, boot: boot, eager: eagerFrames, patience: firstPatience}
+	return &Forwarder[T]{sender: sender, boot: boot, eager: eagerFrames, patience: firstPatience, window: maxFrames}
 }
 
 // Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
@@ -136,6 +141,9 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 			f.newSession()
 		}
 		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Beat, m.Slots
+		if len(f.flights) > 0 && m.Holding == (protocol.Ticket{Boot: f.boot, Session: f.session, Frame: f.flights[0].frame}) {
+			f.awaited = now
+		}
 	case from == f.leader:
 		f.loseLeader()
 	}
@@ -150,8 +158,14 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	for j, outcome := range m.Outcomes[len(m.Outcomes)-len(requests):] {
 		f.finish(requests[j], outcome, m.Batches)
 	}
+	trip := now.Sub(f.flights[i].sent)
 	if i == 0 {
-		f.awaited, f.patience = now, min(max(firstPatience, patienceRatio*now.Sub(f.flights[0].sent)), lastPatience)
+		f.awaited, f.patience = now, min(max(firstPatience, patienceRatio*trip), lastPatience)
+	}
+	if trip > slowTrip {
+		f.window = max(f.window-1, minFrames)
+	} else {
+		f.window = min(f.window+1, maxFrames)
 	}
 	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
 }
@@ -212,7 +226,7 @@ func pop[T any](queue *[]request[T]) (r request[T]) {
 // Flush sends what the load calls for, and hands over the Results since the last Flush. There is no timer: while
 // frames are in flight requests gather, so frames grow with the load.
 func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
-	for f.leader != "" && len(f.flights) < maxFrames {
+	for f.leader != "" && len(f.flights) < f.window {
 		count, bytes, full := f.measureFrame()
 		if count == 0 || !full && len(f.flights) >= f.eager {
 			break

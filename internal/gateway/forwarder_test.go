@@ -215,6 +215,63 @@ func TestALeaderThatStallsAtEveryFrameIsHeardInTheEnd(t *testing.T) {
 	}
 }
 
+func TestOnlyAFrameThatTheLeaderHoldsIsAwaitedForLong(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Ticket){
+		"held":             nil,
+		"an earlier start": func(h *protocol.Ticket) { h.Boot++ },
+		"an old session":   func(h *protocol.Ticket) { h.Session-- },
+		"answer lost":      func(h *protocol.Ticket) { h.Frame++ },
+	} {
+		r := newRig()
+		r.receive("a", leading(1))
+		r.submit(1, 0)
+		r.submit(1, 0)
+		first, standing := r.take()[0], leading(1)
+		if standing.Holding = (protocol.Ticket{Boot: first.Boot, Session: first.Session, Frame: first.Frame}); change != nil {
+			change(&standing.Holding)
+		}
+		for range 2 * lastPatience / tick {
+			r.receive("a", standing)
+			r.wait(tick)
+		}
+		if again := len(r.take()) > 0; again != (change != nil) {
+			t.Errorf("%s: sent again: %t", name, again)
+		}
+		if r.wait(firstPatience); change == nil && len(r.take()) == 0 {
+			t.Error("it still waits, though the leader no longer holds the frame")
+		}
+	}
+}
+
+// With all frames in flight, the round trip would be longer than a request may live.
+func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
+	const perFrame = 2 * unknownAfter / maxFrames
+	r := newRig()
+	r.receive("a", leading(1))
+	var queue []*protocol.Submit
+	serve := func(frames int, each time.Duration) (served int) {
+		for range frames {
+			for range each / tick {
+				r.submit(maxFrameRequests/8, 0)
+				queue = append(queue, r.take()...)
+				r.receive("a", &protocol.Standing{Epoch: 1, Leading: true, Holding: protocol.Ticket{Boot: 77, Session: queue[0].Session, Frame: queue[0].Frame}})
+				r.wait(tick)
+			}
+			clear(r.results)
+			r.receive("a", answer(queue[0]))
+			queue, served = queue[1:], served+len(r.results)
+		}
+		return served
+	}
+	serve(2*maxFrames, perFrame)
+	if served := serve(maxFrames, perFrame); served != maxFrames*maxFrameRequests {
+		t.Errorf("%d requests were answered in time, of %d", served, maxFrames*maxFrameRequests)
+	}
+	if serve(maxFrames+minFrames, tick); len(r.flights) != maxFrames {
+		t.Errorf("%d frames are in flight once the disk is quick again", len(r.flights))
+	}
+}
+
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ count, size int }{{maxBacklog, 0}, {maxBacklogBytes>>20 + 1, 1 << 20}} {
 		r := newRig()

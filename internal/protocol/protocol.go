@@ -94,7 +94,11 @@ type Standing struct {
 	Beat    uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
 	Leading bool
 	Slots   []Slot // by chain; from a leader only
+	Holding Ticket // this gateway's oldest frame that waits for the log, if any. It is late, not lost.
 }
+
+// A Ticket names a Submit.
+type Ticket struct{ Boot, Session, Frame uint64 }
 
 // A Slot is a chain's open block, as keelhaul_slots shows it.
 type Slot struct {

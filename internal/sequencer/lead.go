@@ -65,13 +65,29 @@ func (s *Sequencer) lacksPromises() bool {
 // stand tells the gateways whether to come here.
 func (s *Sequencer) stand() {
 	s.standings++
-	standing := &protocol.Standing{Epoch: s.Log.Term(), Beat: s.standings, Leading: s.Serving()}
+	standing := protocol.Standing{Epoch: s.Log.Term(), Beat: s.standings, Leading: s.Serving()}
 	for i := range s.chains {
 		if standing.Leading {
 			standing.Slots = append(standing.Slots, s.slot(i))
 		}
 	}
+	holding := map[string]protocol.Ticket{}
+	if standing.Leading {
+		s.reign.findOldest(holding)
+	}
 	for _, gateway := range s.gateways {
-		s.host.Send(gateway, standing)
+		standing.Holding = holding[gateway]
+		s.host.Send(gateway, new(standing))
+	}
+}
+
+// findOldest notes, for each gateway, the first undecided frame of its last session.
+func (r *reign) findOldest(oldest map[string]protocol.Ticket) {
+	for _, replies := range [][]*Reply{r.proposed, r.queue} {
+		for _, reply := range replies {
+			if m, known := reply.Submit, oldest[reply.Gateway]; m.Boot != known.Boot || m.Session != known.Session {
+				oldest[reply.Gateway] = protocol.Ticket{Boot: m.Boot, Session: m.Session, Frame: m.Frame}
+			}
+		}
 	}
 }

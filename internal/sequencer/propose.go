@@ -31,11 +31,16 @@ const (
 // take queues a gateway's frame, or drops it.
 func (s *Sequencer) take(gateway string, m *protocol.Submit) {
 	r := s.reign
-	if r == nil || r.queued > queueBytes || !s.sessions.advance(gateway, m) {
+	if r == nil || !s.sessions.advance(gateway, m) {
 		return
 	}
+	from := caller{gateway, m.Boot}
 	if m.Frame == 0 {
-		r.abandon(caller{gateway, m.Boot})
+		r.abandon(from)
+	}
+	if r.queued > queueBytes {
+		s.sessions.end(from)
+		return
 	}
 	r.queue, r.queued = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now}), r.queued+len(m.Requests)
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 	"testing"
@@ -29,19 +30,25 @@ type deafHost struct {
 	replog.Host
 	writes   int
 	answered []*protocol.Submit
+	holding  map[string]protocol.Ticket
 }
 
-func (*deafHost) Send(string, any)          {}
+func (h *deafHost) Send(to string, message any) {
+	if m, ok := message.(*protocol.Standing); ok {
+		h.holding[to] = m.Holding
+	}
+}
+
 func (h *deafHost) Reply(r *Reply)          { h.answered = append(h.answered, r.Submit) }
 func (*deafHost) FetchAccounts(int, uint64) {}
 func (*deafHost) Wake()                     {}
 func (h *deafHost) Write(replog.Write)      { h.writes++ }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{host: new(deafHost), now: time.Unix(1e9, 0)}
+	r := &rig{host: &deafHost{holding: map[string]protocol.Ticket{}}, now: time.Unix(1e9, 0)}
 	network, quiet := &config.Network{Genesis: config.DefaultGenesis(r.now)}, slog.New(slog.DiscardHandler)
 	network.Tuning = config.DefaultTuning()
-	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}}
+	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
 	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointBytes: 1 << 30, Log: quiet}
 	var err error
@@ -110,6 +117,46 @@ func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.reign.queued != 0 {
 		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.reign.queued, len(want))
 	}
+}
+
+// submit sends a frame of about that size, from the first start of a gateway.
+func (r *rig) submit(gateway string, session, frame uint64, size int) *protocol.Submit {
+	m := &protocol.Submit{Boot: 1, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: bytes.Repeat([]byte{0xff}, size)}
+	r.Receive(r.now, gateway, m)
+	return m
+}
+
+func TestAFullQueueStillMakesRoomForANewSessionAndLeavesNoHole(t *testing.T) {
+	r := newRig(t)
+	r.submit("a", 1, 0, queueBytes+1)
+	r.submit("b", 1, 0, 1) // dropped
+	want := []*protocol.Submit{r.submit("a", 2, 0, 1)}
+	r.submit("b", 1, 1, 1) // There is room now, but it would overtake frame 0.
+	want = append(want, r.submit("b", 2, 0, 1))
+	if r.run(time.Second); !slices.Equal(r.host.answered, want) {
+		t.Errorf("%d frames were answered; want the first of each second session", len(r.host.answered))
+	}
+}
+
+func TestEachGatewayHearsOfItsOldestFrameUntilThatIsDecided(t *testing.T) {
+	r := newRig(t)
+	expect := func(a, b protocol.Ticket) {
+		t.Helper()
+		if r.stand(); r.host.holding["a"] != a || r.host.holding["b"] != b {
+			t.Fatalf("holds %v, want %v and %v", r.host.holding, a, b)
+		}
+	}
+	r.submit("a", 1, 0, 1)
+	r.run(time.Second)
+	r.submit("a", 1, 1, 1)
+	r.Flush(r.now) // That one is in the log, and waits for the disk.
+	r.submit("a", 1, 2, 1)
+	expect(protocol.Ticket{Boot: 1, Session: 1, Frame: 1}, protocol.Ticket{})
+	r.submit("b", 3, 0, 1)
+	r.submit("a", 2, 0, 1)
+	expect(protocol.Ticket{Boot: 1, Session: 2}, protocol.Ticket{Boot: 1, Session: 3})
+	r.run(time.Second)
+	expect(protocol.Ticket{}, protocol.Ticket{})
 }
 
 // FuzzOrder lets the operator choose the order. One that a book cannot apply would be in the log of every replica.

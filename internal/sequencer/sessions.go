@@ -27,10 +27,13 @@ func (s *sessions) restart(epoch uint64) {
 	if s.latest == nil || s.epoch != epoch {
 		*s = sessions{epoch, map[caller]session{}}
 	}
-	for c, old := range s.latest {
-		s.latest[c] = session{old.number, math.MaxUint64}
+	for c := range s.latest {
+		s.end(c)
 	}
 }
+
+// end takes no more frames of a caller's session, since one is missing.
+func (s *sessions) end(c caller) { s.latest[c] = session{s.latest[c].number, math.MaxUint64} }
 
 // advance reports whether the frame is the next of its gateway, and if so counts it as taken.
 func (s *sessions) advance(gateway string, m *protocol.Submit) bool {
