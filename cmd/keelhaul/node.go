@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/alecthomas/kong"
 
@@ -35,6 +36,7 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	slog.SetDefault(n.Log) // so that packages without a logger of their own name the node too
 	n.TuneProcess()
 	return roles[n.Role](ctx, n)
 }
