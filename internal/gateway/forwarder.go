@@ -17,9 +17,10 @@ const (
 	maxFrameBytes    = 1 << 20 // but a larger request goes alone
 	eagerFrames      = 16      // with fewer in flight, a request goes at once
 	maxFrames        = 32      // in flight, reached only with full frames
-	// Behind a slow disk fewer are, or requests would expire in the leader's queue, and the disk be spent on them.
+	// Fewer are once requests could expire in the leader's queue, and a slow disk be spent on them. Not sooner: a
+	// disk that is slow for each fsync, and not for each byte, needs them all.
 	minFrames = 2
-	slowTrip  = 500 * time.Millisecond
+	slowTrip  = (unknownAfter - unavailableAfter) * 3 / 4
 
 	leaderSilence = time.Second // 40 missed Standings
 	// To send a frame again gives up the answers on their way, so the wait for one follows the last round trip. It
@@ -137,7 +138,7 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 	case m.Epoch < f.epoch && now.Sub(f.heard) < unknownAfter: // Any longer, and every disk may have gone back.
 	case m.Leading:
 		if m.Epoch != f.epoch || m.Beat > f.beat+1 {
-			f.patience = firstPatience
+			f.patience, f.window = firstPatience, maxFrames
 			f.newSession()
 		}
 		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Beat, m.Slots
@@ -164,7 +165,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	}
 	if trip > slowTrip {
 		f.window = max(f.window-1, minFrames)
-	} else {
+	} else if trip < slowTrip/2 { // It can double before a longer trip shows.
 		f.window = min(f.window+1, maxFrames)
 	}
 	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true

@@ -272,6 +272,19 @@ func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 	}
 }
 
+func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
+	r := newRig()
+	r.receive("a", leading(1))
+	for range 5 {
+		r.submit(maxFrames*maxFrameRequests, 0)
+		frames := expectSizes(t, r.take(), slices.Repeat([]int{maxFrameRequests}, maxFrames)...)
+		r.now = r.now.Add(time.Second)
+		for _, frame := range frames {
+			r.receive("a", answer(frame))
+		}
+	}
+}
+
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ count, size int }{{maxBacklog, 0}, {maxBacklogBytes>>20 + 1, 1 << 20}} {
 		r := newRig()

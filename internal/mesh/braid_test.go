@@ -63,44 +63,49 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 	replica.Send("sequencer", new(protocol.Raft))
 	<-inbox
 	server.mu.Lock()
-	server.inbound["replica"].strands[replicaStrands/2].conn.NetConn().Close()
+	first := server.inbound["replica"]
 	server.mu.Unlock()
-	if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
-		t.Fatal("no hangup")
-	}
-	for ; len(inbox) == 0; time.Sleep(redialRest) {
-		replica.Send("sequencer", new(protocol.Raft))
-	}
-	if _, ok := (<-inbox).message.(*protocol.Raft); !ok {
-		t.Fatal("no message")
+	first.strands[replicaStrands/2].conn.NetConn().Close()
+	for now, began := first, time.Now(); now == first; time.Sleep(redialRest) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the link was not dialled again")
+		}
+		server.mu.Lock()
+		now = server.inbound["replica"]
+		server.mu.Unlock()
 	}
 }
 
 func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
 	server, replica, inbox := serveReplica(t)
-	gateway := join(t, server.network, "gateway")
 	var all []strand
-	for _, c := range []struct {
-		from *Mesh
-		hello
-	}{{replica, hello{Strand: 3}}, {replica, hello{Strand: 3}}, {replica, hello{Strand: replicaStrands}}, {gateway, hello{Strand: 1}}} {
-		s, err := c.from.dialStrand(t.Context(), server.self, c.hello)
+	dial := func(from *Mesh, h hello) {
+		s, err := from.dialStrand(t.Context(), server.self, h, time.Minute)
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer s.conn.Close()
+		t.Cleanup(func() { s.conn.Close() })
 		all = append(all, s)
 	}
+	for i := range uint8(replicaStrands - 1) {
+		dial(replica, hello{Strand: i})
+	}
+	// None of these is the one that is missing.
+	dial(replica, hello{Strand: 3})
+	dial(replica, hello{Strand: replicaStrands})
+	dial(replica, hello{Strand: replicaStrands - 1, Braid: 1})
+	dial(join(t, server.network, "third"), hello{Strand: replicaStrands - 1})
+	dial(join(t, server.network, "gateway"), hello{Strand: 1})
 	for i, s := range all {
 		s.conn.SetDeadline(time.Now().Add(time.Minute))
 		if _, err := s.in.ReadByte(); err != io.EOF {
-			t.Errorf("connection %d was not closed: %v", i, err)
+			t.Fatalf("connection %d was not closed: %v", i, err)
 		}
 	}
 	server.mu.Lock()
 	defer server.mu.Unlock()
-	if len(server.loose) > 0 || len(inbox) > 0 {
-		t.Errorf("%d braids are still waiting, and %d messages came", len(server.loose), len(inbox))
+	if len(server.loose) > 0 || len(server.inbound) > 0 || len(inbox) > 0 {
+		t.Errorf("%d braids are still waiting, and %d were served", len(server.loose), len(server.inbound))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -22,7 +23,10 @@ import (
 // version opens every connection, so that nodes with different formats refuse each other.
 const version = "keelhaul/3"
 
-const handshakeTimeout = 2 * time.Second
+const (
+	handshakeTimeout = 2 * time.Second
+	connectTimeout   = 500 * time.Millisecond // A lost SYN is repeated only after a second; a fresh attempt is sooner.
+)
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
@@ -78,12 +82,18 @@ func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*braid, err
 	b := &braid{strands: make([]strand, m.strandsTo(peer))}
 	errs := make([]error, len(b.strands))
 	h.Braid = rand.Uint64()
-	b.strands[0], errs[0] = m.dialStrand(ctx, peer, h)
+	began := time.Now()
+	b.strands[0], errs[0] = m.dialStrand(ctx, peer, h, connectTimeout)
+	patience := min(redialRest+2*time.Since(began), connectTimeout) // The first has shown how near the peer is.
 	var dialling sync.WaitGroup
 	for i := 1; i < len(b.strands) && errs[0] == nil; i++ {
 		h := h
 		h.Strand = uint8(i)
-		dialling.Go(func() { b.strands[i], errs[i] = m.dialStrand(ctx, peer, h) })
+		dialling.Go(func() {
+			for again := true; again; again = os.IsTimeout(errs[i]) && ctx.Err() == nil {
+				b.strands[i], errs[i] = m.dialStrand(ctx, peer, h, patience)
+			}
+		})
 	}
 	dialling.Wait()
 	if err := cmp.Or(errs...); err != nil {
@@ -93,9 +103,8 @@ func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*braid, err
 	return b, nil
 }
 
-func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello) (strand, error) {
-	// A lost SYN is repeated only after a second; a fresh attempt is sooner.
-	dialer := net.Dialer{Timeout: 500 * time.Millisecond, Control: giveUpOnSilence}
+func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patience time.Duration) (strand, error) {
+	dialer := net.Dialer{Timeout: patience, Control: giveUpOnSilence}
 	if m.strandsTo(peer) > 1 {
 		dialer.KeepAlive = -1 // One lost probe would count as silence, and end the braid. The peer still sends its own.
 	}

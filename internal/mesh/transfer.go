@@ -119,13 +119,17 @@ type watched struct {
 	role config.Role
 }
 
-func (w watched) Read(p []byte) (int, error)  { return w.do(w.conn.Read, p) }
-func (w watched) Write(p []byte) (int, error) { return w.do(w.conn.Write, p) }
+func (w watched) Read(p []byte) (int, error) { return w.do(w.conn.Read, p, transferSilence) }
 
-func (w watched) do(op func([]byte) (int, error), p []byte) (int, error) {
+// Write may wait on one strand while a slow reader empties all the others.
+func (w watched) Write(p []byte) (int, error) {
+	return w.do(w.conn.Write, p, transferSilence*time.Duration(len(w.conn.strands)))
+}
+
+func (w watched) do(op func([]byte) (int, error), p []byte, patience time.Duration) (int, error) {
 	if w.mesh.faults.blocks(w.role) {
 		return 0, errors.New("cut off by a fault")
 	}
-	w.conn.setDeadline(time.Now().Add(transferSilence))
+	w.conn.setDeadline(time.Now().Add(patience))
 	return op(p)
 }

@@ -132,6 +132,7 @@ func TestAFullQueueStillMakesRoomForANewSessionAndLeavesNoHole(t *testing.T) {
 	r.submit("b", 1, 0, 1) // dropped
 	want := []*protocol.Submit{r.submit("a", 2, 0, 1)}
 	r.submit("b", 1, 1, 1) // There is room now, but it would overtake frame 0.
+	r.run(time.Second)
 	want = append(want, r.submit("b", 2, 0, 1))
 	if r.run(time.Second); !slices.Equal(r.host.answered, want) {
 		t.Errorf("%d frames were answered; want the first of each second session", len(r.host.answered))
