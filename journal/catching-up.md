@@ -55,7 +55,7 @@ A follower got at most 2 MiB in each round trip, its fsync and every queue inclu
 | 2 MiB | 65 ms | **still 7.6 s after 30 s** |
 | **8 MiB** | 65 ms | nothing after 20 s |
 
-That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. At the rate that we saw, a follower would again stop gaining at about 100 ms.
+That reproduces the symptom, but the check's logs do not prove that it was the cause. The gain is less than the window allows; we suspect TCP's own buffers. At the rate that we saw, a follower would again stop gaining at about 100 ms. [Braids](braids.md) came later.
 
 ## A ration for each follower
 

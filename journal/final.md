@@ -4,8 +4,8 @@ People who wrote none of the system listed its promises afresh, and fixed schedu
 traffic at 40,000 requests a second, with the recorder `e2e/check` beside it. A promise holds only if the load's audit and the recorder both find nothing.
 Each schedule ran once on each commit named.
 
-**Nothing was lost, given twice or left unpaid. But the check has not passed.** The tables are of `5c51ec9`, the last change to the nodes.
-On one machine every limit held. On separate ones, **four limits of time failed** (failures 16 and 24 to 26); on other machines, [the commit before](#earlier-commits) had failed two.
+**Nothing was lost, given twice or left unpaid. But the check has not passed.** The tables are of `4b15a68`, the last change to the nodes.
+On one machine every limit held. On separate ones, **two limits of time failed** (failures 16 and 27), and **G was not played**; [the commit before](#earlier-commits) had failed four.
 
 The first [three schedules](../e2e/check/schedules) ran on one 32-core virtual machine:
 
@@ -13,22 +13,22 @@ The first [three schedules](../e2e/check/schedules) ran on one 32-core virtual m
     e2e/check/schedules/run.py bin run/final && e2e/check/schedules/verdict.py run/final
 
 [A to H](../e2e/check/schedules/machines) ran on twelve 8-core virtual machines: one for each sequencer and each of three gateways, three for the chains, settlement and the oracles,
-two for the load and one for the recorder. Their network goes through tunnels, and their speed varies. A *loss* is a loss of power, which drops unsynced writes.
+two for the load and one for the recorder. Their network goes through tunnels, and their speed varies: the hosts of the last set took 1,900 to 3,700 s of CPU in each run. A *loss* is a loss of power, which drops unsynced writes.
 The first scripts for A to D were lost, and the schedules rebuilt from their logs, with times right to about a second. B's and C's slow disks were not on record, and are now slower than the logs suggest.
 
 | schedule | faults | promises judged by the audit; broken and paid, of all clients |
 | --- | --- | --- |
 | single, 124 s | One sequencer at a time killed, isolated, corrupted, rewound, wiped and paused, most with a gateway or an oracle. Settlement's leader wiped during a failover. | 4,871,240; 0 |
-| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,875,401; 5,331 |
-| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,595,750; 431 |
-| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,949,125; 419 |
-| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,380,228; 14,524 |
-| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,307,295; 13,752 |
-| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 129 s, and loss of the leader 3 s into the transfer. | 7,331,829; 177 |
-| E, 265 s, seed 7205 | Loss of the leader while blocks are full, and while a chain lags. A quorum that needs a follower 8 s behind. Loss of an emptied follower during and after its transfer. Loss of two leaders during one transfer. Loss of each end of a shortcut. Two lags that end just after a seal. | 9,365,413; 20,289 |
+| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,871,055; 5,406 |
+| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,523,280; 695 |
+| A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,952,658; 477 |
+| B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,701,643; 16,399 |
+| C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,302,734; 14,161 |
+| D, 190 s, seed 7204 | The leader hears nobody. A silent loss of the leader as it reuses segments. A follower emptied after 129 s, and loss of the leader 3 s into the transfer. | 7,247,319; 584 |
+| E, 265 s, seed 7205 | Loss of the leader while blocks are full, and while a chain lags. A quorum that needs a follower 8 s behind. Loss of an emptied follower during and after its transfer. Loss of two leaders during one transfer. Loss of each end of a shortcut. Two lags that end just after a seal. | 9,480,841; 15,285 |
 | F, 230 s, seed 7206 | A follower loses power as it writes over a checkpoint, and in two shortcuts. It skips in the third, leads, loses power, restarts from the peer's state and leads again. | 9,109,605; 0 |
-| G, 150 s, seed 7207 | Twice: two chains, a member and an oracle are garbled as they run, and asked for old history. Loss of the leader while 1,800 WebSockets stand still in a message. Loss of the garbled machine. | 5,765,739; 0 |
-| H, 210 s, seed 7208 | While a follower is far behind: a hand-over, loss of the leader, a pause of the other follower, a slow disk at the leader. A quorum that needs a slow disk. | 7,532,325; 6,983 |
+| G, 150 s, seed 7207 | Twice: two chains, a member and an oracle are garbled as they run, and asked for old history. Loss of the leader while 1,800 WebSockets stand still in a message. Loss of the garbled machine. | at `5c51ec9` only: 5,765,739; 0 |
+| H, 210 s, seed 7208 | While a follower is far behind: a hand-over, loss of the leader, a pause of the other follower, a slow disk at the leader. A quorum that needs a slow disk. | 8,164,986; 1,313 |
 
 | | promise | test | result |
 | --- | --- | --- | --- |
@@ -38,22 +38,22 @@ The first scripts for A to D were lost, and the schedules rebuilt from their log
 | 6 | The same request gets the same promise | the same | held |
 | 7, 8 | Nothing is overcommitted; a refusal leaves no trace | the same | held |
 | 9, 31 | The pending nonce counts every promise; sequence numbers have no gaps | recorder | held |
-| 10 | No sure penalties | audit | held |
+| 10 | No sure penalties | audit; only E has the case | held |
 | 11 | Oracles and a replay agree | both; `keelhaul replay`, in A to F from each member's disk | held |
 | 12, 13 | Finality; collateral is conserved | both | held |
-| 14 | A failover takes at most 3 s | both | **failed: 4.5 s in E and 3.4 in H**, each time with a quorum that needed a follower which was behind (failure 24) |
-| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held on one machine, at 266 ms. **Failed in D: 1,018 ms** (failure 25); single losses otherwise cost at most 305 |
+| 14 | A failover takes at most 3 s | both | held: at most 1.3 s, with a second fault |
+| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held: 259 ms on one machine, and at most 335 on separate ones |
 | 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held |
-| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to F: until `/readyz` | held on one machine, at 6.0 s. **Failed in A, D, E, F and H: up to 34.8 s** (failure 26). With others lost meanwhile the limit counts from the last one's restart; from its own start one took 47.3 |
-| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 6.3 and 14.2 s. Of the requests sent during outages, 15,019 in B and 54 in E were never answered; no limit covers that |
-| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | held on one machine: 9.1, 8.6 and 7.6. **Failed in C and A: 27.5 and 28.0 ms**. The others have no such limit, and had 14 to 46 in their median second (failure 16) |
+| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to H: until `/readyz` | held on one machine, at 5.7 s. **Failed once in E: 20.018 s** (failure 27); otherwise at most 18.0. With others lost meanwhile the limit counts from the last one's restart; from its own start that one took 30.2 |
+| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 6.4 and 10.4 s. Of the requests sent during outages, 962 in B and 1,240 in E were never answered; no limit covers that |
+| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | held on one machine: 7.5, 6.7 and 11.0. **Failed in C and A: 258 and 35 ms**. The others have no such limit, and had 43 to 84 in their median second (failures 16 and 28) |
 | 20 | Nothing is signed before it is durable | both, A to F | held |
 | 24 | Clocks that are apart give no wrong answer | both, A and C | held |
-| 30 | A dead gateway, oracle or settlement member stops nothing | single, combined; A, C, G | held |
-| 34 | A garbled disk under a running node gives no wrong answer | G | held in 10,397 reads |
-| 35 | A client that stalls in a message harms nobody | G | held |
+| 30 | A dead gateway, oracle or settlement member stops nothing | single, combined; A, C | held |
+| 34 | A garbled disk under a running node gives no wrong answer | G | **not played**; held at `5c51ec9`, in 10,397 reads |
+| 35 | A client that stalls in a message harms nobody | G | **not played**; held at `5c51ec9` |
 
-The simulation played 15,000 seeds from 1900000, and `TestSlowReplays` 8,000 from 1950000. None failed.
+The simulation played 15,000 seeds from 2000000, and `TestSlowReplays` 8,000 from 2050000. None failed.
 
 These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) name more tests for each; none of those below was run in this check.
 
@@ -70,30 +70,33 @@ These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) nam
 | 33 | Promising stops after 15 s without settlement | `TestHeightStandsStillThroughAnOutageAndWaitsForTheFold` |
 | 36 | Withdrawals, retired keys, debts and slashing | [The game](../docs/guarantees.md#the-game) has their tests |
 
-A checker found more that has no row here: a pause outlives leaders, an unknown format is refused, a replay from an archive, the limits on hostile clients, and what the clients verify.
+A checker found more that has no row here: a pause outlives leaders, an unknown format is refused, a replay from an archive, the limits on hostile clients, what the clients verify,
+a block every 2 s, that a slow leader gives way, that the heaviest client loses first, and the 300 blocks for a claim.
 Only failover.json reaches the brief's 80,000 outstanding promises.
 
 The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` are part of `make test`.
 
 ## The shared workloads
 
-All but the soak at `5c51ec9`, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
+All at `4b15a68`, on A, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
+All but the soak ran during or after [a suspension](soak.md#a-machine-that-is-suspended) that left the machine's memory slow, and **none at full load held 15 ms**.
 
-| workload | machine | audit | result |
-| --- | --- | --- | --- |
-| smoke | B | clean | 59 broken by its lag, and paid |
-| steady | A and B, three seeds each | clean | worst 10 s **34** ms once, and otherwise at most 12.6 |
-| hot-blocks | likewise | clean | worst 10 s **97** ms once, with 13 cores stolen, and otherwise at most 11.9 |
-| failover | likewise | clean | none broken or unanswered; gaps at most 271 ms; p99 back within 1.15 s, but **one later second over 15 ms on A, and 12 on B** |
-| soak, **at `b18effb`** | A, two seeds | clean | none broken; worst 10 s **723 and 909 ms** (failure 23) |
-| lag | B | clean | only the lagging and the halted chain missed; the lag was paid within 0.9 s |
-| disks | B | clean | one node's fault: gaps at most 52 ms; all three sequencers: 7.6 s, and 344 broken and paid |
-| overload | B | clean | 2.8% refused |
-| double | B | clean | all served, worst 10 s **138 ms** |
+| workload | audit | result |
+| --- | --- | --- |
+| smoke | clean | 59 broken by its lag, and paid |
+| steady, three seeds twice | **one not clean** (failure 29) | worst 10 s **157 to 858 ms** in the other five |
+| hot-blocks, three seeds | clean | worst 10 s **596 to 860 ms** |
+| failover, three seeds | clean | none broken or unanswered; gaps at most 266 ms; **five recoveries of 18 took over 2 s, and one 7** |
+| soak, one seed | clean | none broken; worst 10 s **834 ms**, on [a disk that slowed down](soak.md#a-disk-that-slows-down) |
+| lag | clean | only the lagging and the halted chain missed; the lag was paid within 2.1 s |
+| disks | clean | one node's fault: gaps at most 42 ms; all three sequencers: 6.1 s, and 243 broken and paid |
+| overload | clean | none broken; 234,467 refused as overloaded |
+| double | clean | all but 1,306 served, worst 10 s **852 ms** |
 
 ## Earlier commits
 
-`b18effb` had all eleven schedules too, on other machines, and the three on one machine held. A to H judged 64 million promises, and held every limit but the 15 ms (**15.4 in A, 17.5 in C**) and H's 3 s (failure 20).
+`5c51ec9` had all eleven schedules. The three on one machine held; A to H judged 63 million promises, and failed 14, 15, 17 and 19 (failures 24 to 26; 28.0 ms in A and 27.5 in C).
+`b18effb` had all eleven too, on other machines, and the three on one machine held. A to H judged 64 million promises, and held every limit but the 15 ms (**15.4 in A, 17.5 in C**) and H's 3 s (failure 20).
 There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of a sequencer 14.2 s. `5ba90d7` had all but B, F, G and H, and failed only the 15 ms.
 
 ## Every failure seen
@@ -152,9 +155,16 @@ There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of
     On 5c51ec9, **B and C stopped their machines with SIGSTOP and then cut the power one by one**. That is a weaker test of fsync, the outages lasted up to 6.4 s longer, and nobody has reviewed it. On b18effb the losses were at one instant.
 23. **On b18effb, two soaks had 723 and 909 ms**, on [a disk that slowed down](soak.md#a-disk-that-slows-down). And **double.json on B once broke 578 promises with no fault**, in a gap of 1.6 s with up to 7.6 cores stolen.
     They were paid. We did not keep the logs, and five more runs broke none. Open.
-24. **On 5c51ec9, no receipt for 4.5 s in E and 3.4 in H, each followed by a second gap, of 1.0 and 2.4 s. Open.** The quorum needed a follower that was behind; on b18effb those steps took 1.4 and 0.8 s. The second gaps are not traced.
-25. **D, on 5c51ec9: a gap of 1,018 ms with no second fault and no election**, while a follower caught up. Nothing broke. Not traced. **Open.**
-26. **On 5c51ec9, sequencers took 21 to 35 s to catch up, in five schedules. Open.** One in H was ready only when the load ended. These machines were slower: in A, admission took 0.30 ms where it had taken 0.13, and a transfer, which the commit does not touch, 12.5 s for 5.7.
+24. **On 5c51ec9, no receipt for 4.5 s in E and 3.4 in H, each followed by a second gap, of 1.0 and 2.4 s.** The quorum needed a follower that was behind; on b18effb those steps took 1.4 and 0.8 s. The second gaps are not traced.
+    [Reproduced on one machine, and mended](braids.md) in 4b15a68: the steps then took 0.8 and 0.9 s, with no second gap.
+25. **D, on 5c51ec9: a gap of 1,018 ms with no second fault and no election**, while a follower caught up. Nothing broke. Not traced, though it looks like [a gateway's waits](resends.md#no-copies-at-all). It did not recur on 4b15a68.
+26. **On 5c51ec9, sequencers took 21 to 35 s to catch up, in five schedules.** One in H was ready only when the load ended. These machines were slower: in A, admission took 0.30 ms where it had taken 0.13, and a transfer, which the commit does not touch, 12.5 s for 5.7.
     That is the likely cause of 24 too, but **no run compared the two commits on the same separate machines**, and stolen time does not explain it. On the one machine they took 5.5 and 6.0 s. A replica gains on the log too slowly to have slack for a machine of half the speed.
+    We now think that the limit was [one connection](braids.md), and not the cores. On 4b15a68 those schedules took 12 to 18 s, but for the next failure.
+27. **E, on 4b15a68: a sequencer was ready 20.018 s after another's restart, where the limit is 20, and 30.2 s after its own. Open.** The follower whose state it was fetching lost power, so it replayed its whole log. Receipts did not stop.
+    Asking the leader next would be quicker, but the quorum needed this very replica, and receipts would have waited behind the transfer. The right fix is a faster replay. It is not built.
+28. **On 4b15a68, a small share of requests waited 1 to 4 s with no fault in force, in every run on separate machines.** No limit covers that, and it is not traced. In 34 of 37 such spells of 2 s only one of the two generators was late,
+    though they share the gateways, and the other three followed outages. So we suspect the clients' connections in the tunnels.
+29. **steady.json on 4b15a68: one audit was not clean, and 5,914 promises broke.** They were paid. [The machine had been suspended](soak.md#a-machine-that-is-suspended), twice.
 
 `TestSlowReplays`, which is new, first asked for six shortcuts in 60 seeds. That was a guess, and it found four. It now asks for six in 150; its rules for safety did not change, and a second person has accepted that.

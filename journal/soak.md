@@ -49,4 +49,19 @@ So we ran a bare probe with no node, once each way, for 250 s. Three processes e
 | beside 140 MB/s in pieces of 256 KiB, as from checkpoints, chains, settlement and oracles | up to 14.5 for 160 s, and then **19 to 58** |
 
 So at times that disk misses 15 ms under what sixteen nodes write, with no node at all. That rests on one run, and the first soak's last 11 minutes had no slow second. The probe did not reach the soaks' 700 ms, so the nodes may add to it; [resent frames](resends.md) may have.
-About half of the 140 is checkpoints. Making them give way while the log's fsync is slow is the next thing to try.
+About half of the 140 is checkpoints.
+
+A soak at `4b15a68`, which sends no such copies, had **834 ms**. In the two stalls that we read, the device took only 116 to 136 MB/s, for one second and for four, at 27 to 48 ms a write.
+The three logs alone need about 95, and chains, settlement and oracles 95 more. So holding back the checkpoints would not have been enough. Sixteen nodes need a better disk than that, or more than one.
+
+## A stall every two minutes
+
+That machine also has one slow second, with a p99 of 30 to 100 ms, every 120 s. It keeps its place on the wall clock from run to run, so no timer of ours makes it, and it delays the load generator too.
+A profile of the whole machine across one (`perf record -a -g -e cpu-clock`) showed 100 ms in which the kernel's time went mostly to setting timers and waking threads. Both need the host.
+One such stall is 1% of a 10 s window, so it can decide that window's p99.
+
+## A machine that is suspended
+
+Just after that soak, during steady.json, the machine was suspended for 5 s and then for 55: a recorder outside the nodes has those gaps too. Each time the wall clock jumped and the chains sealed.
+5,914 promises broke and were paid, and there was no receipt for 3.5 s, so **that audit was not clean**. Afterwards the first touch of new memory took 3 to 11 s a gibibyte, where warm memory took 0.05.
+Every run at full load that we read then had 100 to 950 ms within its first 12 s, while the heaps grow; `5c51ec9` had the same. We did not find which process waits.
