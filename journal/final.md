@@ -78,7 +78,7 @@ The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPasses
 
 ## The shared workloads
 
-All at `4b15a68`, on A, run by the author. `make demo` and `make test` passed on it too, from a clean copy with empty Go and npm caches. [Performance](../docs/performance.md) describes the machines.
+All at `4b15a68`, on A, run by the author. From a clean copy with empty Go and npm caches, `make demo` passed on it and **`make test` failed** (failure 30). [Performance](../docs/performance.md) describes the machines.
 All but the soak ran during or after [a suspension](soak.md#a-machine-that-is-suspended) that left the machine's memory slow, and **none at full load held 15 ms**.
 
 | workload | audit | result |
@@ -166,5 +166,8 @@ There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of
 28. **On 4b15a68, a small share of requests waited 1 to 4 s with no fault in force, in every run on separate machines.** No limit covers that, and it is not traced. In 34 of 37 such spells of 2 s only one of the two generators was late,
     though they share the gateways, and the other three followed outages. So we suspect the clients' connections in the tunnels.
 29. **steady.json on 4b15a68: one audit was not clean, and 5,914 promises broke.** They were paid. [The machine had been suspended](soak.md#a-machine-that-is-suspended), twice.
+30. **`make test` on 4b15a68, from a clean copy: four tests of `e2e` failed, all in the same 40 s. Open.** Three had no receipt for 3.6 to 15 s, and one left 22 requests unanswered; no audit found anything else.
+    Generators of 60 requests a second sent up to 4 s late, so the whole machine stalled. Its slow memory is a likely cause, not a proven one. `make test` had passed before the suspension.
+    To look for a cause, `e2e/...` then ran once on `5c51ec9`'s nodes and once on these, beside a recorder. Neither stalled, both passed, and they took about the same CPU. That does not undo the failure.
 
 `TestSlowReplays`, which is new, first asked for six shortcuts in 60 seeds. That was a guess, and it found four. It now asks for six in 150; its rules for safety did not change, and a second person has accepted that.
