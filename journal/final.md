@@ -90,7 +90,7 @@ All but the soak ran during or after [a suspension](soak.md#a-machine-that-is-su
 | soak, one seed | clean | none broken; worst 10 s **834 ms**, on [a disk that slowed down](soak.md#a-disk-that-slows-down) |
 | lag | clean | only the lagging and the halted chain missed; the lag was paid within 2.1 s |
 | disks | clean | one node's fault: gaps at most 42 ms; all three sequencers: 6.1 s, and 243 broken and paid |
-| overload | clean | none broken; 234,467 refused as overloaded |
+| overload | clean | none broken; 234,467 refused as overloaded, at p99 420 ms |
 | double | clean | all but 1,306 served, worst 10 s **852 ms** |
 
 ## Earlier commits
