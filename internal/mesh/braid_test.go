@@ -74,6 +74,14 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 		now = server.inbound["replica"]
 		server.mu.Unlock()
 	}
+	replica.Send("sequencer", new(protocol.Raft))
+	got := <-inbox
+	if _, ok := got.message.(*protocol.Hangup); ok { // unless the new braid came before the old one ended
+		got = <-inbox
+	}
+	if _, ok := got.message.(*protocol.Raft); !ok {
+		t.Fatalf("the new link brought %T", got.message)
+	}
 }
 
 func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {

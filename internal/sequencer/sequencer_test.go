@@ -100,40 +100,35 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 	}
 }
 
+// submit sends a frame of that size, which the book will refuse as malformed.
+func (r *rig) submit(gateway string, boot, session, frame uint64, size int) *protocol.Submit {
+	m := &protocol.Submit{Boot: boot, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: bytes.Repeat([]byte{0xff}, size)}
+	r.Receive(r.now, gateway, m)
+	return m
+}
+
 func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	r := newRig(t)
-	submit := func(gateway string, boot, session, frame uint64) *protocol.Submit {
-		m := &protocol.Submit{Boot: boot, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: protocol.AppendRequest(nil, new(protocol.Request))}
-		r.Receive(r.now, gateway, m)
-		return m
-	}
-	want := []*protocol.Submit{submit("a", 1, 1, 0)}
+	want := []*protocol.Submit{r.submit("a", 1, 1, 0, 1)}
 	r.Flush(r.now) // That one is in the log, and waits for the disk.
-	submit("a", 1, 1, 1)
-	want = append(want, submit("b", 1, 1, 0), submit("a", 2, 1, 0))
-	submit("a", 1, 1, 2)
-	want = append(want, submit("a", 1, 2, 0), submit("a", 1, 2, 1))
-	submit("a", 1, 1, 0) // A late copy starts no session.
+	r.submit("a", 1, 1, 1, 1)
+	want = append(want, r.submit("b", 1, 1, 0, 1), r.submit("a", 2, 1, 0, 1))
+	r.submit("a", 1, 1, 2, 1)
+	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, 1))
+	r.submit("a", 1, 1, 0, 1) // A late copy starts no session.
 	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.reign.queued != 0 {
 		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.reign.queued, len(want))
 	}
 }
 
-// submit sends a frame of about that size, from the first start of a gateway.
-func (r *rig) submit(gateway string, session, frame uint64, size int) *protocol.Submit {
-	m := &protocol.Submit{Boot: 1, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: bytes.Repeat([]byte{0xff}, size)}
-	r.Receive(r.now, gateway, m)
-	return m
-}
-
 func TestAFullQueueStillMakesRoomForANewSessionAndLeavesNoHole(t *testing.T) {
 	r := newRig(t)
-	r.submit("a", 1, 0, queueBytes+1)
-	r.submit("b", 1, 0, 1) // dropped
-	want := []*protocol.Submit{r.submit("a", 2, 0, 1)}
-	r.submit("b", 1, 1, 1) // There is room now, but it would overtake frame 0.
+	r.submit("a", 1, 1, 0, queueBytes+1)
+	r.submit("b", 1, 1, 0, 1) // dropped
+	want := []*protocol.Submit{r.submit("a", 1, 2, 0, 1)}
+	r.submit("b", 1, 1, 1, 1) // There is room now, but it would overtake frame 0.
 	r.run(time.Second)
-	want = append(want, r.submit("b", 2, 0, 1))
+	want = append(want, r.submit("b", 1, 2, 0, 1))
 	if r.run(time.Second); !slices.Equal(r.host.answered, want) {
 		t.Errorf("%d frames were answered; want the first of each second session", len(r.host.answered))
 	}
@@ -147,14 +142,14 @@ func TestEachGatewayHearsOfItsOldestFrameUntilThatIsDecided(t *testing.T) {
 			t.Fatalf("holds %v, want %v and %v", r.host.holding, a, b)
 		}
 	}
-	r.submit("a", 1, 0, 1)
+	r.submit("a", 1, 1, 0, 1)
 	r.run(time.Second)
-	r.submit("a", 1, 1, 1)
+	r.submit("a", 1, 1, 1, 1)
 	r.Flush(r.now) // That one is in the log, and waits for the disk.
-	r.submit("a", 1, 2, 1)
+	r.submit("a", 1, 1, 2, 1)
 	expect(protocol.Ticket{Boot: 1, Session: 1, Frame: 1}, protocol.Ticket{})
-	r.submit("b", 3, 0, 1)
-	r.submit("a", 2, 0, 1)
+	r.submit("b", 1, 3, 0, 1)
+	r.submit("a", 1, 2, 0, 1)
 	expect(protocol.Ticket{Boot: 1, Session: 2}, protocol.Ticket{Boot: 1, Session: 3})
 	r.run(time.Second)
 	expect(protocol.Ticket{}, protocol.Ticket{})
