@@ -32,7 +32,7 @@ Only replicas of one role have them, for messages and for transfers.
 | `5c51ec9` | **4,277, 4,210, 4,197** | 96, 64, 80 | 4.4, 4.8, 4.3 | 10.6, 10.5, 10.6 |
 | `4b15a68` (seed 1: `aec1220`) | 419, 442, 548 | none | 1.9, 1.7, 2.2 | 5.6, 5.5, 5.8 |
 
-The order was old, new, new, old, new, old. The new code also has [no copies](resends.md#no-copies-at-all). This test flatters braids, since each connection has a limit of its own; the probes gained only about twofold.
+The order was old, new, new, old, new, old. The new code also has [fewer copies](resends.md#late-is-not-lost). This test flatters braids, since each connection has a limit of its own; the probes gained only about twofold.
 On separate machines schedule E's gap fell from 4.5 s to 0.8, but on another set, whose single connection carried 159 MB/s. So that alone proves little.
 
 **The cost.** A new link takes two handshakes, one after the other: 15 to 19 ms, where one connection took 12 to 21. The wire's version changed, so this upgrade needs a full stop.

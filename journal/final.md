@@ -157,7 +157,7 @@ There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of
     They were paid. We did not keep the logs, and five more runs broke none. Open.
 24. **On 5c51ec9, no receipt for 4.5 s in E and 3.4 in H, each followed by a second gap, of 1.0 and 2.4 s.** The quorum needed a follower that was behind; on b18effb those steps took 1.4 and 0.8 s. The second gaps are not traced.
     [Reproduced on one machine, and mended](braids.md) in 4b15a68: the steps then took 0.8 and 0.9 s, with no second gap.
-25. **D, on 5c51ec9: a gap of 1,018 ms with no second fault and no election**, while a follower caught up. Nothing broke. Not traced, though it looks like [a gateway's waits](resends.md#no-copies-at-all). It did not recur on 4b15a68.
+25. **D, on 5c51ec9: a gap of 1,018 ms with no second fault and no election**, while a follower caught up. Nothing broke. Not traced, though it looks like [a gateway's waits](resends.md#late-is-not-lost). It did not recur on 4b15a68.
 26. **On 5c51ec9, sequencers took 21 to 35 s to catch up, in five schedules.** One in H was ready only when the load ended. These machines were slower: in A, admission took 0.30 ms where it had taken 0.13, and a transfer, which the commit does not touch, 12.5 s for 5.7.
     That is the likely cause of 24 too, but **no run compared the two commits on the same separate machines**, and stolen time does not explain it. On the one machine they took 5.5 and 6.0 s. A replica gains on the log too slowly to have slack for a machine of half the speed.
     We now think that the limit was [one connection](braids.md), and not the cores. On 4b15a68 those schedules took 12 to 18 s, but for the next failure.

@@ -22,7 +22,7 @@ The same two faults, for 6 s at 40,000 a second, with no checkpoint under way. O
 
 In schedule H itself the gap there fell from 4.2 s to 2.4, but a second one of 2.5 followed, under 8,000 a second were served, and H failed [elsewhere](final.md#every-failure-seen).
 
-## No copies at all
+## Late is not lost
 
 That left the cause in place: a gateway could not tell a late frame from a lost one. In a reviewer's model nothing was served on a 4 MiB/s disk, and a light gateway lost its place with each new session.
 Gaps of 976 and 1,018 ms in the check also looked like its waits of 0.2 and 0.8 s, though we never proved that.
@@ -34,7 +34,7 @@ And a gateway keeps fewer frames in flight while answers are slow, so that reque
 | --- | --- |
 | Shrinks above 0.5 s, grows below (`aec1220`) | A review found a cliff. With a fixed round trip of 550 ms, which no smaller window shortens, 30,674 of 150,000 requests were answered; at 450 ms, 147,550 |
 | Shrinks above 1.5 s, grows below | It overshot, and in our test of a slow disk 31% expired |
-| **Shrinks above 1.5 s, grows below 0.75** | Chosen. The cliff is now at 1.5 s; before, nothing was served beyond 2 |
+| **Shrinks above 1.5 s, grows below 0.75** | Chosen. By its rule the cliff is now at 1.5 s; we tested only that 1 s is clear of it |
 
 On one machine, we held a follower's writes to a rate while it saved a checkpoint, and paused the other for 8 s. One run each, with the first of those windows:
 
@@ -50,4 +50,4 @@ where `5c51ec9` had 48, 0, 879, 2,696 and 3,168. Those were other machines, and 
 
 We had meant to make checkpoints give way to a slow log too. The log already got most of that disk, so it is not built.
 
-**Left.** Frames whose requests have all expired still go through the log.
+**Left.** Frames whose requests have all expired still go through the log. A leader that stands still sends no heartbeat, and so still gets copies.

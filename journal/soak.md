@@ -51,11 +51,12 @@ So we ran a bare probe with no node, once each way, for 250 s. Three processes e
 So at times that disk misses 15 ms under what sixteen nodes write, with no node at all. That rests on one run, and the first soak's last 11 minutes had no slow second. The probe did not reach the soaks' 700 ms, so the nodes may add to it; [resent frames](resends.md) may have.
 About half of the 140 is checkpoints.
 
-A soak at `4b15a68`, which sends no such copies, had **834 ms**. In the two stalls that we read, the device took only 116 to 136 MB/s, for one second and for four, at 27 to 48 ms a write.
-The three logs alone need about 95, and chains, settlement and oracles 95 more. So holding back the checkpoints would not have been enough. Sixteen nodes need a better disk than that, or more than one.
+A soak at `4b15a68`, whose gateways do not resend what the leader holds, had **834 ms**. In the two stalls that we read, the device took only 116 to 136 MB/s, for one second and for four, at 27 to 48 ms a write.
+We estimate that the three logs alone need 95, and chains, settlement and oracles wrote 95 more. So holding back the checkpoints would probably not have been enough. Sixteen nodes need a better disk than that, or more than one.
 
 ## A stall every two minutes
 
+We stopped an earlier soak, with the changes up to `aec1220`, after about 770 s, having profiled it and compiled beside it. It had missed by then: its worst 2 s had a p99 of 101 ms.
 That machine also has one slow second, with a p99 of 30 to 100 ms, every 120 s. It keeps its place on the wall clock from run to run, so no timer of ours makes it, and it delays the load generator too.
 A profile of the whole machine across one (`perf record -a -g -e cpu-clock`) showed 100 ms in which the kernel's time went mostly to setting timers and waking threads. Both need the host.
 One such stall is 1% of a 10 s window, so it can decide that window's p99.
