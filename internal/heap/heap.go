@@ -23,7 +23,7 @@ const (
 // A tender is the one goroutine that looks after the heap. A touch cannot be interrupted, so beside a collection it
 // would keep the world stopped.
 type tender struct {
-	garbage, percent, allocated uint64
+	garbage, percent uint64
 
 	pages   []uintptr // in the order in which Go will use them
 	touched int
@@ -35,26 +35,66 @@ type tender struct {
 // times a second for a small heap, and gigabytes of waste for a large one.
 //
 // It puts the next hugeBytes of heap on huge pages, and on amd64 touches each before the heap grows into it: on a
-// virtual machine the first touch can take 15 ms. Until its first collection a heap grows faster than that can follow, so where
-// there are cores to spare that much is touched at once. The channel is closed when it has been.
+// virtual machine the first touch can take 25 ms. If the heap catches up, it collects early. Where there are cores to
+// spare, it starts by touching room for the garbage, and closes the channel when it has.
+//
+// Under the race detector it does neither, since there each byte of garbage takes several of memory.
 func Tend(garbage uint64, hugeBytes int) <-chan struct{} {
-	t, ready := &tender{garbage: garbage, pages: reserve(hugeBytes)}, make(chan struct{})
+	ready := make(chan struct{})
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		close(ready)
+		return ready
+	}
+	t := &tender{garbage: garbage, pages: reserve(hugeBytes)}
 	go func() {
-		if t.pace(); runtime.NumCPU() >= 8 {
-			t.touchUpTo(garbage)
+		last := measure(usage{})
+		for runtime.NumCPU() >= 8 && !t.touchUpTo(garbage+garbage/4) {
+			last = measure(last)
+			t.pace(last)
 		}
-		for close(ready); ; time.Sleep(every) {
-			t.pace()
-			t.touchAhead()
+		for close(ready); ; {
+			last = measure(last)
+			if t.pace(last); t.touchUpTo(t.wanted(last)) {
+				time.Sleep(every)
+			}
 		}
 	}()
 	return ready
 }
 
+// usage is the heap at one moment, in bytes.
+type usage struct {
+	at                   time.Time
+	live, garbage, taken uint64 // taken includes both, and what else lies among them
+	allocated, perSecond uint64
+}
+
+func measure(last usage) usage {
+	const smallestHeap = 4 << 20 // the runtime's own floor, which it also scales by the percentage
+	u := usage{at: time.Now(), live: max(smallestHeap, read("/gc/heap/live:bytes")), allocated: read("/gc/heap/allocs:bytes")}
+	objects := max(u.live, read("/memory/classes/heap/objects:bytes"))
+	u.garbage, u.taken = objects-u.live, objects+read("/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes")
+	u.perSecond = uint64(float64(u.allocated-last.allocated) / max(every, u.at.Sub(last.at)).Seconds())
+	return u
+}
+
+// allowance is the garbage after which a collection comes, if there is touched memory for it.
+func (t *tender) allowance(u usage) uint64 { return max(t.garbage, u.live/5) }
+
+// due reports whether to collect now. An early collection costs less than a first touch on the way of a request.
+func (t *tender) due(u usage) bool {
+	outrun := t.touched < len(t.pages) && u.taken+u.perSecond/3 > uint64(t.touched)*pageBytes
+	return u.garbage > t.allowance(u) || outrun && u.garbage > max(t.garbage/8, u.live/5)
+}
+
+// wanted is how much heap should have been touched: enough for a few seconds, or until just after the next collection.
+func (t *tender) wanted(u usage) uint64 {
+	return min(u.taken+5*u.perSecond, u.taken-u.garbage+t.allowance(u)+min(u.perSecond, t.garbage/4))
+}
+
 // reserve grows the heap without touching it, and marks it for huge pages. The mark outlives the blocks.
 func reserve(bytes int) (pages []uintptr) {
-	info, _ := debug.ReadBuildInfo()
-	if bytes == 0 || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) { // The detector would touch it all.
+	if bytes == 0 {
 		return nil
 	}
 	blocks := make([][]byte, bytes/blockBytes)
@@ -71,39 +111,30 @@ func reserve(bytes int) (pages []uintptr) {
 	return pages
 }
 
-func (t *tender) pace() {
-	const smallestHeap = 4 << 20 // the runtime's own floor, which it also scales by the percentage
+func (t *tender) pace(u usage) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := max(smallestHeap, read("/gc/heap/live:bytes"))
-	due := max(t.garbage, live/5)
 	// The runtime would start late, and then make every goroutine that allocates help it to finish in time. So its own
 	// goal is only a backstop. Setting that stops the world, so small changes are let pass.
-	if percent := 2 * due * 100 / live; percent > t.percent*5/4 || percent < t.percent*4/5 {
+	if percent := 2 * t.allowance(u) * 100 / u.live; percent > t.percent*5/4 || percent < t.percent*4/5 {
 		debug.SetGCPercent(int(percent))
 		t.percent = percent
 	}
-	if read("/memory/classes/heap/objects:bytes") > live+due {
+	if t.due(u) {
 		runtime.GC()
 	}
 }
 
-// touchAhead stays a second of allocation ahead.
-func (t *tender) touchAhead() {
-	const mostAhead = 256 << 20
-	before := t.allocated
-	t.allocated = read("/gc/heap/allocs:bytes")
-	used := read("/memory/classes/heap/objects:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/stacks:bytes")
-	if before > 0 { // The first reading counts what reserve took.
-		t.touchUpTo(used + min((t.allocated-before)*uint64(time.Second/every), mostAhead))
-	}
-}
-
-func (t *tender) touchUpTo(bytes uint64) {
-	for ; t.touched < min(len(t.pages), int(bytes/pageBytes)); t.touched++ {
+// touchUpTo reports whether it got that far. It stops in time for the next look at the heap.
+func (t *tender) touchUpTo(bytes uint64) bool {
+	for start := time.Now(); t.touched < min(len(t.pages), int(bytes/pageBytes)); t.touched++ {
+		if time.Since(start) > every {
+			return false
+		}
 		touch(t.pages[t.touched])
 	}
+	return true
 }
 
 // read returns the sum of the runtime's metrics with those names.
