@@ -345,3 +345,17 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 		t.Errorf("its record came back changed; error: %v", err)
 	}
 }
+
+func TestALogIsFoundAgainInADirectoryWithAnyName(t *testing.T) {
+	for _, name := range []string{"a[1]", `a\b`, "a["} {
+		dir := filepath.Join(t.TempDir(), name)
+		for want := range uint64(2) {
+			l, err := Open(dir, Options{})
+			must(t, err)
+			if l.Next() != want {
+				t.Errorf("the log in %s has %d records, want %d", name, l.Next(), want)
+			}
+			must(t, errors.Join(l.Append([]byte("record")), l.Sync(), l.Close()))
+		}
+	}
+}

@@ -23,7 +23,7 @@ type spares struct {
 }
 
 func (s *spares) find(dir string) (err error) {
-	if s.paths, err = filepath.Glob(filepath.Join(dir, "*"+SpareSuffix)); err != nil || len(s.paths) == 0 {
+	if s.paths, err = List(dir, SpareSuffix); err != nil || len(s.paths) == 0 {
 		return err
 	}
 	return syncDir(dir) // as add may not have

@@ -86,7 +86,7 @@ func SegmentLength(path string) (int64, error) {
 
 // scanSegments opens the segments of dir in order, each with its records up to the first bad one.
 func scanSegments(dir string, readOnly bool) ([]*segment, error) {
-	paths, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	paths, err := List(dir, ".log")
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 )
 
@@ -134,7 +135,11 @@ func (n *Node) claimDataDir() (err error) {
 	}
 	// The owner is a file's name, because damage to a disk changes contents.
 	owner := filepath.Join(n.DataDir, fmt.Sprintf("%s-%x.owner", n.Role, n.Net.Genesis.Hash().Bytes()[:8]))
-	if found, _ := filepath.Glob(filepath.Join(n.DataDir, "*.owner")); len(found) > 0 && found[0] != owner {
+	found, err := disk.List(n.DataDir, ".owner")
+	if err != nil {
+		return err
+	}
+	if len(found) > 0 && found[0] != owner {
 		return fmt.Errorf("%s holds the data of another role or another genesis; restore genesis.json, or use an empty directory", n.DataDir)
 	}
 	return os.WriteFile(owner, nil, 0o644)

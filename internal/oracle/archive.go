@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -95,6 +96,8 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 			return nil, err
 		}
 		next = newest.Last + 1
+	} else if next > 1 {
+		slog.Warn("the record has been pruned, so this archive keeps its blocks but cannot be replayed", "first", next)
 	}
 	for next <= last && ctx.Err() == nil {
 		file, err := writeArchiveFile(store, dir, next, last)
@@ -113,7 +116,7 @@ func continues(newest ArchiveFile, store *record.Store) error {
 		return nil
 	}
 	if first > newest.Last+1 {
-		return fmt.Errorf("blocks %d to %d were pruned before they were archived; start an archive in another directory, and add to it more often", newest.Last+1, first-1)
+		return fmt.Errorf("blocks %d to %d were pruned before they were archived; start an archive in another directory, which keeps the later blocks but cannot be replayed, and add to it more often", newest.Last+1, first-1)
 	}
 	next, err := store.Block(newest.Last + 1)
 	if err != nil {
@@ -146,5 +149,5 @@ func writeArchiveFile(store *record.Store, dir string, first, last uint64) (Arch
 		return file, err
 	}
 	file.Path = filepath.Join(dir, fmt.Sprintf(archiveName, file.First, file.Last))
-	return file, errors.Join(os.Chmod(unnamed, 0o444), os.Rename(unnamed, file.Path))
+	return file, errors.Join(os.Chmod(unnamed, 0o444), disk.Rename(unnamed, file.Path))
 }
