@@ -55,6 +55,7 @@ type Forwarder[T any] struct {
 	awaited        time.Time     // since when flights[0] has been first, with no word of it
 	patience       time.Duration // for it
 	window         int           // how many frames may be in flight
+	resized        time.Time     // when that was last decided
 
 	flights      []flight[T]  // sent in this session
 	again        []request[T] // sent in an earlier session, so perhaps admitted
@@ -137,8 +138,11 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 	switch {
 	case m.Epoch < f.epoch && now.Sub(f.heard) < unknownAfter: // Any longer, and every disk may have gone back.
 	case m.Leading:
+		if m.Epoch != f.epoch {
+			f.window = maxFrames
+		}
 		if m.Epoch != f.epoch || m.Beat > f.beat+1 {
-			f.patience, f.window = firstPatience, maxFrames
+			f.patience = firstPatience
 			f.newSession()
 		}
 		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Beat, m.Slots
@@ -164,9 +168,9 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 		f.awaited, f.patience = now, min(max(firstPatience, patienceRatio*trip), lastPatience)
 	}
 	if trip > slowTrip {
-		f.window = max(f.window-1, minFrames)
-	} else if trip < slowTrip/2 { // It can double before a longer trip shows.
-		f.window = min(f.window+1, maxFrames)
+		f.window, f.resized = max(f.window-1, minFrames), now
+	} else if trip < slowTrip/2 || now.Sub(f.resized) >= trip { // Growing at each answer doubles it before a longer trip shows.
+		f.window, f.resized = min(f.window+1, maxFrames), now
 	}
 	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
 }

@@ -285,6 +285,36 @@ func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
 	}
 }
 
+func TestTheWindowComesBackAfterAHiccupAndAtANewEpochButNotAtALostHeartbeat(t *testing.T) {
+	r := newRig()
+	r.receive("a", leading(1))
+	r.submit(maxBacklog, 0)
+	round := func(trip time.Duration) (inFlight int) {
+		r.now = r.now.Add(trip)
+		for _, frame := range r.take() {
+			r.receive("a", answer(frame))
+			r.submit(maxFrameRequests, 0)
+		}
+		return len(r.flights)
+	}
+	if inFlight := round(2 * slowTrip); inFlight != minFrames {
+		t.Fatalf("%d frames are in flight after a hiccup", inFlight)
+	}
+	for range maxFrames {
+		round(slowTrip)
+	}
+	if len(r.flights) != maxFrames {
+		t.Fatalf("only %d frames are in flight, long after the hiccup", len(r.flights))
+	}
+	round(2 * slowTrip)
+	if r.receive("a", &protocol.Standing{Epoch: 1, Leading: true, Beat: 2}); len(r.flights) != minFrames {
+		t.Errorf("%d frames are in flight after a lost heartbeat", len(r.flights))
+	}
+	if r.receive("b", leading(2)); len(r.flights) != maxFrames {
+		t.Errorf("%d frames are in flight to a new leader", len(r.flights))
+	}
+}
+
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ count, size int }{{maxBacklog, 0}, {maxBacklogBytes>>20 + 1, 1 << 20}} {
 		r := newRig()

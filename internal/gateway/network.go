@@ -30,7 +30,7 @@ type settlementHead struct {
 type listing struct {
 	signers []common.Address
 	head    *settlementHead
-	asked   time.Time
+	asOf    time.Time
 }
 
 // A lister asks for the signers every time, so that a client which meets a new signer learns of it at once.
@@ -46,8 +46,11 @@ type lister struct {
 func (l *lister) list(ctx context.Context, now time.Time) (*listing, error) {
 	var newest *listing
 	for _, source := range l.sources {
-		if next := (&listing{asked: now}); next.fetch(ctx, source, l.patience) && (newest == nil || next.cut().After(newest.cut())) {
+		if next := (&listing{asOf: now}); next.fetch(ctx, source, l.patience) && (newest == nil || next.cut().After(newest.cut())) {
 			if newest = next; now.Sub(next.cut()) < signersLife {
+				if next.cut().Before(now) { // Its age is that of the record.
+					next.asOf = next.cut()
+				}
 				break
 			}
 		}
@@ -56,7 +59,7 @@ func (l *lister) list(ctx context.Context, now time.Time) (*listing, error) {
 		l.last.Store(newest)
 		return newest, nil
 	}
-	if last := l.last.Load(); last != nil && now.Sub(last.asked) < signersLife {
+	if last := l.last.Load(); last != nil && now.Sub(last.asOf) < signersLife {
 		return &listing{signers: last.signers}, nil // An old head could make a fair deadline look unfair.
 	}
 	return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")

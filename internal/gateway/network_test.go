@@ -53,3 +53,16 @@ func TestAGatewayDoesNotFallBackOnTheGenesisSigners(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAListIsAsOldAsItsRecord(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	oracle := httptest.NewServer(jsonrpc.Handler(listed(now, common.Address{1})))
+	l := lister{patience: time.Minute, sources: []relay{{group: jsonrpc.NewGroup(relayPatience, oracle.URL)}}}
+	if _, err := l.list(t.Context(), now.Add(signersLife-time.Second)); err != nil {
+		t.Fatal(err)
+	}
+	oracle.Close()
+	if got, err := l.list(t.Context(), now.Add(signersLife)); !errors.Is(err, refusal.Unavailable) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
