@@ -33,6 +33,12 @@ func Inconclusive(err error) bool {
 	return err != nil && !answered || errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.OutcomeUnknown)
 }
 
+// itsOwn reports whether err tells of one server's disk, history or load, which another's need not share.
+func itsOwn(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == CodeInternal || errors.Is(err, refusal.Pruned) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
+}
+
 // Call is like the function Call, and returns the first conclusive answer. It asks each server at most once. If
 // none is conclusive, it returns all their errors, joined.
 func (g *Group) Call(ctx context.Context, result any, method string, params ...any) error {
@@ -63,8 +69,7 @@ func (g *Group) Call(ctx context.Context, result any, method string, params ...a
 		select {
 		case <-impatient:
 		case a := <-answers:
-			// An internal error, as from a damaged disk, is that server's own.
-			if e, ok := errors.AsType[*Error](a.err); ok && e.Code == CodeInternal || Inconclusive(a.err) {
+			if itsOwn(a.err) || Inconclusive(a.err) {
 				failures = append(failures, a.err)
 				continue
 			}

@@ -276,6 +276,18 @@ func TestGroupGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 	}
 }
 
+func TestGroupGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
+	for _, reason := range []refusal.Reason{refusal.Overloaded, refusal.RateLimited, refusal.Pruned} {
+		refusing := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) { return nil, reason }}))
+		if err := jsonrpc.NewGroup(time.Hour, refusing, serve(t, jsonrpc.Handler(methods))).Call(t.Context(), nil, "repeat", 2, "a"); err != nil {
+			t.Errorf("one server's refusal was the group's: %v", err)
+		}
+		if err := jsonrpc.NewGroup(time.Hour, refusing, refusing).Call(t.Context(), nil, "repeat"); !errors.Is(err, reason) {
+			t.Errorf("got %v, want %v", err, reason)
+		}
+	}
+}
+
 func FuzzServer(f *testing.F) {
 	for _, exchange := range exchanges {
 		if len(exchange[0]) < 1000 {
