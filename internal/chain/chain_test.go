@@ -216,11 +216,12 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 	earlier.state.accounts.Snapshot().Write(finalState)
 	forged := second.Header
 	forged.StateDigest[0]++
-	if _, err := Adopt(r.genesis, 0, forged, bufio.NewReader(bytes.NewReader(finalState.Bytes()))); err == nil {
+	if _, err := Adopt(r.genesis, 0, forged, 0, bufio.NewReader(bytes.NewReader(finalState.Bytes()))); err == nil {
 		t.Fatal("adopted accounts with another digest")
 	}
-	state, err := Adopt(r.genesis, 0, second.Header, bufio.NewReader(finalState))
+	state, err := Adopt(r.genesis, 0, second.Header, 7, bufio.NewReader(finalState))
 	want(t, "error", err, nil)
+	want(t, "the highest promise on the rebuilt disk", state.Checkpoint(0).Sequence, 7)
 	r.rebuilt(state)
 	r.foreignView(2, second.hash, 2)
 	r.legs(3, 0, alice.pay(1))
@@ -231,7 +232,9 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 func TestAContradictedChainAnswersNothingUntilARebuildSucceeds(t *testing.T) {
 	r := newReadyRig(t)
 	own := r.seal()
+	r.state.sequence = 7
 	r.foreignView(1, common.Hash{1}, 1)
+	want(t, "the highest promise to keep", r.target.Sequence, 7)
 	want(t, "pulls", r.pulls(), "stop b")
 	r.rebuilt(nil)
 	r.target = nil

@@ -32,6 +32,7 @@ type Target struct {
 	Number            uint64
 	Hash              common.Hash
 	Member, Sequencer string // Sequencer is empty if none has been heard from
+	Sequence          uint64 // the highest promise heard of, which the rebuilt disk must keep
 }
 
 func (c *Chain) askView(now time.Time) {
@@ -88,13 +89,12 @@ func (c *Chain) rebuild(target Target) {
 	}); r != nil {
 		target.Sequencer = r.name
 	}
-	c.phase = rebuilding
+	c.phase, target.Sequence = rebuilding, c.state.sequence
 	c.store.Rebuild(target, func(rebuilt *State) {
 		if rebuilt == nil {
 			c.phase = discarded
 			return
 		}
-		rebuilt.sequence = max(rebuilt.sequence, c.state.sequence)
 		c.state, c.phase, c.finality.posted = rebuilt, suspect, 0
 		c.Counts.Rebuilds++
 	})

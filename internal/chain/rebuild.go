@@ -50,7 +50,7 @@ func (d *diskStore) rebuild(ctx context.Context, target Target) (*State, error) 
 	if err != nil {
 		return nil, err
 	}
-	state, err := d.fetchState(ctx, target.Sequencer, final)
+	state, err := d.fetchState(ctx, target, final)
 	if err != nil {
 		return nil, err
 	}
@@ -65,16 +65,16 @@ func (d *diskStore) rebuild(ctx context.Context, target Target) (*State, error) 
 	return state, d.write(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
 }
 
-func (d *diskStore) fetchState(ctx context.Context, sequencer string, final protocol.Header) (state *State, err error) {
+func (d *diskStore) fetchState(ctx context.Context, target Target, final protocol.Header) (state *State, err error) {
 	g := d.node.Net.Genesis
 	if final.StateDigest == (common.Hash{}) {
-		return Adopt(g, d.chain, final, nil)
+		return Adopt(g, d.chain, final, target.Sequence, nil)
 	}
-	if sequencer == "" {
+	if target.Sequencer == "" {
 		return nil, errors.New("no sequencer has been heard from")
 	}
-	err = d.node.Mesh.Fetch(ctx, sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
-		state, err = Adopt(g, d.chain, final, in)
+	err = d.node.Mesh.Fetch(ctx, target.Sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
+		state, err = Adopt(g, d.chain, final, target.Sequence, in)
 		return err
 	})
 	return state, err

@@ -1,14 +1,19 @@
 package chain
 
 import (
+	"context"
+	"encoding/json"
 	"iter"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
 // An object is one of Ethereum's JSON objects. Fields that mean nothing here are there for the parsers that
@@ -17,7 +22,27 @@ type object map[string]any
 
 // block renders a block. In the list of hashes a void position is the zero hash; a list of whole transactions
 // leaves it out, and each has its position.
-func (a *api) block(e *entry, full bool) (object, error) {
+func (a *api) block(ctx context.Context, e *entry, full bool) (jsonrpc.Encoded, error) {
+	renderers := hashRenderers
+	if full {
+		renderers = fullRenderers
+	}
+	if renderers.Acquire(ctx, 1) != nil {
+		return nil, refusal.Unavailable
+	}
+	defer renderers.Release(1)
+	block, err := a.describe(e, full)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(block)
+}
+
+// These bound the blocks that are rendered at once: a call of a hundred bytes can cost tens of megabytes, and its
+// caller is charged only for the finished text.
+var hashRenderers, fullRenderers = semaphore.NewWeighted(8), semaphore.NewWeighted(2)
+
+func (a *api) describe(e *entry, full bool) (object, error) {
 	h := &e.header
 	block := object{
 		"number": hexutil.Uint64(h.Number), "hash": e.hash, "parentHash": h.ParentHash,

@@ -129,7 +129,7 @@ func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
 // Adopt returns the state at a final block, from what a sequencer sends as protocol.FinalState, if that matches
 // the header. An untouched table needs no transfer, so finalState may then be nil. The Store must then hold the
 // state's Checkpoint, and no record of a later block.
-func Adopt(g *config.Genesis, chain int, final protocol.Header, finalState *bufio.Reader) (s *State, err error) {
+func Adopt(g *config.Genesis, chain int, final protocol.Header, sequence uint64, finalState *bufio.Reader) (s *State, err error) {
 	table := accounts.New(g.InitialBalance)
 	if finalState != nil {
 		// The block number does not matter: after empty blocks, an earlier state is as good.
@@ -143,5 +143,7 @@ func Adopt(g *config.Genesis, chain int, final protocol.Header, finalState *bufi
 	if err != nil {
 		return nil, err
 	}
-	return stateAt(g, chain, final, table, 0), nil
+	s = stateAt(g, chain, final, table, 0)
+	s.sequence = sequence
+	return s, nil
 }

@@ -140,7 +140,7 @@ func (a *api) blockByNumber(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	return a.block(e, full != nil && *full)
+	return a.block(ctx, e, full != nil && *full)
 }
 
 func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -156,7 +156,7 @@ func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil || e.hash != hash {
 		return nil, err
 	}
-	return a.block(e, full != nil && *full)
+	return a.block(ctx, e, full != nil && *full)
 }
 
 // locate returns the durable block that the index names for a hash, or nil. A hash that the index has forgotten

@@ -79,6 +79,19 @@ func TestASuspectChainAnswersNoRead(t *testing.T) {
 	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", common.Hash{})
 }
 
+func TestOnlyAFewWholeBlocksAreRenderedAtOnce(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	for fullRenderers.TryAcquire(1) {
+		defer fullRenderers.Release(1)
+	}
+	call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := jsonrpc.Call(ctx, s.url, nil, "eth_getBlockByNumber", "earliest", true); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("one more got %v", err)
+	}
+}
+
 func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	for nonce := range uint64(4) {

@@ -89,16 +89,16 @@ func (c *chainNode) Rebuild(target chain.Target, done func(*chain.State)) {
 		final := c.judge.final[c.chain][target.Number].Header
 		switch {
 		case ok && final.StateDigest == (common.Hash{}):
-			done(c.adopt(final, nil))
+			done(c.adopt(final, target.Sequence, nil))
 		case ok && target.Sequencer != "":
-			c.fetchAccounts(c.byName[target.Sequencer].program.(*sequencerNode), final, done)
+			c.fetchAccounts(c.byName[target.Sequencer].program.(*sequencerNode), final, target.Sequence, done)
 		default:
 			done(nil)
 		}
 	})
 }
 
-func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, done func(*chain.State)) {
+func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, sequence uint64, done func(*chain.State)) {
 	var accounts []byte
 	c.fetch(from.node, func() bool {
 		if !from.ready() {
@@ -111,7 +111,7 @@ func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, do
 		return snapshot != nil
 	}, func(ok bool) {
 		if ok {
-			done(c.adopt(final, reader(accounts)))
+			done(c.adopt(final, sequence, reader(accounts)))
 		} else {
 			done(nil)
 		}
@@ -119,8 +119,8 @@ func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, do
 }
 
 // adopt returns nil if the accounts are those of another block.
-func (c *chainNode) adopt(final protocol.Header, accounts *bufio.Reader) *chain.State {
-	state, err := chain.Adopt(c.Genesis, c.chain, final, accounts)
+func (c *chainNode) adopt(final protocol.Header, sequence uint64, accounts *bufio.Reader) *chain.State {
+	state, err := chain.Adopt(c.Genesis, c.chain, final, sequence, accounts)
 	if err != nil {
 		return nil
 	}
