@@ -189,6 +189,21 @@ func TestANewSignerIsLearntAndAStrangerIsNot(t *testing.T) {
 	}
 }
 
+func TestAReceiptThatCannotBeCheckedYetLeavesDoubt(t *testing.T) {
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": scripted(refusal.RateLimited, described), "keelhaul_promise": scripted(receipt()),
+	}))
+	defer server.Close()
+	c, before := clientOf(server.URL), network
+	before.Signers = []common.Address{{1}}
+	c.network.Store(&before)
+	for _, want := range []error{ErrOutcomeUnknown, nil} {
+		if _, err := c.Promise(t.Context(), txs, Options{}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
 func TestARetiredSignerIsForgotten(t *testing.T) {
 	rotated := maps.Clone(described)
 	rotated["signers"] = []common.Address{{1}}

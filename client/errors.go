@@ -14,7 +14,7 @@ const (
 	ErrTooLarge       Reason = "too_large"
 	ErrFeeTooLow      Reason = "fee_too_low"
 	ErrGasTooLow      Reason = "gas_too_low"
-	ErrInvalidReceipt Reason = "invalid_receipt"
+	ErrInvalidReceipt Reason = "invalid_receipt" // of a claim; a receipt that fails this client's checks is promise.ErrInvalidReceipt
 	ErrClaimExpired   Reason = "claim_expired"
 	ErrNoConflict     Reason = "no_conflict"
 )

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -54,11 +55,11 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	if len(calls) > 0 {
 		c.gateways.batch(ctx, method{name: "keelhaul_promise", doubt: ErrOutcomeUnknown}, calls)
 	}
-	now := time.Now()
+	now, check := time.Now(), c.checker(ctx, ErrOutcomeUnknown)
 	for i, f := range asked {
 		receipt := calls[i].result.(*promise.Receipt)
 		if f.request.Answered, f.err = now, calls[i].err; f.err == nil {
-			f.err = c.check(ctx, receipt, func(n *Network) error { return n.Check(receipt, f.request) })
+			f.err = check(receipt, func(n *Network) error { return n.Check(receipt, f.request) })
 		}
 		if f.err == nil {
 			f.receipt = receipt
@@ -92,23 +93,29 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID); err != nil || receipt == nil {
 		return nil, err
 	}
-	if err := c.check(ctx, receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {
+	if err := c.checker(ctx, ErrUnavailable)(receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {
 		return nil, err
 	}
 	return receipt, nil
 }
 
-// check asks for the network again if the fault may be with what it knows: the signers change when a key is rotated,
-// and settlement's height falls behind the clock in an outage.
-func (c *Client) check(ctx context.Context, r *promise.Receipt, check func(*Network) error) error {
-	n := c.Network()
-	err := check(n)
-	if err == nil {
-		return nil
-	}
-	signer, _ := n.Domain.Signer(r.Batch, r.Signature)
-	if (errors.Is(err, errUntimely) || !slices.Contains(n.Signers, signer)) && c.refresh(ctx) == nil {
+// checker returns a function that checks receipts. It asks for the network again, once, if the fault may be with what
+// it knows: the signers change when a key is rotated, and settlement's height falls behind the clock in an outage.
+// If nobody answers, the receipt may be good, so the error is doubt.
+func (c *Client) checker(ctx context.Context, doubt Reason) func(*promise.Receipt, func(*Network) error) error {
+	refresh := sync.OnceValue(func() error { return c.refresh(ctx) })
+	return func(r *promise.Receipt, check func(*Network) error) error {
+		n := c.Network()
+		err := check(n)
+		if err == nil {
+			return nil
+		}
+		if signer, _ := n.Domain.Signer(r.Batch, r.Signature); !errors.Is(err, errUntimely) && slices.Contains(n.Signers, signer) {
+			return err
+		}
+		if failure := refresh(); failure != nil {
+			return fmt.Errorf("%w: a receipt came, but cannot be checked (%v) until keelhaul_network answers (%v)", doubt, err, failure)
+		}
 		return check(c.Network())
 	}
-	return err
 }
