@@ -18,6 +18,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// Anyone can resend what has landed, and each resend waits for an oracle. So they get only a part of maxSending.
+const maxResending, maxAsking = maxSending / 16, 32
+
 // phrases holds go-ethereum's words for some refusals. Wallets search an error's message for them.
 var phrases = map[refusal.Reason]string{
 	refusal.NonceTooLow:       "nonce too low",
@@ -48,14 +51,14 @@ func (e *endpoint) sendRawTransaction(params []*fastjson.Value) (jsonrpc.Start, 
 
 // send asks for a promise without waiting. If there is a receipt, done has a goroutine to itself.
 func (e *endpoint) send(tx ethtx.Tx, done func(*promise.Receipt, error)) {
-	before, mine := e.turns.take(tx.From)
+	mine := e.turns.take(tx.From)
 	if mine == nil {
 		done(nil, refusal.Overloaded)
 		return
 	}
 	first := e.ask(tx, common.Hash{})
 	go func() {
-		receipt, err := e.follow(tx, <-first, before, mine)
+		receipt, err := e.follow(tx, <-first, mine)
 		e.turns.end(tx.From, mine)
 		done(receipt, inWalletWords(err))
 	}()
@@ -97,17 +100,15 @@ func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 
 // follow goes on from the answer to the zero salt until tx holds a promise that has not broken. The salt of each
 // fresh request is the hash of the promise before it, so every gateway follows the same path to the same promise.
-func (e *endpoint) follow(tx ethtx.Tx, a answer, before, mine *turn) (*promise.Receipt, error) {
-	if before != nil {
-		<-before.ended
-		if before.askedAgain && errors.Is(a.err, refusal.NonceTooHigh) { // tx overtook the one that fills the gap
-			a, mine.askedAgain = <-e.ask(tx, common.Hash{}), true
-		}
+func (e *endpoint) follow(tx ethtx.Tx, a answer, mine *turn) (*promise.Receipt, error) {
+	if errors.Is(a.err, refusal.NonceTooHigh) && mine.await() { // tx overtook the one that fills the gap
+		a = <-e.ask(tx, common.Hash{})
 	}
 	for a.err == nil {
 		if broken, err := e.broken(&a.receipt.Promise); !broken {
 			return a.receipt, err
 		}
+		mine.await()
 		a, mine.askedAgain = <-e.ask(tx, a.receipt.Promise.Hash()), true
 	}
 	return nil, a.err
@@ -117,11 +118,20 @@ func (e *endpoint) broken(p *promise.Promise) (bool, error) {
 	if time.Now().UnixMilli() < e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber) {
 		return false, nil // as for every new promise, so that sending does not depend on an oracle
 	}
+	unknown := refusal.OutcomeUnknown.Because("the transaction has a promise, but no oracle says whether it broke")
+	if !e.resending.TryAcquire(1) {
+		return false, unknown
+	}
+	defer e.resending.Release(1)
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
+	if e.asking.Acquire(ctx, 1) != nil {
+		return false, unknown
+	}
+	defer e.asking.Release(1)
 	var verdict struct{ Status string }
-	if err := e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()); err != nil {
-		return false, refusal.OutcomeUnknown.Because("the transaction has a promise, but no oracle says whether it broke")
+	if e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()) != nil {
+		return false, unknown
 	}
 	return verdict.Status == "broken", nil
 }

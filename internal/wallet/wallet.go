@@ -51,14 +51,21 @@ type endpoint struct {
 	oracles  *jsonrpc.Group
 	turns    turns
 	awaiting *semaphore.Weighted // calls of eth_sendRawTransactionSync
+
+	resending, asking *semaphore.Weighted // calls that need a verdict, and those of them that are with an oracle
+}
+
+func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
+	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewMovingGroup(oraclePatience, net.URLs(config.Oracle))}
+	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }
+	e.turns.last, e.awaiting = map[common.Address]*turn{}, semaphore.NewWeighted(maxAwaiting)
+	e.resending, e.asking = semaphore.NewWeighted(maxResending), semaphore.NewWeighted(maxAsking)
+	return e
 }
 
 // Server returns the handler for /chain/NAME of the chain with that index.
 func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
-	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewMovingGroup(oraclePatience, net.URLs(config.Oracle))}
-	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }
-	e.turns.last, e.awaiting = map[common.Address]*turn{}, semaphore.NewWeighted(maxAwaiting)
-
+	e := newEndpoint(net, chain, backend)
 	methods := jsonrpc.Methods{
 		"eth_getTransactionCount": e.transactionCount,
 		"eth_accounts":            func(context.Context, jsonrpc.Params) (any, error) { return []common.Address{}, nil },

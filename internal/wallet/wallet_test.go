@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
@@ -20,6 +21,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -151,6 +153,43 @@ func TestNewTransactionsDoNotOvertakeThoseThatArePromisedAfresh(t *testing.T) {
 	var nonce hexutil.Uint64
 	if err := jsonrpc.Call(t.Context(), w.url, &nonce, "eth_getTransactionCount", common.Address{}, "pending"); err != nil || nonce != 20 {
 		t.Fatalf("the pending nonce is %d: %v", nonce, err)
+	}
+}
+
+// answering promises every transaction the block with the number of its nonce.
+type answering struct{ Backend }
+
+func (answering) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
+	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: r.Txs[0].Nonce}}}}, nil)
+}
+
+func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
+	released := make(chan struct{})
+	oracle := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-released }))
+	defer oracle.Close()
+	defer close(released)
+	e := newEndpoint(&config.Network{Genesis: config.DefaultGenesis(time.Now().Add(-time.Hour)), Topology: config.Topology{Nodes: []config.Node{
+		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
+	}}}, 0, answering{})
+	answers := make(chan error, maxSending+1)
+	send := func(block uint64) {
+		e.send(ethtx.Tx{Nonce: block}, func(_ *promise.Receipt, err error) { answers <- err })
+	}
+	for i := range maxSending {
+		if send(1); i < maxResending {
+			continue
+		}
+		if err := <-answers; !errors.Is(err, refusal.OutcomeUnknown) {
+			t.Fatalf("resend %d got %v", i, err)
+		}
+	}
+	e.send(ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { answers <- errors.Join(err, io.EOF) })
+	for err := range answers {
+		if errors.Is(err, refusal.Overloaded) {
+			t.Fatal("a new transaction was refused")
+		} else if errors.Is(err, io.EOF) {
+			return
+		}
 	}
 }
 
