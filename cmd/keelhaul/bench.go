@@ -41,7 +41,9 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	}
 	enough := make(chan os.Signal, 1)
 	signal.Notify(enough, syscall.SIGUSR1)
-	o.Enough = enough
+	if o.Shares == 1 { // Shares would each end at a time of their own, and their histories could not be joined.
+		o.Enough = enough
+	}
 	if c.Config == "" {
 		err = c.runLocal(ctx, o)
 	} else if o.Config, err = config.Load(c.Config); err == nil {
@@ -65,6 +67,9 @@ func (c *benchCmd) options() (o bench.Options, err error) {
 	}
 	if o.Shares > 1 && (c.Config == "" || c.Start.IsZero() || c.reportFiles != reportFiles{}) {
 		return o, errors.New("a share needs --config and --start, and has no --report or --html: keelhaul audit makes those from all the shares")
+	}
+	if c.Config != "" && c.Port != 0 || c.Search && !c.Start.IsZero() {
+		return o, errors.New("leave out --port with --config, and --start with --search")
 	}
 	if o.Workload, err = loadWorkload(c.Workload, c.Rate); err != nil {
 		return o, err

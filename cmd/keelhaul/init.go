@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -36,6 +37,8 @@ func (c *initCmd) Run(context.Context) error {
 			return err
 		}
 		w.Shape(g)
+	} else if c.Rate != nil {
+		return errors.New("--rate scales a workload, so name one with --workload")
 	}
 	hosts := map[config.Role][]string{
 		config.Gateway: c.Gateways, config.Sequencer: c.Sequencers, config.Rollup: c.Chains,

@@ -164,14 +164,20 @@ func (s *session) play(ctx context.Context, fail context.CancelCauseFunc) {
 		})
 	}
 	s.say("Running %s for %s, from %s.", s.Workload.Name, s.Workload.Duration(), s.run.Start().Format(time.TimeOnly))
+	loaded, endedEarly := context.WithCancel(ctx)
+	defer endedEarly()
 	for _, fault := range s.Workload.Faults {
 		players.Go(func() {
-			if err := s.inflict(ctx, fault); err != nil {
+			if err := s.inflict(ctx, loaded, fault); err != nil {
 				fail(fmt.Errorf("the fault %s %s at %g s: %w", fault.Do, fault.Target, fault.At, err))
 			}
 		})
 	}
-	players.Go(func() { s.generator.Run(ctx) })
+	players.Go(func() {
+		if s.generator.Run(ctx); s.generator.Lasted < s.Workload.Duration() {
+			endedEarly()
+		}
+	})
 	s.record(s.generator.Ended())
 	players.Wait()
 	if s.watcher != nil && ctx.Err() == nil {

@@ -10,9 +10,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/workload"
 )
 
-// inflict does a fault at its time, and undoes it at its time.
-func (s *session) inflict(ctx context.Context, f workload.Fault) error {
-	if !s.await(ctx, f.At) {
+// inflict does a fault at its time, unless the load was ended early, and undoes it at its time.
+func (s *session) inflict(ctx, loaded context.Context, f workload.Fault) error {
+	if !s.await(loaded, f.At) {
 		return nil
 	}
 	nodes, undo, err := s.Local.Inject(ctx, devnet.Fault{Do: f.Do, Target: f.Target, Ms: f.Ms})

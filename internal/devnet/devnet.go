@@ -133,6 +133,9 @@ func open(o Options) (_ *Network, err error) {
 			n.lock.Close()
 		}
 	}()
+	if err := n.checkScratch(); err != nil {
+		return nil, err
+	}
 	n.endStrays()
 	if n.Config, err = configure(ConfigDir(n.dir), o); err != nil {
 		return nil, err

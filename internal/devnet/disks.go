@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
@@ -29,6 +31,19 @@ const (
 
 func (n *Network) keptDir(name string) string { return filepath.Join(n.dir, "kept", name) }
 func (n *Network) trashDir() string           { return filepath.Join(n.dir, "trash") }
+
+// checkScratch fails if the directories that a network deletes are somebody else's.
+func (n *Network) checkScratch() error {
+	if _, err := os.Stat(filepath.Join(ConfigDir(n.dir), config.GenesisFile)); err == nil {
+		return nil
+	}
+	for _, dir := range []string{n.keptDir(""), n.trashDir()} {
+		if _, err := os.Lstat(dir); err == nil {
+			return fmt.Errorf("a network here would delete %s; move that, or choose another --dir", dir)
+		}
+	}
+	return nil
+}
 
 // KeepDisks takes the copy of every disk that a rewind goes back to. Up takes the first, before any node starts.
 // The copy of a running node is what a power cut could have left.
@@ -172,6 +187,11 @@ func corruptNewest(dir string) error {
 }
 
 func flipMiddle(f file) (flipped bool, err error) {
+	if f.Sys().(*syscall.Stat_t).Nlink > 1 { // The copy that a rewind goes back to must stay whole.
+		if err := errors.Join(copySparse(f, f.path+".own"), os.Rename(f.path+".own", f.path)); err != nil {
+			return false, err
+		}
+	}
 	var middle [16]byte
 	handle, err := os.OpenFile(f.path, os.O_RDWR, 0)
 	if err != nil {

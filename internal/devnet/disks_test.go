@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,5 +101,25 @@ func TestCorruptHitsARecordAndNotTheOldBytesOfASpareOrAReusedSegment(t *testing.
 	defer log.Close()
 	if log.Next() != 2 {
 		t.Fatalf("the next record is %d, want the damaged one, 2", log.Next())
+	}
+}
+
+func TestCorruptSparesTheKeptCopy(t *testing.T) {
+	live, kept := t.TempDir(), t.TempDir()
+	writeAged(t, filepath.Join(live, "checkpoint"), bytes.Repeat([]byte("state "), 20), 0)
+	whole := contents(t, live)
+	check(t, errors.Join(clone(live, kept), corruptNewest(live)))
+	if maps.Equal(contents(t, live), whole) || !maps.Equal(contents(t, kept), whole) {
+		t.Fatalf("the disk holds %q, and its copy %q", contents(t, live), contents(t, kept))
+	}
+}
+
+func TestANetworkDeletesNoDirectoryOfAnother(t *testing.T) {
+	for _, name := range []string{"kept", "trash"} {
+		dir := t.TempDir()
+		writeAged(t, filepath.Join(dir, name, "letter"), nil, 0)
+		if _, err := open(Options{Dir: dir}); err == nil || !strings.Contains(err.Error(), "would delete") {
+			t.Errorf("beside %s: %v", name, err)
+		}
 	}
 }
