@@ -1,4 +1,5 @@
-// Package e2e tests Keelhaul from outside: real processes, reached only through the command and docs/api.md.
+// Package e2e tests Keelhaul from outside: real processes, reached only through the command and docs/api.md,
+// except where a test plays a peer.
 package e2e
 
 import (

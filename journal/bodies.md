@@ -25,7 +25,7 @@ rate). Each pair ran back to back on the same machines; which one led was left t
 It halves what the leader sends (244 to 118 MB/s at 120,000), and has a gateway send each body three times.
 
 **Choice: plain.** Digests win a few milliseconds around 80,000, in all three runs, but by less than the machines vary. They gain
-nothing at the brief's load, cost a quarter more CPU on the sequencers, and make a follower's acknowledgement wait for the slowest
+nothing at the target load, cost a quarter more CPU on the sequencers, and make a follower's acknowledgement wait for the slowest
 gateway's link. At 200,000 they move the wall and do not remove it: each replica still takes in and fsyncs every body, and the followers, which also feed
 the chains, are then as busy as the leader. A bare TCP echo between two of the machines had a p99 of 7 to 9 ms at that load, and
 a receipt needs three such round trips.

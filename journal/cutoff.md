@@ -11,7 +11,7 @@ about 570. A short timeout risks needless elections.
 | --- | --- |
 | Raft's own timer | It draws between one and two timeouts, so the cut-off must cover two. Not used. |
 | **Followers take turns after one timeout, 1/16 of it apart, and at once if the leader's connection closes** | Chosen. The same cut-off buys twice the patience, and a crash costs 25 to 95 ms. |
-| The chain waits for late legs | Breaks the brief: chains seal every 2 s. |
+| The chain waits for late legs | Breaks a requirement: chains seal every 2 s. |
 | Replicas stream entries before the commit, and the chain counts a majority | With the leader dead, the chain sees one copy, and cannot tell if it will be committed. Not built. |
 | The leader signs only once a follower knows of the commit | Removes the election from the cut-off, but adds a round trip to every receipt, on links where one is 1 to 7 ms. Not built. |
 

@@ -72,7 +72,7 @@ These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) nam
 
 A checker found more that has no row here: a pause outlives leaders, an unknown format is refused, a replay from an archive, the limits on hostile clients, what the clients verify,
 a block every 2 s, that a slow leader gives way, that the heaviest client loses first, and the 300 blocks for a claim.
-Only failover.json reaches the brief's 80,000 outstanding promises.
+Only failover.json reaches the required 80,000 outstanding promises.
 
 The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` are part of `make test`.
 

@@ -15,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Restore reads a checkpoint that has passed its checksum.
+// Restore reads a checkpoint from a checked file, or from a peer's stream, which may break off.
 func Restore(g *config.Genesis, in *bufio.Reader) (*Book, error) {
 	var head savedHead
 	if err := wire.ReadRLP(in, &head); err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {

@@ -1,8 +1,8 @@
 // Package mesh carries package protocol's messages between nodes, over mutual TLS. A peer is the name in its
 // certificate, and may send only what protocol.Routes allows its role.
 //
-// Sending never blocks. Messages to one peer arrive in order, but are dropped while it is unreachable or far
-// behind; the protocols above cope with that.
+// Sending never blocks. Messages to one peer arrive in order, except across a redial, and are dropped while it is
+// unreachable or far behind; the protocols above cope with both.
 package mesh
 
 import (

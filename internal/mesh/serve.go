@@ -18,7 +18,7 @@ import (
 // peer, or eight between replicas, and some for transfers, and dial a dead peer 40 times a second.
 var peerLimits = config.Limits{Connections: 8192, AddressConnections: 1024}
 
-// Serve accepts peers until Close. It calls deliver on one goroutine for each peer.
+// Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
 func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message any)) {
 	listener = limit.NewGate(peerLimits, nil).Listen(listener)
 	context.AfterFunc(m.ctx, func() { listener.Close() })

@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 )
 
-// A transfer that moves nothing for this long has failed.
+// A transfer that moves nothing for this long has failed for its reader. Its writer waits as long for each strand.
 const transferSilence = 5 * time.Second
 
 // A Transfer writes something too large for a message. It runs on its own goroutine, and decides from the asker's

@@ -6,7 +6,7 @@
 //   - Every start is suspect. A suspect replica's vote and acknowledgements count for nothing until it holds an
 //     entry that the others committed after it started. The exception is an election that every replica joins,
 //     which can only be won by the best log. See trust.go.
-//   - Clocks decide when to hold an election, and nothing else.
+//   - Clocks decide when things happen, never what is committed.
 //
 // A Replica is pure: time, randomness, the disk and the network are its inputs. Open gives it real ones.
 package replog
