@@ -31,6 +31,9 @@ var (
 // and left to Linux they would come to many times the memory of the node itself.
 const cachedSegments = 8
 
+// An urgent log has this much beyond its end in the page cache.
+const cachedAhead = 8 << 20
+
 // Options configure a Log. The zero value suits a log that nobody is waiting for.
 type Options struct {
 	SegmentBytes int64 // the unit of pruning; 64 MiB by default
@@ -77,6 +80,10 @@ func Open(dir string, options Options) (*Log, error) {
 	}
 	go func() {
 		for range l.dirty {
+			if options.Urgent {
+				l.cacheAhead()
+				continue
+			}
 			l.flushing.Lock()
 			l.trickle(options.Spread)
 			l.uncacheOne()
@@ -179,7 +186,7 @@ func (l *Log) Append(parts ...[]byte) error {
 	l.mu.Lock()
 	s.add(end, sums)
 	l.mu.Unlock()
-	if !l.options.Urgent && s.size()/paceBytes > start/paceBytes {
+	if s.size()/paceBytes > start/paceBytes {
 		select {
 		case l.dirty <- struct{}{}:
 		default:
@@ -237,6 +244,17 @@ func (l *Log) trickle(spread time.Duration) {
 			writeBack(u.file, u.written, paceBytes)
 			time.Sleep(rest)
 		}
+	}
+}
+
+// cacheAhead finds the memory for the next records, so that Append need not. On a virtual machine the first touch
+// of a page can take most of the time that a busy log has for it.
+func (l *Log) cacheAhead() {
+	l.mu.RLock()
+	s, size := l.last(), l.last().size()
+	l.mu.RUnlock()
+	for s.cached = max(s.cached, size+paceBytes); !s.reused && s.cached < size+cachedAhead; s.cached += paceBytes {
+		cache(s.file, s.cached, paceBytes)
 	}
 }
 

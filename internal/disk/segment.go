@@ -33,6 +33,9 @@ type segment struct {
 	// Guarded by Log.flushing.
 	written, synced int64
 	uncached        bool
+
+	reused bool  // so it is in the page cache, or would have to be read
+	cached int64 // by cacheAhead, which alone uses this
 }
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.ends)) }
@@ -70,6 +73,9 @@ func (l *Log) createSegment(first uint64) (s *segment, err error) {
 	}
 	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644); err != nil {
 		return nil, err
+	}
+	if info, err := s.file.Stat(); err == nil {
+		s.reused = info.Size() > 0
 	}
 	preallocate(s.file, l.options.SegmentBytes)
 	return s, nil

@@ -8,10 +8,14 @@ import (
 
 func syncData(f *os.File) error { return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd()))) }
 
-// The next three are hints. If the disk is full or failing, the write or the sync says so. That is why writeBack
+// The next four are hints. If the disk is full or failing, the write or the sync says so. That is why writeBack
 // does not wait for the result: waiting would take the error away from the sync.
 
 func preallocate(f *os.File, bytes int64) { _ = unix.Fallocate(int(f.Fd()), 0, 0, bytes) }
+
+func cache(f *os.File, offset, bytes int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, bytes, unix.FADV_WILLNEED)
+}
 
 func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
