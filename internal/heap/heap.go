@@ -29,26 +29,33 @@ type tender struct {
 	touched int
 }
 
+// A Plan is what a process asks of its heap, in bytes.
+type Plan struct {
+	Garbage uint64 // that may pile up between collections
+	Huge    int    // to put on huge pages
+	Ready   uint64 // of those, to touch at once
+}
+
 // Tend does two things for as long as the process lives.
 //
 // Unless GOGC is set, it collects after a fixed amount of garbage. The default, after the heap has doubled, is many
 // times a second for a small heap, and gigabytes of waste for a large one.
 //
-// It puts the next hugeBytes of heap on huge pages, and on amd64 touches each before the heap grows into it: on a
+// It puts the heap on huge pages, and on amd64 touches each before the heap grows into it: on a
 // virtual machine the first touch can take 25 ms. If the heap catches up, it collects early. Where there are cores to
-// spare, it starts by touching room for the garbage, and closes the channel when it has.
+// spare, it starts by touching what is to be ready, and closes the channel when it has.
 //
 // Under the race detector it does neither, since there each byte of garbage takes several of memory.
-func Tend(garbage uint64, hugeBytes int) <-chan struct{} {
+func Tend(plan Plan) <-chan struct{} {
 	ready := make(chan struct{})
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		close(ready)
 		return ready
 	}
-	t := &tender{garbage: garbage, pages: reserve(hugeBytes)}
+	t := &tender{garbage: plan.Garbage, pages: reserve(plan.Huge)}
 	go func() {
 		last := measure(usage{})
-		for runtime.NumCPU() >= 8 && !t.touchUpTo(garbage+garbage/4) {
+		for runtime.NumCPU() >= 8 && !t.touchUpTo(plan.Ready) {
 			last = measure(last)
 			t.pace(last)
 		}

@@ -15,19 +15,24 @@ import (
 
 // An appetite is what a role asks of its machine. See journal/runtime.md.
 type appetite struct {
-	weight   int    // its share of the cores, among the nodes of one host
-	garbage  uint64 // bytes that may pile up between collections
-	hugeHeap int    // bytes of heap to put on huge pages, for the roles that a receipt waits for
-	niceness int    // above zero for roles that no receipt waits for
+	weight   int // its share of the cores, among the nodes of one host
+	heap     heap.Plan
+	niceness int // above zero for roles that no receipt waits for
 }
 
+// What is to be ready is what a role's heap grows to in its first half minute at 40,000 requests a second.
 var appetites = map[config.Role]appetite{
-	config.Gateway:    {weight: 5, garbage: 768 << 20, hugeHeap: 1 << 30},
-	config.Sequencer:  {weight: 4, garbage: 512 << 20, hugeHeap: 3 << 30},
-	config.Rollup:     {weight: 3, garbage: 128 << 20, niceness: 5},
-	config.Settlement: {weight: 2, garbage: 128 << 20, niceness: 5},
-	config.Oracle:     {weight: 2, garbage: 128 << 20, niceness: 10},
+	config.Gateway:    {weight: 5, heap: heap.Plan{Garbage: 768 << 20, Huge: 1280 << 20, Ready: 1 << 30}},
+	config.Sequencer:  {weight: 4, heap: heap.Plan{Garbage: 512 << 20, Huge: 3 << 30, Ready: 1280 << 20}},
+	config.Rollup:     {weight: 3, heap: background, niceness: 5},
+	config.Settlement: {weight: 2, heap: background, niceness: 5},
+	config.Oracle:     {weight: 2, heap: background, niceness: 10},
 }
+
+var background = heap.Plan{Garbage: 128 << 20, Huge: 256 << 20, Ready: 256 << 20}
+
+// busyGas is the gas a second that some 30,000 requests take. With less, memory can be touched as it is needed.
+const busyGas = 7.5e9
 
 // TuneProcess fits the Go runtime to the node's role, where GOMAXPROCS and GOGC do not say otherwise. It is for
 // a process that runs this node and nothing else.
@@ -37,7 +42,14 @@ func (n *Node) TuneProcess() {
 		// Sixteen runtimes that each believe in all the cores spend them on spinning, and on bursts of collection.
 		runtime.GOMAXPROCS(max(2, min(cores, 2*cores*a.weight/n.weightOfHost()+1)))
 	}
-	heap.Tend(a.garbage, a.hugeHeap)
+	var gas uint64
+	for _, chain := range n.Net.Genesis.Chains {
+		gas += chain.GasLimit * 1000 / uint64(n.Net.Genesis.SlotMs)
+	}
+	if gas < busyGas {
+		a.heap.Ready = 0
+	}
+	heap.Tend(a.heap)
 	if a.niceness > 0 {
 		giveWay(a.niceness, cores)
 	}
