@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -253,9 +255,13 @@ func (l *Log) cacheAhead() {
 	l.mu.RLock()
 	s, size := l.last(), l.last().size()
 	l.mu.RUnlock()
+	var pieces errgroup.Group
+	pieces.SetLimit(4) // A replica that is catching up writes faster than one thread can follow.
 	for s.cached = max(s.cached, size+paceBytes); !s.reused && s.cached < size+cachedAhead; s.cached += paceBytes {
-		cache(s.file, s.cached, paceBytes)
+		at := s.cached
+		pieces.Go(func() error { cache(s.file, at, paceBytes); return nil })
 	}
+	_ = pieces.Wait()
 }
 
 // uncacheOne drops an old segment from the page cache; only one, because a Sync may be waiting.

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -54,14 +55,15 @@ func Tend(plan Plan) <-chan struct{} {
 	}
 	t := &tender{garbage: plan.Garbage, pages: reserve(plan.Huge)}
 	go func() {
-		last := measure(usage{})
-		for runtime.NumCPU() >= 8 && !t.touchUpTo(plan.Ready) {
+		// A node that restarts fills its heap faster than one thread can touch it.
+		last, threads := measure(usage{}), min(4, (runtime.GOMAXPROCS(0)+1)/2)
+		for runtime.NumCPU() >= 8 && !t.touchUpTo(plan.Ready, threads) {
 			last = measure(last)
 			t.pace(last)
 		}
 		for close(ready); ; {
 			last = measure(last)
-			if t.pace(last); t.touchUpTo(t.wanted(last)) {
+			if t.pace(last); t.touchUpTo(t.wanted(last), 1) {
 				time.Sleep(every)
 			}
 		}
@@ -133,15 +135,18 @@ func (t *tender) pace(u usage) {
 	}
 }
 
-// touchUpTo reports whether it got that far. It stops in time for the next look at the heap.
-func (t *tender) touchUpTo(bytes uint64) bool {
-	for start := time.Now(); t.touched < min(len(t.pages), int(bytes/pageBytes)); t.touched++ {
-		if time.Since(start) > every {
-			return false
+// touchUpTo reports whether it got that far, with that many threads. It stops in time for the next look at the heap.
+func (t *tender) touchUpTo(bytes uint64, threads int) bool {
+	end := min(len(t.pages), int(bytes/pageBytes))
+	for start := time.Now(); t.touched < end && time.Since(start) < every; {
+		var touches sync.WaitGroup
+		for _, page := range t.pages[t.touched:min(end, t.touched+threads)] {
+			touches.Go(func() { touch(page) })
+			t.touched++
 		}
-		touch(t.pages[t.touched])
+		touches.Wait()
 	}
-	return true
+	return t.touched >= end
 }
 
 // read returns the sum of the runtime's metrics with those names.
