@@ -188,7 +188,10 @@ func corruptNewest(dir string) error {
 
 func flipMiddle(f file) (flipped bool, err error) {
 	if f.Sys().(*syscall.Stat_t).Nlink > 1 { // The copy that a rewind goes back to must stay whole.
-		if err := errors.Join(copySparse(f, f.path+".own"), os.Rename(f.path+".own", f.path)); err != nil {
+		if err = copySparse(f, f.path+".own"); err == nil {
+			err = os.Rename(f.path+".own", f.path)
+		}
+		if err != nil {
 			return false, err
 		}
 	}

@@ -13,8 +13,11 @@ func syncData(f *os.File) error { return os.NewSyscallError("fdatasync", unix.Fd
 
 func preallocate(f *os.File, bytes int64) { _ = unix.Fallocate(int(f.Fd()), 0, 0, bytes) }
 
+// cache may run while f is closed.
 func cache(f *os.File, offset, bytes int64) {
-	_ = unix.Fadvise(int(f.Fd()), offset, bytes, unix.FADV_WILLNEED)
+	if raw, err := f.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, bytes, unix.FADV_WILLNEED) })
+	}
 }
 
 func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

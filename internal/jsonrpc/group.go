@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,11 @@ func Inconclusive(err error) bool {
 // itsOwn reports whether err tells of one server's disk, history or load, which another's need not share.
 func itsOwn(err error) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Code == CodeInternal || errors.Is(err, refusal.Pruned) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
+	return ok && e.Code == CodeInternal || errors.Is(err, refusal.Pruned) || busy(err)
+}
+
+func busy(err error) bool {
+	return errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
 }
 
 // Call is like the function Call, and returns the first conclusive answer. It asks each server at most once. If
@@ -78,6 +83,9 @@ func (g *Group) Call(ctx context.Context, result any, method string, params ...a
 			}
 			return decodeResult(a.text, result)
 		}
+	}
+	if slices.ContainsFunc(failures, Inconclusive) { // That server may have acted, which another's refusal would deny.
+		failures = slices.DeleteFunc(failures, busy)
 	}
 	return errors.Join(failures...)
 }

@@ -285,6 +285,9 @@ func TestGroupGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
 		if err := jsonrpc.NewGroup(time.Hour, refusing, refusing).Call(t.Context(), nil, "repeat"); !errors.Is(err, reason) {
 			t.Errorf("got %v, want %v", err, reason)
 		}
+		if err := jsonrpc.NewGroup(time.Hour, refusing, "http://127.0.0.1:1").Call(t.Context(), nil, "repeat"); jsonrpc.Inconclusive(err) == (reason == refusal.Pruned) {
+			t.Errorf("beside a server that did not answer: %v", err)
+		}
 	}
 }
 

@@ -49,10 +49,10 @@ func (n *Node) TuneProcess() {
 	if gas < busyGas {
 		a.heap.Ready = 0
 	}
-	heap.Tend(a.heap)
 	if a.niceness > 0 {
 		giveWay(a.niceness, cores)
 	}
+	heap.Tend(a.heap)
 }
 
 // giveWay lets the threads that a receipt waits for take a core from this process. Niceness alone does not, if each

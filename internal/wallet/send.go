@@ -18,7 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Anyone can resend what has landed, and each resend waits for an oracle. So they get only a part of maxSending.
+// Anyone can resend what has landed. Each resend waits for an oracle, and a nonce that is too high waits for those.
+// So they get only a part of maxSending.
 const maxResending, maxAsking = maxSending / 16, 32
 
 // phrases holds go-ethereum's words for some refusals. Wallets search an error's message for them.
@@ -101,8 +102,11 @@ func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 // follow goes on from the answer to the zero salt until tx holds a promise that has not broken. The salt of each
 // fresh request is the hash of the promise before it, so every gateway follows the same path to the same promise.
 func (e *endpoint) follow(tx ethtx.Tx, a answer, mine *turn) (*promise.Receipt, error) {
-	if errors.Is(a.err, refusal.NonceTooHigh) && mine.await() { // tx overtook the one that fills the gap
-		a = <-e.ask(tx, common.Hash{})
+	if errors.Is(a.err, refusal.NonceTooHigh) && e.resending.TryAcquire(1) {
+		if mine.await() { // tx overtook the one that fills the gap
+			a = <-e.ask(tx, common.Hash{})
+		}
+		e.resending.Release(1)
 	}
 	for a.err == nil {
 		if broken, err := e.broken(&a.receipt.Promise); !broken {
@@ -123,7 +127,7 @@ func (e *endpoint) broken(p *promise.Promise) (bool, error) {
 		return false, unknown
 	}
 	defer e.resending.Release(1)
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), e.patience)
 	defer cancel()
 	if e.asking.Acquire(ctx, 1) != nil {
 		return false, unknown

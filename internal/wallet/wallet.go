@@ -49,14 +49,16 @@ type endpoint struct {
 	chain    int
 	node     func() config.Node // the chain's
 	oracles  *jsonrpc.Group
+	patience time.Duration // for them
 	turns    turns
 	awaiting *semaphore.Weighted // calls of eth_sendRawTransactionSync
 
-	resending, asking *semaphore.Weighted // calls that need a verdict, and those of them that are with an oracle
+	resending, asking *semaphore.Weighted // calls that wait for a verdict, and those of them that are with an oracle
 }
 
 func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewMovingGroup(oraclePatience, net.URLs(config.Oracle))}
+	e.patience = callTimeout
 	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }
 	e.turns.last, e.awaiting = map[common.Address]*turn{}, semaphore.NewWeighted(maxAwaiting)
 	e.resending, e.asking = semaphore.NewWeighted(maxResending), semaphore.NewWeighted(maxAsking)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
@@ -171,25 +170,35 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 	e := newEndpoint(&config.Network{Genesis: config.DefaultGenesis(time.Now().Add(-time.Hour)), Topology: config.Topology{Nodes: []config.Node{
 		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 	}}}, 0, answering{})
-	answers := make(chan error, maxSending+1)
-	send := func(block uint64) {
-		e.send(ethtx.Tx{Nonce: block}, func(_ *promise.Receipt, err error) { answers <- err })
-	}
+	e.patience = time.Hour
+	answers := make(chan error, maxSending)
 	for i := range maxSending {
-		if send(1); i < maxResending {
+		if e.send(ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err }); i < maxResending {
 			continue
 		}
 		if err := <-answers; !errors.Is(err, refusal.OutcomeUnknown) {
 			t.Fatalf("resend %d got %v", i, err)
 		}
 	}
-	e.send(ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { answers <- errors.Join(err, io.EOF) })
-	for err := range answers {
-		if errors.Is(err, refusal.Overloaded) {
-			t.Fatal("a new transaction was refused")
-		} else if errors.Is(err, io.EOF) {
-			return
-		}
+	fresh := make(chan error)
+	e.send(ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { fresh <- err })
+	if err := <-fresh; err != nil {
+		t.Fatalf("a new transaction got %v", err)
+	}
+}
+
+func TestATurnThatEndsEarlyPassesOnThoseBeforeIt(t *testing.T) {
+	all, sender := turns{last: map[common.Address]*turn{}}, common.Address{}
+	slow, quick := all.take(sender), all.take(sender)
+	all.end(sender, quick)
+	last, awaited := all.take(sender), make(chan bool)
+	go func() { awaited <- last.await() }()
+	slow.askedAgain = true
+	if all.end(sender, slow); !<-awaited {
+		t.Error("the last turn did not wait for the first")
+	}
+	if all.end(sender, last); len(all.last) > 0 || all.count > 0 {
+		t.Errorf("%d turns of %d senders are left", all.count, len(all.last))
 	}
 }
 
