@@ -50,3 +50,13 @@
 | [The last check](final.md) | A final block's `size` changed when its chain was rebuilt | It was the stored bytes, and a rebuild brings no bodies | It is the size of the list of hashes |
 | The last check, in G | A node with a garbled disk logged nothing, and a gateway passed on a member's errors although two others were sound | The error went only to the client, and counted as an answer | It is logged once. After an internal error the next server is asked, so the call waits for its deadline if that one is paused |
 | The last check, in H | With a quorum that needed a slow disk, a tenth of what that disk can carry was served | The leader's queue was full of frames that their gateways had given up | See [resends.md](resends.md) |
+| A reading of the whole tree | **A node whose data directory had a name such as `a[1]` started a new log at every start**, and so lost all since its checkpoint | The directory was part of a pattern for finding files | It is listed. `TestALogIsFoundAgainInADirectoryWithAnyName` |
+| The same reading | `up --dir D` deleted a user's own `D/kept` and `D/trash` | It took any directory for its own | It refuses. `TestANetworkDeletesNoDirectoryOfAnother` |
+| The same | Anyone could shut wallets out of a chain at a gateway, by resending a landed transaction | Each resend waited for the one before and then for an oracle, and all shared one bound | They ask at once, get a sixteenth of that bound, and hold up no new transaction. `TestResendsThatWaitForAnOracleHoldUpNoNewTransaction` |
+| The same | One small batch could make a chain render 128 whole blocks at once | A result is charged only once it is built | Two at a time. `TestOnlyAFewWholeBlocksAreRenderedAtOnce` |
+| The same | The Go client called a good receipt invalid, if it had a new signer and no gateway then listed the signers | The first check's error was returned | That is `outcome_unknown`. `TestAReceiptThatCannotBeCheckedYetLeavesDoubt` |
+| The same | One server's `pruned` or `overloaded` was the answer, though another could serve | Any refusal counted for all | The next is asked, so the call waits for its deadline if that one is paused. `TestGroupGetsPastAServerThatIsBusyOrHasPruned` |
+| The same | A gateway could serve a list of signers that was 20 s old, where 10 are allowed for | Its age counted from when it was fetched | It counts from its record. `TestAListIsAsOldAsItsRecord` |
+| The same | A rebuilt chain that restarted at once forgot the highest promise that it had heard of | That was not in its new checkpoint | It is. A crash during the rebuild itself still loses it, as a wipe does |
+| The same | A power cut could cost an archive its newest file; a `corrupt` fault could damage the copy for a `rewind` | A rename was not synced; the two shared a file | Mended. The first has no test |
+| Review of those mends | A race between caching ahead and closing a segment; a busy server's refusal hid that another may have acted; nonces that were too high could still fill the wallets' bound | Oversights in the new code | Mended |

@@ -34,7 +34,8 @@ And a gateway keeps fewer frames in flight while answers are slow, so that reque
 | --- | --- |
 | Shrinks above 0.5 s, grows below (`aec1220`) | A review found a cliff. With a fixed round trip of 550 ms, which no smaller window shortens, 30,674 of 150,000 requests were answered; at 450 ms, 147,550 |
 | Shrinks above 1.5 s, grows below | It overshot, and in our test of a slow disk 31% expired |
-| **Shrinks above 1.5 s, grows below 0.75** | Chosen. By its rule the cliff is now at 1.5 s; we tested only that 1 s is clear of it |
+| Shrinks above 1.5 s, grows below 0.75 (`4b15a68`) | A reader found that after one hiccup the cliff was at 0.75 s: on a link of 1 s the window stayed at two frames |
+| **The same, and in between it grows by one in each round trip** | Chosen. A lost heartbeat no longer opens it, either. Both are tested in the model only |
 
 On one machine, we held a follower's writes to a rate while it saved a checkpoint, and paused the other for 8 s. One run each, with the first of those windows:
 

@@ -57,4 +57,4 @@ That is also the slow second that we had blamed on a paused leader's catching up
 | 24 threads during a collection, not 9 | 14 to 15 ms, for over twice the CPU; dropped |
 | Stacks that never shrink | 11 to 14 ms, within the noise; dropped |
 
-**The cost** is memory: on eight cores or more, a gateway holds 0.8 GiB and a sequencer 0.5 from their start, even when idle.
+**The cost** was memory: on eight cores or more, a gateway held 0.8 GiB and a sequencer 0.5 from their start, even when idle. Touching has [changed since](cold.md).

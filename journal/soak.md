@@ -65,4 +65,4 @@ One such stall is 1% of a 10 s window, so it can decide that window's p99.
 
 Just after that soak, during steady.json, the machine was suspended for 5 s and then for 55: a recorder outside the nodes has those gaps too. Each time the wall clock jumped and the chains sealed.
 5,914 promises broke and were paid, and there was no receipt for 3.5 s, so **that audit was not clean**. Afterwards the first touch of new memory took 3 to 11 s a gibibyte, where warm memory took 0.05.
-Every run at full load that we read then had 100 to 950 ms within its first 12 s, while the heaps grow; `5c51ec9` had the same. We did not find which process waits.
+Every run at full load that we read then had 100 to 950 ms within its first 12 s, while the heaps grow; `5c51ec9` had the same. [That has since been traced](cold.md).
