@@ -23,13 +23,21 @@ def urls(first, count):
     return [f"http://127.0.0.1:{PORT + first + i}" for i in range(count)]
 
 
-GATEWAYS, SETTLEMENT, ORACLES = urls(0, 2), urls(11, 3), urls(14, 2)
+GATEWAYS, SEQUENCERS, SETTLEMENT, ORACLES = urls(0, 2), urls(2, 3), urls(11, 3), urls(14, 2)
+DIRECTORIES = {"restarts": "net[1]"}
+
+
+def is_ready(url):
+    try:
+        return urllib.request.urlopen(url + "/readyz", timeout=1).status == 200
+    except OSError:
+        return False
 
 
 class Run:
     def __init__(self, binaries, out, name):
         self.keelhaul, self.check = binaries / "keelhaul", binaries / "check"
-        self.out, self.net = out / name, out / name / "net"
+        self.out, self.net = out / name, out / name / DIRECTORIES.get(name, "net")
         self.workload = Path(__file__).with_name(name + ".json")
         self.facts = {"aimed": []}
 
@@ -67,6 +75,22 @@ class Run:
                     return self.fault("kill", "sequencers")
                 still[spare] = age > 2
             time.sleep(0.05)
+
+    def strike_when(self, condition, target, first, last, delay):
+        self.wait_until(first)
+        while self.now() < last:
+            if condition():
+                time.sleep(delay)
+                return self.fault("kill", target)
+            time.sleep(0.02)
+
+    def strike_after_restarts(self):
+        """Twice kills the leader as soon as a restarted sequencer is ready, and then each wiped chain once it is rebuilt."""
+        for _ in range(2):
+            self.strike_when(lambda: all(map(is_ready, SEQUENCERS)), "leader", 17.5, 37, 0.1)
+        for chain, first, delay in ("ferrow", 46.2, 0), ("quay", 60.2, 0.5):
+            log = self.net / "logs" / f"{chain}.log"
+            self.strike_when(lambda: "msg=rebuilt" in log.read_text(), chain, first, first + 12, delay)
 
     def configure(self, tuning, genesis):
         config = self.net / "config"
@@ -126,6 +150,7 @@ SCHEDULES = {
     "single": dict(aim=lambda run: run.strike_settlement_leader("wipe", 41.52)),
     "combined": dict(aim=lambda run: run.strike_settlement_leader("corrupt", 124), tuning={"retain_mib": 64}, genesis={"claimWindow": 10}),
     "outages": dict(aim=lambda run: run.kill_sequencers_in_checkpoint(36, 70), outages=4, tuning={"checkpoint_mib": 768}),
+    "restarts": dict(aim=Run.strike_after_restarts, outages=2),
 }
 
 if __name__ == "__main__":

@@ -29,6 +29,11 @@ def recorded_misses(record, start):
             yield {"chain": chains[int(promise["legs"][int(leg, 16)]["chainId"], 16)], "from": second, "to": second + 1}
 
 
+def second_of(clock, start):
+    h, m, s = map(float, clock.split(":"))
+    return (h * 3600 + m * 60 + s - start) % 86400
+
+
 class Evidence:
     def __init__(self, path):
         self.name = path.name
@@ -38,6 +43,7 @@ class Evidence:
         self.logs = {log.stem: log.read_text() for log in (path / "logs").iterdir()}
         record = json.load(gzip.open(path / "record.json.gz"))
         self.verdicts, self.recorded_misses = record["Verdicts"], list(recorded_misses(record, self.facts["start"]))
+        self.timed_gaps = [(second_of(at, self.facts["start"]), int(ms)) for at, ms in re.findall(r"(\S+): no new promise for (\d+) ms", self.check)]
         self.gaps = [int(ms) for ms in re.findall(r"no new promise for (\d+) ms", self.check)]
 
 
@@ -101,6 +107,34 @@ def outages_end(e):
     return gap <= 1000 + 16000, f"gap {gap:.0f} ms, of which 1 s down"
 
 
+def gaps_between(e, first, last):
+    return [ms for at, ms in e.timed_gaps if first <= at < last] + [f["gapMs"] for f in e.report["faults"] if first <= f["at"] < last]
+
+
+def losses_after_restarts_are_harmless(e):
+    """Until 78 s no sequencer is lost while another is not ready, and only ferrow and quay are struck."""
+    faults, gap = e.workload["faults"] + e.facts["aimed"], max(gaps_between(e, 0, 78))
+    early = [m for m in e.report["misses"] + e.recorded_misses if m["from"] < 82.3 - 8]
+    stray = [m for m in early if not any(f["target"] == m["chain"] and f["at"] - 8 <= m["from"] and m["to"] <= f["at"] + f["for"] + 10 for f in faults)]
+    return gap <= 500 and not stray, f"gap {gap:.0f} ms; stray misses: {stray}"
+
+
+def a_follower_behind_is_enough(e):
+    gap = max(gaps_between(e, 127, 146))
+    return gap <= 3000, f"gap {gap:.0f} ms"
+
+
+def logs_are_found(e):
+    """No replica's disk is harmed, so each finds its log at every start but the first."""
+    ends = {name: re.findall(r'msg="log loaded.* next=(\d+)', log)[1:] for name, log in e.logs.items() if name.startswith(("sequencer", "settlement"))}
+    return all(ns and "0" not in ns for ns in ends.values()), f"{sum(map(len, ends.values()))} restarts"
+
+
+def all_blows_fell(e):
+    targets = [f["target"] for f in e.facts["aimed"]]
+    return targets == ["leader", "leader", "ferrow", "quay"], f"{[(f['target'], round(f['at'], 1)) for f in e.facts['aimed']]}"
+
+
 def is_quick(e):
     calm = e.report["phases"][1]
     return calm["latencyMs"]["p99"] < 15 and calm["receipts"] >= 0.999 * calm["offered"] > 390_000, f"p99 {calm['latencyMs']['p99']:.1f} ms"
@@ -135,7 +169,11 @@ PROMISES = [
     ("16 a lag is paid within 5 s", ["combined"], lag_is_paid_soon),
     ("17 replicas catch up, sequencers within 20 s", ALL, replicas_catch_up),
     ("17 no node dies unasked", ALL, nothing_dies),
-    ("18 back within 16 s of an outage", ["outages"], outages_end),
+    ("18 back within 16 s of an outage", ["outages", "restarts"], outages_end),
+    ("15, 16 a loss after a restart breaks nothing else, within 500 ms", ["restarts"], losses_after_restarts_are_harmless),
+    ("14 a quorum that needs a follower 4 s behind, within 3 s", ["restarts"], a_follower_behind_is_enough),
+    ("17 a restart finds its log in net[1]", ["restarts"], logs_are_found),
+    ("17 restarted sequencers and wiped chains were back in time to be struck", ["restarts"], all_blows_fell),
     ("19 p99 under 15 ms in the 10 s before the faults", ALL, is_quick),
     ("every fault was done, and both judges are content", ALL, is_complete),
 ]
