@@ -37,8 +37,21 @@ Touching ahead cannot help when it is no faster than the thread that it should h
 | Drop the other logs' cache sooner | About one core, and off the way of a receipt; their readers would go to the device |
 | Touch at the start whatever the gas limits | The demo would hold 9 GiB |
 
-**The cost.** A network that is sized for the target load holds 9 GiB from its start, where it held 3 until the load came. On a cold machine that takes half a minute and most of the cores.
+**The cost.** A network that is sized for the target load holds 9 GiB from its start, where it held 3 until the load came. On a cold machine that takes half a minute and most of the cores, and nodes that had no load yet stood still for up to 0.44 s.
 The load generator now touches 2.5 GiB first, not 2. A smaller network touches nothing until it needs to, so it holds less than before.
+
+## Old against new
+
+steady.json whole, alternately, with the machine's memory as it came: partly warm from the run before.
+
+| seeds 1, 2, 3 | worst 10 s, ms | the slowest of the first 12 seconds, ms | the nodes' cores |
+| --- | --- | --- | --- |
+| `4b15a68` | 48, 54, 10.9 | 109, 74, 90 | 10.1, 9.9, 9.9 |
+| `cbd2a79` | 21.5, 9.9, 19.7 | all under 15 | 9.8, 9.7, 9.4 |
+
+On seed 3 **the old code has the better window**. The new code's two misses are the machine's [own stall](soak.md#a-stall-every-two-minutes), which met the old code's seed 3 before its measured phase, and so may be its 90.
+
+**Left.** A backlog's burst may still [outrun the touching](final.md#every-failure-seen) on a leader (failure 32).
 
 ## In the tests
 

@@ -4,10 +4,11 @@ People who wrote none of the system listed its promises afresh, and fixed schedu
 traffic at 40,000 requests a second, with the recorder `e2e/check` beside it. A promise holds only if the load's audit and the recorder both find nothing.
 Each schedule ran once on each commit named.
 
-**Nothing was lost, given twice or left unpaid. But the check has not passed.** The tables are of `4b15a68`, the last change to the nodes.
-On one machine every limit held. On separate ones, **two limits of time failed** (failures 16 and 27), and **G was not played**; [the commit before](#earlier-commits) had failed four.
+**Nothing was lost, given twice or left unpaid. But the check has not passed.** The last change to the nodes is `cbd2a79`.
+On one machine every limit of its four schedules held, though promises broke after one outage had ended and a probe's limit failed (failures 32 and 33). **It has not run on separate machines, and so not with a loss of power.**
+The results for A to H are of `4b15a68`, where **two limits of time failed** (failures 16 and 27), and **G was not played**; [the commit before](#earlier-commits) had failed four.
 
-The first [three schedules](../e2e/check/schedules) ran on one 32-core virtual machine:
+The first [four schedules](../e2e/check/schedules) ran on one 32-core virtual machine:
 
     go build -o bin/ ./cmd/keelhaul ./e2e/check
     e2e/check/schedules/run.py bin run/final && e2e/check/schedules/verdict.py run/final
@@ -19,8 +20,9 @@ The first scripts for A to D were lost, and the schedules rebuilt from their log
 | schedule | faults | promises judged by the audit; broken and paid, of all clients |
 | --- | --- | --- |
 | single, 124 s | One sequencer at a time killed, isolated, corrupted, rewound, wiped and paused, most with a gateway or an oracle. Settlement's leader wiped during a failover. | 4,871,240; 0 |
-| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,871,055; 5,406 |
-| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,523,280; 695 |
+| combined, 156 s | A lagging chain, a dead leader and a dead gateway at once. A paused leader and a cut follower. Chains, oracles and settlement's leader corrupted, rewound or wiped. `retain_mib` 64, `claimWindow` 10. | 5,856,476; 5,298 |
+| outages, 126 s | A failover while settlement is paused. All sequencers killed while a checkpoint is written over an old one. The leader corrupted while a follower is paused. All sequencers, settlement, a chain and a gateway killed. `checkpoint_mib` 768. | 4,526,855; 606 |
+| restarts, seed 5114 | In a directory named `net[1]`. The leader killed as soon as a restarted sequencer is ready, twice. Two wiped chains killed just after their rebuild. All sequencers and settlement killed. Two leaders killed 1.7 s apart. A quorum that needs a follower 4 s behind, with both oracles paused. | 5,377,137; 4,010 |
 | A, 230 s, seed 7201 | Nobody hears the leader. Its disk at 6 MiB/s. Clocks at +5, -4 and -3 s, then loss of the leader as it writes over a checkpoint. Loss of a follower and a gateway. A follower emptied after 150 s, and loss of the leader 0.6 s after it is ready. In the load's last 6 s, loss of the leader during a transfer. | 8,952,658; 477 |
 | B, 190 s, seed 7202 | Loss of two sequencers that are reusing segments. Loss of all three, one with a slow disk. Loss of all nine machines at once, as the leader writes over a checkpoint. `checkpoint_mib` 768. | 6,701,643; 16,399 |
 | C, 230 s, seed 7203 | The chains' machines: one cut off, one that hears nobody, one's clock stepped +2 s and back. Loss of each, one with a slow disk and with the leader, and then of all three, while chains, members and oracles reuse segments. `retain_mib` 64, `claimWindow` 10. | 8,302,734; 14,161 |
@@ -42,18 +44,18 @@ The first scripts for A to D were lost, and the schedules rebuilt from their log
 | 11 | Oracles and a replay agree | both; `keelhaul replay`, in A to F from each member's disk | held |
 | 12, 13 | Finality; collateral is conserved | both | held |
 | 14 | A failover takes at most 3 s | both | held: at most 1.3 s, with a second fault |
-| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held: 259 ms on one machine, and at most 335 on separate ones |
+| 15 | One sequencer's loss breaks nothing, with a gap of at most 500 ms | single; A to F | held: 267 ms on one machine, and at most 335 on separate ones |
 | 16 | A chain's fault harms no other; a lag is paid within 5 s | combined; C, E | held |
-| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to H: until `/readyz` | held on one machine, at 5.7 s. **Failed once in E: 20.018 s** (failure 27); otherwise at most 18.0. With others lost meanwhile the limit counts from the last one's restart; from its own start that one took 30.2 |
-| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 6.4 and 10.4 s. Of the requests sent during outages, 962 in B and 1,240 in E were never answered; no limit covers that |
-| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | held on one machine: 7.5, 6.7 and 11.0. **Failed in C and A: 258 and 35 ms**. The others have no such limit, and had 43 to 84 in their median second (failures 16 and 28) |
+| 17 | A bad disk catches up, a sequencer's within 20 s; no node dies unasked | one machine: until "trusted"; A to H: until `/readyz` | held on one machine, at 6.2 s, which leaves out loading and replay. **Failed once in E: 20.018 s** (failure 27); otherwise at most 18.0. With others lost meanwhile the limit counts from the last one's restart; from its own start that one took 30.2 |
+| 18, 32 | Service is back within 16 s of an outage, and within the README's 15 | outages; A to E | held: gaps of at most 7.4 and 10.4 s. Of the requests sent during outages, 962 in B and 1,240 in E were never answered; no limit covers that |
+| 19 | p99 under 15 ms | one machine: the 10 s before the faults; C whole, faults included; A's median second | held on one machine: 7.4, 7.6, 8.5 and 7.6. **Failed in C and A: 258 and 35 ms**. The others have no such limit, and had 43 to 84 in their median second (failures 16 and 28) |
 | 20 | Nothing is signed before it is durable | both, A to F | held |
 | 24 | Clocks that are apart give no wrong answer | both, A and C | held |
 | 30 | A dead gateway, oracle or settlement member stops nothing | single, combined; A, C | held |
 | 34 | A garbled disk under a running node gives no wrong answer | G | **not played**; held at `5c51ec9`, in 10,397 reads |
 | 35 | A client that stalls in a message harms nobody | G | **not played**; held at `5c51ec9` |
 
-The simulation played 15,000 seeds from 2000000, and `TestSlowReplays` 8,000 from 2050000. None failed.
+The simulation played 15,000 seeds from 2100000, and none failed.
 
 These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) name more tests for each; none of those below was run in this check.
 
@@ -72,29 +74,31 @@ These runs do not exercise the rest. [The guarantees](../docs/guarantees.md) nam
 
 A checker found more that has no row here: a pause outlives leaders, an unknown format is refused, a replay from an archive, the limits on hostile clients, what the clients verify,
 a block every 2 s, that a slow leader gives way, that the heaviest client loses first, and the 300 blocks for a claim.
+Another added: a fresh promise for a wallet after a break, `eth_sendRawTransactionSync`, the age of the signers' list, the refusal of another network's data, the Solidity verifier, and that no key is logged.
 Only failover.json reaches the required 80,000 outstanding promises.
 
 The judges can fail: `TestPlantedViolationsAreCaught`, `TestAnHonestRecordPassesAndADoctoredOneDoesNot` and `TestPlantedBugsAreCaught` are part of `make test`.
 
 ## The shared workloads
 
-All at `4b15a68`, on A, run by the author. From a clean copy with empty Go and npm caches, `make demo` passed on it and **`make test` failed** (failure 30). [Performance](../docs/performance.md) describes the machines.
-All but the soak ran during or after [a suspension](soak.md#a-machine-that-is-suspended) that left the machine's memory slow, and **none at full load held 15 ms**.
+All at `cbd2a79`, on A, run by the author. From a clean copy with empty Go and npm caches, `make demo` and `make test` passed. [Performance](../docs/performance.md) describes the machines.
+A [stalls every two minutes](soak.md#a-stall-every-two-minutes); steady's and hot-blocks' windows over 15 ms each hold one such stall.
 
 | workload | audit | result |
 | --- | --- | --- |
-| smoke | clean | 59 broken by its lag, and paid |
-| steady, three seeds twice | **one not clean** (failure 29) | worst 10 s **157 to 858 ms** in the other five |
-| hot-blocks, three seeds | clean | worst 10 s **596 to 860 ms** |
-| failover, three seeds | clean | none broken or unanswered; gaps at most 266 ms; **five recoveries of 18 took over 2 s, and one 7** |
-| soak, one seed | clean | none broken; worst 10 s **834 ms**, on [a disk that slowed down](soak.md#a-disk-that-slows-down) |
-| lag | clean | only the lagging and the halted chain missed; the lag was paid within 2.1 s |
-| disks | clean | one node's fault: gaps at most 42 ms; all three sequencers: 6.1 s, and 243 broken and paid |
-| overload | clean | none broken; 234,467 refused as overloaded, at p99 420 ms |
-| double | clean | all but 1,306 served, worst 10 s **852 ms** |
+| smoke | clean | 60 broken by its lag, and paid |
+| steady, three seeds | clean | worst 10 s **21.5**, 9.9 and **19.7** ms |
+| hot-blocks, three seeds | clean | p99 at most 10.1 ms, and 11.7 for refusals; worst 10 s **20.1**, 13.5 and **18.2** |
+| failover, three seeds | clean | none broken or unanswered; gaps at most 264 ms, and recoveries 1.15 s; **nine later seconds over 15 ms** |
+| soak, one seed | clean | worst 10 s **741 ms**, and **591 broken** and paid, on a disk that stood still (failure 34) |
+| lag | clean | only the lagging and the halted chain missed; the lag was paid within 1.4 s |
+| disks | clean | one node's fault: gaps at most 44 ms; all three sequencers: 6.1 s, and 116 broken and paid |
+| overload | clean | all served, at p99 29 ms, so it did not overload this machine |
+| double | clean | all served, worst 10 s **126 ms** |
 
 ## Earlier commits
 
+`4b15a68` held its three schedules on one machine. Its shared workloads ran during or after [a suspension](soak.md#a-machine-that-is-suspended), and none at full load held 15 ms.
 `5c51ec9` had all eleven schedules. The three on one machine held; A to H judged 63 million promises, and failed 14, 15, 17 and 19 (failures 24 to 26; 28.0 ms in A and 27.5 in C).
 `b18effb` had all eleven too, on other machines, and the three on one machine held. A to H judged 64 million promises, and held every limit but the 15 ms (**15.4 in A, 17.5 in C**) and H's 3 s (failure 20).
 There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of a sequencer 14.2 s. `5ba90d7` had all but B, F, G and H, and failed only the 15 ms.
@@ -166,8 +170,15 @@ There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of
 28. **On 4b15a68, a small share of requests waited 1 to 4 s with no fault in force, in every run on separate machines.** No limit covers that, and it is not traced. In 34 of 37 such spells of 2 s only one of the two generators was late,
     though they share the gateways, and the other three followed outages. So we suspect the clients' connections in the tunnels.
 29. **steady.json on 4b15a68: one audit was not clean, and 5,914 promises broke.** They were paid. [The machine had been suspended](soak.md#a-machine-that-is-suspended), twice.
-30. **`make test` on 4b15a68, from a clean copy: four tests of `e2e` failed, all in the same 40 s. Open.** Three had no receipt for 3.6 to 15 s, and one left 22 requests unanswered; no audit found anything else.
+30. **`make test` on 4b15a68, from a clean copy: four tests of `e2e` failed, all in the same 40 s.** Three had no receipt for 3.6 to 15 s, and one left 22 requests unanswered; no audit found anything else.
     Generators of 60 requests a second sent up to 4 s late, so the whole machine stalled. Its slow memory is a likely cause, not a proven one. `make test` had passed before the suspension.
     To look for a cause, `e2e/...` then ran once on `5c51ec9`'s nodes and once on these, beside a recorder. Neither stalled, both passed, and they took about the same CPU. That does not undo the failure.
+31. **`make test` failed in the same way once more**, in four tests, with up to 14 cores stolen. [Cold memory](cold.md#in-the-tests) saturates the machine in those seconds, and since cbd2a79 the tests need half as much. We could not make them fail on purpose, so that is **not proven to be all**.
+32. **Restarts, on cbd2a79: after two leaders had been killed, service resumed and then stalled for 542, 1,185 and 274 ms, and 3,771 legs promised just then missed. Open.** They were paid, and no limit covers it.
+    We played that fault eight more times, seven with all new memory cold, and saw such a stall once: for 1.4 s each turn of the leader's loop took 100 to 200 ms, while the followers kept up. That one was not profiled.
+    We suspect that the backlog's burst takes the leader's heap into untouched memory, while two restarted sequencers on the same machine are touching theirs.
+33. **A probe, on cbd2a79: beside a flood of resends, with both oracles paused, not every new transaction got its hash. Open.** All were answered within 1.1 s, but 2 of 168 were refused as `overloaded` beside a flood from another address,
+    and 122 of 237 beside one from their own. [The limits](../docs/security.md#not-defended) exclude the latter, and a flood's first second; the two were not timed. It also found that one batch can keep others from whole blocks, which is now listed there.
+34. **soak.json on cbd2a79: 591 promises broke with no fault. Open.** They were paid. In that second the one disk of all three logs stood still for 0.54 s, and the cut-off is 0.5. See [the soak](soak.md#a-disk-that-slows-down).
 
 `TestSlowReplays`, which is new, first asked for six shortcuts in 60 seeds. That was a guess, and it found four. It now asks for six in 150; its rules for safety did not change, and a second person has accepted that.

@@ -54,12 +54,14 @@ About half of the 140 is checkpoints.
 A soak at `4b15a68`, whose gateways do not resend what the leader holds, had **834 ms**. In the two stalls that we read, the device took only 116 to 136 MB/s, for one second and for four, at 27 to 48 ms a write.
 We estimate that the three logs alone need 95, and chains, settlement and oracles wrote 95 more. So holding back the checkpoints would probably not have been enough. Sixteen nodes need a better disk than that, or more than one.
 
+A soak at `cbd2a79` had **741 ms**, again with the device at 118 to 127 MB/s in the two worst stretches that we read. Once all three logs waited 0.3 to 0.54 s for it, and **591 promises broke**, which no soak had done before. They were paid.
+
 ## A stall every two minutes
 
 We stopped an earlier soak, with the changes up to `aec1220`, after about 770 s, having profiled it and compiled beside it. It had missed by then: its worst 2 s had a p99 of 101 ms.
 That machine also has one slow second, with a p99 of 30 to 100 ms, every 120 s. It keeps its place on the wall clock from run to run, so no timer of ours makes it, and it delays the load generator too.
 A profile of the whole machine across one (`perf record -a -g -e cpu-clock`) showed 100 ms in which the kernel's time went mostly to setting timers and waking threads. Both need the host.
-One such stall is 1% of a 10 s window, so it can decide that window's p99.
+One such stall is 1% of a 10 s window, so it can decide that window's p99. At `cbd2a79` it also came in smoke.json, at 500 requests a second, and its place on the clock had moved since the suspension.
 
 ## A machine that is suspended
 
