@@ -175,8 +175,9 @@ There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of
     To look for a cause, `e2e/...` then ran once on `5c51ec9`'s nodes and once on these, beside a recorder. Neither stalled, both passed, and they took about the same CPU. That does not undo the failure.
 31. **`make test` failed in the same way once more**, in four tests, with up to 14 cores stolen. [Cold memory](cold.md#in-the-tests) saturates the machine in those seconds, and since cbd2a79 the tests need half as much. We could not make them fail on purpose, so that is **not proven to be all**.
 32. **Restarts, on cbd2a79: after two leaders had been killed, service resumed and then stalled for 542, 1,185 and 274 ms, and 3,771 legs promised just then missed. Open.** They were paid, and no limit covers it.
-    We played that fault eight more times, seven with all new memory cold, and saw such a stall once: for 1.4 s each turn of the leader's loop took 100 to 200 ms, while the followers kept up. That one was not profiled.
-    We suspect that the backlog's burst takes the leader's heap into untouched memory, while two restarted sequencers on the same machine are touching theirs.
+    To trace it we played that fault 14 more times, 13 with [all new memory cold](cold.md), and saw such a stall at least twice. In one, each turn of the leader's loop took 100 to 200 ms for 1.4 s, while the followers kept up.
+    The other was profiled: the loop spent most of a second in first touches, reading old entries (`disk.Log.Read`) and building statements for settlement (`Book.Statements`). So a burst outruns the touching.
+    Reusing those buffers, or more touched room on a leader, should mend it. Neither is built.
 33. **A probe, on cbd2a79: beside a flood of resends, with both oracles paused, not every new transaction got its hash. Open.** All were answered within 1.1 s, but 2 of 168 were refused as `overloaded` beside a flood from another address,
     and 122 of 237 beside one from their own. [The limits](../docs/security.md#not-defended) exclude the latter, and a flood's first second; the two were not timed. It also found that one batch can keep others from whole blocks, which is now listed there.
 34. **soak.json on cbd2a79: 591 promises broke with no fault. Open.** They were paid. In that second the one disk of all three logs stood still for 0.54 s, and the cut-off is 0.5. See [the soak](soak.md#a-disk-that-slows-down).
