@@ -6,20 +6,17 @@ const mib = 1 << 20
 
 func TestACollectionComesEarlyOnlyIfTheHeapWouldOutrunWhatIsTouched(t *testing.T) {
 	for name, c := range map[string]struct {
-		touched, garbage uint64
-		due              bool
+		touched, taken, garbage uint64
+		due                     bool
 	}{
-		"with room":               {1000, 500, false},
-		"at the allowance":        {1000, 513, true},
-		"near the end":            {420, 300, true},
-		"with too little to gain": {150, 60, false},
-		"with no page left":       {2048, 300, false},
+		"with room":               {1000, 600, 500, false},
+		"at the allowance":        {1000, 613, 513, true},
+		"near the end":            {420, 400, 300, true},
+		"with too little to gain": {150, 160, 60, false},
+		"with no page left":       {2048, 2448, 300, false},
 	} {
 		tender := tender{garbage: 512 * mib, pages: make([]uintptr, 2048*mib/pageBytes), touched: int(c.touched * mib / pageBytes)}
-		u := usage{live: 100 * mib, garbage: c.garbage * mib, taken: (100 + c.garbage) * mib, perSecond: 100 * mib}
-		if c.touched == 2048 {
-			u.taken += 2048 * mib
-		}
+		u := usage{live: 100 * mib, garbage: c.garbage * mib, taken: c.taken * mib, perSecond: 100 * mib}
 		if tender.due(u) != c.due {
 			t.Errorf("%s: due is not %v", name, c.due)
 		}

@@ -44,7 +44,7 @@ class Evidence:
         record = json.load(gzip.open(path / "record.json.gz"))
         self.verdicts, self.recorded_misses = record["Verdicts"], list(recorded_misses(record, self.facts["start"]))
         self.timed_gaps = [(second_of(at, self.facts["start"]), int(ms)) for at, ms in re.findall(r"(\S+): no new promise for (\d+) ms", self.check)]
-        self.gaps = [int(ms) for ms in re.findall(r"no new promise for (\d+) ms", self.check)]
+        self.gaps = [ms for _, ms in self.timed_gaps]
 
 
 def judged(check_rules, audit_rules):
