@@ -230,6 +230,10 @@ func TestBadInputSaysHowToMendIt(t *testing.T) {
 	made, err := config.Load(configDir)
 	check(t, err)
 	equal(t, "whether init allows faults unasked", made.Genesis.Testing, false)
+	equal(t, "the limits that init makes unasked", made.Tuning.Limits, config.DefaultLimits())
+	for _, flags := range [][]string{{"--testing"}, {"--workload", "../workloads/smoke.json"}} {
+		equal(t, "the limits of init "+flags[0], initOnLoopback(t, nil, t.TempDir(), port, flags...).Tuning.Limits, config.LoadTestLimits())
+	}
 	fails(t, "is in use", node...)
 	fails(t, "sequencer-3", "sequencer", "--config", configDir, "--name", "sequencer-4", "--data", data)
 

@@ -22,10 +22,10 @@ type initCmd struct {
 	Settlement []string `required:"" placeholder:"HOST" help:"A host for each settlement member."`
 	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
-	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, for keelhaul bench --config."`
+	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, and a load test's limits on clients, for keelhaul bench --config."`
 	Rate       *float64 `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
 	HTTPS      bool     `help:"Make the gateways serve TLS, with certificates of their own until you replace those."`
-	Testing    bool     `help:"Let anyone who can reach a node inject faults into it. Never for production."`
+	Testing    bool     `help:"Let anyone who can reach a node inject faults into it, and use a load test's limits on clients. Never for production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
@@ -59,11 +59,19 @@ func (c *initCmd) Run(context.Context) error {
 	for i := range nodes {
 		nodes[i].HTTPS = c.HTTPS && nodes[i].Role == config.Gateway
 	}
-	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: config.DefaultTuning(), Nodes: nodes}); err != nil {
+	tuning := config.DefaultTuning()
+	forLoadTests := c.Testing || c.Workload != ""
+	if forLoadTests {
+		tuning.Limits = config.LoadTestLimits()
+	}
+	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes}); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir, config.GenesisFile)
 	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral.\n", config.OperatorName)
+	if forLoadTests {
+		fmt.Printf("The limits on clients suit load tests. Before the public comes, delete [tuning.limits] from %s.\n", config.TopologyFile)
+	}
 	if c.HTTPS {
 		fmt.Printf("Clients must trust %s, as with SSL_CERT_FILE, until keys/NAME.https.* come from a public authority.\n", config.TrustFile)
 	}

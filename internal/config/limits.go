@@ -11,20 +11,28 @@ import (
 // for each KiB if that is more. docs/security.md says how to choose them.
 type Limits struct {
 	Connections        int64 `toml:"connections"`
-	AddressConnections int64 `toml:"address_connections"` // open at once, and opened in a second
+	AddressConnections int64 `toml:"address_connections"` // open at once; with TLS, also opened in a second
 	// A connection that exceeds ConnectionRate is read more slowly. Whoever exceeds the other rates is refused.
 	ConnectionRate int64 `toml:"connection_rate"`
 	AddressRate    int64 `toml:"address_rate"`      // at a gateway, without an API key
-	NodeRate       int64 `toml:"node_address_rate"` // at any other node, where a gateway is one address
+	NodeRate       int64 `toml:"node_address_rate"` // at any other node; the network's own nodes are exempt
 	SenderRate     int64 `toml:"sender_rate"`       // in new promises
 	// Large messages, running methods and their unread results may take this much memory.
 	MemoryMiB        int64 `toml:"memory_mib"`
 	AddressMemoryMiB int64 `toml:"address_memory_mib"` // or for one API key
 }
 
-// DefaultLimits let one machine offer 200,000 requests a second, at 1.6 units each, and a market maker 8,000 on
-// one connection. No single connection can exceed the rate of a sender or of an address.
+// DefaultLimits are safe in public. They give an address what one anonymous user needs; heavier users get API keys.
 func DefaultLimits() Limits {
+	return Limits{
+		Connections: 10_000, AddressConnections: 100, MemoryMiB: 1024, AddressMemoryMiB: 256,
+		ConnectionRate: 20_000, AddressRate: 500, NodeRate: 500, SenderRate: 25_000,
+	}
+}
+
+// LoadTestLimits let one machine offer 200,000 requests a second, at 1.6 units each, and a market maker 8,000 on
+// one connection. No single connection can exceed the rate of a sender or of an address.
+func LoadTestLimits() Limits {
 	return Limits{
 		Connections: 50_000, AddressConnections: 10_000, MemoryMiB: 1024, AddressMemoryMiB: 256,
 		ConnectionRate: 20_000, AddressRate: 400_000, NodeRate: 100_000, SenderRate: 25_000,

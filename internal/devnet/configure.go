@@ -21,6 +21,7 @@ func configure(dir string, o Options) (*config.Network, error) {
 	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
 	g.Testing = true
 	t := config.Topology{Tuning: config.DefaultTuning()}
+	t.Tuning.Limits = config.LoadTestLimits()
 	o.apply(g, &t.Tuning)
 	counts := map[config.Role]int{
 		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),

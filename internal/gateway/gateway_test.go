@@ -59,6 +59,7 @@ func newSite(t *testing.T, changes ...func(*config.Topology)) *site {
 		hosts[role] = slices.Repeat([]string{"127.0.0.1"}, count)
 	}
 	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: must(devnet.Place(genesis, hosts, port))}
+	topology.Tuning.Limits = config.LoadTestLimits()
 	for _, change := range changes {
 		change(&topology)
 	}

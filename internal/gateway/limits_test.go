@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -59,15 +57,6 @@ func (s *site) wantFrom(ip, query, message, part string, count int) {
 	}
 }
 
-func (s *site) untilFrom(ip, message, part string) {
-	s.t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !strings.Contains(s.postFrom(ip, "", message), part); time.Sleep(tick) {
-		if time.Now().After(deadline) {
-			s.t.Fatalf("%s never got %s", ip, part)
-		}
-	}
-}
-
 const slotsCall = `{"jsonrpc":"2.0","id":1,"method":"keelhaul_slots"}`
 
 // At one call a second, a batch of 500 spends an allowance for longer than any test runs.
@@ -106,37 +95,36 @@ func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
 	}
 }
 
+// Each upload takes nearly half of the address's memory, so the third must end one of the three.
 func TestOneAddressCannotTakeAllConnectionsOrMemory(t *testing.T) {
 	s := newSite(t, func(n *config.Topology) {
 		n.Tuning.Limits.AddressConnections, n.Tuning.Limits.AddressMemoryMiB = 40, 96
 	})
-	var held []net.Conn
-	hold := func(ip, text string) {
-		conn := must(dialerAt(ip).Dial("tcp", s.Nodes[0].HTTP))
-		held = append(held, conn)
-		must(io.WriteString(conn, text))
+	upload := fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n", jsonrpc.MaxMessageBytes)
+	upload += strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)
+	const upgrade = "GET / HTTP/1.1\r\nHost: gateway\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+	for _, c := range []struct {
+		ip, text string
+		allowed  int
+	}{{"127.0.0.2", upgrade, 40}, {"127.0.0.3", upload, 2}} {
+		ended := make(chan struct{}, c.allowed+1)
+		for range c.allowed + 1 {
+			conn := must(dialerAt(c.ip).Dial("tcp", s.Nodes[0].HTTP))
+			defer conn.Close()
+			go func() {
+				io.WriteString(conn, c.text)
+				io.Copy(io.Discard, conn)
+				ended <- struct{}{}
+			}()
+		}
+		select {
+		case <-ended:
+		case <-time.After(25 * time.Second): // An upload times out by itself after 30 s.
+			t.Fatalf("%s holds more than %d", c.ip, c.allowed)
+		}
+		s.wantFrom(c.ip, "", slotsCall, "result", 1)
 	}
-	large := slotsCall + strings.Repeat(" ", 8<<20)
-	for range 40 {
-		hold("127.0.0.2", "")
-	}
-	for range 2 { // each nearly half of the address's memory
-		hold("127.0.0.3", fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", jsonrpc.MaxMessageBytes, strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)))
-	}
-	// The probe competes for the same memory, and would get an upload refused if it came before that had been read.
-	queued := regexp.MustCompile(`0300007F:.* 01 [0:]*[1-9A-F][0-9A-F:]* `) // a socket of 127.0.0.3 with bytes in a queue
-	for queued.Match(must(os.ReadFile("/proc/net/tcp"))) {
-		time.Sleep(tick)
-	}
-	time.Sleep(20 * tick) // from the last read to its charge
-	s.wantFrom("127.0.0.2", "", slotsCall, "result", 0)
-	s.untilFrom("127.0.0.3", slotsCall, "overloaded")
-	s.wantFrom("127.0.0.4", "", large, "result", 1)
-	for _, conn := range held {
-		conn.Close()
-	}
-	s.untilFrom("127.0.0.2", slotsCall, "result")
-	s.untilFrom("127.0.0.3", large, "result")
 }
 
 // This asserts only that something takes long, which no slow machine can undo.
@@ -172,7 +160,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 		"work": func([]*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
 	}}}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go limit.NewGate(config.DefaultLimits(), nil).Serve(web, listener, nil)
+	go limit.NewGate(config.LoadTestLimits(), nil).Serve(web, listener, nil)
 	defer web.Close()
 	s := &site{t: t, url: "http://" + listener.Addr().String()}
 	calls := func(count int, method string) string {

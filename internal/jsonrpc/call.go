@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,9 +13,14 @@ import (
 	"time"
 
 	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
 var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2 * maxRunning, IdleConnTimeout: 30 * time.Second}}
+
+// errRelayCrowded refuses a call that is made for a client of this node. It is an *Error, as the other node's would be.
+var errRelayCrowded = new(errorObject(errCrowded))
 
 // Call calls a method at url, and decodes its result into result, unless that is nil. An error is an *Error if
 // the server sent it. After any other, the call may or may not have run.
@@ -94,12 +100,24 @@ func exchange(ctx context.Context, url string, body []byte) (text []byte, status
 		return nil, "", err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	limit.Introduce(request)
+	client := limit.Of(ctx)
+	if !client.BeginRelay() {
+		return nil, "", errRelayCrowded
+	}
+	defer client.EndRelay()
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, "", err
 	}
 	defer response.Body.Close()
-	if text, err = io.ReadAll(io.LimitReader(response.Body, 2*maxResultBytes)); err != nil {
+	in := intake{reader: io.LimitReader(response.Body, 2*maxResultBytes), client: client}
+	defer in.release()
+	text, err = io.ReadAll(&in)
+	if errors.Is(err, errCrowded) {
+		return nil, "", errRelayCrowded
+	}
+	if err != nil {
 		return nil, "", fmt.Errorf("read the answer of %s: %w", url, err)
 	}
 	return text, response.Status, nil
@@ -108,7 +126,9 @@ func exchange(ctx context.Context, url string, body []byte) (text []byte, status
 func readAnswer(text []byte, url, status string) (json.RawMessage, error) {
 	// This package's own answers need no slow pass to find their result.
 	if rest, ok := bytes.CutPrefix(text, []byte(`{"jsonrpc":"2.0","id":1,"result":`)); ok {
-		if result, ok := bytes.CutSuffix(rest, []byte("}")); ok && modest(result) && fastjson.ValidateBytes(result) == nil {
+		result, closed := bytes.CutSuffix(rest, []byte("}"))
+		_, modest := countValues(result)
+		if closed && modest && fastjson.ValidateBytes(result) == nil {
 			return result, nil
 		}
 	}

@@ -1,10 +1,11 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"time"
+
+	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -14,8 +15,11 @@ import (
 const (
 	freeBytes     = 16 << 10 // a message up to this size costs no more than its connection does
 	messageCopies = 3        // a buffer that doubles, and the parser's
-	valueBytes    = 80
+	valueBytes    = 80       // in the parser
+	freeValues    = 256      // a message with no more values than this is not charged for them
 	methodBytes   = 64 << 10 // a goroutine, and perhaps a connection to another node
+	answerBytes   = 1 << 10  // a call with its id, and its receipt or error
+	freeAnswers   = 256      // a client with no more unread answers than this is not charged for them
 
 	messageTimeout = 30 * time.Second // for the rest of a message that holds memory
 )
@@ -28,7 +32,7 @@ type intake struct {
 	client *limit.Client
 	large  func() // if set, it is called when the message first holds memory
 
-	size, values, held int64
+	size, held int64
 }
 
 func (in *intake) Read(p []byte) (int, error) {
@@ -39,8 +43,7 @@ func (in *intake) Read(p []byte) (int, error) {
 	if in.held == 0 && in.large != nil {
 		in.large()
 	}
-	in.values += int64(bytes.Count(p[:n], []byte{','}))
-	more := messageCopies*in.size + valueBytes*min(in.values, maxValues) - in.held
+	more := messageCopies*in.size - in.held
 	if !in.client.Hold(more) {
 		return n, errCrowded
 	}
@@ -49,6 +52,34 @@ func (in *intake) Read(p []byte) (int, error) {
 }
 
 func (in *intake) release() { in.client.Release(in.held) }
+
+// holdAnswers charges for the answers to a message, if they are many, with those that the client has not read.
+func (d *dispatcher) holdAnswers(m *message) error {
+	if d.unread.Load()+int64(len(m.calls)) <= freeAnswers {
+		return nil
+	}
+	bytes := int64(len(m.calls)) * answerBytes
+	if !d.client.Hold(bytes) {
+		return errCrowded
+	}
+	m.forAnswers = bytes
+	return nil
+}
+
+// parse reads a message, and charges for its values, which take memory only from now on. The caller must release held.
+func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, held int64) {
+	values, ok := countValues(text)
+	if !ok {
+		return failure(tooLarge("the message is nested too deeply or has too many values; send less at once")), 0
+	}
+	if values > freeValues {
+		held = int64(values) * valueBytes
+		if !d.client.Hold(held) {
+			return failure(errCrowded), 0
+		}
+	}
+	return parse(parser, text), held
+}
 
 // charge charges for a message, and refuses its calls before any work if the client is over its rate.
 func (d *dispatcher) charge(m *message, units int) {

@@ -42,6 +42,7 @@ type dispatcher struct {
 	unwritten *semaphore.Weighted
 	running   chan struct{}
 	held      atomic.Int64 // the sum of its messages' held
+	unread    atomic.Int64 // calls of a WebSocket that are answered and not yet written
 }
 
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
@@ -55,10 +56,14 @@ func (d *dispatcher) dispatch(text []byte) error {
 	if len(text) <= maxPooledBytes {
 		defer parsers.Put(parser)
 	}
-	m := parse(parser, text)
+	m, parsed := d.parse(parser, text)
+	defer d.client.Release(parsed)
 	units := max(len(m.calls), len(text)/limit.UnitBytes)
 	d.charge(m, units)
 	if err := d.unwritten.Acquire(d.ctx, int64(len(m.calls))); err != nil {
+		return err
+	}
+	if err := d.holdAnswers(m); err != nil {
 		return err
 	}
 	d.shed(m, int64(units))
@@ -82,7 +87,7 @@ func (d *dispatcher) dispatch(text []byte) error {
 func (d *dispatcher) written(m *message) {
 	d.unwritten.Release(int64(len(m.calls)))
 	d.held.Add(-m.held.Load())
-	d.client.Release(m.held.Load())
+	d.client.Release(m.held.Load() + m.forAnswers)
 	if d.server.Written != nil {
 		d.server.Written(time.Since(m.answered))
 	}

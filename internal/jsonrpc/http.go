@@ -69,7 +69,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 		case <-r.Context().Done():
 		}
 	}
-	// The client has left or the node is stopping. Returning would send an empty 200.
+	// The client has left or has no memory for answers, or the node is stopping. Returning would send an empty 200.
 	panic(http.ErrAbortHandler)
 }
 

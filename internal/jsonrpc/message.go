@@ -26,6 +26,7 @@ type message struct {
 	load       int64        // what it adds to its client's, until its last reply
 	waiting    atomic.Int32 // calls without a reply
 	held       atomic.Int64 // bytes of encoded results
+	forAnswers int64        // bytes that its client holds for its answers; see holdAnswers
 	subscribed atomic.Bool  // its answer carries the id of a subscription
 	answered   time.Time
 	done       func(*message) // called after the last reply
@@ -49,11 +50,8 @@ var null = []byte("null")
 // failure returns a message that could not be read at all.
 func failure(err error) *message { return &message{calls: []call{{id: null, err: err}}} }
 
-// parse reads a message. A call that is not well formed has its err set.
+// parse reads a message that countValues has let through. A call that is not well formed has its err set.
 func parse(parser *fastjson.Parser, text []byte) *message {
-	if !modest(text) {
-		return failure(tooLarge("the message is nested too deeply or has too many values; send less at once"))
-	}
 	root, err := parser.ParseBytes(text)
 	if err != nil || fastjson.ValidateBytes(text) != nil { // The parser alone lets bad numbers and escapes through.
 		return failure(newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch"))
@@ -75,10 +73,10 @@ func parse(parser *fastjson.Parser, text []byte) *message {
 	return m
 }
 
-// modest reports whether text is shallow and has few values. The parser takes 80 bytes for a value of two, and
-// copies the text into its error at every level.
-func modest(text []byte) bool {
-	depth, values := 0, 0
+// countValues reports whether text is shallow and has few values, and how many it has. The parser takes 80 bytes for
+// a value of two, and copies the text into its error at every level.
+func countValues(text []byte) (values int, modest bool) {
+	depth := 0
 	for i := 0; i < len(text) && depth <= maxDepth && values <= maxValues; i++ {
 		switch text[i] {
 		case '[', '{':
@@ -91,7 +89,7 @@ func modest(text []byte) bool {
 			i += 1 + stringLength(text[i+1:])
 		}
 	}
-	return depth <= maxDepth && values <= maxValues
+	return values, depth <= maxDepth && values <= maxValues
 }
 
 // stringLength returns how many bytes come before the first quote that is not escaped.

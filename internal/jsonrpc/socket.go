@@ -84,6 +84,7 @@ func (k *socket) readMessage(reader io.Reader) error {
 	in := intake{reader: reader, client: k.client, large: k.hurry}
 	defer in.release()
 	if _, err := text.ReadFrom(&in); err != nil {
+		k.client.Admit(int(in.size / limit.UnitBytes))
 		return err
 	}
 	if in.held > 0 {
@@ -95,6 +96,7 @@ func (k *socket) readMessage(reader io.Reader) error {
 func (k *socket) hurry() { _ = k.conn.SetReadDeadline(time.Now().Add(messageTimeout)) }
 
 func (k *socket) enqueue(m *message) {
+	k.unread.Add(int64(len(m.calls)))
 	k.mu.Lock()
 	k.answered = append(k.answered, m)
 	k.mu.Unlock()
@@ -119,7 +121,9 @@ func (k *socket) writeAnswers() {
 			return
 		}
 		for _, m := range messages {
-			if k.written(m); m.subscribed.Load() {
+			k.unread.Add(-int64(len(m.calls)))
+			k.written(m)
+			if m.subscribed.Load() {
 				k.startStreams(m)
 			}
 		}

@@ -19,6 +19,8 @@ const (
 	maxStreams  = 64              // on one WebSocket
 )
 
+var errTooManyStreams = refusal.Overloaded.Because("this client has too many subscriptions")
+
 // A Stream is a result that makes its Method a subscription, as in eth_subscribe: the client gets an id, and then a
 // notification for each result of Next.
 //
@@ -48,10 +50,14 @@ func subscribe(ctx context.Context, m *message, stream *Stream) (id string, err 
 	var random [16]byte
 	rand.Read(random[:])
 	s := &subscription{Stream: stream, id: hexutil.Encode(random[:]), answer: m}
+	if !k.client.Hold(streamCost) {
+		return "", errTooManyStreams
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.subscriptions) == maxStreams || !k.client.Hold(streamCost) {
-		return "", refusal.Overloaded.Because("this client has too many subscriptions")
+	if len(k.subscriptions) == maxStreams {
+		k.client.Release(streamCost)
+		return "", errTooManyStreams
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	k.subscriptions[s.id] = s

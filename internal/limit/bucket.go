@@ -52,15 +52,3 @@ func (t table[K, V]) slot(key K) *V {
 
 // A gauge counts something that is taken and given back.
 type gauge struct{ atomic.Int64 }
-
-// takeBoth adds n to a part and to the whole, unless that takes either beyond its limit.
-func takeBoth(n int64, part *gauge, partLimit int64, whole *gauge, wholeLimit int64) bool {
-	if part.Add(n) <= partLimit {
-		if whole.Add(n) <= wholeLimit {
-			return true
-		}
-		whole.Add(-n)
-	}
-	part.Add(-n)
-	return false
-}

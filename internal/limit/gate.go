@@ -5,10 +5,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,53 +18,111 @@ import (
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
+// maxRelays bounds the calls that a gateway has under way at other nodes for its clients. Each takes a connection.
+const maxRelays = 2048
+
 // A Gate stands before one port.
 type Gate struct {
-	limits    config.Limits
-	addresses table[[16]byte, account]
-	keys      map[common.Hash]*keyAccount
+	limits      config.Limits
+	addresses   table[[16]byte, account]
+	behindNodes table[string, account] // other nodes, and the users for whom they relay
+	keys        map[common.Hash]*keyAccount
 
-	connections, memory gauge
+	connections, relays *pool
+	memory, nodeMemory  *pool
 }
 
+// An account is an address, an API key or a node.
 type account struct {
-	calls, dials              bucket
-	connections, memory, load gauge
+	calls, dials bucket
+	load         gauge
 }
 
 type keyAccount struct {
 	account
+	name string
 	rate int64
 }
 
 // NewGate returns a gate that knows these API keys.
 func NewGate(limits config.Limits, keys []config.APIKey) *Gate {
-	g := &Gate{limits: limits, addresses: newTable[[16]byte, account](1 << 16), keys: map[common.Hash]*keyAccount{}}
+	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
+	g := &Gate{
+		limits:      limits,
+		addresses:   newTable[[16]byte, account](1 << 16),
+		behindNodes: newTable[string, account](1 << 16),
+		keys:        map[common.Hash]*keyAccount{},
+		connections: newPool(min(limits.Connections, spareDescriptors()), limits.AddressConnections, silenceOrDebt),
+		relays:      newPool(maxRelays, maxRelays, amountTimesAge),
+		memory:      newPool(memory, addressMemory, amountTimesAge),
+		nodeMemory:  newPool(addressMemory, addressMemory, amountTimesAge),
+	}
 	for _, key := range keys {
-		g.keys[key.SHA256] = &keyAccount{rate: key.Rate}
+		g.keys[key.SHA256] = &keyAccount{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}
 	}
 	return g
 }
 
-// Listen returns a listener that closes the connections of a TCP listener that exceed the limits.
-func (g *Gate) Listen(l net.Listener) net.Listener { return listener{l, g} }
+// spareDescriptors returns how many connections clients may have. The node needs the rest for its files and its peers.
+func spareDescriptors() int64 {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt64
+	}
+	return int64(files.Cur / 2)
+}
+
+// Listen wraps the TCP listener of a port that speaks TLS. Beyond the limits on connections, each new one evicts
+// another. An address that asks for handshakes too often is refused.
+func (g *Gate) Listen(l net.Listener) net.Listener {
+	return listener{Listener: l, gate: g, limitDials: true}
+}
 
 type listener struct {
 	net.Listener
-	gate *Gate
+	gate       *Gate
+	limitDials bool
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	for g := l.gate; ; {
+	for {
 		raw, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		a, most := g.addresses.slot(subscriber(raw.RemoteAddr().(*net.TCPAddr).IP)), g.limits.AddressConnections
-		if a.dials.take(time.Now(), 1, most) && takeBoth(1, &a.connections, most, &g.connections, g.limits.Connections) {
-			return &conn{TCPConn: raw.(*net.TCPConn), gate: g, address: a}, nil
+		if c := l.admit(raw.(*net.TCPConn)); c != nil {
+			return c, nil
 		}
 		raw.Close()
+	}
+}
+
+// admit finds a place for a new connection, or returns nil.
+func (l listener) admit(raw *net.TCPConn) *conn {
+	g, now := l.gate, time.Now()
+	c := &conn{TCPConn: raw, subscriber: subscriber(raw.RemoteAddr().(*net.TCPAddr).IP)}
+	c.address = g.addresses.slot(c.subscriber)
+	if l.limitDials && !c.address.dials.take(now, 1, g.limits.AddressConnections) {
+		return nil
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.pace.spend(now, 0, 1) // Its silence starts now.
+	c.place = holding{pool: g.connections, account: c.address, conn: c}
+	evicted, ok := c.place.take(1)
+	for _, h := range evicted {
+		h.conn.abort()
+	}
+	if !ok {
+		c.cancel()
+		return nil
+	}
+	return c
+}
+
+// Trust exempts a connection from the limits of the gate that accepted it, because its peer has proved who it is.
+func Trust(accepted net.Conn) {
+	if c, ok := accepted.(*conn); ok {
+		c.place.end()
 	}
 }
 
@@ -77,27 +136,37 @@ func subscriber(ip net.IP) [16]byte {
 
 type conn struct {
 	*net.TCPConn
-	gate    *Gate
-	address *account
-	pace    bucket
-	load    gauge
-	closed  sync.Once
+	subscriber [16]byte
+	address    *account
+	place      holding // in the pool of connections
+	pace       bucket
+	load       gauge
+	ctx        context.Context // of its requests; it ends when the connection is closed
+	cancel     context.CancelFunc
 }
 
 func (c *conn) Close() error {
-	c.closed.Do(func() {
-		c.address.connections.Add(-1)
-		c.gate.connections.Add(-1)
-	})
+	c.cancel()
+	c.place.end()
 	return c.TCPConn.Close()
+}
+
+// abort closes the connection, and drops what the kernel has not yet sent. Both fail only if it is closed already.
+func (c *conn) abort() {
+	_ = c.SetLinger(0)
+	_ = c.Close()
 }
 
 type connKey struct{}
 
 // Serve runs server on a TCP listener, with TLS unless settings is nil, and gives each request its Client.
 func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
-	if l = g.Listen(l); settings != nil {
-		l = tls.NewListener(l, settings)
+	if settings != nil {
+		l = tls.NewListener(g.Listen(l), settings)
+	} else {
+		// A plain connection costs no more than a request. A limit on dials would only let a stranger shut out the nodes
+		// and clients that share its address.
+		l = listener{Listener: l, gate: g}
 	}
 	server.ReadHeaderTimeout, server.ReadTimeout, server.IdleTimeout = 10*time.Second, 30*time.Second, 2*time.Minute
 	server.MaxHeaderBytes = 16 << 10
@@ -105,6 +174,8 @@ func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) 
 		if secure, ok := c.(*tls.Conn); ok {
 			c = secure.NetConn()
 		}
+		ctx, cancel := context.WithCancel(ctx)
+		context.AfterFunc(c.(*conn).ctx, cancel)
 		return context.WithValue(ctx, connKey{}, c)
 	}
 	next := server.Handler
@@ -114,23 +185,39 @@ func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) 
 
 func (g *Gate) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	conn := r.Context().Value(connKey{}).(*conn)
-	c := &Client{gate: g, conn: conn, account: conn.address, rate: g.limits.AddressRate}
-	defer c.close()
-	c.Wait(r.Context())
-	if key := presented(r); key != "" && len(g.keys) > 0 {
-		known := g.keys[sha256.Sum256([]byte(key))]
-		if known == nil {
+	c := g.nodeClient(r, conn)
+	if c == nil {
+		var known bool
+		c, known = g.publicClient(r, conn)
+		c.Wait(r.Context())
+		if !known {
 			c.refuse(w, http.StatusUnauthorized, refusal.Malformed, "this API key is not known here; correct it, or send none")
 			return
 		}
-		c.account, c.rate = &known.account, known.rate
 	}
+	defer c.close()
 	// JSON-RPC charges for its own calls. The rest, such as /metrics, is rare and costs far more than a call.
 	if !isRPC(r) && !c.Admit(mistakeUnits) {
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
 		return
 	}
 	next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientKey{}, c)))
+}
+
+// publicClient returns the client of a request that has no pass. It reports false for an API key that is not known.
+func (g *Gate) publicClient(r *http.Request, conn *conn) (c *Client, ok bool) {
+	text := presented(r)
+	hasKey := text != "" && len(g.keys) > 0
+	if hasKey {
+		if key := g.keys[sha256.Sum256([]byte(text))]; key != nil {
+			c = g.newClient(conn, &key.account, g.memory)
+			c.key, c.rate = key, key.rate
+			return c, true
+		}
+	}
+	c = g.newClient(conn, conn.address, g.memory)
+	c.rate = g.limits.AddressRate
+	return c, !hasKey
 }
 
 func isRPC(r *http.Request) bool {

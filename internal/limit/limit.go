@@ -2,9 +2,10 @@
 // key and sender.
 //
 // Invariants:
-//   - Its memory is fixed, whatever number of clients come, and clients share no lock.
+//   - Its memory is bounded, whatever number of clients come, and small calls share no lock.
 //   - A connection is slowed and never refused, so a client that pipelines keeps its order and loses nothing.
 //   - Nothing that a stranger sends spends the allowance of another address, key or sender.
+//   - Whoever holds memory or connections cannot keep others from them: see pool.
 package limit
 
 import (
@@ -19,6 +20,9 @@ const (
 	// A mistake costs its connection this many units, so garbage gets a twentieth of the rate.
 	mistakeUnits = 20
 
+	// ownBytes of memory belong to each connection, outside any pool. They are enough for one small call and its result.
+	ownBytes = 96 << 10
+
 	burst           = time.Second // of an address, key or sender
 	connectionBurst = 250 * time.Millisecond
 )
@@ -27,12 +31,25 @@ const (
 type Client struct {
 	gate    *Gate
 	conn    *conn
-	account *account // of its API key, or else its address
+	account *account    // of its API key, or else its address
+	key     *keyAccount // nil without an API key
 	rate    int64
+	viaNode bool // the request has a node's pass, and no limit on its rate
 
 	mu     sync.Mutex
-	held   int64
+	held   int64   // bytes of memory, with ownBytes
+	memory holding // the bytes beyond ownBytes
+	relays holding // calls to other nodes that are under way
+	pooled bool    // either holding was ever used
 	closed bool
+}
+
+func (g *Gate) newClient(conn *conn, account *account, memory *pool) *Client {
+	return &Client{
+		gate: g, conn: conn, account: account,
+		memory: holding{pool: memory, account: account, conn: conn},
+		relays: holding{pool: g.relays, account: account, conn: conn},
+	}
 }
 
 type clientKey struct{}
@@ -58,7 +75,7 @@ func (c *Client) Wait(ctx context.Context) {
 
 // Admit charges for a message, and reports whether the client's address or key can afford it.
 func (c *Client) Admit(units int) bool {
-	if c == nil {
+	if c == nil || c.viaNode {
 		return true
 	}
 	now := time.Now()
@@ -69,43 +86,89 @@ func (c *Client) Admit(units int) bool {
 // Blame charges for a mistake: something that no careful client sends often. Only the connection pays, so that
 // honest ones at the same address do not.
 func (c *Client) Blame() {
-	if c != nil {
+	if c != nil && !c.viaNode {
 		c.conn.pace.spend(time.Now(), mistakeUnits, c.gate.limits.ConnectionRate)
 	}
 }
 
 // Hold reports whether the client may take that much more memory. It keeps it until Release, or its end.
+// If other clients are evicted to make room, Hold waits until they have let go.
 func (c *Client) Hold(bytes int64) bool {
 	if c == nil {
 		return true
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if g := c.gate; c.closed || !takeBoth(bytes, &c.account.memory, g.limits.AddressMemoryMiB<<20, &g.memory, g.limits.MemoryMiB<<20) {
-		return false
+	evicted, ok := c.take(&c.memory, beyondOwn(c.held+bytes)-beyondOwn(c.held))
+	if ok {
+		c.held += bytes
 	}
-	c.held += bytes
-	return true
+	c.mu.Unlock()
+	c.evict(evicted)
+	return ok
 }
 
 // Release gives back what Hold took.
 func (c *Client) Release(bytes int64) {
-	if c != nil && bytes > 0 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.release(min(bytes, c.held))
+	if c == nil || bytes == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if pooled := beyondOwn(c.held) - beyondOwn(c.held-bytes); pooled > 0 {
+		c.memory.give(pooled)
+	}
+	c.held -= bytes
+}
+
+func beyondOwn(held int64) int64 { return max(held-ownBytes, 0) }
+
+// BeginRelay reports whether one more call to another node may be made for the client. It counts until EndRelay.
+func (c *Client) BeginRelay() bool {
+	if c == nil {
+		return true
+	}
+	c.mu.Lock()
+	evicted, ok := c.take(&c.relays, 1)
+	c.mu.Unlock()
+	c.evict(evicted)
+	return ok
+}
+
+// EndRelay gives back what BeginRelay took.
+func (c *Client) EndRelay() {
+	if c != nil {
+		c.relays.give(1)
 	}
 }
 
-func (c *Client) release(bytes int64) {
-	c.held -= bytes
-	c.account.memory.Add(-bytes)
-	c.gate.memory.Add(-bytes)
+// take adds to one of the client's holdings. The caller has the client's lock.
+func (c *Client) take(h *holding, amount int64) (evicted []*holding, ok bool) {
+	if c.closed || amount == 0 {
+		return nil, !c.closed
+	}
+	c.pooled = true
+	return h.take(amount)
+}
+
+// evict closes the connections of evicted holdings, and waits until their requests have ended, or its own has.
+func (c *Client) evict(evicted []*holding) {
+	for _, h := range evicted {
+		h.conn.abort()
+	}
+	for _, h := range evicted {
+		select {
+		case <-h.ended:
+		case <-c.conn.ctx.Done():
+		}
+	}
 }
 
 func (c *Client) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	c.release(c.held)
+	if c.pooled {
+		c.memory.end()
+		c.relays.end()
+	}
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
-// A stranger's connection costs a goroutine and a handshake until it times out. A host's nodes need one for each
-// peer, or eight between replicas, and some for transfers, and dial a dead peer 40 times a second.
-var peerLimits = config.Limits{Connections: 8192, AddressConnections: 1024}
+// peerLimits count connections until their handshake ends. A stranger's costs a goroutine until it times out or is
+// evicted. A host's nodes open one for each peer, or eight between replicas, and dial a dead peer 40 times a second.
+var peerLimits = config.Limits{Connections: 2048, AddressConnections: 1024}
 
 // Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
 func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message any)) {
@@ -43,6 +43,7 @@ func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
+	limit.Trust(conn.NetConn())
 	in := newFrameReader(conn)
 	in.limit = smallFrameBytes
 	var h hello

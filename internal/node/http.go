@@ -32,6 +32,15 @@ func (n *Node) gate() *limit.Gate {
 	return limit.NewGate(limits, nil)
 }
 
+// usePasses sets the nodes' HTTP requests apart from strangers'. An oracle needs no certificate, and so may have no passes.
+func (n *Node) usePasses() {
+	passes, err := n.Net.Passes(n.Name)
+	if err != nil {
+		n.Log.Warn("without its certificate this node has a stranger's limits at other nodes, and gateways have them here", "error", err)
+	}
+	limit.UsePasses(passes)
+}
+
 // httpLog drops net/http's line for each failed handshake, with which a stranger could fill the disk.
 type httpLog struct{ slog.Handler }
 

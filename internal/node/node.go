@@ -85,6 +85,7 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	if err = n.claimPorts(); err != nil {
 		return nil, err
 	}
+	n.usePasses()
 	if dataDir != "" {
 		if err = n.claimDataDir(); err != nil {
 			return nil, err

@@ -66,6 +66,7 @@ func overHTTP(url string) Source {
 		if err != nil {
 			return err
 		}
+		limit.Introduce(request)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err

@@ -1,0 +1,284 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	nodesAddress = "127.0.0.1"
+	freshAddress = "127.0.0.9"
+	// hoardLife is how long a node waits for the rest of a message. Service that returns only then does not count.
+	hoardLife = 30 * time.Second
+)
+
+// hoarderAddresses include the one that the nodes use, and honest clients too.
+var hoarderAddresses = []string{nodesAddress, "127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}
+
+func TestHoardersShutNobodyOut(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{Gateways: 1, Tuning: func(u *config.Tuning) {
+		u.Limits.MemoryMiB, u.Limits.AddressMemoryMiB = 96, 96
+		u.Limits.Connections, u.Limits.AddressConnections = 300, 100
+	}})
+	g := connect(t, network.Gateway(0))
+	receipt := g.promise(t, bundle(g.newAccount().next(ferrow)))
+	gateways := network.Config.Of(config.Gateway)
+	all := slices.Concat(gateways, network.Config.Of(config.Settlement), network.Config.Of(config.Oracle))
+	// Calls that are relayed to this chain are slow.
+	_, _, err := network.Inject(t.Context(), devnet.Fault{Do: "pause", Target: g.Chains[otterby].Name})
+	check(t, err)
+
+	for _, c := range []struct {
+		name    string
+		targets []config.Node
+		hoard   func(*hoarder)
+	}{
+		{"unfinished POSTs", all, (*hoarder).leavePostsUnfinished},
+		{"unfinished WebSocket messages", all, (*hoarder).leaveMessagesUnfinished},
+		{"idle connections", all, (*hoarder).idle},
+		{"idle subscriptions", gateways, (*hoarder).subscribe},
+		{"unread results", gateways, (*hoarder).leaveResultsUnread},
+		{"slow relayed calls", gateways, (*hoarder).callSlowChain},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			began := time.Now()
+			var hoarding sync.WaitGroup
+			for _, node := range c.targets {
+				hoarding.Go(func() { c.hoard(&hoarder{ctx: t.Context(), node: node}) })
+			}
+			hoarding.Wait()
+			for _, address := range []string{freshAddress, nodesAddress} {
+				v := &visitor{t: t, address: address, deadline: began.Add(hoardLife)}
+				v.useGateway(g, receipt)
+				for _, member := range network.Config.Of(config.Settlement) {
+					v.call(member.URL(), nil, "keelhaul_claim", receipt)
+				}
+			}
+			v := &visitor{t: t, address: freshAddress, deadline: began.Add(hoardLife)}
+			v.watchOracles(network.Config.Of(config.Oracle))
+		})
+	}
+}
+
+func dialerFrom(address string) *net.Dialer {
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}
+}
+
+// A hoarder takes all that it can of one node, and keeps it until its context ends. It expects to be refused and cut off.
+type hoarder struct {
+	ctx    context.Context
+	node   config.Node
+	opened int
+}
+
+// send writes to a new connection, from the next of the hoarder's addresses. It never reads.
+func (h *hoarder) send(text string) {
+	h.opened++
+	conn, err := dialerFrom(hoarderAddresses[h.opened%len(hoarderAddresses)]).Dial("tcp", h.node.HTTP)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(h.ctx, func() { conn.Close() })
+	conn.SetWriteDeadline(time.Now().Add(time.Second))
+	conn.Write([]byte(text))
+}
+
+// inFallingSizes fills the room that is left by each size with messages of the next.
+func (h *hoarder) inFallingSizes(message func(size int) string) {
+	for _, size := range []int{4 << 20, 512 << 10, 64 << 10, 17 << 10} {
+		text := message(size)
+		for range 10 {
+			h.send(text)
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+func postHeader(path string, size int) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n", path, size)
+}
+
+const upgrade = "GET / HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+	"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+
+// frame returns a WebSocket frame of text, with a mask of zeros. Unless it is final, more of its message must follow.
+func frame(text string, final bool) string {
+	const textFrame, finalFrame, maskedAndLong = 0x01, 0x80, 0xff
+	header := binary.BigEndian.AppendUint64([]byte{textFrame, maskedAndLong}, uint64(len(text)))
+	if final {
+		header[0] |= finalFrame
+	}
+	return string(header) + "\x00\x00\x00\x00" + text
+}
+
+func callText(method, params string) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%s]}`, method, params)
+}
+
+func (h *hoarder) leavePostsUnfinished() {
+	h.inFallingSizes(func(size int) string { return postHeader("/", size+1) + strings.Repeat(" ", size) })
+}
+
+func (h *hoarder) leaveMessagesUnfinished() {
+	h.inFallingSizes(func(size int) string { return upgrade + frame(strings.Repeat(" ", size), false) })
+}
+
+func (h *hoarder) idle() {
+	for range 600 {
+		h.send(upgrade)
+	}
+}
+
+func (h *hoarder) subscribe() {
+	for range 20 {
+		h.send(upgrade + strings.Repeat(frame(callText("keelhaul_subscribe", `"verdicts"`), true), 20))
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (h *hoarder) leaveResultsUnread() {
+	for range 10 {
+		h.send(upgrade + strings.Repeat(frame(callText("rpc.discover", ""), true), 2000))
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func (h *hoarder) callSlowChain() {
+	batch := "[" + strings.Join(slices.Repeat([]string{callText("eth_blockNumber", "")}, 128), ",") + "]"
+	for range 20 {
+		h.send(postHeader("/chain/otterby", len(batch)) + batch)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// A visitor is an honest client, which opens a new connection for each call.
+type visitor struct {
+	t        *testing.T
+	address  string
+	deadline time.Time
+}
+
+func (v *visitor) web() *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: dialerFrom(v.address).DialContext, DisableKeepAlives: true}}
+}
+
+// insist repeats what may fail on a busy machine. It does not accept that a node is overloaded.
+func (v *visitor) insist(what string, try func() error) {
+	v.t.Helper()
+	for err := try(); err != nil; err = try() {
+		if errors.Is(err, refusal.Overloaded) || time.Now().After(v.deadline) {
+			v.t.Errorf("%s from %s: %v", what, v.address, err)
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+type rawAnswer struct {
+	Result json.RawMessage
+	Error  *jsonrpc.Error
+}
+
+func (a rawAnswer) decode(result any) error {
+	if a.Error != nil {
+		return a.Error
+	}
+	if result == nil {
+		return nil
+	}
+	return json.Unmarshal(a.Result, result)
+}
+
+func callObject(method string, params ...any) map[string]any {
+	return map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+}
+
+func (v *visitor) post(url string, result any, method string, params ...any) error {
+	body, _ := json.Marshal(callObject(method, params...))
+	response, err := v.web().Post(url, "application/json", bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var answer rawAnswer
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		return err
+	}
+	return answer.decode(result)
+}
+
+func (v *visitor) call(url string, result any, method string, params ...any) {
+	v.t.Helper()
+	v.insist(method+" at "+url, func() error { return v.post(url, result, method, params...) })
+}
+
+func (v *visitor) useGateway(g *gateway, receipt *promise.Receipt) {
+	sender := g.newAccount()
+	v.call(g.url, nil, "keelhaul_network")
+	v.call(g.url, nil, "keelhaul_slots")
+	v.call(g.url, nil, "keelhaul_collateral")
+	v.call(g.chainURL(ferrow), nil, "eth_chainId")
+	v.call(g.chainURL(ferrow), nil, "eth_getTransactionCount", sender.address, "pending")
+
+	var large []*types.Transaction
+	for range 8 {
+		large = append(large, sender.next(ferrow, gas(1_300_000), func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 120_000) }))
+	}
+	v.call(g.url, nil, "keelhaul_promise", bundle(large...))
+	v.insist("a subscription", func() error { return v.subscribe(g.url) })
+	v.call(g.url, nil, "keelhaul_claim", receipt)
+}
+
+func (v *visitor) subscribe(url string) error {
+	ws, _, err := websocket.Dial(v.t.Context(), url, &websocket.DialOptions{HTTPClient: v.web()})
+	if err != nil {
+		return err
+	}
+	defer ws.CloseNow()
+	if err := wsjson.Write(v.t.Context(), ws, callObject("keelhaul_subscribe", "promises")); err != nil {
+		return err
+	}
+	var answer rawAnswer
+	if err := wsjson.Read(v.t.Context(), ws, &answer); err != nil {
+		return err
+	}
+	return answer.decode(nil)
+}
+
+// watchOracles waits until each oracle has a settlement block that was cut after the hoarders had done their work.
+func (v *visitor) watchOracles(oracles []config.Node) {
+	since := time.Now()
+	for _, oracle := range oracles {
+		v.insist("following the record at "+oracle.Name, func() error {
+			var head struct{ TimeMs hexutil.Uint64 }
+			if err := v.post(oracle.URL(), &head, "keelhaul_getSettlementBlock", "latest"); err != nil {
+				return err
+			}
+			return expect(int64(head.TimeMs) > since.UnixMilli(), "it has no new block")
+		})
+	}
+}
