@@ -84,6 +84,27 @@ func TestHoardersShutNobodyOut(t *testing.T) {
 	}
 }
 
+// A stranger at the nodes' own address spends that address's rate at a chain and at every settlement member.
+func TestPublicLimitsDoNotChokeTheNodes(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{Gateways: 1, Tuning: func(u *config.Tuning) { u.Limits = config.DefaultLimits() }})
+	g := connect(t, network.Gateway(0))
+	stranger := &visitor{t: t, address: nodesAddress}
+	costly := strings.Repeat(" ", jsonrpc.MaxMessageBytes-1<<10) // more than hoardLife of an address's rate
+	chain, _ := network.Config.Node(g.Chains[ferrow].Name)
+	for _, node := range append(network.Config.Of(config.Settlement), chain) {
+		harness.Eventually(t, "the stranger has spent its rate", func() error {
+			_ = stranger.post(node.URL(), nil, "unknown", costly)
+			err := stranger.post(node.URL(), nil, "unknown")
+			return expect(errors.Is(err, refusal.RateLimited), "%s answers %v", node.Name, err)
+		})
+	}
+	v := &visitor{t: t, address: freshAddress, deadline: time.Now().Add(hoardLife)}
+	v.call(g.chainURL(ferrow), nil, "eth_blockNumber")
+	v.call(g.url, nil, "keelhaul_getSettlementBlock", "latest")
+	v.watchOracles(network.Config.Of(config.Oracle))
+}
+
 func dialerFrom(address string) *net.Dialer {
 	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}
 }
@@ -186,11 +207,12 @@ func (v *visitor) web() *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: dialerFrom(v.address).DialContext, DisableKeepAlives: true}}
 }
 
-// insist repeats what may fail on a busy machine. It does not accept that a node is overloaded.
+// insist repeats what may fail on a busy machine. It does not accept a refusal for a limit.
 func (v *visitor) insist(what string, try func() error) {
 	v.t.Helper()
 	for err := try(); err != nil; err = try() {
-		if errors.Is(err, refusal.Overloaded) || time.Now().After(v.deadline) {
+		isLimited := errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
+		if isLimited || time.Now().After(v.deadline) {
 			v.t.Errorf("%s from %s: %v", what, v.address, err)
 			return
 		}

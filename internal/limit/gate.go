@@ -53,9 +53,9 @@ func NewGate(limits config.Limits, keys []config.APIKey) *Gate {
 		behindNodes: newTable[string, account](1 << 16),
 		keys:        map[common.Hash]*keyAccount{},
 		connections: newPool(min(limits.Connections, spareDescriptors()), limits.AddressConnections, silenceOrDebt),
-		relays:      newPool(maxRelays, maxRelays, amountTimesAge),
-		memory:      newPool(memory, addressMemory, amountTimesAge),
-		nodeMemory:  newPool(addressMemory, addressMemory, amountTimesAge),
+		relays:      newPool(maxRelays, maxRelays, sizeOnceGrown),
+		memory:      newPool(memory, addressMemory, sizeOnceGrown),
+		nodeMemory:  newPool(addressMemory, addressMemory, sizeOnceGrown),
 	}
 	for _, key := range keys {
 		g.keys[key.SHA256] = &keyAccount{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}

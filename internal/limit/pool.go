@@ -5,9 +5,13 @@ import (
 	"time"
 )
 
-// sampleSize is how many of an account's holdings are compared to find one to evict. The choice is among one account's
-// holdings, so it need not be exact, and making room must stay cheap.
-const sampleSize = 128
+const (
+	// sampleSize is how many of an account's holdings are compared to find one to evict. The choice is among one
+	// account's holdings, so it need not be exact, and making room must stay cheap.
+	sampleSize = 128
+	// youth is how long a holding counts as new. An honest message or call seldom needs longer.
+	youth = time.Second
+)
 
 // A pool is something of which a node has a fixed amount, such as memory or connections.
 //
@@ -47,9 +51,9 @@ func newPool(capacity, accountCapacity int64, burden func(*holding, time.Time) f
 	return &pool{capacity: capacity, accountCapacity: min(accountCapacity, capacity), burden: burden, shares: map[*account]*share{}}
 }
 
-// amountTimesAge is a burden by which a message that arrives briskly outlasts smaller ones that linger.
-func amountTimesAge(h *holding, now time.Time) float64 {
-	return float64(h.amount) * now.Sub(h.since).Seconds()
+// sizeOnceGrown is a burden by which the largest holding goes first, except that a young one counts only in part.
+func sizeOnceGrown(h *holding, now time.Time) float64 {
+	return float64(h.amount) * min(now.Sub(h.since), youth).Seconds()
 }
 
 // silenceOrDebt is a connection's burden: how long it has sent nothing, or how far it has run ahead of its rate.
@@ -68,7 +72,7 @@ func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 	}
 	h.add(amount)
 	for crowded := p.crowded(h.account); crowded != nil; crowded = p.crowded(h.account) {
-		victim := p.worst(crowded, h, amount)
+		victim := p.worst(crowded, h)
 		if victim == h {
 			h.add(-amount)
 			return evicted, false
@@ -98,15 +102,15 @@ func (p *pool) crowded(taker *account) *share {
 	return largest
 }
 
-// worst returns the holding of a share that has the greatest burden. A taker that held nothing before it took
-// that amount is the last choice.
-func (p *pool) worst(s *share, taker *holding, taken int64) *holding {
+// worst returns the holding of a share that has the greatest burden. A young taker is the last choice, so
+// that a large message gets past many small holdings at its own address.
+func (p *pool) worst(s *share, taker *holding) *holding {
 	now := time.Now()
 	worst, greatest := taker, -1.0
 	sampled := 0
 	for h := range s.holdings { // A map is read from a random place.
-		isNewcomer := h == taker && h.amount == taken
-		if burden := p.burden(h, now); burden > greatest && !isNewcomer {
+		spared := h == taker && now.Sub(h.since) < youth
+		if burden := p.burden(h, now); burden > greatest && !spared {
 			worst, greatest = h, burden
 		}
 		sampled++
