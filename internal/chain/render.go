@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -46,7 +47,7 @@ func (a *api) describe(e *entry, full bool) (object, error) {
 	h := &e.header
 	block := object{
 		"number": hexutil.Uint64(h.Number), "hash": e.hash, "parentHash": h.ParentHash,
-		"transactionsRoot": h.TxRoot, "stateRoot": h.StateDigest, "size": hexutil.Uint64(e.size()),
+		"transactionsRoot": transactionsRoot(h), "stateRoot": h.StateDigest, "size": hexutil.Uint64(e.size()),
 		"gasLimit": hexutil.Uint64(a.rules.GasLimit), "gasUsed": hexutil.Uint64(h.GasUsed), "baseFeePerGas": hexutil.Uint64(a.rules.BaseFee),
 		"timestamp": hexutil.Uint64(a.history.genesis.SealMs(a.history.chain, h.Number) / 1000),
 
@@ -68,6 +69,15 @@ func (a *api) describe(e *entry, full bool) (object, error) {
 	}
 	block["transactions"] = list
 	return block, nil
+}
+
+// transactionsRoot returns the root that Ethereum's clients are shown. They demand the empty trie's root of a block
+// without transactions, which is one that used no gas: it has no positions, or only void ones.
+func transactionsRoot(h *protocol.Header) common.Hash {
+	if h.GasUsed == 0 {
+		return types.EmptyTxsHash
+	}
+	return h.TxRoot
 }
 
 // landed is a transaction in its block.

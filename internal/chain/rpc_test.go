@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -194,4 +195,20 @@ func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	s.api.history = newHistory(h.log, s.genesis, 0) // A restart finds the seal of block 1 without its legs.
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x1", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "0x3", false).Transactions, alice.pay(2))
+}
+
+func TestEthclientReadsABlockWhosePositionsAreAllVoid(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	const nonceTooHigh = 9
+	s.legs(1, 0, alice.pay(nonceTooHigh))
+	s.seal()
+	s.flush()
+	want(t, "the positions", fmt.Sprint(call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false).Transactions), fmt.Sprint([]common.Hash{{}}))
+
+	client, err := ethclient.Dial(s.url)
+	want(t, "error", err, nil)
+	defer client.Close()
+	block, err := client.BlockByNumber(t.Context(), big.NewInt(1))
+	want(t, "error", err, nil)
+	want(t, "the root", block.TxHash(), types.EmptyTxsHash)
 }

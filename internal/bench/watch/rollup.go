@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
@@ -56,6 +57,10 @@ func (w *Watcher) askChain(ctx context.Context, chain int, number uint64) (*hist
 	err := call(ctx, node.URL, &b, "eth_getBlockByNumber", quantity(number), false)
 	header := protocol.Header{
 		ChainID: rules.ChainID, Number: number, ParentHash: b.ParentHash, TxRoot: b.TransactionsRoot, StateDigest: b.StateRoot, GasUsed: uint64(b.GasUsed),
+	}
+	if b.GasUsed == 0 && b.TransactionsRoot == types.EmptyTxsHash {
+		// The chain shows this root in place of the header's. The audit still holds the list against the block's hash.
+		header.TxRoot = protocol.TxRoot(b.Transactions)
 	}
 	return &history.Block{Hash: b.Hash, RollupBlock: protocol.RollupBlock{Header: header, Hashes: b.Transactions}}, err
 }
