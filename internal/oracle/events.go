@@ -110,6 +110,10 @@ func (f *Follower) getEvents(ctx context.Context, p jsonrpc.Params) (any, error)
 	default:
 		err = refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
 	}
+	saysNothingIsNew := err == nil && len(page.Items) == 0 && !page.More
+	if saysNothingIsNew && f.stale() {
+		return nil, errStale
+	}
 	return page.encode(), err
 }
 

@@ -48,6 +48,8 @@ type Follower struct {
 
 	head  atomic.Pointer[Head]
 	ready atomic.Bool
+	// staleAt is when an oracle stops trusting that its head is the record's end. It is nil in a settlement member.
+	staleAt atomic.Pointer[time.Time]
 
 	taken            []byte // the next checkpoint to be written
 	takenAt, savedAt uint64
@@ -102,6 +104,20 @@ func (f *Follower) Ready() bool { return f.ready.Load() }
 
 // SetReady is for the follower's owner, who knows how long the record is.
 func (f *Follower) SetReady(ready bool) { f.ready.Store(ready) }
+
+// stale reports whether an oracle has had no news for so long that the record may have gone on without it. It
+// cannot tell whether it is cut off or settlement has stopped. So it still gives the answers that can never change,
+// and refuses the others with errStale, which sends a gateway on to the next oracle.
+func (f *Follower) stale() bool {
+	staleAt := f.staleAt.Load()
+	return staleAt != nil && time.Now().After(*staleAt)
+}
+
+// confirmHead notes that the head was near the record's end at the given time. That holds for MaxLag more blocks.
+func (f *Follower) confirmHead(at time.Time) {
+	staleAt := at.Add(MaxLag * time.Duration(f.genesis.SettlementBlockMs) * time.Millisecond)
+	f.staleAt.Store(&staleAt)
+}
 
 func (f *Follower) publish() {
 	s := f.state
@@ -164,6 +180,14 @@ func (f *Follower) answer(look func(*State) (any, error)) (result any, err error
 		return err
 	})
 	return result, err
+}
+
+// answerIfFresh is answer for a question whose answer a later block may change.
+func (f *Follower) answerIfFresh(look func(*State) (any, error)) (any, error) {
+	if f.stale() {
+		return nil, errStale
+	}
+	return f.answer(look)
 }
 
 // Check is State.Check on the newest state.

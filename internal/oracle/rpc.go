@@ -41,6 +41,12 @@ func (f *Follower) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) 
 	return f.answer(func(s *State) (any, error) {
 		v, err := s.Verdict(uint64(sequence), hash, f.store)
 		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legsOf(0), "settlementBlock": nil}
+		judged := v != nil && v.JudgedAt != 0
+		owed := s.Ledger.Owed(hash)
+		mayChange := !judged || !owed.IsZero()
+		if err == nil && mayChange && f.stale() {
+			return nil, errStale
+		}
 		switch {
 		case v == nil:
 		case v.JudgedAt == 0:
@@ -48,7 +54,6 @@ func (f *Follower) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) 
 		case v.Missed == 0:
 			result["status"], result["settlementBlock"] = "honored", quantity(v.JudgedAt)
 		default:
-			owed := s.Ledger.Owed(hash)
 			result["status"], result["settlementBlock"] = "broken", quantity(v.JudgedAt)
 			result["paid"], result["missedLegs"] = wei(*v.Penalty.Sub(&v.Penalty, &owed)), legsOf(v.Missed)
 		}
@@ -60,6 +65,9 @@ func (f *Follower) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error)
 	var tag blockTag
 	if err := p.Bind(&tag); err != nil {
 		return nil, err
+	}
+	if tag.latest && f.stale() {
+		return nil, errStale
 	}
 	number, found, err := f.resolve(tag)
 	if !found {
@@ -85,14 +93,14 @@ func (f *Follower) getBalance(_ context.Context, p jsonrpc.Params) (any, error) 
 	if err := p.Bind(&account); err != nil {
 		return nil, err
 	}
-	return f.answer(func(s *State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
+	return f.answerIfFresh(func(s *State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
 }
 
 func (f *Follower) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	return f.answer(func(s *State) (any, error) {
+	return f.answerIfFresh(func(s *State) (any, error) {
 		l := s.Ledger
 		return object{
 			"escrow": wei(l.Escrow), "reserved": wei(l.Reserved), "bond": wei(l.Bond), "burned": wei(l.Burned), "debt": wei(l.Debt),
@@ -101,6 +109,8 @@ func (f *Follower) collateral(_ context.Context, p jsonrpc.Params) (any, error) 
 	})
 }
 
+// getSigners answers even in a stale oracle, as getSettlementBlock does for "latest". A gateway reads the two together
+// and judges the list's age by the block's time, so that clients can still connect while settlement is down.
 func (f *Follower) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
@@ -130,10 +140,17 @@ func (f *Follower) resolve(tag blockTag) (number uint64, found bool, err error) 
 	if tag.latest {
 		return height, true, nil
 	}
-	return uint64(tag.number), uint64(tag.number) <= height, nil
+	found = uint64(tag.number) <= height
+	if !found && f.stale() {
+		return 0, false, errStale
+	}
+	return uint64(tag.number), found, nil
 }
 
-var errCatchingUp = refusal.Unavailable.Because("this node is catching up with settlement")
+var (
+	errCatchingUp = refusal.Unavailable.Because("this node is catching up with settlement")
+	errStale      = refusal.Unavailable.Because("this oracle gets no new blocks from settlement, so its answer could be out of date")
+)
 
 func wei(n uint256.Int) string { return n.Hex() }
 

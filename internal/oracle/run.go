@@ -20,7 +20,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	n.Status = func() (bool, map[string]any) { return f.Ready(), f.Status() }
+	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.stale(), f.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(f.Methods()))
 	f.Measure(n.Metrics)
 	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return f.follow(ctx, n.Net, n.Log) })
@@ -47,15 +47,20 @@ func (f *Follower) follow(ctx context.Context, network *config.Network, log *slo
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
-		before := f.Head().Height
+		before, askedAt := f.Head().Height, time.Now()
 		greeting, err := f.Pull(ctx, overHTTP(network.Locate(members[i]).URL()), patience)
 		if errors.Is(err, ErrDisk) {
 			return err
 		}
-		if err == nil && greeting.Ready && greeting.Height <= before+MaxLag {
+		memberReady := err == nil && greeting.Ready
+		caughtUp := memberReady && greeting.Height <= before+MaxLag
+		gotNews := memberReady && greeting.Height > before
+		// A member that is cut off from the others still answers. So once the oracle is ready, only news keeps it fresh.
+		if caughtUp && (gotNews || !f.Ready()) {
+			f.confirmHead(askedAt)
 			f.SetReady(true)
 		}
-		if err == nil && greeting.Ready && greeting.Height > before {
+		if gotNews {
 			continue
 		}
 		if err != nil && ctx.Err() == nil && time.Since(warned) > 10*time.Second {
