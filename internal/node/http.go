@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"strings"
 
@@ -15,7 +14,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/limit"
-	"github.com/keelhaul/keelhaul/internal/mesh"
 )
 
 // FinishHTTP stops taking HTTP connections, and waits until the requests in progress are answered or ctx ends.
@@ -66,10 +64,7 @@ func (n *Node) routeOperations(registry *prometheus.Registry) {
 		json.NewEncoder(w).Encode(n.status(r.Context()))
 	})
 	if n.Net.Genesis.Testing {
-		n.Mux.HandleFunc("POST /fault", n.injectFault)
-		n.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-		n.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		n.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		n.routeTesting()
 	}
 }
 
@@ -82,16 +77,4 @@ func (n *Node) status(ctx context.Context) map[string]any {
 		maps.Copy(status, extra)
 	}
 	return status
-}
-
-func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
-	var fault mesh.Fault
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms)
-	if n.Mesh != nil { // An oracle has no peers to be cut off from.
-		n.Mesh.Inject(fault)
-	}
 }

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/mesh"
+)
+
+// routeTesting adds the endpoints that only a test network has.
+func (n *Node) routeTesting() {
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"POST /fault":              n.injectFault,
+		"GET /debug/pprof/":        pprof.Index,
+		"GET /debug/pprof/profile": pprof.Profile,
+		"GET /debug/pprof/trace":   pprof.Trace,
+	} {
+		n.Mux.Handle(pattern, n.refuseWebPages(handler))
+	}
+}
+
+// refuseWebPages keeps a page in a developer's browser away from next. Tools on any machine get through.
+// http.CrossOriginProtection would not do: it lets every GET through, and a GET starts a profile.
+func (n *Node) refuseWebPages(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		site := r.Header.Get("Sec-Fetch-Site")
+		sentByPage := r.Header.Get("Origin") != "" || site == "cross-site" || site == "same-site"
+		if sentByPage || !n.isOwnHost(r.Host) {
+			const advice = "use a tool such as curl, and address this node by IP address or as network.toml does"
+			http.Error(w, "web pages may not use the testing endpoints; "+advice, http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// isOwnHost reports whether a request's Host header is free of DNS rebinding, in which a site points its own name
+// at this node. A browser then sees one origin, and only the name in that header gives the site away.
+func (n *Node) isOwnHost(header string) bool {
+	host := (&url.URL{Host: header}).Hostname()
+	configured, _, _ := net.SplitHostPort(n.HTTP)
+	return net.ParseIP(host) != nil || host == "localhost" || strings.EqualFold(host, configured)
+}
+
+func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
+	var fault mesh.Fault
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms)
+	if n.Mesh != nil { // An oracle has no peers to be cut off from.
+		n.Mesh.Inject(fault)
+	}
+}
