@@ -38,5 +38,6 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	}
 	slog.SetDefault(n.Log) // so that packages without a logger of their own name the node too
 	n.TuneProcess()
+	n.ConfigureRecovery()
 	return roles[n.Role](ctx, n)
 }

@@ -55,6 +55,9 @@ type Tuning struct {
 	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
+	// UseLibsecp256k1 makes gateways and chains recover every sender with libsecp256k1, in place of Keelhaul's own
+	// assembly, which is several times faster.
+	UseLibsecp256k1 bool `toml:"use_libsecp256k1"`
 
 	Limits Limits `toml:"limits"`
 }

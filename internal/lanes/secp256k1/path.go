@@ -9,8 +9,11 @@ const (
 	byIFMA
 )
 
-// using is the fastest path that this processor has. Only tests change it.
+// using is the path in use: by default the fastest that this processor has.
 var using = paths()[0]
+
+// UseLibraryOnly turns the assembly off for the whole process. Call it before anything recovers a signature.
+func UseLibraryOnly() { using = byLibrary }
 
 // A Pace says how a path is best fed.
 type Pace struct {

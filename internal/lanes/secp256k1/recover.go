@@ -2,13 +2,15 @@
 //
 // The answer for every input is go-ethereum's, which is libsecp256k1's. The lanes give a key only where every step
 // was an ordinary one, and never refuse a signature: whatever they do not finish goes to the library, as does
-// everything on other processors or with the build tag purego. No lane's result depends on another lane.
+// everything on other processors, with the build tag purego, or after UseLibraryOnly. No lane's result depends on
+// another lane.
 //
 // Nothing here takes constant time, so it must never see a secret.
 package secp256k1
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -29,6 +31,7 @@ type Recovery struct {
 
 // RecoverAll sets each Key and Valid as crypto.Ecrecover would.
 func RecoverAll(all []Recovery) {
+	var leftToLibrary uint64
 	for group := range slices.Chunk(all, Lanes) {
 		var done [Lanes]bool
 		if using != byLibrary && len(group) >= paces[using].fewest {
@@ -37,10 +40,21 @@ func RecoverAll(all []Recovery) {
 		for i := range group {
 			if !done[i] {
 				group[i].recoverAlone()
+				leftToLibrary++
 			}
 		}
 	}
+	recoveredByAssembly.Add(uint64(len(all)) - leftToLibrary)
+	recoveredByLibrary.Add(leftToLibrary)
 }
+
+var recoveredByAssembly, recoveredByLibrary atomic.Uint64
+
+// RecoveredByAssembly returns how many signatures this process has recovered with this package's assembly.
+func RecoveredByAssembly() uint64 { return recoveredByAssembly.Load() }
+
+// RecoveredByLibrary returns how many signatures this process has given to libsecp256k1, valid or not.
+func RecoveredByLibrary() uint64 { return recoveredByLibrary.Load() }
 
 func (r *Recovery) recoverAlone() {
 	key, err := crypto.Ecrecover(r.Digest[:], r.Signature[:])

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/lanes/secp256k1"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// metricValue returns the value of one series in a node's /metrics.
+func metricValue(t *testing.T, url, series string) float64 {
+	t.Helper()
+	response, err := http.Get(url + "/metrics")
+	check(t, err)
+	text, err := io.ReadAll(response.Body)
+	check(t, errors.Join(err, response.Body.Close()))
+	for line := range strings.Lines(string(text)) {
+		number, found := strings.CutPrefix(strings.TrimSpace(line), series+" ")
+		if found {
+			value, err := strconv.ParseFloat(number, 64)
+			check(t, err)
+			return value
+		}
+	}
+	t.Fatalf("%s has no metric %s", url, series)
+	return 0
+}
+
+// landFullBundle lands as many transfers to new addresses as a bundle holds, all from one new sender.
+func landFullBundle(t *testing.T, g *gateway, chain int) {
+	t.Helper()
+	sender := g.newAccount()
+	var transfers []*types.Transaction
+	for range promise.MaxLegs {
+		transfers = append(transfers, sender.next(chain))
+	}
+	g.kept(t, g.promise(t, bundle(transfers...)))
+}
+
+func TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly(t *testing.T) {
+	t.Parallel()
+	processorHasLanes := secp256k1.ThisPace().Pass > 1
+	for _, useLibrary := range []bool{false, true} {
+		t.Run(fmt.Sprint("use_libsecp256k1=", useLibrary), func(t *testing.T) {
+			t.Parallel()
+			network := harness.Start(t, devnet.Options{Tuning: func(tuning *config.Tuning) { tuning.UseLibsecp256k1 = useLibrary }})
+			g := connect(t, network.Gateway(0))
+			landFullBundle(t, g, quay)
+			for _, url := range []string{g.url, network.Config.Locate("quay").URL()} {
+				byAssembly := metricValue(t, url, `keelhaul_signatures_recovered_total{by="assembly"}`)
+				byLibrary := metricValue(t, url, `keelhaul_signatures_recovered_total{by="libsecp256k1"}`)
+				equal(t, "whether "+url+" counted every signature", byAssembly+byLibrary >= promise.MaxLegs, true)
+				equal(t, "whether "+url+" used the assembly", byAssembly > 0, processorHasLanes && !useLibrary)
+			}
+		})
+	}
+}
