@@ -1,11 +1,13 @@
 // SPDX-License-Identifier: LGPL-3.0-only
-pragma solidity ^0.8.24;
+pragma solidity ^0.8.26;
 
 import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
 import {MerkleProof} from "@openzeppelin/contracts/utils/cryptography/MerkleProof.sol";
 import {MessageHashUtils} from "@openzeppelin/contracts/utils/cryptography/MessageHashUtils.sol";
+import {Memory} from "@openzeppelin/contracts/utils/Memory.sol";
+import {RLP} from "@openzeppelin/contracts/utils/RLP.sol";
 
-/// @title Verifies a Keelhaul receipt
+/// @title Verifies a Keelhaul receipt, and what its legs pay
 /// @notice A valid receipt proves that the operator owes a penalty unless the legs land. It does not prove that they did.
 /// @dev Several signatures and proofs can be valid for one promise, so guard against replay by the promise's hash. A
 /// transaction whose promise broke can get another, so guard by its `txHash` if it may count only once.
@@ -45,6 +47,19 @@ library Keelhaul {
     error SequenceOutsideBatch();
     error InvalidProof();
     error UnknownSigner(address signer);
+    /// The transaction's hash is not the leg's.
+    error WrongTransaction();
+    /// The transaction is not a legacy one with a chain id (EIP-155), nor of EIP-2930 or EIP-1559.
+    error UnsupportedTransaction();
+    error WrongChain();
+    error WrongRecipient();
+    error AmountTooLow(uint256 amount);
+
+    bytes1 private constant ACCESS_LIST_TYPE = 0x01; // EIP-2930
+    bytes1 private constant DYNAMIC_FEE_TYPE = 0x02; // EIP-1559
+    bytes1 private constant RLP_LIST_PREFIX = 0xc0; // A legacy transaction has no type, and starts with this or more.
+    uint256 private constant ENCODED_ADDRESS_BYTES = 21;
+    uint256 private constant EIP155_V_OFFSET = 35; // v = 2 * chainId + 35 + parity
 
     bytes32 private constant DOMAIN_TYPE = keccak256("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)");
     bytes32 private constant BATCH_TYPE = keccak256("Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)");
@@ -77,6 +92,58 @@ library Keelhaul {
         bytes32 digest = MessageHashUtils.toTypedDataHash(domain, keccak256(abi.encode(BATCH_TYPE, batch)));
         address signer = ECDSA.recoverCalldata(digest, receipt.signature);
         if (!signers[signer]) revert UnknownSigner(signer);
+    }
+
+    /// @notice Reverts unless `transaction` is the leg's, and pays `recipient` at least `minAmount` wei on `chainId`.
+    /// It says nothing of the receipt: take the leg from one that `verify` has accepted.
+    /// @param transaction The signed transaction, as `eth_sendRawTransaction` takes it.
+    /// @return amount The transaction's value. Tokens that its data may move do not count.
+    function verifyPayment(Leg calldata leg, bytes calldata transaction, uint64 chainId, address recipient, uint256 minAmount)
+        internal
+        pure
+        returns (uint256 amount)
+    {
+        if (keccak256(transaction) != leg.txHash) revert WrongTransaction();
+        (uint256 signedChainId, Memory.Slice to, Memory.Slice value) = decodeTransaction(transaction);
+        if (leg.chainId != chainId || signedChainId != chainId) revert WrongChain();
+
+        // A contract's creation has an empty recipient, which RLP.readAddress would read as the zero address.
+        bool hasRecipient = Memory.length(to) == ENCODED_ADDRESS_BYTES;
+        if (!hasRecipient || RLP.readAddress(to) != recipient) revert WrongRecipient();
+
+        amount = RLP.readUint256(value);
+        if (amount < minAmount) revert AmountTooLow(amount);
+    }
+
+    /// @dev Returns the chain that a transaction was signed for, and two of its fields, which are still encoded.
+    function decodeTransaction(bytes calldata transaction)
+        private
+        pure
+        returns (uint256 chainId, Memory.Slice to, Memory.Slice value)
+    {
+        if (transaction.length == 0) revert UnsupportedTransaction();
+        Memory.Slice[] memory fields;
+        if (transaction[0] == DYNAMIC_FEE_TYPE) {
+            // chainId, nonce, maxPriorityFeePerGas, maxFeePerGas, gas, to, value, data, accessList, yParity, r, s
+            fields = decodeFields(transaction[1:], 12);
+            return (RLP.readUint256(fields[0]), fields[5], fields[6]);
+        }
+        if (transaction[0] == ACCESS_LIST_TYPE) {
+            // chainId, nonce, gasPrice, gas, to, value, data, accessList, yParity, r, s
+            fields = decodeFields(transaction[1:], 11);
+            return (RLP.readUint256(fields[0]), fields[4], fields[5]);
+        }
+        if (transaction[0] < RLP_LIST_PREFIX) revert UnsupportedTransaction();
+        // nonce, gasPrice, gas, to, value, data, v, r, s
+        fields = decodeFields(transaction, 9);
+        uint256 v = RLP.readUint256(fields[6]);
+        if (v < EIP155_V_OFFSET) revert UnsupportedTransaction();
+        return ((v - EIP155_V_OFFSET) / 2, fields[3], fields[4]);
+    }
+
+    function decodeFields(bytes calldata list, uint256 count) private pure returns (Memory.Slice[] memory fields) {
+        fields = RLP.decodeList(list);
+        if (fields.length != count) revert UnsupportedTransaction();
     }
 
     /// @notice The promise's EIP-712 hash, by which settlement and the oracles know it.

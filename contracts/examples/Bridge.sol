@@ -1,29 +1,37 @@
 // SPDX-License-Identifier: LGPL-3.0-only
-pragma solidity ^0.8.24;
+pragma solidity ^0.8.26;
 
 import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 
-/// @notice Accepts each promised deposit once, before it has landed.
+/// @notice Accepts each promised deposit once, before it has landed. A deposit is a payment to the vault on one chain.
 contract Bridge {
     using Keelhaul for Keelhaul.Receipt;
+    using Keelhaul for Keelhaul.Leg;
+
+    uint256 private constant MIN_DEPOSIT = 1 wei;
 
     bytes32 private immutable domain;
+    uint64 private immutable depositChainId;
+    address private immutable vault;
     mapping(address => bool) private signers; // A real bridge lets its owner follow a rotation of keys.
-    mapping(bytes32 txHash => bool) public accepted;
+    mapping(bytes32 txHash => uint256 amount) public deposits;
 
     error AlreadyAccepted();
 
-    constructor(uint256 settlementChainId, bytes32 salt, address[] memory known) {
+    constructor(uint256 settlementChainId, bytes32 salt, address[] memory known, uint64 depositChainId_, address vault_) {
         domain = Keelhaul.domainSeparator(settlementChainId, salt);
+        depositChainId = depositChainId_;
+        vault = vault_;
         for (uint256 i = 0; i < known.length; i++) {
             signers[known[i]] = true;
         }
     }
 
-    function accept(Keelhaul.Receipt calldata receipt) external returns (bytes32 promiseHash) {
-        promiseHash = receipt.verify(domain, signers);
-        bytes32 deposit = receipt.statement.legs[0].txHash;
-        if (accepted[deposit]) revert AlreadyAccepted();
-        accepted[deposit] = true;
+    function accept(Keelhaul.Receipt calldata receipt, uint256 legIndex, bytes calldata transaction) external {
+        receipt.verify(domain, signers);
+        Keelhaul.Leg calldata leg = receipt.statement.legs[legIndex];
+        // One transaction can have several promises, so the guard is its hash and not the promise's.
+        if (deposits[leg.txHash] != 0) revert AlreadyAccepted();
+        deposits[leg.txHash] = leg.verifyPayment(transaction, depositChainId, vault, MIN_DEPOSIT);
     }
 }

@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: LGPL-3.0-only
-pragma solidity ^0.8.24;
+pragma solidity ^0.8.26;
 
 import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 
-/// @notice Measures verification alone, with the cold read of the signer.
+/// @notice Runs verification alone, and measures it, with the cold read of the signer.
 contract Meter {
     mapping(address => bool) private signers;
 
@@ -11,6 +11,10 @@ contract Meter {
         for (uint256 i = 0; i < known.length; i++) {
             signers[known[i]] = true;
         }
+    }
+
+    function verify(Keelhaul.Receipt calldata receipt, uint256 chainId, bytes32 salt) external view returns (bytes32) {
+        return Keelhaul.verify(receipt, Keelhaul.domainSeparator(chainId, salt), signers);
     }
 
     function measure(Keelhaul.Receipt calldata receipt, uint256 chainId, bytes32 salt) external view returns (uint256) {

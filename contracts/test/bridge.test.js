@@ -7,7 +7,7 @@ import { createRequire } from 'node:module'
 import { createInterface } from 'node:readline'
 import { after, test } from 'node:test'
 import solc from 'solc'
-import { concat, createWalletClient, getContract, http, keccak256, publicActions, toHex } from 'viem'
+import { concat, createWalletClient, fromRlp, getContract, http, keccak256, publicActions, slice, toHex, toRlp, zeroAddress } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { foundry } from 'viem/chains'
 
@@ -16,6 +16,8 @@ const vectors = require('../../promise/testdata/receipts.json')
 const domain = { chainId: BigInt(vectors.domain.chainId), salt: vectors.domain.salt }
 const artifacts = compile('../examples/Bridge.sol', './Meter.sol')
 const evm = await startAnvil()
+const signer = privateKeyToAccount(toHex(1, { size: 32 }))
+const vault = privateKeyToAccount(generatePrivateKey()).address
 
 function compile(...paths) {
   const read = (path) => readFileSync(require.resolve(path), 'utf8')
@@ -54,9 +56,9 @@ const forSolidity = (receipt) => ({ ...receipt, statement: receipt.promise })
 const revertsWith = (name) => (error) => error.cause.data.errorName === name
 
 test('the vectors', async () => {
-  const bridge = await deploy('Bridge', domain.chainId, domain.salt, vectors.signers)
-  const accept = (receipt) => bridge.simulate.accept([forSolidity(parseReceipt(receipt))])
-  for (const { receipt, promiseHash } of vectors.valid) assert.equal((await accept(receipt)).result, promiseHash)
+  const meter = await deploy('Meter', vectors.signers)
+  const verify = (receipt) => meter.read.verify([forSolidity(parseReceipt(receipt)), domain.chainId, domain.salt])
+  for (const { receipt, promiseHash } of vectors.valid) assert.equal(await verify(receipt), promiseHash)
   const errors = {
     'the penalty was changed': 'InvalidProof',
     'the legs were swapped': 'InvalidProof',
@@ -67,12 +69,11 @@ test('the vectors', async () => {
     'the sequence lies outside the batch': 'SequenceOutsideBatch',
     's is high': 'ECDSAInvalidSignatureS',
   }
-  for (const { why, receipt } of vectors.invalid) await assert.rejects(accept(receipt), revertsWith(errors[why]), why)
+  for (const { why, receipt } of vectors.invalid) await assert.rejects(verify(receipt), revertsWith(errors[why]), why)
 })
 
 test('it costs the gas that the guide states', async () => {
   const guide = readFileSync(require.resolve('../../docs/integrating.md'), 'utf8')
-  const signer = privateKeyToAccount(toHex(1, { size: 32 }))
   const meter = await deploy('Meter', [signer.address])
   const measure = async (legs, hashes) => {
     const { promise } = parseReceipt(vectors.valid[0].receipt)
@@ -90,15 +91,104 @@ test('it costs the gas that the guide states', async () => {
   for (const [legs, hashes] of [[0, 0], [17, 0], [1, 33]]) await assert.rejects(measure(legs, hashes), revertsWith('MalformedReceipt'))
 })
 
+const depositChain = 7001
+const depositor = privateKeyToAccount(generatePrivateKey())
+const accessList = [{ address: zeroAddress, storageKeys: [toHex(1, { size: 32 })] }]
+const fieldsByType = {
+  legacy: { gasPrice: 3n },
+  eip2930: { gasPrice: 3n, accessList },
+  eip1559: { maxFeePerGas: 3n, maxPriorityFeePerGas: 2n, accessList },
+}
+
+function signDeposit(type, changes) {
+  const deposit = { type, chainId: depositChain, nonce: 4, gas: 50_000n, to: vault, value: 5n, data: '0xc0ffee' }
+  return depositor.signTransaction({ ...deposit, ...fieldsByType[type], ...changes })
+}
+
+const deployBridge = (recipient = vault) => deploy('Bridge', domain.chainId, domain.salt, [signer.address], depositChain, recipient)
+
+// signReceipt plays the operator, and signs for any bytes at all. So a refusal in these tests is the bridge's own.
+async function signReceipt(transactions, { chainId = depositChain, sequence = 1n, requestId = keccak256('0x') } = {}) {
+  const legs = transactions.map((transaction, position) => ({ chainId: BigInt(chainId), blockNumber: 9n, position, txHash: keccak256(transaction) }))
+  const promise = { sequence, requestId, beneficiary: depositor.address, penalty: 1n, deadline: 40n, legs }
+  const batch = { epoch: 1n, firstSequence: sequence, count: 1, root: hashPromise(promise) }
+  return forSolidity({ promise, batch, proof: [], signature: await signer.sign({ hash: hashBatch(domain, batch) }) })
+}
+
+async function assertRefused(bridge, errorName, transaction, receiptOptions) {
+  const receipt = await signReceipt([transaction], receiptOptions)
+  await assert.rejects(bridge.simulate.accept([receipt, 0n, transaction]), revertsWith(errorName), `${errorName} for ${transaction}`)
+}
+
+for (const type of Object.keys(fieldsByType)) {
+  test(`a deposit of type ${type} counts once, with its amount, under whichever receipt`, async () => {
+    const bridge = await deployBridge()
+    const value = 2n ** 255n + 1n
+    const deposit = await signDeposit(type, { value })
+    const other = await signDeposit(type, { nonce: 3, to: depositor.address })
+    const bundle = await signReceipt([other, deposit])
+    await assert.rejects(bridge.simulate.accept([bundle, 0n, deposit]), revertsWith('WrongTransaction'))
+    await assert.rejects(bridge.simulate.accept([bundle, 2n, deposit]), revertsWith('Panic'))
+    await assert.rejects(bridge.simulate.accept([{ ...bundle, batch: { ...bundle.batch, epoch: 2n } }, 1n, deposit]), revertsWith('UnknownSigner'))
+
+    await evm.waitForTransactionReceipt({ hash: await bridge.write.accept([bundle, 1n, deposit]) })
+    assert.equal(await bridge.read.deposits([keccak256(deposit)]), value)
+
+    await assert.rejects(bridge.simulate.accept([bundle, 1n, deposit]), revertsWith('AlreadyAccepted'))
+    await assertRefused(bridge, 'AlreadyAccepted', deposit, { sequence: 2n })
+    await assertRefused(bridge, 'AlreadyAccepted', deposit, { sequence: 3n, requestId: keccak256(toHex('another salt')) })
+  })
+
+  test(`a transaction of type ${type} is no deposit unless it pays the vault on its chain`, async () => {
+    const bridge = await deployBridge()
+    const elsewhere = { chainId: depositChain + 1 }
+    await assertRefused(bridge, 'WrongChain', await signDeposit(type, elsewhere), elsewhere)
+    await assertRefused(bridge, 'WrongChain', await signDeposit(type, elsewhere))
+    await assertRefused(bridge, 'WrongChain', await signDeposit(type), elsewhere)
+    await assertRefused(bridge, 'WrongRecipient', await signDeposit(type, { to: depositor.address, data: vault }))
+    await assertRefused(bridge, 'AmountTooLow', await signDeposit(type, { value: 0n }))
+    await assertRefused(await deployBridge(zeroAddress), 'WrongRecipient', await signDeposit(type, { to: undefined }))
+  })
+
+  test(`a malformed transaction of type ${type} is refused`, async () => {
+    const bridge = await deployBridge()
+    const deposit = await signDeposit(type)
+    const [prefix, list] = type === 'legacy' ? ['0x', deposit] : [slice(deposit, 0, 1), slice(deposit, 1)]
+    const fields = fromRlp(list)
+    const encode = (changed) => concat([prefix, toRlp(changed)])
+    const toIndex = fields.indexOf(vault.toLowerCase())
+    await assertRefused(bridge, 'RLPInvalidEncoding', deposit.slice(0, -2))
+    await assertRefused(bridge, 'RLPInvalidEncoding', concat([deposit, '0x00']))
+    await assertRefused(bridge, 'UnsupportedTransaction', encode(fields.slice(0, -1)))
+    await assertRefused(bridge, 'UnsupportedTransaction', encode([...fields, '0x01']))
+    await assertRefused(bridge, 'WrongRecipient', encode(fields.with(toIndex, concat(['0x00', vault]))))
+    await assertRefused(bridge, 'RLPInvalidEncoding', encode(fields.with(toIndex + 1, ['0x05'])))
+    await assertRefused(bridge, 'RLPInvalidEncoding', encode(fields.with(toIndex + 1, toHex(2n ** 256n + 5n, { size: 33 }))))
+  })
+}
+
+test('other kinds of transaction are refused', async () => {
+  const bridge = await deployBridge()
+  const list = slice(await signDeposit('eip1559'), 1)
+  const forAnyChain = await signDeposit('legacy', { chainId: undefined })
+  for (const transaction of ['0x', concat(['0x03', list]), concat(['0x04', list]), forAnyChain])
+    await assertRefused(bridge, 'UnsupportedTransaction', transaction)
+  await assertRefused(bridge, 'RLPInvalidEncoding', '0x02')
+})
+
 test('a live receipt is accepted once', async () => {
   const account = privateKeyToAccount(generatePrivateKey())
   const { keelhaul } = createWalletClient({ account, transport: http(process.env.GATEWAY) }).extend(keelhaulActions())
+  const chain = createWalletClient({ transport: http(`${process.env.GATEWAY}/chain/otterby`) }).extend(publicActions)
+  const otterby = await chain.getChainId()
+  const maxFeePerGas = await chain.getGasPrice()
   const { domain, signers } = await keelhaul.getNetwork()
-  const bridge = await deploy('Bridge', domain.chainId, domain.salt, signers)
-  const receipt = await keelhaul.send({ calls: [{ chain: 'otterby', to: bridge.address, value: 1n }] })
-  const hash = await bridge.write.accept([{ ...receipt, statement: receipt.promise }])
+  const bridge = await deploy('Bridge', domain.chainId, domain.salt, signers, otterby, vault)
+  const deposit = await account.signTransaction({ chainId: otterby, nonce: 0, to: vault, value: 5n, gas: 21_000n, maxFeePerGas })
+  const receipt = await keelhaul.promise({ txs: [deposit] })
+  const hash = await bridge.write.accept([{ ...receipt, statement: receipt.promise }, 0n, deposit])
 
   assert.equal((await evm.waitForTransactionReceipt({ hash })).status, 'success')
-  assert.equal(await bridge.read.accepted([receipt.promise.legs[0].txHash]), true)
-  await assert.rejects(bridge.simulate.accept([forSolidity(receipt)]), revertsWith('AlreadyAccepted'))
+  assert.equal(await bridge.read.deposits([receipt.promise.legs[0].txHash]), 5n)
+  await assert.rejects(bridge.simulate.accept([forSolidity(receipt), 0n, deposit]), revertsWith('AlreadyAccepted'))
 })
