@@ -149,3 +149,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanize1024 }}B of disk left."
           runbook: docs/operating.md#disklow
+
+      - alert: KeelhaulManyAccounts
+        expr: |
+          sum(keelhaul_chain_accounts) > 25e6
+          or sum(predict_linear(keelhaul_chain_accounts[10m], 3600)) > 25e6
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The account tables have {{ $value | humanize }} rows, or will within an hour. Each takes 64 bytes in every sequencer."
+          runbook: docs/operating.md#manyaccounts

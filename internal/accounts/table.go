@@ -57,6 +57,13 @@ func New(initial *uint256.Int) *Table {
 	return &Table{initial: *initial}
 }
 
+// Rows returns how many addresses have ever sent a transaction or received value. No row is ever removed.
+func (t *Table) Rows() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return int(t.rows)
+}
+
 // Get returns the state of an address.
 func (t *Table) Get(address common.Address) Account {
 	t.mu.Lock()

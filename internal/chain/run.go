@@ -102,4 +102,6 @@ func (p *process) register(n *node.Node) {
 		func() float64 { return float64(p.published.Load().sealed) })
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_final_block", Help: "The last final block."},
 		func() float64 { return float64(p.published.Load().final) })
+	n.Gauge("keelhaul_chain_accounts", "Rows in the chain's account table, which every sequencer holds too.", nil,
+		func() float64 { return float64(p.state.accounts.Rows()) })
 }
