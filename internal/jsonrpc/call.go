@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -17,7 +18,18 @@ import (
 	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2 * maxRunning, IdleConnTimeout: 30 * time.Second}}
+var httpClient = &http.Client{Transport: &http.Transport{
+	DialContext: dialForCaller, MaxIdleConnsPerHost: 2 * maxRunning, IdleConnTimeout: 30 * time.Second,
+}}
+
+// callerKey finds the context of the call for which a connection is dialled.
+type callerKey struct{}
+
+// dialForCaller gives up when its call does. net/http would go on, for two minutes if the server is silent, and so
+// abandoned calls could take all of a gateway's file descriptors.
+func dialForCaller(ctx context.Context, network, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx.Value(callerKey{}).(context.Context), network, address)
+}
 
 // errRelayCrowded refuses a call that is made for a client of this node. It is an *Error, as the other node's would be.
 var errRelayCrowded = new(errorObject(errCrowded))
@@ -95,7 +107,7 @@ func post(ctx context.Context, url string, body []byte) (json.RawMessage, error)
 }
 
 func exchange(ctx context.Context, url string, body []byte) (text []byte, status string, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(context.WithValue(ctx, callerKey{}, ctx), http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, "", err
 	}
