@@ -124,6 +124,22 @@ groups:
           summary: "Open promises reserve so much of the escrow that new ones may be refused."
           runbook: docs/operating.md#collaterallow
 
+      - alert: KeelhaulBudgetLow
+        expr: |
+          max by (chain) (keelhaul_sequencer_ordinary_budget_used_ratio) > 0.67
+          or max by (chain) (keelhaul_sequencer_large_budget_used_ratio) > 0.67
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.chain }} has used {{ $value | humanizePercentage }} of a budget for penalties."
+          runbook: docs/operating.md#budgetlow
+
+      - alert: KeelhaulLargeLoss
+        expr: max by (chain) (keelhaul_sequencer_large_loss) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.chain }} has had a large loss, and sells no large penalties."
+          runbook: docs/operating.md#largeloss
+
       - alert: KeelhaulSlowReceipts
         expr: histogram_quantile(0.99, sum by (le) (rate(keelhaul_gateway_forward_seconds_bucket[1m]))) > 0.015
         for: 5m

@@ -156,12 +156,15 @@ func testOrder(t *testing.T, g *gateway, send func(...request) ([]answer, error)
 	g.kept(t, receipts[0], receipts[len(receipts)-1])
 }
 
+// outbid pays more than any price of space in the first three blocks.
+func outbid(tx *types.DynamicFeeTx) { tx.GasTipCap, tx.GasFeeCap = big.NewInt(40e9), big.NewInt(40e9) }
+
 // A block holds two of the large transactions. Each small one would also fit into the block before its own.
 func testSpill(t *testing.T, g *gateway) {
 	a := g.newAccount()
 	var requests []request
 	for range 20 {
-		requests = append(requests, bundle(a.next(otterby, gas(400_000))), bundle(a.next(otterby)))
+		requests = append(requests, bundle(a.next(otterby, gas(400_000), outbid)), bundle(a.next(otterby, outbid)))
 	}
 	receipts, reason := untilRefusal(g.ask(t, g.post, requests...))
 	equal(t, "the first refusal", reason, "block_full")
@@ -228,6 +231,7 @@ func TestPenaltiesStayWithinTheCollateral(t *testing.T) {
 	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
 		g.Escrow, g.BeneficiaryExposureBps = config.Ether(10), 1000
 		g.GraceBlocks = longGrace
+		g.LargePenalty = g.MaxPenalty // so that it stays on sale while settlement is paused
 	}})
 	g := connect(t, network.Gateway(0))
 	// At this price a promise carries the highest penalty, 1 ether.
@@ -244,7 +248,6 @@ func TestPenaltiesStayWithinTheCollateral(t *testing.T) {
 	receipts = append(receipts, g.promise(t, bundle(a.next(ferrow, dear))))
 	g.refuses(t, bundle(a.draft(tallis)), -32003, "exposure_limit")
 	reserve(ferrow, 3)
-	g.refuses(t, bundle(g.newAccount().draft(ferrow)), -32003, "exposure_limit")
 	reserve(almsgate, 4)
 	reserve(brindle, 2)
 	last := bundle(g.newAccount().next(quay))

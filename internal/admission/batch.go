@@ -3,6 +3,8 @@ package admission
 import (
 	"sort"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -41,6 +43,8 @@ func (b *Batch) Promise(i int, p *promise.Promise) {
 
 // A statement starts with its request id.
 func (b *Batch) key(i int) *requestKey { return (*requestKey)(b.statements[b.starts[i]:]) }
+
+func (b *Batch) requestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
 
 func (b *Batch) next() uint64 { return b.First + uint64(b.Count()) }
 

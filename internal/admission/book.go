@@ -8,6 +8,7 @@
 //   - Every open leg would execute if the ones before it land: its nonce is the next, and its debit is covered
 //     by final funds.
 //   - Every promise that may still be judged has its penalty reserved.
+//   - No chain sells penalties beyond its budget (budget.go), or space below its price (price.go).
 //
 // Work that comes in lumps, such as a block of 30,000 legs becoming final, is spread over the entries that follow.
 // It is paced by their content and never by a clock, so that replicas stay identical.
@@ -34,6 +35,7 @@ type Book struct {
 	totals
 	chains     []*chain
 	collateral collateral
+	limits     budgetLimits // derived from Escrow
 
 	batches  []*Batch // by sequence number
 	swept    int      // the batches before this one have all their penalties released
@@ -62,8 +64,9 @@ func keyOf(id *common.Hash) *requestKey { return (*requestKey)(id[:]) }
 type Decision struct {
 	Refusal refusal.Reason
 	Chain   uint8
-	Number  uint64 // the promise's sequence number, or the next nonce
+	Number  uint64 // the promise's sequence number, the next nonce, or the minimum gas price
 	Batch   *Batch // that holds the promise
+	Repeat  bool   // the promise was made for an earlier copy of the request
 }
 
 // New returns the book of a network that has made no promises.
@@ -88,7 +91,7 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 		b.chains[e.Adopted.Chain].adopt(e.Adopted, b.genesis.InitialBalance)
 	}
 	if e.View != nil {
-		b.settle(e.View)
+		b.settle(e.View, e.Gates)
 	}
 	for i := range e.Gates {
 		b.chains[i].pass(&e.Gates[i])
@@ -106,13 +109,18 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	}
 }
 
-func (b *Book) settle(view *protocol.View) {
+func (b *Book) settle(view *protocol.View, gates []Gate) {
 	if view.Height < b.Height {
 		return
 	}
+	newHeight := view.Height > b.Height
 	b.Height, b.Recorded, b.Escrow = view.Height, view.Recorded, *view.Escrow
+	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
 	for i, c := range b.chains {
-		c.settle(&view.Chains[i])
+		c.settle(&view.Chains[i], view.Height)
+		if newHeight && gates[i].Healthy {
+			c.Budget.refill(&b.limits)
+		}
 	}
 }
 
@@ -146,7 +154,10 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
 	}
 	if sequence, known := b.requests.Get(keyOf(&r.ID)); known {
-		return Decision{Number: sequence, Batch: b.batchOf(sequence)}
+		earlier := b.batchOf(sequence)
+		if earlier.requestID(int(sequence-earlier.First)) == r.ID { // The index knows only half of each id.
+			return Decision{Number: sequence, Batch: earlier, Repeat: true}
+		}
 	}
 	if r.Ask == protocol.AskReceipt {
 		return Decision{}
@@ -167,12 +178,17 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 	b.NextSequence++
 	var last *block
 	var lastSealMs int64
+	var exposed uint16 // a bit for each chain that has counted the penalty
 	for i := range r.Txs {
 		tx, planned := &r.Txs[i], &b.plan.legs[i]
 		c := b.chains[planned.chain]
 		block := c.open(planned.block)
 		p.Legs = append(p.Legs, promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: uint32(len(block.legs)), TxHash: tx.Hash})
 		c.place(block, leg{raw: tx.Raw, from: tx.From, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
+		if exposed&(1<<planned.chain) == 0 {
+			exposed |= 1 << planned.chain
+			c.expose(block, &b.plan.exposure, p.Deadline)
+		}
 		if sealMs := b.genesis.SealMs(planned.chain, block.Number); sealMs > lastSealMs {
 			last, lastSealMs = block, sealMs
 		}
@@ -183,7 +199,7 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 	}
 	batch.add(p)
 	*b.requests.Open(keyOf(&r.ID)) = p.Sequence
-	b.collateral.reserve(b.genesis, p)
+	b.collateral.reserve(p)
 	return Decision{Number: p.Sequence, Batch: batch}
 }
 
@@ -197,5 +213,6 @@ func (b *Book) override(epoch uint64, o *Override) {
 	for i, c := range b.chains {
 		c.Closed, c.blocks, c.marked, c.Adopting = max(c.Closed, o.Closed[i]), nil, 0, true
 		c.senders.Clear()
+		c.Budget.Open = exposure{}
 	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"maps"
 	"math/big"
 	"testing"
@@ -42,10 +43,11 @@ func newRig(t rapid.TB, changes ...func(*config.Genesis)) *rig {
 	g := config.DefaultGenesis(time.Unix(1000, 0))
 	g.Chains, g.AccountGasShareBps, g.InitialBalance = g.Chains[:2], 10_000, config.Ether(1)
 	g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 90_000, 90_000
+	g.BacklogSurcharge, g.RecipientSurcharge = 0, 0 // Prices have tests of their own.
 	for _, change := range changes {
 		change(g)
 	}
-	r := &rig{TB: t, Book: New(g), g: g, gates: []Gate{{First: 5, SealHeight: 10}, {First: 5, SealHeight: 11}}}
+	r := &rig{TB: t, Book: New(g), g: g, gates: []Gate{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
 	r.view = protocol.View{Escrow: g.Escrow, Chains: make([]protocol.ChainView, 2)}
 	r.settleView()
 	return r
@@ -58,14 +60,18 @@ type spend struct {
 	nonce, gas uint64
 	value      *uint256.Int
 	data       int
+	price      uint64 // 1 gwei if zero
+	feeCap     uint64 // the price if zero
 }
 
 func (r *rig) request(spends ...spend) *protocol.Request {
 	request := &protocol.Request{MaxBlocksAhead: 3}
 	for _, s := range spends {
+		price := cmp.Or(s.price, gwei)
 		raw, _ := types.NewTx(&types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(r.g.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000), To: &common.Address{s.to},
-			GasFeeCap: big.NewInt(gwei), GasTipCap: big.NewInt(gwei), Value: s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
+			GasFeeCap: new(big.Int).SetUint64(cmp.Or(s.feeCap, price)), GasTipCap: new(big.Int).SetUint64(price - r.g.Chains[s.chain].BaseFee),
+			Value: s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
 		}).MarshalBinary()
 		request.Txs = append(request.Txs, ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{s.from}})
 	}
@@ -172,6 +178,8 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: most}, spend{from: 3, nonce: 1, value: most}))
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: new(uint256.Int).SetAllOne()}))
 
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, feeCap: 1e18 / 20_000})) // It would pay only 1 gwei a gas.
+
 	onCredit := spend{from: 2, value: config.Ether(1)}
 	r.refused(refusal.InsufficientFunds, r.request(onCredit))
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
@@ -187,7 +195,7 @@ func TestABusyRecipientIsRefusedAndNeverSpilled(t *testing.T) {
 
 func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 	r := newRig(t, func(g *config.Genesis) {
-		g.Escrow, g.ChainExposureBps, g.BeneficiaryExposureBps = uint256.NewInt(4*plainPenalty), 7500, 5000
+		g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(4*plainPenalty), 5000
 	})
 	greedy := r.request(spend{from: 1})
 	greedy.MinPenalty.SetUint64(plainPenalty + 1)
@@ -195,7 +203,6 @@ func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 	r.promised(spend{from: 1}, spend{from: 1, nonce: 1})
 	r.refused(refusal.ExposureLimit, r.request(spend{chain: quay, from: 1}))
 	r.promised(spend{from: 2})
-	r.refused(refusal.ExposureLimit, r.request(spend{from: 3}))
 	halted := r.promised(spend{chain: quay, from: 3})
 	r.refused(refusal.CollateralExhausted, r.request(spend{chain: quay, from: 4}))
 
@@ -239,6 +246,11 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: first.RequestID}))
 	if again.Hash() != first.Hash() || found.Hash() != first.Hash() {
 		t.Fatal("the same request got another promise")
+	}
+	halfID := first.RequestID
+	halfID[31]++
+	if r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: halfID}).Batch != nil {
+		t.Fatal("another id found the promise")
 	}
 	r.apply(Entry{ElapsedMs: rememberMs})
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
@@ -301,7 +313,10 @@ func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
 // checkpoint at any point is the same book.
 func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := newRig(t, func(g *config.Genesis) { g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(60*plainPenalty), 3000 })
+		r := newRig(t, func(g *config.Genesis) {
+			g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(60*plainPenalty), 3000
+			g.LargePenalty, g.BacklogSurcharge = uint256.NewInt(4*plainPenalty), 2
+		})
 		twin := newRig(t, func(g *config.Genesis) { *g = *r.g })
 		both := func(e Entry) []Decision {
 			twin.gates = r.gates
@@ -369,6 +384,11 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 		for chain := range r.chains {
 			for r.Final(chain) <= last[chain] {
 				finalize(chain, func(uint32) uint32 { return 0 })
+			}
+		}
+		for _, c := range r.chains {
+			if c.Budget.Open != (exposure{}) {
+				t.Fatalf("%s still counts open penalties: %+v", c.Name, c.Budget.Open)
 			}
 		}
 		if reserved := r.Reserved(); !reserved.IsZero() || size(&r.collateral.beneficiaries)+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {

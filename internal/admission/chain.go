@@ -24,6 +24,7 @@ type chain struct {
 	marked   int                              // how many of them are recovering
 	blocks   []*block                         // those with open legs, in order
 	busy     cold.Map[common.Address, uint64] // the gas of each recipient in the last block
+	busiest  uint64                           // the most of those
 }
 
 type chainTotals struct {
@@ -32,6 +33,7 @@ type chainTotals struct {
 	Closed   uint64 // while Adopting, the last block that may hold a leg
 	Adopting bool   // the accounts cannot be trusted: no promises until the chain's own have replaced them
 	Paused   bool   // by the operator
+	Budget   budget
 }
 
 type sender struct {
@@ -43,25 +45,30 @@ type sender struct {
 
 type block struct {
 	blockTotals
-	legs       []leg // only ever appended to, so a checkpoint can share it
-	gas, bytes uint64
+	legs []leg // only ever appended to, so a checkpoint can share it
+	used usage
 }
 
 type blockTotals struct {
 	Number    uint64
-	Completes uint64 // promises that have no later seal to wait for
-	Doubted   uint32 // how many legs, from the end, have had their senders marked as recovering
+	Completes uint64   // promises that have no later seal to wait for
+	Exposure  exposure // the penalties of the promises that have a leg here
+	Deadline  uint64   // the earliest of their deadlines
+	Doubted   uint32   // how many legs, from the end, have had their senders marked as recovering
 
 	// Once the block is final:
-	Landed uint32
-	Voids  []uint32
-	Closed uint32 // legs that have been applied to the accounts, or dropped
+	Landed   uint32
+	Voids    []uint32
+	Closed   uint32 // legs that have been applied to the accounts, or dropped
+	Late     bool   // the block may have become final after Deadline, so all of Exposure counts as lost
+	LastLost uint64 // the last promise that was counted as lost for a missed leg
 }
 
 type leg struct {
 	raw      []byte
 	batch    *Batch // nil if long since judged
 	sequence uint64
+	offset   uint64 // the bytes of the block's earlier legs
 	from     common.Address
 
 	// From raw, which by the time that the leg is closed has long left the processor's caches. Both amounts were
@@ -82,11 +89,20 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 }
 
 // tail returns the only block that may take the next leg without a spill, and what it holds. Earlier ones are closed.
-func (c *chain) tail() (number, gas, bytes uint64) {
+func (c *chain) tail() (number uint64, used usage) {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number >= c.First {
-		return c.blocks[n-1].Number, c.blocks[n-1].gas, c.blocks[n-1].bytes
+		return c.blocks[n-1].Number, c.blocks[n-1].used
 	}
-	return c.First, 0, 0
+	return c.First, usage{}
+}
+
+// fit returns the block that legs of that size would go to, and what it holds without them.
+func (c *chain) fit(space usage) (number uint64, used usage) {
+	number, used = c.tail()
+	if !c.holds(used.plus(space)) {
+		return number + 1, usage{}
+	}
+	return number, used
 }
 
 // open returns the block with that number, which must not be before the last.
@@ -100,6 +116,7 @@ func (c *chain) open(number uint64) *block {
 		expected = len(last.legs)
 	}
 	c.busy.Clear()
+	c.busiest = 0
 	fresh := &block{blockTotals: blockTotals{Number: number}, legs: make([]leg, 0, expected+expected/8)}
 	c.blocks = append(c.blocks, fresh)
 	return fresh
@@ -107,11 +124,32 @@ func (c *chain) open(number uint64) *block {
 
 func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	l.to, l.debit, l.value = tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])
-	b.legs, b.gas, b.bytes = append(b.legs, l), b.gas+tx.Gas, b.bytes+uint64(len(l.raw))
-	*c.busy.Open(&tx.To) += tx.Gas
+	l.offset = b.used.bytes
+	b.legs = append(b.legs, l)
+	b.used = b.used.plus(usageOf(tx))
+	recipientGas := c.busy.Open(&tx.To)
+	*recipientGas += tx.Gas
+	c.busiest = max(c.busiest, *recipientGas)
 	s := c.senders.Open(&l.from)
 	s.nonce, s.legs = tx.Nonce+1, s.legs+1
 	s.debit.Add(&s.debit, debit)
+}
+
+func usageOf(tx *ethtx.Tx) usage { return usage{gas: tx.Gas, bytes: uint64(len(tx.Raw))} }
+
+// expose counts a promise's penalty against the chain, until the block that holds its legs is closed.
+func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {
+	c.Budget.Open.add(penalty)
+	b.Exposure.add(penalty)
+	if b.Deadline == 0 || deadline < b.Deadline {
+		b.Deadline = deadline
+	}
+}
+
+// landed reports whether a final block holds the leg that was promised a position.
+func (b *block) landed(position uint32) bool {
+	_, void := slices.BinarySearch(b.Voids, position)
+	return position < b.Landed && !void
 }
 
 // pass takes the leader's word on the chain. A leg that is unacknowledged at its seal stops its sender at once:
@@ -143,14 +181,14 @@ func (c *chain) doubt(address common.Address) {
 }
 
 // settle notes which legs of the newly final blocks landed. Closing them is left to the chores.
-func (c *chain) settle(view *protocol.ChainView) {
+func (c *chain) settle(view *protocol.ChainView, height uint64) {
 	for _, landing := range view.Landings {
 		if landing.Block <= c.Final {
 			continue
 		}
 		b := c.block(landing.Block)
 		if b == nil || int(landing.Count) > len(b.legs) { // Someone else has written there: see Override.
-			tail, _, _ := c.tail()
+			tail, _ := c.tail()
 			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, tail)
 		} else {
 			b.Landed, b.Voids = landing.Count, landing.Voids
@@ -158,6 +196,7 @@ func (c *chain) settle(view *protocol.ChainView) {
 	}
 	for _, b := range c.blocks {
 		if b.Number > c.Final && b.Number <= view.Final {
+			b.Late = height > b.Deadline
 			c.doubtFrom(b, b.Landed)
 			for _, position := range b.Voids {
 				c.doubt(b.legs[position].from)
@@ -196,7 +235,7 @@ func (c *chain) closeLeg() *leg {
 	b := c.blocks[0]
 	l := &b.legs[b.Closed]
 	debit, value := uint256.Int{l.debit[0], l.debit[1]}, uint256.Int{l.value[0], l.value[1]}
-	if _, void := slices.BinarySearch(b.Voids, b.Closed); b.Closed < b.Landed && !void {
+	if b.landed(b.Closed) {
 		c.accounts.Transfer(l.from, l.to, &debit, &value)
 	}
 	if s := c.senders.Open(&l.from); s.legs == 1 {
@@ -209,6 +248,7 @@ func (c *chain) closeLeg() *leg {
 		s.debit.Sub(&s.debit, &debit)
 	}
 	if b.Closed++; int(b.Closed) == len(b.legs) {
+		c.Budget.Open.subtract(&b.Exposure)
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
 	return l

@@ -13,6 +13,7 @@ import (
 type plan struct {
 	legs       [promise.MaxLegs]plannedLeg
 	promise    promise.Promise // its beneficiary, penalty and deadline
+	exposure   exposure        // of that penalty
 	statements []byte
 }
 
@@ -48,18 +49,31 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	if p.Penalty.Lt(&r.MinPenalty) {
 		return Decision{Refusal: refusal.PenaltyTooLow}
 	}
-	var named uint16
 	for i := range r.Txs {
 		planned := &b.plan.legs[i]
-		named |= 1 << planned.chain
-		if reason := b.findBlock(r, i); reason != refusal.None {
-			return Decision{Refusal: reason, Chain: uint8(planned.chain)}
+		if refused := b.findBlock(r, i); refused.Refusal != refusal.None {
+			return refused
 		}
 		gate := &e.Gates[planned.chain]
 		laterMs := int64(planned.block-gate.First) * g.SlotMs
 		p.Deadline = max(p.Deadline, gate.SealHeight+uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)+g.GraceBlocks)
 	}
-	return Decision{Refusal: b.collateral.check(g, &b.Escrow, p, named)}
+	return b.checkPenalty(e, len(r.Txs))
+}
+
+// checkPenalty checks the planned penalty against the escrow, and against the budget of each chain.
+func (b *Book) checkPenalty(e *Entry, legs int) Decision {
+	if reason := b.collateral.check(b.genesis, &b.Escrow, &b.plan.promise); reason != refusal.None {
+		return Decision{Refusal: reason}
+	}
+	b.plan.exposure = exposureOf(b.genesis, &b.plan.promise.Penalty)
+	for i := range legs {
+		chain := b.plan.legs[i].chain
+		if !b.chains[chain].Budget.admits(&b.limits, e.Gates[chain].Healthy, &b.plan.exposure) {
+			return Decision{Refusal: refusal.ExposureLimit}
+		}
+	}
+	return Decision{}
 }
 
 // checkSender checks leg i against its sender's open promises, and the earlier legs of the same request.
@@ -77,6 +91,8 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 			s.debit.Add(&s.debit, &b.plan.legs[j].debit)
 		}
 	}
+	needed := tx.MaxCost()
+	needed.Add(&needed, &s.debit)
 	refused := Decision{Chain: uint8(planned.chain), Number: s.nonce}
 	switch {
 	case s.recovering:
@@ -85,37 +101,53 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 		refused.Refusal = refusal.NonceTooLow
 	case tx.Nonce > s.nonce:
 		refused.Refusal = refusal.NonceTooHigh
-	case s.debit.Add(&s.debit, &planned.debit).Gt(&account.Balance):
+	case needed.Gt(&account.Balance):
 		refused.Refusal = refusal.InsufficientFunds
 	}
 	return refused
 }
 
-// findBlock plans the block of leg i. All of a request's legs on one chain share a block, so they get one answer.
-func (b *Book) findBlock(r *protocol.Request, i int) refusal.Reason {
-	tx, planned := &r.Txs[i], &b.plan.legs[i]
+// findBlock plans the block of leg i, and checks that the leg pays the price of its space there. All of a request's
+// legs on one chain share a block, so they get one answer.
+func (b *Book) findBlock(r *protocol.Request, i int) Decision {
+	g, tx, planned := b.genesis, &r.Txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
-	var gas, bytes, recipientGas uint64
+	var space usage
+	var recipientGas uint64
 	for j := range r.Txs {
 		if other := &r.Txs[j]; other.ChainID == tx.ChainID {
-			gas, bytes = gas+other.Gas, bytes+uint64(len(other.Raw))
+			space = space.plus(usageOf(other))
 			if other.To == tx.To {
 				recipientGas += other.Gas
 			}
 		}
 	}
-	tail, tailGas, tailBytes := c.tail()
-	if planned.block = tail; tailGas+gas > c.GasLimit || tailBytes+bytes > c.ByteLimit() {
-		planned.block++
-	} else if tailBytes > 0 {
-		promised, _ := c.busy.Get(&tx.To)
-		recipientGas += promised
+	block, used := c.fit(space)
+	planned.block = block
+	var recipientUsed uint64
+	if used.bytes > 0 {
+		recipientUsed, _ = c.busy.Get(&tx.To)
 	}
+
+	minPrice := c.BaseFee
+	if block > c.First {
+		minPrice = c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
+	}
+	share := c.recipientShare(g)
+	if 2*recipientUsed >= share {
+		demand := c.recipientLoad(g, min(recipientUsed+recipientGas, share))
+		minPrice = max(minPrice, c.price(g.RecipientSurcharge, demand, plainTransfer))
+	}
+
+	offered := tx.GasPrice(c.BaseFee)
+	chain := uint8(planned.chain)
 	switch {
-	case gas > c.GasLimit || bytes > c.ByteLimit() || planned.block >= c.First+r.MaxBlocksAhead:
-		return refusal.BlockFull
-	case recipientGas*10_000 > c.GasLimit*b.genesis.AccountGasShareBps:
-		return refusal.AccountBusy
+	case !c.holds(space) || block >= c.First+r.MaxBlocksAhead:
+		return Decision{Refusal: refusal.BlockFull, Chain: chain}
+	case recipientUsed+recipientGas > share:
+		return Decision{Refusal: refusal.AccountBusy, Chain: chain}
+	case offered.LtUint64(minPrice):
+		return Decision{Refusal: refusal.Underpriced, Chain: chain, Number: minPrice}
 	}
-	return refusal.None
+	return Decision{}
 }

@@ -21,6 +21,7 @@ func (b *Book) closeLegs(steps int) {
 	for _, c := range b.chains {
 		for ; steps > 0 && c.closing(); steps-- {
 			b.warmLegs(c, c.blocks[0].legs[c.blocks[0].Closed:])
+			b.countLoss(c)
 			l := c.closeLeg()
 			if l.batch == nil {
 				continue
@@ -31,6 +32,23 @@ func (b *Book) closeLegs(steps int) {
 				}
 			}
 		}
+	}
+}
+
+// countLoss charges the chain's budget for the leg that is about to be closed, if that has broken its promise.
+func (b *Book) countLoss(c *chain) {
+	block := c.blocks[0]
+	l := &block.legs[block.Closed]
+	switch {
+	case block.Late:
+		if int(block.Closed) == len(block.legs)-1 {
+			c.Budget.lose(b.genesis, &b.limits, &block.Exposure)
+		}
+	case block.landed(block.Closed), l.sequence == block.LastLost, l.batch == nil:
+	default:
+		block.LastLost = l.sequence
+		l.batch.Promise(int(l.sequence-l.batch.First), &b.plan.promise)
+		c.Budget.lose(b.genesis, &b.limits, new(exposureOf(b.genesis, &b.plan.promise.Penalty)))
 	}
 }
 
@@ -81,6 +99,6 @@ func (b *Book) forgettable() bool { return b.swept > 0 && b.batches[0].clockMs+r
 
 func (b *Book) release(batch *Batch, i int) {
 	batch.Promise(i, &b.plan.promise)
-	b.collateral.release(b.genesis, &b.plan.promise)
+	b.collateral.release(&b.plan.promise)
 	batch.open[i] = released
 }

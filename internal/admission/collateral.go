@@ -10,15 +10,13 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// collateral sums the penalties of the promises that may still be judged. A bundle counts in full against each
-// chain that it names, since any one of them can break it.
+// collateral sums the penalties of the promises that may still be judged.
 type collateral struct {
 	reserved      uint256.Int
-	chains        [config.MaxChains]uint256.Int
 	beneficiaries cold.Map[common.Address, uint256.Int]
 }
 
-func (c *collateral) check(g *config.Genesis, escrow *uint256.Int, p *promise.Promise, named uint16) refusal.Reason {
+func (c *collateral) check(g *config.Genesis, escrow *uint256.Int, p *promise.Promise) refusal.Reason {
 	over := func(open uint256.Int, bps uint64) bool {
 		var limit uint256.Int
 		return open.Mul(open.Add(&open, &p.Penalty), uint256.NewInt(10_000)).Gt(limit.Mul(escrow, uint256.NewInt(bps)))
@@ -29,30 +27,18 @@ func (c *collateral) check(g *config.Genesis, escrow *uint256.Int, p *promise.Pr
 	if open, _ := c.beneficiaries.Get(&p.Beneficiary); over(open, g.BeneficiaryExposureBps) {
 		return refusal.ExposureLimit
 	}
-	for i := range g.Chains {
-		if named&(1<<i) != 0 && over(c.chains[i], g.ChainExposureBps) {
-			return refusal.ExposureLimit
-		}
-	}
 	return refusal.None
 }
 
-func (c *collateral) reserve(g *config.Genesis, p *promise.Promise) { c.add(g, p, p.Penalty) }
+func (c *collateral) reserve(p *promise.Promise) { c.add(p, p.Penalty) }
 
-func (c *collateral) release(g *config.Genesis, p *promise.Promise) {
-	c.add(g, p, *new(uint256.Int).Neg(&p.Penalty))
-}
+func (c *collateral) release(p *promise.Promise) { c.add(p, *new(uint256.Int).Neg(&p.Penalty)) }
 
-func (c *collateral) add(g *config.Genesis, p *promise.Promise, amount uint256.Int) {
+func (c *collateral) add(p *promise.Promise, amount uint256.Int) {
 	c.reserved.Add(&c.reserved, &amount)
-	var counted uint16
-	for i := range p.Legs {
-		if chain := g.ChainByID(p.Legs[i].ChainID); counted&(1<<chain) == 0 {
-			counted |= 1 << chain
-			c.chains[chain].Add(&c.chains[chain], &amount)
-		}
-	}
-	if open := c.beneficiaries.Open(&p.Beneficiary); open.Add(open, &amount).IsZero() {
+	open := c.beneficiaries.Open(&p.Beneficiary)
+	open.Add(open, &amount)
+	if open.IsZero() {
 		c.beneficiaries.Delete(&p.Beneficiary)
 	}
 }

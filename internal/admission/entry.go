@@ -11,7 +11,7 @@ import (
 
 // rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
 // new version: a replica that guessed could sign something else than its peers.
-const rulesVersion = 2
+const rulesVersion = 3
 
 // An Entry is one step of the sequencers' log: requests, and all that the leader knew of the world when it ordered
 // them. Nothing else enters a decision.
@@ -32,6 +32,7 @@ type Entry struct {
 type Gate struct {
 	First      uint64 // the first block whose cut-off has not passed; 0 if the chain gets no promises
 	SealHeight uint64 // the settlement height expected when First seals
+	Healthy    bool   // nothing shows the chain to be in trouble, so it may sell large penalties
 
 	// The blocks after Known, up to Due, have reached their seal. Held says how many of their legs the chain has
 	// acknowledged; it leaves out the blocks with none.

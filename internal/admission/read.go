@@ -37,12 +37,50 @@ func (b *Book) Outstanding(unixMs int64) (count uint64) {
 	return count
 }
 
-// Slot returns the block that a chain's next leg would go to, if it passed that gate.
+// Slot returns what a chain's next leg would meet, if it passed that gate.
 func (b *Book) Slot(chain int, gate *Gate) protocol.Slot {
 	c := *b.chains[chain]
 	c.First = max(c.First, gate.First, gate.Due+1)
-	tail, gas, _ := c.tail()
-	return protocol.Slot{OpenBlock: tail, GasLeft: c.GasLimit - min(gas, c.GasLimit), Accepting: c.accepts(gate)}
+	tail, used := c.tail()
+	return protocol.Slot{
+		OpenBlock:         tail,
+		GasLeft:           c.GasLimit - min(used.gas, c.GasLimit),
+		Accepting:         c.accepts(gate),
+		MinGasPrice:       c.minGasPrice(b.genesis),
+		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
+		MaxPenalty:        least(c.Budget.maxPenalty(b.genesis, &b.limits, gate.Healthy), minus(b.Escrow, &b.collateral.reserved)),
+	}
+}
+
+// BudgetUse is how a chain's budget for penalties stands, in wei.
+type BudgetUse struct {
+	Ordinary, OrdinaryLimit uint256.Int // Ordinary includes recent losses
+	Large, LargeLimit       uint256.Int
+	CoolingDown             bool // large penalties are off sale after a large loss
+}
+
+// BudgetUse returns how a chain's budget stands.
+func (b *Book) BudgetUse(chain int) BudgetUse {
+	budget := &b.chains[chain].Budget
+	use := BudgetUse{OrdinaryLimit: b.limits.ordinary, Large: budget.Open.Large, LargeLimit: b.limits.large, CoolingDown: budget.Cooldown > 0}
+	use.Ordinary.Add(&budget.Open.Ordinary, &budget.Lost)
+	return use
+}
+
+// Backlog measures the legs of a chain that come after a cursor.
+func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
+	c := b.chains[chain]
+	for _, block := range c.blocks {
+		first := 0
+		if block.Number == after.Block {
+			first = int(after.Count)
+		}
+		if block.Number >= after.Block && block.Number > c.Final && first < len(block.legs) {
+			legs += uint64(len(block.legs) - first)
+			bytes += block.used.bytes - block.legs[first].offset
+		}
+	}
+	return legs, bytes
 }
 
 // Mark returns the end of a chain's stream of legs.

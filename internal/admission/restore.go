@@ -23,6 +23,7 @@ func Restore(g *config.Genesis, in *bufio.Reader) (*Book, error) {
 	}
 	b := New(g)
 	b.totals, b.swept = head.Totals, int(head.Swept)
+	b.limits = newBudgetLimits(g, &b.Escrow)
 	err := b.restoreBatches(in, &head)
 	for i, c := range b.chains {
 		if err == nil {
@@ -63,7 +64,7 @@ func (b *Book) restoreBatches(in *bufio.Reader, head *savedHead) error {
 				*b.requests.Open(keyOf(&p.RequestID)) = p.Sequence
 			}
 			if state[0] != released {
-				b.collateral.reserve(b.genesis, p)
+				b.collateral.reserve(p)
 			}
 		}
 		if i == head.Swept {

@@ -55,7 +55,7 @@ func (s *service) endStretch(at history.Time) {
 // isFull reports whether a refusal shows admission at work, with no room to give.
 func isFull(reason refusal.Reason) bool {
 	switch reason {
-	case refusal.BlockFull, refusal.AccountBusy, refusal.CollateralExhausted, refusal.ExposureLimit:
+	case refusal.BlockFull, refusal.AccountBusy, refusal.Underpriced, refusal.CollateralExhausted, refusal.ExposureLimit:
 		return true
 	}
 	return false

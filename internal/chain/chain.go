@@ -10,6 +10,7 @@
 package chain
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -66,6 +67,9 @@ type Chain struct {
 
 	feed     feed
 	finality finality
+
+	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
+	suggestedTip atomic.Uint64
 }
 
 // New returns the chain that goes on from state, which it distrusts until settlement agrees.

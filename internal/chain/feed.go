@@ -73,6 +73,17 @@ func (f *feed) best(rank func(*replica) uint64) (best *replica) {
 	return best
 }
 
+// suggestedTip returns the highest gas price that a live replica suggests, less the base fee.
+func (f *feed) suggestedTip(baseFee uint64) uint64 {
+	price := baseFee
+	for _, r := range f.replicas {
+		if f.live(r) {
+			price = max(price, r.last.SuggestedGasPrice)
+		}
+	}
+	return price - baseFee
+}
+
 // caughtUp reports whether the chain holds what was committed at that time. One replica's word is not enough: it
 // may be cut off from the others, and ask for too little.
 func (f *feed) caughtUp(since time.Time) bool {
@@ -89,6 +100,7 @@ func (c *Chain) ahead(r *replica) bool { return r.last.Mark.Compare(c.state.Curs
 
 func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	r.heard, r.last = now, *ping
+	c.suggestedTip.Store(c.feed.suggestedTip(c.state.rules().BaseFee))
 	if len(r.waiting) == maxPings {
 		r.waiting = r.waiting[1:]
 	}

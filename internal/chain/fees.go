@@ -2,12 +2,12 @@ package chain
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
@@ -51,14 +51,22 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 		}
 		fees.BaseFees = append(fees.BaseFees, fees.BaseFees[0])
 		fees.Ratios = append(fees.Ratios, float64(e.header.GasUsed)/float64(a.rules.GasLimit))
-		if percentiles != nil { // Wallets take their tip from these, and need none.
-			fees.Rewards = append(fees.Rewards, make([]hexutil.Uint64, len(*percentiles)))
+		if percentiles != nil { // Wallets take their tip from these, so they hold the tip that is needed now.
+			tip := hexutil.Uint64(a.chain.suggestedTip.Load())
+			fees.Rewards = append(fees.Rewards, slices.Repeat([]hexutil.Uint64{tip}, len(*percentiles)))
 		}
 	}
 	return fees, nil
 }
 
-// estimateGas returns the intrinsic gas, which is all that a transaction needs here.
+// suggestion returns a method that answers with base plus the tip that the sequencers suggest.
+func (a *api) suggestion(base uint64) jsonrpc.Method {
+	return func(context.Context, jsonrpc.Params) (any, error) {
+		return hexutil.Uint64(base + a.chain.suggestedTip.Load()), nil
+	}
+}
+
+// estimateGas returns the lowest valid gas limit, which is all that a transaction needs here.
 func estimateGas(_ context.Context, p jsonrpc.Params) (any, error) {
 	var call struct {
 		To          *common.Address
@@ -71,7 +79,9 @@ func estimateGas(_ context.Context, p jsonrpc.Params) (any, error) {
 	if len(call.Input) > 0 {
 		call.Data = call.Input
 	}
-	gas := ethtx.IntrinsicGas(call.Data, call.To == nil)
-	gas += uint64(len(call.AccessList))*params.TxAccessListAddressGas + uint64(call.AccessList.StorageKeys())*params.TxAccessListStorageKeyGas
+	if call.To == nil {
+		return nil, ethtx.ErrCreation
+	}
+	gas := ethtx.MinGas(call.Data, false, len(call.AccessList), call.AccessList.StorageKeys())
 	return hexutil.Uint64(gas), nil
 }

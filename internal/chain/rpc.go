@@ -28,12 +28,11 @@ func (a *api) methods() jsonrpc.Methods {
 		return func(context.Context, jsonrpc.Params) (any, error) { return result, nil }
 	}
 	return jsonrpc.Methods{
-		"eth_chainId":        constant(hexutil.Uint64(a.rules.ChainID)),
-		"net_version":        constant(strconv.FormatUint(a.rules.ChainID, 10)),
-		"web3_clientVersion": constant("keelhaul/" + a.rules.Name),
-		// No tip buys a better position.
-		"eth_gasPrice":             constant(hexutil.Uint64(a.rules.BaseFee)),
-		"eth_maxPriorityFeePerGas": constant(hexutil.Uint64(0)),
+		"eth_chainId":              constant(hexutil.Uint64(a.rules.ChainID)),
+		"net_version":              constant(strconv.FormatUint(a.rules.ChainID, 10)),
+		"web3_clientVersion":       constant("keelhaul/" + a.rules.Name),
+		"eth_gasPrice":             a.suggestion(a.rules.BaseFee),
+		"eth_maxPriorityFeePerGas": a.suggestion(0),
 		// With no EVM, every address is a plain account.
 		"eth_getCode": constant(hexutil.Bytes{}),
 		"eth_call":    constant(hexutil.Bytes{}),

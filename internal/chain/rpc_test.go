@@ -122,7 +122,7 @@ func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 	list := types.AccessList{{Address: carol, StorageKeys: []common.Hash{{1}}}}
 	gas := uint64(call[hexutil.Uint64](s, "eth_estimateGas", object{"to": carol, "input": "0x0001", "accessList": list}, "latest"))
 	want(t, "estimate", gas, 21_000+4+16+2400+1900)
-	legacy, _ := types.MustSignNewTx(bob.key, signer, &types.LegacyTx{Gas: 53_000, GasPrice: price}).MarshalBinary()
+	legacy, _ := types.MustSignNewTx(bob.key, signer, &types.LegacyTx{To: &carol, Gas: 53_000, GasPrice: price}).MarshalBinary()
 	listed, _ := types.MustSignNewTx(bob.key, signer, &types.AccessListTx{Nonce: 1, To: &carol, Gas: gas, GasPrice: price, Data: []byte{0, 1}, AccessList: list}).MarshalBinary()
 	s.legs(1, 0, alice.pay(0), alice.pay(9))
 	s.legs(1, 2, legacy, listed)

@@ -154,8 +154,8 @@ func (s *State) fit(b *block, legs *protocol.Legs) (repeats int, ok bool) {
 
 func (s *State) executable(b *block, tx *ethtx.Tx) bool {
 	rules, sender := s.rules(), s.accounts.Get(tx.From)
-	_, debit := tx.Cost(rules.BaseFee)
-	return tx.Nonce == sender.Nonce && !debit.Gt(&sender.Balance) &&
+	maxCost := tx.MaxCost()
+	return tx.Nonce == sender.Nonce && !maxCost.Gt(&sender.Balance) &&
 		b.Header.GasUsed+tx.Gas <= rules.GasLimit && b.bytes+uint64(len(tx.Raw)) <= rules.ByteLimit()
 }
 

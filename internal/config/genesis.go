@@ -46,10 +46,22 @@ type Genesis struct {
 	InitialBalance    *uint256.Int     `json:"initialBalance"` // of every address on every chain
 	Chains            []Chain          `json:"chains"`
 
-	// Shares are in basis points: of the escrow for the first two, of a block's gas for the third.
-	ChainExposureBps       uint64 `json:"chainExposureBps"`
+	// ChainExposureBps is each chain's budget for penalties, in basis points of the escrow. See ChainBudget.
+	ChainExposureBps uint64 `json:"chainExposureBps"`
+	// BeneficiaryExposureBps caps the open penalties of one beneficiary, in basis points of the escrow.
 	BeneficiaryExposureBps uint64 `json:"beneficiaryExposureBps"`
-	AccountGasShareBps     uint64 `json:"accountGasShareBps"`
+	// AccountGasShareBps is the part of a block's gas that one recipient may take, in basis points.
+	AccountGasShareBps uint64 `json:"accountGasShareBps"`
+
+	// LargePenalty is the threshold above which a penalty is large. Only a healthy chain sells large penalties.
+	LargePenalty *uint256.Int `json:"largePenalty,omitzero"`
+	// LossMemoryBlocks is how many settlement blocks of good health a chain needs to put a loss behind it.
+	LossMemoryBlocks uint64 `json:"lossMemoryBlocks,omitzero"`
+
+	// BacklogSurcharge is what space costs at the end of the second open block, in base fees on top of the base fee.
+	BacklogSurcharge uint64 `json:"backlogSurcharge,omitzero"`
+	// RecipientSurcharge is the same for the last gas of one recipient's share of a block.
+	RecipientSurcharge uint64 `json:"recipientSurcharge,omitzero"`
 
 	// Testing lets anyone who can reach a node inject faults into it.
 	Testing bool `json:"testing"`
@@ -64,8 +76,24 @@ type Chain struct {
 	OffsetMs int64  `json:"offsetMs"`
 }
 
+// GasPerByte is how much of a block's gas limit stands for one byte of its size limit.
+const GasPerByte = 100
+
 // ByteLimit returns how many bytes of transactions a block holds.
-func (c *Chain) ByteLimit() uint64 { return c.GasLimit / 100 }
+func (c *Chain) ByteLimit() uint64 { return c.GasLimit / GasPerByte }
+
+// ChainBudget returns the most that one incident on one chain may cost in penalties, when the escrow holds that much.
+// It is never under 100 times MaxPenalty, so that a small escrow still sells the largest penalty to many users.
+func (g *Genesis) ChainBudget(escrow *uint256.Int) uint256.Int {
+	var share, least uint256.Int
+	share.Mul(escrow, uint256.NewInt(g.ChainExposureBps))
+	share.Div(&share, uint256.NewInt(10_000))
+	least.Mul(g.MaxPenalty, uint256.NewInt(100))
+	if share.Lt(&least) {
+		return least
+	}
+	return share
+}
 
 // Ether returns n ether in wei.
 func Ether(n uint64) *uint256.Int {
@@ -85,7 +113,9 @@ func DefaultGenesis(start time.Time) *Genesis {
 		SettlementChainID: settlementChainID, TimeMs: start.UnixMilli(), SlotMs: 2000, SettlementBlockMs: 1000,
 		Escrow: Ether(1_000_000), Bond: Ether(100_000), PenaltyMultiple: 10, MaxPenalty: Ether(1),
 		GraceBlocks: 30, ClaimWindow: 300, InitialBalance: Ether(1000),
-		ChainExposureBps: 4000, BeneficiaryExposureBps: 100, AccountGasShareBps: 5000,
+		ChainExposureBps: 20, BeneficiaryExposureBps: 100, AccountGasShareBps: 5000,
+		LargePenalty: uint256.NewInt(0.05e18), LossMemoryBlocks: 300,
+		BacklogSurcharge: 48, RecipientSurcharge: 2300,
 	}
 	for i, name := range []string{"ferrow", "almsgate", "brindle", "quay", "tallis", "otterby"} {
 		g.Chains = append(g.Chains, Chain{Name: name, ChainID: settlementChainID + 1 + uint64(i), GasLimit: 2e9, BaseFee: 1e8})
@@ -148,6 +178,8 @@ func (g *Genesis) Validate() error {
 	amount("escrow", g.Escrow, 120)
 	amount("bond", g.Bond, 120)
 	amount("maxPenalty", g.MaxPenalty, 96)
+	amount("largePenalty", g.LargePenalty, 96)
+	need(g.LossMemoryBlocks > 0, "set lossMemoryBlocks above 0")
 	amount("initialBalance", g.InitialBalance, 96)
 	share("chainExposureBps", g.ChainExposureBps)
 	share("beneficiaryExposureBps", g.BeneficiaryExposureBps)

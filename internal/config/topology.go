@@ -49,6 +49,14 @@ type Tuning struct {
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`
+	// SilenceLimit is how long a chain may go without acknowledging its legs before large penalties go off sale.
+	SilenceLimit time.Duration `toml:"silence_limit"`
+	// FinalityLimit is how long a sealed block may wait for finality before large penalties go off sale.
+	FinalityLimit time.Duration `toml:"finality_limit"`
+	// ChainLegsPerSecond and ChainMiBPerSecond are the speeds at which the slowest chain is trusted to take in legs.
+	// A block closes earlier by the time that its chain needs, at these speeds, for the legs that are on their way.
+	ChainLegsPerSecond int64 `toml:"chain_legs_per_second"`
+	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
 	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB, or by half as much again if
 	// the replica must wait for its turn.
 	CheckpointMiB int64 `toml:"checkpoint_mib"`
@@ -66,6 +74,8 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Election: 250 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
+		SilenceLimit: 80 * time.Millisecond, FinalityLimit: 3 * time.Second,
+		ChainLegsPerSecond: 40_000, ChainMiBPerSecond: 40,
 		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
 	}
 }
@@ -153,6 +163,10 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.election to at least 20ms")
 	case t.LagLimit <= 0 || t.LagLimit >= t.Cutoff:
 		return errors.New("set tuning.lag_limit above zero and below tuning.cutoff, so that a chain is refused before it can miss a block")
+	case t.SilenceLimit <= 0 || t.FinalityLimit <= 0:
+		return errors.New("set tuning.silence_limit and finality_limit above zero")
+	case t.ChainLegsPerSecond < 1 || t.ChainMiBPerSecond < 1:
+		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
 	case t.CheckpointMiB < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
 		return errors.New("set tuning.checkpoint_mib, retain_mib and retain_for above zero")
 	}

@@ -30,7 +30,7 @@ type Tx struct {
 	Nonce, Gas     uint64
 	TipCap, FeeCap uint256.Int
 	Value          uint256.Int
-	To             common.Address // the zero address for a creation: with no EVM, its value is burned
+	To             common.Address // the zero address for a creation
 	Creation       bool
 
 	kind             byte
@@ -90,23 +90,32 @@ func (tx *Tx) Parse(raw []byte) error {
 	return nil
 }
 
-// Check applies the rules that need no state, for a chain with that base fee.
+// Check applies the rules that need no state, for a chain with that base fee. They are Ethereum's, and one more:
+// a chain without an EVM cannot create a contract.
 func (tx *Tx) Check(baseFee uint64) error {
-	intrinsic, ok := tx.intrinsicGas()
+	addresses, storageKeys, wellFormed := tx.countAccessList()
+	leastGas := MinGas(tx.data, tx.Creation, addresses, storageKeys)
 	switch {
-	case !ok:
+	case !wellFormed:
 		return refusal.Malformed.Because("the access list is not a list of addresses with storage keys")
 	case tx.Gas > MaxGas:
 		return refusal.TooLarge.Because("a transaction asks for %d gas", tx.Gas)
-	case tx.Gas < intrinsic:
-		return refusal.GasTooLow.Because("the gas limit is %d, and the intrinsic gas %d", tx.Gas, intrinsic)
+	case tx.Creation && len(tx.data) > params.MaxInitCodeSize:
+		return refusal.TooLarge.Because("the init code has %d bytes", len(tx.data))
+	case tx.Gas < leastGas:
+		return refusal.GasTooLow.Because("the gas limit is %d, and the transaction needs %d", tx.Gas, leastGas)
 	case tx.FeeCap.LtUint64(baseFee):
 		return refusal.FeeTooLow.Because("the fee cap is %s wei, and the base fee %d", tx.FeeCap.Dec(), baseFee)
 	case tx.TipCap.Gt(&tx.FeeCap):
 		return refusal.Malformed.Because("maxPriorityFeePerGas exceeds maxFeePerGas")
+	case tx.Creation:
+		return ErrCreation
 	}
 	return nil
 }
+
+// ErrCreation refuses a transaction that would create a contract.
+var ErrCreation = refusal.Unsupported.Because("the transaction creates a contract")
 
 // GasPrice returns min(maxFeePerGas, baseFee + maxPriorityFeePerGas).
 func (tx *Tx) GasPrice(baseFee uint64) (price uint256.Int) {
@@ -116,10 +125,17 @@ func (tx *Tx) GasPrice(baseFee uint64) (price uint256.Int) {
 	return price
 }
 
-// Cost returns the fee, which is for the whole gas limit, and the fee plus the value. Both saturate, at a sum
-// that no balance reaches.
-func (tx *Tx) Cost(baseFee uint64) (fee, debit uint256.Int) {
-	price := tx.GasPrice(baseFee)
+// Cost returns the fee, which is for the whole gas limit, and the debit, which is the fee plus the value.
+func (tx *Tx) Cost(baseFee uint64) (fee, debit uint256.Int) { return tx.costAt(tx.GasPrice(baseFee)) }
+
+// MaxCost returns what the sender's balance must cover: the gas limit at maxFeePerGas, plus the value.
+func (tx *Tx) MaxCost() uint256.Int {
+	_, debit := tx.costAt(tx.FeeCap)
+	return debit
+}
+
+// costAt saturates both results, at an amount that no balance reaches.
+func (tx *Tx) costAt(price uint256.Int) (fee, debit uint256.Int) {
 	if price.BitLen() > 160 || tx.Value.BitLen() > 160 {
 		fee.Lsh(uint256.NewInt(1), 160)
 		return fee, fee
@@ -129,35 +145,44 @@ func (tx *Tx) Cost(baseFee uint64) (fee, debit uint256.Int) {
 	return fee, debit
 }
 
-func (tx *Tx) intrinsicGas() (gas uint64, ok bool) {
-	gas = IntrinsicGas(tx.data, tx.Creation)
+func (tx *Tx) countAccessList() (addresses, storageKeys int, wellFormed bool) {
 	list := fields{rest: tx.accessList}
 	for len(list.rest) > 0 {
 		tuple := fields{rest: list.list()}
 		address, keys := tuple.bytes(), fields{rest: tuple.list()}
-		gas += params.TxAccessListAddressGas
+		addresses++
 		for len(keys.rest) > 0 {
 			if len(keys.bytes()) != common.HashLength {
-				return 0, false
+				return 0, 0, false
 			}
-			gas += params.TxAccessListStorageKeyGas
+			storageKeys++
 		}
 		if len(address) != common.AddressLength || !tuple.done() {
-			return 0, false
+			return 0, 0, false
 		}
 	}
-	return gas, list.done()
+	return addresses, storageKeys, list.done()
 }
 
-// IntrinsicGas returns Ethereum's intrinsic gas (EIP-2028 and EIP-3860) for a transaction with no access list.
-func IntrinsicGas(data []byte, creation bool) uint64 {
-	size, zeros := uint64(len(data)), uint64(bytes.Count(data, []byte{0}))
-	gas := zeros*params.TxDataZeroGas + (size-zeros)*params.TxDataNonZeroGasEIP2028
+// MinGas returns the lowest gas limit that Ethereum accepts for a transaction whose access list has that many
+// addresses and storage keys. It is the intrinsic gas (EIP-2028, EIP-2930 and EIP-3860), or the floor that EIP-7623
+// sets for the data if that is more.
+func MinGas(data []byte, creation bool, addresses, storageKeys int) uint64 {
+	size := uint64(len(data))
+	zeros := uint64(bytes.Count(data, []byte{0}))
+	intrinsic := params.TxGas
 	if creation {
-		return gas + params.TxGasContractCreation + (size+31)/32*params.InitCodeWordGas
+		intrinsic = params.TxGasContractCreation + (size+31)/32*params.InitCodeWordGas
 	}
-	return gas + params.TxGas
+	intrinsic += zeros*params.TxDataZeroGas + (size-zeros)*params.TxDataNonZeroGasEIP2028
+	intrinsic += uint64(addresses)*params.TxAccessListAddressGas + uint64(storageKeys)*params.TxAccessListStorageKeyGas
+
+	tokens := zeros + (size-zeros)*params.TxTokenPerNonZeroByte
+	return max(intrinsic, params.TxGas+tokens*params.TxCostFloorPerToken)
 }
+
+// IntrinsicGas is MinGas for a transaction with no access list.
+func IntrinsicGas(data []byte, creation bool) uint64 { return MinGas(data, creation, 0, 0) }
 
 // fields reads the items of an RLP list in turn, and remembers a failure.
 type fields struct {

@@ -60,15 +60,16 @@ func reference(raw []byte) (tx *types.Transaction, from common.Address, ok bool)
 
 func referenceCheck(tx *types.Transaction) bool {
 	gas := 21_000 + 2400*len(tx.AccessList()) + 1900*tx.AccessList().StorageKeys()
+	floor := 21_000
 	for _, b := range tx.Data() {
-		if gas += 4; b != 0 {
-			gas += 12
+		if b == 0 {
+			gas, floor = gas+4, floor+10
+		} else {
+			gas, floor = gas+16, floor+40
 		}
 	}
-	if tx.To() == nil {
-		gas += 32_000 + 2*((len(tx.Data())+31)/32)
-	}
-	return tx.Gas() >= uint64(gas) && tx.Gas() <= 1<<24 && tx.GasFeeCapIntCmp(big.NewInt(baseFee)) >= 0 && tx.GasTipCapIntCmp(tx.GasFeeCap()) <= 0
+	affordsBaseFee := tx.GasFeeCapIntCmp(big.NewInt(baseFee)) >= 0 && tx.GasTipCapIntCmp(tx.GasFeeCap()) <= 0
+	return tx.To() != nil && tx.Gas() >= uint64(max(gas, floor)) && tx.Gas() <= 1<<24 && affordsBaseFee
 }
 
 // compare reports how this package's reading of raw differs from go-ethereum's.
@@ -99,6 +100,10 @@ func compare(raw []byte) error {
 	exact := fee.ToBig().Cmp(wantFee) == 0 && debit.ToBig().Cmp(wantDebit) == 0
 	if saturated := debit.BitLen() > 160 && max(price.BitLen(), wantDebit.BitLen()) > 160; !exact && !saturated {
 		return fmt.Errorf("it costs %v and %v, want %v and %v", &fee, &debit, wantFee, wantDebit)
+	}
+	maxCost := tx.MaxCost()
+	if saturated := maxCost.BitLen() > 160 && want.Cost().BitLen() > 160; maxCost.ToBig().Cmp(want.Cost()) != 0 && !saturated {
+		return fmt.Errorf("its sender needs %v, want %v", &maxCost, want.Cost())
 	}
 	return nil
 }

@@ -37,8 +37,8 @@ const (
 // A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine. T is
 // whatever its caller knows a request by.
 //
-// Every request ends in exactly one Result. Until then it is in flights, again or fresh, and those three, read in
-// turn, are in the order of Submit.
+// Every request ends in exactly one Result. Until it has been decided, it is in flights, again or fresh, and those
+// three, read in turn, are in the order of Submit.
 type Forwarder[T any] struct {
 	sender protocol.Sender
 	boot   uint64
@@ -58,9 +58,10 @@ type Forwarder[T any] struct {
 	resized        time.Time     // when that was last decided
 
 	flights      []flight[T]  // sent in this session
+	deferred     []flight[T]  // decided in this session, and waiting for a late answer; outside the window
 	again        []request[T] // sent in an earlier session, so perhaps admitted
 	fresh        []request[T] // never sent
-	count, bytes int          // of all three
+	count, bytes int          // of all four
 	strain       strain
 	strained     bool
 	results      []Result[T]
@@ -155,14 +156,22 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 }
 
 func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
-	i := slices.IndexFunc(f.flights, func(l flight[T]) bool { return l.frame == m.Frame })
-	if m.Boot != f.boot || m.Session != f.session || i < 0 || len(m.Outcomes) != f.flights[i].size {
+	if m.Boot != f.boot || m.Session != f.session {
 		return
 	}
-	requests := f.flights[i].requests
-	for j, outcome := range m.Outcomes[len(m.Outcomes)-len(requests):] {
-		f.finish(requests[j], outcome, m.Batches)
+	answered := func(l flight[T]) bool { return l.frame == m.Frame && l.size == len(m.Outcomes) }
+	if m.Late {
+		if i := slices.IndexFunc(f.deferred, answered); i >= 0 {
+			f.finishFlight(f.deferred[i], m)
+			f.deferred = slices.Delete(f.deferred, i, i+1)
+		}
+		return
 	}
+	i := slices.IndexFunc(f.flights, answered)
+	if i < 0 {
+		return
+	}
+	f.finishFlight(f.flights[i], m)
 	trip := now.Sub(f.flights[i].sent)
 	if i == 0 {
 		f.awaited, f.patience = now, min(max(firstPatience, patienceRatio*trip), lastPatience)
@@ -173,6 +182,27 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 		f.window, f.resized = min(f.window+1, maxFrames), now
 	}
 	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
+}
+
+// finishFlight ends the requests that have not expired, except those whose outcomes are deferred.
+func (f *Forwarder[T]) finishFlight(l flight[T], m *protocol.Answer) {
+	expired := len(m.Outcomes) - len(l.requests)
+	deferred := flight[T]{frame: l.frame}
+	for i, outcome := range m.Outcomes {
+		if outcome.Deferred {
+			deferred.size++
+		}
+		switch {
+		case i < expired:
+		case outcome.Deferred:
+			deferred.requests = append(deferred.requests, l.requests[i-expired])
+		default:
+			f.finish(l.requests[i-expired], outcome, m.Batches)
+		}
+	}
+	if len(deferred.requests) > 0 {
+		f.deferred = append(f.deferred, deferred)
+	}
 }
 
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
@@ -188,10 +218,10 @@ func (f *Forwarder[T]) loseLeader() {
 // newSession gives up on every answer that is still due, and puts those requests first in line.
 func (f *Forwarder[T]) newSession() {
 	var unanswered []request[T]
-	for _, l := range f.flights {
+	for _, l := range slices.Concat(f.deferred, f.flights) {
 		unanswered = append(unanswered, l.requests...)
 	}
-	f.flights, f.again = nil, append(unanswered, f.again...)
+	f.flights, f.deferred, f.again = nil, nil, append(unanswered, f.again...)
 	f.session, f.frame, f.answered = f.session+1, 0, false
 }
 
@@ -208,6 +238,10 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	for i := range f.flights {
 		f.expire(&f.flights[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)
 	}
+	for i := range f.deferred {
+		f.expire(&f.deferred[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)
+	}
+	f.deferred = slices.DeleteFunc(f.deferred, func(l flight[T]) bool { return len(l.requests) == 0 })
 	f.expire(&f.again, now.Add(-unknownAfter), refusal.OutcomeUnknown)
 	f.expire(&f.fresh, now.Add(-unavailableAfter), refusal.Unavailable)
 

@@ -490,3 +490,41 @@ func TestTheLineReportsOverloadOnlyBehindALastingQueue(t *testing.T) {
 		t.Fatal("joined a full line")
 	}
 }
+
+func TestADeferredOutcomeHoldsUpNeitherItsFrameNorTheWindow(t *testing.T) {
+	r := newRig()
+	r.receive("a", leading(1))
+	r.submit(3, 0)
+	frame := expectSizes(t, r.take(), 3)[0]
+	first := answer(frame)
+	late := &protocol.Answer{Boot: frame.Boot, Session: frame.Session, Frame: frame.Frame, Late: true, Outcomes: []protocol.Outcome{first.Outcomes[1]}}
+	first.Outcomes[1] = protocol.Outcome{Deferred: true}
+
+	r.receive("a", first)
+	if len(r.results) != 2 || !r.Idle() || r.Backlog() != 1 {
+		t.Fatalf("after the first answer: results %v, backlog %d, idle %t", r.results, r.Backlog(), r.Idle())
+	}
+	r.receive("a", late)
+	r.receive("a", late)
+	if r.results[1].Number != 1 || r.Backlog() != 0 {
+		t.Fatalf("after the late answer: results %v, backlog %d", r.results, r.Backlog())
+	}
+}
+
+func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
+	r := newRig()
+	deferAll := func(leader string) {
+		first := answer(expectSizes(t, r.take(), 1)[0])
+		first.Outcomes[0] = protocol.Outcome{Deferred: true}
+		r.receive(leader, first)
+	}
+	r.receive("a", leading(1))
+	r.submit(1, 0)
+	deferAll("a")
+	r.receive("b", leading(2))
+	deferAll("b")
+	r.wait(unknownAfter)
+	if r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
+		t.Fatalf("results %v, backlog %d", r.results, r.Backlog())
+	}
+}

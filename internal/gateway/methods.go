@@ -67,13 +67,17 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 	}
 	slots := make([]map[string]any, len(g.genesis.Chains))
 	for i, chain := range g.genesis.Chains {
-		slot := protocol.Slot{OpenBlock: g.genesis.BlockAt(i, time.Now().UnixMilli()) + 1} // with no leader, not accepting
+		slot := protocol.Slot{ // with no leader, not accepting
+			OpenBlock: g.genesis.BlockAt(i, time.Now().UnixMilli()) + 1, MinGasPrice: chain.BaseFee, SuggestedGasPrice: chain.BaseFee,
+		}
 		if i < len(known) {
 			slot = known[i]
 		}
 		slots[i] = map[string]any{
 			"chainId": hexutil.Uint64(chain.ChainID), "openBlock": hexutil.Uint64(slot.OpenBlock),
 			"gasLeft": hexutil.Uint64(slot.GasLeft), "accepting": slot.Accepting,
+			"minGasPrice": hexutil.Uint64(slot.MinGasPrice), "suggestedGasPrice": hexutil.Uint64(slot.SuggestedGasPrice),
+			"maxPenalty": slot.MaxPenalty.Hex(),
 		}
 	}
 	return slots, nil

@@ -103,7 +103,8 @@ func networkMethod(genesis *config.Genesis, sources ...relay) jsonrpc.Method {
 			"domain": domain, "signers": listed.signers, "chains": chains,
 			"genesisTimeMs": hexutil.Uint64(genesis.TimeMs), "slotMs": hexutil.Uint64(genesis.SlotMs),
 			"penaltyMultiple": hexutil.Uint64(genesis.PenaltyMultiple), "maxPenalty": genesis.MaxPenalty.Hex(),
-			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
+			"largePenalty": genesis.LargePenalty.Hex(),
+			"graceBlocks":  hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
 		}, nil
 	}

@@ -48,6 +48,9 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.NonceTooLow, refusal.NonceTooHigh:
 		detail := fmt.Sprintf("the next nonce on %s is %d", chain.Name, o.Number)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.Number}
+	case refusal.Underpriced:
+		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.Number, chain.Name)
+		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.Number}
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering, refusal.ChainLagging:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
@@ -65,9 +68,15 @@ func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatc
 	in := wire.Reader{Rest: o.Statement}
 	in.Statement(&receipt.Promise, o.Number)
 	leaf, leaves := o.Number-signed.Batch.FirstSequence, int(signed.Batch.Count)
-	if in.Err != nil || leaf >= uint64(leaves) || len(r.tree) != promise.TreeSize(leaves) {
+	switch {
+	case in.Err != nil || leaf >= uint64(leaves):
+		return nil, errGarbled
+	case len(r.tree) == 0:
+		receipt.Proof = o.Proof
+	case len(r.tree) == promise.TreeSize(leaves):
+		receipt.Proof = r.tree.Proof(int(leaf), leaves)
+	default:
 		return nil, errGarbled
 	}
-	receipt.Proof = r.tree.Proof(int(leaf), leaves)
 	return receipt, nil
 }

@@ -47,7 +47,7 @@ func read(params string) (r protocol.Request, err error) {
 func TestEveryDocumentedBadRequest(t *testing.T) {
 	changed := func(change func(*types.DynamicFeeTx)) string { return quoted(txtest.Transfer(ferrow, 0, change)) }
 	good := changed(func(*types.DynamicFeeTx) {})
-	unsigned := quoted(types.NewTx(&types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(ferrow), Gas: 60_000, GasFeeCap: big.NewInt(1e9)}))
+	unsigned := quoted(types.NewTx(&types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(ferrow), To: new(common.Address), Gas: 60_000, GasFeeCap: big.NewInt(1e9)}))
 	key, _ := crypto.GenerateKey()
 	unprotected := quoted(types.MustSignNewTx(key, types.HomesteadSigner{}, &types.LegacyTx{Gas: 60_000, GasPrice: big.NewInt(1e9)}))
 	for reason, all := range map[refusal.Reason][]string{
@@ -68,7 +68,9 @@ func TestEveryDocumentedBadRequest(t *testing.T) {
 		refusal.BadSignature: {bundle(unsigned), bundle(good, unsigned)},
 		// The second shows that cheap rules come before any signature.
 		refusal.UnknownChain: {bundle(unprotected), bundle(unsigned, quoted(txtest.Transfer(1, 0)))},
+		refusal.Unsupported:  {bundle(changed(func(tx *types.DynamicFeeTx) { tx.To, tx.Gas, tx.Data = nil, 1<<24, make([]byte, 49_152) }))},
 		refusal.TooLarge: {
+			bundle(changed(func(tx *types.DynamicFeeTx) { tx.To, tx.Gas, tx.Data = nil, 1<<24, make([]byte, 49_153) })),
 			bundle(slices.Repeat([]string{good}, 17)...),
 			bundle(changed(func(tx *types.DynamicFeeTx) { tx.Gas = 1<<24 + 1 })),
 			bundle(changed(func(tx *types.DynamicFeeTx) { tx.Gas, tx.Data = 1<<24, make([]byte, ethtx.MaxBytes) })),

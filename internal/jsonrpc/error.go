@@ -29,11 +29,12 @@ type Error struct {
 	Data    ErrorData `json:"data"`
 }
 
-// ErrorData says why, for programs. ChainID and ExpectedNonce go with the two nonce reasons.
+// ErrorData says why a call failed, for programs. See refusal.Error for the reasons that each field goes with.
 type ErrorData struct {
 	Reason        string         `json:"reason"`
 	ChainID       hexutil.Uint64 `json:"chainId"`
 	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
+	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
 	// TxHash stands in place of the whole object, in the timeout of EIP-7966.
 	TxHash common.Hash `json:"-"`
 }
@@ -52,7 +53,12 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error {
 	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
 		if reason.String() == e.Data.Reason {
-			return &refusal.Error{Reason: reason, ChainID: uint64(e.Data.ChainID), ExpectedNonce: uint64(e.Data.ExpectedNonce)}
+			return &refusal.Error{
+				Reason:        reason,
+				ChainID:       uint64(e.Data.ChainID),
+				ExpectedNonce: uint64(e.Data.ExpectedNonce),
+				MinGasPrice:   uint64(e.Data.MinGasPrice),
+			}
 		}
 	}
 	return nil
@@ -80,7 +86,9 @@ func errorObject(err error) Error {
 		object.Code, object.Data.Reason = reason.Code(), reason.String()
 	}
 	if e, ok := errors.AsType[*refusal.Error](err); ok {
-		object.Data.ChainID, object.Data.ExpectedNonce = hexutil.Uint64(e.ChainID), hexutil.Uint64(e.ExpectedNonce)
+		object.Data.ChainID = hexutil.Uint64(e.ChainID)
+		object.Data.ExpectedNonce = hexutil.Uint64(e.ExpectedNonce)
+		object.Data.MinGasPrice = hexutil.Uint64(e.MinGasPrice)
 	}
 	return object
 }
@@ -92,8 +100,11 @@ func appendError(b []byte, err error) []byte {
 	b = appendString(append(b, `,"message":`...), e.Message)
 	if e.Data.Reason != "" {
 		b = appendString(append(b, `,"data":{"reason":`...), e.Data.Reason)
-		if e.Data.Reason == refusal.NonceTooLow.String() || e.Data.Reason == refusal.NonceTooHigh.String() {
+		switch e.Data.Reason {
+		case refusal.NonceTooLow.String(), refusal.NonceTooHigh.String():
 			b = fmt.Appendf(b, `,"chainId":"%s","expectedNonce":"%s"`, e.Data.ChainID, e.Data.ExpectedNonce)
+		case refusal.Underpriced.String():
+			b = fmt.Appendf(b, `,"chainId":"%s","minGasPrice":"%s"`, e.Data.ChainID, e.Data.MinGasPrice)
 		}
 		b = append(b, '}')
 	} else if e.Data.TxHash != (common.Hash{}) {

@@ -21,7 +21,7 @@ import (
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
-const version = "keelhaul/3"
+const version = "keelhaul/4"
 
 const (
 	handshakeTimeout = 2 * time.Second

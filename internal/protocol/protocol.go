@@ -104,6 +104,9 @@ type Ticket struct{ Boot, Session, Frame uint64 }
 type Slot struct {
 	OpenBlock, GasLeft uint64
 	Accepting          bool
+	MinGasPrice        uint64      // admits a plain transfer to a recipient that is not in demand
+	SuggestedGasPrice  uint64      // admits a transfer to any recipient, with room for the price to rise
+	MaxPenalty         uint256.Int // the largest on sale
 }
 
 // Submit carries requests. Within a session the leader takes frames 0, 1, 2… in that order only, and a higher
@@ -116,25 +119,31 @@ type Submit struct {
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed.
+//
+// A request that already has an old promise needs that promise's batch to be signed again, which is costly. Its
+// outcome is Deferred, so that it holds up no other. A second Answer, which is Late, has only those outcomes.
 type Answer struct {
 	Boot, Session, Frame uint64
+	Late                 bool
 	Outcomes             []Outcome
 	Batches              []SignedBatch
 }
 
 // An Outcome is a refusal, a receipt, or the answer to a query.
 type Outcome struct {
+	Deferred  bool
 	Refusal   refusal.Reason
-	Chain     uint8  // with a refusal that concerns one chain
-	Number    uint64 // the sequence number of a promise, or the next nonce
-	Batch     uint16 // index in Answer.Batches, with a promise
-	Statement []byte // wire.AppendStatement; empty if there is no promise
+	Chain     uint8         // with a refusal that concerns one chain
+	Number    uint64        // the sequence number of a promise, the next nonce, or the minimum gas price
+	Batch     uint16        // index in Answer.Batches, with a promise
+	Statement []byte        // wire.AppendStatement; empty if there is no promise
+	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
 }
 
 // A SignedBatch is all that the receipts of a batch share.
 type SignedBatch struct {
 	Batch     promise.Batch
-	Tree      []byte // promise.Tree, flat
+	Tree      []byte // promise.Tree, flat; empty for the batch of an earlier frame
 	Signature promise.Signature
 }
 
@@ -160,6 +169,8 @@ type Ping struct {
 	Mark    Cursor // the end of what this replica knows to be committed
 	Final   uint64 // the chain's last block that is final in this replica's book
 	Leading bool
+	// SuggestedGasPrice is Slot.SuggestedGasPrice, for the chain to tell wallets.
+	SuggestedGasPrice uint64
 }
 
 // Pong answers a Ping, and every earlier one of that sequencer.
@@ -198,6 +209,7 @@ type Report struct {
 type Sighting struct {
 	Known     bool
 	DelayMs   uint64 // the round trip of a leg, or the wait so far if that is longer
+	SilentMs  uint64 // the age of the newest Ping that the chain has answered
 	ArrivalMs uint64 // the chain's clock when a leg sent now would arrive
 	Final     uint64 // Held starts after this block
 	Held      []Cursor

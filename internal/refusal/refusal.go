@@ -34,6 +34,8 @@ const (
 	Unavailable
 	OutcomeUnknown
 	Pruned
+	Underpriced
+	Unsupported
 	Count // of reasons, None included
 )
 
@@ -46,27 +48,29 @@ var reasons = [Count]struct {
 	Malformed:           {"malformed", -32602, "correct the request and send it again"},
 	BadSignature:        {"bad_signature", -32602, "sign the transaction again, with a low s"},
 	UnknownChain:        {"unknown_chain", -32602, "use a chain id that keelhaul_network lists"},
-	TooLarge:            {"too_large", -32602, "send at most 16 transactions, each within 128 KiB and 2^24 gas"},
+	TooLarge:            {"too_large", -32602, "send at most 16 transactions, each within 128 KiB and 2^24 gas, with at most 48 KiB of init code"},
 	FeeTooLow:           {"fee_too_low", -32602, "offer at least the chain's base fee"},
-	GasTooLow:           {"gas_too_low", -32602, "raise the gas limit to at least the intrinsic gas"},
+	GasTooLow:           {"gas_too_low", -32602, "raise the gas limit to what eth_estimateGas returns"},
 	InvalidReceipt:      {"invalid_receipt", -32602, "send the receipt exactly as this network's gateway returned it"},
 	ClaimExpired:        {"claim_expired", -32602, "a receipt must be claimed by its deadline plus the claim window"},
 	NoConflict:          {"no_conflict", -32602, "send two receipts that give one position or sequence number to different promises"},
 	NonceTooLow:         {"nonce_too_low", -32003, "that nonce is spent or promised; sign again with expectedNonce"},
 	NonceTooHigh:        {"nonce_too_high", -32003, "send the transaction with expectedNonce first"},
-	InsufficientFunds:   {"insufficient_funds", -32003, "the sender's final balance, less its open promises, does not cover value and fee; send less or wait for credits to be final"},
+	InsufficientFunds:   {"insufficient_funds", -32003, "the sender's final balance, less its open promises, does not cover gas * maxFeePerGas + value; send less or wait for credits to be final"},
 	BlockFull:           {"block_full", -32003, "there is no room within maxBlocksAhead; raise it, or try again in a slot"},
 	AccountBusy:         {"account_busy", -32003, "the recipient has used its share of the block; try again in a slot"},
 	SenderRecovering:    {"sender_recovering", -32003, "an earlier transaction of the sender may have missed its block; wait a slot or two, then go on from the chain's nonce"},
 	ChainLagging:        {"chain_lagging", -32003, "the chain is behind or paused; try again when keelhaul_slots shows it accepting"},
 	CollateralExhausted: {"collateral_exhausted", -32003, "all of the escrow backs open promises; try again in a slot"},
-	ExposureLimit:       {"exposure_limit", -32003, "open penalties for this chain or beneficiary are at their cap; try again in a slot"},
+	ExposureLimit:       {"exposure_limit", -32003, "the penalty is more than the chain or the beneficiary may have open now; pay a lower fee, so that it is within maxPenalty of keelhaul_slots, or try again later"},
 	PenaltyTooLow:       {"penalty_too_low", -32003, "the penalty would be below minPenalty; pay a higher fee or ask for less"},
 	RateLimited:         {"rate_limited", -32005, "slow down and try again"},
 	Overloaded:          {"overloaded", -32005, "try again shortly, or at another gateway"},
 	Unavailable:         {"unavailable", -32002, "this attempt was not admitted; try again shortly"},
 	OutcomeUnknown:      {"outcome_unknown", -32002, "send the same request again, to any gateway"},
 	Pruned:              {"pruned", -32001, "this node no longer holds that history; replay it from an archive"},
+	Underpriced:         {"underpriced", -32003, "block space is in demand; sign again at minGasPrice or more, or try again in a slot"},
+	Unsupported:         {"unsupported", -32602, "this chain runs no contracts; send a transaction that has a recipient"},
 }
 
 func (r Reason) String() string { return reasons[r].name }
@@ -80,11 +84,13 @@ func (r Reason) Because(format string, args ...any) error {
 	return &Error{Reason: r, Detail: fmt.Sprintf(format, args...)}
 }
 
-// An Error is a Reason with particulars. ChainID and ExpectedNonce go with the two nonce reasons.
+// An Error is a Reason with particulars.
 type Error struct {
-	Reason                 Reason
-	Detail                 string
-	ChainID, ExpectedNonce uint64
+	Reason        Reason
+	Detail        string
+	ChainID       uint64 // set with the two nonce reasons and with Underpriced
+	ExpectedNonce uint64 // set with the two nonce reasons
+	MinGasPrice   uint64 // set with Underpriced: the price in wei that would have admitted the request
 }
 
 func (e *Error) Unwrap() error { return e.Reason }

@@ -24,6 +24,9 @@ type chainLink struct {
 	last       *protocol.Pong
 	answered   ping
 	roundTrip  time.Duration
+	closedAt   time.Time // when the chain's connection to this replica last closed
+
+	suggestion recentPeak // of the suggested gas price
 
 	reports []report // by peer
 }
@@ -56,6 +59,7 @@ func (s *Sequencer) ping() {
 	for i := range s.chains {
 		c := &s.chains[i]
 		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), Mark: s.book.Mark(i), Final: s.book.Final(i), Leading: s.reign != nil}
+		m.SuggestedGasPrice = s.slot(i).SuggestedGasPrice
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-maxPings):], ping{s.now, m.Final})
 		s.host.Send(c.name, m)
@@ -120,7 +124,8 @@ func (c *chainLink) own(now time.Time) protocol.Sighting {
 	}
 	return protocol.Sighting{
 		Known: true, DelayMs: millis(delay), ArrivalMs: c.last.ChainMs + millis(now.Sub(c.answered.sent)+delay-c.roundTrip),
-		Final: c.answered.final, Held: c.last.Held, Sealed: c.last.Sealed, Sequence: c.last.Sequence,
+		SilentMs: millis(now.Sub(c.answered.sent)),
+		Final:    c.answered.final, Held: c.last.Held, Sealed: c.last.Sealed, Sequence: c.last.Sequence,
 	}
 }
 
@@ -135,6 +140,25 @@ func (c *chainLink) best(now time.Time) protocol.Sighting {
 		}
 	}
 	return best
+}
+
+// lastAlive returns the latest time at which any replica knows the chain to have been running: when that replica sent
+// the newest Ping that was answered.
+func (c *chainLink) lastAlive() time.Time {
+	alive := c.answered.sent
+	for _, r := range c.reports {
+		sent := r.at.Add(-time.Duration(r.SilentMs) * time.Millisecond)
+		if r.Known && sent.After(alive) {
+			alive = sent
+		}
+	}
+	return alive
+}
+
+// disconnected reports whether the chain has closed its connection, with no sign of life since.
+func (c *chainLink) disconnected() bool {
+	const reportTransit = 10 * time.Millisecond // by which a peer's report may make a Ping look newer than it is
+	return !c.closedAt.IsZero() && c.lastAlive().Before(c.closedAt.Add(reportTransit))
 }
 
 func millis(d time.Duration) uint64 { return uint64(max(0, d.Milliseconds())) }

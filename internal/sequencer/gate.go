@@ -10,8 +10,9 @@ import (
 // gate decides which of a chain's blocks may be promised now.
 func (s *Sequencer) gate(chain int) admission.Gate {
 	g, tuning := s.network.Genesis, s.network.Tuning
-	sighting := s.chains[chain].best(s.now)
-	if !sighting.Known {
+	link := &s.chains[chain]
+	sighting := link.best(s.now)
+	if !sighting.Known || s.view == nil {
 		return admission.Gate{}
 	}
 	chainMs := int64(sighting.ArrivalMs - sighting.DelayMs)
@@ -23,13 +24,35 @@ func (s *Sequencer) gate(chain int) admission.Gate {
 	}
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly it takes legs.
 	unsettled := time.Duration(chainMs-g.SealMs(chain, s.view.Chains[chain].Final+1)) * time.Millisecond
-	if sighting.DelayMs > millis(tuning.LagLimit) || unsettled > s.halfGrace() {
+	if link.disconnected() || sighting.DelayMs > millis(tuning.LagLimit) || unsettled > s.halfGrace() {
 		return gate
 	}
-	gate.First = max(g.BlockAt(chain, int64(sighting.ArrivalMs)+tuning.Cutoff.Milliseconds()), gate.Due) + 1
+
+	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in it.
+	backlog := s.backlogTime(chain, &sighting)
+	arrivalMs := max(int64(sighting.ArrivalMs), chainMs+backlog.Milliseconds())
+	gate.First = max(g.BlockAt(chain, arrivalMs+tuning.Cutoff.Milliseconds()), gate.Due) + 1
 	untilSealMs := g.SealMs(chain, gate.First) - chainMs
 	gate.SealHeight = s.view.Height + uint64((s.now.Sub(s.viewAt).Milliseconds()+untilSealMs)/g.SettlementBlockMs)
+
+	delay := max(s.now.Sub(link.lastAlive()), backlog, time.Duration(sighting.DelayMs)*time.Millisecond)
+	gate.Healthy = delay <= tuning.SilenceLimit && unsettled <= tuning.FinalityLimit
 	return gate
+}
+
+// backlogTime returns how long a chain may need for the legs that it has not acknowledged.
+func (s *Sequencer) backlogTime(chain int, sighting *protocol.Sighting) time.Duration {
+	acknowledged := protocol.Cursor{Block: sighting.Sealed + 1}
+	for _, held := range sighting.Held {
+		if held.Compare(acknowledged) > 0 {
+			acknowledged = held
+		}
+	}
+	legs, bytes := s.book.Backlog(chain, acknowledged)
+	tuning := &s.network.Tuning
+	forLegs := time.Duration(legs) * time.Second / time.Duration(tuning.ChainLegsPerSecond)
+	forBytes := time.Duration(bytes>>10) * time.Second / time.Duration(tuning.ChainMiBPerSecond<<10)
+	return max(forLegs, forBytes)
 }
 
 // slot is what a request would meet on a chain now.
@@ -37,5 +60,35 @@ func (s *Sequencer) slot(chain int) protocol.Slot {
 	gate := s.gate(chain)
 	slot := s.book.Slot(chain, &gate)
 	slot.Accepting = slot.Accepting && !s.stale()
+	if !slot.Accepting {
+		slot.MaxPenalty.Clear()
+	}
+	slot.SuggestedGasPrice = s.chains[chain].suggestion.observe(s.now, slot.SuggestedGasPrice)
 	return slot
+}
+
+// peakSeconds is how long the suggested gas price stays up. The price falls at every cut-off, and whoever fills the
+// blocks raises it again a moment later. A wallet that was told the price of that moment would be refused.
+const peakSeconds = 30
+
+// A recentPeak is the highest value of the last peakSeconds.
+type recentPeak [peakSeconds]struct {
+	second int64
+	value  uint64
+}
+
+// observe adds a value, and returns the peak.
+func (p *recentPeak) observe(now time.Time, value uint64) (peak uint64) {
+	second := now.Unix()
+	current := &p[second%peakSeconds]
+	if current.second != second {
+		current.second, current.value = second, 0
+	}
+	current.value = max(current.value, value)
+	for _, earlier := range p {
+		if earlier.second > second-peakSeconds && earlier.second <= second {
+			peak = max(peak, earlier.value)
+		}
+	}
+	return peak
 }

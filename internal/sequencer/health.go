@@ -66,5 +66,25 @@ func (h *nodeHost) measure() {
 			node.OneIf(func() bool { return s.chainHealth(i).Accepting }))
 		h.Gauge("keelhaul_sequencer_chain_paused", "1 if the operator has paused the chain.", chain,
 			node.OneIf(func() bool { return s.book.Paused(i) }))
+		h.measureBudget(i)
 	}
+}
+
+func (h *nodeHost) measureBudget(chain int) {
+	s := h.sequencer
+	labels := prometheus.Labels{"chain": s.chains[chain].name}
+	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio", "The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
+		func() float64 {
+			use := s.book.BudgetUse(chain)
+			return config.InEther(use.Ordinary) / config.InEther(use.OrdinaryLimit)
+		})
+	h.Gauge("keelhaul_sequencer_large_budget_used_ratio", "The part of the chain's budget for large penalties that is open.", labels,
+		func() float64 {
+			use := s.book.BudgetUse(chain)
+			return config.InEther(use.Large) / config.InEther(use.LargeLimit)
+		})
+	h.Gauge("keelhaul_sequencer_large_loss", "1 while large penalties are off sale because the chain has had a large loss.", labels,
+		node.OneIf(func() bool { return s.book.BudgetUse(chain).CoolingDown }))
+	h.Gauge("keelhaul_sequencer_suggested_gas_price_gwei", "The gas price that wallets are told to pay.", labels,
+		func() float64 { return float64(s.slot(chain).SuggestedGasPrice) / 1e9 })
 }

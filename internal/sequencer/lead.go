@@ -12,10 +12,11 @@ const witnessWait = time.Second
 
 // A reign is the state of a leader that serves, for one epoch.
 type reign struct {
-	epoch    uint64
-	queue    []*Reply // frames to propose
-	queued   int      // bytes
-	proposed []*Reply
+	epoch         uint64
+	queue         []*Reply // frames to propose
+	queued        int      // bytes
+	proposed      []*Reply // frames that wait for their commit
+	proposedBytes int
 
 	clock      time.Time // up to which entries have accounted for elapsed time
 	proposedAt time.Time

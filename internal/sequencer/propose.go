@@ -14,6 +14,8 @@ const (
 	entrySpacing    = time.Millisecond
 	entriesInFlight = 16
 	entryBytes      = 256 << 10
+	// bytesInFlight keeps large requests from making the log slow, which would leave a chosen block out of reach.
+	bytesInFlight = 4 << 20
 	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.
 	queueBytes = 64 << 20
 )
@@ -61,7 +63,9 @@ func (r *reign) abandon(c caller) {
 func (s *Sequencer) propose() bool {
 	r := s.reign
 	pending := s.Log.Pending()
-	room := pending == 0 || pending < entriesInFlight && (r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing)
+	pipelineFull := pending >= entriesInFlight || r.proposedBytes >= bytesInFlight
+	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing
+	room := pending == 0 || gathered && !pipelineFull
 	override := !r.overridden && s.overriding()
 	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
 	chores := r.mayIdle && pending == 0 && len(r.queue) == 0 && s.book.Busy()
@@ -110,6 +114,7 @@ func (r *reign) dequeue(now time.Time) (frames [][]byte) {
 	for bytes := 0; len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
 		reply := r.queue[0]
 		reply.Proposed, r.proposed = now, append(r.proposed, reply)
+		r.proposedBytes += len(reply.Submit.Requests)
 		frames = append(frames, reply.Submit.Requests)
 		bytes, r.queued = bytes+len(reply.Submit.Requests), r.queued-len(reply.Submit.Requests)
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,11 +19,16 @@ import (
 // A gateway has at most some dozens of frames in flight. Replies beyond the bound are dropped, and asked for again.
 const replyQueue = 256
 
+// maxLateBatches bounds the old batches that wait to be signed again: under a second of work, for one goroutine.
+const maxLateBatches = 2048
+
 type nodeHost struct {
 	*node.Node
 	sequencer *Sequencer
 	signer    Signer
 	replies   map[string]chan decided // by gateway
+	late      chan *Repeats
+	lateRoom  *semaphore.Weighted // in batches
 
 	queueing, replication, admission, signing prometheus.Observer
 }
@@ -40,6 +47,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	h := &nodeHost{
 		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key}, replies: map[string]chan decided{},
+		late: make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
@@ -56,6 +64,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		h.replies[gateway] = replies
 		go h.answer(replies)
 	}
+	go h.answerLate()
 	n.Status = s.status
 	h.measure()
 	n.Leaving = func(time.Time) bool { return s.Log.Retire() }
@@ -76,15 +85,39 @@ func (h *nodeHost) Reply(reply *Reply) {
 
 func (h *nodeHost) answer(replies <-chan decided) {
 	for reply := range replies {
-		answer, err := h.signer.Answer(reply.Reply)
+		answer, repeats, err := h.signer.Answer(reply.Reply)
 		if err != nil {
 			h.Fail(err)
 			return
 		}
 		h.Mesh.Send(reply.Gateway, answer)
+		if repeats != nil {
+			h.queueLate(repeats)
+		}
 		h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
 		h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
 		h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
 		h.signing.Observe(time.Since(reply.admitted).Seconds())
+	}
+}
+
+func (h *nodeHost) queueLate(repeats *Repeats) {
+	if h.lateRoom.TryAcquire(repeats.batches()) {
+		h.late <- repeats
+	} else {
+		h.Mesh.Send(repeats.Gateway, repeats.decline())
+	}
+}
+
+// answerLate is the only goroutine that signs old batches, so however many are asked for, they take at most one core.
+func (h *nodeHost) answerLate() {
+	for repeats := range h.late {
+		answer, err := h.signer.AnswerLate(repeats)
+		if err != nil {
+			h.Fail(err)
+			return
+		}
+		h.Mesh.Send(repeats.Gateway, answer)
+		h.lateRoom.Release(repeats.batches())
 	}
 }

@@ -111,6 +111,11 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.takeView(m)
 	case *protocol.Relay:
 		s.see(m.View)
+	case *protocol.Hangup:
+		if chain := s.network.Genesis.ChainByName(from); chain >= 0 {
+			s.chains[chain].closedAt = now
+		}
+		s.Log.Receive(now, from, message)
 	default:
 		s.Log.Receive(now, from, message)
 	}
@@ -176,6 +181,7 @@ func (s *Sequencer) Apply(term uint64, data []byte) {
 		if r := s.reign; r != nil && r.epoch == term {
 			reply := r.proposed[0]
 			r.proposed[0], r.proposed = nil, r.proposed[1:]
+			r.proposedBytes -= len(reply.Submit.Requests)
 			reply.Decisions, reply.Committed = decisions, s.now
 			s.host.Reply(reply)
 		}

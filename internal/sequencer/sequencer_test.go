@@ -12,6 +12,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
@@ -176,4 +178,74 @@ func FuzzOrder(f *testing.F) {
 			t.Fatalf("%+v was answered %d times", order, len(done))
 		}
 	})
+}
+
+// answerPings has Ferrow answer the newest Ping at once, holding those legs.
+func (r *rig) answerPings(held ...protocol.Cursor) {
+	r.Receive(r.now, "ferrow", &protocol.Pong{ID: r.chains[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Held: held})
+}
+
+func (r *rig) expectGate(t *testing.T, when string, open, healthy bool) {
+	t.Helper()
+	if gate := r.gate(0); gate.First > 0 != open || gate.Healthy != healthy {
+		t.Fatalf("%s, the gate is %+v; want open %t, healthy %t", when, gate, open, healthy)
+	}
+}
+
+func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	r.expectGate(t, "after an answer", true, true)
+	r.run(100 * time.Millisecond)
+	r.expectGate(t, "after 100 ms of silence", true, false)
+
+	r.answerPings()
+	r.Receive(r.now, "ferrow", &protocol.Hangup{})
+	r.expectGate(t, "once its connection has closed", false, false)
+	r.run(beatEvery)
+	r.Receive(r.now, "follower", &protocol.Report{Next: 1, Chains: []protocol.Sighting{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}}})
+	r.expectGate(t, "once a follower has heard from it since", true, true)
+
+	firstSeal := time.UnixMilli(r.network.Genesis.SealMs(0, 1))
+	r.run(firstSeal.Add(3 * time.Second).Sub(r.now))
+	r.answerPings()
+	r.expectGate(t, "when a block has waited 3 s for finality", true, true)
+	r.run(beatEvery)
+	r.answerPings()
+	r.expectGate(t, "when it has waited longer", true, false)
+}
+
+func TestABurstClosesTheBlockEarlier(t *testing.T) {
+	r := newRig(t)
+	r.network.Tuning.ChainLegsPerSecond = 1
+	r.Receive(r.now, "settlement", &protocol.View{Height: 1, Escrow: config.Ether(1), Chains: make([]protocol.ChainView, len(r.chains))})
+	r.answerPings()
+	open := r.gate(0).First
+
+	var frame []byte
+	for nonce := range uint64(2) {
+		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(r.network.Genesis.Chains[0].ChainID, nonce)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		frame = protocol.AppendRequest(frame, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
+	}
+	r.Receive(r.now, "a", &protocol.Submit{Boot: 1, Session: 1, Epoch: r.Log.Term(), Requests: frame})
+	r.run(2 * beatEvery)
+	if gate := r.gate(0); gate.First != open+1 || gate.Healthy {
+		t.Fatalf("with a slot's work unacknowledged, the gate is %+v; block %d was open", gate, open)
+	}
+	r.answerPings(protocol.Cursor{Block: open, Count: 2})
+	if gate := r.gate(0); gate.First != open || !gate.Healthy {
+		t.Fatalf("with every leg acknowledged, the gate is %+v; block %d was open", gate, open)
+	}
+}
+
+func TestTheSuggestedPriceStaysUpForHalfAMinute(t *testing.T) {
+	var peak recentPeak
+	start := time.Unix(1e9, 0)
+	peak.observe(start, 100)
+	if during, after := peak.observe(start.Add(29*time.Second), 1), peak.observe(start.Add(30*time.Second), 1); during != 100 || after != 1 {
+		t.Fatalf("the peak is %d after 29 s, and %d after 30 s", during, after)
+	}
 }

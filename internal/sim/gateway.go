@@ -48,8 +48,10 @@ func receiptOf(result *gateway.Result[attempt]) *promise.Receipt {
 	for hash := range slices.Chunk(signed.Tree, common.HashLength) {
 		tree = append(tree, common.Hash(hash))
 	}
-	r := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature}
-	r.Proof = tree.Proof(int(o.Number-r.Batch.FirstSequence), int(r.Batch.Count))
+	r := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature, Proof: o.Proof}
+	if len(tree) > 0 {
+		r.Proof = tree.Proof(int(o.Number-r.Batch.FirstSequence), int(r.Batch.Count))
+	}
 	(&wire.Reader{Rest: o.Statement}).Statement(&r.Promise, o.Number)
 	return r
 }

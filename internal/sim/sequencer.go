@@ -61,7 +61,14 @@ func (s *sequencerNode) Restore(in *bufio.Reader) (func(), error) {
 
 func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.judge.durable(s.replica, "signs")
-	s.after(1, func() { s.Send(reply.Gateway, must(s.signer.Answer(reply))) })
+	s.after(1, func() {
+		answer, repeats, err := s.signer.Answer(reply)
+		s.Send(reply.Gateway, must(answer, err))
+		if repeats != nil {
+			s.counts["late answer"]++
+			s.after(between(s.random, 1, 20), func() { s.Send(reply.Gateway, must(s.signer.AnswerLate(repeats))) })
+		}
+	})
 }
 
 func (s *sequencerNode) FetchAccounts(chain int, block uint64) {

@@ -93,6 +93,7 @@ func checkReach(t *testing.T, totals map[string]int) {
 		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts adopted", "disaster: witnessed", "disaster: abrupt",
 		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering", "refused: chain_lagging",
 		"refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high", "refused: unavailable",
+		"refused: underpriced", "late answer",
 	}
 	for _, f := range allFaults {
 		wanted = append(wanted, "fault: "+f.name)

@@ -29,6 +29,7 @@ var phrases = map[refusal.Reason]string{
 	refusal.InsufficientFunds: "insufficient funds for gas * price + value",
 	refusal.GasTooLow:         "intrinsic gas too low",
 	refusal.FeeTooLow:         "max fee per gas less than block base fee",
+	refusal.Underpriced:       "transaction underpriced",
 	refusal.BadSignature:      "invalid sender",
 	refusal.UnknownChain:      "invalid chain id for signer",
 }
@@ -94,7 +95,8 @@ type answer struct {
 
 func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 	answered := make(chan answer, 1)
-	request := &protocol.Request{Ask: protocol.AskPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: config.DefaultBlocksAhead}
+	// A wallet cannot say how long it will wait. Each later block costs more, so its fee decides.
+	request := &protocol.Request{Ask: protocol.AskPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: config.MaxBlocksAhead}
 	e.backend.Promise(request, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
 	return answered
 }

@@ -78,10 +78,10 @@ func (w *Workload) validateTransactions(p *problems) {
 	total := 0.0
 	for i, t := range w.Transactions {
 		total += t.Share
-		intrinsic := params.TxGas + uint64(max(0, t.DataBytes))*params.TxDataNonZeroGasEIP2028
+		floor := params.TxGas + uint64(max(0, t.DataBytes))*params.TxTokenPerNonZeroByte*params.TxCostFloorPerToken
 		p.fraction(fmt.Sprintf("transactions[%d].share", i), t.Share)
 		p.need(t.DataBytes >= 0 && t.DataBytes <= maxDataBytes, "set transactions[%d].dataBytes to between 0 and %d", i, maxDataBytes)
-		p.need(t.Gas >= intrinsic && t.Gas <= ethtx.MaxGas, "set transactions[%d].gas to between %d, its intrinsic gas, and %d", i, intrinsic, ethtx.MaxGas)
+		p.need(t.Gas >= floor && t.Gas <= ethtx.MaxGas, "set transactions[%d].gas to between %d, the floor for its data, and %d", i, floor, ethtx.MaxGas)
 	}
 	p.need(total > 0, "list in transactions at least one kind with a share above 0")
 }

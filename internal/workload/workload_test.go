@@ -59,7 +59,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		{`"hot": 3`, `"hot": 3000`, "senders.hot"},
 		{`"hot": 1,`, `"hot": 0,`, "phases[1].recipients.hot"},
 		{`"2": 0.2`, `"3": 0.2`, "requests of 3 legs"},
-		{`"gas": 50000`, `"gas": 22000`, "transactions[1].gas to between 22600"},
+		{`"gas": 50000`, `"gas": 22000`, "transactions[1].gas to between 25000"},
 		{`{"quay": 1}`, `{"tallis": 1}`, `phases[1].weights has "tallis"`},
 		{`"at": 3`, `"at": 21`, "faults[0].at"},
 		{`"lag"`, `"melt"`, `faults[0].do is "melt"`},

@@ -1,0 +1,113 @@
+package admission
+
+import (
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+)
+
+// Each chain has a budget, which bounds what one incident on it can cost in penalties, whoever holds them.
+//
+//   - A penalty counts in full against every chain that its promise names, until that chain's block is final.
+//   - Large penalties have a quarter of the budget and ordinary ones the rest, so neither displaces the other.
+//   - A penalty that is lost goes on counting. Only time in good health restores the budget.
+//   - Large penalties are on sale only while the chain is healthy, and not after a large loss.
+
+// budgetLimits are the parts of a chain's budget. They follow from the genesis and the escrow.
+type budgetLimits struct {
+	ordinary, large uint256.Int
+	largeLoss       uint256.Int // ordinary losses of this sum are a large loss, as is any one large penalty
+	refill          uint256.Int // how much of a loss is forgotten in one settlement block of good health
+}
+
+func newBudgetLimits(g *config.Genesis, escrow *uint256.Int) (l budgetLimits) {
+	budget := g.ChainBudget(escrow)
+	l.large.Div(&budget, uint256.NewInt(4))
+	l.ordinary.Sub(&budget, &l.large)
+	l.largeLoss.Div(&budget, uint256.NewInt(100))
+	l.refill.Div(&l.ordinary, uint256.NewInt(g.LossMemoryBlocks))
+	l.refill.AddUint64(&l.refill, 1)
+	return l
+}
+
+// An exposure is a sum of penalties, by class.
+type exposure struct{ Ordinary, Large uint256.Int }
+
+func exposureOf(g *config.Genesis, penalty *uint256.Int) exposure {
+	if penalty.Gt(g.LargePenalty) {
+		return exposure{Large: *penalty}
+	}
+	return exposure{Ordinary: *penalty}
+}
+
+func (e *exposure) add(other *exposure) {
+	e.Ordinary.Add(&e.Ordinary, &other.Ordinary)
+	e.Large.Add(&e.Large, &other.Large)
+}
+
+func (e *exposure) subtract(other *exposure) {
+	e.Ordinary.Sub(&e.Ordinary, &other.Ordinary)
+	e.Large.Sub(&e.Large, &other.Large)
+}
+
+// A budget is what one chain has used of its limits.
+type budget struct {
+	Open exposure    // the penalties of the promises that have a leg in one of the chain's open blocks
+	Lost uint256.Int // ordinary penalties that the chain has lost lately
+	// Cooldown is how many settlement blocks of good health must pass before large penalties are on sale again.
+	Cooldown uint64
+}
+
+// room returns how much more of each class the chain may sell.
+func (b *budget) room(limits *budgetLimits, healthy bool) (room exposure) {
+	room.Ordinary = minus(minus(limits.ordinary, &b.Open.Ordinary), &b.Lost)
+	if healthy && b.Cooldown == 0 {
+		room.Large = minus(limits.large, &b.Open.Large)
+	}
+	return room
+}
+
+func (b *budget) admits(limits *budgetLimits, healthy bool, penalty *exposure) bool {
+	room := b.room(limits, healthy)
+	return !penalty.Ordinary.Gt(&room.Ordinary) && !penalty.Large.Gt(&room.Large)
+}
+
+// maxPenalty returns the largest penalty that admits would accept.
+func (b *budget) maxPenalty(g *config.Genesis, limits *budgetLimits, healthy bool) uint256.Int {
+	room := b.room(limits, healthy)
+	if room.Large.Gt(g.LargePenalty) && g.MaxPenalty.Gt(g.LargePenalty) {
+		return least(room.Large, *g.MaxPenalty)
+	}
+	return least(room.Ordinary, least(*g.LargePenalty, *g.MaxPenalty))
+}
+
+// lose counts penalties that the chain has made the operator pay.
+func (b *budget) lose(g *config.Genesis, limits *budgetLimits, lost *exposure) {
+	b.Lost.Add(&b.Lost, &lost.Ordinary)
+	if !lost.Large.IsZero() || !b.Lost.Lt(&limits.largeLoss) {
+		b.Cooldown = g.LossMemoryBlocks
+	}
+}
+
+// refill is called for each settlement block that finds the chain healthy.
+func (b *budget) refill(limits *budgetLimits) {
+	b.Lost = minus(b.Lost, &limits.refill)
+	if b.Cooldown > 0 {
+		b.Cooldown--
+	}
+}
+
+// minus returns a - b, or zero if b is larger.
+func minus(a uint256.Int, b *uint256.Int) (difference uint256.Int) {
+	if a.Gt(b) {
+		difference.Sub(&a, b)
+	}
+	return difference
+}
+
+func least(a, b uint256.Int) uint256.Int {
+	if b.Lt(&a) {
+		return b
+	}
+	return a
+}
