@@ -23,7 +23,7 @@ type feeHistory struct {
 	Rewards  [][]hexutil.Uint64 `json:"reward,omitempty"`
 }
 
-func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	var count math.HexOrDecimal64
 	var newest tag
 	var percentiles *[]float64
@@ -33,7 +33,7 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if percentiles != nil && len(*percentiles) > 100 {
 		return nil, refusal.Malformed.Because("ask for at most 100 percentiles")
 	}
-	t, err := a.tips(ctx)
+	t, err := a.tips()
 	if err != nil {
 		return nil, err
 	}

@@ -1,20 +1,23 @@
 package chain
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
 // An object is one of Ethereum's JSON objects. Fields that mean nothing here are there for the parsers that
@@ -24,26 +27,57 @@ type object map[string]any
 // block renders a block. In the list of hashes a void position is the zero hash; a list of whole transactions
 // leaves it out, and each has its position.
 func (a *api) block(ctx context.Context, e *entry, full bool) (jsonrpc.Encoded, error) {
-	renderers := hashRenderers
-	if full {
-		renderers = fullRenderers
-	}
-	if renderers.Acquire(ctx, 1) != nil {
-		return nil, refusal.Unavailable
-	}
-	defer renderers.Release(1)
-	block, err := a.describe(e, full)
+	text, err := json.Marshal(a.describe(e))
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(block)
+	text = append(bytes.TrimSuffix(text, []byte("}")), `,"transactions":[`...)
+	if full {
+		err = fair.Long(ctx, func() (err error) {
+			text, err = a.appendTransactions(ctx, text, e)
+			return err
+		})
+	} else {
+		text, err = a.appendHashes(text, e)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append(bytes.TrimSuffix(text, []byte(",")), "]}"...), nil
 }
 
-// These bound the blocks that are rendered at once: a call of a hundred bytes can cost tens of megabytes, and its
-// caller is charged only for the finished text.
-var hashRenderers, fullRenderers = semaphore.NewWeighted(8), semaphore.NewWeighted(2)
+// appendHashes appends a block's hashes, each followed by a comma.
+func (a *api) appendHashes(text []byte, e *entry) ([]byte, error) {
+	hashes, err := a.history.hashes(e)
+	text = slices.Grow(text, len(hashes)*(len(`"0x",`)+2*common.HashLength)+len("]}"))
+	for i := range hashes {
+		text = append(text, `"0x`...)
+		text = hex.AppendEncode(text, hashes[i][:])
+		text = append(text, `",`...)
+	}
+	return text, err
+}
 
-func (a *api) describe(e *entry, full bool) (object, error) {
+// appendTransactions appends a block's transactions, each followed by a comma. It lets other calls in between them.
+func (a *api) appendTransactions(ctx context.Context, text []byte, e *entry) ([]byte, error) {
+	task, list := fair.Of(ctx), bytes.NewBuffer(text)
+	for tx, err := range a.transactions(e, 0, wholeBlock) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		encoded, err := json.Marshal(tx.transaction(a.rules))
+		if err != nil {
+			return nil, err
+		}
+		list.Write(encoded)
+		list.WriteByte(',')
+		task.Yield()
+	}
+	return list.Bytes(), nil
+}
+
+// describe returns all of a block but its transactions.
+func (a *api) describe(e *entry) object {
 	h := &e.header
 	block := object{
 		"number": hexutil.Uint64(h.Number), "hash": e.hash, "parentHash": h.ParentHash,
@@ -55,20 +89,7 @@ func (a *api) describe(e *entry, full bool) (object, error) {
 		"extraData": "0x", "logsBloom": types.Bloom{}, "receiptsRoot": types.EmptyReceiptsHash,
 		"sha3Uncles": types.EmptyUncleHash, "uncles": []common.Hash{},
 	}
-	if !full {
-		hashes, err := a.history.hashes(e)
-		block["transactions"] = hashes
-		return block, err
-	}
-	list := []*transaction{}
-	for tx, err := range a.transactions(e, 0, wholeBlock) {
-		if err != nil {
-			return nil, err
-		}
-		list = append(list, tx.transaction(a.rules))
-	}
-	block["transactions"] = list
-	return block, nil
+	return block
 }
 
 // transactionsRoot returns the root that Ethereum's clients are shown. They demand the empty trie's root of a block
@@ -102,14 +123,23 @@ func (a *api) transactions(e *entry, first, last uint32) iter.Seq2[*landed, erro
 				return
 			}
 			gas := r.gasBefore
+			var parsed ethtx.Tx
 			for i, leg := range r.legs {
-				tx := &landed{block: e, position: r.start.Count + uint32(i)}
-				if tx.Parse(leg.raw) != nil { // void
+				position := r.start.Count + uint32(i)
+				if position > last {
+					return
+				}
+				parsed = ethtx.Tx{}
+				if parsed.Parse(leg.raw) != nil { // void
 					continue
 				}
-				gas += tx.Gas
-				tx.Hash, tx.From, tx.cumulativeGas = leg.hash, leg.from, gas
-				if first <= tx.position && tx.position <= last && !yield(tx, tx.decoded.UnmarshalBinary(leg.raw)) {
+				gas += parsed.Gas
+				if position < first {
+					continue
+				}
+				tx := &landed{Tx: parsed, block: e, position: position, cumulativeGas: gas}
+				tx.Hash, tx.From = leg.hash, leg.from
+				if !yield(tx, tx.decoded.UnmarshalBinary(leg.raw)) {
 					return
 				}
 			}

@@ -14,13 +14,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
-// api answers Ethereum's JSON-RPC. It visits the event loop for the tips and for one account, and does the rest
-// beside it.
+// api answers Ethereum's JSON-RPC. It visits the event loop only for an account and for eth_syncing, and does the
+// rest beside it.
 type api struct {
-	rules   *config.Chain
-	history *history
-	chain   *Chain
-	onLoop  func(context.Context, func()) error
+	rules     *config.Chain
+	history   *history
+	chain     *Chain
+	onLoop    func(context.Context, func()) error
+	published func() *progress
 }
 
 func (a *api) methods() jsonrpc.Methods {
@@ -61,19 +62,23 @@ func (a *api) read(ctx context.Context, f func(*State)) error {
 		}
 	})
 	if err != nil || !trusted {
-		return refusal.Unavailable.Because("%s has not been checked against settlement yet", a.rules.Name)
+		return a.errUntrusted()
 	}
 	return nil
 }
 
+func (a *api) errUntrusted() error {
+	return refusal.Unavailable.Because("%s has not been checked against settlement yet", a.rules.Name)
+}
+
 type tips struct{ latest, final uint64 }
 
-func (a *api) tips(ctx context.Context) (tips, error) {
-	var t tips
-	if err := a.read(ctx, func(s *State) { t = tips{s.durable, s.final} }); err != nil {
-		return tips{}, err
+func (a *api) tips() (tips, error) {
+	p := a.published()
+	if !p.trusted {
+		return tips{}, a.errUntrusted()
 	}
-	return t, nil
+	return tips{p.sealed, p.final}, nil
 }
 
 // A tag names a block.
@@ -117,8 +122,8 @@ func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 	return progress, nil
 }
 
-func (a *api) blockNumber(ctx context.Context, _ jsonrpc.Params) (any, error) {
-	t, err := a.tips(ctx)
+func (a *api) blockNumber(_ context.Context, _ jsonrpc.Params) (any, error) {
+	t, err := a.tips()
 	return hexutil.Uint64(t.latest), err
 }
 
@@ -128,7 +133,7 @@ func (a *api) blockByNumber(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if err := p.Bind(&which, &full); err != nil {
 		return nil, err
 	}
-	t, err := a.tips(ctx)
+	t, err := a.tips()
 	if err == nil && which.name == "earliest" {
 		which.number, err = a.history.oldest()
 	}
@@ -148,7 +153,7 @@ func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&hash, &full); err != nil {
 		return nil, err
 	}
-	e, _, err := a.locate(ctx, hash)
+	e, _, err := a.locate(hash)
 	if err == nil && e == nil {
 		e, err = a.history.block(0) // the one block that is in no record
 	}
@@ -160,8 +165,8 @@ func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
 
 // locate returns the durable block that the index names for a hash, or nil. A hash that the index has forgotten
 // cannot be told from one that never landed.
-func (a *api) locate(ctx context.Context, hash common.Hash) (e *entry, position uint32, err error) {
-	t, err := a.tips(ctx)
+func (a *api) locate(hash common.Hash) (e *entry, position uint32, err error) {
+	t, err := a.tips()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -174,12 +179,12 @@ func (a *api) locate(ctx context.Context, hash common.Hash) (e *entry, position 
 }
 
 func (a *api) byHash(render func(*landed) any) jsonrpc.Method {
-	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+	return func(_ context.Context, p jsonrpc.Params) (any, error) {
 		var hash common.Hash
 		if err := p.Bind(&hash); err != nil {
 			return nil, err
 		}
-		e, position, err := a.locate(ctx, hash)
+		e, position, err := a.locate(hash)
 		if e == nil {
 			return nil, err
 		}

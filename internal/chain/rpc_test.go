@@ -41,6 +41,7 @@ func serve(t *testing.T, r *rig) *served {
 		f()
 		return nil
 	}}
+	a.published = func() *progress { return new(r.progress()) }
 	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
 	t.Cleanup(server.Close)
 	return &served{r, a, server.URL, dir}
@@ -78,19 +79,6 @@ func TestASuspectChainAnswersNoRead(t *testing.T) {
 	s.wantRefusal(refusal.Unavailable, "eth_blockNumber")
 	s.wantRefusal(refusal.Unavailable, "eth_getBalance", carol, "latest")
 	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", common.Hash{})
-}
-
-func TestOnlyAFewWholeBlocksAreRenderedAtOnce(t *testing.T) {
-	s := serve(t, newReadyRig(t))
-	for fullRenderers.TryAcquire(1) {
-		defer fullRenderers.Release(1)
-	}
-	call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false)
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if err := jsonrpc.Call(ctx, s.url, nil, "eth_getBlockByNumber", "earliest", true); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("one more got %v", err)
-	}
 }
 
 func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {

@@ -25,7 +25,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	p.publish()
 	p.register(n)
 	n.Prepare, n.Status = p.prepare, p.status
-	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Call}
+	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Visit, published: p.published.Load}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
 	n.Mesh.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()
@@ -40,11 +40,16 @@ type process struct {
 	published atomic.Pointer[progress]
 }
 
-// progress is what other goroutines may know of the chain, a tick late.
+// progress is what other goroutines may know of the chain, as of the last burst of events or tick.
 type progress struct {
 	Counts
 	cursor        protocol.Cursor
 	sealed, final uint64
+	trusted       bool
+}
+
+func (c *Chain) progress() progress {
+	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.final, c.trusted()}
 }
 
 func (p *process) Tick(now time.Time) {
@@ -52,11 +57,15 @@ func (p *process) Tick(now time.Time) {
 	if s := p.State(); s != nil {
 		p.disk.checkpointIfDue(now, s)
 	}
+}
+
+func (p *process) Flush(now time.Time) {
+	p.Chain.Flush(now)
 	p.publish()
 }
 
 func (p *process) publish() {
-	p.published.Store(&progress{p.Counts, p.state.Cursor(), p.state.durable, p.state.final})
+	p.published.Store(new(p.progress()))
 }
 
 // prepare checks signatures on the link's goroutine, so that a Ping behind these legs waits for them. It passes

@@ -20,6 +20,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/node"
@@ -122,6 +123,9 @@ func (g *gateway) Promise(r *protocol.Request, reply func(*promise.Receipt, erro
 
 // Nonce is part of wallet.Backend.
 func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error) {
+	task := fair.Of(ctx)
+	task.Pause()
+	defer task.Resume()
 	var nonce uint64
 	answered := make(chan error, 1)
 	g.forward(&protocol.Request{Ask: protocol.AskNonce, Chain: uint8(chain), Sender: sender})(func(result any, err error) {

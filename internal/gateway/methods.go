@@ -27,9 +27,9 @@ func (g *gateway) server() *jsonrpc.Server {
 		"keelhaul_subscribe": feed.subscribe, "keelhaul_unsubscribe": jsonrpc.Unsubscribe, "keelhaul_getEvents": feed.getEvents,
 		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) { return json.RawMessage(openRPC), p.Bind() },
 	}
-	oracles.mount(methods, refusal.Unavailable, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance", "keelhaul_collateral")
-	settlement.mount(methods, refusal.Unavailable, "keelhaul_getSettlementBlock")
-	settlement.mount(methods, refusal.OutcomeUnknown, "keelhaul_claim", "keelhaul_reportConflict")
+	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance", "keelhaul_collateral")
+	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
+	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
 	return &jsonrpc.Server{
 		Methods: methods,
 		Ordered: map[string]jsonrpc.Ordered{
@@ -62,7 +62,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 		return nil, err
 	}
 	var known []protocol.Slot
-	if g.node.Call(ctx, func() { known = g.Slots() }) != nil {
+	if g.node.Visit(ctx, func() { known = g.Slots() }) != nil {
 		return nil, refusal.Unavailable
 	}
 	slots := make([]map[string]any, len(g.genesis.Chains))

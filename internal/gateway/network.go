@@ -68,10 +68,10 @@ func (l *lister) list(ctx context.Context, now time.Time) (*listing, error) {
 func (l *listing) fetch(ctx context.Context, source relay, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if source.group.Call(ctx, &l.signers, "keelhaul_getSigners") != nil {
+	if source.read(ctx, &l.signers, "keelhaul_getSigners") != nil {
 		return false
 	}
-	_ = source.group.Call(ctx, &l.head, "keelhaul_getSettlementBlock", "latest") // Clients can do without.
+	_ = source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest") // Clients can do without.
 	return true
 }
 

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -19,24 +19,42 @@ const (
 type relay struct {
 	role  config.Role
 	group *jsonrpc.Group
+	reads *fair.Queue
 }
 
 func newRelay(net *config.Network, role config.Role) relay {
-	return relay{role, jsonrpc.NewMovingGroup(relayPatience, net.URLs(role))}
+	return relay{role, jsonrpc.NewMovingGroup(relayPatience, net.URLs(role)), fair.NewQueue(jsonrpc.MaxReads)}
 }
 
-// mount adds methods that fail with silence when no node gives a conclusive answer.
-func (r relay) mount(methods jsonrpc.Methods, silence refusal.Reason, names ...string) {
+// read calls a method that is answered at once. Clients take turns if there are many such calls.
+func (r relay) read(ctx context.Context, result any, method string, params ...any) error {
+	return r.reads.Do(ctx, func() error { return r.group.Call(ctx, result, method, params...) })
+}
+
+// mountReads adds methods that change nothing.
+func (r relay) mountReads(methods jsonrpc.Methods, names ...string) {
 	for _, name := range names {
-		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
-			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-			defer cancel()
-			var result json.RawMessage
-			err := r.group.Call(ctx, &result, name, p.Any()...)
-			if jsonrpc.Inconclusive(err) {
-				return nil, silence.Because("no %s node answers", r.role)
-			}
-			return result, err
+		methods[name] = r.method(name, r.read, refusal.Unavailable)
+	}
+}
+
+// mountActions adds methods that wait for a settlement block, and so must not take the places of reads.
+func (r relay) mountActions(methods jsonrpc.Methods, names ...string) {
+	for _, name := range names {
+		methods[name] = r.method(name, r.group.Call, refusal.OutcomeUnknown)
+	}
+}
+
+// method returns a method that fails with silence when no node gives a conclusive answer.
+func (r relay) method(name string, call func(context.Context, any, string, ...any) error, silence refusal.Reason) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+		defer cancel()
+		var result jsonrpc.Encoded
+		err := call(ctx, &result, name, p.Any()...)
+		if jsonrpc.Inconclusive(err) {
+			return nil, silence.Because("no %s node answers", r.role)
 		}
+		return result, err
 	}
 }

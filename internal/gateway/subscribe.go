@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -27,12 +27,12 @@ const (
 // A feed reads promises and verdicts from the record for subscribers. It keeps nothing for one but a cursor.
 type feed struct {
 	oracles *jsonrpc.Group
-	pulls   *semaphore.Weighted
+	pulls   *fair.Queue
 	waiters singleflight.Group
 }
 
 func newFeed(net *config.Network) *feed {
-	return &feed{oracles: jsonrpc.NewMovingGroup(relayPatience, net.URLs(config.Oracle)), pulls: semaphore.NewWeighted(maxPulls)}
+	return &feed{oracles: jsonrpc.NewMovingGroup(relayPatience, net.URLs(config.Oracle)), pulls: fair.NewQueue(maxPulls)}
 }
 
 func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -42,11 +42,15 @@ func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 func (f *feed) pull(ctx context.Context, params ...any) (page jsonrpc.Encoded, err error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	if f.pulls.Acquire(ctx, 1) != nil {
+	asked := false
+	err = f.pulls.Do(ctx, func() error {
+		asked = true
+		return f.oracles.Call(ctx, &page, "keelhaul_getEvents", params...)
+	})
+	if !asked {
 		return nil, refusal.Overloaded.Because("too many clients are reading the record")
 	}
-	defer f.pulls.Release(1)
-	if err = f.oracles.Call(ctx, &page, "keelhaul_getEvents", params...); jsonrpc.Inconclusive(err) {
+	if jsonrpc.Inconclusive(err) {
 		return nil, refusal.Unavailable.Because("no oracle answers")
 	}
 	return page, err
@@ -62,7 +66,7 @@ func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
 		for text == nil && ctx.Err() == nil {
 			if !page.More {
-				f.awaitBlockAfter(ctx, page.SettlementBlock)
+				fair.Wait(ctx, func() { f.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
 			text, err = f.pull(ctx, p[0], page.Next)
 			if errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited) {

@@ -15,11 +15,15 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
+// MaxReads is how many reads a gateway has under way at one node. Each has a connection, which is kept for the next.
+const MaxReads = 2 * maxRunning
+
 var httpClient = &http.Client{Transport: &http.Transport{
-	DialContext: dialForCaller, MaxIdleConnsPerHost: 2 * maxRunning, IdleConnTimeout: 30 * time.Second,
+	DialContext: dialForCaller, MaxIdleConnsPerHost: MaxReads, IdleConnTimeout: 30 * time.Second,
 }}
 
 // callerKey finds the context of the call for which a connection is dialled.
@@ -113,17 +117,18 @@ func exchange(ctx context.Context, url string, body []byte) (text []byte, status
 	}
 	request.Header.Set("Content-Type", "application/json")
 	limit.Introduce(request)
-	client := limit.Of(ctx)
-	if !client.BeginRelay() {
+	client, task := limit.Of(ctx), fair.Of(ctx)
+	if !client.BeginRelay(task) {
 		return nil, "", errRelayCrowded
 	}
 	defer client.EndRelay()
-	response, err := httpClient.Do(request)
+	var response *http.Response
+	task.Wait(func() { response, err = httpClient.Do(request) })
 	if err != nil {
 		return nil, "", err
 	}
 	defer response.Body.Close()
-	in := intake{reader: io.LimitReader(response.Body, 2*maxResultBytes), client: client}
+	in := intake{reader: io.LimitReader(task.Body(response.Body), 2*maxResultBytes), client: client, task: task}
 	defer in.release()
 	text, err = io.ReadAll(&in)
 	if errors.Is(err, errCrowded) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -30,7 +31,8 @@ var errCrowded = refusal.Overloaded.Because("this address or API key has too man
 type intake struct {
 	reader io.Reader
 	client *limit.Client
-	large  func() // if set, it is called when the message first holds memory
+	task   *fair.Task // of the goroutine that reads
+	large  func()     // if set, it is called when the message first holds memory
 
 	size, held int64
 }
@@ -44,7 +46,7 @@ func (in *intake) Read(p []byte) (int, error) {
 		in.large()
 	}
 	more := messageCopies*in.size - in.held
-	if !in.client.Hold(more) {
+	if !in.client.Hold(in.task, more) {
 		return n, errCrowded
 	}
 	in.held += more
@@ -59,7 +61,7 @@ func (d *dispatcher) holdAnswers(m *message) error {
 		return nil
 	}
 	bytes := int64(len(m.calls)) * answerBytes
-	if !d.client.Hold(bytes) {
+	if !d.client.Hold(d.task, bytes) {
 		return errCrowded
 	}
 	m.forAnswers = bytes
@@ -74,7 +76,7 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 	}
 	if values > freeValues {
 		held = int64(values) * valueBytes
-		if !d.client.Hold(held) {
+		if !d.client.Hold(d.task, held) {
 			return failure(errCrowded), 0
 		}
 	}

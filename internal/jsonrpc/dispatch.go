@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -23,6 +24,7 @@ const (
 	maxUnwritten   = 16 * MaxBatch // calls; about a second of all that one connection can send
 	maxRunning     = 128           // Methods
 	maxResultBytes = 64 << 20      // of Methods' results that wait to be written
+	maxParamBytes  = 1 << 20       // of one call of a Method; the largest transaction takes about a quarter of it
 	writeTimeout   = 10 * time.Second
 )
 
@@ -38,6 +40,7 @@ type dispatcher struct {
 	server    *Server
 	ctx       context.Context
 	client    *limit.Client
+	task      *fair.Task // of the goroutine that dispatches; nil at a gateway
 	done      func(*message)
 	unwritten *semaphore.Weighted
 	running   chan struct{}
@@ -47,7 +50,8 @@ type dispatcher struct {
 
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
-	return &dispatcher{server: s, ctx: ctx, client: limit.Of(ctx), done: done, unwritten: semaphore.NewWeighted(maxUnwritten), running: make(chan struct{}, maxRunning)}
+	return &dispatcher{server: s, ctx: ctx, client: limit.Of(ctx), task: fair.Of(ctx),
+		done: done, unwritten: semaphore.NewWeighted(maxUnwritten), running: make(chan struct{}, maxRunning)}
 }
 
 // dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
@@ -60,7 +64,7 @@ func (d *dispatcher) dispatch(text []byte) error {
 	defer d.client.Release(parsed)
 	units := max(len(m.calls), len(text)/limit.UnitBytes)
 	d.charge(m, units)
-	if err := d.unwritten.Acquire(d.ctx, int64(len(m.calls))); err != nil {
+	if err := d.makeRoom(m); err != nil {
 		return err
 	}
 	if err := d.holdAnswers(m); err != nil {
@@ -83,6 +87,15 @@ func (d *dispatcher) dispatch(text []byte) error {
 	return nil
 }
 
+// makeRoom waits until the client has read enough answers for a message to start.
+func (d *dispatcher) makeRoom(m *message) (err error) {
+	calls := int64(len(m.calls))
+	if !d.unwritten.TryAcquire(calls) {
+		d.task.Wait(func() { err = d.unwritten.Acquire(d.ctx, calls) })
+	}
+	return err
+}
+
 // written frees the room that a message took.
 func (d *dispatcher) written(m *message) {
 	d.unwritten.Release(int64(len(m.calls)))
@@ -94,7 +107,8 @@ func (d *dispatcher) written(m *message) {
 }
 
 func (d *dispatcher) prepareAll(calls []call) {
-	if len(calls) < 2*callsPerWorker {
+	onlyCopiesParams := len(d.server.Ordered) == 0
+	if onlyCopiesParams || len(calls) < 2*callsPerWorker {
 		for i := range calls {
 			d.prepare(&calls[i])
 		}
@@ -127,11 +141,21 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	params := make(Params, len(c.params))
+	paramBytes := 0
 	for i, v := range c.params {
 		params[i] = v.MarshalTo(nil)
+		paramBytes += len(params[i])
+	}
+	if paramBytes > maxParamBytes {
+		c.err = tooLarge("the parameters of this method take at most %d MiB", maxParamBytes>>20)
+		return
 	}
 	c.start = func(reply Reply) {
-		d.running <- struct{}{}
+		select {
+		case d.running <- struct{}{}:
+		default:
+			d.task.Wait(func() { d.running <- struct{}{} })
+		}
 		go func() {
 			reply(d.run(c.message, method, params))
 			<-d.running
@@ -151,15 +175,22 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 	for _, param := range params {
 		running += int64(len(param))
 	}
-	if !d.client.Hold(running) {
+	if !d.client.Hold(nil, running) {
 		return nil, errCrowded
 	}
 	defer d.client.Release(running)
-	if result, err = method(d.ctx, params); err != nil {
+	task := d.client.NewTask()
+	task.Resume()
+	defer task.End()
+	if d.ctx.Err() != nil { // The client left while the call waited for its turn.
+		return nil, refusal.Unavailable
+	}
+	ctx := fair.With(d.ctx, task)
+	if result, err = method(ctx, params); err != nil {
 		return nil, err
 	}
 	if stream, ok := result.(*Stream); ok {
-		return subscribe(d.ctx, m, stream)
+		return subscribe(ctx, m, stream)
 	}
 	text, ok := result.(Encoded)
 	if !ok {
@@ -168,7 +199,7 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 		}
 	}
 	size := int64(len(text))
-	if d.held.Add(size) > maxResultBytes || !d.client.Hold(size) {
+	if d.held.Add(size) > maxResultBytes || !d.client.Hold(task, size) {
 		d.held.Add(-size)
 		return nil, refusal.Overloaded.Because("too many results wait for this client, which should ask for less at once")
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -61,12 +62,17 @@ func (g *Group) Call(ctx context.Context, result any, method string, params ...a
 	urls := g.urls()
 	answers, first := make(chan answer, len(urls)), int(g.preferred.Load())
 	var failures []error
+	caller := fair.Of(ctx)
+	caller.Pause()
+	defer caller.Resume()
 	for asked := 0; len(failures) < len(urls); {
 		var impatient <-chan time.Time
 		if asked < len(urls) {
 			server := (first + asked) % len(urls)
 			go func() {
-				text, err := post(ctx, urls[server], body)
+				task := fair.Of(ctx).Fork()
+				text, err := post(fair.With(ctx, task), urls[server], body)
+				task.End()
 				answers <- answer{server, text, err}
 			}()
 			asked, impatient = asked+1, time.After(g.patience)
@@ -81,6 +87,7 @@ func (g *Group) Call(ctx context.Context, result any, method string, params ...a
 			if g.preferred.Store(int32(a.server)); a.err != nil {
 				return a.err
 			}
+			caller.Resume()
 			return decodeResult(a.text, result)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -46,7 +47,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	body := buffers.Get().(*bytes.Buffer)
 	defer release(body)
-	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: limit.Of(r.Context())}
+	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: limit.Of(r.Context()), task: fair.Of(r.Context())}
 	if _, err := body.ReadFrom(&in); err != nil {
 		in.client.Admit(int(in.size / limit.UnitBytes))
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
@@ -61,8 +62,10 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	answered := make(chan *message, 1)
 	d := s.newDispatcher(r.Context(), func(m *message) { answered <- m })
 	if d.dispatch(body.Bytes()) == nil {
+		d.task.Pause()
 		select {
 		case m := <-answered:
+			d.task.Resume()
 			respond(w, http.StatusOK, m)
 			d.written(m)
 			return

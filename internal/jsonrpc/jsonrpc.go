@@ -29,6 +29,7 @@ const (
 )
 
 // A Method answers a call on a goroutine of its own. Its result goes through encoding/json.
+// It runs in a turn of package fair, so it must wrap whatever it waits for in fair.Wait.
 type Method func(ctx context.Context, p Params) (any, error)
 
 // Methods holds methods by name.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/limit"
 )
@@ -35,7 +36,7 @@ type socket struct {
 }
 
 func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
-	hijacked := &hijacker{ResponseWriter: w}
+	hijacked := &hijacker{ResponseWriter: w, task: fair.Of(r.Context())}
 	ws, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{
 		InsecureSkipVerify: true, // any origin
 		OnPingReceived:     func(context.Context, []byte) bool { chatter(r.Context()); return true },
@@ -62,7 +63,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 func chatter(ctx context.Context) {
 	client := limit.Of(ctx)
 	client.Blame()
-	client.Wait(ctx)
+	fair.Wait(ctx, func() { client.Wait(ctx) })
 }
 
 func (k *socket) readMessages(ws *websocket.Conn) {
@@ -70,7 +71,9 @@ func (k *socket) readMessages(ws *websocket.Conn) {
 	var err error
 	read := func() { err = k.readMessage(reader) }
 	for err == nil {
+		k.task.Pause()
 		k.client.Wait(k.ctx)
+		k.task.Resume()
 		// With a context that can end, the library would register and remove a callback for every read.
 		if _, reader, err = ws.Reader(context.Background()); err == nil {
 			heap.Borrow(read)
@@ -81,7 +84,7 @@ func (k *socket) readMessages(ws *websocket.Conn) {
 func (k *socket) readMessage(reader io.Reader) error {
 	text := buffers.Get().(*bytes.Buffer)
 	defer release(text)
-	in := intake{reader: reader, client: k.client, large: k.hurry}
+	in := intake{reader: reader, client: k.client, task: k.task, large: k.hurry}
 	defer in.release()
 	if _, err := text.ReadFrom(&in); err != nil {
 		k.client.Admit(int(in.size / limit.UnitBytes))
@@ -107,6 +110,7 @@ func (k *socket) enqueue(m *message) {
 }
 
 func (k *socket) writeAnswers() {
+	task := k.task.Fork()
 	var messages []*message
 	for {
 		select {
@@ -117,7 +121,7 @@ func (k *socket) writeAnswers() {
 		k.mu.Lock()
 		messages, k.answered = k.answered, messages[:0]
 		k.mu.Unlock()
-		if k.write(messages) != nil {
+		if k.write(task, messages) != nil {
 			return
 		}
 		for _, m := range messages {
@@ -133,19 +137,22 @@ func (k *socket) writeAnswers() {
 
 // write frames the answers itself, because the library makes a system call for each. Its own frames (pong and
 // close) cannot land inside ours, since a net.Conn does not interleave two writes.
-func (k *socket) write(messages []*message) error {
+func (k *socket) write(task *fair.Task, messages []*message) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
+	defer task.Pause()
 	answer, frames := buffers.Get().(*bytes.Buffer), buffers.Get().(*bytes.Buffer)
 	defer release(answer)
 	defer release(frames)
 	answer.Grow(4 << 10) // the largest receipt, nearly
 	for i, m := range messages {
+		task.Resume()
 		if text := m.appendAnswer(answer.AvailableBuffer()); len(text) > 0 {
 			frames.Write(appendFrameHeader(frames.AvailableBuffer(), len(text)))
 			frames.Write(text)
 		}
 		if frames.Len() >= flushBytes || i == len(messages)-1 {
+			task.Pause()
 			_ = k.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if this fails, so does the write
 			if _, err := frames.WriteTo(k.conn); err != nil {
 				return err
@@ -170,10 +177,11 @@ func appendFrameHeader(b []byte, size int) []byte {
 // A hijacker remembers the connection that the library takes over.
 type hijacker struct {
 	http.ResponseWriter
+	task *fair.Task // of the goroutine that reads, and on which the library answers pings
 	conn net.Conn
 }
 
 func (h *hijacker) Hijack() (conn net.Conn, buffered *bufio.ReadWriter, err error) {
-	h.conn, buffered, err = http.NewResponseController(h.ResponseWriter).Hijack()
-	return h.conn, buffered, err
+	h.task.Wait(func() { h.conn, buffered, err = http.NewResponseController(h.ResponseWriter).Hijack() })
+	return h.task.Conn(h.conn), buffered, err
 }

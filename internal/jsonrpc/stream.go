@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -50,7 +51,7 @@ func subscribe(ctx context.Context, m *message, stream *Stream) (id string, err 
 	var random [16]byte
 	rand.Read(random[:])
 	s := &subscription{Stream: stream, id: hexutil.Encode(random[:]), answer: m}
-	if !k.client.Hold(streamCost) {
+	if !k.client.Hold(fair.Of(ctx), streamCost) {
 		return "", errTooManyStreams
 	}
 	k.mu.Lock()
@@ -101,8 +102,12 @@ func (k *socket) startStreams(m *message) {
 
 func (k *socket) stream(s *subscription) {
 	defer k.unsubscribe(s.id)
-	for s.ctx.Err() == nil {
-		results, err := s.Next(s.ctx)
+	task := k.client.NewTask()
+	ctx := fair.With(s.ctx, task)
+	for ctx.Err() == nil {
+		task.Resume()
+		results, err := s.Next(ctx)
+		task.Pause()
 		member := "result"
 		if err != nil {
 			member, results = "error", []json.RawMessage{appendError(nil, err)}

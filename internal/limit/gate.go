@@ -9,12 +9,14 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
@@ -30,6 +32,9 @@ type Gate struct {
 
 	connections, relays *pool
 	memory, nodeMemory  *pool
+
+	scheduler            *fair.Scheduler // nil if nothing takes turns
+	schedulesConnections bool
 }
 
 // An account is an address, an API key or a node.
@@ -116,6 +121,9 @@ func (l listener) admit(raw *net.TCPConn) *conn {
 		c.cancel()
 		return nil
 	}
+	if g.schedulesConnections {
+		c.task.Store(g.scheduler.NewTask(flowOf(c.address, c)))
+	}
 	return c
 }
 
@@ -123,6 +131,7 @@ func (l listener) admit(raw *net.TCPConn) *conn {
 func Trust(accepted net.Conn) {
 	if c, ok := accepted.(*conn); ok {
 		c.place.end()
+		c.task.Swap(nil).End()
 	}
 }
 
@@ -143,11 +152,14 @@ type conn struct {
 	load       gauge
 	ctx        context.Context // of its requests; it ends when the connection is closed
 	cancel     context.CancelFunc
+	// task parses the handshake or the HTTP headers. It is nil while a handler runs, and if the connection takes no turns.
+	task atomic.Pointer[fair.Task]
 }
 
 func (c *conn) Close() error {
 	c.cancel()
 	c.place.end()
+	defer c.task.Load().End()
 	return c.TCPConn.Close()
 }
 
@@ -178,7 +190,7 @@ func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) 
 		context.AfterFunc(c.(*conn).ctx, cancel)
 		return context.WithValue(ctx, connKey{}, c)
 	}
-	next := server.Handler
+	next := g.serveInTurns(server.Handler)
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.serve(w, r, next) })
 	return server.Serve(l)
 }
@@ -186,6 +198,10 @@ func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) 
 func (g *Gate) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	conn := r.Context().Value(connKey{}).(*conn)
 	c := g.nodeClient(r, conn)
+	if g.schedulesConnections {
+		takeBack := conn.handOver()
+		defer takeBack()
+	}
 	if c == nil {
 		var known bool
 		c, known = g.publicClient(r, conn)

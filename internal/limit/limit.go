@@ -12,6 +12,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/fair"
 )
 
 const (
@@ -35,6 +37,8 @@ type Client struct {
 	key     *keyAccount // nil without an API key
 	rate    int64
 	viaNode bool // the request has a node's pass, and no limit on its rate
+
+	relayedConnection string // the value of connectionHeader, if a gateway relays the request
 
 	mu     sync.Mutex
 	held   int64   // bytes of memory, with ownBytes
@@ -92,8 +96,9 @@ func (c *Client) Blame() {
 }
 
 // Hold reports whether the client may take that much more memory. It keeps it until Release, or its end.
-// If other clients are evicted to make room, Hold waits until they have let go.
-func (c *Client) Hold(bytes int64) bool {
+// If other clients are evicted to make room, Hold waits until they have let go, and task, which is the caller's, has
+// no turn meanwhile.
+func (c *Client) Hold(task *fair.Task, bytes int64) bool {
 	if c == nil {
 		return true
 	}
@@ -103,7 +108,7 @@ func (c *Client) Hold(bytes int64) bool {
 		c.held += bytes
 	}
 	c.mu.Unlock()
-	c.evict(evicted)
+	c.evict(task, evicted)
 	return ok
 }
 
@@ -123,14 +128,14 @@ func (c *Client) Release(bytes int64) {
 func beyondOwn(held int64) int64 { return max(held-ownBytes, 0) }
 
 // BeginRelay reports whether one more call to another node may be made for the client. It counts until EndRelay.
-func (c *Client) BeginRelay() bool {
+func (c *Client) BeginRelay(task *fair.Task) bool {
 	if c == nil {
 		return true
 	}
 	c.mu.Lock()
 	evicted, ok := c.take(&c.relays, 1)
 	c.mu.Unlock()
-	c.evict(evicted)
+	c.evict(task, evicted)
 	return ok
 }
 
@@ -151,7 +156,12 @@ func (c *Client) take(h *holding, amount int64) (evicted []*holding, ok bool) {
 }
 
 // evict closes the connections of evicted holdings, and waits until their requests have ended, or its own has.
-func (c *Client) evict(evicted []*holding) {
+func (c *Client) evict(task *fair.Task, evicted []*holding) {
+	if len(evicted) == 0 {
+		return
+	}
+	task.Pause() // The evicted need turns to end.
+	defer task.Resume()
 	for _, h := range evicted {
 		h.conn.abort()
 	}

@@ -3,6 +3,7 @@ package limit
 import (
 	"encoding/hex"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -10,8 +11,9 @@ import (
 
 // The headers of a request from one node to another.
 const (
-	passHeader   = "Keelhaul-Pass"
-	clientHeader = "Keelhaul-Client" // the address or API key for which a gateway relays
+	passHeader       = "Keelhaul-Pass"
+	clientHeader     = "Keelhaul-Client"     // the address or API key for which a gateway relays
+	connectionHeader = "Keelhaul-Connection" // tells that client's connections apart, which share its turns
 )
 
 // passes are those of the node that this process runs. They are nil in any other program.
@@ -34,6 +36,7 @@ func Introduce(r *http.Request) {
 	r.Header.Set(passHeader, pass)
 	if c := Of(r.Context()); c != nil {
 		r.Header.Set(clientHeader, c.name())
+		r.Header.Set(connectionHeader, strconv.FormatUint(flowOf(c.account, c.conn).Connection, 16))
 	}
 }
 
@@ -65,5 +68,6 @@ func (g *Gate) nodeClient(r *http.Request, conn *conn) *Client {
 	}
 	c := g.newClient(conn, account, memory)
 	c.viaNode = true
+	c.relayedConnection = r.Header.Get(connectionHeader)
 	return c
 }

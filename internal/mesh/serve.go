@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
@@ -18,9 +19,14 @@ import (
 // evicted. A host's nodes open one for each peer, or eight between replicas, and dial a dead peer 40 times a second.
 var peerLimits = config.Limits{Connections: 2048, AddressConnections: 1024}
 
+// handshakeCores is the processor time that all who have yet to show a certificate may use together.
+const handshakeCores = 0.5
+
 // Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
 func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message any)) {
-	listener = limit.NewGate(peerLimits, nil).Listen(listener)
+	gate := limit.NewGate(peerLimits, nil)
+	gate.Schedule(fair.NewScheduler(handshakeCores))
+	listener = gate.Listen(listener)
 	context.AfterFunc(m.ctx, func() { listener.Close() })
 	for m.ctx.Err() == nil {
 		conn, err := listener.Accept()

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
@@ -23,11 +24,16 @@ func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 // gate gives API keys and the gateways' rate to gateways only.
 func (n *Node) gate() *limit.Gate {
 	limits := n.Net.Tuning.Limits
+	scheduler := fair.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
-		return limit.NewGate(limits, n.Net.APIKeys)
+		gate := limit.NewGate(limits, n.Net.APIKeys)
+		gate.ScheduleTasks(scheduler)
+		return gate
 	}
 	limits.AddressRate = limits.NodeRate
-	return limit.NewGate(limits, nil)
+	gate := limit.NewGate(limits, nil)
+	gate.Schedule(scheduler)
+	return gate
 }
 
 // usePasses sets the nodes' HTTP requests apart from strangers'. An oracle needs no certificate, and so may have no passes.
@@ -51,30 +57,44 @@ func (l httpLog) Handle(ctx context.Context, r slog.Record) error {
 
 func (n *Node) routeOperations(registry *prometheus.Registry) {
 	n.routeMetrics(registry)
+	statuses := &snapshot[status]{take: n.takeStatus, pause: statusEvery}
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.Mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if n.status(r.Context())["ready"] != true {
+		current, err := statuses.get(r.Context())
+		if err != nil || !current.ready {
 			http.Error(w, "not caught up", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
 	})
 	n.Mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		current, err := statuses.get(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(n.status(r.Context()))
+		w.Write(current.text)
 	})
 	if n.Net.Genesis.Testing {
 		n.routeTesting()
 	}
 }
 
-func (n *Node) status(ctx context.Context) map[string]any {
-	status := map[string]any{"name": n.Name, "role": n.Role, "ready": false, "pid": os.Getpid()}
+// A status is the answer to /status.
+type status struct {
+	ready bool
+	text  []byte
+}
+
+func (n *Node) takeStatus() (status, error) {
+	fields := map[string]any{"name": n.Name, "role": n.Role, "ready": false, "pid": os.Getpid()}
 	var ready bool
 	var extra map[string]any
-	if n.Status != nil && n.Call(ctx, func() { ready, extra = n.Status() }) == nil {
-		status["ready"] = ready
-		maps.Copy(status, extra)
+	if n.Status != nil && n.Call(context.Background(), func() { ready, extra = n.Status() }) == nil {
+		fields["ready"] = ready
+		maps.Copy(fields, extra)
 	}
-	return status
+	text, err := json.Marshal(fields)
+	return status{ready: fields["ready"] == true, text: append(text, '\n')}, err
 }

@@ -58,6 +58,7 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 			n.Fail(err)
 		}
 	}()
+	go n.admitVisits()
 	if n.Mesh != nil {
 		go n.Mesh.Serve(n.peer, n.deliver)
 	}
@@ -138,12 +139,17 @@ func (n *Node) Wake() {
 }
 
 // Call runs f on the loop and waits for it. After an error f may still run, so leave alone what it writes.
+// Work for a stranger uses Visit instead.
 func (n *Node) Call(ctx context.Context, f func()) error {
 	done := make(chan struct{})
 	n.Post(func(time.Time) {
 		f()
 		close(done)
 	})
+	return n.await(ctx, done)
+}
+
+func (n *Node) await(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"math"
 	"net/http"
 	"sync/atomic"
@@ -8,7 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/procfs"
 )
 
@@ -50,14 +52,34 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 	}))
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_disk_free_bytes", Help: "The space left where the node keeps its data."}, n.freeBytes)
 	n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_disk_written_bytes_total", Help: "What the process has given the disk to write."}, writtenBytes)
-	metrics := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsEvery}
 	n.Mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		if err := n.Call(r.Context(), n.takeReadings); err != nil {
+		text, err := scrapes.get(r.Context())
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		metrics.ServeHTTP(w, r)
+		w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+		w.Write(text)
 	})
+}
+
+// scrape returns all metrics in Prometheus's text format.
+func (n *Node) scrape(registry *prometheus.Registry) ([]byte, error) {
+	if err := n.Call(context.Background(), n.takeReadings); err != nil {
+		return nil, err
+	}
+	families, err := registry.Gather()
+	if err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	for _, family := range families {
+		if _, err := expfmt.MetricFamilyToText(&text, family); err != nil {
+			return nil, err
+		}
+	}
+	return text.Bytes(), nil
 }
 
 func (n *Node) takeReadings() {

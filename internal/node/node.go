@@ -48,6 +48,7 @@ type Node struct {
 	publicTLS    *tls.Config // nil for plain HTTP
 	readings     []func()
 	events       chan event
+	visits       chan func()
 	failed       chan error
 	stopped      chan struct{}
 }
@@ -74,7 +75,8 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	n := &Node{
 		Node: self, Net: network, DataDir: dataDir, Mux: http.NewServeMux(), Metrics: promauto.With(registry),
 		Log:    slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name),
-		events: make(chan event, eventQueue), failed: make(chan error, 1), stopped: make(chan struct{}),
+		events: make(chan event, eventQueue), visits: make(chan func(), visitsPerEvent),
+		failed: make(chan error, 1), stopped: make(chan struct{}),
 	}
 	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Log.Handler()}, slog.LevelError)}
 	defer func() {

@@ -31,6 +31,18 @@ var appetites = map[config.Role]appetite{
 
 var background = heap.Plan{Garbage: 128 << 20, Huge: 256 << 20, Ready: 256 << 20}
 
+// publicCores returns how much processor time the work for a role's public port may take.
+func publicCores(role config.Role) float64 {
+	cores := float64(runtime.GOMAXPROCS(0))
+	switch role {
+	case config.Sequencer: // It serves only its operator's monitoring.
+		return 0.1
+	case config.Oracle: // It exists to answer, and no promise waits for it.
+		return cores / 2
+	}
+	return cores / 4
+}
+
 // busyGas is the gas a second that some 30,000 requests take. With less, memory can be touched as it is needed.
 const busyGas = 7.5e9
 

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 )
 
@@ -55,5 +56,13 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms)
 	if n.Mesh != nil { // An oracle has no peers to be cut off from.
 		n.Mesh.Inject(fault)
+	}
+}
+
+// withoutTurns is for the profiler's handlers, which sleep while they record.
+func withoutTurns(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		fair.Of(r.Context()).End()
+		handler(w, r)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -82,6 +83,7 @@ func (e *Events) Decode(text jsonrpc.Encoded) error {
 type pager struct {
 	Events
 	store          *record.Store
+	task           *fair.Task
 	from           *quantity // Next's
 	bytes, scanned int
 }
@@ -92,12 +94,11 @@ func (f *Follower) getEvents(ctx context.Context, p jsonrpc.Params) (any, error)
 	if err := p.Bind(&topic, &cursor); err != nil {
 		return nil, err
 	}
-	if !f.Ready() || readers.Acquire(ctx, 1) != nil {
+	if !f.Ready() {
 		return nil, errCatchingUp
 	}
-	defer readers.Release(1)
 	head := f.Head()
-	page := &pager{store: f.store, Events: Events{SettlementBlock: quantity(head.Height)}}
+	page := &pager{store: f.store, task: fair.Of(ctx), Events: Events{SettlementBlock: quantity(head.Height)}}
 	if cursor != nil {
 		page.Next = *cursor
 	}
@@ -124,6 +125,7 @@ func (p *pager) fill(last uint64, add func() error) (err error) {
 	}
 	p.from = p.Next.From
 	for *p.from = max(*p.from, 1); err == nil && uint64(*p.from) <= last && !p.full(); {
+		p.task.Yield()
 		err = add()
 	}
 	p.More = uint64(*p.from) <= last

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"
 )
 
@@ -32,13 +33,15 @@ func (f *Follower) ServeFeed(mux *http.ServeMux) {
 			return
 		}
 		if head := f.Head(); head.Height < from {
-			select {
-			case <-head.Passed:
-			case <-time.After(pollWait(f.genesis)):
-			case <-r.Context().Done():
-			}
+			fair.Wait(r.Context(), func() {
+				select {
+				case <-head.Passed:
+				case <-time.After(pollWait(f.genesis)):
+				case <-r.Context().Done():
+				}
+			})
 		}
-		if !limit.Of(r.Context()).Hold(feedBytes) {
+		if !limit.Of(r.Context()).Hold(fair.Of(r.Context()), feedBytes) {
 			http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
 			return
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -27,7 +26,7 @@ type page struct {
 	Offset quantity `json:"offset"`
 }
 
-func (f *Follower) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (any, error) {
+func (f *Follower) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	var asked *page
 	if err := p.Bind(&tag, &asked); err != nil {
@@ -39,7 +38,7 @@ func (f *Follower) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (an
 	}
 	b := record.Genesis(f.genesis)
 	if number > 0 {
-		if b, err = f.blockFor(ctx, number); err != nil {
+		if b, err = f.store.Block(number); err != nil {
 			return nil, err
 		}
 	}
@@ -52,17 +51,6 @@ func (f *Follower) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (an
 		result["items"], result["next"], err = asked.of(b)
 	}
 	return result, err
-}
-
-// readers bounds the blocks that are read for strangers at once: a call of a hundred bytes can cost megabytes.
-var readers = semaphore.NewWeighted(2)
-
-func (f *Follower) blockFor(ctx context.Context, number uint64) (*record.Block, error) {
-	if readers.Acquire(ctx, 1) != nil {
-		return nil, refusal.Unavailable
-	}
-	defer readers.Release(1)
-	return f.store.Block(number)
 }
 
 // of returns the page's items, and the offset of the next page or nil.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -26,7 +27,7 @@ const (
 // A desk takes claims, proofs and moves from anyone, on any member.
 type desk struct {
 	follower *oracle.Follower
-	offer    func(*protocol.Offer) // passes it to the leader, or loses it
+	offer    func(context.Context, *protocol.Offer) // passes it to the leader, or loses it
 	waiting  atomic.Int64
 }
 
@@ -77,6 +78,10 @@ func (d *desk) submit(ctx context.Context, action *record.Action) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
+	firstOffer := 0
+	if d.mayBeOnItsWay(action) {
+		firstOffer = 1
+	}
 	for round := 0; ; round++ {
 		head := d.follower.Head()
 		done, err := d.follower.Check(action)
@@ -86,13 +91,28 @@ func (d *desk) submit(ctx context.Context, action *record.Action) error {
 		if done || err != nil {
 			return err
 		}
-		if round%blocksPerOffer == 0 {
-			d.offer(&protocol.Offer{Action: action.Encode()})
+		if round%blocksPerOffer == firstOffer {
+			d.offer(ctx, &protocol.Offer{Action: action.Encode()})
 		}
-		select {
-		case <-head.Passed:
-		case <-ctx.Done():
+		fair.Wait(ctx, func() {
+			select {
+			case <-head.Passed:
+			case <-ctx.Done():
+			}
+		})
+		if ctx.Err() != nil {
 			return refusal.OutcomeUnknown.Because("settlement has not recorded it yet")
 		}
 	}
+}
+
+// mayBeOnItsWay reports whether an action claims a promise that the next block will probably record anyway. Such a
+// claim waits for that block, or anyone could fill the record with claims of fresh receipts. A claim whose deadline
+// has come does not wait, so none misses its window by waiting.
+func (d *desk) mayBeOnItsWay(action *record.Action) bool {
+	if action.Claim == nil {
+		return false
+	}
+	head, claimed := d.follower.Head(), &action.Claim.Promise
+	return claimed.Sequence > head.Recorded && head.Height+blocksPerOffer < claimed.Deadline
 }

@@ -110,7 +110,7 @@ func (m *Member) Flush(now time.Time) {
 	}
 	m.height = height
 	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeEvery {
-		m.propose(now, height < folded+maxUnfolded)
+		m.propose(now, folded)
 	}
 	// A Jump speaks of what was asked, so only a committed number is asked for.
 	if m.log.Pending() == 0 && m.statements == nil && !now.Before(m.pollAt) {
@@ -123,7 +123,7 @@ func (m *Member) blockTime() time.Duration {
 	return time.Duration(m.genesis.SettlementBlockMs) * time.Millisecond
 }
 
-func (m *Member) propose(now time.Time, mayCut bool) {
+func (m *Member) propose(now time.Time, folded uint64) {
 	e := entry{Version: formatVersion, Pieces: m.draftPieces()}
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.news(s); count > 0 {
@@ -133,8 +133,12 @@ func (m *Member) propose(now time.Time, mayCut bool) {
 			m.pollAt = now
 		}
 	}
-	taken := min(len(m.actions), record.MaxActions-len(m.machine.Open.Actions), actionsPerEntry)
-	e.Actions, m.actions = m.actions[:taken], m.actions[taken:]
+	// Actions cost the fold signature checks, and a slow fold holds up blocks. So they get only its idle time.
+	if folded >= m.height {
+		taken := min(len(m.actions), record.MaxActions-len(m.machine.Open.Actions), actionsPerEntry)
+		e.Actions, m.actions = m.actions[:taken], m.actions[taken:]
+	}
+	mayCut := m.height < folded+maxUnfolded
 	if mayCut && !now.Before(m.cutAt) {
 		// A block that is a little late keeps the rhythm. Time lost to an outage is never made up.
 		if e.CutMs = uint64(now.UnixMilli()); now.Sub(m.cutAt) > m.blockTime()/2 {

@@ -47,10 +47,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		status["leader"] = log.Leading()
 		return follower.Ready(), status
 	}
-	desk := &desk{follower: follower, offer: func(offer *protocol.Offer) {
-		n.Post(func(now time.Time) {
+	desk := &desk{follower: follower, offer: func(ctx context.Context, offer *protocol.Offer) {
+		_ = n.Visit(ctx, func() { // The desk offers again what is lost.
 			if leader := log.Leader(); leader == n.Name {
-				member.Receive(now, n.Name, offer)
+				member.Receive(time.Now(), n.Name, offer)
 			} else if leader != "" {
 				n.Mesh.Send(leader, offer)
 			}

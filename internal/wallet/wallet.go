@@ -7,7 +7,6 @@ package wallet
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -48,6 +48,7 @@ type endpoint struct {
 	genesis  *config.Genesis
 	chain    int
 	node     func() config.Node // the chain's
+	relays   *fair.Queue        // admits reads to the chain
 	oracles  *jsonrpc.Group
 	patience time.Duration // for them
 	turns    turns
@@ -59,6 +60,7 @@ type endpoint struct {
 func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewMovingGroup(oraclePatience, net.URLs(config.Oracle))}
 	e.patience = callTimeout
+	e.relays = fair.NewQueue(jsonrpc.MaxReads)
 	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }
 	e.turns.last, e.awaiting = map[common.Address]*turn{}, semaphore.NewWeighted(maxAwaiting)
 	e.resending, e.asking = semaphore.NewWeighted(maxResending), semaphore.NewWeighted(maxAsking)
@@ -83,8 +85,8 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	var result json.RawMessage
-	err := jsonrpc.Call(ctx, e.node().URL(), &result, method, p.Any()...)
+	var result jsonrpc.Encoded
+	err := e.relays.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), &result, method, p.Any()...) })
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
 		return nil, refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
 	}

@@ -1,0 +1,77 @@
+package limit
+
+import (
+	"hash/maphash"
+	"net/http"
+
+	"github.com/keelhaul/keelhaul/internal/fair"
+)
+
+// flowSeed turns accounts and connections into the keys of flows.
+var flowSeed = maphash.MakeSeed()
+
+// Schedule makes all work for the gate's connections take turns, from their first byte. Call it before serving.
+func (g *Gate) Schedule(s *fair.Scheduler) {
+	g.scheduler = s
+	g.schedulesConnections = true
+}
+
+// ScheduleTasks is Schedule for a port that is itself on the way of a promise. There only NewTask's tasks take turns.
+func (g *Gate) ScheduleTasks(s *fair.Scheduler) { g.scheduler = s }
+
+// NewTask returns a paused task that works for the client.
+func (c *Client) NewTask() *fair.Task {
+	if c == nil {
+		return nil
+	}
+	flow := flowOf(c.account, c.conn)
+	if c.relayedConnection != "" {
+		flow.Connection = maphash.String(flowSeed, c.relayedConnection)
+	}
+	return c.gate.scheduler.NewTask(flow)
+}
+
+func flowOf(a *account, c *conn) fair.Flow {
+	return fair.Flow{Client: maphash.Comparable(flowSeed, a), Connection: maphash.Comparable(flowSeed, c)}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	task := c.task.Load()
+	// With a read of one byte, net/http watches for a hangup. That goroutine then ends, and would keep the turn.
+	if len(p) == 1 {
+		task.Pause()
+		return c.TCPConn.Read(p)
+	}
+	return task.Read(c.TCPConn, p)
+}
+
+func (c *conn) Write(p []byte) (int, error) { return c.task.Load().Write(c.TCPConn, p) }
+
+// CloseWrite ends the connection's turn, because net/http sleeps after calling it.
+func (c *conn) CloseWrite() error {
+	c.task.Load().Pause()
+	return c.TCPConn.CloseWrite()
+}
+
+// handOver sets the connection's task aside while a handler runs, which has a task of its own.
+func (c *conn) handOver() (takeBack func()) {
+	task := c.task.Swap(nil)
+	task.Pause()
+	return func() {
+		c.task.Store(task)
+		task.Resume()
+		if c.ctx.Err() != nil { // The connection was closed while its task was set aside.
+			task.End()
+		}
+	}
+}
+
+// serveInTurns runs a handler as a task of the request's client.
+func (g *Gate) serveInTurns(next http.Handler) http.Handler {
+	if !g.schedulesConnections {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		Of(r.Context()).NewTask().Serve(next, w, r)
+	})
+}
