@@ -16,9 +16,9 @@ import (
 func (n *Node) routeTesting() {
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"POST /fault":              n.injectFault,
-		"GET /debug/pprof/":        pprof.Index,
-		"GET /debug/pprof/profile": pprof.Profile,
-		"GET /debug/pprof/trace":   pprof.Trace,
+		"GET /debug/pprof/":        withoutTurns(pprof.Index),
+		"GET /debug/pprof/profile": withoutTurns(pprof.Profile),
+		"GET /debug/pprof/trace":   withoutTurns(pprof.Trace),
 	} {
 		n.Mux.Handle(pattern, n.refuseWebPages(handler))
 	}

@@ -62,8 +62,8 @@ type snapshot[T any] struct {
 	take  func() (T, error)
 	pause time.Duration // after each take
 
-	taking sync.Mutex // held through a take and its pause
 	mu     sync.Mutex
+	taking bool                // a goroutine is in takeWhileWanted
 	next   *pendingSnapshot[T] // nil if nobody waits for a take to begin
 }
 
@@ -78,7 +78,10 @@ func (s *snapshot[T]) get(ctx context.Context) (value T, err error) {
 	s.mu.Lock()
 	if s.next == nil {
 		s.next = &pendingSnapshot[T]{done: make(chan struct{})}
-		go s.takeNext()
+	}
+	if !s.taking {
+		s.taking = true
+		go s.takeWhileWanted()
 	}
 	pending := s.next
 	s.mu.Unlock()
@@ -94,16 +97,18 @@ func (s *snapshot[T]) get(ctx context.Context) (value T, err error) {
 	return value, err
 }
 
-func (s *snapshot[T]) takeNext() {
-	s.taking.Lock()
-	defer s.taking.Unlock()
-
-	s.mu.Lock()
-	pending := s.next
-	s.next = nil
-	s.mu.Unlock()
-
-	pending.value, pending.err = s.take()
-	close(pending.done)
-	time.Sleep(s.pause)
+func (s *snapshot[T]) takeWhileWanted() {
+	for {
+		s.mu.Lock()
+		pending := s.next
+		s.next = nil
+		s.taking = pending != nil
+		s.mu.Unlock()
+		if pending == nil {
+			return
+		}
+		pending.value, pending.err = s.take()
+		close(pending.done)
+		time.Sleep(s.pause)
+	}
 }

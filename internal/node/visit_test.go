@@ -29,6 +29,6 @@ func TestAFloodSharesFewSnapshotsAndNoneIsStale(t *testing.T) {
 		if takes.Load() > 11 {
 			t.Errorf("%d snapshots were taken in 100 ms", takes.Load())
 		}
-		time.Sleep(s.pause)
+		time.Sleep(2 * s.pause)
 	})
 }
