@@ -7,6 +7,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
+// maxLead bounds how much earlier than usual a block may close. A chain that would need more gets no promises.
+// An override relies on this bound to know which blocks may hold a promise.
+const maxLead = 2 * time.Second
+
 // gate decides which of a chain's blocks may be promised now.
 func (s *Sequencer) gate(chain int) admission.Gate {
 	g, tuning := s.network.Genesis, s.network.Tuning
@@ -30,6 +34,9 @@ func (s *Sequencer) gate(chain int) admission.Gate {
 
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in it.
 	backlog := s.backlogTime(chain, &sighting)
+	if backlog > maxLead {
+		return gate
+	}
 	arrivalMs := max(int64(sighting.ArrivalMs), chainMs+backlog.Milliseconds())
 	gate.First = max(g.BlockAt(chain, arrivalMs+tuning.Cutoff.Milliseconds()), gate.Due) + 1
 	untilSealMs := g.SealMs(chain, gate.First) - chainMs

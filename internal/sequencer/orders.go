@@ -68,7 +68,7 @@ func (s *Sequencer) planOverride(gates []admission.Gate) *admission.Override {
 	o := &admission.Override{NextSequence: max(s.Log.Term(), max(s.witness, s.book.NextSequence)+1<<32)}
 	for i, gate := range gates {
 		due := max(gate.Due, g.BlockAt(i, s.now.UnixMilli()))
-		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit).Milliseconds()/g.SlotMs)+2+config.MaxBlocksAhead)
+		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+config.MaxBlocksAhead)
 	}
 	return o
 }

@@ -18,7 +18,7 @@ func (m millis) duration() time.Duration { return time.Duration(m) * time.Millis
 const (
 	horizon = 4096 // nothing is scheduled this far ahead
 	// patience is for each thing that must happen once the faults have healed. The slowest takes about 15 s: an
-	// override closes thirteen slots.
+	// override closes fifteen slots.
 	patience millis = 30_000
 	// More events than this in one millisecond mean that messages breed.
 	maxEvents = 100_000
