@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,10 +24,11 @@ type Client struct {
 	// Record is read through the gateways. To be paid without them, replace it before the first call.
 	*Record
 
-	gateways *rota
-	network  atomic.Pointer[Network]
-	askedMs  atomic.Int64 // for network; by the wall clock, which goes on while a machine sleeps
-	renewals singleflight.Group
+	gateways    *rota
+	network     atomic.Pointer[Network]
+	askedMs     atomic.Int64                // for network; by the wall clock, which goes on while a machine sleeps
+	suggestions atomic.Pointer[suggestions] // nil if they must be asked for
+	renewals    singleflight.Group
 }
 
 // Dial learns the network from the first of the gateways that answers. A URL is like http://host:port, and may end
@@ -61,7 +63,7 @@ func (c *Client) renew(ctx context.Context) error {
 		return nil
 	}
 	select {
-	case shared := <-c.renewals.DoChan("", func() (any, error) { return nil, c.refresh(context.WithoutCancel(ctx)) }):
+	case shared := <-c.renewals.DoChan("network", func() (any, error) { return nil, c.refresh(context.WithoutCancel(ctx)) }):
 		return shared.Err
 	case <-ctx.Done():
 		return fmt.Errorf("%w: gave up on keelhaul_network (%w)", ErrUnavailable, ctx.Err())
@@ -85,17 +87,26 @@ func (c *Client) refresh(ctx context.Context) error {
 type Slot struct {
 	ChainID, OpenBlock, GasLeft uint64
 	Accepting                   bool
+
+	MinGasPrice       uint64   // in wei; a request that is large, or is for a busy recipient, may have to offer more
+	SuggestedGasPrice uint64   // in wei; it leaves room for the price to rise
+	MaxPenalty        *big.Int // in wei: the largest on offer now
 }
 
 // Slots returns each chain's open block.
 func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 	var in []struct {
-		ChainID, OpenBlock, GasLeft hexutil.Uint64
-		Accepting                   bool
+		ChainID, OpenBlock, GasLeft    hexutil.Uint64
+		Accepting                      bool
+		MinGasPrice, SuggestedGasPrice hexutil.Uint64
+		MaxPenalty                     hexutil.Big
 	}
 	err = c.gateways.read(ctx, &in, "keelhaul_slots")
 	for _, s := range in {
-		slots = append(slots, Slot{uint64(s.ChainID), uint64(s.OpenBlock), uint64(s.GasLeft), s.Accepting})
+		slots = append(slots, Slot{
+			ChainID: uint64(s.ChainID), OpenBlock: uint64(s.OpenBlock), GasLeft: uint64(s.GasLeft), Accepting: s.Accepting,
+			MinGasPrice: uint64(s.MinGasPrice), SuggestedGasPrice: uint64(s.SuggestedGasPrice), MaxPenalty: s.MaxPenalty.ToInt(),
+		})
 	}
 	return slots, err
 }

@@ -14,6 +14,7 @@ const (
 	ErrTooLarge       Reason = "too_large"
 	ErrFeeTooLow      Reason = "fee_too_low"
 	ErrGasTooLow      Reason = "gas_too_low"
+	ErrUnsupported    Reason = "unsupported"
 	ErrInvalidReceipt Reason = "invalid_receipt" // of a claim; a receipt that fails this client's checks is promise.ErrInvalidReceipt
 	ErrClaimExpired   Reason = "claim_expired"
 	ErrNoConflict     Reason = "no_conflict"
@@ -24,6 +25,7 @@ const (
 	ErrNonceTooLow         Reason = "nonce_too_low"
 	ErrNonceTooHigh        Reason = "nonce_too_high"
 	ErrInsufficientFunds   Reason = "insufficient_funds"
+	ErrUnderpriced         Reason = "underpriced"
 	ErrBlockFull           Reason = "block_full"
 	ErrAccountBusy         Reason = "account_busy"
 	ErrSenderRecovering    Reason = "sender_recovering"
@@ -49,8 +51,9 @@ type Error struct {
 	Message string // says what to do next
 	Reason  Reason
 
-	// With ErrNonceTooLow and ErrNonceTooHigh: the chain, and the nonce that it needs next.
-	ChainID, ExpectedNonce uint64
+	ChainID       uint64 // the chain that ExpectedNonce or MinGasPrice is for
+	ExpectedNonce uint64 // with ErrNonceTooLow and ErrNonceTooHigh: the nonce that the chain needs next
+	MinGasPrice   uint64 // with ErrUnderpriced: what this request had to offer for each gas, in wei
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -29,16 +29,25 @@ type Call struct {
 	To    common.Address
 	Value *big.Int // in wei
 	Data  []byte
-	Gas   uint64   // by default, the intrinsic gas
-	Tip   *big.Int // in wei for each gas, on top of the base fee; it buys a higher penalty, not a better position
+	Gas   uint64 // by default, the least that is valid, EIP-7623's floor included
+
+	// Tip is in wei for each gas, on top of the base fee. A call with a Tip pays exactly that, and is never repriced.
+	// Without one it pays what the network suggests or demands. A tip above the minimum price buys a higher
+	// penalty, not a better position.
+	Tip *big.Int
+	// MaxGasPrice is the most that a call without a Tip pays for each gas, in wei. Zero means DefaultMaxGasPrice.
+	MaxGasPrice uint64
 }
 
 // A Pipeline numbers, signs and sends one key's requests, in the order of Send. Whatever gathers while one batch is
 // under way goes in the next. Nothing else should use the key meanwhile.
 //
-// No call is ever signed twice, since a gateway may still hold the first signature and both could land. So when a
-// request is refused, those right behind it on its chains end in ErrNonceTooHigh, and it is for the caller to send
-// them again. After any failure the Pipeline goes on from the nonce that the network expects.
+// A request that is underpriced is signed again at a higher price, and sent again with those behind it on its chains.
+// Requests on other chains may pass it meanwhile. A call keeps its nonce, so at most one of its signatures can land.
+//
+// No call is ever signed with a second nonce, since a gateway may still hold the first signature and both could land.
+// So when a request is refused for good, those right behind it on its chains end in ErrNonceTooHigh, and it is for
+// the caller to send them again. After any failure the Pipeline goes on from the nonce that the network expects.
 type Pipeline struct {
 	client *Client
 	ctx    context.Context
@@ -70,7 +79,7 @@ func (f *Future) Wait() (*promise.Receipt, error) {
 	return f.receipt, f.err
 }
 
-// Txs waits, and returns what was signed. After ErrOutcomeUnknown, give it to Client.Promise with the same options.
+// Txs waits, and returns what was signed last. After ErrOutcomeUnknown, give it to Client.Promise with the same options.
 func (f *Future) Txs() []*types.Transaction {
 	<-f.done
 	return f.request.Txs
@@ -107,13 +116,41 @@ func (p *Pipeline) run() {
 				silence = future.err
 			}
 		}
-		p.client.promiseAll(p.ctx, signed)
+		p.promise(signed)
 		for _, future := range batch {
 			if future.err != nil {
 				clear(p.nonces)
 			}
 			close(future.done)
 		}
+	}
+}
+
+// promise asks for promises until no request is underpriced that may pay more. Each round raises a floor by half, so
+// the calls' MaxGasPrice bounds the number of rounds.
+func (p *Pipeline) promise(requests []*Future) {
+	floors := map[uint64]uint64{} // the least to offer, by chain id
+	for len(requests) > 0 {
+		p.client.promiseAll(p.ctx, requests)
+		requests = toSignAgain(requests, floors)
+		if len(requests) > 0 {
+			p.client.suggestions.Store(nil)
+		}
+		for _, future := range requests {
+			p.signAgain(future, floors)
+		}
+	}
+}
+
+// signAgain signs a request's calls at new prices, with the nonces that they had.
+func (p *Pipeline) signAgain(future *Future, floors map[uint64]uint64) {
+	for i, old := range future.request.Txs {
+		chain, _ := p.client.Network().ChainByID(old.ChainId().Uint64())
+		tx, err := p.signCall(future.calls[i], chain, old.Nonce(), floors[chain.ChainID])
+		if err != nil {
+			panic(err) // The same key has signed the same call before.
+		}
+		future.request.Txs[i] = tx
 	}
 }
 
@@ -145,11 +182,7 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 			}
 			p.nonces[chain.ChainID] = next
 		}
-		tip := cmp.Or(call.Tip, new(big.Int))
-		tx, err := types.SignNewTx(p.key, types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID)), &types.DynamicFeeTx{
-			Nonce: p.nonces[chain.ChainID] + taken[chain.ChainID], To: &call.To, Value: call.Value, Data: call.Data,
-			Gas: cmp.Or(call.Gas, ethtx.IntrinsicGas(call.Data, false)), GasTipCap: tip, GasFeeCap: new(big.Int).Add(tip, new(big.Int).SetUint64(chain.BaseFee)),
-		})
+		tx, err := p.signCall(call, chain, p.nonces[chain.ChainID]+taken[chain.ChainID], 0)
 		if err != nil {
 			return nil, err
 		}
@@ -159,4 +192,12 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 		p.nonces[chainID] += count
 	}
 	return txs, nil
+}
+
+func (p *Pipeline) signCall(call Call, chain Chain, nonce, priceFloor uint64) (*types.Transaction, error) {
+	tip, feeCap := p.client.fees(p.ctx, call, chain, priceFloor)
+	return types.SignNewTx(p.key, types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID)), &types.DynamicFeeTx{
+		Nonce: nonce, To: &call.To, Value: call.Value, Data: call.Data,
+		Gas: cmp.Or(call.Gas, ethtx.IntrinsicGas(call.Data, false)), GasTipCap: tip, GasFeeCap: feeCap,
+	})
 }

@@ -123,7 +123,10 @@ func (m method) attempt(ctx context.Context, node string, calls []*call) {
 			c.err = json.Unmarshal(answers[i].Result, c.result)
 		}
 		if e, ok := errors.AsType[*jsonrpc.Error](c.err); ok {
-			c.err = &Error{Code: e.Code, Message: e.Message, Reason: Reason(e.Data.Reason), ChainID: uint64(e.Data.ChainID), ExpectedNonce: uint64(e.Data.ExpectedNonce)}
+			c.err = &Error{
+				Code: e.Code, Message: e.Message, Reason: Reason(e.Data.Reason),
+				ChainID: uint64(e.Data.ChainID), ExpectedNonce: uint64(e.Data.ExpectedNonce), MinGasPrice: uint64(e.Data.MinGasPrice),
+			}
 		}
 	}
 }

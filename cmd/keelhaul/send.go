@@ -23,8 +23,9 @@ type sendCmd struct {
 	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"What each leg sends."`
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
 	Key    string          `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
-	Tx     signedTxs       `xor:"to,value,data" placeholder:"HEX" help:"Send transactions that are signed already."`
+	Tx     signedTxs       `xor:"to,value,data,price" placeholder:"HEX" help:"Send transactions that are signed already."`
 
+	MaxGasPrice    gweiAmount  `xor:"price" placeholder:"GWEI" help:"The most to pay for each gas when a chain is in demand (default: 1000)."`
 	MaxBlocksAhead uint64      `placeholder:"N" help:"1 accepts only the first block that is still open (default: 3)."`
 	MinPenalty     etherAmount `placeholder:"ETHER" help:"Accept no promise that would pay less."`
 	Salt           common.Hash `placeholder:"HEX" help:"A new salt asks afresh for transactions whose promise broke."`
@@ -84,10 +85,15 @@ func (c *sendCmd) ask(ctx context.Context, gateways *client.Client) (*promise.Re
 	var calls []client.Call
 	for _, chain := range c.Chains {
 		to := cmp.Or(c.To, new(crypto.PubkeyToAddress(key.PublicKey)))
-		calls = append(calls, client.Call{Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes})
+		calls = append(calls, client.Call{
+			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes, MaxGasPrice: c.MaxGasPrice.wei,
+		})
 	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
 	receipt, err := future.Wait()
+	if errors.Is(err, client.ErrUnderpriced) {
+		err = fmt.Errorf("%w\nTo pay that much, raise --max-gas-price", err)
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w\nIt may have been promised. To find out without paying twice, send it again with", err)
 		for _, tx := range future.Txs() {

@@ -181,7 +181,7 @@ func (s *story) quayLags(ctx context.Context) error {
 	if err := errors.Join(s.sayLanding(ctx, r, 0, true), s.sayLanding(ctx, r, 1, false)); err != nil {
 		return err
 	}
-	if _, err := s.keelhaul.Promise(ctx, s.signSwap(), client.Options{}); !errors.Is(err, client.ErrChainLagging) {
+	if _, err := s.askForSwap(ctx); !errors.Is(err, client.ErrChainLagging) {
 		return errors.Join(errors.New("a swap that needs the lagging chain was not refused for that"), err)
 	}
 	s.say("By now the lag is known, and new swaps that need Quay are refused with %s.", client.ErrChainLagging)

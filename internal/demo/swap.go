@@ -11,7 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -23,15 +23,24 @@ import (
 // lag outlasts the way from any promise to its seal.
 const lag = 10 * time.Second
 
-func (s *story) signSwap() []*types.Transaction {
-	return devnet.SignSwap(s.chains[0].ChainID, s.chains[1].ChainID)
+// askForSwap asks once for a swap from a new key, which has funds on a local network. The client chooses the fee.
+func (s *story) askForSwap(ctx context.Context) (*promise.Receipt, error) {
+	key, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	var legs []client.Call
+	for _, chain := range s.chains {
+		legs = append(legs, client.Call{Chain: chain.Name, To: common.HexToAddress("0x5eaf00d"), Value: big.NewInt(params.Ether), Gas: 180_000})
+	}
+	return s.keelhaul.Pipeline(ctx, key).Send(client.Options{}, legs...).Wait()
 }
 
 // swap gets a verified promise for a new swap. Like a wallet, it asks again if the network is not ready.
 func (s *story) swap(ctx context.Context) (r *promise.Receipt, took time.Duration, err error) {
-	txs, start := s.signSwap(), time.Now()
+	start := time.Now()
 	for {
-		r, err = s.keelhaul.Promise(ctx, txs, client.Options{})
+		r, err = s.askForSwap(ctx)
 		if !errors.Is(err, client.ErrChainLagging) && !errors.Is(err, client.ErrUnavailable) || rest(ctx) != nil {
 			return r, time.Since(start), err
 		}
@@ -41,11 +50,10 @@ func (s *story) swap(ctx context.Context) (r *promise.Receipt, took time.Duratio
 // swapIntoLag makes Quay lag and gets a promise before that is noticed, which on a slow machine may take some tries.
 func (s *story) swapIntoLag(ctx context.Context) (r *promise.Receipt, heal func(context.Context) error, err error) {
 	for {
-		txs := s.signSwap()
 		if _, heal, err = s.network.Inject(ctx, devnet.Fault{Do: "lag", Target: "quay", Ms: int(lag.Milliseconds())}); err != nil {
 			return nil, nil, err
 		}
-		if r, err = s.keelhaul.Promise(ctx, txs, client.Options{}); !errors.Is(err, client.ErrChainLagging) {
+		if r, err = s.askForSwap(ctx); !errors.Is(err, client.ErrChainLagging) {
 			return r, heal, err
 		}
 		if err := heal(ctx); err != nil {

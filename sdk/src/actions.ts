@@ -1,6 +1,7 @@
 import type { Address, Client, Hash, LocalAccount } from 'viem'
+import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
-import type { Network } from './network.js'
+import type { Network, Slot } from './network.js'
 import { type Call, Pipeline } from './pipeline.js'
 import type { Receipt } from './receipt.js'
 import { type Filter, type Judged, type Recorded, SettlementRecord, type Verdict } from './record.js'
@@ -21,12 +22,15 @@ export type KeelhaulConfig = {
 export type KeelhaulActions = {
   /** The network as the gateways last described it. To trust none, also call `checkReceipt` with one of your own. */
   getNetwork(): Promise<Network>
+  /** Each chain's open block, its prices, and the largest penalty on offer. */
+  getSlots(): Promise<Slot[]>
   /** Asks for one promise over signed transactions. The same request gets the same promise for at least a minute. */
   promise(request: Request): Promise<Receipt>
   /**
    * Numbers and signs 1 to 16 calls, and asks for one promise over them. An account's requests keep the order in which
-   * they were made, so there is no need to await one before the next. When one is refused, those right behind it on its
-   * chains end in `nonce_too_high`, and later ones go on from the nonce that the network expects.
+   * they were made, so there is no need to await one before the next. One that is `underpriced` is signed again at a
+   * higher price, up to its calls' `maxGasPrice`. When one is refused for good, those right behind it on its chains end
+   * in `nonce_too_high`, and later ones go on from the nonce that the network expects.
    */
   send(parameters: Options & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
   /** The receipt of a recent request, such as a wallet's plain transaction. See `requestId`. */
@@ -57,10 +61,12 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
     const rota = new Rota(config.gateways ?? [gatewayOf(client.transport.url)])
     const gateways = new Gateways(rota)
+    const fees = new Fees(gateways)
     const record = new SettlementRecord(config.settlement ? new Rota(config.settlement) : rota)
     const pipelines = new Map<Address, Pipeline>()
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
+      getSlots: () => gateways.slots(),
       async promise(request) {
         const [outcome] = (await gateways.promiseAll([request])) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
@@ -68,7 +74,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       },
       async send({ calls, account = client.account, ...options }) {
         if (account?.type !== 'local') throw new TypeError('send needs a local account; with any other, use sendTransaction and getReceipt')
-        const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, account)
+        const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, account)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       },

@@ -10,6 +10,7 @@ export type Reason =
   | 'too_large'
   | 'fee_too_low'
   | 'gas_too_low'
+  | 'unsupported'
   | 'invalid_receipt'
   | 'claim_expired'
   | 'no_conflict'
@@ -17,6 +18,7 @@ export type Reason =
   | 'nonce_too_low'
   | 'nonce_too_high'
   | 'insufficient_funds'
+  | 'underpriced'
   | 'block_full'
   | 'account_busy'
   | 'sender_recovering'
@@ -34,9 +36,12 @@ export type Reason =
 /** A refusal, or the end of the client's patience. Its message says what to do next. */
 export class KeelhaulError extends Error {
   override name = 'KeelhaulError'
-  /** With `nonce_too_low` and `nonce_too_high`: the chain, and the nonce that it needs next. */
+  /** The chain that `expectedNonce` or `minGasPrice` is for. */
   declare chainId?: bigint
+  /** With `nonce_too_low` and `nonce_too_high`: the nonce that the chain needs next. */
   declare expectedNonce?: number
+  /** With `underpriced`: what this request had to offer for each gas, in wei. */
+  declare minGasPrice?: bigint
   /** The request's signed transactions. After `outcome_unknown`, ask for them again with the same options. */
   declare txs?: readonly Hex[]
 

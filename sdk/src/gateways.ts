@@ -1,6 +1,6 @@
 import type { Address, Hash, Hex } from 'viem'
 import { InvalidReceiptError } from './errors.js'
-import { type Network, parseNetwork } from './network.js'
+import { type Network, parseNetwork, parseSlot, type Slot } from './network.js'
 import { parseReceipt, type Receipt, type Wire } from './receipt.js'
 import type { Outcome, Rota } from './rota.js'
 import { checkReceipt, type Request, verifyReceipt } from './verify.js'
@@ -58,6 +58,11 @@ export class Gateways {
       throw new InvalidReceiptError('request', 'it answers another request', receipt)
     await this.check((network) => verifyReceipt(network, receipt))
     return receipt
+  }
+
+  async slots({ brief = false } = {}): Promise<Slot[]> {
+    const slots = await this.rota.call<Wire<Slot>[]>({ name: 'keelhaul_slots', brief })
+    return slots.map(parseSlot)
   }
 
   async nonce(chain: string, address: Address): Promise<number> {

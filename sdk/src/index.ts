@@ -1,6 +1,7 @@
 export { type KeelhaulActions, type KeelhaulConfig, keelhaulActions } from './actions.js'
 export { InvalidReceiptError, KeelhaulError, type Reason } from './errors.js'
-export { type Network, parseNetwork, type Rollup } from './network.js'
+export { defaultMaxGasPrice } from './fees.js'
+export { type Network, parseNetwork, type Rollup, type Slot } from './network.js'
 export type { Call } from './pipeline.js'
 export {
   type Batch,

@@ -42,3 +42,30 @@ export function parseNetwork(n: Wire<Network>): Network {
     settlement: n.settlement && { number: BigInt(n.settlement.number), timeMs: BigInt(n.settlement.timeMs) },
   }
 }
+
+/** A chain's open block, and its prices in wei. */
+export type Slot = {
+  chainId: bigint
+  openBlock: bigint
+  gasLeft: bigint
+  accepting: boolean
+  /** A request that is large, or is for a busy recipient, may have to offer more. */
+  minGasPrice: bigint
+  /** It leaves room for the price to rise. */
+  suggestedGasPrice: bigint
+  /** The largest penalty on offer now. */
+  maxPenalty: bigint
+}
+
+/** Reads one entry of the result of `keelhaul_slots`. */
+export function parseSlot(slot: Wire<Slot>): Slot {
+  return {
+    chainId: BigInt(slot.chainId),
+    openBlock: BigInt(slot.openBlock),
+    gasLeft: BigInt(slot.gasLeft),
+    accepting: slot.accepting,
+    minGasPrice: BigInt(slot.minGasPrice),
+    suggestedGasPrice: BigInt(slot.suggestedGasPrice),
+    maxPenalty: BigInt(slot.maxPenalty),
+  }
+}

@@ -7,8 +7,8 @@ const callTimeoutMs = 10_000
 /** After every node has failed once. */
 const roundRestMs = 100
 
-/** What the calls of one batch share. One that `writes` may have taken effect even if it fails. */
-export type Method = { name: string; path?: string; writes?: boolean }
+/** What the calls of one batch share. One that `writes` may have taken effect even if it fails. A `brief` one gives up after two seconds. */
+export type Method = { name: string; path?: string; writes?: boolean; brief?: boolean }
 
 export type Outcome<T> = { result: T; error?: undefined } | { error: Error }
 
@@ -17,7 +17,7 @@ type OpenCall<T> = { params: unknown[]; outcome: Outcome<T>; doubted: boolean }
 type Answer<T> = {
   id: number
   result: T
-  error?: { message: string; data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex } }
+  error?: { message: string; data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex; minGasPrice?: Hex } }
 }
 
 /** Nodes of which any can answer. Every call is safe to repeat, so one that gets no clear answer goes to the next. */
@@ -39,7 +39,7 @@ export class Rota {
   async batch<T>(method: Method, params: unknown[][]): Promise<Outcome<T>[]> {
     const unsent = { error: new Error('no attempt') }
     const calls = params.map((params): OpenCall<T> => ({ params, outcome: unsent, doubted: false }))
-    const [first, end] = [this.preferred, Date.now() + callTimeoutMs]
+    const [first, end] = [this.preferred, Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)]
     let open = calls
     for (let attempt = 0; open.length > 0 && Date.now() < end; attempt++) {
       const node = (first + attempt) % this.urls.length
@@ -98,6 +98,7 @@ function read<T>(answer?: Answer<T>): Outcome<T> {
   const error = new KeelhaulError(data.reason, message)
   if (data.chainId) error.chainId = BigInt(data.chainId)
   if (data.expectedNonce) error.expectedNonce = Number(data.expectedNonce)
+  if (data.minGasPrice) error.minGasPrice = BigInt(data.minGasPrice)
   return { error }
 }
 

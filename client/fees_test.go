@@ -1,0 +1,230 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const baseFee = 1e8 // of both of network's chains
+
+// A market is a gateway for one sender on Ferrow, which checks nonces and prices.
+type market struct {
+	mu        sync.Mutex
+	minimum   func(nonce uint64) uint64
+	suggested uint64 // zero makes keelhaul_slots fail
+	quotes    int    // how often it was called
+	offered   []*types.Transaction
+	promised  []*types.Transaction
+}
+
+func flat(price uint64) func(uint64) uint64 { return func(uint64) uint64 { return price } }
+
+// ServeHTTP answers a batch in order.
+func (m *market) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var calls []struct {
+		ID     int
+		Method string
+		Params []json.RawMessage
+	}
+	json.NewDecoder(r.Body).Decode(&calls)
+	var answers []object
+	for _, call := range calls {
+		var result any
+		var refusal object
+		switch call.Method {
+		case "eth_getTransactionCount":
+			result = hexutil.Uint64(len(m.promised))
+		case "keelhaul_slots":
+			result, refusal = m.slots()
+		case "keelhaul_promise":
+			result, refusal = m.promise(call.Params[0])
+		}
+		if refusal == nil {
+			answers = append(answers, object{"id": call.ID, "result": result})
+		} else {
+			answers = append(answers, object{"id": call.ID, "error": object{"code": -32003, "message": "refused", "data": refusal}})
+		}
+	}
+	json.NewEncoder(w).Encode(answers)
+}
+
+func (m *market) slots() (result any, refusal object) {
+	m.quotes++
+	if m.suggested == 0 {
+		return nil, object{"reason": ErrRateLimited}
+	}
+	return []object{{"chainId": "0x1", "minGasPrice": "0x7", "suggestedGasPrice": hexutil.Uint64(m.suggested), "maxPenalty": "0x9"}}, nil
+}
+
+func (m *market) promise(param json.RawMessage) (result any, refusal object) {
+	var request struct{ Txs []hexutil.Bytes }
+	json.Unmarshal(param, &request)
+	tx := new(types.Transaction)
+	tx.UnmarshalBinary(request.Txs[0])
+	m.offered = append(m.offered, tx)
+	next := uint64(len(m.promised))
+	if tx.Nonce() != next {
+		return nil, object{"reason": ErrNonceTooHigh, "chainId": "0x1", "expectedNonce": hexutil.Uint64(next)}
+	}
+	if pricePaid(tx) < m.minimum(next) {
+		return nil, object{"reason": ErrUnderpriced, "chainId": "0x1", "minGasPrice": hexutil.Uint64(m.minimum(next))}
+	}
+	m.promised = append(m.promised, tx)
+	return receipt(func(p *promise.Promise) {
+		p.RequestID, p.Beneficiary = promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{}), crypto.PubkeyToAddress(key.PublicKey)
+		p.Legs = []promise.Leg{{ChainID: 1, BlockNumber: 501, TxHash: tx.Hash()}}
+		p.Penalty.SetUint64(10 * tx.Gas() * pricePaid(tx))
+	}), nil
+}
+
+func pricePaid(tx *types.Transaction) uint64 {
+	return min(tx.GasFeeCap().Uint64(), baseFee+tx.GasTipCap().Uint64())
+}
+
+func (m *market) pricesPaid() (prices []uint64) {
+	for _, tx := range m.promised {
+		prices = append(prices, pricePaid(tx))
+	}
+	return prices
+}
+
+func (m *market) pipeline(t *testing.T) *Pipeline {
+	server := httptest.NewServer(m)
+	t.Cleanup(server.Close)
+	return clientOf(server.URL).Pipeline(t.Context(), key)
+}
+
+// sendTogether sends a request for each call, all in one batch. Each call's value is its index.
+func sendTogether(p *Pipeline, calls ...Call) (errs []error) {
+	p.mu.Lock()
+	p.running = true // so that Send only queues
+	p.mu.Unlock()
+	var futures []*Future
+	for i, call := range calls {
+		call.Chain, call.Value = "ferrow", big.NewInt(int64(i))
+		futures = append(futures, p.Send(Options{}, call))
+	}
+	p.run()
+	for _, future := range futures {
+		_, err := future.Wait()
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+func TestRepricing(t *testing.T) {
+	const gwei = params.GWei
+	risesAtNonce1 := func(nonce uint64) uint64 { return baseFee + min(nonce, 1)*(2*gwei-baseFee) }
+	for name, c := range map[string]struct {
+		minimum   func(nonce uint64) uint64
+		suggested uint64
+		calls     []Call
+		errs      []error
+		paid      []uint64
+	}{
+		"an uncongested chain costs the base fee": {flat(baseFee), baseFee, []Call{{}}, []error{nil}, []uint64{baseFee}},
+		"the suggestion is followed":              {flat(gwei), 4 * gwei, []Call{{}}, []error{nil}, []uint64{4 * gwei}},
+		"but not above the ceiling":               {flat(gwei), 4 * gwei, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei}},
+		"a refusal is enough without one":         {flat(2 * gwei), 0, []Call{{}}, []error{nil}, []uint64{3 * gwei}},
+		"those behind a refusal follow in order":  {risesAtNonce1, baseFee, []Call{{}, {}, {}}, []error{nil, nil, nil}, []uint64{baseFee, 3 * gwei, 3 * gwei}},
+		"a price that keeps rising is followed": {
+			func(nonce uint64) uint64 { return 2 * gwei << nonce }, baseFee, []Call{{}, {}, {}}, []error{nil, nil, nil}, []uint64{3 * gwei, 6 * gwei, 12 * gwei},
+		},
+		"a tip is kept behind a refusal": {
+			flat(2 * gwei), baseFee, []Call{{}, {Tip: big.NewInt(2*gwei - baseFee)}}, []error{nil, nil}, []uint64{3 * gwei, 2 * gwei},
+		},
+		"a tip is never raised": {
+			flat(2 * gwei), 4 * gwei, []Call{{Tip: new(big.Int)}, {}}, []error{ErrUnderpriced, ErrNonceTooHigh}, nil,
+		},
+		"headroom stops at the ceiling": {flat(2 * gwei), baseFee, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei}},
+		"a price above the ceiling is not paid": {
+			flat(2 * gwei), baseFee, []Call{{}, {MaxGasPrice: 2*gwei - 1}, {}}, []error{nil, ErrUnderpriced, ErrNonceTooHigh}, []uint64{3 * gwei},
+		},
+		"nor one above the default ceiling": {flat(DefaultMaxGasPrice + 1), baseFee, []Call{{}}, []error{ErrUnderpriced}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := &market{minimum: c.minimum, suggested: c.suggested}
+			errs := sendTogether(m.pipeline(t), c.calls...)
+			if !slices.EqualFunc(errs, c.errs, errors.Is) || !slices.Equal(m.pricesPaid(), c.paid) {
+				t.Errorf("got %v at %v, want %v at %v", errs, m.pricesPaid(), c.errs, c.paid)
+			}
+			for _, tx := range m.offered {
+				if tx.Nonce() != tx.Value().Uint64() {
+					t.Errorf("call %d was signed with nonce %d, so it could land twice", tx.Value(), tx.Nonce())
+				}
+			}
+		})
+	}
+}
+
+func TestAPipelineGoesOnAfterAPriceThatItWillNotPay(t *testing.T) {
+	m := &market{minimum: flat(params.GWei), suggested: baseFee}
+	p := m.pipeline(t)
+	refusal, _ := errors.AsType[*Error](sendTogether(p, Call{MaxGasPrice: baseFee})[0])
+	if refusal == nil || refusal.ChainID != 1 || refusal.MinGasPrice != params.GWei {
+		t.Fatalf("the refusal is %+v", refusal)
+	}
+	if err := sendTogether(p, Call{})[0]; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSuggestionsAreAskedForOnlyWhenTheyMayBeWrong(t *testing.T) {
+	m := &market{minimum: flat(baseFee), suggested: baseFee}
+	p := m.pipeline(t)
+	// sendAfter sends a transfer when the suggestions have reached that age.
+	sendAfter := func(age time.Duration, wantPrice uint64, wantQuotes int) {
+		t.Helper()
+		if known := p.client.suggestions.Load(); known != nil {
+			known.asked = time.Now().Add(-age)
+		}
+		if err := sendTogether(p, Call{})[0]; err != nil {
+			t.Fatal(err)
+		}
+		price := pricePaid(m.promised[len(m.promised)-1])
+		if price != wantPrice || m.quotes != wantQuotes {
+			t.Fatalf("paid %d after %d calls of keelhaul_slots, want %d after %d", price, m.quotes, wantPrice, wantQuotes)
+		}
+	}
+	const brandNew = -time.Hour // however slow the machine is
+	sendAfter(0, baseFee, 1)
+	sendAfter(time.Hour, baseFee, 1)
+	m.minimum, m.suggested = flat(params.GWei), 5*params.GWei
+	sendAfter(brandNew, 5*params.GWei, 2)
+	m.minimum, m.suggested = flat(baseFee), baseFee
+	sendAfter(brandNew, 5*params.GWei, 2)
+	sendAfter(raisedPriceLife, baseFee, 3)
+}
+
+func TestTheDefaultGasCoversTheFloor(t *testing.T) {
+	m := &market{minimum: flat(baseFee), suggested: baseFee}
+	sendTogether(m.pipeline(t), Call{Data: []byte{0xc0, 0xff, 0xee, 0x00}})
+	if gas := m.promised[0].Gas(); gas != 21_130 {
+		t.Errorf("the gas limit is %d", gas)
+	}
+}
+
+func TestSlotsHavePrices(t *testing.T) {
+	m := &market{suggested: 8}
+	slots, err := m.pipeline(t).client.Slots(t.Context())
+	if err != nil || slots[0].MinGasPrice != 7 || slots[0].SuggestedGasPrice != 8 || slots[0].MaxPenalty.Int64() != 9 {
+		t.Errorf("got %+v, %v", slots, err)
+	}
+}

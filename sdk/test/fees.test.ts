@@ -1,0 +1,150 @@
+import { type Call, defaultMaxGasPrice, keelhaulActions, type Network, type Reason, requestId, serializeReceipt } from '@keelhaul/sdk'
+import assert from 'node:assert/strict'
+import { json } from 'node:stream/consumers'
+import { describe, type TestContext, test } from 'node:test'
+import { createClient, type Hex, http, keccak256, parseGwei, parseTransaction, toHex, zeroAddress, zeroHash } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { serve, sign } from './support.js'
+
+const baseFee = parseGwei('0.1')
+const gwei = parseGwei('1')
+const signer = privateKeyToAccount(generatePrivateKey())
+const account = privateKeyToAccount(generatePrivateKey())
+
+type Offer = { nonce: number; value: bigint; gas: bigint; price: bigint }
+
+/** A gateway for one sender on Ferrow, which checks nonces and prices. */
+class Market {
+  readonly offered: Offer[] = []
+  readonly promised: Offer[] = []
+  /** How often `keelhaul_slots` was called. */
+  quotes = 0
+  private readonly network: Network = {
+    domain: { chainId: 9n, salt: zeroHash },
+    signers: [signer.address],
+    genesisTimeMs: BigInt(Date.now()),
+    slotMs: 2000n,
+    settlementBlockMs: 1000n,
+    penaltyMultiple: 10n,
+    maxPenalty: 10n ** 18n,
+    graceBlocks: 30n,
+    claimWindow: 300n,
+    chains: [{ name: 'ferrow', chainId: 1n, gasLimit: 0n, baseFee, offsetMs: 0n }],
+    settlement: null,
+  }
+
+  constructor(
+    public minimum: (nonce: number) => bigint,
+    /** Without one, `keelhaul_slots` fails. */
+    public suggested?: bigint,
+  ) {}
+
+  async connect(t: TestContext) {
+    const url = await serve(t, async (request, response) => {
+      const answers = []
+      for (const { id, method, params } of (await json(request)) as { id: number; method: string; params: [{ txs: [Hex] }] }[])
+        answers.push({ id, ...(await this.answer(method, params)) })
+      response.end(JSON.stringify(answers, (_, value) => (typeof value === 'bigint' ? toHex(value) : value)))
+    })
+    const { keelhaul } = createClient({ account, transport: http(url) }).extend(keelhaulActions())
+    const send = (call: Partial<Call> = {}) => keelhaul.send({ calls: [{ chain: 'ferrow', to: zeroAddress, ...call }] })
+    return { keelhaul, send }
+  }
+
+  private async answer(method: string, params: [{ txs: [Hex] }]) {
+    if (method === 'keelhaul_network') return { result: this.network }
+    if (method === 'eth_getTransactionCount') return { result: toHex(this.promised.length) }
+    if (method === 'keelhaul_promise') return this.promise(params[0].txs[0])
+    this.quotes++
+    if (!this.suggested) return refusal('rate_limited')
+    return { result: [{ chainId: 1n, openBlock: 1n, gasLeft: 2n, accepting: true, minGasPrice: 7n, suggestedGasPrice: this.suggested, maxPenalty: 9n }] }
+  }
+
+  private async promise(tx: Hex) {
+    const { nonce = 0, value = 0n, gas = 0n, maxFeePerGas = 0n, maxPriorityFeePerGas = 0n } = parseTransaction(tx)
+    const price = maxFeePerGas < baseFee + maxPriorityFeePerGas ? maxFeePerGas : baseFee + maxPriorityFeePerGas
+    const offer = { nonce, value, gas, price }
+    this.offered.push(offer)
+    if (nonce !== this.promised.length) return refusal('nonce_too_high', { expectedNonce: toHex(this.promised.length) })
+    if (price < this.minimum(nonce)) return refusal('underpriced', { minGasPrice: this.minimum(nonce) })
+    this.promised.push(offer)
+    const txHash = keccak256(tx)
+    const receipt = await sign(signer, this.network.domain, {
+      sequence: 1n,
+      requestId: requestId([txHash]),
+      beneficiary: account.address,
+      penalty: 10n * gas * price,
+      deadline: 32n,
+      legs: [{ chainId: 1n, blockNumber: 1n, position: 0, txHash }],
+    })
+    return { result: serializeReceipt(receipt) }
+  }
+}
+
+function refusal(reason: Reason, data = {}) {
+  return { error: { message: reason, data: { reason, chainId: 1n, ...data } } }
+}
+
+const flat = (price: bigint) => () => price
+
+describe('repricing', () => {
+  // Each call ends in the price that it paid, or in the reason for refusing it.
+  const cases: [string, Market, Partial<Call>[], (bigint | Reason)[]][] = [
+    ['an uncongested chain costs the base fee', new Market(flat(baseFee), baseFee), [{}], [baseFee]],
+    ['the suggestion is followed', new Market(flat(gwei), 4n * gwei), [{}], [4n * gwei]],
+    ['but not above the ceiling', new Market(flat(gwei), 4n * gwei), [{ maxGasPrice: 2n * gwei }], [2n * gwei]],
+    ['a refusal is enough without one', new Market(flat(2n * gwei)), [{}], [3n * gwei]],
+    ['those behind a refusal follow in order', new Market((nonce) => (nonce ? 2n * gwei : baseFee), baseFee), [{}, {}, {}], [baseFee, 3n * gwei, 3n * gwei]],
+    ['a price that keeps rising is followed', new Market((nonce) => (2n * gwei) << BigInt(nonce), baseFee), [{}, {}, {}], [3n * gwei, 6n * gwei, 12n * gwei]],
+    ['a tip is kept behind a refusal', new Market(flat(2n * gwei), baseFee), [{}, { tip: 2n * gwei - baseFee }], [3n * gwei, 2n * gwei]],
+    ['a tip is never raised', new Market(flat(2n * gwei), 4n * gwei), [{ tip: 0n }, {}], ['underpriced', 'nonce_too_high']],
+    ['headroom stops at the ceiling', new Market(flat(2n * gwei), baseFee), [{ maxGasPrice: 2n * gwei }], [2n * gwei]],
+    ['a price above the ceiling is not paid', new Market(flat(2n * gwei), baseFee), [{}, { maxGasPrice: gwei }, {}], [3n * gwei, 'underpriced', 'nonce_too_high']],
+    ['nor one above the default ceiling', new Market(flat(defaultMaxGasPrice + 1n), baseFee), [{}], ['underpriced']],
+  ]
+  for (const [name, market, calls, expected] of cases)
+    test(name, async (t) => {
+      const { send } = await market.connect(t)
+      const outcomes = await Promise.allSettled(calls.map((call, i) => send({ ...call, value: BigInt(i) })))
+      const ends = outcomes.map((outcome, i) => (outcome.status === 'fulfilled' ? market.promised[i]?.price : outcome.reason.reason))
+      assert.deepEqual(ends, expected)
+      for (const { nonce, value } of market.offered) assert.equal(nonce, Number(value), 'a call with two nonces could land twice')
+    })
+})
+
+test('a pipeline goes on after a price that it will not pay', async (t) => {
+  const { send } = await new Market(flat(gwei), baseFee).connect(t)
+  await assert.rejects(send({ maxGasPrice: baseFee }), { reason: 'underpriced', chainId: 1n, minGasPrice: gwei })
+  await send()
+})
+
+test('suggestions are asked for only when they may be wrong', async (t) => {
+  t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
+  const market = new Market(flat(baseFee), baseFee)
+  const { send } = await market.connect(t)
+  async function sendAfter(ms: number, price: bigint, quotes: number) {
+    t.mock.timers.tick(ms)
+    await send()
+    assert.deepEqual([market.promised.at(-1)?.price, market.quotes], [price, quotes])
+  }
+  await sendAfter(0, baseFee, 1)
+  await sendAfter(20_000, baseFee, 1)
+  Object.assign(market, { minimum: flat(gwei), suggested: 5n * gwei })
+  await sendAfter(0, 5n * gwei, 2)
+  Object.assign(market, { minimum: flat(baseFee), suggested: baseFee })
+  await sendAfter(1_999, 5n * gwei, 2)
+  await sendAfter(1, baseFee, 3)
+})
+
+test("the default gas covers EIP-7623's floor", async (t) => {
+  const market = new Market(flat(baseFee), baseFee)
+  const { send } = await market.connect(t)
+  await send({ data: '0xc0ffee00' })
+  assert.equal(market.promised[0]?.gas, 21_130n)
+})
+
+test('slots have prices', async (t) => {
+  const { keelhaul } = await new Market(flat(baseFee), 8n).connect(t)
+  const slot = { chainId: 1n, openBlock: 1n, gasLeft: 2n, accepting: true, minGasPrice: 7n, suggestedGasPrice: 8n, maxPenalty: 9n }
+  assert.deepEqual(await keelhaul.getSlots(), [slot])
+})
