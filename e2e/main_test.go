@@ -159,8 +159,10 @@ func (a answer) reason() string {
 }
 
 // passing reports whether the answer tells of an election or of a busy machine, and not of the request.
-func (a answer) passing() bool {
-	return slices.Contains([]string{"unavailable", "outcome_unknown", "overloaded", "chain_lagging"}, a.reason())
+func (a answer) passing() bool { return isPassing(a.reason()) }
+
+func isPassing(reason string) bool {
+	return slices.Contains([]string{"unavailable", "outcome_unknown", "overloaded", "chain_lagging"}, reason)
 }
 
 // post sends requests once, as one batch, and returns their answers in the same order.

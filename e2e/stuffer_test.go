@@ -1,0 +1,231 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// stufferBudget is what a stuffer may spend while one block is the first open one, in wei.
+	stufferBudget = 10 * params.Ether
+	// An attack goes on until the stuffer has bought all that it could in stuffedBlocks blocks, and each kind of
+	// honest sender has sent honestTransfers. So a slow machine makes it longer, and no easier.
+	stuffedBlocks, honestTransfers = 6, 500
+	// attackPace keeps the senders' loops from taking a core each.
+	attackPace = 10 * time.Millisecond
+)
+
+// popularPool is the recipient that all honest transfers go to.
+var popularPool = common.Address{0xb0, 0x01}
+
+func recipient(to common.Address) edit { return func(tx *types.DynamicFeeTx) { tx.To = &to } }
+
+func gasPrice(wei uint64) edit {
+	price := new(big.Int).SetUint64(wei)
+	return func(tx *types.DynamicFeeTx) { tx.GasTipCap, tx.GasFeeCap = price, price }
+}
+
+// A quote is an entry of keelhaul_slots.
+type quote struct {
+	OpenBlock, MinGasPrice, SuggestedGasPrice hexutil.Uint64
+	MaxPenalty                                hexutil.Big
+}
+
+func (g *gateway) quote(t *testing.T, chain int) quote {
+	t.Helper()
+	return call[[]quote](t, g.url, "keelhaul_slots")[chain]
+}
+
+func TestAStufferCannotShutOthersOut(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
+		// A block of Tallis costs what any other does, and is filled by a tenth of the bytes.
+		g.Chains[tallis].GasLimit /= 10
+		g.Chains[tallis].BaseFee *= 10
+	}})
+	chains := network.Config.Genesis.Chains
+	g := connect(t, network.Gateway(0))
+
+	const mostExtraGas = 1<<24 - params.TxGas
+	emptyTransfer := func(extraGas uint64) []edit { return []edit{gas(params.TxGas + extraGas)} }
+	stuffers := map[string]*stuffer{
+		"by gas": {chain: ferrow, size: mostExtraGas, leg: emptyTransfer},
+		"by bytes": {chain: tallis, size: 16_000, leg: func(zeros uint64) []edit {
+			// Zeros cost 10 gas a byte under EIP-7623, and a block has one byte for each 100 gas.
+			return []edit{calldata(make([]byte, zeros)), gas(params.TxGas + 10*zeros)}
+		}},
+		"one recipient's share": {chain: brindle, size: mostExtraGas, leg: func(extraGas uint64) []edit {
+			return append(emptyTransfer(extraGas), recipient(popularPool))
+		}},
+	}
+	var attacks sync.WaitGroup
+	for name, s := range stuffers {
+		s.gateway, s.baseFee = connect(t, network.Gateway(1)), chains[s.chain].BaseFee
+		attacks.Go(func() { t.Run(name, func(t *testing.T) { sendBeside(t, g, s) }) })
+	}
+	attacks.Wait()
+
+	t.Run("an uncongested chain costs the base fee", func(t *testing.T) {
+		baseFee, url := hexutil.Uint64(chains[quay].BaseFee), g.chainURL(quay)
+		equal(t, "the refusal", g.sendAsWallet(t, quay, g.newAccount().next(quay, gasPrice(uint64(baseFee)))), "")
+		equal(t, "eth_gasPrice", call[hexutil.Uint64](t, url, "eth_gasPrice"), baseFee)
+		equal(t, "eth_maxPriorityFeePerGas", call[hexutil.Uint64](t, url, "eth_maxPriorityFeePerGas"), 0)
+		equal(t, "minGasPrice", g.quote(t, quay).MinGasPrice, baseFee)
+		equal(t, "suggestedGasPrice", g.quote(t, quay).SuggestedGasPrice, baseFee)
+	})
+}
+
+// sendBeside runs a stuffer, and beside it a wallet and the Go client. Both begin before the price has moved.
+func sendBeside(t *testing.T, g *gateway, s *stuffer) {
+	keelhaul, err := client.Dial(t.Context(), g.url)
+	check(t, err)
+	senders := map[string]func(*testing.T) []string{
+		"a wallet":      func(t *testing.T) []string { return []string{transferAsWallet(t, g, s.chain)} },
+		"the Go client": func(t *testing.T) []string { return transferAsClient(t, keelhaul, g, s.chain) },
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var stuffing, sending sync.WaitGroup
+	stuffing.Go(func() { s.run(ctx) })
+	for name, send := range senders {
+		sending.Go(func() { t.Run(name, func(t *testing.T) { mostGetIn(t, s, send) }) })
+	}
+	sending.Wait()
+	stop()
+	stuffing.Wait()
+	t.Logf("in %d blocks the stuffer spent %.1f ether, at up to %.1f gwei", s.stuffed.Load(), s.spentEther, float64(s.dearest)/params.GWei)
+}
+
+// mostGetIn sends transfers throughout an attack, and checks that 99% are promised. For each transfer, send returns
+// the reason for refusing it.
+func mostGetIn(t *testing.T, s *stuffer, send func(*testing.T) []string) {
+	sent, refusals := 0, map[string]int{}
+	deadline := time.Now().Add(harness.Patience)
+	for sent < honestTransfers || s.stuffed.Load() < stuffedBlocks {
+		check(t, expect(time.Now().Before(deadline), "only %d blocks were stuffed, and %d transfers sent", s.stuffed.Load(), sent))
+		for _, reason := range send(t) {
+			refusals[reason]++
+			sent++
+		}
+		time.Sleep(attackPace)
+	}
+	promised := refusals[""]
+	delete(refusals, "")
+	t.Logf("%d of %d honest transfers were promised; refusals: %v", promised, sent, refusals)
+	check(t, expect(100*promised >= 99*sent, "fewer than 99%% were promised"))
+}
+
+// transferAsWallet pays eth_gasPrice, and takes a refusal as final.
+func transferAsWallet(t *testing.T, g *gateway, chain int) string {
+	price := call[hexutil.Uint64](t, g.chainURL(chain), "eth_gasPrice")
+	return g.sendAsWallet(t, chain, g.newAccount().next(chain, recipient(popularPool), gasPrice(uint64(price))))
+}
+
+// transferAsClient pipelines two transfers of a new account, with the client's default fee.
+func transferAsClient(t *testing.T, keelhaul *client.Client, g *gateway, chain int) (reasons []string) {
+	transfer := client.Call{Chain: g.Chains[chain].Name, To: popularPool}
+	harness.Eventually(t, "the transfers are decided", func() error {
+		reasons = nil
+		pipeline := keelhaul.Pipeline(t.Context(), g.newAccount().key)
+		for _, future := range []*client.Future{pipeline.Send(client.Options{}, transfer), pipeline.Send(client.Options{}, transfer)} {
+			_, err := future.Wait()
+			reason, refused := errors.AsType[client.Reason](err)
+			if err != nil && (!refused || isPassing(string(reason))) {
+				return err
+			}
+			reasons = append(reasons, string(reason))
+		}
+		return nil
+	})
+	return reasons
+}
+
+// A stuffer buys as much of a chain as stufferBudget allows, as far ahead as it may, from ever new addresses. It
+// offers the base fee first, and then exactly what each refusal asks.
+type stuffer struct {
+	gateway *gateway
+	chain   int
+	baseFee uint64
+	leg     func(size uint64) []edit
+	size    uint64 // of its largest leg
+
+	stuffed    atomic.Int64 // blocks in which it bought all that it could
+	spentEther float64
+	dearest    uint64 // the highest price that it paid
+}
+
+func (s *stuffer) run(ctx context.Context) {
+	var lastStuffed hexutil.Uint64
+	for ctx.Err() == nil {
+		var quotes []quote
+		err := jsonrpc.Call(ctx, s.gateway.url, &quotes, "keelhaul_slots")
+		if err == nil && quotes[s.chain].OpenBlock > lastStuffed {
+			lastStuffed = quotes[s.chain].OpenBlock
+			s.spendBudget(ctx)
+			s.stuffed.Add(1)
+		}
+		time.Sleep(attackPace)
+	}
+}
+
+// spendBudget buys the largest bundles that it can afford and that fit, and then ever smaller ones, which take
+// any room that is left.
+func (s *stuffer) spendBudget(ctx context.Context) {
+	left := uint64(stufferBudget)
+	for legs := promise.MaxLegs; legs > 1; legs /= 2 {
+		left = s.buyAll(ctx, left, legs, s.size)
+	}
+	for size := s.size; size > 0; size /= 2 {
+		left = s.buyAll(ctx, left, 1, size)
+	}
+}
+
+// buyAll buys bundles of one shape until one is too dear or finds no room. It returns what is left to spend.
+func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64) uint64 {
+	price := s.baseFee
+	for ctx.Err() == nil {
+		a := s.gateway.newAccount()
+		var txs []*types.Transaction
+		for range legs {
+			txs = append(txs, a.next(s.chain, append(s.leg(size), gasPrice(price))...))
+		}
+		totalGas := uint64(legs) * txs[0].Gas()
+		if price > left/totalGas {
+			break
+		}
+		err := jsonrpc.Call(ctx, s.gateway.url, nil, "keelhaul_promise", map[string]any{
+			"txs": bundle(txs...).Txs, "maxBlocksAhead": hexutil.Uint64(config.MaxBlocksAhead),
+		})
+		refused, _ := errors.AsType[*jsonrpc.Error](err)
+		switch {
+		case err == nil:
+			left -= totalGas * price
+			s.spentEther += float64(totalGas*price) / params.Ether
+			s.dearest = max(s.dearest, price)
+			price = s.baseFee
+		case refused != nil && refused.Data.Reason == "underpriced":
+			price = uint64(refused.Data.MinGasPrice)
+		case refused != nil && (refused.Data.Reason == "block_full" || refused.Data.Reason == "account_busy"):
+			return left
+		default: // Any other refusal must pass, or no block counts as stuffed and the test fails.
+			time.Sleep(attackPace)
+		}
+	}
+	return left
+}
