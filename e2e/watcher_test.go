@@ -26,6 +26,8 @@ const (
 	largeBudget     = chainBudget / 4
 	ordinaryBudget  = chainBudget - largeBudget
 
+	lossMemoryBlocks = 300 // the default: in so many settlement blocks a lost budget comes back
+
 	milliether = params.Ether / 1000
 	// Large penalties must go off sale within these times.
 	silenceLimit, finalityLimit = 100 * time.Millisecond, 3 * time.Second
@@ -213,11 +215,21 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	equal(t, "what the early buyer was paid", g.paidFor(t, early.receipts), largePenalty)
 
 	// The outage ends. Ferrow has lost nothing, and Quay has lost a large penalty.
+	healedAt := g.settlementHeight(t)
 	heal()
 	g.kept(t, g.buyLarge(t, ferrow), g.promise(t, bundle(g.newAccount().next(quay))))
 	g.refuses(t, g.offers(quay, 1, largePenalty)[0], -32003, "exposure_limit")
 	offered := g.quote(t, quay).MaxPenalty
 	equal(t, "the largest penalty that Quay offers", offered.ToInt().Uint64(), ordinaryPenalty*milliether)
-	// What Otterby has lost still counts, so a second outage cannot be farmed at once.
-	g.refuses(t, g.offers(otterby, 1, ordinaryPenalty)[0], -32003, "exposure_limit")
+
+	// Otterby's budget comes back only gradually, so a second outage cannot be farmed at once.
+	again := purchaseOf(g.ask(t, g.post, g.offers(otterby, ordinaryBudget/ordinaryPenalty, ordinaryPenalty)...))
+	restored := (g.settlementHeight(t) - healedAt) * ordinaryBudget / lossMemoryBlocks
+	sold := uint64(len(again.receipts)) * ordinaryPenalty
+	check(t, expect(paid+sold <= ordinaryBudget+restored, "after a loss of %d milliether, %d more were sold, and %d restored", paid, sold, restored))
+}
+
+func (g *gateway) settlementHeight(t *testing.T) uint64 {
+	t.Helper()
+	return uint64(call[struct{ Number hexutil.Uint64 }](t, g.url, "keelhaul_getSettlementBlock", "latest").Number)
 }

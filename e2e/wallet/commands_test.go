@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -37,6 +38,9 @@ func commands(t *testing.T, network *harness.Network) {
 	keelhaul(succeeds, "receipt is verified.*ferrow", "", "send", gateway)
 	keelhaul(fails, "none of .ferrow", "", "send", gateway, "atlantis")
 	keelhaul(fails, "nonce_too_low", "", "send", gateway, "--tx", second)
+	crowded := append([]string{"send", gateway}, slices.Repeat([]string{"otterby"}, 13)...)
+	keelhaul(fails, "underpriced.*raise --max-gas-price", "", append(crowded, "--max-gas-price", "0.1")...)
+	keelhaul(succeeds, "receipt is verified.*otterby", "", append(crowded, "--max-gas-price", "5")...)
 
 	var described json.RawMessage
 	must(t, jsonrpc.Call(t.Context(), network.Gateway(0), &described, "keelhaul_network"))

@@ -31,7 +31,10 @@ func TestUsers(t *testing.T) {
 	example := filepath.Join(t.TempDir(), "example")
 	run(t, "go", "build", "-o", example, "./client/example")
 
-	network := harness.Start(t, devnet.Options{})
+	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
+		// Thirteen transfers to one recipient then take over half of its share, and cost more than the base fee.
+		g.Chains[g.ChainByName("otterby")].GasLimit = 1_000_000
+	}})
 	signer, err := network.Config.SigningKey(network.Config.Names(config.Sequencer)[0])
 	must(t, err)
 	chromium, _ := exec.LookPath("chromium")

@@ -10,7 +10,7 @@ import { join } from 'node:path'
 import { json } from 'node:stream/consumers'
 import { describe, test, type TestContext } from 'node:test'
 import { fileURLToPath } from 'node:url'
-import { createWalletClient, type Hex, http, parseEther } from 'viem'
+import { createWalletClient, type Hex, http, parseEther, parseGwei } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { pay } from '../examples/wallet.js'
 import { serve, sign } from './support.js'
@@ -84,6 +84,17 @@ describe('against a network', { concurrency: 2 }, () => {
       const judged = (await verdicts.next()).value
       assert.deepEqual([judged.promiseHash, judged.status], [promiseHash, 'honored'])
     }
+  })
+
+  test('a bundle pays what a recipient in demand costs, up to its ceiling', async () => {
+    const { keelhaul, account } = newClient()
+    const send = (maxGasPrice: bigint) => keelhaul.send({ calls: Array(13).fill({ chain: 'otterby', to: account.address, maxGasPrice }) })
+    const { chainId, minGasPrice, reason } = await send(parseGwei('0.1')).catch((error) => error)
+    const otterby = (await keelhaul.getSlots())[5]
+    assert.deepEqual([reason, chainId], ['underpriced', otterby?.chainId])
+    assert.ok(minGasPrice > parseGwei('0.1'))
+    const { promise } = await send(parseGwei('5'))
+    assert.ok(promise.penalty > 10n * 13n * 21_000n * parseGwei('0.1'))
   })
 
   test('a hidden promise is claimed and paid, with no gateway', async () => {
