@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -38,9 +39,17 @@ func commands(t *testing.T, network *harness.Network) {
 	keelhaul(succeeds, "receipt is verified.*ferrow", "", "send", gateway)
 	keelhaul(fails, "none of .ferrow", "", "send", gateway, "atlantis")
 	keelhaul(fails, "nonce_too_low", "", "send", gateway, "--tx", second)
-	crowded := append([]string{"send", gateway}, slices.Repeat([]string{"otterby"}, 13)...)
-	keelhaul(fails, "underpriced.*raise --max-gas-price", "", append(crowded, "--max-gas-price", "0.1")...)
-	keelhaul(succeeds, "receipt is verified.*otterby", "", append(crowded, "--max-gas-price", "5")...)
+
+	toPool := []string{"send", gateway, "--to", newUser(t, network).address.Hex(), "--max-gas-price"}
+	harness.Eventually(t, "a transfer meets a recipient in demand", func() error {
+		_, err := tryRun(t, "", harness.Binary, slices.Concat(toPool, []string{"5"}, slices.Repeat([]string{"otterby"}, 12))...)
+		out, _ := tryRun(t, "", harness.Binary, append(toPool, "0.1", "otterby")...)
+		if !regexp.MustCompile("(?s)underpriced.*raise --max-gas-price").MatchString(out) {
+			return errors.Join(err, errors.New(out)) // The two may have been given different blocks.
+		}
+		return nil
+	})
+	keelhaul(succeeds, "receipt is verified.*otterby", "", append(toPool, "5", "otterby")...)
 
 	var described json.RawMessage
 	must(t, jsonrpc.Call(t.Context(), network.Gateway(0), &described, "keelhaul_network"))

@@ -32,7 +32,7 @@ func TestUsers(t *testing.T) {
 	run(t, "go", "build", "-o", example, "./client/example")
 
 	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
-		// Thirteen transfers to one recipient then take over half of its share, and cost more than the base fee.
+		// Twelve transfers to one recipient then take half of its share, and the next costs more than the base fee.
 		g.Chains[g.ChainByName("otterby")].GasLimit = 1_000_000
 	}})
 	signer, err := network.Config.SigningKey(network.Config.Names(config.Sequencer)[0])

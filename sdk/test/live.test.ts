@@ -86,15 +86,22 @@ describe('against a network', { concurrency: 2 }, () => {
     }
   })
 
-  test('a bundle pays what a recipient in demand costs, up to its ceiling', async () => {
-    const { keelhaul, account } = newClient()
-    const send = (maxGasPrice: bigint) => keelhaul.send({ calls: Array(13).fill({ chain: 'otterby', to: account.address, maxGasPrice }) })
-    const { chainId, minGasPrice, reason } = await send(parseGwei('0.1')).catch((error) => error)
-    const otterby = (await keelhaul.getSlots())[5]
+  test('a transfer pays what a recipient in demand costs, up to its ceiling', async () => {
+    const [baseFee, ceiling] = [parseGwei('0.1'), parseGwei('5')]
+    /** Takes half of a new recipient's share, and sends one more transfer to it in the same batch. */
+    async function crowd(maxGasPrice: bigint) {
+      const { keelhaul, account } = newClient()
+      const call = { chain: 'otterby', to: account.address }
+      const first = keelhaul.send({ calls: Array(12).fill({ ...call, maxGasPrice: ceiling }) })
+      const [, last] = await Promise.all([first, keelhaul.send({ calls: [{ ...call, maxGasPrice }] })])
+      return last
+    }
+    const { promise } = await crowd(ceiling)
+    assert.ok(promise.penalty > 10n * 21_000n * baseFee)
+    const { chainId, minGasPrice, reason } = await crowd(baseFee).catch((error) => error)
+    const otterby = (await newClient().keelhaul.getSlots())[5]
     assert.deepEqual([reason, chainId], ['underpriced', otterby?.chainId])
-    assert.ok(minGasPrice > parseGwei('0.1'))
-    const { promise } = await send(parseGwei('5'))
-    assert.ok(promise.penalty > 10n * 13n * 21_000n * parseGwei('0.1'))
+    assert.ok(minGasPrice > baseFee && otterby && otterby.suggestedGasPrice > baseFee)
   })
 
   test('a hidden promise is claimed and paid, with no gateway', async () => {
