@@ -25,8 +25,8 @@ import (
 const (
 	// stufferBudget is what a stuffer may spend while one block is the first open one, in wei.
 	stufferBudget = 10 * params.Ether
-	// An attack goes on until the stuffer has bought all that it could in stuffedBlocks blocks, and each kind of
-	// honest sender has sent honestTransfers. So a slow machine makes it longer, and no easier.
+	// An attack goes on until the stuffer has driven stuffedBlocks blocks to a higher price or to their limit, and
+	// each kind of honest sender has sent honestTransfers. So a slow machine makes it longer, and no easier.
 	stuffedBlocks, honestTransfers = 6, 500
 	// attackPace keeps the senders' loops from taking a core each.
 	attackPace = 10 * time.Millisecond
@@ -78,6 +78,7 @@ func TestAStufferCannotShutOthersOut(t *testing.T) {
 	var attacks sync.WaitGroup
 	for name, s := range stuffers {
 		s.gateway, s.baseFee = connect(t, network.Gateway(1)), chains[s.chain].BaseFee
+		s.slot = time.Duration(network.Config.Genesis.SlotMs) * time.Millisecond
 		attacks.Go(func() { t.Run(name, func(t *testing.T) { sendBeside(t, g, s) }) })
 	}
 	attacks.Wait()
@@ -157,17 +158,19 @@ func transferAsClient(t *testing.T, keelhaul *client.Client, g *gateway, chain i
 }
 
 // A stuffer buys as much of a chain as stufferBudget allows, as far ahead as it may, from ever new addresses. It
-// offers the base fee first, and then exactly what each refusal asks.
+// offers the base fee first, and then a twentieth more than each refusal asks, since others raise the price meanwhile.
 type stuffer struct {
 	gateway *gateway
 	chain   int
 	baseFee uint64
+	slot    time.Duration
 	leg     func(size uint64) []edit
 	size    uint64 // of its largest leg
 
-	stuffed    atomic.Int64 // blocks in which it bought all that it could
-	spentEther float64
-	dearest    uint64 // the highest price that it paid
+	metResistance bool         // in this block, it was refused for the price or for lack of room
+	stuffed       atomic.Int64 // the number of blocks in which it was
+	spentEther    float64
+	dearest       uint64 // the highest price that it paid
 }
 
 func (s *stuffer) run(ctx context.Context) {
@@ -177,16 +180,21 @@ func (s *stuffer) run(ctx context.Context) {
 		err := jsonrpc.Call(ctx, s.gateway.url, &quotes, "keelhaul_slots")
 		if err == nil && quotes[s.chain].OpenBlock > lastStuffed {
 			lastStuffed = quotes[s.chain].OpenBlock
+			s.metResistance = false
 			s.spendBudget(ctx)
-			s.stuffed.Add(1)
+			if s.metResistance {
+				s.stuffed.Add(1)
+			}
 		}
 		time.Sleep(attackPace)
 	}
 }
 
 // spendBudget buys the largest bundles that it can afford and that fit, and then ever smaller ones, which take
-// any room that is left.
+// any room that is left. It stops after a slot, when the next block's budget is due.
 func (s *stuffer) spendBudget(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, s.slot)
+	defer cancel()
 	left := uint64(stufferBudget)
 	for legs := promise.MaxLegs; legs > 1; legs /= 2 {
 		left = s.buyAll(ctx, left, legs, s.size)
@@ -220,8 +228,10 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 			s.dearest = max(s.dearest, price)
 			price = s.baseFee
 		case refused != nil && refused.Data.Reason == "underpriced":
-			price = uint64(refused.Data.MinGasPrice)
+			s.metResistance = true
+			price = uint64(refused.Data.MinGasPrice) * 21 / 20
 		case refused != nil && (refused.Data.Reason == "block_full" || refused.Data.Reason == "account_busy"):
+			s.metResistance = true
 			return left
 		default: // Any other refusal must pass, or no block counts as stuffed and the test fails.
 			time.Sleep(attackPace)
