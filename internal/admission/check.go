@@ -113,12 +113,15 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	g, tx, planned := b.genesis, &r.Txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
 	var space usage
-	var recipientGas uint64
+	var recipientGas, recipientGasBefore uint64 // of all the request's legs to this recipient, and of those before leg i
 	for j := range r.Txs {
 		if other := &r.Txs[j]; other.ChainID == tx.ChainID {
 			space = space.plus(usageOf(other))
 			if other.To == tx.To {
 				recipientGas += other.Gas
+			}
+			if other.To == tx.To && j < i {
+				recipientGasBefore += other.Gas
 			}
 		}
 	}
@@ -134,7 +137,8 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		minPrice = c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
 	}
 	share := c.recipientShare(g)
-	if 2*recipientUsed >= share {
+	// A bundle's earlier legs count as used. Otherwise one bundle could take most of a share at the base fee.
+	if 2*(recipientUsed+recipientGasBefore) >= share {
 		demand := c.recipientLoad(g, min(recipientUsed+recipientGas, share))
 		minPrice = max(minPrice, c.price(g.RecipientSurcharge, demand, plainTransfer))
 	}

@@ -103,6 +103,8 @@ func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 	if slot := r.Slot(ferrow, &r.gates[ferrow]); slot.MinGasPrice != base || slot.SuggestedGasPrice != base {
 		t.Fatalf("an uncongested chain has %+v", slot)
 	}
+	crossing := []spend{{from: 2, to: 9, gas: tenth, price: base}, {from: 2, nonce: 1, to: 9, gas: tenth, price: base}}
+	r.refused(refusal.Underpriced, r.request(crossing...))
 	r.promised(spend{from: 2, to: 9, gas: tenth, price: base}) // The recipient had used under half its share.
 	r.refused(refusal.Underpriced, r.request(spend{from: 3, to: 9, price: base}))
 	r.promised(spend{from: 3, to: 8, gas: 4 * tenth, price: base})
