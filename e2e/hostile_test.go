@@ -55,6 +55,7 @@ func TestBesideHostileClients(t *testing.T) {
 		{name: "garbage", attack: garbage},
 		{name: "slow", attack: slow},
 		{name: "replay", attack: replay},
+		{name: "reads", attack: reads},
 		{name: "swarm", attack: flood(16)},
 		{name: "swarm-wide", attack: flood(500)},
 		{name: "swarm-next-door", attack: func(a *attack) { a.dialer.LocalAddr = nil; flood(16)(a) }},
@@ -174,4 +175,12 @@ func replay(a *attack) {
 	}
 	rand.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 	a.send(inBatches(requests), hostileBatch, true)
+}
+
+// reads has the gateway relay large answers from a chain.
+func reads(a *attack) {
+	hash := landCostlyTransactions(a.t, a.gateway).Promise.Legs[0].TxHash
+	s := newSiege(a.ctx, nil)
+	s.calls(32, a.chainURL(quay), "eth_getTransactionByHash", hash)
+	a.running.Go(s.running.Wait)
 }
