@@ -20,6 +20,10 @@ import (
 const (
 	// timeSlice is the length of a turn after which Yield lets others go first.
 	timeSlice = time.Millisecond
+	// After a turn longer than slowTurn, its client counts as slow for slowFor, and others have reservation to themselves.
+	slowTurn    = 10 * time.Millisecond
+	slowFor     = time.Second
+	reservation = 5 * time.Millisecond
 	// burst is how far a scheduler may run ahead of its share of the processor before it rests between turns.
 	burst = time.Second
 	// longestRest keeps one turn that the operating system stretched from closing the port for long.
@@ -55,11 +59,17 @@ func (s *Scheduler) endTurn(turn *Permit) {
 	s.paidUntil = now.Add(ahead)
 	s.mu.Unlock()
 
+	passOn := func() {
+		if took > slowTurn {
+			turn.reserve()
+		}
+		turn.releaseAfter(took)
+	}
 	if ahead > burst {
-		time.AfterFunc(ahead-burst, func() { turn.releaseAfter(took) })
+		time.AfterFunc(ahead-burst, passOn)
 		return
 	}
-	turn.releaseAfter(took)
+	passOn()
 }
 
 // A Task is one goroutine's work for a stranger. Only that goroutine may resume it, but any may pause or end it.
@@ -97,10 +107,13 @@ func (t *Task) Resume() {
 	t.mu.Lock()
 	needsTurn := t.turn == nil && !t.ended
 	t.mu.Unlock()
-	if !needsTurn {
-		return
+	if needsTurn {
+		t.beginTurn(t.scheduler.turns.join(t.flow))
 	}
-	turn, _ := t.scheduler.turns.acquire(context.Background(), t.flow) // fails only when its context ends
+}
+
+func (t *Task) beginTurn(place ticket) {
+	turn, _ := place.await(context.Background()) // fails only when its context ends
 
 	t.mu.Lock()
 	t.turn = turn
@@ -152,8 +165,9 @@ func (t *Task) Yield() {
 	spent := t.turn != nil && time.Since(t.turn.since) >= timeSlice
 	t.mu.Unlock()
 	if spent {
+		next := t.scheduler.turns.join(t.flow) // first, so that the task goes on if nobody has a better claim
 		t.Pause()
-		t.Resume()
+		t.beginTurn(next)
 	}
 }
 

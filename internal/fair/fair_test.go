@@ -142,3 +142,38 @@ func TestAWaiterThatGivesUpLeavesTheQueueWhole(t *testing.T) {
 		}
 	})
 }
+
+// A call takes several turns, with gaps in which it is in no queue. A flood must not get a slow turn into each gap.
+func TestSlowTurnsDelayACallOnlyOnce(t *testing.T) {
+	const slow = 100 * time.Millisecond
+	for name, call := range map[string]func(*Task){
+		"a cheap call": func(task *Task) {
+			for range 8 {
+				task.Wait(func() { time.Sleep(100 * time.Microsecond) })
+			}
+		},
+		"a call that yields": func(task *Task) {
+			for range 40 {
+				time.Sleep(timeSlice)
+				task.Yield()
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := NewScheduler(1)
+			var flood sync.WaitGroup
+			for i := range uint64(100) {
+				flood.Go(func() { compute(s, Flow{Client: 1, Connection: i}, slow) })
+			}
+			time.Sleep(slow / 2)
+			task, began := s.NewTask(Flow{Client: 2}), time.Now()
+			task.Resume()
+			call(task)
+			task.End()
+			if took := time.Since(began); took > 2*slow {
+				t.Errorf("%s took %v", name, took)
+			}
+			flood.Wait()
+		})
+	}
+}

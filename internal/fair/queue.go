@@ -24,6 +24,8 @@ type Queue struct {
 	mu   sync.Mutex
 	free int
 	root group
+	// Until reservedUntil, no permit goes to a slow client. See Permit.reserve.
+	reservedUntil time.Time
 }
 
 // A group is a connection, a client with all its connections, or the root with all clients.
@@ -36,6 +38,8 @@ type group struct {
 	used time.Duration
 	// clock is the time that each child would have had by now, if the active ones had shared equally.
 	clock time.Duration
+	// slowUntil is the time until which a client counts as slow.
+	slowUntil time.Time
 
 	waiting, holding int       // how many of its calls wait for a permit, and how many hold one
 	activeChildren   int       // the children with either kind of call
@@ -59,7 +63,7 @@ func NewQueue(permits int) *Queue { return &Queue{free: permits} }
 func (q *Queue) Do(ctx context.Context, work func() error) error {
 	var permit *Permit
 	var err error
-	Wait(ctx, func() { permit, err = q.acquire(ctx, flowOf(ctx)) })
+	Wait(ctx, func() { permit, err = q.join(flowOf(ctx)).await(ctx) })
 	if err != nil {
 		return err
 	}
@@ -67,42 +71,57 @@ func (q *Queue) Do(ctx context.Context, work func() error) error {
 	return work()
 }
 
-func (q *Queue) acquire(ctx context.Context, flow Flow) (*Permit, error) {
-	granted := make(chan struct{})
-	q.mu.Lock()
-	leaf := q.root.child(flow.Client).child(flow.Connection)
-	waiter := leaf.waiters.PushBack(granted)
-	leaf.count(1, 0)
-	q.grant()
-	q.mu.Unlock()
+// A ticket is a place in a Queue.
+type ticket struct {
+	queue   *Queue
+	leaf    *group
+	waiter  *list.Element
+	granted chan struct{}
+}
 
+func (q *Queue) join(flow Flow) ticket {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t := ticket{queue: q, leaf: q.root.child(flow.Client).child(flow.Connection), granted: make(chan struct{})}
+	t.waiter = t.leaf.waiters.PushBack(t.granted)
+	t.leaf.count(1, 0)
+	q.grant()
+	return t
+}
+
+func (t ticket) await(ctx context.Context) (*Permit, error) {
 	select {
-	case <-granted:
+	case <-t.granted:
 	case <-ctx.Done():
-		if q.withdraw(leaf, waiter) {
+		if t.withdraw() {
 			return nil, ctx.Err()
 		}
 	}
-	return &Permit{queue: q, group: leaf, since: time.Now()}, nil
+	return &Permit{queue: t.queue, group: t.leaf, since: time.Now()}, nil
 }
 
-// withdraw takes a waiter out of the queue, and reports false if it has been granted a permit meanwhile.
-func (q *Queue) withdraw(leaf *group, waiter *list.Element) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+// withdraw takes the ticket out of the queue, and reports false if it has been granted a permit meanwhile.
+func (t ticket) withdraw() bool {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
 	select {
-	case <-waiter.Value.(chan struct{}):
+	case <-t.granted:
 		return false
 	default:
 	}
-	leaf.waiters.Remove(waiter)
-	leaf.count(-1, 0)
+	t.leaf.waiters.Remove(t.waiter)
+	t.leaf.count(-1, 0)
+	t.queue.grant()
 	return true
 }
 
 // grant hands free permits to the waiters that are next. It needs mu.
 func (q *Queue) grant() {
 	for q.free > 0 && len(q.root.backlog) > 0 {
+		now := time.Now()
+		if now.Before(q.reservedUntil) && now.Before(q.root.backlog[0].slowUntil) {
+			return
+		}
 		next := &q.root
 		for len(next.backlog) > 0 {
 			next.clock = max(next.clock, next.backlog[0].used)
@@ -112,6 +131,22 @@ func (q *Queue) grant() {
 		next.count(-1, 1)
 		close(next.waiters.Remove(next.waiters.Front()).(chan struct{}))
 	}
+}
+
+// reserve marks the permit's client as slow, and keeps all permits from slow clients for a moment. A call takes
+// several turns, and is in no queue between them. Without this, it would wait for a slow turn before each.
+func (p *Permit) reserve() {
+	q := p.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	p.group.parent.slowUntil = now.Add(slowFor)
+	q.reservedUntil = now.Add(reservation)
+	time.AfterFunc(reservation, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.grant()
+	})
 }
 
 func (p *Permit) release() { p.releaseAfter(time.Since(p.since)) }

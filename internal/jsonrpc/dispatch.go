@@ -56,6 +56,9 @@ func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispat
 
 // dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
 func (d *dispatcher) dispatch(text []byte) error {
+	if d.task != nil && d.ctx.Err() != nil { // The client left while its message waited for a turn.
+		return d.ctx.Err()
+	}
 	parser := parsers.Get()
 	if len(text) <= maxPooledBytes {
 		defer parsers.Put(parser)

@@ -3,7 +3,6 @@ package settlement
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -19,7 +18,6 @@ import (
 
 const (
 	submitTimeout = 8 * time.Second // two elections and a few blocks
-	maxWaiting    = 2 * record.MaxActions
 	// An offer is in the next block or the one after. If it is in neither, it was lost.
 	blocksPerOffer = 2
 )
@@ -28,7 +26,6 @@ const (
 type desk struct {
 	follower *oracle.Follower
 	offer    func(context.Context, *protocol.Offer) // passes it to the leader, or loses it
-	waiting  atomic.Int64
 }
 
 func (d *desk) methods() jsonrpc.Methods {
@@ -70,12 +67,8 @@ func (d *desk) move(ctx context.Context, p jsonrpc.Params) (any, error) {
 }
 
 // submit returns once this member's fold shows the action as done. One that is done already, or would have no
-// effect, is never written.
+// effect, is never written. The memory allowance bounds the calls that wait here, fairly among clients.
 func (d *desk) submit(ctx context.Context, action *record.Action) error {
-	defer d.waiting.Add(-1)
-	if d.waiting.Add(1) > maxWaiting {
-		return refusal.Overloaded
-	}
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	firstOffer := 0

@@ -253,3 +253,19 @@ func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestActionsWaitForTheFoldAndBlocksDoNot(t *testing.T) {
+	r := newRig()
+	r.stuck = true
+	r.pass(100*time.Millisecond, nil) // Block 1 is cut, and not folded.
+	r.Receive(r.now, "settlement-2", &protocol.Offer{Action: []byte{1}})
+	r.pass(time.Second, nil)
+	if len(r.cuts) != 2 || len(r.cuts[1].Body.Actions) != 0 {
+		t.Fatalf("behind a busy fold, the blocks are %+v", r.cuts)
+	}
+	r.stuck, r.view.Height = false, 2
+	r.pass(time.Second, nil)
+	if len(r.cuts[2].Body.Actions) != 1 {
+		t.Fatal("the action was lost")
+	}
+}
