@@ -189,7 +189,9 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 		t.Error("ready or accepting with no leader")
 	}
 	s.lead("sequencer-1", &leader{epoch: 1})
-	if status, _ := s.get("/readyz"); status != http.StatusOK || must(c.Slots(ctx))[3] != (client.Slot{ChainID: quay, OpenBlock: 9, GasLeft: 1000, Accepting: true}) {
+	slot := must(c.Slots(ctx))[3]
+	isLeaders := slot.ChainID == quay && slot.OpenBlock == 9 && slot.GasLeft == 1000 && slot.Accepting
+	if status, _ := s.get("/readyz"); status != http.StatusOK || !isLeaders {
 		t.Error("not ready, or not the leader's slots")
 	}
 
