@@ -50,6 +50,9 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: limit.Of(r.Context()), task: fair.Of(r.Context())}
 	if _, err := body.ReadFrom(&in); err != nil {
 		in.client.Admit(int(in.size / limit.UnitBytes))
+		// To keep the connection, net/http would wait for the rest of the body, and the client would hold its memory meanwhile.
+		w.Header().Set("Connection", "close")
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // fails only if the client is gone
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			respond(w, http.StatusRequestEntityTooLarge, failure(tooLarge("send at most %d MiB at once", MaxMessageBytes>>20)))
 		} else if errors.Is(err, errCrowded) {
