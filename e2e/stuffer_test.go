@@ -25,8 +25,8 @@ import (
 const (
 	// stufferBudget is what a stuffer may spend while one block is the first open one, in wei.
 	stufferBudget = 10 * params.Ether
-	// An attack goes on until the stuffer has driven stuffedBlocks blocks to a higher price or to their limit, and
-	// each kind of honest sender has sent honestTransfers. So a slow machine makes it longer, and no easier.
+	// An attack goes on until the stuffer has stuffed stuffedBlocks blocks, and each kind of honest sender has sent
+	// honestTransfers. A block is stuffed once the stuffer has bought all that it could, or spent four fifths of its budget.
 	stuffedBlocks, honestTransfers = 6, 500
 	// attackPace keeps the senders' loops from taking a core each.
 	attackPace = 10 * time.Millisecond
@@ -167,10 +167,9 @@ type stuffer struct {
 	leg     func(size uint64) []edit
 	size    uint64 // of its largest leg
 
-	metResistance bool         // in this block, it was refused for the price or for lack of room
-	stuffed       atomic.Int64 // the number of blocks in which it was
-	spentEther    float64
-	dearest       uint64 // the highest price that it paid
+	stuffed    atomic.Int64 // blocks
+	spentEther float64
+	dearest    uint64 // the highest price that it paid
 }
 
 func (s *stuffer) run(ctx context.Context) {
@@ -180,9 +179,7 @@ func (s *stuffer) run(ctx context.Context) {
 		err := jsonrpc.Call(ctx, s.gateway.url, &quotes, "keelhaul_slots")
 		if err == nil && quotes[s.chain].OpenBlock > lastStuffed {
 			lastStuffed = quotes[s.chain].OpenBlock
-			s.metResistance = false
-			s.spendBudget(ctx)
-			if s.metResistance {
+			if s.spendBudget(ctx) {
 				s.stuffed.Add(1)
 			}
 		}
@@ -191,8 +188,8 @@ func (s *stuffer) run(ctx context.Context) {
 }
 
 // spendBudget buys the largest bundles that it can afford and that fit, and then ever smaller ones, which take
-// any room that is left. It stops after a slot, when the next block's budget is due.
-func (s *stuffer) spendBudget(ctx context.Context) {
+// any room that is left. It stops after a slot, when the next block's budget is due. It reports whether the block is stuffed.
+func (s *stuffer) spendBudget(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, s.slot)
 	defer cancel()
 	left := uint64(stufferBudget)
@@ -202,6 +199,7 @@ func (s *stuffer) spendBudget(ctx context.Context) {
 	for size := s.size; size > 0; size /= 2 {
 		left = s.buyAll(ctx, left, 1, size)
 	}
+	return ctx.Err() == nil || left <= stufferBudget/5
 }
 
 // buyAll buys bundles of one shape until one is too dear or finds no room. It returns what is left to spend.
@@ -228,10 +226,8 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 			s.dearest = max(s.dearest, price)
 			price = s.baseFee
 		case refused != nil && refused.Data.Reason == "underpriced":
-			s.metResistance = true
 			price = uint64(refused.Data.MinGasPrice) * 21 / 20
 		case refused != nil && (refused.Data.Reason == "block_full" || refused.Data.Reason == "account_busy"):
-			s.metResistance = true
 			return left
 		default: // Any other refusal must pass, or no block counts as stuffed and the test fails.
 			time.Sleep(attackPace)

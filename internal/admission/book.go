@@ -95,6 +95,7 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	}
 	for i := range e.Gates {
 		b.chains[i].pass(&e.Gates[i])
+		b.chains[i].Budget.passTime(&b.limits, e.ElapsedMs)
 	}
 	var legs int
 	for _, frame := range e.Frames {

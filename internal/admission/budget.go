@@ -12,10 +12,17 @@ import (
 //   - Large penalties have a quarter of the budget and ordinary ones the rest, so neither displaces the other.
 //   - A penalty that is lost goes on counting. Only time in good health restores the budget.
 //   - Large penalties are on sale only while the chain is healthy, and not after a large loss.
+//   - Large penalties sell at a limited pace. A watcher may notice trouble a moment before the leader does, and can
+//     then buy only what that moment brings on sale.
+
+// largeTurnoverMs is the least time in which a chain sells all its large penalties: about as long as a promise is open.
+const largeTurnoverMs = 3000
 
 // budgetLimits are the parts of a chain's budget. They follow from the genesis and the escrow.
 type budgetLimits struct {
 	ordinary, large uint256.Int
+	largeBurst      uint256.Int // how much of large may be sold at once
+	largePerMs      uint256.Int // and how much more in each millisecond
 	largeLoss       uint256.Int // ordinary losses of this sum are a large loss, as is any one large penalty
 	refill          uint256.Int // how much of a loss is forgotten in one settlement block of good health
 }
@@ -24,6 +31,9 @@ func newBudgetLimits(g *config.Genesis, escrow *uint256.Int) (l budgetLimits) {
 	budget := g.ChainBudget(escrow)
 	l.large.Div(&budget, uint256.NewInt(4))
 	l.ordinary.Sub(&budget, &l.large)
+	l.largeBurst.Mul(g.MaxPenalty, uint256.NewInt(25))
+	l.largePerMs.Div(&l.large, uint256.NewInt(largeTurnoverMs))
+	l.largePerMs.AddUint64(&l.largePerMs, 1)
 	l.largeLoss.Div(&budget, uint256.NewInt(100))
 	l.refill.Div(&l.ordinary, uint256.NewInt(g.LossMemoryBlocks))
 	l.refill.AddUint64(&l.refill, 1)
@@ -54,6 +64,8 @@ func (e *exposure) subtract(other *exposure) {
 type budget struct {
 	Open exposure    // the penalties of the promises that have a leg in one of the chain's open blocks
 	Lost uint256.Int // ordinary penalties that the chain has lost lately
+	// RecentLarge is the sum of the large penalties sold, less what the passing of time has allowed for.
+	RecentLarge uint256.Int
 	// Cooldown is how many settlement blocks of good health must pass before large penalties are on sale again.
 	Cooldown uint64
 }
@@ -62,7 +74,7 @@ type budget struct {
 func (b *budget) room(limits *budgetLimits, healthy bool) (room exposure) {
 	room.Ordinary = minus(minus(limits.ordinary, &b.Open.Ordinary), &b.Lost)
 	if healthy && b.Cooldown == 0 {
-		room.Large = minus(limits.large, &b.Open.Large)
+		room.Large = least(minus(limits.large, &b.Open.Large), minus(limits.largeBurst, &b.RecentLarge))
 	}
 	return room
 }
@@ -79,6 +91,15 @@ func (b *budget) maxPenalty(g *config.Genesis, limits *budgetLimits, healthy boo
 		return least(room.Large, *g.MaxPenalty)
 	}
 	return least(room.Ordinary, least(*g.LargePenalty, *g.MaxPenalty))
+}
+
+func (b *budget) sell(penalty *exposure) {
+	b.Open.add(penalty)
+	b.RecentLarge.Add(&b.RecentLarge, &penalty.Large)
+}
+
+func (b *budget) passTime(limits *budgetLimits, elapsedMs uint64) {
+	b.RecentLarge = minus(b.RecentLarge, new(uint256.Int).Mul(&limits.largePerMs, uint256.NewInt(elapsedMs)))
 }
 
 // lose counts penalties that the chain has made the operator pay.

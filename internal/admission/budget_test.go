@@ -79,6 +79,7 @@ func TestLargePenaltiesHaveAQuarterOfTheBudgetAndNeedAHealthyChain(t *testing.T)
 	r.offers(quay, topLarge)
 
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 325})
+	r.apply(Entry{ElapsedMs: largeTurnoverMs})
 	r.sells("large penalties after those were honored", r.buyAll(largePrice, ferrow), 25)
 }
 
@@ -129,4 +130,15 @@ func TestPenaltiesPaidAtTheDeadlineStayInTheBudget(t *testing.T) {
 	r.sells("penalties while the block is not final", r.buyAll(ordinaryPrice, ferrow), 0)
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 300})
 	r.sells("penalties once it has become final too late", r.buyAll(ordinaryPrice, ferrow), 0)
+}
+
+func TestLargePenaltiesSellAtALimitedPace(t *testing.T) {
+	r := newBudgetRig(t)
+	r.view.Escrow = new(uint256.Int).Mul(uint256.NewInt(topLarge), uint256.NewInt(1_200_000)) // a quarter holds 600
+	r.settleView()
+	r.sells("large penalties at once", r.buyAll(largePrice, ferrow), 25)
+	r.apply(Entry{ElapsedMs: 80})
+	r.sells("large penalties in the next 80 ms", r.buyAll(largePrice, ferrow), 16)
+	r.apply(Entry{ElapsedMs: 60_000})
+	r.sells("large penalties after a quiet minute", r.buyAll(largePrice, ferrow), 25)
 }

@@ -139,7 +139,7 @@ func usageOf(tx *ethtx.Tx) usage { return usage{gas: tx.Gas, bytes: uint64(len(t
 
 // expose counts a promise's penalty against the chain, until the block that holds its legs is closed.
 func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {
-	c.Budget.Open.add(penalty)
+	c.Budget.sell(penalty)
 	b.Exposure.add(penalty)
 	if b.Deadline == 0 || deadline < b.Deadline {
 		b.Deadline = deadline

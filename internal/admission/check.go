@@ -139,8 +139,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	share := c.recipientShare(g)
 	// A bundle's earlier legs count as used. Otherwise one bundle could take most of a share at the base fee.
 	if 2*(recipientUsed+recipientGasBefore) >= share {
-		demand := c.recipientLoad(g, min(recipientUsed+recipientGas, share))
-		minPrice = max(minPrice, c.price(g.RecipientSurcharge, demand, plainTransfer))
+		minPrice = max(minPrice, c.recipientPrice(g, c.recipientLoad(g, recipientUsed+recipientGas)))
 	}
 
 	offered := tx.GasPrice(c.BaseFee)

@@ -10,23 +10,23 @@ import (
 )
 
 // Block space costs the base fee until it is in demand. Demand is measured as a load, where 1 is all that the base
-// fee buys: the first open block, or half of one recipient's share of a block. Beyond that,
+// fee buys. Beyond that,
 //
 //	minimum price = baseFee * (1 + surcharge * (load - 1)^3)
 //
-// The cube keeps a small spill nearly free, and makes whoever fills the space pay for it. journal/prices.md has the
-// arithmetic behind the default surcharges.
+// A chain's load is 1 at the end of its first open block, 2 at the end of the next, and so on. A recipient's load is 1
+// at half its share of a block, and 2 from 70% of that share on.
+//
+// The cube keeps a small excess nearly free, and makes whoever fills the space pay for it. A recipient's price stops
+// rising because all wallets are told to pay it. journal/prices.md has the arithmetic behind the default surcharges.
 
 // A load is counted in ten-thousandths.
 type load uint64
 
 const (
 	fullLoad load = 10_000
-	// nearlyFull is the load from which the suggested price is above the base fee.
-	nearlyFull = fullLoad * 9 / 10
-	// The suggested price is that of a load which is higher by this much.
-	backlogHeadroom   = fullLoad / 2
-	recipientHeadroom = fullLoad / 4
+	// headroom is the load that is added when a price is suggested.
+	headroom = fullLoad / 2
 )
 
 // A usage is an amount of block space.
@@ -51,7 +51,14 @@ func (c *chain) recipientShare(g *config.Genesis) uint64 {
 }
 
 func (c *chain) recipientLoad(g *config.Genesis, gas uint64) load {
-	return 2 * load(gas) * fullLoad / load(max(c.recipientShare(g), 1))
+	part := load(gas) * fullLoad / load(max(c.recipientShare(g), 1))
+	const start, span = fullLoad * 30 / 100, fullLoad * 20 / 100 // so that 50% gives a load of 1, and 70% one of 2
+	return (max(part, start) - start) * fullLoad / span
+}
+
+// recipientPrice returns the minimum gas price for a recipient with that load.
+func (c *chain) recipientPrice(g *config.Genesis, at load) uint64 {
+	return c.price(g.RecipientSurcharge, min(at, 2*fullLoad), plainTransfer)
 }
 
 // price returns the minimum gas price at a load, for transactions that take that space. Those that are heavy in bytes
@@ -89,13 +96,12 @@ func (c *chain) suggestedGasPrice(g *config.Genesis) uint64 {
 	block, used := c.fit(plainTransfer)
 	suggested := c.BaseFee
 	backlog := c.backlogLoad(block, used.plus(plainTransfer))
-	if backlog >= nearlyFull {
-		suggested = c.price(g.BacklogSurcharge, backlog+backlogHeadroom, plainTransfer)
+	if backlog >= fullLoad*9/10 {
+		suggested = c.price(g.BacklogSurcharge, backlog+headroom, plainTransfer)
 	}
 	busiest := c.recipientLoad(g, c.busiest)
-	if used.gas > 0 && busiest >= nearlyFull {
-		const wholeShare = 2 * fullLoad
-		suggested = max(suggested, c.price(g.RecipientSurcharge, min(busiest+recipientHeadroom, wholeShare), plainTransfer))
+	if used.gas > 0 && busiest >= fullLoad*3/4 { // 45% of the share
+		suggested = max(suggested, c.recipientPrice(g, busiest+headroom))
 	}
 	return suggested
 }

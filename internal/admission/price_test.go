@@ -68,7 +68,7 @@ func TestTenEtherABlockShutsNobodyOut(t *testing.T) {
 		"by gas":                   {shape: spend{gas: bigGas}, legs: 16},
 		"by gas, in small pieces":  {shape: spend{gas: bigGas}, legs: 1},
 		"by bytes":                 {shape: spend{gas: 1_350_000, data: 130_000}, legs: 16},
-		"a share":                  {shape: spend{gas: 15_600_000}, legs: 16, oneRecipient: true},
+		"a share":                  {shape: spend{gas: 15_600_000}, legs: 8, oneRecipient: true},
 		"a share, in small pieces": {shape: spend{gas: bigGas / 2}, legs: 1, oneRecipient: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -60,7 +60,7 @@ type Genesis struct {
 
 	// BacklogSurcharge is what space costs at the end of the second open block, in base fees on top of the base fee.
 	BacklogSurcharge uint64 `json:"backlogSurcharge,omitzero"`
-	// RecipientSurcharge is the same for the last gas of one recipient's share of a block.
+	// RecipientSurcharge is the same for the last 30% of one recipient's share of a block.
 	RecipientSurcharge uint64 `json:"recipientSurcharge,omitzero"`
 
 	// Testing lets anyone who can reach a node inject faults into it.
@@ -115,7 +115,7 @@ func DefaultGenesis(start time.Time) *Genesis {
 		GraceBlocks: 30, ClaimWindow: 300, InitialBalance: Ether(1000),
 		ChainExposureBps: 20, BeneficiaryExposureBps: 100, AccountGasShareBps: 5000,
 		LargePenalty: uint256.NewInt(0.05e18), LossMemoryBlocks: 300,
-		BacklogSurcharge: 48, RecipientSurcharge: 2300,
+		BacklogSurcharge: 48, RecipientSurcharge: 500,
 	}
 	for i, name := range []string{"ferrow", "almsgate", "brindle", "quay", "tallis", "otterby"} {
 		g.Chains = append(g.Chains, Chain{Name: name, ChainID: settlementChainID + 1 + uint64(i), GasLimit: 2e9, BaseFee: 1e8})

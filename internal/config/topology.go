@@ -74,7 +74,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Election: 250 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
-		SilenceLimit: 80 * time.Millisecond, FinalityLimit: 3 * time.Second,
+		SilenceLimit: 80 * time.Millisecond, FinalityLimit: 2 * time.Second,
 		ChainLegsPerSecond: 40_000, ChainMiBPerSecond: 40,
 		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
 	}

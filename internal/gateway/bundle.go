@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // bundleMethod is Flashbots' eth_sendBundle, as a request for a promise. The bundle's hash is the request's id.
-func (g *gateway) bundleMethod(params []*fastjson.Value) (jsonrpc.Start, error) {
+func (g *gateway) bundleMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
 		return nil, err

@@ -44,6 +44,7 @@ type gateway struct {
 	answered int          // since the last Flush; on the loop only
 	shedder  shedder      // likewise
 	ceiling  atomic.Int64 // its last word, for the connections' goroutines
+	share    atomic.Int64 // see shareOfBacklog
 	refused  atomic.Bool  // theirs, for it
 }
 
@@ -62,6 +63,7 @@ func newGateway(n *node.Node) *gateway {
 		line:    line{wake: make(chan struct{}, 1)},
 	}
 	g.ceiling.Store(math.MaxInt64)
+	g.share.Store(shareOfBacklog(0, 0))
 	return g
 }
 
@@ -104,8 +106,8 @@ func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
 
 // counted counts the requests for a promise that method refuses at once.
 func (g *gateway) counted(method jsonrpc.Ordered) jsonrpc.Ordered {
-	return func(params []*fastjson.Value) (jsonrpc.Start, error) {
-		start, err := method(params)
+	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+		start, err := method(ctx, params)
 		if err != nil {
 			g.metrics.count(err)
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -154,10 +155,10 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	g.ceiling.Store(1000)
 	held := make(chan jsonrpc.Reply, jsonrpc.MaxBatch)
 	web := &http.Server{Handler: &jsonrpc.Server{Admit: g.admit, Ordered: map[string]jsonrpc.Ordered{
-		"hold": func([]*fastjson.Value) (jsonrpc.Start, error) {
+		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 			return func(reply jsonrpc.Reply) { held <- reply }, nil
 		},
-		"work": func([]*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
+		"work": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
 	}}}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go limit.NewGate(config.LoadTestLimits(), nil).Serve(web, listener, nil)

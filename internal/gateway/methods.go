@@ -40,7 +40,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	}
 }
 
-func (g *gateway) promiseMethod(params []*fastjson.Value) (jsonrpc.Start, error) {
+func (g *gateway) promiseMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	var r protocol.Request
 	if err := readPromiseRequest(g.genesis, params, &r); err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func (g *gateway) promiseMethod(params []*fastjson.Value) (jsonrpc.Start, error)
 	return g.forward(&r), nil
 }
 
-func (g *gateway) receiptMethod(params []*fastjson.Value) (jsonrpc.Start, error) {
+func (g *gateway) receiptMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	if len(params) == 1 {
 		if id, ok := readHash(params[0]); ok {
 			return g.forward(&protocol.Request{Ask: protocol.AskReceipt, ID: id}), nil

@@ -91,11 +91,22 @@ func (g *gateway) setCeiling(now time.Time) {
 		ceiling = 0
 	}
 	g.ceiling.Store(ceiling)
+	g.share.Store(shareOfBacklog(count, bytes))
+}
+
+// shareOfBacklog returns the load, in units, up to which a client may add to a backlog of that size. The share shrinks
+// with the free room, so heavy clients stop before the backlog is full, and leave the rest to light ones.
+func shareOfBacklog(count, bytes int) int64 {
+	const whenEmpty = 400_000 // One client can then fill about three quarters of the backlog.
+	fullness := max(float64(count)/maxBacklog, float64(bytes)/maxBacklogBytes)
+	return int64((1 - fullness) * whenEmpty)
 }
 
 // admit is the servers' Admit.
 func (g *gateway) admit(load limit.Load, calls int) bool {
-	if load.Weight() < g.ceiling.Load() {
+	// The connection's load includes this message. It counts four times, so that a large one cannot take the last of the room.
+	withinShare := load.Account+4*load.Connection < g.share.Load()
+	if withinShare && load.Weight() < g.ceiling.Load() {
 		return true
 	}
 	g.refused.Store(true)

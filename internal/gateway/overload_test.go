@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/limit"
+	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -131,5 +133,23 @@ func TestABurstIsNotShed(t *testing.T) {
 	c := crowd{now: time.Unix(1e9, 0), limit: math.MaxInt64}
 	if _, refused := c.run(300*time.Millisecond, callers(1, new(int64), 1, 3*servedEachMs)); refused[0] > 0 {
 		t.Errorf("%d refused", refused[0])
+	}
+}
+
+func TestHeavyClientsLeaveRoomInTheBacklog(t *testing.T) {
+	const rawBytes, units = 2 << 20, 4 << 10 // the largest request, which is twice as long in hex
+	for _, attackers := range []int{1, 5, 50} {
+		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
+		loads, bytes := make([]int64, attackers), 0
+		for turn := range 1000 {
+			if load := &loads[turn%attackers]; g.admit(limit.Load{Account: *load, Connection: units}, 1) {
+				*load += units
+				bytes += rawBytes
+				g.share.Store(shareOfBacklog(0, bytes))
+			}
+		}
+		if bytes < maxBacklogBytes/2 || bytes >= maxBacklogBytes || !g.admit(limit.Load{Connection: 1}, 1) {
+			t.Errorf("%d attackers took %d bytes of %d", attackers, bytes, maxBacklogBytes)
+		}
 	}
 }

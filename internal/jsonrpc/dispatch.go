@@ -135,7 +135,7 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	if ordered, ok := d.server.Ordered[string(c.method)]; ok {
-		c.start, c.err = ordered(c.params)
+		c.start, c.err = ordered(d.ctx, c.params)
 		return
 	}
 	method, ok := d.server.Methods[string(c.method)]

@@ -38,7 +38,7 @@ type Methods map[string]Method
 // An Ordered method answers in two steps, and needs no goroutine. The first is this function, which does whatever
 // depends on no other call: those of a batch run in parallel. It may not keep params. The second is the Start
 // that it returns.
-type Ordered func(params []*fastjson.Value) (Start, error)
+type Ordered func(ctx context.Context, params []*fastjson.Value) (Start, error)
 
 // A Start is called once, in the order in which the calls were sent. It sees to it that reply is called once,
 // sooner or later, on any goroutine.

@@ -179,7 +179,7 @@ func TestOrderedCallsStartInOrderWithoutWaiting(t *testing.T) {
 	const singles, total = 500, 500 + jsonrpc.MaxBatch
 	var mu sync.Mutex
 	var replies []func()
-	ws := dial(t, serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"next": func(params []*fastjson.Value) (jsonrpc.Start, error) {
+	ws := dial(t, serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"next": func(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 		n := params[0].GetInt()
 		if n%100 == 0 {
 			time.Sleep(time.Millisecond) // Later calls of the batch are prepared sooner.
@@ -218,7 +218,7 @@ func TestOrderedCallsStartInOrderWithoutWaiting(t *testing.T) {
 func TestAClientThatDoesNotReadIsNotReadAndBlocksNobody(t *testing.T) {
 	var started atomic.Int64
 	bulk := strings.Repeat("a", 10_000)
-	url := serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"bulk": func([]*fastjson.Value) (jsonrpc.Start, error) {
+	url := serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"bulk": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 		return func(reply jsonrpc.Reply) {
 			reply(bulk, nil)
 			started.Add(1)

@@ -18,11 +18,12 @@ type reign struct {
 	proposed      []*Reply // frames that wait for their commit
 	proposedBytes int
 
-	clock      time.Time // up to which entries have accounted for elapsed time
-	proposedAt time.Time
-	viewHeight uint64 // the last proposed, plus one
-	mayIdle    bool   // an entry without requests is allowed once a tick
-	doubt      doubt
+	clock        time.Time // up to which entries have accounted for elapsed time
+	proposedAt   time.Time
+	logPaidUntil time.Time // when the frames so far would have been proposed, at the log's highest rate
+	viewHeight   uint64    // the last proposed, plus one
+	mayIdle      bool      // an entry without requests is allowed once a tick
+	doubt        doubt
 
 	orders
 }

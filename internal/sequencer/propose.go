@@ -16,6 +16,10 @@ const (
 	entryBytes      = 256 << 10
 	// bytesInFlight keeps large requests from making the log slow, which would leave a chosen block out of reach.
 	bytesInFlight = 4 << 20
+	// Requests that the book will refuse cost their senders nothing, and take up the log like any others. So the log
+	// takes requests no faster than the chains' blocks could, except in a burst of this long, or up to leastLogRate.
+	logBurst     = 500 * time.Millisecond
+	leastLogRate = 32 << 20 // bytes a second
 	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.
 	queueBytes = 64 << 20
 )
@@ -66,13 +70,14 @@ func (s *Sequencer) propose() bool {
 	pipelineFull := pending >= entriesInFlight || r.proposedBytes >= bytesInFlight
 	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing
 	room := pending == 0 || gathered && !pipelineFull
+	tooFast := r.logPaidUntil.Sub(s.now) > logBurst
 	override := !r.overridden && s.overriding()
 	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
 	chores := r.mayIdle && pending == 0 && len(r.queue) == 0 && s.book.Busy()
 	if r.doubt == probing && pending == 0 {
 		r.doubt = none
 	}
-	if !room || r.doubt == probing || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() || s.unregistered() {
+	if !room || tooFast || r.doubt == probing || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() || s.unregistered() {
 		return false
 	}
 	entry := s.openEntry(news, override)
@@ -80,12 +85,29 @@ func (s *Sequencer) propose() bool {
 		r.doubt = probing
 	} else {
 		entry.Frames = r.dequeue(s.now)
+		s.chargeLog(entry.Frames)
 	}
 	r.proposedAt, r.mayIdle = s.now, false
 	if !s.Log.Propose(entry.Encode()) {
 		panic("a leader could not propose") // It was checked above, and the replies would fall out of step.
 	}
 	return true
+}
+
+// chargeLog counts frames against the rate at which the log takes requests.
+func (s *Sequencer) chargeLog(frames [][]byte) {
+	g, r := s.network.Genesis, s.reign
+	var bytesPerSlot uint64
+	for i := range g.Chains {
+		bytesPerSlot += g.Chains[i].ByteLimit()
+	}
+	bytesPerSecond := max(bytesPerSlot*1000/uint64(g.SlotMs), leastLogRate)
+	if r.logPaidUntil.Before(s.now) {
+		r.logPaidUntil = s.now
+	}
+	for _, frame := range frames {
+		r.logPaidUntil = r.logPaidUntil.Add(time.Duration(len(frame)) * time.Second / time.Duration(bytesPerSecond))
+	}
 }
 
 // openEntry returns all of the next entry but its frames: what the leader knows of the world, and the operator's orders.

@@ -52,7 +52,7 @@ func newRig(t *testing.T) *rig {
 	network.Tuning = config.DefaultTuning()
 	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
-	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointBytes: 1 << 30, Log: quiet}
+	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointBytes: 1 << 40, Log: quiet}
 	var err error
 	if r.Log, err = replog.New(r.now, c, replog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
@@ -68,11 +68,16 @@ func (r *rig) run(d time.Duration) {
 	for range d / beatEvery {
 		r.now = r.now.Add(beatEvery)
 		r.Tick(r.now)
-		r.Flush(r.now)
-		writes := r.host.writes
-		r.host.writes = 0
-		r.Log.Synced(r.now, writes)
+		r.flush()
 	}
+}
+
+// flush lets the sequencer act, and the disk finish its writes.
+func (r *rig) flush() {
+	r.Flush(r.now)
+	writes := r.host.writes
+	r.host.writes = 0
+	r.Log.Synced(r.now, writes)
 }
 
 // The chain pulls from the follower, and so answers its pings at once, however late the follower's log arrives.
@@ -207,9 +212,9 @@ func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 	r.expectGate(t, "once a follower has heard from it since", true, true)
 
 	firstSeal := time.UnixMilli(r.network.Genesis.SealMs(0, 1))
-	r.run(firstSeal.Add(3 * time.Second).Sub(r.now))
+	r.run(firstSeal.Add(2 * time.Second).Sub(r.now))
 	r.answerPings()
-	r.expectGate(t, "when a block has waited 3 s for finality", true, true)
+	r.expectGate(t, "when a block has waited 2 s for finality", true, true)
 	r.run(beatEvery)
 	r.answerPings()
 	r.expectGate(t, "when it has waited longer", true, false)
@@ -247,5 +252,24 @@ func TestTheSuggestedPriceStaysUpForHalfAMinute(t *testing.T) {
 	peak.observe(start, 100)
 	if during, after := peak.observe(start.Add(29*time.Second), 1), peak.observe(start.Add(30*time.Second), 1); during != 100 || after != 1 {
 		t.Fatalf("the peak is %d after 29 s, and %d after 30 s", during, after)
+	}
+}
+
+func TestTheLogTakesRequestsNoFasterThanBlocksCould(t *testing.T) {
+	r := newRig(t)
+	const frameBytes, blockBytesPerSecond = 1_000_000, 6 * 20_000_000 / 2
+	var frames uint64
+	for range 4 * time.Second / beatEvery {
+		for r.reign.queued < 8*frameBytes {
+			r.submit("a", 1, 1, frames, frameBytes)
+			frames++
+		}
+		r.run(beatEvery)
+		for r.Log.Pending() > 0 {
+			r.flush()
+		}
+	}
+	if logged := len(r.host.answered) * frameBytes; logged < 4*blockBytesPerSecond || logged > 4.6*blockBytesPerSecond {
+		t.Fatalf("in 4 s the log took %d bytes of refused requests", logged)
 	}
 }

@@ -41,7 +41,7 @@ func inWalletWords(err error) error {
 	return err
 }
 
-func (e *endpoint) sendRawTransaction(params []*fastjson.Value) (jsonrpc.Start, error) {
+func (e *endpoint) sendRawTransaction(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	tx, err := e.decode(params)
 	if err != nil {
 		return nil, inWalletWords(err)

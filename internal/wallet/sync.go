@@ -10,20 +10,22 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
 	codeTimeout = 4 // EIP-7966's
-	// maxAwaiting bounds the calls that wait for one chain's blocks, since each of them polls the chain.
-	maxAwaiting         = 4096
+	// awaitingBytes is the memory that a call is taken to hold while it waits for its block: a goroutine and a receipt.
+	awaitingBytes       = 32 << 10
 	firstPoll, lastPoll = 20 * time.Millisecond, 500 * time.Millisecond
 )
 
 // sendRawTransactionSync is EIP-7966's method. It always waits for the promise, so a timeout means that there is one.
-func (e *endpoint) sendRawTransactionSync(params []*fastjson.Value) (jsonrpc.Start, error) {
+func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	timeout := time.Duration((config.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
 	if len(params) == 2 {
 		timeout, params = readTimeout(params[1], timeout), params[:1]
@@ -33,18 +35,19 @@ func (e *endpoint) sendRawTransactionSync(params []*fastjson.Value) (jsonrpc.Sta
 		return nil, inWalletWords(err)
 	}
 	return func(reply jsonrpc.Reply) {
-		if !e.awaiting.TryAcquire(1) {
+		client := limit.Of(ctx)
+		if !client.Hold(nil, awaitingBytes) {
 			reply(nil, refusal.Overloaded)
 			return
 		}
 		deadline := time.Now().Add(timeout)
 		e.send(tx, func(receipt *promise.Receipt, err error) {
-			defer e.awaiting.Release(1)
+			defer client.Release(awaitingBytes)
 			if err != nil {
 				reply(nil, err)
 				return
 			}
-			reply(e.awaitLanding(receipt, deadline))
+			reply(e.awaitLanding(ctx, receipt, deadline))
 		})
 	}, nil
 }
@@ -62,12 +65,15 @@ func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
 }
 
 // awaitLanding returns the chain's receipt for the transaction, with the promise's added.
-func (e *endpoint) awaitLanding(receipt *promise.Receipt, deadline time.Time) (any, error) {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+func (e *endpoint) awaitLanding(ctx context.Context, receipt *promise.Receipt, deadline time.Time) (any, error) {
+	task := limit.Of(ctx).NewTask() // so that the polls count as this client's reads
+	defer task.End()
+	ctx, cancel := context.WithDeadline(fair.With(ctx, task), deadline)
 	defer cancel()
 	leg := receipt.Promise.Legs[0]
 	untilSeal := time.Until(time.UnixMilli(e.genesis.SealMs(e.chain, leg.BlockNumber)))
 	for rest, poll := untilSeal, firstPoll; ; rest, poll = poll, min(2*poll, lastPoll) {
+		task.Pause()
 		select {
 		case <-time.After(rest):
 		case <-ctx.Done():
@@ -76,7 +82,10 @@ func (e *endpoint) awaitLanding(receipt *promise.Receipt, deadline time.Time) (a
 				leg.BlockNumber, receipt.Promise.RequestID)}
 		}
 		var landed map[string]json.RawMessage
-		if jsonrpc.Call(ctx, e.node().URL(), &landed, "eth_getTransactionReceipt", leg.TxHash) == nil && landed != nil {
+		err := e.relays.Do(ctx, func() error {
+			return jsonrpc.Call(ctx, e.node().URL(), &landed, "eth_getTransactionReceipt", leg.TxHash)
+		})
+		if err == nil && landed != nil {
 			landed["keelhaulReceipt"] = receipt.AppendJSON(nil)
 			return landed, nil
 		}

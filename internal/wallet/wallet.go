@@ -52,7 +52,6 @@ type endpoint struct {
 	oracles  *jsonrpc.Group
 	patience time.Duration // for them
 	turns    turns
-	awaiting *semaphore.Weighted // calls of eth_sendRawTransactionSync
 
 	resending, asking *semaphore.Weighted // calls that wait for a verdict, and those of them that are with an oracle
 }
@@ -62,7 +61,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 	e.patience = callTimeout
 	e.relays = fair.NewQueue(jsonrpc.MaxReads)
 	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }
-	e.turns.last, e.awaiting = map[common.Address]*turn{}, semaphore.NewWeighted(maxAwaiting)
+	e.turns.last = map[common.Address]*turn{}
 	e.resending, e.asking = semaphore.NewWeighted(maxResending), semaphore.NewWeighted(maxAsking)
 	return e
 }
