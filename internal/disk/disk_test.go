@@ -159,7 +159,7 @@ func TestAReplacedFileShrinksOnlyIfNobodyElseHasIt(t *testing.T) {
 		"unwanted": {func(string) error { return nil }, freeBytes},
 		"linked":   {func(path string) error { return os.Link(path, path+".backup") }, 3 * freeBytes},
 		"being read": {func(path string) error {
-			f, err := openToRead(path)
+			f, err := openToRead(OS, path)
 			t.Cleanup(func() { f.Close() })
 			return err
 		}, 3 * freeBytes},
@@ -167,7 +167,7 @@ func TestAReplacedFileShrinksOnlyIfNobodyElseHasIt(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "file")
 		f, err := os.Create(path)
 		must(t, errors.Join(err, f.Truncate(3*freeBytes), c.keep(path), os.Remove(path)))
-		shrink(f)
+		shrink(OS, osFile{f})
 		info, err := f.Stat()
 		if must(t, errors.Join(err, f.Close())); info.Size() != c.size {
 			t.Errorf("%s: %d bytes are left, want %d", name, info.Size(), c.size)
@@ -205,9 +205,9 @@ func TestOldBytesInAReusedSegmentAreNoRecord(t *testing.T) {
 	// A client plants, where the reused file's first record will end, what would be the next one in this segment.
 	old, planted := l.last(), make([]byte, 2*pageBytes)
 	binary.LittleEndian.PutUint32(planted[pageBytes-headerBytes+4:], old.checksum(3, nil))
-	before, err := old.file.Stat()
+	before, err := old.file.(osFile).Stat()
 	must(t, errors.Join(err, l.Append(planted), l.Append(planted), l.Prune(1), l.Append(make([]byte, pageBytes-headerBytes))))
-	if after, err := l.last().file.Stat(); err != nil || !os.SameFile(before, after) {
+	if after, err := l.last().file.(osFile).Stat(); err != nil || !os.SameFile(before, after) {
 		t.Fatalf("the pruned segment was not reused: %v", err)
 	}
 	if used, err := SegmentLength(l.last().file.Name()); used != pageBytes {
@@ -224,8 +224,12 @@ func TestOldBytesInAReusedSegmentAreNoRecord(t *testing.T) {
 
 func TestAFileIsWrittenOverOnlyIfNobodyElseHasIt(t *testing.T) {
 	holds := map[string]func(path string) (*os.File, error){
-		"unwanted":   os.Open,
-		"being read": openToRead,
+		"unwanted": os.Open,
+		"being read": func(path string) (*os.File, error) {
+			f, err := openToRead(OS, path)
+			must(t, err)
+			return f.(osFile).File, nil
+		},
 		"linked": func(path string) (*os.File, error) {
 			must(t, os.Link(path, filepath.Join(t.TempDir(), "backup")))
 			return os.Open(path)
@@ -327,7 +331,7 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 	for range cachedSegments + 1 {
 		must(t, errors.Join(l.Append(record), l.Sync()))
 	}
-	oldest, probe := l.segments[0].file, l.last().file
+	oldest, probe := l.segments[0].file.(osFile).File, l.last().file.(osFile).File
 	if must(t, unix.Fadvise(int(probe.Fd()), 0, 0, unix.FADV_DONTNEED)); cached(probe) {
 		t.Skip("this file system keeps everything in memory")
 	}

@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 )
 
@@ -22,79 +20,71 @@ const (
 	paceRest  = 2 * time.Millisecond
 )
 
-// WriteFile replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
+// WriteFile is WriteFileOn for the real file system.
+func WriteFile(path string, write func(io.Writer) error) error { return WriteFileOn(OS, path, write) }
+
+// WriteFileOn replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
 // The old one stays beside it as a spare, for the next call to write over.
-func WriteFile(path string, write func(io.Writer) error) error {
-	f, err := openSpare(path + SpareSuffix)
+func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
+	f, err := openSpare(fsys, path+SpareSuffix)
 	if err != nil {
 		return err
 	}
-	sum := crc32.New(castagnoli)
-	out := bufio.NewWriterSize(io.MultiWriter(Paced(f), sum), paceBytes)
-	if err = write(out); err == nil {
-		err = out.Flush()
+	err = errors.Join(fill(fsys, f, write), f.Close())
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, free(fsys, f.Name())))
 	}
-	if err == nil {
-		_, err = f.Write(sum.Sum(nil))
-	}
-	if err == nil {
-		err = endHere(f)
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, free(f.Name())))
-	}
-	if err := swap(f.Name(), path); err != nil {
+	if err := fsys.Exchange(f.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return fsys.SyncDir(filepath.Dir(path))
 }
 
-// List returns the paths in dir that end in suffix, in order; none if there is no dir. filepath.Glob would take dir
-// for a pattern too, and a directory that it cannot read for an empty one.
-func List(dir, suffix string) (paths []string, err error) {
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+// fill durably makes what write produces, and its checksum, the whole content of f.
+func fill(fsys FS, f File, write func(io.Writer) error) error {
+	sum := crc32.New(castagnoli)
+	paced := &pacedWriter{fsys: fsys, file: f}
+	out := bufio.NewWriterSize(io.MultiWriter(paced, sum), paceBytes)
+	if err := write(out); err != nil {
+		return err
 	}
-	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), suffix) {
-			paths = append(paths, filepath.Join(dir, entry.Name()))
-		}
+	if err := out.Flush(); err != nil {
+		return err
 	}
-	return paths, err
+	if _, err := paced.Write(sum.Sum(nil)); err != nil {
+		return err
+	}
+	if err := f.Truncate(paced.size); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // Rename gives a file another name in its directory, durably.
 func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
+	if err := OS.Rename(from, to); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(to))
+	return OS.SyncDir(filepath.Dir(to))
 }
 
-// endHere durably cuts f where it was last written.
-func endHere(f *os.File) error {
-	size, err := f.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Truncate(size), f.Sync())
-}
+// ReadFile is ReadFileOn for the real file system.
+func ReadFile(path string, read func(*bufio.Reader) error) error { return ReadFileOn(OS, path, read) }
 
-// ReadFile checks all of a file that WriteFile wrote, and only then gives it to read. The error wraps
+// ReadFileOn checks all of a file that WriteFileOn wrote, and only then gives it to read. The error wraps
 // fs.ErrNotExist or ErrCorrupt if the file is missing or damaged.
-func ReadFile(path string, read func(*bufio.Reader) error) error {
-	f, err := openToRead(path)
+func ReadFileOn(fsys FS, path string, read func(*bufio.Reader) error) error {
+	f, err := openToRead(fsys, path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	info, err := f.Stat()
+	fileSize, err := f.Size()
 	if err != nil {
 		return err
 	}
-	size, sum, want := info.Size()-crc32.Size, crc32.New(castagnoli), make([]byte, crc32.Size)
-	if _, err := io.CopyBuffer(sum, io.NewSectionReader(f, 0, max(0, size)), make([]byte, min(paceBytes, info.Size()+1))); err != nil {
+	size, sum, want := fileSize-crc32.Size, crc32.New(castagnoli), make([]byte, crc32.Size)
+	if _, err := io.CopyBuffer(sum, io.NewSectionReader(f, 0, max(0, size)), make([]byte, min(paceBytes, fileSize+1))); err != nil {
 		return err
 	}
 	if _, err := f.ReadAt(want, size); err != nil || !bytes.Equal(want, sum.Sum(nil)) {
@@ -128,22 +118,23 @@ func (u *unhurried) Write(p []byte) (int, error) {
 }
 
 // Paced returns a writer that fills f from its start, without a burst of writes to the device.
-func Paced(f *os.File) io.Writer { return &pacedWriter{file: f} }
+func Paced(f *os.File) io.Writer { return &pacedWriter{fsys: OS, file: osFile{f}} }
 
 type pacedWriter struct {
-	file          *os.File
+	fsys          FS
+	file          File
 	size, written int64
 	next          time.Time // for a piece
 }
 
 // Write leaves its last piece on the way, so that the caller makes the next one meanwhile.
 func (w *pacedWriter) Write(p []byte) (int, error) {
-	n, err := w.file.Write(p)
+	n, err := w.file.WriteAt(p, w.size)
 	for w.size += int64(n); err == nil && w.written+paceBytes <= w.size; w.written += paceBytes {
-		time.Sleep(time.Until(w.next))
+		w.fsys.Rest(time.Until(w.next))
 		// On a device that is slower than the pace, pieces would otherwise pile up in front of the log's fsync.
-		err = awaitWriteBack(w.file, max(0, w.written-paceBytes), paceBytes)
-		writeBack(w.file, w.written, paceBytes)
+		err = w.file.AwaitWriteBack(max(0, w.written-paceBytes), paceBytes)
+		w.file.WriteBack(w.written, paceBytes)
 		w.next = time.Now().Add(paceRest)
 	}
 	return n, err

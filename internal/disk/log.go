@@ -4,13 +4,12 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sort"
 	"sync"
@@ -38,6 +37,7 @@ const cachedAhead = 8 << 20
 
 // Options configure a Log. The zero value suits a log that nobody is waiting for.
 type Options struct {
+	FS           FS    // OS by default
 	SegmentBytes int64 // the unit of pruning; 64 MiB by default
 	Urgent       bool  // Sync writes at once, without pacing
 	ReadOnly     bool  // Open repairs nothing, and only reads work
@@ -49,6 +49,7 @@ type Options struct {
 // A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
 // includes all that was synced. One goroutine may change it while others read and sync.
 type Log struct {
+	fsys     FS
 	dir      string
 	options  Options
 	buffer   []byte
@@ -71,9 +72,10 @@ func Open(dir string, options Options) (*Log, error) {
 	if options.SegmentBytes == 0 {
 		options.SegmentBytes = 64 << 20
 	}
-	l := &Log{dir: dir, options: options, dirty: make(chan struct{}, 1)}
+	fsys := cmp.Or(options.FS, OS)
+	l := &Log{fsys: fsys, dir: dir, options: options, spares: spares{fsys: fsys, dir: dir}, dirty: make(chan struct{}, 1)}
 	if !options.ReadOnly {
-		if err := os.MkdirAll(dir, 0o755); err != nil {
+		if err := MakeDir(fsys, dir); err != nil {
 			return nil, err
 		}
 	}
@@ -96,7 +98,7 @@ func Open(dir string, options Options) (*Log, error) {
 }
 
 func (l *Log) load() error {
-	found, err := scanSegments(l.dir, l.options.ReadOnly)
+	found, err := scanSegments(l.fsys, l.dir, l.options.ReadOnly)
 	if err != nil {
 		return err
 	}
@@ -114,10 +116,10 @@ func (l *Log) load() error {
 		}
 		return nil
 	}
-	if err := removeAll(found[good:]); err != nil {
+	if err := l.removeAll(found[good:]); err != nil {
 		return err
 	}
-	if err := l.spares.find(l.dir); err != nil {
+	if err := l.spares.find(); err != nil {
 		return err
 	}
 	if good == 0 {
@@ -205,11 +207,11 @@ func (l *Log) Sync() error {
 		l.trickle(l.options.Spread / 2)
 	}
 	for _, u := range l.unsynced() {
-		if err := syncData(u.file); err != nil {
+		if err := u.file.Sync(); err != nil {
 			return err
 		}
 		if u.synced == 0 {
-			if err := syncDir(l.dir); err != nil {
+			if err := l.fsys.SyncDir(l.dir); err != nil {
 				return err
 			}
 		}
@@ -243,8 +245,8 @@ func (l *Log) trickle(spread time.Duration) {
 	rest := max(paceRest, spread/time.Duration(pieces))
 	for _, u := range list {
 		for ; u.written+paceBytes <= u.upTo; u.written += paceBytes {
-			writeBack(u.file, u.written, paceBytes)
-			time.Sleep(rest)
+			u.file.WriteBack(u.written, paceBytes)
+			l.fsys.Rest(rest)
 		}
 	}
 }
@@ -259,7 +261,7 @@ func (l *Log) cacheAhead() {
 	pieces.SetLimit(4) // A replica that is catching up writes faster than one thread can follow.
 	for s.cached = max(s.cached, size+paceBytes); !s.reused && s.cached < size+cachedAhead; s.cached += paceBytes {
 		at := s.cached
-		pieces.Go(func() error { cache(s.file, at, paceBytes); return nil })
+		pieces.Go(func() error { s.file.Cache(at, paceBytes); return nil })
 	}
 	_ = pieces.Wait()
 }
@@ -270,27 +272,34 @@ func (l *Log) uncacheOne() {
 	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
 	l.mu.RUnlock()
 	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
-		uncache(old[i].file)
+		old[i].file.Uncache()
 		old[i].uncached = true
 	}
 }
 
 // Read returns a record, after checking it.
-func (l *Log) Read(number uint64) ([]byte, error) {
+func (l *Log) Read(number uint64) ([]byte, error) { return l.ReadInto(number, nil) }
+
+// ReadInto is Read, but puts the record at the start of buffer if its capacity is enough.
+func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	s, start, end := l.locate(number)
 	if s == nil {
 		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrNoRecord)
 	}
-	record := make([]byte, end-start)
-	if _, err := s.file.ReadAt(record, start); err != nil {
+	length := int(end - start - headerBytes)
+	header, record := make([]byte, headerBytes), slices.Grow(buffer[:0], length)[:length]
+	if _, err := s.file.ReadAt(header, start); err != nil {
 		return nil, err
 	}
-	if binary.LittleEndian.Uint32(record[4:]) != s.checksum(number, record[headerBytes:]) {
+	if _, err := s.file.ReadAt(record, start+headerBytes); err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint32(header[4:]) != s.checksum(number, record) {
 		return nil, l.damaged(number)
 	}
-	return record[headerBytes:], nil
+	return record, nil
 }
 
 // ReadAt fills p from a record, starting at offset, after checking the pages that it lies in.
@@ -347,10 +356,10 @@ func (l *Log) Cut(number uint64) error {
 	s.ends, s.sums = s.ends[:kept], s.sums[:kept]
 	s.synced, s.written = min(s.synced, s.size()), min(s.written, s.size())
 	// Old bytes must not stay behind the end, where they could pass for records again.
-	if err := errors.Join(removeAll(dropped), s.file.Truncate(s.size()), s.file.Sync(), syncDir(l.dir)); err != nil {
+	if err := errors.Join(l.removeAll(dropped), s.file.Truncate(s.size()), s.file.Sync(), l.fsys.SyncDir(l.dir)); err != nil {
 		return err
 	}
-	preallocate(s.file, l.options.SegmentBytes)
+	s.file.Preallocate(l.options.SegmentBytes)
 	return nil
 }
 
@@ -368,7 +377,7 @@ func (l *Log) Prune(number uint64) error {
 	if len(dropped) == 0 {
 		return nil
 	}
-	return l.spares.add(l.dir, dropped)
+	return l.spares.add(dropped)
 }
 
 // Reset drops every record, and numbers the next one first.
@@ -379,7 +388,7 @@ func (l *Log) Reset(first uint64) error {
 	defer l.flushing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := removeAll(l.segments); err != nil {
+	if err := l.removeAll(l.segments); err != nil {
 		return err
 	}
 	s, err := l.createSegment(first)
@@ -387,7 +396,7 @@ func (l *Log) Reset(first uint64) error {
 		return err
 	}
 	l.segments = []*segment{s}
-	return syncDir(l.dir)
+	return l.fsys.SyncDir(l.dir)
 }
 
 // Close releases the files, without syncing. No change may be in progress or follow.
@@ -429,12 +438,4 @@ func (l *Log) locate(number uint64) (s *segment, start, end int64) {
 		start = s.ends[number-s.first-1]
 	}
 	return s, start, s.ends[number-s.first]
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(filepath.Clean(dir))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

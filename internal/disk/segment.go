@@ -24,7 +24,7 @@ const (
 )
 
 type segment struct {
-	file  *os.File
+	file  File
 	first uint64
 	salt  uint32
 	ends  []int64    // where each record ends
@@ -71,19 +71,19 @@ func (l *Log) createSegment(first uint64) (s *segment, err error) {
 	if err := l.spares.reuse(path); err != nil {
 		return nil, err
 	}
-	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644); err != nil {
+	if s.file, err = l.fsys.OpenFile(path, os.O_RDWR|os.O_CREATE); err != nil {
 		return nil, err
 	}
-	if info, err := s.file.Stat(); err == nil {
-		s.reused = info.Size() > 0
+	if fileSize, err := s.file.Size(); err == nil {
+		s.reused = fileSize > 0
 	}
-	preallocate(s.file, l.options.SegmentBytes)
+	s.file.Preallocate(l.options.SegmentBytes)
 	return s, nil
 }
 
 // SegmentLength returns how many bytes the good records of a segment file take. It fails for any other file.
 func SegmentLength(path string) (int64, error) {
-	s, err := scanSegment(path, true)
+	s, err := scanSegment(OS, path, true)
 	if err != nil {
 		return 0, err
 	}
@@ -91,8 +91,8 @@ func SegmentLength(path string) (int64, error) {
 }
 
 // scanSegments opens the segments of dir in order, each with its records up to the first bad one.
-func scanSegments(dir string, readOnly bool) ([]*segment, error) {
-	paths, err := List(dir, ".log")
+func scanSegments(fsys FS, dir string, readOnly bool) ([]*segment, error) {
+	paths, err := ListOn(fsys, dir, ".log")
 	if err != nil {
 		return nil, err
 	}
@@ -101,22 +101,22 @@ func scanSegments(dir string, readOnly bool) ([]*segment, error) {
 	scans.SetLimit(4)
 	for i, path := range paths {
 		scans.Go(func() (err error) {
-			segments[i], err = scanSegment(path, readOnly)
+			segments[i], err = scanSegment(fsys, path, readOnly)
 			return err
 		})
 	}
 	return segments, scans.Wait()
 }
 
-func scanSegment(path string, readOnly bool) (s *segment, err error) {
+func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	s = new(segment)
 	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil {
 		return nil, fmt.Errorf("%s is not in this version's format; run the version that wrote it", path)
 	}
 	if readOnly {
-		s.file, err = openToRead(path)
+		s.file, err = openToRead(fsys, path)
 	} else {
-		s.file, err = os.OpenFile(path, os.O_RDWR, 0)
+		s.file, err = fsys.OpenFile(path, os.O_RDWR)
 	}
 	if err != nil {
 		return nil, err
@@ -125,20 +125,20 @@ func scanSegment(path string, readOnly bool) (s *segment, err error) {
 }
 
 func (s *segment) scan() error {
-	info, err := s.file.Stat()
+	fileSize, err := s.file.Size()
 	if err != nil {
 		return err
 	}
-	in := bufio.NewReaderSize(s.file, 256<<10)
+	in := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, fileSize), 256<<10)
 	var header [headerBytes]byte
 	var record []byte
-	for s.size()+headerBytes <= info.Size() {
+	for s.size()+headerBytes <= fileSize {
 		if _, err := io.ReadFull(in, header[:]); err != nil {
 			return err
 		}
 		length := int64(binary.LittleEndian.Uint32(header[:]))
 		end := s.size() + headerBytes + length
-		if end > info.Size() {
+		if end > fileSize {
 			break
 		}
 		record = slices.Grow(record[:0], int(length))[:length]
@@ -154,12 +154,10 @@ func (s *segment) scan() error {
 	return nil
 }
 
-func (s *segment) remove() error { return errors.Join(os.Remove(s.file.Name()), s.file.Close()) }
-
 // removeAll goes newest first, so that a crash leaves a prefix.
-func removeAll(segments []*segment) error {
+func (l *Log) removeAll(segments []*segment) error {
 	for _, s := range slices.Backward(segments) {
-		if err := s.remove(); err != nil {
+		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close()); err != nil {
 			return err
 		}
 	}

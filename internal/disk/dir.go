@@ -1,0 +1,128 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// MakeDir durably makes dir and any parents that it lacks. If dir is there already, MakeDir makes its name and the
+// names in it durable, since a process that died may not have. So call it before reading what an earlier process wrote.
+func MakeDir(fsys FS, dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	err := fsys.SyncDir(dir)
+	if err == nil {
+		return ignoreForeign(fsys.SyncDir(parent))
+	}
+	if !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := ignoreForeign(MakeDir(fsys, parent)); err != nil {
+		return err
+	}
+	if err := fsys.Mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return fsys.SyncDir(parent)
+}
+
+// ignoreForeign drops the error of a directory that is closed to this process or is on a read-only file system,
+// as one above a data directory may be. No node can have changed it.
+func ignoreForeign(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
+}
+
+// List is ListOn for the real file system.
+func List(dir, suffix string) ([]string, error) { return ListOn(OS, dir, suffix) }
+
+// ListOn returns the paths in dir that end in suffix, in order; none if there is no dir. filepath.Glob would take dir
+// for a pattern too, and a directory that it cannot read for an empty one.
+func ListOn(fsys FS, dir, suffix string) ([]string, error) {
+	return listMatching(fsys, dir, func(entry fs.DirEntry) bool { return strings.HasSuffix(entry.Name(), suffix) })
+}
+
+// ListDirs returns the paths of the directories in dir, in order; none if there is no dir.
+// It leaves out what a crash in RemoveTree left behind.
+func ListDirs(fsys FS, dir string) ([]string, error) {
+	return listMatching(fsys, dir, func(entry fs.DirEntry) bool { return entry.IsDir() && !isRemovedTree(entry) })
+}
+
+func isRemovedTree(entry fs.DirEntry) bool {
+	return entry.IsDir() && strings.HasSuffix(entry.Name(), SpareSuffix)
+}
+
+func listMatching(fsys FS, dir string, matches func(fs.DirEntry) bool) (paths []string, err error) {
+	entries, err := fsys.ReadDir(dir)
+	for _, entry := range entries {
+		if matches(entry) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths, ignoreMissing(err)
+}
+
+// RemoveTree durably removes dir, if it exists, and all that is in it. A crash leaves all of it or none. Large files
+// are given back in steps, in the background, so a Log in dir must be closed first unless it is ReadOnly.
+// Calls for the same parent directory must not overlap.
+func RemoveTree(fsys FS, dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	// An interrupted call may have left a tree under the name that this one needs.
+	if err := freeRemovedTrees(fsys, parent); err != nil {
+		return err
+	}
+	if err := fsys.Rename(dir, dir+SpareSuffix); err != nil {
+		return ignoreMissing(err)
+	}
+	return freeRemovedTrees(fsys, parent)
+}
+
+// freeRemovedTrees frees the trees in parent that RemoveTree has renamed.
+func freeRemovedTrees(fsys FS, parent string) error {
+	trees, err := listMatching(fsys, parent, isRemovedTree)
+	if err != nil || len(trees) == 0 {
+		return err
+	}
+	// Without this, a power cut could bring a tree back under its old name with some of its files gone.
+	if err := fsys.SyncDir(parent); err != nil {
+		return err
+	}
+	for _, tree := range trees {
+		if err := freeTree(fsys, tree); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func freeTree(fsys FS, dir string) error {
+	entries, err := fsys.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if entry.IsDir() {
+			err = freeTree(fsys, path)
+		} else {
+			err = free(fsys, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fsys.Remove(dir)
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

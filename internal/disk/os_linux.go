@@ -1,0 +1,132 @@
+package disk
+
+import (
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the real file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (osFS) OpenFile(path string, flags int) (File, error) {
+	if flags&os.O_CREATE != 0 {
+		awaitDevice()
+	}
+	f, err := os.OpenFile(path, flags, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (osFS) ReadDir(dir string) ([]fs.DirEntry, error) { return os.ReadDir(dir) }
+
+func (osFS) Mkdir(dir string) error {
+	return onDevice(func() error { return os.Mkdir(dir, 0o755) })
+}
+
+func (osFS) Rename(from, to string) error {
+	return onDevice(func() error { return os.Rename(from, to) })
+}
+
+func (osFS) Exchange(from, to string) error {
+	return onDevice(func() error {
+		err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE)
+		if err == unix.ENOENT || err == unix.EINVAL || err == unix.ENOSYS {
+			return os.Rename(from, to)
+		}
+		return os.NewSyscallError("renameat2", err)
+	})
+}
+
+func (osFS) Remove(path string) error {
+	return onDevice(func() error { return os.Remove(path) })
+}
+
+func (osFS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return onDevice(f.Sync)
+}
+
+func (osFS) Rest(d time.Duration) { time.Sleep(d) }
+
+type osFile struct{ *os.File }
+
+func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	err = onDevice(func() error {
+		n, err = f.File.WriteAt(p, offset)
+		return err
+	})
+	return n, err
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) Truncate(size int64) error {
+	return onDevice(func() error { return f.File.Truncate(size) })
+}
+
+// Sync leaves out the file's times, which would cost a second write to the device.
+func (f osFile) Sync() error {
+	return onDevice(func() error { return os.NewSyscallError("fdatasync", unix.Fdatasync(f.fd())) })
+}
+
+func (f osFile) LockToRead() bool {
+	if unix.Flock(f.fd(), unix.LOCK_SH|unix.LOCK_NB) == unix.EWOULDBLOCK {
+		return false
+	}
+	held, err := f.Stat()
+	if err != nil {
+		return true // Reading will fail too, and say why.
+	}
+	named, err := os.Stat(f.Name())
+	return err == nil && os.SameFile(held, named)
+}
+
+func (f osFile) LockToWrite(names int) bool {
+	var stat unix.Stat_t
+	err := unix.Fstat(f.fd(), &stat)
+	if err != nil || int(stat.Nlink) > names {
+		return false
+	}
+	return unix.Flock(f.fd(), unix.LOCK_EX|unix.LOCK_NB) == nil
+}
+
+func (f osFile) Preallocate(size int64) { _ = unix.Fallocate(f.fd(), 0, 0, size) }
+
+func (f osFile) Cache(offset, bytes int64) {
+	if raw, err := f.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, bytes, unix.FADV_WILLNEED) })
+	}
+}
+
+func (f osFile) Uncache() { _ = unix.Fadvise(f.fd(), 0, 0, unix.FADV_DONTNEED) }
+
+func (f osFile) WriteBack(offset, bytes int64) {
+	_ = unix.SyncFileRange(f.fd(), offset, bytes, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+func (f osFile) AwaitWriteBack(offset, bytes int64) error {
+	err := unix.SyncFileRange(f.fd(), offset, bytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+	if err == unix.ENOSYS {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
+}
+
+func (f osFile) fd() int { return int(f.Fd()) }
