@@ -10,7 +10,7 @@ import (
 )
 
 type faultCmd struct {
-	Do     string        `arg:"" help:"kill, wipe, rewind, corrupt, pause, isolate, cut or lag."`
+	Do     string        `arg:"" help:"kill, wipe, rewind, corrupt, pause, stall, isolate, cut or lag."`
 	Target string        `arg:"" help:"leader, follower, sequencers, gateway, oracle, settlement, or a node's name."`
 	Dir    string        `required:"" type:"path" placeholder:"D" help:"The directory of a running network."`
 	For    time.Duration `default:"5s" help:"How long until the fault is undone. Ctrl-C undoes it at once."`

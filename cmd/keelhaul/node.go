@@ -31,6 +31,7 @@ type nodeCmd struct {
 }
 
 func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
+	defer node.FlushLog()
 	role := config.Role(command.Command())
 	n, err := node.Open(c.Config, c.Name, c.Data, role)
 	if err != nil {

@@ -81,7 +81,7 @@ type member struct {
 	faults  []*Fault // in force
 
 	telling sync.Mutex // orders the posts to /fault, and guards told
-	told    toldLinks
+	told    toldFault
 }
 
 // ConfigDir returns the configuration directory of the network in dir.

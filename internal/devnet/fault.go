@@ -26,6 +26,7 @@ const (
 	rewind  = "rewind"
 	corrupt = "corrupt"
 	pause   = "pause"
+	stall   = "stall"
 	isolate = "isolate"
 	cut     = "cut"
 	lag     = "lag"
@@ -59,7 +60,7 @@ func (n *Network) Inject(ctx context.Context, f Fault) (targets []string, undo f
 	for _, m := range hit {
 		targets = append(targets, m.Name)
 		if err == nil {
-			err = errors.Join(n.harmDisk(m, f), n.tellLinks(ctx, m))
+			err = errors.Join(n.harmDisk(m, f), n.tellFault(ctx, m))
 		}
 	}
 	undo = func(ctx context.Context) error { return n.undo(ctx, &f, hit) }
@@ -155,7 +156,7 @@ func (n *Network) undo(ctx context.Context, f *Fault, hit []*member) (err error)
 		err = errors.Join(err, n.release(m, f))
 	}
 	for _, m := range hit {
-		err = errors.Join(err, n.tellLinks(ctx, m))
+		err = errors.Join(err, n.tellFault(ctx, m))
 	}
 	return err
 }

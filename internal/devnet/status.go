@@ -41,6 +41,9 @@ type Status struct {
 // Status asks the node for its /status.
 func (node Node) Status(ctx context.Context) (Status, error) { return statusAt(ctx, node.URL) }
 
+// Ready returns nil if the node's /readyz answers 200.
+func (node Node) Ready(ctx context.Context) error { return ask(ctx, node.URL+"/readyz", nil, nil) }
+
 func statusAt(ctx context.Context, url string) (s Status, err error) {
 	err = ask(ctx, url+"/status", nil, &s)
 	return s, err
@@ -105,7 +108,7 @@ func (n *Network) awaitService(ctx context.Context) error {
 
 // serves returns why m does not serve yet, or nil.
 func (m *member) serves(ctx context.Context) error {
-	if err := ask(ctx, m.URL+"/readyz", nil, nil); err != nil {
+	if err := m.Ready(ctx); err != nil {
 		return fmt.Errorf("%s is not ready (%w)", m.Name, err)
 	}
 	if m.Role != config.Gateway {
@@ -121,12 +124,12 @@ func (m *member) serves(ctx context.Context) error {
 	return nil
 }
 
-// watch remembers who led last, and repeats the faults on their links to nodes that were down or paused.
+// watch remembers who led last, and repeats stalls and the faults on links to nodes that were down or paused.
 func (n *Network) watch(ctx context.Context) {
 	for ok := true; ok; ok = sleep(ctx, 2*pollEvery) {
 		n.noteLeader(ctx)
 		for _, m := range n.members {
-			_ = n.tellLinks(ctx, m) // tried again in the next round
+			_ = n.tellFault(ctx, m) // tried again in the next round
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (n *Network) stop() error {
 	n.dismiss()
 	n.chores.Wait()
 	for _, m := range n.members {
-		_ = n.tellLinks(context.Background(), m) // a node that cannot be healed is about to end anyway
+		_ = n.tellFault(context.Background(), m) // a node that cannot be healed is about to end anyway
 	}
 
 	n.end(n.processesOf(config.Gateway))

@@ -7,43 +7,46 @@ import (
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/node"
 )
 
-// toldLinks is what a process was last told. Its successor starts with no faults.
-type toldLinks struct {
-	mesh.Fault
+// toldFault is what a process was last told. Its successor starts with no faults.
+type toldFault struct {
+	node.Fault
 	process process
 }
 
-// wantedLinks sums up the faults in force on m, because each post to /fault replaces the last. The caller holds
+// wantedFault sums up the faults in force on m, because each post to /fault replaces the last. The caller holds
 // n.mu.
-func (m *member) wantedLinks() (l mesh.Fault) {
+func (m *member) wantedFault() (want node.Fault) {
 	for _, f := range m.faults {
 		switch f.Do {
 		case isolate:
-			l.Block = append(l.Block, m.Role)
+			want.Block = append(want.Block, m.Role)
 		case cut:
-			l.Block = append(l.Block, config.Rollup)
+			want.Block = append(want.Block, config.Rollup)
 		case lag:
-			l.Delay, l.Ms = config.Sequencer, max(l.Ms, f.Ms)
+			want.Delay, want.Ms = config.Sequencer, max(want.Ms, f.Ms)
+		case stall:
+			want.Stall = true
 		}
 	}
-	return l
+	return want
 }
 
-// tellLinks brings m's links in line with its faults. A node that is down, paused or not listening yet is left
-// for watch to tell.
-func (n *Network) tellLinks(ctx context.Context, m *member) error {
+// tellFault posts to m the faults that a node does to itself. A node that is down, paused or not listening yet is
+// left for watch to tell.
+func (n *Network) tellFault(ctx context.Context, m *member) error {
 	m.telling.Lock()
 	defer m.telling.Unlock()
 	n.mu.Lock()
-	want, p := m.wantedLinks(), m.process
+	want, p := m.wantedFault(), m.process
 	n.mu.Unlock()
 	if m.told.process != p {
-		m.told = toldLinks{process: p}
+		m.told = toldFault{process: p}
 	}
-	if slices.Equal(want.Block, m.told.Block) && want.Ms == m.told.Ms || !p.awake() {
+	unchanged := slices.Equal(want.Block, m.told.Block) && want.Ms == m.told.Ms && want.Stall == m.told.Stall
+	if unchanged || !p.awake() {
 		return nil
 	}
 	err := ask(ctx, m.URL+"/fault", want, nil)

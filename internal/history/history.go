@@ -45,6 +45,9 @@ type Run struct {
 type Fault struct {
 	workload.Fault
 	Nodes []string `json:"nodes"`
+	// ReadyMs lasts from the restart until /readyz answers 200, on the slowest of the nodes that the fault restarted.
+	// It is absent if there were none, or if one did not get ready.
+	ReadyMs *float64 `json:"readyMs,omitempty"`
 }
 
 // A Time is microseconds since the first phase began, or a span of them.

@@ -53,6 +53,10 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	defer n.release()
 	defer close(n.stopped)
 	defer n.server.Close()
+	// A node that stops must be able to finish its writes, so a stall ends with ctx or with this call.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.stall.within = ctx
 	go func() {
 		if err := n.gate().Serve(n.server, n.public, n.publicTLS); !errors.Is(err, http.ErrServerClosed) {
 			n.Fail(err)

@@ -51,6 +51,7 @@ type Node struct {
 	visits       chan func()
 	failed       chan error
 	stopped      chan struct{}
+	stall        stallFault
 }
 
 // AnyRole lets Open take the role from the configuration.
@@ -74,7 +75,7 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	registry := prometheus.NewRegistry()
 	n := &Node{
 		Node: self, Net: network, DataDir: dataDir, Mux: http.NewServeMux(), Metrics: promauto.With(registry),
-		Log:    slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name),
+		Log:    slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
 		events: make(chan event, eventQueue), visits: make(chan func(), visitsPerEvent),
 		failed: make(chan error, 1), stopped: make(chan struct{}),
 	}
@@ -127,7 +128,7 @@ func listen(address string) (net.Listener, error) {
 
 // claimDataDir keeps a second process, and another network, out of the directory.
 func (n *Node) claimDataDir() (err error) {
-	if err := os.MkdirAll(n.DataDir, 0o755); err != nil {
+	if err := disk.MakeDir(disk.OS, n.DataDir); err != nil {
 		return err
 	}
 	if n.lock, err = os.Open(n.DataDir); err != nil {

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
 	"strings"
+	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 )
@@ -47,15 +50,44 @@ func (n *Node) isOwnHost(header string) bool {
 	return net.ParseIP(host) != nil || host == "localhost" || strings.EqualFold(host, configured)
 }
 
+// A Fault is the body of a post to /fault, which replaces the one in force. The zero value is none.
+type Fault struct {
+	mesh.Fault
+	Stall bool `json:"stall"` // no write or fsync returns
+}
+
+// A stallFault starts and ends the stalls of this process's disk.
+type stallFault struct {
+	within context.Context // no stall outlasts it
+
+	mu  sync.Mutex
+	end context.CancelFunc // nil between stalls
+}
+
+func (s *stallFault) set(stalled bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case stalled && s.end == nil:
+		var stall context.Context
+		stall, s.end = context.WithCancel(s.within)
+		disk.Stall(stall)
+	case !stalled && s.end != nil:
+		s.end()
+		s.end = nil
+	}
+}
+
 func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
-	var fault mesh.Fault
+	var fault Fault
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms)
+	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall)
+	n.stall.set(fault.Stall)
 	if n.Mesh != nil { // An oracle has no peers to be cut off from.
-		n.Mesh.Inject(fault)
+		n.Mesh.Inject(fault.Fault)
 	}
 }
 

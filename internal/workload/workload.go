@@ -107,7 +107,7 @@ type Fault struct {
 }
 
 // FaultKinds lists what a Fault can do.
-var FaultKinds = []string{"kill", "wipe", "rewind", "corrupt", "pause", "isolate", "cut", "lag"}
+var FaultKinds = []string{"kill", "wipe", "rewind", "corrupt", "pause", "stall", "isolate", "cut", "lag"}
 
 // Load reads and checks a workload file.
 func Load(path string) (*Workload, error) {

@@ -65,10 +65,10 @@ func (r *Report) printPhases(w io.Writer) {
 
 func (r *Report) printFaults(w io.Writer) {
 	if len(r.Faults) > 0 {
-		fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery")
+		fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery\tready")
 	}
 	for _, f := range r.Faults {
-		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\n", f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, f.Recovery())
+		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\t%s\n", f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, f.Recovery(), f.Ready())
 	}
 }
 
@@ -78,6 +78,14 @@ func (f Fault) Recovery() string {
 		return "never"
 	}
 	return fmt.Sprintf("%.0f ms", *f.RecoveryMs)
+}
+
+// Ready puts ReadyMs in words.
+func (f Fault) Ready() string {
+	if f.ReadyMs == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f ms", *f.ReadyMs)
 }
 
 func (r *Report) printStages(w io.Writer) {

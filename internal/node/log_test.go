@@ -1,0 +1,57 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A stalledFile takes no write until resumed is closed.
+type stalledFile struct {
+	resumed chan struct{}
+	content bytes.Buffer
+}
+
+func (f *stalledFile) Write(p []byte) (int, error) {
+	<-f.resumed
+	return f.content.Write(p)
+}
+
+// A call that waited for the file would leave synctest with a deadlock, which fails the test.
+func TestLoggingNeverWaitsForItsFileAndCountsWhatItDrops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lineBytes, dropped = 1024, 7
+		file := &stalledFile{resumed: make(chan struct{})}
+		queue := &logQueue{out: file}
+		var want strings.Builder
+		for i := range 1 + logQueueBytes/lineBytes {
+			line := fmt.Sprintf("%*d\n", lineBytes-1, i)
+			want.WriteString(line)
+			fmt.Fprint(queue, line)
+			synctest.Wait()
+		}
+		for range dropped {
+			fmt.Fprintln(queue, "one too many")
+		}
+		queue.flush(time.Second)
+
+		close(file.resumed)
+		queue.flush(time.Second)
+		note, inOrder := strings.CutPrefix(file.content.String(), want.String())
+		if !inOrder {
+			t.Fatal("the lines that fitted in the queue were not all written, in order")
+		}
+		if strings.Count(note, "\n") != 1 || !strings.HasSuffix(note, fmt.Sprintf("lines=%d\n", dropped)) {
+			t.Fatalf("after them came %q; want a count of %d dropped lines", note, dropped)
+		}
+
+		fmt.Fprintln(queue, "the last line")
+		queue.flush(time.Second)
+		if !strings.HasSuffix(file.content.String(), "the last line\n") {
+			t.Fatal("a line was not written by the end of the flush")
+		}
+	})
+}
