@@ -30,20 +30,27 @@ var tags = func() map[reflect.Type]byte {
 	return tags
 }()
 
-func appendMessage(b []byte, message any) []byte {
+// writeMessage adds a message's frame to out.
+func writeMessage(out *bytes.Buffer, message any) {
 	tag, ok := tags[reflect.TypeOf(message)]
 	if !ok {
 		panic(fmt.Sprintf("%T is not a pointer to a message of protocol.Routes", message))
 	}
-	return appendFrame(b, tag, message)
+	writeFrame(out, tag, message)
 }
 
-func appendFrame(b []byte, tag byte, value any) []byte {
-	out := bytes.NewBuffer(append(b, 0, 0, 0, 0, tag))
+func writeFrame(out *bytes.Buffer, tag byte, value any) {
+	start := out.Len()
+	out.Write([]byte{0, 0, 0, 0, tag})
 	if err := rlp.Encode(out, value); err != nil {
 		panic(err) // a field of a type that RLP lacks
 	}
-	binary.LittleEndian.PutUint32(out.Bytes()[len(b):], uint32(out.Len()-len(b)-frameHeader))
+	binary.LittleEndian.PutUint32(out.Bytes()[start:], uint32(out.Len()-start-frameHeader))
+}
+
+func appendFrame(b []byte, tag byte, value any) []byte {
+	out := bytes.NewBuffer(b)
+	writeFrame(out, tag, value)
 	return out.Bytes()
 }
 

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -16,12 +17,19 @@ const (
 	redialsToWarn = 40
 )
 
-// A link is the way out to one peer. It is dialled at the first Send.
+// A link is the way out to one peer. It is dialled at the first Send or SendNow.
 type link struct {
 	mesh  *Mesh
 	peer  config.Node
 	start sync.Once
 	queue chan any
+
+	// mu keeps the bytes of different messages apart. On a link that allows SendNow, it is never held while waiting
+	// for the peer.
+	mu     sync.Mutex
+	conn   *braid       // is nil while the link is down
+	socket *socket      // lies beneath the first strand of conn
+	frame  bytes.Buffer // is where SendNow encodes
 }
 
 // Send queues a message for a node, or drops it.
@@ -30,14 +38,46 @@ func (m *Mesh) Send(to string, message any) {
 	if m.faults.blocks(l.peer.Role) {
 		return
 	}
-	l.start.Do(func() {
-		l.queue = make(chan any, queueLength)
-		go l.run()
-	})
+	l.start.Do(l.open)
 	select {
 	case l.queue <- message:
 	default:
 	}
+}
+
+// SendNow writes a message on the caller's goroutine, and never waits for the peer. It reports whether every byte is in
+// the kernel, which sends them even if this process is killed or stopped the next instant.
+//
+// If the socket is full, the rest of the message waits in a backlog. The message is dropped whole if that backlog is
+// full, if a fault cuts the link, or if the link is down, as it is until the first Send or SendNow has had it dialled.
+//
+// SendNow keeps no reference to the message. It is not for links between replicas, which have several connections.
+func (m *Mesh) SendNow(to string, message any) bool {
+	l := m.links[to]
+	if !l.allowsSendNow() {
+		panic("SendNow is not for links between replicas")
+	}
+	if m.faults.blocks(l.peer.Role) {
+		return false
+	}
+	l.start.Do(l.open)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil || l.socket.waitingBytes() >= backlogBytes {
+		return false
+	}
+	l.frame.Reset()
+	writeMessage(&l.frame, message)
+	_, err := l.conn.Write(l.frame.Bytes())
+	return err == nil && l.socket.waitingBytes() == 0
+}
+
+func (l *link) allowsSendNow() bool { return l.mesh.strandsTo(l.peer) == 1 }
+
+func (l *link) open() {
+	l.queue = make(chan any, queueLength)
+	go l.run()
 }
 
 func (l *link) run() {
@@ -57,29 +97,62 @@ func (l *link) run() {
 	}
 }
 
+// pump writes the queue and the socket's backlog until the connection fails.
 func (l *link) pump(conn *braid) error {
 	ctx, cancel := context.WithCancel(l.mesh.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, conn.close)
+	socket := conn.strands[0].conn.NetConn().(*socket)
+	if l.allowsSendNow() {
+		err := socket.stopBlocking()
+		if err != nil {
+			return err
+		}
+	}
+	l.setConnection(conn, socket)
+	defer l.setConnection(nil, nil)
 	for _, s := range conn.strands {
 		go func() { // The peer never writes, so this returns when the connection is gone.
 			s.in.Peek(1)
 			cancel()
 		}()
 	}
-	var buffer []byte
+	var batch bytes.Buffer
 	for {
+		var err error
 		select {
 		case <-ctx.Done():
 			return io.EOF
+		case <-socket.hasBacklog:
 		case message := <-l.queue:
-			buffer = appendMessage(buffer[:0], message)
+			err = l.writeBatch(&batch, message)
 		}
-		for len(l.queue) > 0 && len(buffer) < writeBytes {
-			buffer = appendMessage(buffer, <-l.queue)
+		if err == nil {
+			// Draining after each batch leaves a slow peer's messages in the queue, which is bounded.
+			err = socket.drain()
 		}
-		if _, err := conn.Write(buffer); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+func (l *link) setConnection(conn *braid, socket *socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conn = conn
+	l.socket = socket
+}
+
+// writeBatch writes a message together with those that are queued behind it.
+func (l *link) writeBatch(batch *bytes.Buffer, first any) error {
+	batch.Reset()
+	writeMessage(batch, first)
+	for len(l.queue) > 0 && batch.Len() < writeBytes {
+		writeMessage(batch, <-l.queue)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, err := l.conn.Write(batch.Bytes())
+	return err
 }

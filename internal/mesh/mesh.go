@@ -2,7 +2,8 @@
 // certificate, and may send only what protocol.Routes allows its role.
 //
 // Sending never blocks. Messages to one peer arrive in order, except across a redial, and are dropped while it is
-// unreachable or far behind; the protocols above cope with both.
+// unreachable or far behind; the protocols above cope with both. Send leaves the work to another goroutine.
+// SendNow does it at once, and so may overtake a message that Send has queued.
 package mesh
 
 import (
@@ -114,7 +115,7 @@ func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patien
 	}
 	settings := m.tls.Clone()
 	settings.ServerName = peer.Name
-	conn := tls.Client(raw, settings)
+	conn := tls.Client(&socket{TCPConn: raw.(*net.TCPConn)}, settings)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		_, err = conn.Write(appendFrame(nil, 0, &h))
 	}

@@ -35,7 +35,7 @@ func serveSequencer(t *testing.T) (*config.Network, *Mesh, <-chan received) {
 	return network, sequencer, inbox
 }
 
-func create(t *testing.T, address string) *config.Network {
+func create(t testing.TB, address string) *config.Network {
 	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(config.Rollup)
@@ -51,13 +51,19 @@ func create(t *testing.T, address string) *config.Network {
 	return network
 }
 
-func join(t *testing.T, network *config.Network, name string) *Mesh {
+func join(t testing.TB, network *config.Network, name string) *Mesh {
 	m, err := New(network, name, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.Close)
 	return m
+}
+
+func appendMessage(b []byte, message any) []byte {
+	out := bytes.NewBuffer(b)
+	writeMessage(out, message)
+	return out.Bytes()
 }
 
 func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
