@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -137,9 +136,11 @@ func TestSendStillDropsWhatAStoppedReaderLeavesInTheQueue(t *testing.T) {
 	gateway := join(t, network, "gateway")
 	socket := awaitLink(gateway, "sequencer", nil)
 	message := numbered(0)
-	for range 10 * queueLength {
-		gateway.Send("sequencer", message)
-		runtime.Gosched()
+	for range 10 {
+		for range queueLength {
+			gateway.Send("sequencer", message)
+		}
+		time.Sleep(10 * time.Millisecond) // A link that knows no bound would empty its queue meanwhile.
 	}
 	if socket.waitingBytes() > 2*writeBytes {
 		t.Fatalf("Send has put %d bytes in the backlog", socket.waitingBytes())
