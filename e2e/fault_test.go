@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/big"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -170,4 +171,32 @@ func testPowerCut(t *testing.T, network *harness.Network, g *gateway) {
 	after := g.promise(t, held)
 	equal(t, "the next sequence number", after.Promise.Sequence, before.Promise.Sequence+1)
 	g.kept(t, after)
+}
+
+func TestAStallOfAllSequencersHoldsUpReceiptsAndAStalledNodeCanStop(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{})
+	g := connect(t, network.Gateway(0))
+	g.promise(t, bundle(g.newAccount().next(ferrow)))
+	stall := devnet.Fault{Do: "stall", Target: "sequencers"}
+	_, endFirst := inject(t, network, stall)
+	_, endSecond := inject(t, network, stall)
+	endFirst()
+	held := bundle(g.newAccount().next(quay))
+	answers, err := g.post(held)
+	check(t, err)
+	check(t, expect(answers[0].Result == nil, "a receipt came while no sequencer could write"))
+
+	endSecond()
+	g.awaitAnswer(t, bundle(g.newAccount().next(brindle)), "")
+
+	for _, target := range []string{"oracle", "quay", "settlement", "leader"} {
+		names, _ := inject(t, network, devnet.Fault{Do: "stall", Target: target})
+		nodes := network.Nodes()
+		stopped := nodes[slices.IndexFunc(nodes, func(n devnet.Node) bool { return n.Name == names[0] })]
+		check(t, syscall.Kill(stopped.PID, syscall.SIGTERM))
+		harness.Eventually(t, stopped.Name+" ends", func() error {
+			return expect(syscall.Kill(stopped.PID, 0) == syscall.ESRCH, "its process is still there")
+		})
+	}
 }
