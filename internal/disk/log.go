@@ -123,7 +123,7 @@ func (l *Log) load() error {
 		return err
 	}
 	if good == 0 {
-		return l.addSegment(0)
+		return l.Reset(0)
 	}
 	// What a dead process left in the page cache may not be on the device yet.
 	for _, s := range l.segments {
@@ -380,7 +380,8 @@ func (l *Log) Prune(number uint64) error {
 	return l.spares.add(dropped)
 }
 
-// Reset drops every record, and numbers the next one first.
+// Reset durably drops every record, and numbers the next one first. A crash during the call may leave any run of the
+// old records, or an empty log with any number.
 func (l *Log) Reset(first uint64) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()

@@ -23,17 +23,21 @@ type spares struct {
 	paths []string
 }
 
+// find follows MakeDir, so no power cut can give a spare its old name back.
 func (s *spares) find() (err error) {
-	if s.paths, err = ListOn(s.fsys, s.dir, SpareSuffix); err != nil || len(s.paths) == 0 {
-		return err
-	}
-	return s.fsys.SyncDir(s.dir) // as add may not have
+	s.paths, err = ListOn(s.fsys, s.dir, SpareSuffix)
+	return err
 }
 
 // add takes segments out of their log, and frees the spares that it is unlikely to need before it is next pruned.
 func (s *spares) add(segments []*segment) error {
 	var paths []string
-	for _, old := range segments { // oldest first, so that a crash leaves no hole
+	for _, old := range segments {
+		// A power cut may keep any of the changes to a directory since its last sync. So each rename waits for the one
+		// before it, or the log could have a hole; and the first waits for the names of the segments that stay.
+		if err := s.fsys.SyncDir(s.dir); err != nil {
+			return err
+		}
 		paths = append(paths, old.file.Name()+SpareSuffix)
 		if err := errors.Join(s.fsys.Rename(old.file.Name(), old.file.Name()+SpareSuffix), old.file.Close()); err != nil {
 			return err

@@ -129,7 +129,7 @@ func (s *segment) scan() error {
 	if err != nil {
 		return err
 	}
-	in := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, fileSize), 256<<10)
+	in := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, fileSize), int(min(fileSize, 256<<10)))
 	var header [headerBytes]byte
 	var record []byte
 	for s.size()+headerBytes <= fileSize {
