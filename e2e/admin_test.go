@@ -19,7 +19,7 @@ import (
 )
 
 func TestAnOperatorsOrders(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.CheckpointMiB = 1 }})
+	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.LogMiB = 1 }})
 	testOrdersNeedCredentials(t, s)
 
 	open := s.g.promise(t, bundle(s.a.next(quay)))

@@ -25,7 +25,7 @@ import (
 func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	s := underLoad(t, devnet.Options{
 		Genesis: func(g *config.Genesis) { shortSlots(g); g.GraceBlocks, g.ClaimWindow = 40, 5 },
-		Tuning:  func(u *config.Tuning) { u.CheckpointMiB, u.RetainMiB, u.RetainFor = 1, 1, 5*time.Second },
+		Tuning:  func(u *config.Tuning) { u.LogMiB, u.RetainMiB, u.RetainFor = 1, 1, 5*time.Second },
 	})
 	harmEveryRole := func() {
 		for _, do := range []string{"corrupt", "rewind", "wipe"} {

@@ -6,103 +6,149 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
 
-// snapshotStep rows are copied under one hold of the lock: a microsecond or two.
+// snapshotStep rows are copied under one hold of the lock: a microsecond or two. The table's writer would otherwise
+// go to sleep on the lock, for far longer than it is held.
 const snapshotStep = 128
 
 // A Snapshot is a table as it was at one moment. Taking it costs nothing; until it has been written, the table
-// sets aside the old value of each row that it changes ahead of the writer.
+// sets aside the old state of each row that it changes ahead of the writer.
 type Snapshot struct {
-	table      *Table
-	next, rows uint32
-	old        [][]oldRow // by page
-	kept       []uint64   // a bit for each row in old
+	table            *Table // guarded by the directory's lock
+	directory        *directory
+	addresses        []*[pageRows]common.Address
+	first, next, end uint32 // rows
+	touched          int
+	old              [][]rowState // by page, counted from first
+	kept             []uint64     // a bit for each row in old, counted from first
 }
 
-type oldRow struct {
-	number uint32
-	row
+type rowState struct {
+	row uint32
+	state
 }
 
 // Snapshot captures the table. The caller must then call Write or Release.
 func (t *Table) Snapshot() *Snapshot {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s := &Snapshot{table: t, rows: t.rows, old: make([][]oldRow, len(t.pages)), kept: make([]uint64, t.rows/64+1)}
+	t.lock()
+	defer t.unlock()
+	return t.snapshotOf(0, t.directory.rows)
+}
+
+// snapshotOf captures the rows from first up to end. The caller holds the lock.
+func (t *Table) snapshotOf(first, end uint32) *Snapshot {
+	s := &Snapshot{
+		table: t, directory: t.directory, addresses: t.directory.pages, first: first, next: first, end: end, touched: t.touched,
+		old: make([][]rowState, (end-first)/pageRows+1), kept: make([]uint64, (end-first)/64+1),
+	}
 	t.snapshots = append(t.snapshots, s)
 	return s
 }
 
-func (s *Snapshot) preserve(number uint32) {
-	if bit := uint64(1) << (number % 64); s.next <= number && number < s.rows && s.kept[number/64]&bit == 0 {
-		s.kept[number/64] |= bit
-		s.old[number/pageRows] = append(s.old[number/pageRows], oldRow{number, *s.table.row(number)})
+func (s *Snapshot) preserve(row uint32) {
+	if row < s.next || row >= s.end {
+		return
+	}
+	offset := row - s.first
+	if bit := uint64(1) << (offset % 64); s.kept[offset/64]&bit == 0 {
+		s.kept[offset/64] |= bit
+		s.old[offset/pageRows] = append(s.old[offset/pageRows], rowState{row, s.table.get(row)})
 	}
 }
 
 // Release abandons the snapshot. It may be called more than once.
 func (s *Snapshot) Release() {
-	s.table.mu.Lock()
-	defer s.table.mu.Unlock()
+	s.directory.mu.Lock()
+	defer s.directory.mu.Unlock()
 	s.table.snapshots = slices.DeleteFunc(s.table.snapshots, func(other *Snapshot) bool { return other == s })
 }
 
-// Write writes the snapshot, on any goroutine, and releases it. A balance is written as its distance from the
-// initial one, which is usually short.
-func (s *Snapshot) Write(w io.Writer) error {
+// all yields the accounts that had been touched, in the order of their rows, and releases the snapshot.
+func (s *Snapshot) all(yield func(rowState) bool) {
 	defer s.Release()
-	for b := binary.AppendUvarint(nil, uint64(s.rows)); len(b) > 0; b = s.step(b[:0], snapshotStep) {
-		if _, err := w.Write(b); err != nil {
-			return err
+	var buffer [snapshotStep]state
+	for s.next < s.end {
+		first := s.next
+		for i, state := range s.take(buffer[:min(s.end-first, snapshotStep)]) {
+			if state.isTouched() && !yield(rowState{first + uint32(i), state}) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
-// Pieces is Write into one or more parts of at most that many rows, each of which Merge can read.
-func (s *Snapshot) Pieces(rows uint32) (pieces [][]byte) {
-	defer s.Release()
-	for len(pieces) == 0 || s.next < s.rows {
-		pieces = append(pieces, s.step(binary.AppendUvarint(nil, uint64(min(rows, s.rows-s.next))), rows))
+// take fills states with the next ones, as they were. They lie in one page, since snapshotStep divides pageRows.
+func (s *Snapshot) take(states []state) []state {
+	first := s.next
+	page := (first - s.first) / pageRows
+	s.directory.mu.Lock()
+	for i := range states {
+		states[i] = s.table.get(first + uint32(i))
 	}
-	return pieces
-}
-
-// step encodes up to that many rows.
-func (s *Snapshot) step(b []byte, rows uint32) []byte {
-	var room [snapshotStep]row
-	for end := min(s.rows, s.next+rows); s.next < end; {
-		for _, r := range s.take(room[:min(end-s.next, snapshotStep, pageRows-s.next%pageRows)]) {
-			a := r.account()
-			a.Balance.Sub(&s.table.initial, &a.Balance)
-			b = binary.AppendUvarint(append(b, r.address[:]...), r.nonce)
-			b = binary.AppendVarint(binary.AppendVarint(b, int64(a.Balance[0])), int64(a.Balance[1]))
-		}
-	}
-	return b
-}
-
-// take fills rows with the next ones, all of one page, as they were. It holds the lock only to copy them: the table's
-// writer would otherwise go to sleep on it, for far longer than it is held.
-func (s *Snapshot) take(rows []row) []row {
-	first, page := s.next, s.next/pageRows
-	s.table.mu.Lock()
-	copy(rows, s.table.pages[page][first%pageRows:])
 	old := s.old[page]
-	if s.next += uint32(len(rows)); s.next%pageRows == 0 {
+	s.next += uint32(len(states))
+	if (s.next-s.first)%pageRows == 0 {
 		s.old[page] = nil
 	}
-	s.table.mu.Unlock()
+	s.directory.mu.Unlock()
 	for _, o := range old {
-		if i := o.number - first; i < uint32(len(rows)) {
-			rows[i] = o.row
+		if i := o.row - first; i < uint32(len(states)) {
+			states[i] = o.state
 		}
 	}
-	return rows
+	return states
+}
+
+// appendAccount encodes an address, its nonce, and how much its balance has fallen, which is usually short.
+func (s *Snapshot) appendAccount(b []byte, r rowState) []byte {
+	b = binary.AppendUvarint(append(b, s.addresses[r.row/pageRows][r.row%pageRows][:]...), r.nonce)
+	lossLow, lossHigh := negate(r.gainLow, r.gainHigh)
+	return binary.AppendVarint(binary.AppendVarint(b, int64(lossLow)), int64(lossHigh))
+}
+
+func negate(low, high uint64) (uint64, uint64) {
+	low, borrow := bits.Sub64(0, low, 0)
+	return low, -high - borrow
+}
+
+// Write writes the snapshot, on any goroutine, and releases it.
+func (s *Snapshot) Write(w io.Writer) error {
+	const writeBytes = 4096
+	b := binary.AppendUvarint(nil, uint64(s.touched))
+	for r := range s.all {
+		b = s.appendAccount(b, r)
+		if len(b) >= writeBytes {
+			if _, err := w.Write(b); err != nil {
+				return err
+			}
+			b = b[:0]
+		}
+	}
+	_, err := w.Write(b)
+	return err
+}
+
+// Pieces is Write into one or more parts of at most that many accounts, each of which Merge can read.
+func (s *Snapshot) Pieces(accounts uint32) (pieces [][]byte) {
+	startPiece := func(left int) {
+		pieces = append(pieces, binary.AppendUvarint(nil, uint64(min(left, int(accounts)))))
+	}
+	startPiece(s.touched)
+	written := 0
+	for r := range s.all {
+		if written > 0 && written%int(accounts) == 0 {
+			startPiece(s.touched - written)
+		}
+		pieces[len(pieces)-1] = s.appendAccount(pieces[len(pieces)-1], r)
+		written++
+	}
+	return pieces
 }
 
 // Load reads what Snapshot.Write wrote, and no further.
@@ -116,18 +162,17 @@ func Load(in *bufio.Reader, initial *uint256.Int) (*Table, error) {
 
 // Merge sets the accounts of a snapshot, or of one of its pieces.
 func (t *Table) Merge(in *bufio.Reader) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	rows, err := binary.ReadUvarint(in)
-	var r row
-	for ; err == nil && rows > 0; rows-- {
-		_, addressErr := io.ReadFull(in, r.address[:])
+	t.lock()
+	defer t.unlock()
+	count, err := binary.ReadUvarint(in)
+	var address common.Address
+	for ; err == nil && count > 0; count-- {
+		_, addressErr := io.ReadFull(in, address[:])
 		nonce, nonceErr := binary.ReadUvarint(in)
-		low, lowErr := binary.ReadVarint(in)
-		high, highErr := binary.ReadVarint(in)
-		a := Account{nonce, uint256.Int{uint64(low), uint64(high)}}
-		a.Balance.Sub(&t.initial, &a.Balance)
-		t.store(t.open(r.address), a)
+		lossLow, lowErr := binary.ReadVarint(in)
+		lossHigh, highErr := binary.ReadVarint(in)
+		gainLow, gainHigh := negate(uint64(lossLow), uint64(lossHigh))
+		t.change(t.directory.open(&address), state{nonce, gainLow, gainHigh})
 		err = errors.Join(addressErr, nonceErr, lowErr, highErr)
 	}
 	if err != nil {

@@ -2,13 +2,15 @@
 // because both change it only through Transfer, they agree at every final block.
 //
 // A table holds millions of accounts beside a 15 ms budget. So it has no pointers for the collector to follow,
-// it grows in small steps, and a Snapshot is written in the background while the table goes on changing.
+// it grows in small steps, and a Snapshot is written in the background while the table goes on changing. A
+// sequencer keeps the tables of all chains in a Set, and saves only what has changed.
 package accounts
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"sync"
+	"math"
+	"math/bits"
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,199 +19,211 @@ import (
 	"github.com/keelhaul/keelhaul/internal/cold"
 )
 
-const (
-	pageRows   = 1 << 10
-	shardCount = 1 << 10 // each shard of the index doubles by itself: 3,000 slots at 3 million accounts
-)
-
 // An Account is the state of one address.
 type Account struct {
 	Nonce   uint64
 	Balance uint256.Int
 }
 
-// A row has 128 bits of balance: initial balances are below 2^96, and rows are numbered in 32 bits.
-type row struct {
-	address          common.Address
-	nonce, low, high uint64
+// A state is an account as it differs from an untouched one, whose state is zero. The gain is the balance less the
+// initial balance, as a signed number of 128 bits. That is enough: initial balances are below 2^96, and there are
+// fewer than 2^32 rows.
+type state struct{ nonce, gainLow, gainHigh uint64 }
+
+func (s state) isTouched() bool { return s != state{} }
+
+// smallGain reports whether the gain fits in 64 bits, which is 9 ether either way.
+func (s state) smallGain() bool { return s.gainHigh == uint64(int64(s.gainLow)>>63) }
+
+func stateWithSmallGain(nonce uint64, gain int64) state {
+	return state{nonce, uint64(gain), uint64(gain >> 63)}
 }
+
+// A cell is a state in 12 bytes. The few states that do not fit have the nonce wideNonce, and lie in Table.wide.
+type cell struct{ nonce, gainLow, gainHigh uint32 }
+
+const wideNonce = math.MaxUint32
 
 // A Table is safe for one writer and any readers.
 type Table struct {
-	initial uint256.Int
-
-	mu        sync.Mutex
-	pages     []*[pageRows]row
-	rows      uint32
-	shards    []shard
+	initial   uint256.Int
+	directory *directory
+	pages     []*[pageRows]cell // by the directory's rows; nil where no account has been touched
+	wide      map[uint32]state
+	touched   int          // how many states are not zero
 	digest    *uint256.Int // nil until someone asks for it
 	snapshots []*Snapshot
-}
-
-// A shard is an open-addressed index. A slot has 32 bits of the address's hash, then the row's number plus one.
-type shard struct {
-	slots []uint64
-	used  int
+	unsaved   *changes // nil unless the table belongs to a Set
 }
 
 // New returns a table in which every address has that balance.
-func New(initial *uint256.Int) *Table {
-	return &Table{initial: *initial}
-}
+func New(initial *uint256.Int) *Table { return &Table{initial: *initial, directory: new(directory)} }
+
+func (t *Table) lock()   { t.directory.mu.Lock() }
+func (t *Table) unlock() { t.directory.mu.Unlock() }
 
 // Rows returns how many addresses have ever sent a transaction or received value. No row is ever removed.
 func (t *Table) Rows() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return int(t.rows)
+	t.lock()
+	defer t.unlock()
+	return t.touched
 }
 
 // Get returns the state of an address.
 func (t *Table) Get(address common.Address) Account {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if _, slot, _ := t.find(address); slot != nil && *slot != 0 {
-		return t.row(uint32(*slot) - 1).account()
+	t.lock()
+	defer t.unlock()
+	if row, found := t.directory.find(&address); found {
+		return t.account(t.get(row))
 	}
 	return Account{Balance: t.initial}
 }
 
 // PrefetchSlot starts to bring an address's place in the index into the processor's cache. It takes no lock, which
 // would wait for the earlier ones, so only the writer may call it.
-func (t *Table) PrefetchSlot(address *common.Address) {
-	if s, tag := t.locate(address); s != nil && len(s.slots) > 0 {
-		cold.Prefetch(unsafe.Pointer(&s.slots[tag&uint64(len(s.slots)-1)]))
-	}
-}
+func (t *Table) PrefetchSlot(address *common.Address) { t.directory.prefetchSlot(address) }
 
 // PrefetchRow does the same for its row. It should follow PrefetchSlot, once that has had time.
 func (t *Table) PrefetchRow(address *common.Address) {
-	s, tag := t.locate(address)
-	for i := tag; s != nil && len(s.slots) > 0 && s.slots[i&uint64(len(s.slots)-1)] != 0; i++ {
-		if slot := s.slots[i&uint64(len(s.slots)-1)]; slot>>32 == tag {
-			cold.Prefetch(unsafe.Pointer(t.row(uint32(slot) - 1)))
-			return
-		}
+	row, found := t.directory.likelyRow(address)
+	if !found {
+		return
+	}
+	cold.Prefetch(unsafe.Pointer(t.directory.address(row)))
+	if c := t.cell(row); c != nil {
+		cold.Prefetch(unsafe.Pointer(c))
 	}
 }
 
 // Transfer spends from's next nonce and debit, which the caller has checked, and credits value. The rest of the
 // debit is the fee, which is burned.
 func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := t.open(from)
-	a := r.account()
-	a.Nonce++
-	a.Balance.Sub(&a.Balance, debit)
-	t.store(r, a)
-	if !value.IsZero() {
-		r = t.open(to)
-		a = r.account()
-		a.Balance.Add(&a.Balance, value)
-		t.store(r, a)
+	t.lock()
+	defer t.unlock()
+	var carry uint64
+	row := t.directory.open(&from)
+	sender := t.get(row)
+	sender.nonce++
+	sender.gainLow, carry = bits.Sub64(sender.gainLow, debit[0], 0)
+	sender.gainHigh -= debit[1] + carry
+	t.change(row, sender)
+	if value.IsZero() {
+		return
+	}
+	row = t.directory.open(&to)
+	recipient := t.get(row)
+	recipient.gainLow, carry = bits.Add64(recipient.gainLow, value[0], 0)
+	recipient.gainHigh += value[1] + carry
+	t.change(row, recipient)
+}
+
+// Clear puts every account back to its initial state.
+func (t *Table) Clear() {
+	t.lock()
+	defer t.unlock()
+	// Open snapshots go on reading the old accounts, from a table that nothing changes any more.
+	old := &Table{initial: t.initial, directory: t.directory, pages: t.pages, wide: t.wide}
+	for _, snapshot := range t.snapshots {
+		snapshot.table = old
+	}
+	*t = Table{initial: t.initial, directory: t.directory, unsaved: t.unsaved}
+	if t.unsaved != nil {
+		t.unsaved.cleared = true
+		t.unsaved.list = t.unsaved.list[:0]
 	}
 }
 
 // Digest returns the sum of the hashes of all accounts that differ from their initial state. It shows accidents,
 // not attacks: a sum is cheap to keep up, and can be forged. The first call reads the whole table.
 func (t *Table) Digest() common.Hash {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.lock()
+	defer t.unlock()
 	if t.digest == nil {
 		t.digest = new(uint256.Int)
-		for i := range t.rows {
-			hash := t.hash(t.row(i))
-			t.digest.Add(t.digest, &hash)
+		for row := range t.directory.rows {
+			t.digest.Add(t.digest, new(t.hash(row, t.get(row))))
 		}
 	}
 	return t.digest.Bytes32()
 }
 
-func (r *row) account() Account { return Account{r.nonce, uint256.Int{r.low, r.high}} }
-
-func (t *Table) row(number uint32) *row { return &t.pages[number/pageRows][number%pageRows] }
-
-func (t *Table) store(r *row, a Account) {
-	before := *r
-	r.nonce, r.low, r.high = a.Nonce, a.Balance[0], a.Balance[1]
-	if t.digest != nil {
-		old, fresh := t.hash(&before), t.hash(r)
-		t.digest.Add(t.digest.Sub(t.digest, &old), &fresh)
+func (t *Table) hash(row uint32, s state) (hash uint256.Int) {
+	if !s.isTouched() {
+		return hash
 	}
-}
-
-func (t *Table) hash(r *row) (hash uint256.Int) {
-	if r.account() != (Account{Balance: t.initial}) {
-		b := append(make([]byte, 0, 44), r.address[:]...)
-		for _, word := range [...]uint64{r.nonce, r.high, r.low} {
-			b = binary.BigEndian.AppendUint64(b, word)
-		}
-		sum := sha256.Sum256(b)
-		hash.SetBytes32(sum[:])
+	balance := t.account(s).Balance
+	b := append(make([]byte, 0, 44), t.directory.address(row)[:]...)
+	for _, word := range [...]uint64{s.nonce, balance[1], balance[0]} {
+		b = binary.BigEndian.AppendUint64(b, word)
 	}
+	sum := sha256.Sum256(b)
+	hash.SetBytes32(sum[:])
 	return hash
 }
 
-func (t *Table) locate(address *common.Address) (s *shard, tag uint64) {
-	if t.shards == nil {
-		return nil, 0
-	}
-	hash := cold.Hash(address)
-	return &t.shards[hash%shardCount], hash >> 32
+func (t *Table) account(s state) Account {
+	low, carry := bits.Add64(t.initial[0], s.gainLow, 0)
+	return Account{s.nonce, uint256.Int{low, t.initial[1] + s.gainHigh + carry}}
 }
 
-// find returns the slot of an address, or the free one where it belongs, or nil if its shard has none yet.
-func (t *Table) find(address common.Address) (s *shard, slot *uint64, tag uint64) {
-	s, tag = t.locate(&address)
-	for i := tag; s != nil && len(s.slots) > 0; i++ {
-		slot = &s.slots[i&uint64(len(s.slots)-1)]
-		if *slot == 0 || *slot>>32 == tag && t.row(uint32(*slot)-1).address == address {
-			break
-		}
+// cell returns nil if no account of the row's page has been touched.
+func (t *Table) cell(row uint32) *cell {
+	if page := int(row / pageRows); page < len(t.pages) && t.pages[page] != nil {
+		return &t.pages[page][row%pageRows]
 	}
-	return s, slot, tag
+	return nil
 }
 
-// open returns the row of an address, ready to be changed.
-func (t *Table) open(address common.Address) *row {
-	if t.shards == nil {
-		t.shards = make([]shard, shardCount)
+func (t *Table) get(row uint32) state {
+	switch c := t.cell(row); {
+	case c == nil:
+		return state{}
+	case c.nonce == wideNonce:
+		return t.wide[row]
+	default:
+		return stateWithSmallGain(uint64(c.nonce), int64(c.gainHigh)<<32|int64(c.gainLow))
 	}
-	s, slot, tag := t.find(address)
-	if slot != nil && *slot != 0 {
-		number := uint32(*slot) - 1
-		for _, snapshot := range t.snapshots {
-			snapshot.preserve(number)
-		}
-		return t.row(number)
-	}
-	if (s.used+1)*4 > len(s.slots)*3 {
-		s.grow()
-		return t.open(address)
-	}
-	if t.rows%pageRows == 0 {
-		t.pages = append(t.pages, new([pageRows]row))
-	}
-	r := t.row(t.rows)
-	*r = row{address: address, low: t.initial[0], high: t.initial[1]}
-	t.rows++
-	s.used++
-	*slot = tag<<32 | uint64(t.rows)
-	return r
 }
 
-func (s *shard) grow() {
-	slots := make([]uint64, max(4, 2*len(s.slots)))
-	mask := uint64(len(slots) - 1)
-	for _, slot := range s.slots {
-		if slot != 0 {
-			i := slot >> 32
-			for slots[i&mask] != 0 {
-				i++
-			}
-			slots[i&mask] = slot
-		}
+// change sets a state, and tells the snapshots, the digest and the list of unsaved changes.
+func (t *Table) change(row uint32, s state) {
+	for _, snapshot := range t.snapshots {
+		snapshot.preserve(row)
 	}
-	s.slots = slots
+	if t.digest != nil {
+		t.digest.Sub(t.digest, new(t.hash(row, t.get(row))))
+		t.digest.Add(t.digest, new(t.hash(row, s)))
+	}
+	if t.unsaved != nil {
+		t.unsaved.list = append(t.unsaved.list, rowState{row, s})
+	}
+	t.set(row, s)
+}
+
+func (t *Table) set(row uint32, s state) {
+	c := t.cell(row)
+	if c == nil {
+		for len(t.pages) <= int(row/pageRows) {
+			t.pages = append(t.pages, nil)
+		}
+		t.pages[row/pageRows] = new([pageRows]cell)
+		c = t.cell(row)
+	}
+	if *c != (cell{}) {
+		t.touched--
+	}
+	if s.isTouched() {
+		t.touched++
+	}
+	if s.nonce < wideNonce && s.smallGain() {
+		if c.nonce == wideNonce {
+			delete(t.wide, row)
+		}
+		*c = cell{uint32(s.nonce), uint32(s.gainLow), uint32(s.gainLow >> 32)}
+		return
+	}
+	if t.wide == nil {
+		t.wide = map[uint32]state{}
+	}
+	*c, t.wide[row] = cell{nonce: wideNonce}, s
 }

@@ -17,6 +17,8 @@ type Batch struct {
 	clockMs    uint64
 	statements []byte
 	starts     []uint32
+
+	// Only the book uses these two.
 	open       []byte // for each promise, its legs that are not final, or released
 	sweptCount int
 }
@@ -41,10 +43,11 @@ func (b *Batch) Promise(i int, p *promise.Promise) {
 	in.Statement(p, b.First+uint64(i))
 }
 
-// A statement starts with its request id.
-func (b *Batch) key(i int) *requestKey { return (*requestKey)(b.statements[b.starts[i]:]) }
+// RequestID returns the request of promise i, with which its statement starts.
+func (b *Batch) RequestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
 
-func (b *Batch) requestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
+// Holds reports whether the batch has the promise with that sequence number.
+func (b *Batch) Holds(sequence uint64) bool { return b.First <= sequence && sequence < b.next() }
 
 func (b *Batch) next() uint64 { return b.First + uint64(b.Count()) }
 
@@ -53,14 +56,15 @@ func (b *Batch) add(p *promise.Promise) {
 	b.statements = wire.AppendStatement(b.statements, p)
 }
 
-// after returns the index of the first batch that has this sequence number or a later one.
-func (b *Book) after(sequence uint64) int {
-	return sort.Search(len(b.batches), func(i int) bool { return b.batches[i].next() > sequence })
+// batchesFrom returns the batches that have this sequence number or a later one.
+func batchesFrom(batches []*Batch, sequence uint64) []*Batch {
+	return batches[sort.Search(len(batches), func(i int) bool { return batches[i].next() > sequence }):]
 }
 
-func (b *Book) batchOf(sequence uint64) *Batch {
-	if i := b.after(sequence); i < len(b.batches) && b.batches[i].First <= sequence {
-		return b.batches[i]
+// batchOf returns the batch that has a sequence number, or nil.
+func batchOf(batches []*Batch, sequence uint64) *Batch {
+	if later := batchesFrom(batches, sequence); len(later) > 0 && later[0].Holds(sequence) {
+		return later[0]
 	}
 	return nil
 }

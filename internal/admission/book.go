@@ -21,7 +21,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/cold"
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -29,20 +29,22 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Book holds the promises that are open, and those of the last rememberMs.
+// A Book holds the promises that are open. Its Archive has those of the last rememberMs.
 type Book struct {
 	genesis *config.Genesis
 	totals
+	accounts   *accounts.Set
 	chains     []*chain
 	collateral collateral
 	limits     budgetLimits // derived from Escrow
 
-	batches  []*Batch // by sequence number
-	swept    int      // the batches before this one have all their penalties released
-	requests cold.Map[requestKey, uint64]
+	batches []*Batch // by sequence number, from the oldest that may hold a reserved penalty
+	broken  brokenRequests
+	archive *Archive
 
-	group [warmGroup]protocol.Request // this and the plan are scratch
-	plan  plan
+	group  [warmGroup]protocol.Request // this and the next two are scratch
+	plan   plan
+	nextTx txRef
 }
 
 type totals struct {
@@ -55,31 +57,55 @@ type totals struct {
 	Fence        uint64 // the first sequence number after it; earlier promises are never handed out again
 }
 
-// A requestKey is half of a request id, which is as hard to hit and half the memory.
-type requestKey [16]byte
-
-func keyOf(id *common.Hash) *requestKey { return (*requestKey)(id[:]) }
-
 // A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
 type Decision struct {
 	Refusal refusal.Reason
 	Chain   uint8
 	Number  uint64 // the promise's sequence number, the next nonce, or the minimum gas price
 	Batch   *Batch // that holds the promise
-	Repeat  bool   // the promise was made for an earlier copy of the request
+
+	// Earlier is set if the request may have got a promise before. If Decisions.FindEarlier finds one, that is the answer.
+	Earlier *common.Hash
 }
 
-// New returns the book of a network that has made no promises.
+// Decisions are those of one frame. They may be read on any goroutine.
+//
+// The book does not look for a request among the promises that it has made. A request that comes again is refused anyway,
+// because its nonces are spent, and a refusal changes nothing. So the search is left to whoever answers.
+type Decisions struct {
+	List    []Decision
+	Archive *Archive
+	// first and next bound the sequence numbers that the frame's requests may get.
+	first, next uint64
+}
+
+// FindEarlier returns the sequence number of the newest promise that is likely to be a request's. It reads no disk.
+func (d *Decisions) FindEarlier(id *common.Hash) (sequence uint64, found bool) {
+	return d.Archive.find(id, d.first, d.next)
+}
+
+// New returns the book of a network that has made no promises. Its archive cannot read back what checkpoints save: for
+// that, Restore it from an empty checkpoint.
 func New(g *config.Genesis) *Book {
-	b := &Book{genesis: g, totals: totals{NextSequence: 1}}
+	b := &Book{genesis: g, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	for i := range g.Chains {
-		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], accounts: accounts.New(g.InitialBalance)})
+		b.chains = append(b.chains, &chain{Chain: &g.Chains[i]})
 	}
+	b.useAccounts(accounts.NewSet(g.InitialBalance, len(g.Chains)))
 	return b
 }
 
-// Apply decides a committed entry of that epoch, and calls decided once for each frame, in order.
-func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
+func (b *Book) useAccounts(set *accounts.Set) {
+	b.accounts = set
+	for i, c := range b.chains {
+		c.accounts = set.Tables[i]
+	}
+}
+
+// Apply decides the entry at that place of the log, and calls decided once for each frame, in order.
+func (b *Book) Apply(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
+	epoch := at.Term
+	b.nextTx = txRef{entry: at.Index}
 	b.ClockMs += e.ElapsedMs
 	if e.Override != nil {
 		b.override(epoch, e.Override)
@@ -88,7 +114,7 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 		b.chains[p.Chain].Paused = p.Paused
 	}
 	if e.Adopted != nil {
-		b.chains[e.Adopted.Chain].adopt(e.Adopted, b.genesis.InitialBalance)
+		b.chains[e.Adopted.Chain].adopt(e.Adopted)
 	}
 	if e.View != nil {
 		b.settle(e.View, e.Gates)
@@ -101,7 +127,7 @@ func (b *Book) Apply(epoch uint64, e *Entry, decided func([]Decision)) {
 	for _, frame := range e.Frames {
 		decisions, asked := b.decideFrame(epoch, e, frame)
 		legs += asked
-		decided(decisions)
+		decided(&Decisions{List: decisions, Archive: b.archive, first: b.Fence, next: b.NextSequence})
 	}
 	if len(e.Frames) == 0 {
 		b.doChores(choresWhenIdle)
@@ -132,14 +158,17 @@ func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []De
 		group := protocol.ReadRequests(&in, b.group[:])
 		b.warmRequests(group)
 		for i := range group {
-			decisions, legs = append(decisions, b.decide(e, &group[i], batch)), legs+len(group[i].Txs)
+			decisions = append(decisions, b.decide(e, &group[i], batch))
+			legs += len(group[i].Txs)
+			b.nextTx.number += uint32(len(group[i].Txs))
 		}
 		if in.Err != nil {
 			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
 		}
 	}
-	if batch.Count() > 0 { // It will be kept for over a minute, so it gets a buffer of just its size.
+	if batch.Count() > 0 { // It will be kept for seconds, so it gets a buffer of just its size.
 		b.plan.statements, batch.statements = batch.statements, append([]byte(nil), batch.statements...)
+		b.archive.add(batch)
 	}
 	return decisions, legs
 }
@@ -154,22 +183,19 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		}
 		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
 	}
-	if sequence, known := b.requests.Get(keyOf(&r.ID)); known {
-		earlier := b.batchOf(sequence)
-		if earlier.requestID(int(sequence-earlier.First)) == r.ID { // The index knows only half of each id.
-			return Decision{Number: sequence, Batch: earlier, Repeat: true}
+	var refused Decision
+	switch {
+	case r.Ask == protocol.AskReceipt:
+	case e.Stale || b.broken.has(&r.ID, b.ClockMs):
+		refused.Refusal = refusal.Unavailable
+	default:
+		refused = b.check(e, r)
+		if refused.Refusal == refusal.None {
+			return b.enter(r, batch)
 		}
 	}
-	if r.Ask == protocol.AskReceipt {
-		return Decision{}
-	}
-	if e.Stale {
-		return Decision{Refusal: refusal.Unavailable}
-	}
-	if refused := b.check(e, r); refused.Refusal != refusal.None {
-		return refused
-	}
-	return b.enter(r, batch)
+	refused.Earlier = new(r.ID)
+	return refused
 }
 
 // enter makes the promise that check has planned. It cannot fail.
@@ -184,8 +210,9 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 		tx, planned := &r.Txs[i], &b.plan.legs[i]
 		c := b.chains[planned.chain]
 		block := c.open(planned.block)
-		p.Legs = append(p.Legs, promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: uint32(len(block.legs)), TxHash: tx.Hash})
-		c.place(block, leg{raw: tx.Raw, from: tx.From, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
+		p.Legs = append(p.Legs, promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: block.legs.count, TxHash: tx.Hash})
+		ref := txRef{b.nextTx.entry, b.nextTx.number + uint32(i)}
+		c.place(block, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
 		if exposed&(1<<planned.chain) == 0 {
 			exposed |= 1 << planned.chain
 			c.expose(block, &b.plan.exposure, p.Deadline)
@@ -199,7 +226,6 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 		b.batches = append(b.batches, batch)
 	}
 	batch.add(p)
-	*b.requests.Open(keyOf(&r.ID)) = p.Sequence
 	b.collateral.reserve(p)
 	return Decision{Number: p.Sequence, Batch: batch}
 }
@@ -210,10 +236,10 @@ func (b *Book) override(epoch uint64, o *Override) {
 	b.doChores(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
-	b.requests.Clear()
 	for i, c := range b.chains {
 		c.Closed, c.blocks, c.marked, c.Adopting = max(c.Closed, o.Closed[i]), nil, 0, true
 		c.senders.Clear()
 		c.Budget.Open = exposure{}
 	}
+	b.broken = brokenRequests{}
 }

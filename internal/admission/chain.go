@@ -45,7 +45,7 @@ type sender struct {
 
 type block struct {
 	blockTotals
-	legs []leg // only ever appended to, so a checkpoint can share it
+	legs legList
 	used usage
 }
 
@@ -62,19 +62,6 @@ type blockTotals struct {
 	Closed   uint32 // legs that have been applied to the accounts, or dropped
 	Late     bool   // the block may have become final after Deadline, so all of Exposure counts as lost
 	LastLost uint64 // the last promise that was counted as lost for a missed leg
-}
-
-type leg struct {
-	raw      []byte
-	batch    *Batch // nil if long since judged
-	sequence uint64
-	offset   uint64 // the bytes of the block's earlier legs
-	from     common.Address
-
-	// From raw, which by the time that the leg is closed has long left the processor's caches. Both amounts were
-	// covered by a balance, so they fit in 128 bits.
-	to           common.Address
-	debit, value [2]uint64
 }
 
 func (c *chain) accepts(gate *Gate) bool {
@@ -107,25 +94,21 @@ func (c *chain) fit(space usage) (number uint64, used usage) {
 
 // open returns the block with that number, which must not be before the last.
 func (c *chain) open(number uint64) *block {
-	expected := 0
-	if n := len(c.blocks); n > 0 {
-		last := c.blocks[n-1]
-		if last.Number == number {
-			return last
-		}
-		expected = len(last.legs)
+	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number == number {
+		return c.blocks[n-1]
 	}
 	c.busy.Clear()
 	c.busiest = 0
-	fresh := &block{blockTotals: blockTotals{Number: number}, legs: make([]leg, 0, expected+expected/8)}
+	fresh := &block{blockTotals: blockTotals{Number: number}}
 	c.blocks = append(c.blocks, fresh)
 	return fresh
 }
 
 func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
+	l.raw, l.from = tx.Raw, tx.From
 	l.to, l.debit, l.value = tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])
 	l.offset = b.used.bytes
-	b.legs = append(b.legs, l)
+	b.legs.add(l)
 	b.used = b.used.plus(usageOf(tx))
 	recipientGas := c.busy.Open(&tx.To)
 	*recipientGas += tx.Gas
@@ -168,8 +151,8 @@ func (c *chain) pass(gate *Gate) {
 }
 
 func (c *chain) doubtFrom(b *block, position uint32) {
-	for count := uint32(len(b.legs)); count-b.Doubted > position; b.Doubted++ {
-		c.doubt(b.legs[count-b.Doubted-1].from)
+	for count := b.legs.count; count-b.Doubted > position; b.Doubted++ {
+		c.doubt(b.legs.at(count - b.Doubted - 1).from)
 	}
 }
 
@@ -187,7 +170,7 @@ func (c *chain) settle(view *protocol.ChainView, height uint64) {
 			continue
 		}
 		b := c.block(landing.Block)
-		if b == nil || int(landing.Count) > len(b.legs) { // Someone else has written there: see Override.
+		if b == nil || landing.Count > b.legs.count { // Someone else has written there: see Override.
 			tail, _ := c.tail()
 			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, tail)
 		} else {
@@ -199,7 +182,7 @@ func (c *chain) settle(view *protocol.ChainView, height uint64) {
 			b.Late = height > b.Deadline
 			c.doubtFrom(b, b.Landed)
 			for _, position := range b.Voids {
-				c.doubt(b.legs[position].from)
+				c.doubt(b.legs.at(position).from)
 			}
 		}
 	}
@@ -215,12 +198,12 @@ func (c *chain) block(number uint64) *block {
 
 func (c *chain) readyToAdopt() bool { return c.Adopting && c.Final >= c.Closed && len(c.blocks) == 0 }
 
-func (c *chain) adopt(a *Adoption, initial *uint256.Int) {
+func (c *chain) adopt(a *Adoption) {
 	if !c.readyToAdopt() {
 		return
 	}
 	if a.First {
-		c.accounts = accounts.New(initial)
+		c.accounts.Clear()
 	}
 	if c.accounts.Merge(bufio.NewReader(bytes.NewReader(a.Accounts))) == nil && a.Last {
 		c.Adopting = false
@@ -233,7 +216,7 @@ func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number 
 // closeLeg applies or drops the oldest leg of a final block, and returns it.
 func (c *chain) closeLeg() *leg {
 	b := c.blocks[0]
-	l := &b.legs[b.Closed]
+	l := b.legs.at(b.Closed)
 	debit, value := uint256.Int{l.debit[0], l.debit[1]}, uint256.Int{l.value[0], l.value[1]}
 	if b.landed(b.Closed) {
 		c.accounts.Transfer(l.from, l.to, &debit, &value)
@@ -247,7 +230,8 @@ func (c *chain) closeLeg() *leg {
 		s.legs--
 		s.debit.Sub(&s.debit, &debit)
 	}
-	if b.Closed++; int(b.Closed) == len(b.legs) {
+	b.Closed++
+	if b.Closed == b.legs.count {
 		c.Budget.Open.subtract(&b.Exposure)
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}

@@ -14,76 +14,80 @@ const rememberMs = 70_000
 func (b *Book) doChores(steps int) {
 	b.closeLegs(steps)
 	b.sweep(steps)
-	b.forget(steps)
+	b.broken.forgetExpired(b.ClockMs, steps)
 }
 
 func (b *Book) closeLegs(steps int) {
 	for _, c := range b.chains {
 		for ; steps > 0 && c.closing(); steps-- {
-			b.warmLegs(c, c.blocks[0].legs[c.blocks[0].Closed:])
+			b.warmLegs(c, c.blocks[0])
 			b.countLoss(c)
 			l := c.closeLeg()
-			if l.batch == nil {
+			i, reserved := l.promise()
+			if !reserved {
 				continue
 			}
-			if i := int(l.sequence - l.batch.First); l.batch.open[i] != released {
-				if l.batch.open[i]--; l.batch.open[i] == 0 && l.sequence <= b.Recorded {
-					b.release(l.batch, i)
-				}
+			l.batch.open[i]--
+			if l.batch.open[i] == 0 && l.sequence <= b.Recorded {
+				b.release(l.batch, i)
 			}
 		}
 	}
 }
 
-// countLoss charges the chain's budget for the leg that is about to be closed, if that has broken its promise.
+// countLoss takes note of the leg that is about to be closed, if that has broken its promise.
 func (b *Book) countLoss(c *chain) {
 	block := c.blocks[0]
-	l := &block.legs[block.Closed]
-	switch {
-	case block.Late:
-		if int(block.Closed) == len(block.legs)-1 {
-			c.Budget.lose(b.genesis, &b.limits, &block.Exposure)
-		}
-	case block.landed(block.Closed), l.sequence == block.LastLost, l.batch == nil:
-	default:
-		block.LastLost = l.sequence
-		l.batch.Promise(int(l.sequence-l.batch.First), &b.plan.promise)
+	if block.Late && block.Closed == block.legs.count-1 {
+		c.Budget.lose(b.genesis, &b.limits, &block.Exposure)
+	}
+	l := block.legs.at(block.Closed)
+	if block.landed(block.Closed) || l.sequence == block.LastLost {
+		return
+	}
+	i, reserved := l.promise()
+	if !reserved { // The sweep has noted it, at its deadline.
+		return
+	}
+	block.LastLost = l.sequence
+	b.noteBroken(l.batch, i)
+	if !block.Late {
+		l.batch.Promise(i, &b.plan.promise)
 		c.Budget.lose(b.genesis, &b.limits, new(exposureOf(b.genesis, &b.plan.promise.Penalty)))
+	}
+}
+
+func (b *Book) noteBroken(batch *Batch, i int) {
+	if batch.First >= b.Fence {
+		b.broken.add(brokenRequest{ID: batch.RequestID(i), Sequence: batch.First + uint64(i), ExpiresMs: batch.clockMs + rememberMs})
 	}
 }
 
 func (b *Book) sweep(steps int) {
 	for ; steps > 0 && b.sweepable(); steps-- {
-		batch := b.batches[b.swept]
-		if batch.open[batch.sweptCount] != released {
-			b.release(batch, batch.sweptCount)
-		}
-		if batch.sweptCount++; batch.sweptCount == batch.Count() {
-			b.swept++
-		}
-	}
-}
-
-func (b *Book) forget(steps int) {
-	for steps > 0 && b.forgettable() {
 		batch := b.batches[0]
-		for i := range batch.Count() {
-			b.requests.Prefetch(batch.key(i))
+		i := batch.sweptCount
+		if openLegs := batch.open[i]; openLegs != released {
+			if openLegs > 0 {
+				b.noteBroken(batch, i)
+			}
+			b.release(batch, i)
 		}
-		for i := 0; i < batch.Count() && batch.First >= b.Fence; i++ {
-			b.requests.Delete(batch.key(i))
+		batch.sweptCount++
+		if batch.sweptCount == batch.Count() {
+			b.batches[0] = nil
+			b.batches = b.batches[1:]
 		}
-		b.batches, b.swept, steps = b.batches[1:], b.swept-1, steps-batch.Count()
 	}
 }
 
 // The oracle judges a recorded promise when its blocks are final or its deadline has come. Most are released as
 // their last leg closes. The sweep follows in sequence order for the rest: those recorded late, or on a halted chain.
 func (b *Book) sweepable() bool {
-	if b.swept == len(b.batches) {
+	if len(b.batches) == 0 {
 		return false
 	}
-	batch := b.batches[b.swept]
+	batch := b.batches[0]
 	i := batch.sweptCount
 	if batch.First+uint64(i) > b.Recorded {
 		return false
@@ -94,8 +98,6 @@ func (b *Book) sweepable() bool {
 	batch.Promise(i, &b.plan.promise)
 	return b.plan.promise.Deadline <= b.Height
 }
-
-func (b *Book) forgettable() bool { return b.swept > 0 && b.batches[0].clockMs+rememberMs <= b.ClockMs }
 
 func (b *Book) release(batch *Batch, i int) {
 	batch.Promise(i, &b.plan.promise)

@@ -11,14 +11,19 @@ import (
 
 // rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
 // new version: a replica that guessed could sign something else than its peers.
-const rulesVersion = 3
+const rulesVersion = 4
 
 // An Entry is one step of the sequencers' log: requests, and all that the leader knew of the world when it ordered
 // them. Nothing else enters a decision.
 type Entry struct {
 	ElapsedMs uint64 // on the leader's monotonic clock since its last entry
 	Stale     bool   // the view of settlement is too old to set deadlines by
-	Gates     []Gate // by chain
+	Gates     []Gate // by chain; empty in an entry that only says what is Decided
+
+	// Decided is the index up to which earlier entries are decided as the log stands.
+	Decided uint64
+	// PlacesAnew says that the entries after Decided were committed too late for their own gates, and get this one's.
+	PlacesAnew bool
 
 	View     *protocol.View `rlp:"nil"`
 	Override *Override      `rlp:"nil"`

@@ -13,7 +13,7 @@ import (
 
 // Busy reports whether there are chores to do, which only entries make happen.
 func (b *Book) Busy() bool {
-	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable() || b.forgettable()
+	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable()
 }
 
 // Final returns a chain's last final block.
@@ -71,13 +71,13 @@ func (b *Book) BudgetUse(chain int) BudgetUse {
 func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
 	c := b.chains[chain]
 	for _, block := range c.blocks {
-		first := 0
+		var first uint32
 		if block.Number == after.Block {
-			first = int(after.Count)
+			first = after.Count
 		}
-		if block.Number >= after.Block && block.Number > c.Final && first < len(block.legs) {
-			legs += uint64(len(block.legs) - first)
-			bytes += block.used.bytes - block.legs[first].offset
+		if block.Number >= after.Block && block.Number > c.Final && first < block.legs.count {
+			legs += uint64(block.legs.count - first)
+			bytes += block.used.bytes - block.legs.at(first).offset
 		}
 	}
 	return legs, bytes
@@ -90,7 +90,7 @@ func (b *Book) Mark(chain int) protocol.Cursor {
 		return protocol.Cursor{}
 	}
 	last := blocks[len(blocks)-1]
-	return protocol.Cursor{Block: last.Number, Count: uint32(len(last.legs))}
+	return protocol.Cursor{Block: last.Number, Count: last.legs.count}
 }
 
 // Legs returns about maxBytes of a chain's legs after a cursor, all of one block, or nil if there are none.
@@ -101,14 +101,14 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 		if block.Number == after.Block {
 			m.First = after.Count
 		}
-		if block.Number < after.Block || block.Number <= c.Final || int(m.First) >= len(block.legs) {
+		if block.Number < after.Block || block.Number <= c.Final || m.First >= block.legs.count {
 			continue
 		}
-		for _, l := range block.legs[m.First:] {
+		m.Txs = make([][]byte, 0, min(block.legs.count-m.First, 1024))
+		for position := m.First; position < block.legs.count && maxBytes > 0; position++ {
+			l := block.legs.at(position)
 			m.Txs, m.Sequence = append(m.Txs, l.raw), l.sequence
-			if maxBytes -= len(l.raw); maxBytes <= 0 {
-				break
-			}
+			maxBytes -= len(l.raw)
 		}
 		return &m
 	}
@@ -117,17 +117,19 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 
 // Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
 func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
-	batches := b.batches[b.after(max(from, b.Fence)):] // What an override has disowned may contradict a lost receipt.
-	if len(batches) == 0 || from <= b.Recorded {       // What is recorded may be forgotten, and must not pass for a jump.
+	batches := batchesFrom(b.batches, max(from, b.Fence)) // What an override has disowned may contradict a lost receipt.
+	if len(batches) == 0 || from <= b.Recorded {          // What is recorded may be forgotten, and must not pass for a jump.
 		return nil
 	}
 	m := &protocol.Statements{First: max(from, batches[0].First), Jump: from < batches[0].First}
 	next := m.First
 	for _, batch := range batches {
-		if batch.First > next || len(m.Data) >= maxBytes {
+		if batch.First > next || maxBytes <= 0 {
 			break
 		}
-		m.Data, next = append(m.Data, batch.statements[batch.starts[next-batch.First]:]...), batch.next()
+		run := batch.statements[batch.starts[next-batch.First]:]
+		m.Runs, next = append(m.Runs, run), batch.next()
+		maxBytes -= len(run)
 	}
 	return m
 }

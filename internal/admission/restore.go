@@ -1,100 +1,166 @@
 package admission
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
-	"github.com/holiman/uint256"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/wire"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Restore reads a checkpoint from a checked file, or from a peer's stream, which may break off.
-func Restore(g *config.Genesis, in *bufio.Reader) (*Book, error) {
-	var head savedHead
-	if err := wire.ReadRLP(in, &head); err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
-		return nil, errors.Join(fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err)
-	}
+// entryReaders is how many goroutines read the entries of the open legs.
+const entryReaders = 4
+
+// Restore reads a checkpoint. The accounts, the statements and the open legs are read side by side.
+func Restore(g *config.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b := New(g)
-	b.totals, b.swept = head.Totals, int(head.Swept)
+	head := savedHead{Version: rulesVersion, Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
+	if len(in.Data) > 0 {
+		err := rlp.DecodeBytes(in.Data, &head)
+		if err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
+			return nil, errors.Join(fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err)
+		}
+	}
+	b.totals = head.Totals
 	b.limits = newBudgetLimits(g, &b.Escrow)
-	err := b.restoreBatches(in, &head)
-	for i, c := range b.chains {
-		if err == nil {
-			err = b.restoreBlocks(in, c, &head.Chains[i])
-		}
+
+	var set *accounts.Set
+	var parts errgroup.Group
+	parts.Go(func() (err error) {
+		set, err = accounts.LoadSet(in.Streams[accountsStream], g.InitialBalance, len(g.Chains))
+		return err
+	})
+	parts.Go(func() error { return b.restorePromises(in.Streams[statementsStream], &head) })
+	parts.Go(func() error { return b.restoreLegs(in, &head) })
+	if err := parts.Wait(); err != nil {
+		return nil, err
 	}
-	for _, c := range b.chains {
-		if err == nil {
-			c.accounts, err = accounts.Load(in, g.InitialBalance)
-		}
-	}
-	return b, err
+	b.useAccounts(set)
+	b.linkLegs()
+	return b, nil
 }
 
-func (b *Book) restoreBatches(in *bufio.Reader, head *savedHead) error {
-	open, p := wire.Reader{Rest: head.Open}, &b.plan.promise
-	for i := range head.Batches {
-		var saved savedBatch
-		if err := wire.ReadRLP(in, &saved); err != nil {
-			return err
+func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
+	batches, broken, err := b.archive.load(in, head.FirstOpen)
+	if err != nil {
+		return fmt.Errorf("load statements: %w", err)
+	}
+	for _, r := range broken {
+		if r.Sequence >= b.Fence && r.ExpiresMs > b.ClockMs {
+			b.broken.add(r)
 		}
-		batch := &Batch{Epoch: saved.Epoch, First: saved.First, clockMs: saved.ClockMs, statements: saved.Statements}
-		for run := (wire.Reader{Rest: saved.Statements}); run.More(); {
-			start := uint32(len(saved.Statements) - len(run.Rest))
-			run.Statement(p, batch.next())
-			state := []byte{released}
-			if i >= head.Swept {
-				state = open.Take(1)
-			}
-			if slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return b.genesis.ChainByID(leg.ChainID) < 0 }) {
-				run.Fail()
-			}
-			if err := errors.Join(run.Err, open.Err); err != nil {
-				return err
-			}
-			batch.starts, batch.open = append(batch.starts, start), append(batch.open, state...)
-			if p.Sequence >= b.Fence {
-				*b.requests.Open(keyOf(&p.RequestID)) = p.Sequence
-			}
-			if state[0] != released {
+	}
+	b.broken.takeUnsaved()
+
+	open, p := wire.Reader{Rest: head.Open}, &b.plan.promise
+	for _, batch := range batches {
+		batch.open = slices.Clone(open.Take(uint64(batch.Count())))
+		for i, openLegs := range batch.open {
+			if openLegs != released {
+				batch.Promise(i, p)
 				b.collateral.reserve(p)
 			}
 		}
-		if i == head.Swept {
-			batch.sweptCount = int(head.SweptCount)
-		}
-		b.batches = append(b.batches, batch)
 	}
+	if open.Err != nil || open.More() || len(batches) > 0 && head.SweptCount >= uint64(batches[0].Count()) {
+		return errors.New("the stored statements are not those of the checkpoint")
+	}
+	if len(batches) > 0 {
+		batches[0].sweptCount = int(head.SweptCount)
+	}
+	b.batches = batches
 	return nil
 }
 
-func (b *Book) restoreBlocks(in *bufio.Reader, c *chain, saved *savedChain) error {
-	c.chainTotals = saved.Totals
-	for _, totals := range saved.Blocks {
-		block := c.open(totals.Number)
-		block.blockTotals = totals
-		var count uint64
-		err := wire.ReadRLP(in, &count)
-		for position := uint64(0); position < count && err == nil; position++ {
-			var s savedLeg
-			err = wire.ReadRLP(in, &s)
-			l := leg{raw: s.Raw, from: s.From, sequence: s.Sequence, batch: b.batchOf(s.Sequence)}
-			if position < uint64(totals.Closed) {
-				block.legs = append(block.legs, l)
-			} else {
-				tx, debit := c.read(&l)
-				c.place(block, l, &tx, &debit)
+// A loggedTx is a transaction as an entry has it.
+type loggedTx struct {
+	from common.Address
+	raw  []byte
+}
+
+func (b *Book) restoreLegs(in *checkpoint.Reader, head *savedHead) error {
+	txs := make([][]loggedTx, len(in.Entries))
+	var readers errgroup.Group
+	for reader := range min(entryReaders, len(txs)) {
+		readers.Go(func() (err error) {
+			for i := reader; i < len(txs) && err == nil; i += entryReaders {
+				txs[i], err = transactionsOf(in, in.Entries[i])
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return fmt.Errorf("load open legs: %w", err)
+	}
+	find := func(ref txRef) *loggedTx {
+		if i, found := slices.BinarySearch(in.Entries, ref.entry); found && int(ref.number) < len(txs[i]) {
+			return &txs[i][ref.number]
+		}
+		return nil
+	}
+	var chains errgroup.Group
+	for i, c := range b.chains {
+		chains.Go(func() error { return c.restore(&head.Chains[i], find) })
+	}
+	return chains.Wait()
+}
+
+// transactionsOf lists an entry's transactions, in the order in which Apply numbers them.
+func transactionsOf(in *checkpoint.Reader, index uint64) (txs []loggedTx, err error) {
+	data, err := in.Entry(index)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := DecodeEntry(data)
+	if err != nil {
+		return nil, err
+	}
+	var request protocol.Request
+	for _, frame := range entry.Frames {
+		for requests := (wire.Reader{Rest: frame}); requests.More(); {
+			protocol.ReadRequest(&requests, &request)
+			for i := 0; i < len(request.Txs) && requests.Err == nil; i++ {
+				txs = append(txs, loggedTx{request.Txs[i].From, request.Txs[i].Raw})
 			}
 		}
-		if err != nil {
-			return err
+	}
+	return txs, nil
+}
+
+func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
+	c.chainTotals = saved.Totals
+	for _, savedBlock := range saved.Blocks {
+		block := c.open(savedBlock.Totals.Number)
+		block.blockTotals = savedBlock.Totals
+		if uint64(block.Closed) > c.GasLimit/params.TxGas {
+			return fmt.Errorf("block %d of %s has closed more legs than it holds", block.Number, c.Name)
+		}
+		for range block.Closed {
+			block.legs.add(leg{})
+		}
+		var l leg
+		for in := (wire.Reader{Rest: savedBlock.Legs}); in.More(); {
+			l.sequence += in.Uint()
+			l.ref = txRef{entry: l.ref.entry + in.Uint(), number: uint32(in.UpTo(math.MaxUint32))}
+			var tx ethtx.Tx
+			logged := find(l.ref)
+			if in.Err != nil || logged == nil || tx.Parse(logged.raw) != nil {
+				return fmt.Errorf("a leg of block %d of %s is not in the log", block.Number, c.Name)
+			}
+			tx.From = logged.from
+			_, debit := tx.Cost(c.BaseFee)
+			c.place(block, l, &tx, &debit)
 		}
 	}
 	for _, address := range saved.Recovering {
@@ -103,10 +169,18 @@ func (b *Book) restoreBlocks(in *bufio.Reader, c *chain, saved *savedChain) erro
 	return nil
 }
 
-// read parses a leg again. It was parsed when it was admitted.
-func (c *chain) read(l *leg) (tx ethtx.Tx, debit uint256.Int) {
-	if tx.Parse(l.raw) == nil {
-		_, debit = tx.Cost(c.BaseFee)
+// linkLegs gives each open leg its batch.
+func (b *Book) linkLegs() {
+	var batch *Batch
+	for _, c := range b.chains {
+		for _, block := range c.blocks {
+			for position := block.Closed; position < block.legs.count; position++ {
+				l := block.legs.at(position)
+				if batch == nil || !batch.Holds(l.sequence) {
+					batch = batchOf(b.batches, l.sequence)
+				}
+				l.batch = batch
+			}
+		}
 	}
-	return tx, debit
 }

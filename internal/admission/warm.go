@@ -31,27 +31,28 @@ func (b *Book) warmRequests(requests []protocol.Request) {
 	})
 	for i := range requests {
 		if r := &requests[i]; len(r.Txs) > 0 {
-			b.requests.Prefetch(keyOf(&r.ID))
 			b.collateral.beneficiaries.Prefetch(&r.Txs[0].From)
 		}
 	}
 	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchRow(&tx.From) })
 }
 
-// warmLegs is called before each leg is closed, with those that are left. It looks further ahead for what has to be
-// read before the next address is known.
-func (b *Book) warmLegs(c *chain, legs []leg) {
+// warmLegs is called before each leg of a block is closed. It looks further ahead for what has to be read before the
+// next address is known.
+func (b *Book) warmLegs(c *chain, block *block) {
 	const near, far = 4, 8
-	if len(legs) <= 2*far {
+	if block.Closed+2*far >= block.legs.count {
 		return
 	}
-	cold.Prefetch(unsafe.Pointer(&legs[2*far]))
-	l := &legs[far]
+	furthest := block.legs.at(block.Closed + 2*far)
+	cold.Prefetch(unsafe.Pointer(&furthest.batch))
+	cold.Prefetch(unsafe.Pointer(&furthest.value))
+	l := block.legs.at(block.Closed + far)
 	c.accounts.PrefetchSlot(&l.from)
 	c.accounts.PrefetchSlot(&l.to)
 	c.senders.Prefetch(&l.from)
 	b.collateral.beneficiaries.Prefetch(&l.from) // The first leg's sender, which most legs share.
-	l = &legs[near]
+	l = block.legs.at(block.Closed + near)
 	c.accounts.PrefetchRow(&l.from)
 	c.accounts.PrefetchRow(&l.to)
 	if l.batch != nil {

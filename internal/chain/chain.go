@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A seal noticed later than this means that the process stood still, with legs waiting in its sockets.
+	// A seal that is noticed later than this, or this soon after a pause as long, may have legs waiting in the sockets.
 	lateSeal = 100 * time.Millisecond
 	// catchUpLimit is how long overdue seals wait for those legs.
 	catchUpLimit = time.Second
@@ -64,6 +64,9 @@ type Chain struct {
 	state *State
 	phase phase
 	since time.Time // when catching up began
+
+	ticked     time.Time
+	stoodStill time.Time // when the process last went on after a pause
 
 	feed     feed
 	finality finality
@@ -118,6 +121,10 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 
 // Tick seals what is due, and repeats what may have been lost.
 func (c *Chain) Tick(now time.Time) {
+	if now.Sub(c.ticked) > lateSeal {
+		c.stoodStill = now
+	}
+	c.ticked = now
 	c.askView(now)
 	if c.trusted() {
 		c.sealDue(now)
@@ -139,7 +146,7 @@ func (c *Chain) sealDue(now time.Time) {
 	s := c.state
 	overdue := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, s.head().Header.Number+1)))
 	switch {
-	case c.phase == sealing && overdue > lateSeal:
+	case c.phase == sealing && (overdue > lateSeal || overdue >= 0 && now.Sub(c.stoodStill) < lateSeal):
 		c.phase, c.since = catchingUp, now
 		return
 	case c.phase == catchingUp && !c.feed.caughtUp(c.since) && now.Sub(c.since) < catchUpLimit:

@@ -15,8 +15,8 @@ const (
 	maxDoublings = 4
 	// A replica is out of the running once it has been silent for this much longer than another: four Pings.
 	silence = 100 * time.Millisecond
-	// leaderStay is how long the chain pulls from the leader before it tries a standby again.
-	leaderStay = time.Second
+	// rewindEvery is how often the leader is asked to move its stream back, while another replica is the source.
+	rewindEvery = 500 * time.Millisecond
 	// A source that keeps delivering, but is this far behind another replica, is left too. It may be the chain that is
 	// slow, and then a change only makes it verify some legs twice, so that is tried seldom.
 	trickle, trickleRest = 150 * time.Millisecond, 5 * time.Second
@@ -41,6 +41,7 @@ type replica struct {
 	waiting     []waitingPing
 	satisfiedMs int64 // the Ping.SentMs last answered
 	stopped     time.Time
+	rewound     time.Time // when it was last asked to move its stream back, as the leader
 }
 
 type waitingPing struct {
@@ -105,10 +106,6 @@ func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 		r.waiting = r.waiting[1:]
 	}
 	r.waiting = append(r.waiting, waitingPing{*ping, now})
-	// The leader has enough to do. Only a standby that is ahead of the cursor has shown that it keeps up.
-	if f := &c.feed; f.source != nil && f.source.last.Leading && !ping.Leading && c.ahead(r) && now.Sub(f.pulled) >= leaderStay {
-		c.pull(now, r)
-	}
 }
 
 func (c *Chain) onHangup(now time.Time, r *replica) {
@@ -121,7 +118,7 @@ func (c *Chain) onHangup(now time.Time, r *replica) {
 
 func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 	f, s := &c.feed, c.state
-	if r != f.source && now.Sub(r.stopped) >= silence {
+	if r != f.source && !legs.Leading && now.Sub(r.stopped) >= silence {
 		c.stop(now, r)
 	}
 	if !c.trusted() {
@@ -129,8 +126,12 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 	}
 	before := s.Cursor()
 	if before.Compare(legs.After) < 0 {
-		if r == f.source && now.Sub(f.pulled) >= f.patience() {
+		switch {
+		case r == f.source && now.Sub(f.pulled) >= f.patience():
 			c.pull(now, r)
+		case r != f.source && legs.Leading && now.Sub(r.rewound) >= rewindEvery:
+			r.rewound = now
+			c.net.Send(r.name, &protocol.Pull{From: before})
 		}
 		return
 	}
@@ -142,8 +143,17 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 		c.Counts.Rejected += uint64(len(legs.Txs))
 		return
 	}
-	if s.take(legs, c.store, &c.Counts); s.Cursor() != before {
-		f.behind = time.Time{}
+	s.take(legs, c.store, &c.Counts)
+	if s.Cursor() == before {
+		return
+	}
+	f.behind = time.Time{}
+	// The leader sends legs before it signs their receipts, so it is the source whenever it keeps up.
+	if legs.Leading && r != f.source {
+		if f.source != nil {
+			c.stop(now, f.source)
+		}
+		f.source, f.fruitless, r.rewound = r, 0, time.Time{}
 	}
 }
 
@@ -160,7 +170,7 @@ func (c *Chain) tendFeed(now time.Time) {
 		return
 	}
 	next := f.best(func(r *replica) (rank uint64) {
-		for _, merit := range []bool{c.ahead(r), f.outruns(now, r), r != f.source, !r.last.Leading} { // weightiest first
+		for _, merit := range []bool{c.ahead(r), f.outruns(now, r), r != f.source, r.last.Leading} { // weightiest first
 			if rank *= 2; merit {
 				rank++
 			}

@@ -24,7 +24,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	p := &process{Chain: New(&n.Net.Topology, state, n.Mesh, store), disk: store, rules: state.rules()}
 	p.publish()
 	p.register(n)
-	n.Prepare, n.Status = p.prepare, p.status
+	n.Status = p.status
+	p.verifyFeeds(ctx, n)
 	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Visit, published: p.published.Load}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
 	n.Mesh.Offer(protocol.ChainAccounts, reads.sendAccounts)
@@ -66,18 +67,6 @@ func (p *process) Flush(now time.Time) {
 
 func (p *process) publish() {
 	p.published.Store(new(p.progress()))
-}
-
-// prepare checks signatures on the link's goroutine, so that a Ping behind these legs waits for them. It passes
-// over legs that are repeated or late, which a chain that is behind can least afford to verify.
-func (p *process) prepare(_ string, message any) any {
-	legs, ok := message.(*protocol.Legs)
-	if !ok || p.published.Load().cursor.Compare(protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}) >= 0 {
-		return message
-	}
-	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}
-	verify(verified.txs, legs.Txs, p.rules)
-	return verified
 }
 
 func (p *process) status() (bool, map[string]any) {

@@ -57,9 +57,8 @@ type Tuning struct {
 	// A block closes earlier by the time that its chain needs, at these speeds, for the legs that are on their way.
 	ChainLegsPerSecond int64 `toml:"chain_legs_per_second"`
 	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
-	// A replicated log is checkpointed, and pruned, before it has grown by CheckpointMiB, or by half as much again if
-	// the replica must wait for its turn.
-	CheckpointMiB int64 `toml:"checkpoint_mib"`
+	// LogMiB is how much of its log a sequencer keeps. A replica that is further behind fetches a peer's checkpoint.
+	LogMiB int64 `toml:"log_mib"`
 	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
@@ -73,10 +72,10 @@ type Tuning struct {
 // DefaultTuning suits nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Election: 250 * time.Millisecond, Cutoff: 500 * time.Millisecond, LagLimit: 400 * time.Millisecond,
+		Election: 130 * time.Millisecond, Cutoff: 320 * time.Millisecond, LagLimit: 300 * time.Millisecond,
 		SilenceLimit: 80 * time.Millisecond, FinalityLimit: 2 * time.Second,
 		ChainLegsPerSecond: 40_000, ChainMiBPerSecond: 40,
-		CheckpointMiB: 2048, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
+		LogMiB: 384, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
 	}
 }
 
@@ -167,8 +166,8 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.silence_limit and finality_limit above zero")
 	case t.ChainLegsPerSecond < 1 || t.ChainMiBPerSecond < 1:
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
-	case t.CheckpointMiB < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
-		return errors.New("set tuning.checkpoint_mib, retain_mib and retain_for above zero")
+	case t.LogMiB < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
+		return errors.New("set tuning.log_mib, retain_mib and retain_for above zero")
 	}
 	return nil
 }

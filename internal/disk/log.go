@@ -40,6 +40,7 @@ type Options struct {
 	FS           FS    // OS by default
 	SegmentBytes int64 // the unit of pruning; 64 MiB by default
 	Urgent       bool  // Sync writes at once, without pacing
+	KeepCached   bool  // old segments stay in the page cache, since a restart reads them all
 	ReadOnly     bool  // Open repairs nothing, and only reads work
 	// Spread slows the writeback of all that is waiting so that it takes about this long. It is for logs that
 	// several nodes append to at the same moment.
@@ -90,7 +91,9 @@ func Open(dir string, options Options) (*Log, error) {
 			}
 			l.flushing.Lock()
 			l.trickle(options.Spread)
-			l.uncacheOne()
+			if !options.KeepCached {
+				l.uncacheOne()
+			}
 			l.flushing.Unlock()
 		}
 	}()

@@ -22,7 +22,7 @@ import (
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
-const version = "keelhaul/4"
+const version = "keelhaul/5"
 
 const (
 	handshakeTimeout = 2 * time.Second

@@ -64,7 +64,7 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	}()
 	go n.admitVisits()
 	if n.Mesh != nil {
-		go n.Mesh.Serve(n.peer, n.deliver)
+		go n.Mesh.Serve(n.peer, n.receive)
 	}
 	n.Log.Info("started", "url", n.URL())
 	return n.loop(ctx, actor)
@@ -117,11 +117,28 @@ func (n *Node) dispatch(actor Actor, e event) {
 	}
 }
 
-func (n *Node) deliver(from string, message any) {
-	if n.Prepare != nil {
-		message = n.Prepare(from, message)
+// Divert sends a peer's messages to a queue in place of the loop, for work that needs no state, such as checking
+// signatures. Whoever reads the queue passes them on with Deliver. Call it before Run.
+func (n *Node) Divert(from string, queue chan<- any) {
+	if n.diverted == nil {
+		n.diverted = map[string]chan<- any{}
 	}
-	n.enqueue(event{from: from, message: message})
+	n.diverted[from] = queue
+}
+
+// Deliver gives the loop a peer's message.
+func (n *Node) Deliver(from string, message any) { n.enqueue(event{from: from, message: message}) }
+
+func (n *Node) receive(from string, message any) {
+	queue, diverted := n.diverted[from]
+	if !diverted {
+		n.Deliver(from, message)
+		return
+	}
+	select {
+	case queue <- message:
+	case <-n.stopped:
+	}
 }
 
 func (n *Node) enqueue(e event) {

@@ -35,9 +35,6 @@ type Node struct {
 
 	// Status runs on the loop. It says whether the node has caught up, and what it adds to /status.
 	Status func() (ready bool, extra map[string]any)
-	// Prepare may replace a message before the loop receives it. It runs on the goroutine that reads the
-	// sender's connection, which suits work that needs no state, such as checking signatures.
-	Prepare func(from string, message any) any
 	// Leaving runs on the loop after each tick, once the node has been asked to stop. The node stops when it
 	// returns true, or after a few seconds.
 	Leaving func(now time.Time) (done bool)
@@ -47,6 +44,7 @@ type Node struct {
 	server       *http.Server
 	publicTLS    *tls.Config // nil for plain HTTP
 	readings     []func()
+	diverted     map[string]chan<- any // by sender
 	events       chan event
 	visits       chan func()
 	failed       chan error

@@ -23,7 +23,7 @@ type appetite struct {
 // What is to be ready is what a role's heap grows to in its first half minute at 40,000 requests a second.
 var appetites = map[config.Role]appetite{
 	config.Gateway:    {weight: 5, heap: heap.Plan{Garbage: 768 << 20, Huge: 1280 << 20, Ready: 1 << 30}},
-	config.Sequencer:  {weight: 4, heap: heap.Plan{Garbage: 512 << 20, Huge: 3 << 30, Ready: 1280 << 20}},
+	config.Sequencer:  {weight: 4, heap: heap.Plan{Garbage: 256 << 20, Huge: 2 << 30, Ready: 768 << 20}},
 	config.Rollup:     {weight: 3, heap: background, niceness: 5},
 	config.Settlement: {weight: 2, heap: background, niceness: 5},
 	config.Oracle:     {weight: 2, heap: background, niceness: 10},

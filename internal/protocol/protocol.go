@@ -51,6 +51,8 @@ var Routes = []Route{
 	{View{}, settlement, []config.Role{config.Sequencer, config.Rollup}},
 	{Offer{}, settlement, settlement},
 	{Relay{}, sequencer, sequencer},
+	{Decided{}, sequencer, sequencer},
+	{Resigned{}, sequencer, sequencer},
 }
 
 var (
@@ -69,13 +71,17 @@ type Hangup struct{}
 
 // Raft wraps a message of etcd's raft with what is needed to distrust a restarted disk. See package replog.
 type Raft struct {
-	Boot    uint64  // random for each start of the sender
-	ToBoot  uint64  // the start of the receiver that the sender has in mind
-	Suspect bool    // the sender has not caught up since it started
-	Vouched bool    // an operator has said that it counts all the same
-	Fit     bool    // the sender could lead at once
-	Saving  bool    // the sender is writing a checkpoint
-	Leading bool    // Raft tells nobody when a leader steps down
+	Boot    uint64 // random for each start of the sender
+	ToBoot  uint64 // the start of the receiver that the sender has in mind
+	Suspect bool   // the sender has not caught up since it started
+	Vouched bool   // an operator has said that it counts all the same
+	Fit     bool   // the sender could lead at once
+	Leading bool   // Raft tells nobody when a leader steps down
+
+	Term, Commit              uint64 // the sender's
+	DurableIndex, DurableTerm uint64 // the last entry on its disk
+	Installed                 uint64 // the index of the last checkpoint that it has taken from a peer
+
 	Message []byte  // empty for a greeting
 	Entries []Entry // of Message, kept apart so that the sender's loop need not copy them
 }
@@ -85,6 +91,14 @@ type Entry struct {
 	Term uint64
 	Data []byte
 }
+
+// Decided tells the other sequencers that the leader has decided the log up to an entry, so that they may too. Each
+// entry says the same of earlier ones, so this matters only for the last few.
+type Decided struct{ Index, Term uint64 }
+
+// Resigned comes from a sequencer that led in Term, and no longer does. It decided no entry after Decided, and never
+// will. So the next leader may place the later ones anew.
+type Resigned struct{ Term, Decided uint64 }
 
 // Between gateways and sequencers.
 
@@ -182,8 +196,8 @@ type Pong struct {
 	Sequence uint64 // the highest promise that the chain has heard of
 }
 
-// Pull makes a sequencer stream legs after From, until a Pull with Stop. A chain pulls from one replica, better
-// not the leader, and turns to another when Pings show that it is being left behind.
+// Pull makes a sequencer stream legs after From, until a Pull with Stop. The leader streams without being asked, and never
+// stops; a Pull only moves its place. A chain pulls from another replica when Pings show that it is being left behind.
 type Pull struct {
 	From Cursor
 	Stop bool
@@ -196,6 +210,7 @@ type Legs struct {
 	Block    uint64
 	First    uint32
 	Sequence uint64 // the promise of the last transaction
+	Leading  bool   // the sender is the leader
 	Txs      [][]byte
 }
 
@@ -239,7 +254,7 @@ type WantStatements struct {
 type Statements struct {
 	First uint64
 	Jump  bool
-	Data  []byte // a run of wire.AppendStatement
+	Runs  [][]byte // consecutive runs of wire.AppendStatement, kept apart so that the sender's loop need not copy them
 }
 
 // A Header describes a sealed rollup block.

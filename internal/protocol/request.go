@@ -57,7 +57,7 @@ func AppendRequest(b []byte, r *Request) []byte {
 // requests. It reuses their Txs, which then point into the input.
 func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 	for len(requests) < len(room) && in.More() {
-		if readRequest(in, &room[len(requests)]); in.Err == nil {
+		if ReadRequest(in, &room[len(requests)]); in.Err == nil {
 			requests = room[:len(requests)+1]
 		}
 	}
@@ -77,7 +77,8 @@ func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 	return requests
 }
 
-func readRequest(in *wire.Reader, r *Request) {
+// ReadRequest is ReadRequests for one request, whose ID it leaves out if that would have to be derived.
+func ReadRequest(in *wire.Reader, r *Request) {
 	*r = Request{Ask: Ask(in.UpTo(uint64(AskNonce))), Txs: r.Txs[:0]}
 	switch r.Ask {
 	case AskReceipt:

@@ -1,127 +1,123 @@
 package replog
 
 import (
-	"io"
-	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 )
 
-// entryOverhead makes a log of tiny entries reach a checkpoint too.
-const entryOverhead = 64
-
+// checkpoints is the state of a replica's own checkpoints, and of fetching a peer's. One thing happens at a time.
 type checkpoints struct {
-	busy       bool     // saving or fetching; one at a time, so that an older file never replaces a newer one
-	grown, due int64    // bytes applied since the last checkpoint, and at which the next is taken
-	size       int64    // of the last one that was saved
-	written    *counter // the host's to change, until it calls Saved
-	keepFrom   uint64
-	pruneTo    uint64
-	offered    uint64      // the index of the last one that a peer was given
-	invitation *pb.Message // the MsgSnap that the fetch under way answers
-	triedSkip  bool        // since this start; see shortcut.go
-	// The stored checkpoint is a peer's that raft did not take. After an override it may be of a history that was
-	// given up, so this replica saves its own at once, and must not lead until then.
-	borrowed bool
+	grown      int64 // the bytes applied since the last checkpoint was captured
+	capturedAt time.Time
+	captured   *captured // waits for its entries to be durable
+	saving     bool
+
+	fetching  bool
+	fetches   int      // since this start
+	fetched   *fetched // waits for raft to take it
+	installed uint64   // the index of the last checkpoint that was installed since this start
 }
 
-// planCheckpoint draws the next interval, so that replicas do not all write theirs at once. A restart has to apply
-// the log since the checkpoint, so checkpoints come as often as they can without costing more than half as many
-// bytes as the log.
-func (r *Replica) planCheckpoint() {
-	longest := min(max(2*r.size, r.CheckpointBytes/4), r.CheckpointBytes)
-	r.due = longest - r.random.Int64N(longest/4+1)
+type captured struct {
+	at   Point
+	save checkpoint.Saver
 }
 
-// The last part of the log before a checkpoint is kept, for followers that are a little behind or that have just
-// fetched the checkpoint before.
-func (r *Replica) countTowardCheckpoint(entry *pb.Entry) {
-	if r.grown <= max(0, r.due-r.CheckpointBytes/4) {
-		r.keepFrom = entry.GetIndex() - 1
-	}
-	r.grown += int64(len(entry.Data)) + entryOverhead
+type fetched struct {
+	at      Point
+	install func()
+	since   time.Time
 }
 
-// Replicas take turns, as far as waiting half an interval allows, so that a majority always has a quiet disk.
-func (r *Replica) checkpointIfDue() {
-	if !r.busy && !r.borrowed && r.longReplay() {
-		if r.tryShortcut(); !r.trusted { // A checkpoint under way would stand in the shortcut's way.
-			return
+func (c *checkpoints) busy() bool { return c.captured != nil || c.saving || c.awaitsState() }
+
+// awaitsState reports whether the replica is about to replace its state with a peer's.
+func (c *checkpoints) awaitsState() bool { return c.fetching || c.fetched != nil }
+
+// tendCheckpoints starts whatever is due.
+func (r *Replica) tendCheckpoints() {
+	due := r.grown >= r.CheckpointBytes || r.grown > 0 && r.now.Sub(r.capturedAt) >= r.CheckpointEvery
+	if due && !r.busy() {
+		r.grown, r.capturedAt = 0, r.now
+		if at, save := r.machine.Checkpoint(); save != nil {
+			r.captured = &captured{at, save}
 		}
 	}
-	due := r.due
-	if slices.ContainsFunc(r.peers, func(p peer) bool { return p.saving }) {
-		due += r.due / 2
+	// A machine applies entries as soon as any majority has them. Its checkpoint refers to this replica's own copies.
+	if c := r.captured; c != nil && r.durable() >= c.at.Index {
+		r.captured, r.saving = nil, true
+		r.host.SaveCheckpoint(c.at, c.save)
 	}
-	if (r.grown >= due || r.borrowed) && !r.busy {
-		r.busy, r.pruneTo, r.grown, r.written = true, r.keepFrom, 0, new(counter)
-		write, written := r.machine.Checkpoint(), r.written
-		r.host.SaveCheckpoint(r.applied, func(w io.Writer) error { return write(io.MultiWriter(w, written)) })
+	if f := r.fetched; f != nil && (f.at.Index <= r.raft.BasicStatus().GetCommit() || r.now.Sub(f.since) > r.catchUpTimeout()) {
+		r.discardFetched()
 	}
 }
 
-type counter struct{ bytes int64 }
-
-func (c *counter) Write(p []byte) (int, error) {
-	c.bytes += int64(len(p))
-	return len(p), nil
+// Saved tells the replica that its checkpoint is durable, and that the disk may have dropped the entries before logFirst.
+func (r *Replica) Saved(logFirst uint64) {
+	r.saving = false
+	r.store.diskFirst = max(r.store.diskFirst, logFirst)
 }
 
-// Saved tells the replica that its checkpoint is durable.
-func (r *Replica) Saved(at Point) {
-	r.busy, r.borrowed, r.size = false, false, r.written.bytes
-	r.planCheckpoint()
-	r.store.compact(at, r.pruneTo)
-	r.write(Write{Prune: r.store.base.Index}, nil)
+// needsCheckpoint reports whether a leader's MsgSnap names an entry that this replica cannot reach by its own log.
+func (r *Replica) needsCheckpoint(m *pb.Message) bool {
+	s, at := r.raft.BasicStatus(), pointOf(m.Snapshot)
+	return m.GetTerm() >= s.GetTerm() && at.Index > s.GetCommit() && !r.store.holds(at)
 }
 
-// Offer captures the state for a peer that fetches a checkpoint. The stored one can be a minute old, and the log since
-// then would take the peer longer than the checkpoint itself. The caller must call write, as Machine.Checkpoint says.
-func (r *Replica) Offer() (at Point, write func(io.Writer) error) {
-	r.offered = r.applied.Index
-	return r.applied, r.machine.Checkpoint()
-}
-
-// replaying reports whether this leader is applying a long backlog, as after a restart, so that an Offer would be old.
-// A replica that it hands over to will have a fresh one. It is false once the replay has stalled, because a commit may
-// be waiting for the very peer that needs the offer.
-func (r *Replica) replaying() bool {
-	return r.Pending() > fitBacklog && (r.now.Sub(r.appliedAt) < r.Election || r.now.Sub(r.electedAt) < r.Election)
-}
-
-// fetchCheckpoint answers the leader's word that this replica is behind the start of its log. It reports false if
-// raft can deal with the message as it is.
-func (r *Replica) fetchCheckpoint(m *pb.Message) bool {
-	if s := r.raft.BasicStatus(); m.GetTerm() < s.GetTerm() || m.GetSnapshot().GetMetadata().GetIndex() <= s.GetCommit() {
-		return false
+// answerInvitation handles such a MsgSnap. It carries no state, and is repeated until the replica has fetched some.
+// The first starts the fetch. The first after the fetch is given to raft, with the point of the fetched checkpoint.
+func (r *Replica) answerInvitation(m *pb.Message) {
+	if !r.busy() {
+		r.fetching = true
+		r.fetches++
+		r.host.FetchCheckpoint(r.chooseSource(m))
+		return
 	}
-	if !r.busy {
-		r.busy, r.invitation = true, m
-		r.host.FetchCheckpoint(r.Members[m.GetFrom()-1], r.applied.Index)
-	}
-	return true
-}
-
-// Fetched tells the replica that a peer's checkpoint is durable on its own disk, or, with a nil install, that the
-// transfer failed.
-func (r *Replica) Fetched(at Point, install func()) {
-	m := r.invitation
-	if r.busy, r.invitation = false, nil; install == nil {
+	f := r.fetched
+	if f == nil || f.at.Term > m.GetTerm() {
 		return
 	}
 	r.drain()
-	if m == nil {
-		r.skipTo(at, install)
-		return
-	}
 	before := r.applied
-	_ = r.raft.Step(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Snapshot: r.store.snapshot(at)})
+	m.Snapshot = r.store.snapshot(f.at)
+	for _, m := range r.screen(m, false) {
+		r.pass(m)
+	}
 	r.drain()
-	if r.borrowed = r.applied == before; r.borrowed {
-		r.checkpointIfDue()
+	if r.applied == before { // The log has come far enough by itself.
+		r.discardFetched()
 		return
 	}
-	r.Log.Info("installed a peer's checkpoint", "index", at.Index)
-	install()
-	r.grown = 0
+	r.Log.Info("installed a peer's checkpoint", "index", f.at.Index)
+	f.install()
+	r.fetched, r.installed, r.grown = nil, f.at.Index, 0
+}
+
+// chooseSource spares the leader if another follower is up to date. Every second attempt goes to the leader all the same.
+func (r *Replica) chooseSource(invitation *pb.Message) string {
+	for i, p := range r.peers {
+		follows := p.fit && p.term == invitation.GetTerm() && uint64(i+1) != invitation.GetFrom()
+		if follows && r.fetches%2 == 1 {
+			return r.Members[i]
+		}
+	}
+	return r.Members[invitation.GetFrom()-1]
+}
+
+// Fetched tells the replica that a peer's checkpoint is durable beside its own, or, with a nil install, that the
+// transfer failed.
+func (r *Replica) Fetched(now time.Time, at Point, install func()) {
+	r.now, r.fetching = now, false
+	if install != nil {
+		r.fetched = &fetched{at, install, now}
+	}
+}
+
+func (r *Replica) discardFetched() {
+	r.fetched = nil
+	r.host.DiscardFetched()
 }

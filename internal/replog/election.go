@@ -38,7 +38,7 @@ func (r *Replica) Tick(now time.Time) {
 	// Time in which this process did not run says nothing about the leader.
 	elapsed := min(now.Sub(r.lastTick), beat)
 	r.now, r.lastTick, r.silence = now, now, r.silence+elapsed
-	r.feedLaggards(elapsed)
+	r.sendOldEntries()
 	s := r.raft.BasicStatus()
 	if now.Sub(r.lastBeat) >= beat {
 		r.lastBeat = now
@@ -75,13 +75,9 @@ func (r *Replica) beat(s raft.BasicStatus) {
 		return
 	}
 	r.raft.Tick()
-	switch {
-	case s.LeadTransferee != raft.None:
-	case r.diskIsSlow() && s.GetCommit() > r.durable() && r.HandOver("") == nil:
+	othersAreFaster := r.diskIsSlow() && s.GetCommit() > r.durable()
+	if othersAreFaster && s.LeadTransferee == raft.None && r.HandOver("") == nil {
 		r.Log.Warn("handing over: this disk is slow")
-	// The best log wins an election, even on a replica that has just restarted and will need seconds to apply it.
-	case r.trusted && r.applied.Term < s.GetTerm() && s.GetCommit() > r.applied.Index+fitBacklog && r.HandOver("") == nil:
-		r.Log.Info("handing over: another replica has applied the log already")
 	}
 }
 
@@ -109,7 +105,7 @@ func (r *Replica) diskIsSlow() bool {
 }
 
 func (r *Replica) behind() bool {
-	return r.diskIsSlow() || r.invitation != nil || r.borrowed || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
+	return r.diskIsSlow() || r.awaitsState() || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
 }
 
 // Current reports whether the replica has caught up, and is keeping up with a leader. Until then, the loss of

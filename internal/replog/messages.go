@@ -21,7 +21,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	r.now = now
 	switch message := message.(type) {
 	case *protocol.Hangup:
-		r.peer(id).fit, r.peer(id).saving = false, false
+		r.peer(id).fit = false
 		r.leaderGone(id)
 	case *protocol.Raft:
 		r.meet(id, message)
@@ -40,15 +40,21 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 
 func (r *Replica) step(m *pb.Message, suspect bool) {
 	for _, m := range r.screen(m, suspect) {
-		if m.GetType() == pb.MsgSnap && r.fetchCheckpoint(m) {
-			m = &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term}
+		if m.GetType() == pb.MsgSnap && r.needsCheckpoint(m) {
+			r.answerInvitation(m)
+		} else {
+			r.pass(m)
 		}
-		_ = r.raft.Step(m) // refuses only what a peer should not send
-		if s := r.raft.BasicStatus(); s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm() && m.GetType() != pb.MsgPreVote {
-			r.hearLeader(s.Lead)
-			if m.GetType() == pb.MsgApp { // A heartbeat tells of no more than this log holds.
-				r.announced = m.GetCommit()
-			}
+	}
+}
+
+// pass gives raft a peer's message, and notes whether it came from the leader.
+func (r *Replica) pass(m *pb.Message) {
+	r.stepRaft(m)
+	if s := r.raft.BasicStatus(); s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm() && m.GetType() != pb.MsgPreVote {
+		r.hearLeader(s.Lead)
+		if m.GetType() == pb.MsgApp { // A heartbeat tells of no more than this log holds.
+			r.announced = m.GetCommit()
 		}
 	}
 }
@@ -62,13 +68,15 @@ type addressed struct {
 func (r *Replica) address(m *pb.Message) addressed { return addressed{m, r.peer(m.GetTo()).boot} }
 
 func (r *Replica) send(m addressed) {
-	if m.GetType() == pb.MsgSnap { // It is only an invitation to fetch one, and is repeated until that is done.
-		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-		if r.replaying() {
+	cleared := r.peer(m.GetTo()).cleared(m.GetTerm())
+	if m.GetType() == pb.MsgSnap {
+		if cleared && r.needsOldEntries(m.Message) {
 			return
 		}
+		// The message is only an invitation to fetch a checkpoint. This makes raft repeat it until that is done.
+		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	}
-	if isReplication(m.Message) && !r.peer(m.GetTo()).cleared(m.GetTerm()) {
+	if isReplication(m.Message) && !cleared {
 		return
 	}
 	if p := r.peer(m.GetTo()); m.GetType() == pb.MsgApp && len(m.Entries) > 0 {
@@ -89,10 +97,12 @@ func (r *Replica) send(m addressed) {
 }
 
 func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte, entries ...protocol.Entry) {
-	leading := r.raft.BasicStatus().RaftState == raft.StateLeader
+	s := r.raft.BasicStatus()
+	durable := r.store.point(r.durable())
 	r.host.Send(r.Members[to-1], &protocol.Raft{
 		Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched,
-		Fit: r.fit(), Saving: r.busy && r.invitation == nil, Leading: leading,
+		Fit: r.fit(), Leading: s.RaftState == raft.StateLeader,
+		Term: s.GetTerm(), Commit: s.GetCommit(), DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed,
 		Message: message, Entries: entries,
 	})
 }

@@ -17,13 +17,13 @@ type pendingWrite struct {
 // or without this disk. Only the votes and acknowledgements wait for the fsync.
 func (r *Replica) persist(m *pb.Message) {
 	w := Write{Entries: m.Entries}
-	if ballot := (Ballot{m.GetTerm(), m.GetVote()}); m.Term != nil && ballot != r.store.ballot {
-		r.store.ballot, w.Ballot = ballot, &ballot
+	if hardState := (HardState{m.GetTerm(), m.GetVote()}); m.Term != nil && hardState != r.store.hardState {
+		r.store.hardState, w.HardState = hardState, &hardState
 	}
 	if m.Snapshot != nil {
-		r.applied = Point{m.Snapshot.Metadata.GetIndex(), m.Snapshot.Metadata.GetTerm()}
+		r.applied = pointOf(m.Snapshot)
 		r.store.reset(r.applied)
-		w.Reset = r.applied.Index + 1
+		w.Adopt, w.Reset = true, r.applied.Index+1
 		if !r.trusted {
 			r.marker = 0
 		}
@@ -33,7 +33,7 @@ func (r *Replica) persist(m *pb.Message) {
 	var responses []addressed
 	for _, response := range m.Responses {
 		if response.GetType() == pb.MsgStorageAppendResp {
-			_ = r.raft.Step(response)
+			r.stepRaft(response)
 		} else {
 			responses = append(responses, r.address(response))
 		}
@@ -43,7 +43,7 @@ func (r *Replica) persist(m *pb.Message) {
 
 func (r *Replica) write(w Write, responses []addressed) {
 	switch {
-	case w.Ballot != nil || w.Reset > 0 || w.Prune > 0 || len(w.Entries) > 0:
+	case w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0:
 		pending := pendingWrite{since: r.now, first: w.Reset, responses: responses}
 		if len(w.Entries) > 0 {
 			pending.first = w.Entries[0].GetIndex()
@@ -66,7 +66,6 @@ func (r *Replica) Synced(now time.Time, count int) {
 	for _, w := range done {
 		r.respond(w.responses)
 	}
-	r.store.evict(r.durable())
 }
 
 // durable returns the index up to which the disk agrees with the store.

@@ -1,21 +1,7 @@
-// Package replog is a replicated log on etcd's raft, for sequencers and for settlement. It adds what Raft leaves
-// to its user, and one thing that Raft assumes away: a disk may come back empty, old or damaged.
-//
-// Invariants:
-//   - A Machine sees an entry only after a majority has fsynced it.
-//   - Every start is suspect. A suspect replica's vote and acknowledgements count for nothing until it holds an
-//     entry that the others committed after it started. The exception is an election that every replica joins,
-//     which can only be won by the best log. See trust.go.
-//   - Clocks decide when things happen, never what is committed.
-//
-// A Replica is pure: time, randomness, the disk and the network are its inputs. Open gives it real ones.
 package replog
 
 import (
-	"bufio"
 	"cmp"
-	"io"
-	"log"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -24,33 +10,37 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 // A Machine is the state that a log replicates.
 type Machine interface {
-	// Apply takes each committed proposal once, in order, with the term of the leader that proposed it. It may
-	// keep data, but not change it.
-	Apply(term uint64, data []byte)
-	// Checkpoint captures the state at once. The result is called once, on another goroutine, while Apply goes on.
-	Checkpoint() func(io.Writer) error
+	// Apply takes each committed proposal once, in order. It may keep data, but not change it.
+	Apply(at Point, data []byte)
+	// Checkpoint captures the state at once. A machine that holds entries back names the last one that its state includes;
+	// after a restart it gets the later ones again. save is nil if there is nothing new. Otherwise it is called once, on
+	// another goroutine, while Apply goes on.
+	Checkpoint() (at Point, save checkpoint.Saver)
 	// Restore decodes a checkpoint, on another goroutine and without touching the state. If install is then
 	// called, it replaces the state, between two calls of Apply.
-	Restore(*bufio.Reader) (install func(), err error)
+	Restore(*checkpoint.Reader) (install func(), err error)
 }
 
-// A Host is the world around a Replica. Only Read may block, and no method calls the replica before it returns.
+// A Host is the world around a Replica. No method blocks, or calls the replica before it returns.
 type Host interface {
 	protocol.Sender
 	// Write queues w behind earlier writes, and calls Synced when it is durable.
 	Write(w Write)
-	// Read returns a durable entry.
-	Read(index uint64) (*pb.Entry, error)
-	// SaveCheckpoint replaces the stored checkpoint, and calls Saved.
-	SaveCheckpoint(at Point, write func(io.Writer) error)
-	// FetchCheckpoint replaces the stored checkpoint with a member's Offer, passes it to Machine.Restore, and calls Fetched.
-	// It must fail, and replace nothing, if the offer is older than atLeast: the log might not continue it.
-	FetchCheckpoint(from string, atLeast uint64)
+	// ReadEntries reads about maxBytes of the durable entries from first to last, and passes them to done on the
+	// replica's goroutine. It passes none if the first has been pruned.
+	ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry))
+	// SaveCheckpoint stores a checkpoint, prunes the log behind it, and calls Saved.
+	SaveCheckpoint(at Point, save checkpoint.Saver)
+	// FetchCheckpoint stores a member's checkpoint beside the replica's own, passes it to Machine.Restore, and calls Fetched.
+	FetchCheckpoint(from string)
+	// DiscardFetched removes that checkpoint. Otherwise a Write adopts it.
+	DiscardFetched()
 	// Wake asks for another Flush.
 	Wake()
 	// Fail stops the replica for good.
@@ -59,13 +49,18 @@ type Host interface {
 
 // Config describes one replica.
 type Config struct {
-	Members         []string // an odd number, in the same order on every replica
-	Self            string
-	Election        time.Duration // of silence before a follower looks for a new leader
+	Members  []string // an odd number, in the same order on every replica
+	Self     string
+	Election time.Duration // of silence before a follower looks for a new leader
+
+	// A checkpoint is taken when the last is CheckpointEvery old, or the log has grown by CheckpointBytes since.
+	CheckpointEvery time.Duration
 	CheckpointBytes int64
-	ApplyBytes      uint64 // in one Flush, so that a replica with a backlog still answers its peers; 128 KiB by default
-	Seed            uint64 // different at every start
-	Log             *slog.Logger
+
+	MemoryBytes int    // of the newest entries stay in memory, for followers that are a little behind
+	ApplyBytes  uint64 // in one Flush, so that a replica with a backlog still answers its peers; 128 KiB by default
+	Seed        uint64 // different at every start
+	Log         *slog.Logger
 }
 
 const (
@@ -89,11 +84,9 @@ type Replica struct {
 	timers
 	checkpoints
 
-	writes    []pendingWrite
-	toApply   []*pb.Message
-	applied   Point
-	appliedAt time.Time
-	electedAt time.Time // when the newest leader became known
+	writes  []pendingWrite
+	toApply []*pb.Message
+	applied Point
 }
 
 // New starts a replica on what its disk holds. The machine is already at stored.Checkpoint.
@@ -103,11 +96,11 @@ func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*R
 	r.trust = trust{boot: r.random.Uint64() | 1, peers: make([]peer, len(c.Members))}
 	r.lastTick = now
 	r.hearLeader(0)
-	r.planCheckpoint()
+	r.capturedAt = now
 
 	var fits bool
 	var err error
-	if r.store, fits, err = openStore(host, len(c.Members), stored); err != nil {
+	if r.store, fits, err = openStore(len(c.Members), stored); err != nil {
 		return nil, err
 	}
 	if !fits {
@@ -118,8 +111,8 @@ func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*R
 		HeartbeatTick: 1, ElectionTick: 2 * beatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
-		MaxCommittedSizePerReady: min(cmp.Or(c.ApplyBytes, 128<<10), messageBytes-1), // The store tells the two apart.
-		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		MaxCommittedSizePerReady: cmp.Or(c.ApplyBytes, 128<<10),
+		Logger:                   &raftLogger{replica: r},
 	})
 	return r, err
 }
@@ -129,6 +122,13 @@ func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*R
 func (r *Replica) Leading() bool {
 	s := r.raft.BasicStatus()
 	return s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None && r.applied.Term == s.GetTerm() && r.trusted
+}
+
+// LeadsIn reports whether this replica is the leader of that term, as far as it knows. Unlike Leading, it stays true
+// during a hand-over. Once it has been true and then false for a term, it is never true for that term again.
+func (r *Replica) LeadsIn(term uint64) bool {
+	s := r.raft.BasicStatus()
+	return s.RaftState == raft.StateLeader && s.GetTerm() == term
 }
 
 // Term returns the newest term that this replica knows.
@@ -149,10 +149,7 @@ func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.mar
 func (r *Replica) Applied() Point { return r.applied }
 
 // Last returns the end of the log. Of two logs, the one that ends in the later term, or else further on, is better.
-func (r *Replica) Last() Point {
-	term, _ := r.store.Term(r.store.last()) // The last entry always has one.
-	return Point{r.store.last(), term}
-}
+func (r *Replica) Last() Point { return r.store.point(r.store.last()) }
 
 // Pending returns how many entries the log holds that the machine has not seen.
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
@@ -169,24 +166,30 @@ func (r *Replica) Propose(data []byte) bool {
 func (r *Replica) Flush(now time.Time) {
 	r.now = now
 	r.drain()
-	if len(r.toApply) == 0 {
-		return
-	}
 	batches := r.toApply
-	r.toApply, r.appliedAt = nil, now
+	r.toApply = nil
 	for _, batch := range batches {
 		for _, entry := range batch.Entries {
 			r.apply(entry)
 		}
 		for _, response := range batch.Responses {
-			_ = r.raft.Step(response)
+			r.stepRaft(response)
 		}
 	}
-	r.store.ration.upTo = max(r.applied.Index, r.store.cachedFrom-1)
-	r.checkpointIfDue()
-	r.drain()
+	if len(batches) > 0 {
+		r.drain()
+	}
 	if len(r.toApply) > 0 {
 		r.host.Wake()
+	}
+	r.store.evict(min(r.applied.Index, r.durable()), r.MemoryBytes)
+	r.tendCheckpoints()
+}
+
+// stepRaft gives raft a message. Raft refuses only what a peer should not send.
+func (r *Replica) stepRaft(m *pb.Message) {
+	if err := r.raft.Step(m); err != nil {
+		r.Log.Debug("raft refused a message", "type", m.GetType(), "from", m.GetFrom(), "error", err)
 	}
 }
 
@@ -196,16 +199,19 @@ const (
 	markerEntry
 )
 
+// ProposalOf returns what was proposed in an entry, from the data that the log stores for it.
+func ProposalOf(stored []byte) []byte { return slices.Clip(stored[:len(stored)-1]) }
+
 func (r *Replica) apply(entry *pb.Entry) {
 	if entry.GetIndex() <= r.applied.Index { // overtaken by a fetched checkpoint
 		return
 	}
-	r.applied = Point{entry.GetIndex(), entry.GetTerm()}
-	r.countTowardCheckpoint(entry)
+	r.applied = Point{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	r.grown += int64(sizeOf(entry))
 	if boot, ok := markerOf(entry); ok {
 		r.markerCommitted(boot, entry.GetTerm())
-	} else if n := len(entry.Data); n > 0 {
-		r.machine.Apply(entry.GetTerm(), entry.Data[:n-1:n-1])
+	} else if len(entry.Data) > 0 {
+		r.machine.Apply(r.applied, ProposalOf(entry.Data))
 	}
 }
 
@@ -213,7 +219,6 @@ func (r *Replica) drain() {
 	for r.proposeMarkers(); r.raft.HasReady(); r.proposeMarkers() {
 		ready := r.raft.Ready()
 		if ready.SoftState != nil && ready.Lead != raft.None {
-			r.electedAt = r.now
 			r.Log.Info("new leader", "leader", r.Leader(), "term", r.Term())
 		}
 		for _, m := range ready.Messages {

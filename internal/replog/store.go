@@ -6,119 +6,134 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 )
 
 // A Point names an entry of the log.
-type Point struct{ Index, Term uint64 }
+type Point = checkpoint.Point
 
-// A Ballot is the replica's term, and whom it voted for in it.
-type Ballot struct{ Term, Vote uint64 }
+// A HardState is the replica's term, and whom it voted for in it.
+type HardState struct{ Term, Vote uint64 }
 
 // Stored is what a disk holds at a start. The parts need not fit each other.
 type Stored struct {
-	Ballot      Ballot
+	HardState   HardState
 	Checkpoint  Point
 	First, Next uint64 // the entries First to Next-1
+	// Read returns one of those entries. New calls it, and does not keep it.
+	Read func(index uint64) (*pb.Entry, error)
 }
 
 // A Write is one step for the disk, in the order of its fields. Zero fields do nothing.
 type Write struct {
-	Ballot  *Ballot
-	Reset   uint64      // drop every entry; the next will have this index
-	Entries []*pb.Entry // replace the log from the first one's index on
-	Prune   uint64      // entries before this index may go
+	HardState *HardState
+	Adopt     bool        // make the fetched checkpoint the replica's own
+	Reset     uint64      // drop every entry; the next will have this index
+	Entries   []*pb.Entry // replace the log from the first one's index on
 }
 
-// cacheBytes of durable entries stay in memory, about a second's worth, for followers that are a little behind.
-const cacheBytes = 32 << 20
+// entryOverhead is added to the size of each entry, so that tiny ones count too.
+const entryOverhead = 64
 
-// A store is raft's view of the log: every term, the newest entries, and the disk for the rest.
+func sizeOf(entry *pb.Entry) int { return len(entry.Data) + entryOverhead }
+
+// A store is raft's Storage. It is all in memory: every entry that is not yet both durable and applied, and the newest of
+// the others. To raft, the log begins there. Older entries are on the disk alone, and catchup.go sends them.
 type store struct {
-	host       Host
-	members    *pb.ConfState
-	ballot     Ballot
-	checkpoint Point
-	base       Point   // the entry before the first that can be read
-	terms      []Point // the first entry of each term after base
-	cachedFrom uint64
-	cache      []*pb.Entry
-	cached     int // bytes
-	ration     ration
+	members   *pb.ConfState
+	hardState HardState
+
+	first   uint64 // the index of entries[0]
+	entries []*pb.Entry
+	bytes   int
+
+	diskFirst uint64  // the oldest entry on the disk that can be sent to a follower
+	terms     []Point // the first known entry of each term; it reaches back to before first and diskFirst
 }
 
 // openStore also reports whether the stored entries continue the stored checkpoint. If not, they are left out.
-func openStore(host Host, members int, stored Stored) (s *store, fits bool, err error) {
-	s = &store{host: host, members: new(pb.ConfState), ballot: stored.Ballot, ration: ration{spent: map[uint64]int{}}}
+func openStore(members int, stored Stored) (s *store, fits bool, err error) {
+	s = &store{members: new(pb.ConfState), hardState: stored.HardState}
 	for id := range uint64(members) {
 		s.members.Voters = append(s.members.Voters, id+1)
 	}
-	termAt := func(index uint64) uint64 {
-		entry, readErr := host.Read(index)
+	read := func(index uint64) *pb.Entry {
+		entry, readErr := stored.Read(index)
 		if readErr != nil {
 			err = readErr
 		}
-		return entry.GetTerm()
+		return entry
 	}
 	c := stored.Checkpoint
 	s.reset(c)
-	if fits = stored.First == c.Index+1; stored.First > 0 && stored.First <= c.Index && c.Index < stored.Next && termAt(c.Index) == c.Term {
-		fits, s.base = true, Point{stored.First, termAt(stored.First)}
-	}
-	if fits {
-		s.cachedFrom = stored.Next
-		for index := s.base.Index + 1; index < stored.Next && err == nil; {
-			term := termAt(index)
-			s.terms = append(s.terms, Point{index, term})
-			index += uint64(sort.Search(int(stored.Next-index), func(i int) bool { return termAt(index+uint64(i)) != term }))
+	fits = stored.First == c.Index+1
+	holdsCheckpoint := stored.First > 0 && stored.First <= c.Index && c.Index < stored.Next
+	if holdsCheckpoint && read(c.Index).GetTerm() == c.Term {
+		fits, s.diskFirst, s.terms = true, stored.First+1, nil
+		for index := stored.First; index <= c.Index && err == nil; {
+			term := read(index).GetTerm()
+			s.terms = append(s.terms, Point{Index: index, Term: term})
+			index += uint64(sort.Search(int(c.Index+1-index), func(i int) bool { return read(index+uint64(i)).GetTerm() != term }))
 		}
 	}
-	if last, _ := s.Term(s.last()); last > s.ballot.Term {
-		s.ballot = Ballot{Term: last}
+	for index := c.Index + 1; fits && index < stored.Next && err == nil; index++ {
+		if entry := read(index); err == nil {
+			s.append([]*pb.Entry{entry})
+		}
+	}
+	if last := s.point(s.last()); last.Term > s.hardState.Term {
+		s.hardState = HardState{Term: last.Term}
 	}
 	return s, fits, err
 }
 
-func (s *store) last() uint64 { return s.cachedFrom + uint64(len(s.cache)) - 1 }
+func (s *store) last() uint64 { return s.first + uint64(len(s.entries)) - 1 }
+
+// point returns an entry's Point, whose term is zero if it is not known.
+func (s *store) point(index uint64) Point {
+	after := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index > index })
+	if after == 0 || index > s.last() {
+		return Point{Index: index}
+	}
+	return Point{Index: index, Term: s.terms[after-1].Term}
+}
+
+// holds reports whether the log has that very entry, and so all before it.
+func (s *store) holds(p Point) bool { return p.Term > 0 && s.point(p.Index) == p }
 
 func (s *store) reset(at Point) {
-	s.checkpoint, s.base, s.terms = at, at, nil
-	s.cachedFrom, s.cache, s.cached = at.Index+1, nil, 0
+	s.first, s.entries, s.bytes = at.Index+1, nil, 0
+	s.diskFirst, s.terms = at.Index+1, []Point{at}
 }
 
 func (s *store) append(entries []*pb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	if first := entries[0].GetIndex(); first <= s.last() {
-		s.cachedFrom = min(s.cachedFrom, first)
-		for _, dropped := range s.cache[first-s.cachedFrom:] {
-			s.cached -= len(dropped.Data) + entryOverhead
+	if from := entries[0].GetIndex(); from <= s.last() {
+		for _, replaced := range s.entries[from-s.first:] {
+			s.bytes -= sizeOf(replaced)
 		}
-		s.cache = s.cache[:first-s.cachedFrom]
-		s.terms = slices.DeleteFunc(s.terms, func(p Point) bool { return p.Index >= first })
+		s.entries = s.entries[:from-s.first]
+		s.terms = slices.DeleteFunc(s.terms, func(p Point) bool { return p.Index >= from })
 	}
 	for _, entry := range entries {
-		if len(s.terms) == 0 || s.terms[len(s.terms)-1].Term != entry.GetTerm() {
-			s.terms = append(s.terms, Point{entry.GetIndex(), entry.GetTerm()})
+		if s.terms[len(s.terms)-1].Term != entry.GetTerm() {
+			s.terms = append(s.terms, Point{Index: entry.GetIndex(), Term: entry.GetTerm()})
 		}
-		s.cache, s.cached = append(s.cache, entry), s.cached+len(entry.Data)+entryOverhead
+		s.entries = append(s.entries, entry)
+		s.bytes += sizeOf(entry)
 	}
 }
 
-// evict frees memory, from among the entries up to index.
-func (s *store) evict(index uint64) {
-	for s.cached > cacheBytes && s.cachedFrom <= index {
-		s.cached -= len(s.cache[0].Data) + entryOverhead
-		s.cache[0] = nil
-		s.cache, s.cachedFrom = s.cache[1:], s.cachedFrom+1
-	}
-}
-
-// compact notes a new checkpoint, and gives up the entries up to index.
-func (s *store) compact(checkpoint Point, index uint64) {
-	s.checkpoint = checkpoint
-	if term, err := s.Term(index); err == nil {
-		s.base = Point{index, term}
+// evict drops entries up to index from memory, while they take more than maxBytes.
+func (s *store) evict(index uint64, maxBytes int) {
+	for s.bytes > maxBytes && s.first <= index {
+		s.bytes -= sizeOf(s.entries[0])
+		s.entries[0] = nil
+		s.entries = s.entries[1:]
+		s.first++
 	}
 }
 
@@ -126,51 +141,43 @@ func (s *store) snapshot(at Point) *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: s.members, Index: &at.Index, Term: &at.Term}}
 }
 
-// InitialState takes nothing after the checkpoint as committed: a leader will say what is.
-func (s *store) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.ballot.Term), Vote: new(s.ballot.Vote), Commit: new(s.checkpoint.Index)}, s.members, nil
+func pointOf(snapshot *pb.Snapshot) Point {
+	return Point{Index: snapshot.GetMetadata().GetIndex(), Term: snapshot.GetMetadata().GetTerm()}
 }
 
-func (s *store) FirstIndex() (uint64, error)     { return s.base.Index + 1, nil }
-func (s *store) LastIndex() (uint64, error)      { return s.last(), nil }
-func (s *store) Snapshot() (*pb.Snapshot, error) { return s.snapshot(s.checkpoint), nil }
+// InitialState takes nothing after the checkpoint as committed: a leader will say what is.
+func (s *store) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return &pb.HardState{Term: new(s.hardState.Term), Vote: new(s.hardState.Vote), Commit: new(s.first - 1)}, s.members, nil
+}
+
+func (s *store) FirstIndex() (uint64, error) { return s.first, nil }
+func (s *store) LastIndex() (uint64, error)  { return s.last(), nil }
+
+// Snapshot names the entry before the first in memory. It has no data: see Replica.needsOldEntries.
+func (s *store) Snapshot() (*pb.Snapshot, error) { return s.snapshot(s.point(s.first - 1)), nil }
 
 func (s *store) Term(index uint64) (uint64, error) {
 	switch {
-	case index < s.base.Index:
+	case index+1 < s.first:
 		return 0, raft.ErrCompacted
-	case index == s.base.Index:
-		return s.base.Term, nil
 	case index > s.last():
 		return 0, raft.ErrUnavailable
 	}
-	return s.terms[sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index > index })-1].Term, nil
+	return s.point(index).Term, nil
 }
 
-// Entries returns none if they are to be sent, which raft shows by their limit, and the ration is used up. Raft takes
-// that as having nothing to send, and asks again with the next proposal or response.
-func (s *store) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err error) {
-	if from <= s.base.Index {
+func (s *store) Entries(from, to, maxBytes uint64) ([]*pb.Entry, error) {
+	if from < s.first {
 		return nil, raft.ErrCompacted
 	}
-	sending := maxBytes == messageBytes
-	if sending && !s.ration.allows(from) {
-		return nil, nil
-	}
-	for index, bytes := from, uint64(0); index < to; index++ {
-		var entry *pb.Entry
-		if index >= s.cachedFrom {
-			entry = s.cache[index-s.cachedFrom]
-		} else if entry, err = s.host.Read(index); err != nil {
-			return nil, err // Raft panics, and the next start cuts the log at the damage.
-		}
-		if bytes += uint64(len(entry.Data)) + entryOverhead; bytes > maxBytes && len(entries) > 0 {
+	entries := s.entries[from-s.first : to-s.first]
+	var bytes uint64
+	for i, entry := range entries {
+		bytes += uint64(sizeOf(entry))
+		if bytes > maxBytes && i > 0 {
+			entries = entries[:i]
 			break
 		}
-		entries = append(entries, entry)
 	}
-	if sending {
-		s.ration.charge(from, entries)
-	}
-	return entries, nil
+	return slices.Clone(entries), nil
 }

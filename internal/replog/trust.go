@@ -38,11 +38,13 @@ type trust struct {
 type peer struct {
 	boot         uint64
 	suspect, fit bool
-	saving       bool
-	pacing       pacing
+	term, commit uint64 // these four are as its last message had them
+	durable      Point
+	installed    uint64
+	catchUp      *catchUp
 	fedAt        time.Time // when it was last sent entries
 	vouched      bool
-	marked       Point  // where the log ended when this replica, as leader, proposed the peer's marker
+	marked       Point  // the peer's marker, as this replica proposed it while leading, or an entry before it
 	clearedIn    uint64 // the term in which that marker was committed, or that every replica voted for
 }
 
@@ -78,7 +80,9 @@ func (r *Replica) meet(id uint64, envelope *protocol.Raft) {
 		}
 	}
 	p.suspect, p.vouched, p.fit = p.suspect && envelope.Suspect, p.vouched || envelope.Vouched, envelope.Fit
-	p.saving = envelope.Saving
+	p.term, p.commit = envelope.Term, envelope.Commit
+	p.durable = Point{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
+	p.installed = max(p.installed, envelope.Installed)
 }
 
 // screen returns what raft may see in place of m: nothing, m, or m with votes that were held back.
@@ -92,7 +96,7 @@ func (r *Replica) screen(m *pb.Message, suspect bool) []*pb.Message {
 		r.send(r.address(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}))
 		return nil
 	case kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp:
-		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).cleared(term) || !r.pace(m) {
+		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).cleared(term) {
 			return nil
 		}
 	case (kind == pb.MsgApp || kind == pb.MsgSnap) && m.GetTerm() >= term && r.contradictsApplied(m):
@@ -145,11 +149,11 @@ func (r *Replica) proposeMarkers() {
 	self := r.peer(r.id)
 	self.boot, self.suspect = r.boot, !r.trusted
 	for i := range r.peers {
-		// A marker inside a checkpoint would never be seen by a replica that starts from that checkpoint.
+		// A marker inside a checkpoint is never seen by a replica that installs that checkpoint.
 		p := &r.peers[i]
-		marked := p.marked.Term == s.GetTerm() && p.marked.Index >= max(r.store.checkpoint.Index, r.offered)
+		marked := p.marked.Term == s.GetTerm() && p.marked.Index > p.installed
 		if p.boot != 0 && p.suspect && !marked && r.raft.Propose(append(binary.BigEndian.AppendUint64(nil, p.boot), markerEntry)) == nil {
-			p.marked = Point{r.store.last(), s.GetTerm()}
+			p.marked = Point{Index: r.store.last() + 1, Term: s.GetTerm()}
 		}
 	}
 }
@@ -196,7 +200,7 @@ func (r *Replica) checkTrust() {
 func (r *Replica) Override(term uint64) {
 	r.vouched = true
 	if term > r.Term() {
-		_ = r.raft.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
+		r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
 	}
 }
 

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	streamBytes = 512 << 10 // to one chain in one tick
-	maxPings    = 400       // unanswered: ten seconds, far beyond any delay that still gets promises
+	streamBytes = 512 << 10 // in one message, of which a chain that is behind gets one in each tick
+	// maxNewLegMessages covers all that the log can have had in flight.
+	maxNewLegMessages = 16
+	maxPings          = 400 // unanswered: ten seconds, far beyond any delay that still gets promises
 )
 
 // A chainLink is what one replica sends a chain and knows of it.
@@ -18,6 +20,7 @@ type chainLink struct {
 	name      string
 	streaming bool
 	streamed  protocol.Cursor
+	behind    bool // the stream has been moved back, and has not yet reached its end again
 
 	nextPing   uint64
 	unanswered []ping // the ids up to nextPing
@@ -41,24 +44,75 @@ type report struct {
 	at time.Time
 }
 
-func (s *Sequencer) stream() {
+// startStreaming makes a new leader send each chain what it has not acknowledged. To wait for its Pull would leave
+// the first receipts without their legs.
+func (s *Sequencer) startStreaming() {
 	for i := range s.chains {
-		c := &s.chains[i]
-		if !c.streaming {
-			continue
-		}
-		if legs := s.book.Legs(i, c.streamed, streamBytes); legs != nil {
-			c.streamed = protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}
-			s.host.Send(c.name, legs)
+		if c := &s.chains[i]; !c.streaming {
+			c.streaming, c.streamed, c.behind = true, acknowledged(new(c.best(s.now))), false
 		}
 	}
 }
 
-// ping follows stream, so that a chain which pulls from this replica can answer at once.
+func (s *Sequencer) stopStreaming() {
+	for i := range s.chains {
+		s.chains[i].streaming = false
+	}
+}
+
+func (s *Sequencer) takePull(chain int, m *protocol.Pull) {
+	c := &s.chains[chain]
+	if m.Stop {
+		c.streaming = s.leadership != nil
+		return
+	}
+	c.streaming, c.streamed, c.behind = true, m.From, true
+	s.streamSome(chain, 1)
+}
+
+// streamNewLegs sends the legs that have just been decided, to each chain that is not behind.
+func (s *Sequencer) streamNewLegs() {
+	for chain := range s.chains {
+		if !s.chains[chain].behind {
+			s.streamSome(chain, maxNewLegMessages)
+		}
+	}
+}
+
+// streamBacklogs sends one message to each chain that is behind.
+func (s *Sequencer) streamBacklogs() {
+	for chain := range s.chains {
+		if s.chains[chain].behind {
+			s.streamSome(chain, 1)
+		}
+	}
+}
+
+// streamSome sends a chain up to that many messages, and notes whether any legs are left.
+func (s *Sequencer) streamSome(chain, messages int) {
+	c := &s.chains[chain]
+	// Until an override is in the book, its legs may contradict receipts that were lost with the other disks.
+	if !c.streaming || !s.Log.CaughtUp() || s.book.Mark(chain).Compare(c.streamed) <= 0 || s.overriding() {
+		c.behind = false
+		return
+	}
+	for range messages {
+		legs := s.book.Legs(chain, c.streamed, streamBytes)
+		if legs == nil {
+			c.behind = false
+			return
+		}
+		legs.Leading = s.leadership != nil
+		c.streamed = protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}
+		s.host.SendLegs(c.name, legs)
+	}
+	c.behind = s.book.Mark(chain).Compare(c.streamed) > 0
+}
+
 func (s *Sequencer) ping() {
 	for i := range s.chains {
 		c := &s.chains[i]
-		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), Mark: s.book.Mark(i), Final: s.book.Final(i), Leading: s.reign != nil}
+		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), Mark: s.book.Mark(i), Final: s.book.Final(i), Leading: s.leadership != nil}
 		m.SuggestedGasPrice = s.slot(i).SuggestedGasPrice
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-maxPings):], ping{s.now, m.Final})
@@ -107,7 +161,7 @@ func (s *Sequencer) takeReport(from string, m *protocol.Report) {
 
 func (c *chainLink) pong(now time.Time, m *protocol.Pong) {
 	if i := m.ID - (c.nextPing - uint64(len(c.unanswered))); i < uint64(len(c.unanswered)) {
-		c.last, c.answered, c.roundTrip = m, c.unanswered[i], now.Sub(c.unanswered[i].sent)
+		c.last, c.answered, c.roundTrip = m, c.unanswered[i], elapsed(c.unanswered[i].sent, now)
 		c.unanswered = c.unanswered[i+1:]
 	}
 }
@@ -118,13 +172,13 @@ func (c *chainLink) own(now time.Time) protocol.Sighting {
 		return protocol.Sighting{}
 	}
 	// A replica that has stood still has sent no pings, and knows as little as one whose pings went unanswered.
-	delay := max(c.roundTrip, now.Sub(c.answered.sent)-2*beatEvery)
+	delay := max(c.roundTrip, elapsed(c.answered.sent, now)-2*beatEvery)
 	if len(c.unanswered) > 0 {
-		delay = max(delay, now.Sub(c.unanswered[0].sent))
+		delay = max(delay, elapsed(c.unanswered[0].sent, now))
 	}
 	return protocol.Sighting{
-		Known: true, DelayMs: millis(delay), ArrivalMs: c.last.ChainMs + millis(now.Sub(c.answered.sent)+delay-c.roundTrip),
-		SilentMs: millis(now.Sub(c.answered.sent)),
+		Known: true, DelayMs: millis(delay), ArrivalMs: c.last.ChainMs + millis(elapsed(c.answered.sent, now)+delay-c.roundTrip),
+		SilentMs: millis(elapsed(c.answered.sent, now)),
 		Final:    c.answered.final, Held: c.last.Held, Sealed: c.last.Sealed, Sequence: c.last.Sequence,
 	}
 }
@@ -134,7 +188,7 @@ func (c *chainLink) own(now time.Time) protocol.Sighting {
 func (c *chainLink) best(now time.Time) protocol.Sighting {
 	best := c.own(now)
 	for _, r := range c.reports {
-		if age := millis(now.Sub(r.at)); r.Known && (!best.Known || r.DelayMs+age < best.DelayMs) {
+		if age := millis(elapsed(r.at, now)); r.Known && (!best.Known || r.DelayMs+age < best.DelayMs) {
 			best = r.Sighting
 			best.DelayMs, best.ArrivalMs = r.DelayMs+age, r.ArrivalMs+2*age
 		}

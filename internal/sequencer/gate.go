@@ -11,8 +11,8 @@ import (
 // An override relies on this bound to know which blocks may hold a promise.
 const maxLead = 2 * time.Second
 
-// gate decides which of a chain's blocks may be promised now.
-func (s *Sequencer) gate(chain int) admission.Gate {
+// gate decides which of a chain's blocks may be promised by an entry whose commit takes commitLead longer than usual.
+func (s *Sequencer) gate(chain int, commitLead time.Duration) admission.Gate {
 	g, tuning := s.network.Genesis, s.network.Tuning
 	link := &s.chains[chain]
 	sighting := link.best(s.now)
@@ -34,37 +34,46 @@ func (s *Sequencer) gate(chain int) admission.Gate {
 
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in it.
 	backlog := s.backlogTime(chain, &sighting)
-	if backlog > maxLead {
+	if backlog+commitLead > maxLead {
 		return gate
 	}
 	arrivalMs := max(int64(sighting.ArrivalMs), chainMs+backlog.Milliseconds())
-	gate.First = max(g.BlockAt(chain, arrivalMs+tuning.Cutoff.Milliseconds()), gate.Due) + 1
+	gate.First = max(g.BlockAt(chain, arrivalMs+(commitLead+tuning.Cutoff).Milliseconds()), gate.Due) + 1
 	untilSealMs := g.SealMs(chain, gate.First) - chainMs
 	gate.SealHeight = s.view.Height + uint64((s.now.Sub(s.viewAt).Milliseconds()+untilSealMs)/g.SettlementBlockMs)
 
-	delay := max(s.now.Sub(link.lastAlive()), backlog, time.Duration(sighting.DelayMs)*time.Millisecond)
+	delay := max(elapsed(link.lastAlive(), s.now), backlog+commitLead, time.Duration(sighting.DelayMs)*time.Millisecond)
 	gate.Healthy = delay <= tuning.SilenceLimit && unsettled <= tuning.FinalityLimit
 	return gate
 }
 
 // backlogTime returns how long a chain may need for the legs that it has not acknowledged.
 func (s *Sequencer) backlogTime(chain int, sighting *protocol.Sighting) time.Duration {
-	acknowledged := protocol.Cursor{Block: sighting.Sealed + 1}
-	for _, held := range sighting.Held {
-		if held.Compare(acknowledged) > 0 {
-			acknowledged = held
-		}
-	}
-	legs, bytes := s.book.Backlog(chain, acknowledged)
+	legs, bytes := s.book.Backlog(chain, acknowledged(sighting))
 	tuning := &s.network.Tuning
 	forLegs := time.Duration(legs) * time.Second / time.Duration(tuning.ChainLegsPerSecond)
 	forBytes := time.Duration(bytes>>10) * time.Second / time.Duration(tuning.ChainMiBPerSecond<<10)
 	return max(forLegs, forBytes)
 }
 
+// acknowledged returns how far a chain is known to have come in its stream of legs.
+func acknowledged(sighting *protocol.Sighting) protocol.Cursor {
+	cursor := protocol.Cursor{Block: sighting.Sealed + 1}
+	for _, held := range sighting.Held {
+		if held.Compare(cursor) > 0 {
+			cursor = held
+		}
+	}
+	return cursor
+}
+
 // slot is what a request would meet on a chain now.
 func (s *Sequencer) slot(chain int) protocol.Slot {
-	gate := s.gate(chain)
+	var commitLead time.Duration
+	if s.leadership != nil {
+		commitLead = s.leadership.commitLead
+	}
+	gate := s.gate(chain, commitLead)
 	slot := s.book.Slot(chain, &gate)
 	slot.Accepting = slot.Accepting && !s.stale()
 	if !slot.Accepting {

@@ -58,6 +58,8 @@ func (h *nodeHost) measure() {
 		func() float64 { return config.InEther(s.book.Escrow) })
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_leader_changes_total", Help: "New leaders that this replica has seen since it caught up."},
 		h.Reading(func() float64 { return float64(s.leaderChanges) }))
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_placed_anew_total", Help: "Times that this leader found entries late, and chose their blocks again."},
+		h.Reading(func() float64 { return float64(s.placedAnew) }))
 	for i, c := range s.chains {
 		chain := prometheus.Labels{"chain": c.name}
 		h.Gauge("keelhaul_sequencer_chain_delay_seconds", "The round trip of a leg from the replica that is nearest, or the wait so far.", chain,

@@ -18,12 +18,10 @@ type reign struct {
 	proposed      []*Reply // frames that wait for their commit
 	proposedBytes int
 
-	clock        time.Time // up to which entries have accounted for elapsed time
 	proposedAt   time.Time
 	logPaidUntil time.Time // when the frames so far would have been proposed, at the log's highest rate
 	viewHeight   uint64    // the last proposed, plus one
 	mayIdle      bool      // an entry without requests is allowed once a tick
-	doubt        doubt
 
 	orders
 }
@@ -33,10 +31,10 @@ type reign struct {
 func (s *Sequencer) checkReign() {
 	leading := s.Log.Leading() && !s.unregistered()
 	switch r := s.reign; {
-	case r != nil && (r.epoch != s.Log.Term() || !leading && s.Log.Pending() == 0 || s.lacksPromises()):
+	case r != nil && (r.epoch != s.Log.Term() || !leading && s.undecided() == 0 || s.lacksPromises()):
 		s.reign = nil
-	case r == nil && leading && s.Log.Pending() == 0 && s.heardWitnesses() && !s.lacksPromises():
-		s.reign = &reign{epoch: s.Log.Term(), clock: s.now}
+	case r == nil && leading && s.undecided() == 0 && s.heardWitnesses() && !s.lacksPromises():
+		s.reign = &reign{epoch: s.Log.Term()}
 		s.sessions.restart(s.reign.epoch)
 		s.logger.Info("serving", "epoch", s.reign.epoch, "nextSequence", s.book.NextSequence)
 	default:
@@ -53,7 +51,7 @@ func (s *Sequencer) heardWitnesses() bool {
 // lacksPromises is the last defence against a majority of disks that lost their end: settlement or a chain has
 // heard of a promise that this book has not. To go on would give its position away again.
 func (s *Sequencer) lacksPromises() bool {
-	if s.witness < s.book.NextSequence || s.Log.Pending() > 0 || s.overriding() {
+	if s.witness < s.book.NextSequence || s.undecided() > 0 || s.overriding() {
 		return false
 	}
 	if s.now.Sub(s.lastWarned) > 5*time.Second {

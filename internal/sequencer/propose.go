@@ -24,16 +24,6 @@ const (
 	queueBytes = 64 << 20
 )
 
-// A leader that has stood still may have no majority left. An entry could then wait for an election, and be committed
-// with blocks that have sealed meanwhile. So it first commits one without the requests that have piled up.
-type doubt uint8
-
-const (
-	none doubt = iota
-	stalled
-	probing
-)
-
 // take queues a gateway's frame, or drops it.
 func (s *Sequencer) take(gateway string, m *protocol.Submit) {
 	r := s.reign
@@ -65,33 +55,52 @@ func (r *reign) abandon(c caller) {
 
 // propose puts one entry in the log, if there is room and reason.
 func (s *Sequencer) propose() bool {
+	if !s.mayPropose() || !s.hasRoom() || s.unregistered() || s.retiring {
+		return false
+	}
 	r := s.reign
+	override := !r.overridden && s.overriding()
+	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
+	chores := r.mayIdle && s.undecided() == 0 && s.book.Busy()
+	if len(r.queue) == 0 && !news && !chores {
+		return false
+	}
+	entry := s.newEntry()
+	s.addOrders(entry, override)
+	if news {
+		entry.View, r.viewHeight = s.view, s.view.Height+1
+	}
+	entry.Frames = r.dequeue(s.now)
+	s.chargeLog(entry.Frames)
+	r.proposedAt, r.mayIdle = s.now, false
+	s.proposeEntry(entry)
+	return true
+}
+
+// mayPropose reports whether this leader can put an entry in the log, and knows the chains well enough to choose its gates.
+func (s *Sequencer) mayPropose() bool { return s.Log.Leading() && !s.now.Before(s.resumeAt) }
+
+// hasRoom reports whether the log should take another entry of requests now.
+func (s *Sequencer) hasRoom() bool {
+	r := s.reign
+	// An entry that is held has been found late. Whatever followed it now would have to wait with it.
+	if len(s.held) > 0 || r.logPaidUntil.Sub(s.now) > logBurst {
+		return false
+	}
 	pending := s.Log.Pending()
 	pipelineFull := pending >= entriesInFlight || r.proposedBytes >= bytesInFlight
 	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing
-	room := pending == 0 || gathered && !pipelineFull
-	tooFast := r.logPaidUntil.Sub(s.now) > logBurst
-	override := !r.overridden && s.overriding()
-	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
-	chores := r.mayIdle && pending == 0 && len(r.queue) == 0 && s.book.Busy()
-	if r.doubt == probing && pending == 0 {
-		r.doubt = none
-	}
-	if !room || tooFast || r.doubt == probing || len(r.queue) == 0 && !news && !chores || !s.Log.Leading() || s.unregistered() {
-		return false
-	}
-	entry := s.openEntry(news, override)
-	if r.doubt == stalled {
-		r.doubt = probing
-	} else {
-		entry.Frames = r.dequeue(s.now)
-		s.chargeLog(entry.Frames)
-	}
-	r.proposedAt, r.mayIdle = s.now, false
+	return pending == 0 || gathered && !pipelineFull
+}
+
+// proposeEntry appends an entry to the log. The caller has checked mayPropose.
+func (s *Sequencer) proposeEntry(entry *admission.Entry) {
 	if !s.Log.Propose(entry.Encode()) {
-		panic("a leader could not propose") // It was checked above, and the replies would fall out of step.
+		panic("a leader could not propose") // The replies would fall out of step.
 	}
-	return true
+	l := s.leadership
+	l.stamps = append(l.stamps, stamp{at: s.now, lead: l.commitLead})
+	l.declared, l.lastProposed = entry.Decided, s.Log.Last().Index
 }
 
 // chargeLog counts frames against the rate at which the log takes requests.
@@ -110,28 +119,31 @@ func (s *Sequencer) chargeLog(frames [][]byte) {
 	}
 }
 
-// openEntry returns all of the next entry but its frames: what the leader knows of the world, and the operator's orders.
-func (s *Sequencer) openEntry(withView, withOverride bool) *admission.Entry {
-	r := s.reign
-	elapsed := s.now.Sub(r.clock).Truncate(time.Millisecond)
-	entry := &admission.Entry{ElapsedMs: millis(elapsed), Stale: s.stale(), Pauses: r.pauses}
-	r.clock, r.pauses = r.clock.Add(elapsed), nil
-	if len(r.adoptions) > 0 {
-		entry.Adopted, r.adoptions = &r.adoptions[0], r.adoptions[1:]
-	}
-	for i := range s.chains {
-		entry.Gates = append(entry.Gates, s.gate(i))
-	}
-	if withOverride {
-		entry.Override, r.overridden = s.planOverride(entry.Gates), true
-	}
-	if withView {
-		entry.View, r.viewHeight = s.view, s.view.Height+1
+// newEntry returns an entry with what the leader knows of the world now.
+func (s *Sequencer) newEntry() *admission.Entry {
+	l := s.leadership
+	passed := s.now.Sub(l.clock).Truncate(time.Millisecond)
+	l.clock = l.clock.Add(passed)
+	entry := &admission.Entry{ElapsedMs: millis(passed), Stale: s.stale(), Decided: max(s.decided.Index, l.declared)}
+	for chain := range s.chains {
+		entry.Gates = append(entry.Gates, s.gate(chain, l.commitLead))
 	}
 	return entry
 }
 
-// dequeue returns the frames for one entry. Their replies wait in proposed, for Apply.
+// addOrders adds what the operator has set in motion.
+func (s *Sequencer) addOrders(entry *admission.Entry, override bool) {
+	r := s.reign
+	entry.Pauses, r.pauses = r.pauses, nil
+	if len(r.adoptions) > 0 {
+		entry.Adopted, r.adoptions = &r.adoptions[0], r.adoptions[1:]
+	}
+	if override {
+		entry.Override, r.overridden = s.planOverride(entry.Gates), true
+	}
+}
+
+// dequeue returns the frames for one entry. Their replies wait in proposed, until the entry is decided.
 func (r *reign) dequeue(now time.Time) (frames [][]byte) {
 	for bytes := 0; len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
 		reply := r.queue[0]
@@ -141,4 +153,13 @@ func (r *reign) dequeue(now time.Time) (frames [][]byte) {
 		bytes, r.queued = bytes+len(reply.Submit.Requests), r.queued-len(reply.Submit.Requests)
 	}
 	return frames
+}
+
+// takeProposed returns the reply of the oldest frame that is in the log and not yet decided.
+func (r *reign) takeProposed() *Reply {
+	reply := r.proposed[0]
+	r.proposed[0] = nil
+	r.proposed = r.proposed[1:]
+	r.proposedBytes -= len(reply.Submit.Requests)
+	return reply
 }

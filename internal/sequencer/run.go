@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -22,13 +23,30 @@ const replyQueue = 256
 // maxLateBatches bounds the old batches that wait to be signed again: under a second of work, for one goroutine.
 const maxLateBatches = 2048
 
+// A restart replays the log since the last checkpoint. At the design load it grows by checkpointBytes in a second.
+const (
+	checkpointEvery = time.Second
+	checkpointBytes = 28 << 20
+)
+
+// deliveryQueue is never full for long, since the goroutine behind it waits for nobody.
+const deliveryQueue = 4096
+
+// A delivery is either legs for a chain, or a reply. They share a queue, so that legs leave before their receipts.
+type delivery struct {
+	chain string
+	legs  *protocol.Legs
+	reply decided
+}
+
 type nodeHost struct {
 	*node.Node
-	sequencer *Sequencer
-	signer    Signer
-	replies   map[string]chan decided // by gateway
-	late      chan *Repeats
-	lateRoom  *semaphore.Weighted // in batches
+	sequencer  *Sequencer
+	signer     Signer
+	deliveries chan delivery
+	replies    map[string]chan decided // by gateway
+	late       chan *Repeats
+	lateRoom   *semaphore.Weighted // in batches
 
 	queueing, replication, admission, signing prometheus.Observer
 }
@@ -47,7 +65,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	h := &nodeHost{
 		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key}, replies: map[string]chan decided{},
-		late: make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
+		deliveries: make(chan delivery, deliveryQueue),
+		late:       make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
@@ -56,7 +75,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
 	h.sequencer = s
 	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
-	if s.Log, err = replog.Open(n, n.Net.Tuning.Election, n.Net.Tuning.CheckpointMiB<<20, s); err != nil {
+	logBytes := n.Net.Tuning.LogMiB << 20
+	c := replog.Config{Election: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
+	if s.Log, err = replog.Open(n, c, replog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
 		return err
 	}
 	for _, gateway := range s.gateways {
@@ -64,10 +85,11 @@ func Run(ctx context.Context, n *node.Node) error {
 		h.replies[gateway] = replies
 		go h.answer(replies)
 	}
+	go h.deliver()
 	go h.answerLate()
 	n.Status = s.status
 	h.measure()
-	n.Leaving = func(time.Time) bool { return s.Log.Retire() }
+	n.Leaving = func(time.Time) bool { return s.Retire() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Mesh.Offer(protocol.FinalState, h.sendFinalState)
 	n.Mesh.Offer(adminTransfer, h.obey)
@@ -76,10 +98,26 @@ func Run(ctx context.Context, n *node.Node) error {
 
 func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
 
-func (h *nodeHost) Reply(reply *Reply) {
-	select {
-	case h.replies[reply.Gateway] <- decided{reply, time.Now()}:
-	default:
+func (h *nodeHost) Decided(replog.Point) {}
+
+func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
+	h.deliveries <- delivery{chain: chain, legs: legs}
+}
+
+func (h *nodeHost) Reply(reply *Reply) { h.deliveries <- delivery{reply: decided{reply, time.Now()}} }
+
+// deliver writes legs to their chains' sockets, and only then passes their replies on to be signed. The kernel sends
+// what it has been given even if this process dies. A chain whose socket is full or closed is not waited for.
+func (h *nodeHost) deliver() {
+	for d := range h.deliveries {
+		if d.legs != nil {
+			h.Mesh.SendNow(d.chain, d.legs)
+			continue
+		}
+		select {
+		case h.replies[d.reply.Gateway] <- d.reply:
+		default:
+		}
 	}
 }
 

@@ -1,18 +1,17 @@
 // Package sequencer is the promiser: one of the replicas that keep the same book of promises on a replicated log.
 //
-// The way of a request is short. The leader puts gateways' frames into an entry, with what it knows of the chains
-// and of settlement. Once a majority has fsynced the entry, every replica's book decides it, and the leader signs.
-// There is nothing to sign before that, since no promise exists outside the book.
+// The way of a request is short, and Flush shows it. The leader puts gateways' frames into an entry, with what it knows
+// of the chains and of settlement. Once a majority has fsynced the entry, and the leader has found that it is not late,
+// every replica's book decides it. The leader then sends the legs to their chains, and only then signs. There is nothing
+// to sign before that, since no promise exists outside the book.
 //
-// Everything else is done by every replica, so that it does not depend on the leader: streaming legs to the chains,
-// watching their delay, and giving statements to settlement.
+// Every replica watches the chains' delay, gives statements to settlement, and streams legs to a chain that asks. So none
+// of that depends on the leader.
 //
 // A Sequencer is pure. Run connects it to a node.
 package sequencer
 
 import (
-	"bufio"
-	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
@@ -34,10 +34,15 @@ const (
 // A Host is the world around a Sequencer. No method blocks, or calls the sequencer before it returns.
 type Host interface {
 	protocol.Sender
-	// Reply signs the reply with a Signer, and sends it to its gateway.
+	// SendLegs sends legs to a chain. It drops them rather than wait for the chain.
+	SendLegs(chain string, legs *protocol.Legs)
+	// Reply signs the reply with a Signer, and sends it to its gateway. The legs of all earlier calls of SendLegs
+	// leave this process first.
 	Reply(*Reply)
 	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
 	FetchAccounts(chain int, block uint64)
+	// Decided is told of each entry that the book has applied, for a simulation to check.
+	Decided(at replog.Point)
 }
 
 // A Sequencer is one replica. Its methods must run on one goroutine.
@@ -63,9 +68,20 @@ type Sequencer struct {
 	viewAt   time.Time      // when its height was first seen
 	witness  uint64         // the highest promise that settlement or a chain has heard of
 	readyAt  time.Time      // when this replica caught up
-	reign    *reign         // nil unless this replica serves requests
 
-	appliedEpoch, leaderChanges uint64
+	held                             []*heldEntry      // see decide.go
+	decided, checkpointed, announced replog.Point      // the last entry that the book, its checkpoint, and a protocol.Decided have had
+	claim                            replog.Point      // from the newest protocol.Decided
+	resignations                     map[uint64]uint64 // by term, from protocol.Resigned
+	resigned                         *resignation      // this replica's own
+
+	leadership *leadership // nil unless this replica leads
+	reign      *reign      // nil unless it also serves requests
+	replies    []*Reply    // decided, and waiting for their legs to be sent
+	retiring   bool
+	resumeAt   time.Time // before which a leader that has stood still takes no requests
+
+	appliedEpoch, leaderChanges, placedAnew uint64
 
 	lastFlush, lastBeat, lastSlowBeat, lastWarned, lastStepped time.Time
 }
@@ -73,7 +89,7 @@ type Sequencer struct {
 // New returns the sequencer name, with an empty book. The seed differs at every start.
 func New(network *config.Network, name string, seed uint64, host Host, logger *slog.Logger) *Sequencer {
 	s := &Sequencer{
-		network: network, host: host, logger: logger, book: admission.New(network.Genesis),
+		network: network, host: host, logger: logger, book: admission.New(network.Genesis), resignations: map[uint64]uint64{},
 		gateways: network.Names(config.Gateway), members: network.Names(config.Settlement),
 		peers: slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name }),
 	}
@@ -83,7 +99,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 	return s
 }
 
-// Book returns the book as of the last applied entry, for reading.
+// Book returns the book as of the last decided entry, for reading.
 func (s *Sequencer) Book() *admission.Book { return s.book }
 
 // Serving reports whether this replica leads and takes requests.
@@ -99,8 +115,11 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.chains[s.network.Genesis.ChainByName(from)].pong(now, m)
 		s.witness = max(s.witness, m.Sequence)
 	case *protocol.Pull:
-		c := &s.chains[s.network.Genesis.ChainByName(from)]
-		c.streaming, c.streamed = !m.Stop, m.From
+		s.takePull(s.network.Genesis.ChainByName(from), m)
+	case *protocol.Decided:
+		s.claim = replog.Point{Index: m.Index, Term: m.Term}
+	case *protocol.Resigned:
+		s.takeResignation(m)
 	case *protocol.Report:
 		s.takeReport(from, m)
 	case *protocol.WantStatements:
@@ -121,7 +140,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	}
 }
 
-// Tick does what is due. Call it every few milliseconds: legs are streamed once a tick.
+// Tick does what is due. Call it every few milliseconds.
 func (s *Sequencer) Tick(now time.Time) {
 	s.now = now
 	s.Log.Tick(now)
@@ -131,9 +150,7 @@ func (s *Sequencer) Tick(now time.Time) {
 	if s.readyAt.IsZero() {
 		s.readyAt = now
 	}
-	if !s.overriding() { // Those legs may contradict receipts that were lost with the other disks.
-		s.stream()
-	}
+	s.streamBacklogs()
 	if now.Sub(s.lastBeat) >= beatEvery {
 		s.lastBeat = now
 		s.beat()
@@ -146,6 +163,7 @@ func (s *Sequencer) Tick(now time.Time) {
 
 func (s *Sequencer) beat() {
 	slow := s.now.Sub(s.lastSlowBeat) >= slowBeatEvery
+	s.announceDecisions()
 	s.report(slow)
 	s.ping()
 	if slow || s.reign != nil {
@@ -158,36 +176,30 @@ func (s *Sequencer) beat() {
 	}
 }
 
-// Flush applies what has been committed, and then proposes what has been waiting.
+// Flush takes requests along their way: it replicates, decides, delivers and signs. Then it proposes what has been waiting.
 func (s *Sequencer) Flush(now time.Time) {
-	if s.reign != nil && now.Sub(s.lastFlush) > s.network.Tuning.Election {
-		s.reign.doubt = stalled
+	if elapsed(s.lastFlush, now) > s.network.Tuning.SilenceLimit {
+		// What this replica knows of the chains is as old as its pause. By the next beat they have answered again.
+		s.resumeAt = now.Add(beatEvery)
 	}
 	s.now, s.lastFlush = now, now
+
+	s.checkLeadership() // before a new leader's entries are applied
 	s.Log.Flush(now)
+	s.checkLeadership()
+	s.decideHeld()
+	s.streamNewLegs()
+	for _, reply := range s.replies {
+		s.host.Reply(reply)
+	}
+	clear(s.replies)
+	s.replies = s.replies[:0]
+
 	s.checkReign()
 	for s.reign != nil && s.propose() {
 	}
-}
-
-// Apply is part of replog.Machine.
-func (s *Sequencer) Apply(term uint64, data []byte) {
-	entry, err := admission.DecodeEntry(data)
-	if err != nil {
-		panic(err) // No later entry may be applied, let alone signed.
-	}
-	s.noteEpoch(term)
-	s.book.Apply(term, entry, func(decisions []admission.Decision) {
-		if r := s.reign; r != nil && r.epoch == term {
-			reply := r.proposed[0]
-			r.proposed[0], r.proposed = nil, r.proposed[1:]
-			r.proposedBytes -= len(reply.Submit.Requests)
-			reply.Decisions, reply.Committed = decisions, s.now
-			s.host.Reply(reply)
-		}
-	})
-	if r := s.reign; r != nil && r.epoch == term {
-		r.confirm(len(entry.Pauses))
+	if s.leadership != nil && s.undecided() == 0 && s.announced != s.decided {
+		s.announceDecisions() // No entry is on its way that would say it.
 	}
 }
 
@@ -199,11 +211,28 @@ func (s *Sequencer) noteEpoch(epoch uint64) {
 	s.appliedEpoch = epoch
 }
 
-// Checkpoint is part of replog.Machine.
-func (s *Sequencer) Checkpoint() func(io.Writer) error { return s.book.Checkpoint() }
+// Checkpoint is part of replog.Machine. It leaves out the held entries, which a restart finds in the log.
+func (s *Sequencer) Checkpoint() (replog.Point, checkpoint.Saver) {
+	if s.decided == s.checkpointed {
+		return s.decided, nil
+	}
+	s.checkpointed = s.decided
+	return s.decided, s.book.Checkpoint()
+}
 
 // Restore is part of replog.Machine.
-func (s *Sequencer) Restore(in *bufio.Reader) (install func(), err error) {
-	book, err := admission.Restore(s.network.Genesis, in)
-	return func() { s.book = book }, err
+func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
+	proposals := *in
+	proposals.Entry = func(index uint64) ([]byte, error) {
+		stored, err := in.Entry(index)
+		if err != nil {
+			return nil, err
+		}
+		return replog.ProposalOf(stored), nil
+	}
+	book, err := admission.Restore(s.network.Genesis, &proposals)
+	return func() {
+		s.book, s.held, s.reign = book, nil, nil
+		s.decided, s.checkpointed = in.At, in.At
+	}, err
 }

@@ -20,7 +20,7 @@ import (
 type Reply struct {
 	Gateway   string
 	Submit    *protocol.Submit
-	Decisions []admission.Decision
+	Decisions *admission.Decisions
 
 	Received, Proposed, Committed time.Time
 }
@@ -42,26 +42,32 @@ const generationBytes = 8 << 20
 type signedTree struct {
 	protocol.SignedBatch // without its flat tree
 	tree                 promise.Tree
+	source               *admission.Batch
 }
 
-// Repeats are the requests of one frame whose promises lie in batches that must be signed again.
+// Repeats are the requests of one frame whose promises lie in batches that must be read or signed again.
 type Repeats struct {
-	Gateway   string
-	submit    *protocol.Submit
-	decisions []admission.Decision
+	Gateway string
+	submit  *protocol.Submit
+	archive *admission.Archive
+	list    []repeat
+}
+
+// A repeat is a request that the book turned down, and the promise that it most likely got before.
+type repeat struct {
+	decision admission.Decision
+	sequence uint64
 }
 
 // Answer signs the batch of a frame, and nothing else. If it has had to defer some outcomes, it also returns Repeats,
 // which must get a late answer after this one.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
-	answer := newAnswer(reply.Submit, len(reply.Decisions))
-	var deferred []admission.Decision
+	decisions := reply.Decisions
+	answer := newAnswer(reply.Submit, len(decisions.List))
+	var deferred []repeat
 	var own *signedTree
-	for _, d := range reply.Decisions {
-		switch {
-		case d.Batch == nil:
-			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Number: d.Number})
-		case !d.Repeat:
+	for _, d := range decisions.List {
+		if d.Batch != nil {
 			if own == nil {
 				var err error
 				if own, err = s.sign(d.Batch); err != nil {
@@ -69,43 +75,57 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 				}
 				answer.addBatch(own).Tree = flatten(own.tree)
 			}
-			answer.addPromise(d, own)
-		default:
-			if earlier := s.cached(d.Batch); earlier != nil {
-				answer.addPromise(d, earlier)
-			} else {
-				answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Deferred: true})
-				deferred = append(deferred, d)
-			}
+			answer.addPromise(d.Number, own)
+			continue
+		}
+		r, isRepeat := repeat{decision: d}, false
+		if d.Earlier != nil {
+			r.sequence, isRepeat = decisions.FindEarlier(d.Earlier)
+		}
+		if !isRepeat {
+			answer.addDecision(d)
+		} else if earlier := s.cached(decisions.Archive.Recent(r.sequence)); earlier != nil {
+			answer.addRepeat(r, earlier)
+		} else {
+			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Deferred: true})
+			deferred = append(deferred, r)
 		}
 	}
 	if deferred == nil {
 		return answer.Answer, nil, nil
 	}
-	return answer.Answer, &Repeats{reply.Gateway, reply.Submit, deferred}, nil
+	return answer.Answer, &Repeats{reply.Gateway, reply.Submit, decisions.Archive, deferred}, nil
 }
 
-// AnswerLate signs the batches of repeated requests again.
+// AnswerLate signs the batches of repeated requests again. It may read the disk.
 func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
-	answer := newAnswer(repeats.submit, len(repeats.decisions))
+	answer := newAnswer(repeats.submit, len(repeats.list))
 	answer.Late = true
-	for _, d := range repeats.decisions {
-		earlier := s.cached(d.Batch)
+	for _, r := range repeats.list {
+		if i := slices.IndexFunc(answer.batches, func(signed *signedTree) bool { return signed.source.Holds(r.sequence) }); i >= 0 {
+			answer.addRepeat(r, answer.batches[i])
+			continue
+		}
+		batch, err := repeats.archive.Batch(r.sequence)
+		if err != nil { // The promise has just expired, or the disk has failed. A refusal might not be true.
+			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: refusal.OutcomeUnknown})
+			continue
+		}
+		earlier := s.cached(batch)
 		if earlier == nil {
-			var err error
-			if earlier, err = s.sign(d.Batch); err != nil {
+			if earlier, err = s.sign(batch); err != nil {
 				return nil, err
 			}
 		}
-		answer.addPromise(d, earlier)
+		answer.addRepeat(r, earlier)
 	}
 	return answer.Answer, nil
 }
 
-// batches returns about how many batches AnswerLate would sign.
+// batches returns about how many batches AnswerLate would sign. It takes consecutive promises to share one.
 func (r *Repeats) batches() (count int64) {
-	for i, d := range r.decisions {
-		if i == 0 || d.Batch != r.decisions[i-1].Batch {
+	for i := range r.list {
+		if i == 0 || r.list[i].sequence != r.list[i-1].sequence+1 {
 			count++
 		}
 	}
@@ -116,7 +136,7 @@ func (r *Repeats) batches() (count int64) {
 func (r *Repeats) decline() *protocol.Answer {
 	answer := newAnswer(r.submit, 0)
 	answer.Late = true
-	answer.Outcomes = slices.Repeat([]protocol.Outcome{{Refusal: refusal.OutcomeUnknown}}, len(r.decisions))
+	answer.Outcomes = slices.Repeat([]protocol.Outcome{{Refusal: refusal.OutcomeUnknown}}, len(r.list))
 	return answer.Answer
 }
 
@@ -138,16 +158,30 @@ func (a *answerBuilder) addBatch(signed *signedTree) *protocol.SignedBatch {
 	return &a.Batches[len(a.Batches)-1]
 }
 
-func (a *answerBuilder) addPromise(d admission.Decision, signed *signedTree) {
+// addDecision adds a refusal, or the answer to a query.
+func (a *answerBuilder) addDecision(d admission.Decision) {
+	a.Outcomes = append(a.Outcomes, protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Number: d.Number})
+}
+
+// addRepeat adds the earlier promise if it is really the request's. The archive's index knows only a part of each id.
+func (a *answerBuilder) addRepeat(r repeat, signed *signedTree) {
+	if signed.source.RequestID(int(r.sequence-signed.source.First)) == *r.decision.Earlier {
+		a.addPromise(r.sequence, signed)
+	} else {
+		a.addDecision(r.decision)
+	}
+}
+
+func (a *answerBuilder) addPromise(sequence uint64, signed *signedTree) {
 	index := slices.Index(a.batches, signed)
 	if index < 0 {
 		index = len(a.batches)
 		a.addBatch(signed)
 	}
-	leaf := int(d.Number - d.Batch.First)
-	outcome := protocol.Outcome{Number: d.Number, Batch: uint16(index), Statement: d.Batch.Statement(leaf)}
+	leaf := int(sequence - signed.source.First)
+	outcome := protocol.Outcome{Number: sequence, Batch: uint16(index), Statement: signed.source.Statement(leaf)}
 	if len(a.Batches[index].Tree) == 0 {
-		outcome.Proof = signed.tree.Proof(leaf, d.Batch.Count())
+		outcome.Proof = signed.tree.Proof(leaf, signed.source.Count())
 	}
 	a.Outcomes = append(a.Outcomes, outcome)
 }
@@ -172,7 +206,7 @@ func (s *Signer) sign(batch *admission.Batch) (*signedTree, error) {
 	for i := range promises {
 		batch.Promise(i, &promises[i])
 	}
-	signed := &signedTree{tree: promise.NewTree(promise.HashAll(promises))}
+	signed := &signedTree{source: batch, tree: promise.NewTree(promise.HashAll(promises))}
 	signed.Batch = promise.Batch{Epoch: batch.Epoch, FirstSequence: batch.First, Count: uint32(len(promises)), Root: signed.tree.Root()}
 	signature, err := s.Domain.Sign(signed.Batch, s.Key)
 	if err != nil {

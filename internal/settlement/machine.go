@@ -11,18 +11,18 @@
 package settlement
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/replog"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -33,10 +33,17 @@ const formatVersion = 1
 // An entry is all that the leader gathered for one fsync. Its fields apply in order.
 type entry struct {
 	Version    uint8
-	Statements protocol.Statements
+	Statements statements
 	Pieces     []piece
 	Actions    [][]byte
 	CutMs      uint64 // if not 0, the block ends here, at this time
+}
+
+// statements are protocol.Statements with their runs joined.
+type statements struct {
+	First uint64
+	Jump  bool
+	Data  []byte
 }
 
 // A piece is part of a rollup block. A whole one can be a megabyte, which three members writing at once would put
@@ -75,6 +82,7 @@ type Machine struct {
 	genesis *config.Genesis
 	keeper  Keeper
 	actions map[common.Hash]bool // of the open block
+	last    replog.Point         // the last entry that was applied
 	applied uint64               // entries, since this process started
 }
 
@@ -105,13 +113,14 @@ func NewMachine(g *config.Genesis, keeper Keeper) *Machine {
 }
 
 // Apply takes whatever of an entry still fits. The sender of the rest will offer it again.
-func (m *Machine) Apply(_ uint64, data []byte) {
+func (m *Machine) Apply(at replog.Point, data []byte) {
 	var e entry
 	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
 		// To skip an entry that other members understand would fork the record.
 		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
 	}
 	m.applied++
+	m.last = at
 	if first, count, run := m.news(&e.Statements); count > 0 {
 		m.Open.First = first - m.Open.Count
 		m.Open.Count += count
@@ -135,7 +144,7 @@ func (m *Machine) next() uint64 { return m.Open.First + m.Open.Count }
 
 // news returns the part of a run that the open block can take. A block's statements are consecutive, so a jump
 // waits for a block that has none.
-func (m *Machine) news(s *protocol.Statements) (first, count uint64, run []byte) {
+func (m *Machine) news(s *statements) (first, count uint64, run []byte) {
 	if s.First > m.next() && (!s.Jump || m.Open.Count > 0 || s.First > record.MaxSequence/2) {
 		return 0, 0, nil
 	}
@@ -204,21 +213,28 @@ func (m *Machine) cut(timeMs uint64) {
 }
 
 // Checkpoint leaves out the record itself, so it is not complete until the keeper has made that durable.
-func (m *Machine) Checkpoint() func(io.Writer) error {
+func (m *Machine) Checkpoint() (replog.Point, checkpoint.Saver) {
+	if m.last == (replog.Point{}) {
+		return m.last, nil
+	}
 	s := m.state // Its other slices only grow.
 	s.Chains = slices.Clone(s.Chains)
-	return func(w io.Writer) error {
+	return m.last, func([]*checkpoint.Appender) ([]byte, []uint64, error) {
 		if err := m.keeper.Secure(s.Height); err != nil {
-			return err
+			return nil, nil, err
 		}
-		return rlp.Encode(w, &s)
+		data, err := rlp.EncodeToBytes(&s)
+		return data, nil, err
 	}
 }
 
-// Restore reads what Checkpoint wrote.
-func (m *Machine) Restore(r *bufio.Reader) (install func(), err error) {
+// Restore reads what Checkpoint saved.
+func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
+	if len(r.Data) == 0 {
+		return func() {}, nil
+	}
 	var s state
-	if err := wire.ReadRLP(r, &s); err != nil {
+	if err := rlp.DecodeBytes(r.Data, &s); err != nil {
 		return nil, fmt.Errorf("settlement's checkpoint: %w", err)
 	}
 	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {
@@ -229,7 +245,7 @@ func (m *Machine) Restore(r *bufio.Reader) (install func(), err error) {
 		return nil, err
 	}
 	return func() {
-		m.state = s
+		m.state, m.last = s, r.At
 		clear(m.actions)
 		for _, action := range s.Open.Actions {
 			m.actions[crypto.Keccak256Hash(action)] = true

@@ -55,7 +55,7 @@ type Member struct {
 	polls      int
 
 	// What the leader has yet to propose.
-	statements *protocol.Statements
+	statements *statements
 	posted     [][]record.Rollup // by chain; whole and consecutive
 	actions    [][]byte
 }
@@ -76,8 +76,8 @@ func (m *Member) Receive(now time.Time, from string, message any) {
 	}
 	switch message := message.(type) {
 	case *protocol.Statements:
-		if m.statements == nil && len(message.Data) > 0 {
-			m.statements = message
+		if m.statements == nil && len(message.Runs) > 0 {
+			m.statements = &statements{First: message.First, Jump: message.Jump, Data: slices.Concat(message.Runs...)}
 		}
 	case *protocol.Post:
 		m.takePost(from, message)
@@ -127,7 +127,7 @@ func (m *Member) propose(now time.Time, folded uint64) {
 	e := entry{Version: formatVersion, Pieces: m.draftPieces()}
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.news(s); count > 0 {
-			e.Statements = protocol.Statements{First: first, Jump: s.Jump, Data: run}
+			e.Statements = statements{First: first, Jump: s.Jump, Data: run}
 		}
 		if m.statements = nil; len(e.Statements.Data) >= fullAnswer {
 			m.pollAt = now

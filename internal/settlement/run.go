@@ -22,8 +22,8 @@ import (
 
 const (
 	election = time.Second
-	// A member's checkpoints are a few megabytes, so it takes them this much more often than a sequencer does.
-	checkpointRatio = 8
+	// A member's log grows at a quarter of the rate of a sequencer's, so it keeps a quarter as much.
+	logRatio = 4
 )
 
 // Run is a settlement member.
@@ -35,7 +35,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
 	keeper := newKeeper(n, follower, peers)
 	machine := NewMachine(n.Net.Genesis, keeper)
-	log, err := replog.Open(n, election, n.Net.Tuning.CheckpointMiB<<20/checkpointRatio, machine)
+	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
+	// A checkpoint holds the whole block that is in the making, a few megabytes, so it is taken less often than a sequencer's.
+	c := replog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
+	log, err := replog.Open(n, c, replog.Options{LogBytes: logBytes}, machine)
 	if err != nil {
 		return errors.Join(err, follower.Close())
 	}

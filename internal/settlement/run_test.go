@@ -45,7 +45,7 @@ func newCluster(t *testing.T) *cluster {
 	g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:1], 100, 50, 4, 20
 	hosts := slices.Repeat([]string{"127.0.0.1"}, 3)
 	topology := config.Topology{Tuning: config.DefaultTuning()}
-	topology.Tuning.CheckpointMiB, topology.Tuning.RetainMiB = 1, 1
+	topology.Tuning.LogMiB, topology.Tuning.RetainMiB = 1, 1
 	topology.Nodes, err = devnet.Place(g, map[config.Role][]string{
 		config.Gateway: hosts[:1], config.Sequencer: hosts[:1], config.Rollup: hosts[:1], config.Settlement: hosts, config.Oracle: hosts[:1],
 	}, port)

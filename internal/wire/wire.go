@@ -63,6 +63,12 @@ func (r *Reader) Uint() uint64 {
 	return n
 }
 
+// Int reads a signed varint.
+func (r *Reader) Int() int64 {
+	zigzag := r.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
 // UpTo reads a varint that may not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
 	n := r.Uint()
@@ -103,6 +109,19 @@ func (r *Reader) Address() (a common.Address) {
 func (r *Reader) Amount() (n uint256.Int) {
 	n.SetBytes(r.Take(r.UpTo(32)))
 	return n
+}
+
+// SkipStatement passes over what AppendStatement wrote.
+func (r *Reader) SkipStatement() {
+	r.Take(common.HashLength + common.AddressLength)
+	r.Take(r.UpTo(32))
+	r.Uint()
+	for range r.UpTo(promise.MaxLegs) {
+		r.Uint()
+		r.Uint()
+		r.Uint()
+		r.Take(common.HashLength)
+	}
 }
 
 // Statement reads what AppendStatement wrote into p, reusing p.Legs.

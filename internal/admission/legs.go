@@ -1,0 +1,53 @@
+package admission
+
+import "github.com/ethereum/go-ethereum/common"
+
+// A leg is a promised transaction whose block is not yet closed. It never changes, so a checkpoint can share it.
+type leg struct {
+	raw      []byte
+	ref      txRef
+	batch    *Batch // may be nil once the promise's penalty has been released
+	sequence uint64
+	offset   uint64 // the bytes of the block's earlier legs
+	from     common.Address
+
+	// From raw, which by the time that the leg is closed has long left the processor's caches. Both amounts were
+	// covered by a balance, so they fit in 128 bits.
+	to           common.Address
+	debit, value [2]uint64
+}
+
+// A txRef says where in the log a transaction lies: in which entry, and how many transactions come before it there.
+type txRef struct {
+	entry  uint64
+	number uint32
+}
+
+// promise returns the index of the leg's promise in its batch, if its penalty is still reserved.
+func (l *leg) promise() (i int, reserved bool) {
+	if l.batch == nil {
+		return 0, false
+	}
+	i = int(l.sequence - l.batch.First)
+	return i, l.batch.open[i] != released
+}
+
+const legsPerPage = 128
+
+// A legList is a block's legs. It grows in pages, because one array for 30,000 legs would hold up the event loop.
+type legList struct {
+	pages []*[legsPerPage]leg
+	count uint32
+}
+
+func (list *legList) at(position uint32) *leg {
+	return &list.pages[position/legsPerPage][position%legsPerPage]
+}
+
+func (list *legList) add(l leg) {
+	if list.count%legsPerPage == 0 {
+		list.pages = append(list.pages, new([legsPerPage]leg))
+	}
+	*list.at(list.count) = l
+	list.count++
+}

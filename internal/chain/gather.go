@@ -1,0 +1,81 @@
+package chain
+
+import (
+	"context"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// The leader sends a few legs every millisecond, so that they leave before their receipts. Nobody waits for the chain to
+// read them. Checking signatures and storing legs are cheapest for many at once, so the chain lets them gather.
+const (
+	gatherFor   = 5 * time.Millisecond
+	gatherQueue = 256       // messages of one sequencer; a full queue stops the reading of its connection
+	gatherBytes = 512 << 10 // about the most that is joined into one message
+)
+
+// verifyFeeds gives each sequencer's messages a goroutine that checks their signatures, on their way to the event loop.
+// They stay in order, so a Ping behind legs waits for them.
+func (p *process) verifyFeeds(ctx context.Context, n *node.Node) {
+	for _, name := range n.Net.Names(config.Sequencer) {
+		queue := make(chan any, gatherQueue)
+		n.Divert(name, queue)
+		go func() {
+			_ = each(ctx, queue, func(first any) error { // never fails
+				next := time.Now().Add(gatherFor)
+				messages := []any{first}
+				for range len(queue) {
+					messages = append(messages, <-queue)
+				}
+				for _, message := range joinLegs(messages) {
+					n.Deliver(name, p.verified(message))
+				}
+				time.Sleep(time.Until(next))
+				return nil
+			})
+		}()
+	}
+}
+
+// joinLegs makes one message of Legs that follow each other in the list and in the stream.
+func joinLegs(messages []any) (joined []any) {
+	var last *protocol.Legs
+	var lastBytes int
+	for _, message := range messages {
+		legs, isLegs := message.(*protocol.Legs)
+		if isLegs && last != nil && lastBytes < gatherBytes && continues(legs, last) {
+			last.Txs, last.Sequence = append(last.Txs, legs.Txs...), legs.Sequence
+		} else {
+			joined = append(joined, message)
+			last, lastBytes = legs, 0
+		}
+		for i := 0; isLegs && i < len(legs.Txs); i++ {
+			lastBytes += len(legs.Txs[i])
+		}
+	}
+	return joined
+}
+
+func endOf(legs *protocol.Legs) protocol.Cursor {
+	return protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}
+}
+
+func continues(legs, earlier *protocol.Legs) bool {
+	start := protocol.Cursor{Block: legs.Block, Count: legs.First}
+	return start == endOf(earlier) && legs.After == start && legs.Leading == earlier.Leading
+}
+
+// verified checks the signatures of legs. It passes over those that are repeated or late, which a chain that is behind
+// can least afford to verify.
+func (p *process) verified(message any) any {
+	legs, isLegs := message.(*protocol.Legs)
+	if !isLegs || p.published.Load().cursor.Compare(endOf(legs)) >= 0 {
+		return message
+	}
+	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}
+	verify(verified.txs, legs.Txs, p.rules)
+	return verified
+}
