@@ -15,13 +15,15 @@ import (
 const (
 	recentRequests = 16 // that may be sent again, or asked after
 	maxAttempts    = 4
+	rushGap        = 3 // milliseconds between requests, at which an entry is nearly always on its way
 )
 
 // clients are the users' wallets. Like real ones, they guess nonces, retry, and learn only from their answers.
 type clients struct {
 	*world
 	active   bool
-	meanGap  int // in milliseconds
+	meanGap  int    // in milliseconds
+	rushEnd  millis // until then, the mean gap is rushGap
 	nonces   [maxChains][users + 1]uint64
 	requests []*request
 	txs      map[common.Hash]*ethtx.Tx // all that were sent
@@ -49,8 +51,15 @@ func newClients(w *world) *clients {
 	return &clients{world: w, meanGap: 25 + w.plot.IntN(50), txs: map[common.Hash]*ethtx.Tx{}}
 }
 
+// rush makes the clients send many requests for a time.
+func (c *clients) rush(lasts millis) { c.rushEnd = max(c.rushEnd, c.now+lasts) }
+
 func (c *clients) step() {
-	if !c.active || c.random.IntN(c.meanGap) > 0 {
+	gap := c.meanGap
+	if c.now < c.rushEnd {
+		gap = rushGap
+	}
+	if !c.active || c.random.IntN(gap) > 0 {
 		return
 	}
 	g := oneOf(c.random, c.gateways)

@@ -33,6 +33,9 @@ const (
 	HonoredOrPaid Rule = "every promise is judged once, rightly, and paid in full if it broke"
 	Conserved     Rule = "units are conserved, and the escrow covers every penalty"
 	Seamless      Rule = "a single sequencer's fault breaks no promise, and delays no answer beyond 500 ms"
+	OnlyTime      Rule = "a stall or a pause breaks no promise while the leader lives"
+	Binding       Rule = "the death of sequencers breaks only promises that were in flight and unsigned"
+	Resumes       Rule = "receipts flow again within 1 s of a stall's end"
 	Liveness      Rule = "once the faults have healed, everything recovers"
 	NoCrash       Rule = "no node panics, or stops of itself"
 )
@@ -65,6 +68,10 @@ type judge struct {
 	record     []ruled        // from block 1
 	final      [][]finalBlock // by chain, from block 0
 
+	signatures   map[uint64]signature // the first of each promise, by sequence number
+	deaths       []death
+	newestServed millis // when the newest request that has a receipt began
+
 	disasterAt   millis // the date of the operator's decision
 	overriddenAt millis // in a disaster, what began before this may have been lost
 }
@@ -96,6 +103,7 @@ func newJudge(w *world) *judge {
 		world: w, holders: map[logPoint]uint64{}, terms: map[logIndex]uint64{},
 		books: map[replog.Point]bookSummary{}, saves: map[replog.Point][sha256.Size]byte{},
 		promises: map[common.Hash]*promised{}, bySequence: map[uint64]*promised{}, byPosition: map[position]*promised{},
+		signatures: map[uint64]signature{},
 	}
 	for chain := range w.Genesis.Chains {
 		j.final = append(j.final, []finalBlock{{RollupBlock: protocol.RollupBlock{Header: protocol.GenesisHeader(w.Genesis, chain)}}})

@@ -21,6 +21,9 @@ const maxDetour = 600
 
 // Send is protocol.Sender. A message reaches whichever life of the node runs when it arrives.
 func (n *node) Send(to string, message any) {
+	if answer, ok := message.(*protocol.Answer); ok {
+		n.judge.signed(answer)
+	}
 	e := event{node: n.byName[to], from: n, message: message}
 	l := &n.links[e.node.index]
 	if l.cuts > 0 || n.loss > 0 && chance(n.random, n.loss) {
@@ -54,6 +57,6 @@ func (n *node) fetch(peer *node, serve func() bool, done func(ok bool)) {
 		if !ok {
 			delay = between(n.random, 100, 400)
 		}
-		n.after(delay, func() { done(ok) })
+		n.afterDisk(delay, func() { done(ok) })
 	})
 }

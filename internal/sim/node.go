@@ -44,6 +44,7 @@ type node struct {
 
 	skew     millis
 	slowness millis   // added to all work on the disk
+	stalls   int      // while there are any, no work on the disk ends
 	copies   []func() // of the disk; the first is empty
 	harmed   bool     // the disk has lost something, and the node has not been ready since
 }
@@ -54,6 +55,17 @@ func (n *node) running() bool { return n.actor != nil && n.paused == 0 }
 
 // after runs f on the node's loop, unless the process dies first.
 func (n *node) after(delay millis, f func()) { n.schedule(delay, event{node: n, life: n.life, run: f}) }
+
+// afterDisk is after, for work that cannot end while the disk stands still.
+func (n *node) afterDisk(delay millis, f func()) {
+	n.after(delay, func() {
+		if n.stalls > 0 {
+			n.afterDisk(1, f)
+		} else {
+			f()
+		}
+	})
+}
 
 func (n *node) diskDelay() millis { return between(n.random, 1, 4) + n.slowness }
 

@@ -63,6 +63,7 @@ func (j *judge) answered(a attempt, reason refusal.Reason, receipt *promise.Rece
 	}
 	if receipt != nil {
 		j.counts["receipt"]++
+		j.newestServed = max(j.newestServed, a.began)
 		j.checkReceipt(a.request, receipt)
 		j.learn(&receipt.Promise).receipt = receipt
 	}

@@ -40,7 +40,7 @@ type wiring struct {
 
 // A logDisk is what would survive a power cut.
 type logDisk struct {
-	ballot     replog.Ballot
+	hardState  replog.HardState
 	first      uint64
 	entries    []*pb.Entry
 	at         replog.Point
@@ -64,7 +64,7 @@ func (r *replica) open(election time.Duration, machine replog.Machine) {
 		Members: r.Names(r.Role), Self: r.Name, Election: election, Seed: r.random.Uint64(), Log: r.logger.With("node", r.Name),
 		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10), ApplyBytes: r.applyBytes,
 	}
-	r.log = must(replog.New(r.clock(), c, replog.Stored{Ballot: d.ballot, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
+	r.log = must(replog.New(r.clock(), c, replog.Stored{HardState: d.hardState, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
 	r.judged, r.overridden = d.at, r.inOverridesTerm()
 }
 
@@ -89,7 +89,7 @@ func (r *replica) Write(w replog.Write) {
 
 func (r *replica) sync() {
 	count := len(r.queue)
-	r.after(r.diskDelay(), func() {
+	r.afterDisk(r.diskDelay(), func() {
 		r.persist(r.queue[:count], math.MaxInt)
 		if r.queue = r.queue[count:]; len(r.queue) > 0 {
 			r.sync()
@@ -106,8 +106,8 @@ func (r *replica) persist(writes []replog.Write, steps int) {
 		return steps >= 0
 	}
 	for _, w := range writes {
-		if w.Ballot != nil && step() {
-			d.ballot = *w.Ballot
+		if w.HardState != nil && step() {
+			d.hardState = *w.HardState
 		}
 		if w.Reset > 0 && step() {
 			d.first, d.entries = w.Reset, nil
@@ -139,7 +139,7 @@ func (r *replica) Read(index uint64) (*pb.Entry, error) {
 }
 
 func (r *replica) SaveCheckpoint(at replog.Point, write func(io.Writer) error) {
-	r.after(between(r.random, 1, 80)+r.slowness, func() {
+	r.afterDisk(between(r.random, 1, 80)+r.slowness, func() {
 		var saved bytes.Buffer
 		if err := write(&saved); errors.Is(err, errWouldBlock) {
 			r.SaveCheckpoint(at, write)
@@ -221,7 +221,7 @@ func (r *replica) damage() {
 		d.entries = slices.Clip(d.entries[:r.random.IntN(len(d.entries)+1)])
 	}
 	if parts&2 != 0 {
-		d.ballot = replog.Ballot{}
+		d.hardState = replog.HardState{}
 	}
 	if parts&4 != 0 {
 		d.at, d.checkpoint = replog.Point{}, nil

@@ -19,13 +19,15 @@ func (w *world) playFailovers() {
 	}
 }
 
-// playStorm draws from only some of the faults, so that each combination gets runs in which it is common.
-func (w *world) playStorm(lasts millis, harmDisks bool) {
+// playStorm draws from only some of the faults, so that each combination gets runs in which it is common. It adds
+// the favorites to every such choice.
+func (w *world) playStorm(lasts millis, harmDisks bool, favorites ...fault) {
 	share, gap := 15+w.plot.IntN(70), oneOf(w.plot, []millis{300, 800, 1600})
 	var faults []fault
 	for len(faults) == 0 {
 		faults = slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool { return !chance(w.plot, share) || f.harms && !harmDisks })
 	}
+	faults = append(faults, favorites...)
 	for end := w.now + lasts; w.now < end; {
 		w.runFor(between(w.plot, 0, gap))
 		f := oneOf(w.plot, faults)

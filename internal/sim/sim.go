@@ -20,6 +20,8 @@
 //     knows, with no override, is beyond what Keelhaul can notice. Lost promises are claimed, and must be judged and
 //     paid like any other, but a request from before the override may be decided afresh.
 //
+// RunStalls plays a second family of scripts, in which all sequencers stand still or die at once. See stalls.go.
+//
 // No node lies, and damage to a disk is noticed by its checksums. After the faults have healed, every replica must
 // be trusted, a request honored on every chain, every verdict reached and every reserve released.
 package sim
@@ -55,9 +57,23 @@ const (
 	failovers script = iota
 	storm
 	disaster
+
+	// The scripts of RunStalls.
+	stalledDisks
+	slowDisks
+	stallAndNewLeader
+	stallAndDeadLeader
+	allKilled
+	allPaused
+	stormWithStalls
 )
 
-func (s script) String() string { return [...]string{"failovers", "storm", "disaster"}[s] }
+func (s script) String() string {
+	return [...]string{
+		"failovers", "storm", "disaster",
+		"stalled disks", "slow disks", "stall and new leader", "stall and dead leader", "all killed", "all paused", "storm with stalls",
+	}[s]
+}
 
 func (w *world) play() (result Result) {
 	defer func() {
@@ -83,6 +99,10 @@ func (w *world) play() (result Result) {
 		w.playStorm(1500, false)
 		w.playDisaster()
 		w.playStorm(2000, false)
+	case stormWithStalls:
+		w.playStorm(6000, true, stallFaults...)
+	default:
+		w.playStandstills()
 	}
 	w.await(w.unhealthy)
 	w.clients.active = false
@@ -102,7 +122,7 @@ func drawNetwork(r *rand.Rand, s script) *config.Network {
 	g := config.DefaultGenesis(genesisTime)
 	g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = pick[int64](r, 80, 500, 1000), 250, 20
 	g.InitialBalance, g.MaxPenalty, g.BeneficiaryExposureBps = config.Ether(4), uint256.NewInt(3*unit), 1500
-	if s != disaster && chance(r, 30) { // The half unit is never paid out, and backs the last request.
+	if s != disaster && !s.isStandstill() && chance(r, 30) { // The half unit is never paid out, and backs the last request.
 		g.Escrow.Mul(uint256.NewInt(unit/2), uint256.NewInt(2*(40+r.Uint64N(100))+1))
 		g.ChainExposureBps = 7000
 	}
@@ -111,6 +131,9 @@ func drawNetwork(r *rand.Rand, s script) *config.Network {
 	for i := range g.Chains {
 		c := &g.Chains[i]
 		c.GasLimit, c.OffsetMs = userGas*(4+r.Uint64N(24)), r.Int64N(g.SlotMs)
+		if s.isStandstill() {
+			c.GasLimit *= roomForRushes
+		}
 		n.Nodes = append(n.Nodes, config.Node{Name: c.Name, Role: config.Rollup})
 	}
 	add := func(role config.Role, count int) {

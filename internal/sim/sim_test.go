@@ -20,8 +20,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds plays")
-	seedCount = flag.Uint64("seeds", 0, "how many seeds TestSeeds plays, on all cores; with 1, it tells the story")
+	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds and TestStalls play")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds TestSeeds and TestStalls play, on all cores; with 1, they tell the story")
 )
 
 func TestMain(m *testing.M) {
@@ -59,6 +59,14 @@ func report(t *testing.T, seed uint64, r Result) {
 // To play a range:   go test ./internal/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000
 // To follow one:     go test ./internal/sim -run Seeds -v -first 42 -seeds 1
 func TestSeeds(t *testing.T) {
+	count, totals := playSeeds(t, Run)
+	if count >= 200 {
+		checkReach(t, totals)
+	}
+}
+
+// playSeeds plays the seeds that the flags ask for, reports their violations, and sums up their counts.
+func playSeeds(t *testing.T, run func(seed uint64, story io.Writer) Result) (count uint64, totals map[string]int) {
 	count, story := *seedCount, io.Writer(nil)
 	switch {
 	case count == 1:
@@ -69,7 +77,7 @@ func TestSeeds(t *testing.T) {
 		count = min(400, 35*uint64(runtime.GOMAXPROCS(0)))
 	}
 	totals, failed := map[string]int{}, 0
-	eachSeed(*firstSeed, count, func(seed uint64) Result { return Run(seed, story) }, func(seed uint64, r Result) bool {
+	eachSeed(*firstSeed, count, func(seed uint64) Result { return run(seed, story) }, func(seed uint64, r Result) bool {
 		report(t, seed, r)
 		failed += min(1, len(r.Violations))
 		for what, n := range r.Counts {
@@ -82,9 +90,7 @@ func TestSeeds(t *testing.T) {
 		fmt.Fprintf(&table, "\n%12d  %s", totals[what], what)
 	}
 	t.Logf("%d seeds from %d, of which %d failed:%s", count, *firstSeed, failed, &table)
-	if count >= 200 {
-		checkReach(t, totals)
-	}
+	return count, totals
 }
 
 // checkReach keeps the simulation from going blind: it must still get the system into each of these situations.

@@ -140,6 +140,7 @@ func (j *judge) close() {
 	j.checkRequests(all)
 	for _, p := range all {
 		j.checkVerdict(p)
+		j.checkExcuse(p)
 	}
 	for chain := range j.chains {
 		j.checkChain(chain)

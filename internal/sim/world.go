@@ -16,7 +16,7 @@ type millis int
 func (m millis) duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
 const (
-	horizon = 4096 // nothing is scheduled this far ahead
+	horizon = 4096 // only later schedules this far ahead
 	// patience is for each thing that must happen once the faults have healed. The slowest takes about 15 s: an
 	// override closes fifteen slots.
 	patience millis = 30_000
@@ -31,6 +31,8 @@ var errGaveUp = errors.New("gave up")
 type world struct {
 	*config.Network
 	script script
+	// faultless leaves the standstills out of their scripts, to show that the rushes of requests alone break no rule.
+	faultless bool
 	// The plot draws the network and the faults, and random all the small things. So a change to the system, which
 	// changes what it sends, leaves a seed's story much as it was.
 	plot, random *rand.Rand
@@ -67,8 +69,13 @@ type event struct {
 }
 
 func newWorld(seed uint64, story io.Writer) *world {
+	return newWorldOf([]script{failovers, storm, storm, storm, disaster}, seed, story)
+}
+
+// newWorldOf draws one of scripts, and a network for it.
+func newWorldOf(scripts []script, seed uint64, story io.Writer) *world {
 	w := &world{plot: rand.New(rand.NewPCG(seed, 1)), random: rand.New(rand.NewPCG(seed, 2)), byName: map[string]*node{}, counts: map[string]int{}}
-	w.script = oneOf(w.plot, []script{failovers, storm, storm, storm, disaster})
+	w.script = oneOf(w.plot, scripts)
 	w.Network = drawNetwork(w.plot, w.script)
 	w.logger = slog.New(slog.DiscardHandler)
 	if story != nil {
@@ -123,7 +130,13 @@ func (w *world) schedule(delay millis, e event) {
 }
 
 // later runs f whatever becomes of any node.
-func (w *world) later(delay millis, f func()) { w.schedule(delay, event{run: f}) }
+func (w *world) later(delay millis, f func()) {
+	if delay > horizon {
+		w.later(horizon/2, func() { w.later(delay-horizon/2, f) })
+		return
+	}
+	w.schedule(delay, event{run: f})
+}
 
 // step runs one millisecond: each node takes its burst of events, ticks if that is due, and flushes.
 func (w *world) step() {

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// The lengths follow from the cut-off, so the later stalls outlast every block that was open when they began.
+func TestAStallOfAllDisksBreaksNoPromise(t *testing.T) {
+	s := underLoad(t, devnet.Options{Genesis: shortSlots})
+	cutoff := s.Config.Tuning.Cutoff
+	slot := time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond
+	for _, lasts := range []time.Duration{cutoff / 2, cutoff + 2*slot, 2*cutoff + 3*slot} {
+		s.leader(config.Sequencer)
+		before := s.g.promise(t, bundle(s.a.next(ferrow), s.a.next(quay)))
+		during := bundle(s.a.next(ferrow), s.a.next(quay))
+		s.stallWhileAsking(during, lasts)
+		s.g.kept(t, before, s.g.promise(t, during))
+	}
+	r := s.audit()
+	equal(t, "the number of broken promises", r.Broken+r.Others.Broken, 0)
+}
+
+// stallWhileAsking stalls the disks of all sequencers, and checks that a request gets no receipt meanwhile.
+func (s *scene) stallWhileAsking(r request, lasts time.Duration) {
+	s.t.Helper()
+	_, resume := s.inject("stall", "sequencers")
+	var promised atomic.Bool
+	var client sync.WaitGroup
+	client.Go(func() { promised.Store(s.g.tryOnce(r) != nil) })
+	time.Sleep(lasts)
+	equal(s.t, "whether a receipt came while no disk could fsync", promised.Load(), false)
+	resume()
+	client.Wait()
+}
+
+// tryOnce returns nil for any answer but a receipt.
+func (g *gateway) tryOnce(r request) *promise.Receipt {
+	answers, err := g.post(r)
+	if err != nil {
+		return nil
+	}
+	return answers[0].Result
+}
+
+// The sequencers stay dead until the promised blocks have sealed, so only legs that left before the kill can land.
+// What was in flight and unsigned may break, and the audit checks that it is paid.
+func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
+	s := underLoad(t, devnet.Options{Genesis: shortSlots})
+	for range 2 {
+		s.leader(config.Sequencer)
+		held, restart := s.killAllAmidReceipts()
+		for _, r := range held {
+			for _, leg := range r.Promise.Legs {
+				check(t, expect(s.g.landed(t, leg), "promise %d was signed before the kill, but %+v missed", r.Promise.Sequence, leg))
+			}
+		}
+		restart()
+		after := s.g.promise(t, bundle(s.g.newAccount().next(ferrow), s.g.newAccount().next(quay)))
+		s.g.kept(t, append(held, after)...)
+	}
+	s.audit()
+}
+
+// killAllAmidReceipts kills every sequencer while several clients ask without a pause, and returns their receipts.
+// Each request has senders of its own, so that one which breaks cannot void another.
+func (s *scene) killAllAmidReceipts() (held []*promise.Receipt, restart func()) {
+	const clientCount, receiptsBeforeKill = 8, 80
+	var mu sync.Mutex
+	var killed atomic.Bool
+	defer killed.Store(true) // if the test gives up
+	enough := make(chan struct{})
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for !killed.Load() {
+				a := s.g.newAccount()
+				receipt := s.g.tryOnce(bundle(a.next(ferrow), a.next(quay)))
+				if receipt == nil {
+					continue
+				}
+				mu.Lock()
+				held = append(held, receipt)
+				if len(held) == receiptsBeforeKill {
+					close(enough)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	select {
+	case <-enough:
+	case <-time.After(harness.Patience):
+		s.t.Fatalf("gave up waiting for %d receipts", receiptsBeforeKill)
+	}
+	_, restart = s.inject("kill", "sequencers")
+	killed.Store(true)
+	clients.Wait()
+	return held, restart
+}

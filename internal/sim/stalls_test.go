@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"cmp"
+	"io"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/replog"
+)
+
+// To play a range:   go test ./internal/sim -run TestStalls -timeout 0 -v -first 0 -seeds 100000
+// To follow one:     go test ./internal/sim -run TestStalls -v -first 42 -seeds 1
+func TestStalls(t *testing.T) {
+	count, totals := playSeeds(t, func(seed uint64, story io.Writer) Result {
+		w := newWorldOf(stallScripts, seed, story)
+		result := w.play()
+		for _, v := range result.Violations {
+			result.Counts["violated in "+w.script.String()+": "+string(v.Rule)]++
+		}
+		return result
+	})
+	if count >= 200 {
+		checkStallsReach(t, totals)
+	}
+}
+
+// checkStallsReach is checkReach for the scripts of RunStalls.
+func checkStallsReach(t *testing.T, totals map[string]int) {
+	wanted := []string{
+		"an entry in flight is stalled beyond the cut-off", "a stall lasts more than 10 s", "a second stall follows at once",
+		"receipts resumed in time", "a disk is slow", "the leader is killed during a stall", "broken, in flight and unsigned at a death",
+		"the leader hands over after a stall", "the leader retires after a stall",
+	}
+	for _, how := range []string{"hands over", "retires", "is paused", "is cut off"} {
+		wanted = append(wanted, "the leader "+how+" before a stall", "the leader "+how+" during a stall")
+		wanted = append(wanted, "a successor leads after a stall in which the leader "+how)
+	}
+	for _, what := range []string{"all are killed", "all are paused"} {
+		wanted = append(wanted, what+" between a decision and its signature", what+" just after a signature")
+	}
+	for _, f := range stallFaults {
+		wanted = append(wanted, "fault: "+f.name)
+	}
+	for _, what := range wanted {
+		if totals[what] == 0 {
+			t.Errorf("no seed came to %q", what)
+		}
+	}
+}
+
+// The rules of the standstills are strict, so they must hold at least when nothing stands still.
+func TestRushesAloneBreakNoRule(t *testing.T) {
+	eachSeed(*firstSeed, cmp.Or(*seedCount, 10), func(seed uint64) Result {
+		w := newWorldOf([]script{stalledDisks}, seed, nil)
+		w.faultless = true
+		return w.play()
+	}, func(seed uint64, r Result) bool {
+		report(t, seed, r)
+		return true
+	})
+}
+
+func TestASeedOfStallsReplaysExactly(t *testing.T) {
+	eachSeed(0, 6, func(seed uint64) Result {
+		first, second := RunStalls(seed, nil), RunStalls(seed, nil)
+		if !reflect.DeepEqual(first, second) {
+			t.Errorf("seed %d went two ways:\n%v\n%v", seed, first, second)
+		}
+		return first
+	}, func(uint64, Result) bool { return true })
+}
+
+// Disks that stay slow after a stall show that the judge watches the time until the next receipt.
+func TestASlowRecoveryFromAStallIsCaught(t *testing.T) {
+	w := newWorldOf([]script{stalledDisks}, 0, nil)
+	for _, s := range w.sequencers {
+		s.tamper = func(r *replica) { r.host = sluggish{r} }
+	}
+	violations := w.play().Violations
+	if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == Resumes }) {
+		t.Errorf("the violations are %v, without %q", violations, Resumes)
+	}
+}
+
+// sluggish makes a disk's fsyncs slow for good, once it has been written to during a stall.
+type sluggish struct{ *replica }
+
+func (s sluggish) Write(w replog.Write) {
+	if s.stalls > 0 {
+		s.slowness = 2000
+	}
+	s.replica.Write(w)
+}
