@@ -183,9 +183,15 @@ func (w *world) retire(n *node, lasts millis) { w.retireWithin(3000, n, lasts) }
 // retireWithin ends the process once its replica says that it may go, or else after limit.
 func (w *world) retireWithin(limit millis, n *node, lasts millis) {
 	r, since := w.replicas(n.Role)[slices.Index(w.of(n.Role), n)], w.now
+	mayGo := func() bool {
+		if s, ok := n.program.(*sequencerNode); ok {
+			return s.core.Retire()
+		}
+		return r.log.Retire()
+	}
 	var poll func()
 	poll = func() {
-		if n.running() && !r.log.Retire() && w.now-since < limit {
+		if n.running() && !mayGo() && w.now-since < limit {
 			w.undo(tickEvery, poll)
 		} else {
 			w.outage(n, true, lasts)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/bits"
@@ -59,8 +58,10 @@ type judge struct {
 	*world
 	holders map[logPoint]uint64 // a bit for each node that ever had the entry on its disk
 	terms   map[logIndex]uint64
-	books   map[replog.Point]bookSummary
-	saves   map[replog.Point][sha256.Size]byte
+	books   map[bookPoint]bookSummary
+	// fingerprints are those of whole books. knownBooks has the same, and forgets none.
+	fingerprints map[bookPoint]common.Hash
+	knownBooks   map[common.Hash]bool
 
 	promises   map[common.Hash]*promised
 	bySequence map[uint64]*promised
@@ -89,6 +90,12 @@ type logIndex struct {
 	index      uint64
 }
 
+// A later entry may place an earlier one anew, so books too are compared apart once an override has changed the log's end.
+type bookPoint struct {
+	overridden bool
+	replog.Point
+}
+
 // A bookSummary is cheap enough to compare at every entry. Whole books are compared at every bookEvery-th.
 type bookSummary struct {
 	next     uint64
@@ -101,7 +108,7 @@ const bookEvery = 32
 func newJudge(w *world) *judge {
 	j := &judge{
 		world: w, holders: map[logPoint]uint64{}, terms: map[logIndex]uint64{},
-		books: map[replog.Point]bookSummary{}, saves: map[replog.Point][sha256.Size]byte{},
+		books: map[bookPoint]bookSummary{}, fingerprints: map[bookPoint]common.Hash{}, knownBooks: map[common.Hash]bool{},
 		promises: map[common.Hash]*promised{}, bySequence: map[uint64]*promised{}, byPosition: map[position]*promised{},
 		signatures: map[uint64]signature{},
 	}
@@ -158,8 +165,8 @@ func (j *judge) applied(r *replica) {
 	}
 }
 
-func (j *judge) compareBook(s *sequencerNode) {
-	p, book := s.log.Applied(), s.core.Book()
+func (j *judge) compareBook(s *sequencerNode, at replog.Point) {
+	p, book := bookPoint{s.overridden, at}, s.core.Book()
 	summary := bookSummary{next: book.NextSequence, reserved: book.Reserved()}
 	for chain := range j.chains {
 		summary.marks[chain] = book.Mark(chain)
@@ -168,13 +175,15 @@ func (j *judge) compareBook(s *sequencerNode) {
 		j.violate(SameBook, "after entry %v, %s has %v, and another replica had %v", p, s.Name, summary, j.books[p])
 	}
 	if p.Index%bookEvery == 0 {
-		j.saved(s.replica, p, written(book.Checkpoint()))
+		j.compareWholeBook(s, at)
 	}
 }
 
-func (j *judge) saved(r *replica, at replog.Point, checkpoint []byte) {
-	if r.Role == config.Sequencer && !agree(j.saves, at, sha256.Sum256(checkpoint)) {
-		j.violate(SameBook, "%s's checkpoint at %v differs from another replica's", r.Name, at)
+func (j *judge) compareWholeBook(s *sequencerNode, at replog.Point) {
+	fingerprint := s.core.Book().Fingerprint()
+	j.knownBooks[fingerprint] = true
+	if !agree(j.fingerprints, bookPoint{s.overridden, at}, fingerprint) {
+		j.violate(SameBook, "%s's book at %v differs from another replica's", s.Name, at)
 	}
 }
 
@@ -182,5 +191,5 @@ func (j *judge) saved(r *replica, at replog.Point, checkpoint []byte) {
 func (j *judge) forgetLog() {
 	clear(j.terms)
 	clear(j.books)
-	clear(j.saves)
+	clear(j.fingerprints)
 }

@@ -90,10 +90,10 @@ type forgetful struct {
 	*replica
 }
 
-func (f forgetful) Apply(term uint64, data []byte) {
-	if entry := must(admission.DecodeEntry(data)); f.log.Leader() == f.Name && term < f.log.Term() {
+func (f forgetful) Apply(at replog.Point, data []byte) {
+	if entry := must(admission.DecodeEntry(data)); f.log.Leader() == f.Name && at.Term < f.log.Term() {
 		entry.Frames = nil
 		data = entry.Encode()
 	}
-	f.Machine.Apply(term, data)
+	f.Machine.Apply(at, data)
 }

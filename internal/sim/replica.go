@@ -12,6 +12,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/replog"
 )
@@ -23,6 +25,12 @@ type replica struct {
 	log  *replog.Replica
 	// queue holds the writes that are not durable. While there are any, an fsync is under way.
 	queue []replog.Write
+	// checkpoints are on disk.state. fetched is a peer's, until a write adopts it.
+	checkpoints *checkpoint.Store
+	fetched     *fetchedState
+	streams     int
+	saving      func() error // the checkpoint that is being written, or nil
+	keptEntries uint64       // behind the log's end, for followers that are behind
 	wiring
 	judged replog.Point   // the last applied entry that the judge saw
 	tamper func(*replica) // lets a test plant a bug in the wiring, at every start
@@ -40,14 +48,20 @@ type wiring struct {
 
 // A logDisk is what would survive a power cut.
 type logDisk struct {
-	hardState  replog.HardState
-	first      uint64
-	entries    []*pb.Entry
-	at         replog.Point
-	checkpoint []byte
+	hardState replog.HardState
+	first     uint64
+	entries   []*pb.Entry
+	state     memlog.Disk
 }
 
-func newReplica(n *node) *replica { return &replica{node: n} }
+type fetchedState struct {
+	disk memlog.Disk
+	*checkpoint.Store
+}
+
+func newReplica(n *node, streams int) *replica {
+	return &replica{node: n, streams: streams, disk: logDisk{state: memlog.NewDisk(streams)}}
+}
 
 func (d *logDisk) next() uint64 { return d.first + uint64(len(d.entries)) }
 
@@ -57,15 +71,18 @@ func (r *replica) open(election time.Duration, machine replog.Machine) {
 		r.tamper(r)
 	}
 	d := &r.disk
-	if d.checkpoint != nil {
-		must(r.machine.Restore(reader(d.checkpoint)))()
-	}
+	r.checkpoints = must(checkpoint.Open(d.state.Logs(), r.entry, d.first))
+	saved := r.checkpoints.Reader()
+	must(r.machine.Restore(saved))()
+	r.keptEntries = pick[uint64](r.random, 60, 20, 200)
 	c := replog.Config{
 		Members: r.Names(r.Role), Self: r.Name, Election: election, Seed: r.random.Uint64(), Log: r.logger.With("node", r.Name),
-		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10), ApplyBytes: r.applyBytes,
+		CheckpointEvery: time.Second, CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10),
+		MemoryBytes: pick(r.random, 60, 1<<10, 16<<10), ApplyBytes: r.applyBytes,
 	}
-	r.log = must(replog.New(r.clock(), c, replog.Stored{HardState: d.hardState, Checkpoint: d.at, First: d.first, Next: d.next()}, r.host, r.machine))
-	r.judged, r.overridden = d.at, r.inOverridesTerm()
+	stored := replog.Stored{HardState: d.hardState, Checkpoint: saved.At, First: d.first, Next: d.next(), Read: r.read}
+	r.log = must(replog.New(r.clock(), c, stored, r.host, r.machine))
+	r.judged, r.overridden = saved.At, r.inOverridesTerm()
 }
 
 func (r *replica) inOverridesTerm() bool { return r.log.Term() > 1<<30 }
@@ -76,9 +93,9 @@ type witnessed struct {
 	replica *replica
 }
 
-func (m witnessed) Apply(term uint64, data []byte) {
+func (m witnessed) Apply(at replog.Point, data []byte) {
 	m.replica.judge.applied(m.replica)
-	m.Machine.Apply(term, data)
+	m.Machine.Apply(at, data)
 }
 
 func (r *replica) Write(w replog.Write) {
@@ -109,6 +126,9 @@ func (r *replica) persist(writes []replog.Write, steps int) {
 		if w.HardState != nil && step() {
 			d.hardState = *w.HardState
 		}
+		if w.Adopt && step() {
+			d.state, r.checkpoints, r.fetched = r.fetched.disk, r.fetched.Store, nil
+		}
 		if w.Reset > 0 && step() {
 			d.first, d.entries = w.Reset, nil
 		}
@@ -125,69 +145,103 @@ func (r *replica) persist(writes []replog.Write, steps int) {
 			d.entries = append(d.entries, entry)
 			r.judge.stored(r, replog.Point{Index: entry.GetIndex(), Term: entry.GetTerm()})
 		}
-		if keep := min(w.Prune, d.next()); keep > d.first && step() {
-			d.first, d.entries = keep, d.entries[keep-d.first:]
-		}
 	}
 }
 
-func (r *replica) Read(index uint64) (*pb.Entry, error) {
+func (r *replica) read(index uint64) (*pb.Entry, error) {
 	if d := &r.disk; d.first <= index && index < d.next() {
 		return d.entries[index-d.first], nil
 	}
 	return nil, fmt.Errorf("entry %d of %s: %w", index, r.Name, disk.ErrNoRecord)
 }
 
-func (r *replica) SaveCheckpoint(at replog.Point, write func(io.Writer) error) {
+func (r *replica) entry(index uint64) (term uint64, data []byte, err error) {
+	entry, err := r.read(index)
+	return entry.GetTerm(), entry.GetData(), err
+}
+
+func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
+	r.afterDisk(r.diskDelay(), func() {
+		var entries []*pb.Entry
+		maxBytes = min(maxBytes, 4<<10) // so that catching up takes several rounds
+		for index := first; index <= last && maxBytes > 0; index++ {
+			entry, err := r.read(index)
+			if err != nil {
+				break
+			}
+			entries = append(entries, entry)
+			maxBytes -= len(entry.Data)
+		}
+		if len(entries) > 0 {
+			r.counts["entries read for a follower"]++
+		}
+		done(entries)
+	})
+}
+
+func (r *replica) SaveCheckpoint(at replog.Point, save checkpoint.Saver) {
+	d := &r.disk
+	r.saving = func() error {
+		logFirst := max(d.first, min(at.Index, d.next()-min(d.next(), r.keptEntries)))
+		if err := r.checkpoints.Save(at, logFirst, save); err != nil {
+			return err
+		}
+		d.first, d.entries = logFirst, d.entries[logFirst-d.first:]
+		return nil
+	}
 	r.afterDisk(between(r.random, 1, 80)+r.slowness, func() {
-		var saved bytes.Buffer
-		if err := write(&saved); errors.Is(err, errWouldBlock) {
-			r.SaveCheckpoint(at, write)
+		if err := r.saving(); errors.Is(err, errWouldBlock) {
+			r.SaveCheckpoint(at, save)
 			return
 		} else if err != nil {
 			panic(err)
 		}
-		r.disk.at, r.disk.checkpoint = at, saved.Bytes()
+		r.saving = nil
 		r.counts["checkpoint saved"]++
-		r.judge.saved(r, at, r.disk.checkpoint)
-		r.after(1, func() { r.log.Saved(at) })
+		r.after(1, func() { r.log.Saved(d.first) })
 	})
 }
 
-func (r *replica) FetchCheckpoint(from string, atLeast uint64) {
+func (r *replica) FetchCheckpoint(from string) {
 	peer := r.replicas(r.Role)[slices.Index(r.log.Members, from)]
-	var theirs logDisk
+	var sent []byte
 	r.fetch(peer.node, func() bool {
-		at, write := peer.log.Offer()
-		var sent bytes.Buffer
-		if err := write(&sent); errors.Is(err, errWouldBlock) {
-			return false
-		} else if err != nil {
-			panic(err)
-		}
-		theirs.at, theirs.checkpoint = at, sent.Bytes()
-		r.judge.saved(peer, at, theirs.checkpoint)
+		sent = written(peer.checkpoints.Send)
 		return true
 	}, func(ok bool) {
+		var at replog.Point
 		var install func()
-		if ok && theirs.at.Index >= atLeast {
-			var err error
-			if install, err = r.machine.Restore(reader(theirs.checkpoint)); err != errWouldBlock {
-				must(0, err)
-			}
+		if ok {
+			at, install = r.receive(sent)
 		}
-		if install != nil {
-			r.disk.at, r.disk.checkpoint = theirs.at, theirs.checkpoint
-			r.counts["checkpoint fetched"]++
-		}
-		r.after(1, func() {
-			before := r.log.Applied()
-			if r.log.Fetched(theirs.at, install); r.log.Applied() != before && r.log.Leader() != "" && r.log.Leader() != from {
-				r.counts["state taken from a follower"]++
-			}
-			r.judge.applied(r) // now, before an override in this same millisecond changes the replica's term
-		})
+		r.after(1, func() { r.log.Fetched(r.clock(), at, install) })
 	})
+}
+
+// receive stores a peer's checkpoint. install is nil if the machine cannot take it yet.
+func (r *replica) receive(sent []byte) (at replog.Point, install func()) {
+	state := memlog.NewDisk(r.streams)
+	var replaceState func()
+	store, err := checkpoint.Receive(reader(sent), state.Logs(), r.entry, func(in *checkpoint.Reader) (err error) {
+		at = in.At
+		replaceState, err = r.machine.Restore(in)
+		return err
+	})
+	if errors.Is(err, errWouldBlock) {
+		return at, nil
+	}
+	r.fetched = &fetchedState{state, must(store, err)}
+	r.counts["checkpoint fetched"]++
+	return at, func() {
+		replaceState()
+		r.counts["checkpoint installed"]++
+		r.judge.applied(r) // now, before an override in this same millisecond changes the replica's term
+	}
+}
+
+func (r *replica) DiscardFetched() {
+	r.fetched = nil
+	r.counts["fetched checkpoint discarded"]++
 }
 
 func (r *replica) Wake() { r.dirty = true }
@@ -205,14 +259,24 @@ func (r *replica) Fail(err error) {
 }
 
 func (r *replica) crash() {
+	if r.saving != nil {
+		r.disk.state.SetFuse(&memlog.Fuse{ChangesLeft: r.random.IntN(16)})
+		if errors.Is(r.saving(), memlog.ErrPowerCut) {
+			r.counts["power cut during a checkpoint"]++
+		}
+		r.disk.state.Crash(r.random)
+	}
 	r.persist(r.queue, r.random.IntN(3*len(r.queue)+1))
-	r.queue = nil
+	r.queue, r.saving, r.fetched = nil, nil, nil
 }
 
 func (r *replica) copyDisk() func() {
 	d := r.disk
-	d.entries = slices.Clip(d.entries)
-	return func() { r.disk = d }
+	d.entries, d.state = slices.Clip(d.entries), d.state.Clone()
+	return func() {
+		r.disk = d
+		r.disk.state = d.state.Clone()
+	}
 }
 
 func (r *replica) damage() {
@@ -224,7 +288,7 @@ func (r *replica) damage() {
 		d.hardState = replog.HardState{}
 	}
 	if parts&4 != 0 {
-		d.at, d.checkpoint = replog.Point{}, nil
+		d.state.Damage(r.random)
 	}
 }
 

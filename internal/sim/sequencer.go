@@ -1,12 +1,13 @@
 package sim
 
 import (
-	"bufio"
-	"io"
-
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	shell "github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/replog"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 )
 
@@ -19,7 +20,7 @@ type sequencerNode struct {
 }
 
 func newSequencerNode(n *node) *sequencerNode {
-	return &sequencerNode{replica: newReplica(n), signer: sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)}}
+	return &sequencerNode{replica: newReplica(n, len(admission.Streams)), signer: sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)}}
 }
 
 func (s *sequencerNode) boot() shell.Actor {
@@ -41,23 +42,30 @@ func (s *sequencerNode) override() {
 
 func (s *sequencerNode) ready() bool { return s.log.Current() }
 
-func (s *sequencerNode) Apply(term uint64, data []byte) {
-	s.core.Apply(term, data)
-	s.judge.compareBook(s)
+func (s *sequencerNode) Apply(at replog.Point, data []byte) { s.core.Apply(at, data) }
+
+func (s *sequencerNode) Decided(at replog.Point) { s.judge.compareBook(s, at) }
+
+func (s *sequencerNode) Checkpoint() (replog.Point, checkpoint.Saver) {
+	at, save := s.core.Checkpoint()
+	if save != nil {
+		s.judge.compareWholeBook(s, at)
+	}
+	return at, save
 }
 
-func (s *sequencerNode) Checkpoint() func(io.Writer) error { return s.core.Checkpoint() }
-
-// Restore also checks that a restored book is saved as it was read.
-func (s *sequencerNode) Restore(in *bufio.Reader) (func(), error) {
-	saved := must(io.ReadAll(in))
-	install, err := s.core.Restore(reader(saved))
+// Restore also checks that a restored book is one that was saved.
+func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
+	install, err := s.core.Restore(in)
 	return func() {
-		if install(); string(written(s.core.Checkpoint())) != string(saved) {
-			s.violate(SameBook, "%s restored a book that differs from its checkpoint", s.Name)
+		install()
+		if len(in.Data) > 0 && !s.judge.knownBooks[s.core.Book().Fingerprint()] {
+			s.violate(SameBook, "%s restored a book at %v that differs from the one that was saved", s.Name, in.At)
 		}
 	}, err
 }
+
+func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) { s.Send(chain, legs) }
 
 func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.judge.durable(s.replica, "signs")

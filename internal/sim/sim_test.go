@@ -100,6 +100,7 @@ func checkReach(t *testing.T, totals map[string]int) {
 		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering", "refused: chain_lagging",
 		"refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high", "refused: unavailable",
 		"refused: underpriced", "late answer",
+		"checkpoint installed", "fetched checkpoint discarded", "power cut during a checkpoint", "entries read for a follower",
 	}
 	for _, f := range allFaults {
 		wanted = append(wanted, "fault: "+f.name)
@@ -113,13 +114,13 @@ func checkReach(t *testing.T, totals map[string]int) {
 
 // With one entry applied in a millisecond, a restart's replay lasts long enough for faults and transfers to overtake it.
 func TestSlowReplays(t *testing.T) {
-	count, shortcuts := cmp.Or(*seedCount, 150), 0
+	count, installed := cmp.Or(*seedCount, 150), 0
 	eachSeed(*firstSeed, count, runSlowly, func(seed uint64, r Result) bool {
 		report(t, seed, r)
-		shortcuts += r.Counts["state taken from a follower"]
+		installed += r.Counts["checkpoint installed"]
 		return true
 	})
-	if t.Logf("%d seeds took %d shortcuts", count, shortcuts); shortcuts < 6 {
+	if t.Logf("%d seeds installed %d checkpoints", count, installed); installed < 6 {
 		t.Error("too few replays were cut short")
 	}
 }

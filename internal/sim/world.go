@@ -93,7 +93,7 @@ func newWorldOf(scripts []script, seed uint64, story io.Writer) *world {
 		case config.Rollup:
 			w.chains = enrol(w.chains, n, &chainNode{node: n, chain: len(w.chains)})
 		case config.Settlement:
-			w.members = enrol(w.members, n, &memberNode{replica: newReplica(n), follower: follower{owner: n}})
+			w.members = enrol(w.members, n, &memberNode{replica: newReplica(n, 0), follower: follower{owner: n}})
 		case config.Oracle:
 			w.oracles = enrol(w.oracles, n, &oracleNode{node: n, follower: follower{owner: n}})
 		}
