@@ -17,8 +17,9 @@ import (
 //     and in a protocol.Decided.
 //   - If not, the entry is late. The leader proposes one that places it anew: all held entries then take that one's gates.
 //     That entry may be late too, and is treated in the same way.
-//   - A new leader cannot know what the last one has signed. Its first entry has all held entries decided as they stand,
-//     unless the last leader has said in a protocol.Resigned which of them it never decided. Those it places anew.
+//   - A new leader cannot know what earlier ones have signed. It commits an empty entry, which tells its own successors that
+//     it too may have decided something. Then it decides all held entries as they stand, unless their leaders have said in a
+//     protocol.Resigned which of them they never decided. Those it places anew.
 //
 // The clock only chooses what the leader writes. What an entry comes to follows from the log alone, so replicas agree.
 // A late entry has made no promise, so there is nothing to undo.
@@ -49,14 +50,15 @@ type stamp struct {
 // leadership is the state of a replica for one term in which it leads. It begins before the replica serves.
 type leadership struct {
 	term  uint64
-	since time.Time
 	clock time.Time // up to which entries have accounted for elapsed time
 
-	opened       bool    // the first entry has been proposed
+	opened       bool    // its first entry has been proposed, or there was nothing to inherit
 	declared     uint64  // the highest Decided of its entries
 	lastProposed uint64  // the index of its last entry
 	stamps       []stamp // of its entries that are not yet committed
 	placingAnew  bool    // such an entry is among those
+
+	waitingSince time.Time // for the resignations of earlier leaders
 
 	// commitLead is how much earlier blocks close, because commits are slow. It is zero while they are not.
 	commitLead time.Duration
@@ -128,7 +130,11 @@ func (s *Sequencer) decideHeld() {
 	if !l.opened {
 		s.open()
 	}
-	for l.opened && !l.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == l.term {
+	inherits := len(s.held) > 0 && s.held[0].placedBy.at.Term < l.term
+	if inherits && !l.placingAnew && s.held[len(s.held)-1].at.Term == l.term {
+		s.settleInherited()
+	}
+	for !l.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == l.term {
 		placing := s.held[0].placedBy
 		late := s.isLate(placing)
 		l.adjustLead(placing, elapsed(placing.stamp.at, s.now), late)
@@ -182,30 +188,40 @@ func (s *Sequencer) placeAnew(decided uint64) {
 	s.placedAnew++
 }
 
-// open proposes a leader's first entry, which settles those that it has inherited.
+// open proposes a leader's first entry, if it has inherited any that are held.
 func (s *Sequencer) open() {
+	if len(s.held) > 0 {
+		if !s.mayPropose() {
+			return
+		}
+		s.proposeEntry(&admission.Entry{Decided: s.decided.Index})
+	}
+	s.leadership.opened = true
+}
+
+// settleInherited decides the held entries of earlier leaders, or places them anew. This leader's first is committed.
+func (s *Sequencer) settleInherited() {
 	l := s.leadership
-	if len(s.held) == 0 {
-		l.opened = true
-		return
+	if l.waitingSince.IsZero() {
+		l.waitingSince = s.now
 	}
-	// Only the leader that proposed the last entry can have decided more than the log says. Any later one would have
-	// committed an entry of its own first.
-	last := s.held[len(s.held)-1].at
-	decided, resigned := s.resignations[last.Term]
-	decided = max(decided, s.decided.Index)
-	mayPlaceAnew := resigned && s.view != nil
+	inherited := s.held[:len(s.held)-1]
+	last := inherited[len(inherited)-1].at.Index
+	// Only the leader of one of these entries can have decided more than the log says.
+	decided, allResigned := s.decided.Index, true
+	for _, held := range inherited {
+		index, resigned := s.resignations[held.at.Term]
+		decided, allResigned = max(decided, index), allResigned && resigned
+	}
+	mayPlaceAnew := allResigned && s.view != nil
 	switch {
-	case !s.mayPropose():
-		return
-	case mayPlaceAnew && decided < last.Index:
+	case mayPlaceAnew && decided < last:
 		s.placeAnew(decided)
-	case !mayPlaceAnew && s.holdsLostBlocks() && s.now.Sub(l.since) < s.network.Tuning.Election:
-		return // Those promises would break anyway, so it costs nothing to wait for word from the last leader.
+	case !mayPlaceAnew && s.holdsLostBlocks() && s.now.Sub(l.waitingSince) < s.network.Tuning.Election:
+		// Those promises would break anyway, so it costs nothing to wait for word from their leader.
 	default:
-		s.proposeEntry(&admission.Entry{Decided: last.Index})
+		s.decideThrough(last)
 	}
-	l.opened = true
 }
 
 // holdsLostBlocks reports whether a held entry has requests for a block that its legs could no longer reach.
@@ -232,7 +248,7 @@ func (s *Sequencer) checkLeadership() {
 		s.announceDecisions()
 	}
 	if s.leadership == nil && s.Log.Leading() {
-		s.leadership = &leadership{term: s.Log.Term(), since: s.now, clock: s.now}
+		s.leadership = &leadership{term: s.Log.Term(), clock: s.now}
 		s.startStreaming()
 	}
 }

@@ -27,11 +27,18 @@ type chainLink struct {
 	last       *protocol.Pong
 	answered   ping
 	roundTrip  time.Duration
+	clock      clockReading
 	closedAt   time.Time // when the chain's connection to this replica last closed
 
 	suggestion recentPeak // of the suggested gas price
 
 	reports []report // by peer
+}
+
+// A clockReading is what a chain's clock read in a Pong that came promptly, and when it came.
+type clockReading struct {
+	chainMs uint64
+	at      time.Time
 }
 
 type ping struct {
@@ -163,6 +170,9 @@ func (c *chainLink) pong(now time.Time, m *protocol.Pong) {
 	if i := m.ID - (c.nextPing - uint64(len(c.unanswered))); i < uint64(len(c.unanswered)) {
 		c.last, c.answered, c.roundTrip = m, c.unanswered[i], elapsed(c.unanswered[i].sent, now)
 		c.unanswered = c.unanswered[i+1:]
+		if c.roundTrip <= 2*beatEvery {
+			c.clock = clockReading{m.ChainMs, now}
+		}
 	}
 }
 
@@ -188,12 +198,23 @@ func (c *chainLink) own(now time.Time) protocol.Sighting {
 func (c *chainLink) best(now time.Time) protocol.Sighting {
 	best := c.own(now)
 	for _, r := range c.reports {
-		if age := millis(elapsed(r.at, now)); r.Known && (!best.Known || r.DelayMs+age < best.DelayMs) {
+		if age := c.ageMs(&r, now); r.Known && (!best.Known || r.DelayMs+age < best.DelayMs) {
 			best = r.Sighting
 			best.DelayMs, best.ArrivalMs = r.DelayMs+age, r.ArrivalMs+2*age
 		}
 	}
 	return best
+}
+
+// ageMs returns how old a report is. One that has waited in a socket, while this replica stood still, shows its age only
+// by the chain's clock.
+func (c *chainLink) ageMs(r *report, now time.Time) uint64 {
+	age := millis(elapsed(r.at, now))
+	if c.clock.at.IsZero() {
+		return age
+	}
+	chainMs := c.clock.chainMs + millis(elapsed(c.clock.at, now))
+	return max(age, chainMs-min(chainMs, r.ArrivalMs))
 }
 
 // lastAlive returns the latest time at which any replica knows the chain to have been running: when that replica sent

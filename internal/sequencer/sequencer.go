@@ -132,7 +132,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.see(m.View)
 	case *protocol.Hangup:
 		if chain := s.network.Genesis.ChainByName(from); chain >= 0 {
-			s.chains[chain].closedAt = now
+			s.chains[chain].closedAt, s.chains[chain].clock = now, clockReading{} // Its clock may be set while it is down.
 		}
 		s.Log.Receive(now, from, message)
 	default:
