@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/heap"
@@ -29,13 +30,13 @@ func BenchmarkReplay(b *testing.B) {
 	runtime.GC()
 	book := New(g)
 	b.ResetTimer()
-	for _, data := range log {
+	for i, data := range log {
 		entry, err := DecodeEntry(data)
 		if err != nil {
 			b.Fatal(err)
 		}
-		book.Apply(1, entry, func(decisions []Decision) {
-			if reason := decisions[0].Refusal; reason != refusal.None {
+		book.Apply(checkpoint.Point{Index: uint64(i + 1), Term: 1}, entry, func(decisions *Decisions) {
+			if reason := decisions.List[0].Refusal; reason != refusal.None {
 				b.Fatal(reason)
 			}
 		})

@@ -1,9 +1,9 @@
 package admission
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"math/big"
 	"testing"
@@ -16,6 +16,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/cold"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
@@ -37,6 +39,11 @@ type rig struct {
 	g     *config.Genesis
 	gates []Gate
 	view  protocol.View
+
+	log      [][]byte // by index; the first entry has index 1
+	logFirst uint64   // the entries before this one have been dropped
+	disk     memlog.Disk
+	store    *checkpoint.Store
 }
 
 func newRig(t rapid.TB, changes ...func(*config.Genesis)) *rig {
@@ -47,7 +54,9 @@ func newRig(t rapid.TB, changes ...func(*config.Genesis)) *rig {
 	for _, change := range changes {
 		change(g)
 	}
-	r := &rig{TB: t, Book: New(g), g: g, gates: []Gate{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
+	r := &rig{TB: t, g: g, gates: []Gate{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
+	r.log, r.logFirst, r.disk = make([][]byte, 1), 1, memlog.NewDisk(len(Streams))
+	r.restart()
 	r.view = protocol.View{Escrow: g.Escrow, Chains: make([]protocol.ChainView, 2)}
 	r.settleView()
 	return r
@@ -78,14 +87,47 @@ func (r *rig) request(spends ...spend) *protocol.Request {
 	return request
 }
 
+// apply logs an entry and decides it. It returns the answers that a signer would give.
 func (r *rig) apply(e Entry) (decisions []Decision) {
 	e.Gates = r.gates
-	decoded, err := DecodeEntry(e.Encode())
+	r.log = append(r.log, e.Encode())
+	r.Apply(r.last(), r.decode(r.last().Index), func(frame *Decisions) {
+		for _, d := range frame.List {
+			decisions = append(decisions, r.answer(frame, d))
+		}
+	})
+	return decisions
+}
+
+func (r *rig) last() checkpoint.Point {
+	return checkpoint.Point{Index: uint64(len(r.log) - 1), Term: 1}
+}
+
+func (r *rig) decode(index uint64) *Entry {
+	e, err := DecodeEntry(r.log[index])
 	if err != nil {
 		r.Fatal(err)
 	}
-	r.Apply(1, decoded, func(d []Decision) { decisions = append(decisions, d...) })
-	return decisions
+	return e
+}
+
+// answer replaces a decision with the request's earlier promise, if the archive has one.
+func (r *rig) answer(frame *Decisions, d Decision) Decision {
+	if d.Earlier == nil {
+		return d
+	}
+	sequence, found := frame.FindEarlier(d.Earlier)
+	if !found {
+		return d
+	}
+	batch, err := frame.Archive.Batch(sequence)
+	if err != nil {
+		r.Fatalf("promise %d is indexed, and cannot be read: %v", sequence, err)
+	}
+	if batch.RequestID(int(sequence-batch.First)) != *d.Earlier {
+		r.Fatalf("promise %d is another request's", sequence)
+	}
+	return Decision{Number: sequence, Batch: batch}
 }
 
 func (r *rig) ask(request *protocol.Request) Decision {
@@ -125,20 +167,48 @@ func (r *rig) promised(spends ...spend) promise.Promise {
 func (r *rig) refused(want refusal.Reason, request *protocol.Request) Decision {
 	r.Helper()
 	r.apply(Entry{})
-	before := r.image()
+	before := r.Fingerprint()
 	d := r.ask(request)
-	if d.Refusal != want || !bytes.Equal(before, r.image()) {
+	if d.Refusal != want || before != r.Fingerprint() {
 		r.Fatalf("got %s; want %s, and no trace", d.Refusal.String(), want.String())
 	}
 	return d
 }
 
-func (r *rig) image() []byte {
-	var image bytes.Buffer
-	if err := r.Checkpoint()(&image); err != nil {
+// entry is the rig's checkpoint.EntrySource.
+func (r *rig) entry(index uint64) (term uint64, data []byte, err error) {
+	if index < r.logFirst || index >= uint64(len(r.log)) {
+		return 0, nil, errors.New("the log has no such entry")
+	}
+	return 1, r.log[index], nil
+}
+
+// save takes a checkpoint, and then drops all but that many of the earlier entries.
+func (r *rig) save(keptEntries uint64) {
+	at := r.last()
+	logFirst := max(r.logFirst, at.Index-min(at.Index, keptEntries))
+	if err := r.store.Save(at, logFirst, r.Checkpoint()); err != nil {
 		r.Fatal(err)
 	}
-	return image.Bytes()
+	r.logFirst = logFirst
+}
+
+// restart replaces the book with that of the newest checkpoint, and replays the entries after it.
+func (r *rig) restart() {
+	var err error
+	if r.store, err = checkpoint.Open(r.disk.Logs(), r.entry, r.logFirst); err != nil {
+		r.Fatal(err)
+	}
+	in := r.store.Reader()
+	if r.Book, err = Restore(r.g, in); err != nil {
+		r.Fatal(err)
+	}
+	if in.At.Index+1 < r.logFirst {
+		r.Fatalf("the checkpoint is at entry %d, and the log starts at %d", in.At.Index, r.logFirst)
+	}
+	for index := in.At.Index + 1; index <= r.last().Index; index++ {
+		r.Apply(checkpoint.Point{Index: index, Term: 1}, r.decode(index), func(*Decisions) {})
+	}
 }
 
 func (r *rig) at(leg promise.Leg, block uint64, position uint32) {
@@ -243,6 +313,7 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	first := r.promised(spend{from: 1})
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
 	r.apply(Entry{ElapsedMs: 60_000})
+	r.save(0)
 	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: first.RequestID}))
 	if again.Hash() != first.Hash() || found.Hash() != first.Hash() {
 		t.Fatal("the same request got another promise")
@@ -253,8 +324,9 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 		t.Fatal("another id found the promise")
 	}
 	r.apply(Entry{ElapsedMs: rememberMs})
+	r.save(0)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
-	if size(&r.requests)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
+	if len(r.archive.index.tables)+len(r.archive.recent)+len(r.archive.stored)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
 		t.Fatal("the promise was never forgotten")
 	}
 }
@@ -363,13 +435,11 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				finalize(chains.Draw(t, "chain"), func(count uint32) uint32 { return rapid.Uint32Range(0, count).Draw(t, "missed") })
 			},
 			"restore": func(t *rapid.T) {
-				var err error
-				if twin.Book, err = Restore(twin.g, bufio.NewReader(bytes.NewReader(twin.image()))); err != nil {
-					t.Fatal(err)
-				}
+				twin.save(0)
+				twin.restart()
 			},
 			"": func(t *rapid.T) {
-				if reserved := r.Reserved(); !bytes.Equal(r.image(), twin.image()) || reserved != twin.Reserved() || reserved.Gt(r.g.Escrow) {
+				if reserved := r.Reserved(); r.Fingerprint() != twin.Fingerprint() || reserved != twin.Reserved() || reserved.Gt(r.g.Escrow) {
 					t.Fatal("the restored book differs, or more than the escrow is reserved")
 				}
 				for _, c := range r.chains {

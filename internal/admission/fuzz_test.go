@@ -1,12 +1,13 @@
 package admission
 
 import (
-	"bufio"
-	"bytes"
+	"slices"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/wire"
 )
 
 func busyRig(t testing.TB) *rig {
@@ -29,18 +30,55 @@ func FuzzEntry(f *testing.F) {
 			r.apply(Entry{Frames: [][]byte{frame}})
 			r.finalize(ferrow, protocol.Landing{Block: 5, Count: landed})
 		})
-		if _, err := Restore(r.g, bufio.NewReader(bytes.NewReader(r.image()))); err != nil {
-			t.Fatal(err)
+		before := r.Fingerprint()
+		r.save(0)
+		r.restart()
+		if r.Fingerprint() != before {
+			t.Fatal("the restored book differs")
 		}
 	})
 }
 
+// FuzzCheckpoint chooses the head, the records of both streams, and the entry that the open legs lie in.
 func FuzzCheckpoint(f *testing.F) {
 	r := busyRig(f)
-	f.Add(r.image())
+	addSeed := func() {
+		r.save(0)
+		in := r.store.Reader()
+		f.Add(in.Data, r.join(in.Streams[accountsStream]), r.join(in.Streams[statementsStream]), r.log[2])
+	}
+	addSeed()
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 2, Voids: []uint32{0}})
-	f.Add(r.image())
-	f.Fuzz(func(t *testing.T, image []byte) {
-		fuzztest.Frugal(t, image, func() { _, _ = Restore(r.g, bufio.NewReader(bytes.NewReader(image))) })
+	addSeed()
+	f.Fuzz(func(t *testing.T, head, accounts, statements, entry []byte) {
+		in := &checkpoint.Reader{
+			Data: head, Streams: []checkpoint.Records{split(accounts), split(statements)},
+			Entries: []uint64{2, 3}, Entry: func(uint64) ([]byte, error) { return entry, nil },
+		}
+		fuzztest.Frugal(t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) })
 	})
+}
+
+// join puts the records of a stream into one string of bytes.
+func (r *rig) join(in checkpoint.Records) (joined []byte) {
+	for number := in.First; number < in.Next; number++ {
+		record, err := in.Read(number, nil)
+		if err != nil {
+			r.Fatal(err)
+		}
+		joined = wire.AppendBytes(joined, record)
+	}
+	return joined
+}
+
+// split is the reverse of join.
+func split(joined []byte) checkpoint.Records {
+	var records [][]byte
+	for in := (wire.Reader{Rest: joined}); in.More(); {
+		records = append(records, in.Bytes())
+	}
+	return checkpoint.Records{
+		Span: checkpoint.Span{Next: uint64(len(records))},
+		Read: func(number uint64, buffer []byte) ([]byte, error) { return append(buffer[:0], records[number]...), nil },
+	}
 }
