@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/checkpoint"
 )
@@ -28,18 +29,33 @@ func (f *Fuse) change() error {
 	return nil
 }
 
-// A Log is empty if it is zero.
+// A Log is empty if it is zero. One goroutine may change it while others read.
 type Log struct {
-	Fuse          *Fuse
+	Fuse *Fuse
+
+	mu            sync.RWMutex
 	first, synced uint64
 	records       [][]byte
 }
 
-func (l *Log) First() uint64 { return l.first }
-func (l *Log) Next() uint64  { return l.first + uint64(len(l.records)) }
+func (l *Log) First() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.first
+}
+
+func (l *Log) Next() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.next()
+}
+
+func (l *Log) next() uint64 { return l.first + uint64(len(l.records)) }
 
 func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
-	if number < l.first || number >= l.Next() {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if number < l.first || number >= l.next() {
 		return nil, errNoRecord
 	}
 	return append(buffer[:0], l.records[number-l.first]...), nil
@@ -49,7 +65,7 @@ func (l *Log) Append(parts ...[]byte) error {
 	return l.change(func() { l.records = append(l.records, slices.Concat(parts...)) })
 }
 
-func (l *Log) Sync() error { return l.change(func() { l.synced = l.Next() }) }
+func (l *Log) Sync() error { return l.change(func() { l.synced = l.next() }) }
 
 func (l *Log) Cut(number uint64) error { return l.change(func() { l.cut(number) }) }
 
@@ -66,6 +82,8 @@ func (l *Log) Reset(first uint64) error {
 }
 
 func (l *Log) change(do func()) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	err := l.Fuse.change()
 	if err == nil {
 		do()
