@@ -80,9 +80,9 @@ type Store struct {
 	source EntrySource
 
 	mu      sync.Mutex
-	head    *head             // the newest that is durable
-	copies  map[uint64]uint64 // the record of each copied entry, by index
-	senders int               // while there are any, nothing is pruned
+	head    *head                  // the newest that is durable
+	copies  map[uint64]uint64      // the record of each copied entry, by index
+	sending map[*frameWriter]*head // what each running Send has come to; while there are any, nothing is pruned
 }
 
 // Open finds the newest checkpoint whose parts are all there, and cuts off whatever was written after it. If there is
@@ -235,6 +235,15 @@ func (s *Store) Save(at Point, logFirst uint64, save Saver) error {
 	if err := s.commit(h); err != nil {
 		return err
 	}
+	sending := s.headsBeingSent() // A transfer that starts later starts from h.
+	for _, older := range sending {
+		if _, err := s.copyEntries(older.Entries, logFirst); err != nil {
+			return err
+		}
+	}
+	if len(sending) > 0 {
+		return nil
+	}
 	return s.prune(h)
 }
 
@@ -300,14 +309,8 @@ func (s *Store) commit(h *head) error {
 
 func (s *Store) prune(h *head) error {
 	s.mu.Lock()
-	sending := s.senders > 0 // A sender that starts later starts from h.
-	if !sending {
-		maps.DeleteFunc(s.copies, func(_, number uint64) bool { return number < h.Copies.First })
-	}
+	maps.DeleteFunc(s.copies, func(_, number uint64) bool { return number < h.Copies.First })
 	s.mu.Unlock()
-	if sending {
-		return nil
-	}
 	heads := s.logs.Heads
 	err := errors.Join(heads.Prune(heads.Next()-min(heads.Next(), keptHeads)), s.logs.Copies.Prune(h.Copies.First))
 	for i, stream := range s.logs.Streams {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 )
 
@@ -27,31 +28,23 @@ const (
 // Send writes the newest checkpoint to a peer, from the disk, with the entries that it names. By the end there is often a
 // newer one, and then it adds what that has appended, so that the peer has little of the log to replay.
 func (s *Store) Send(w io.Writer) error {
-	s.mu.Lock()
-	s.senders++
-	h := s.head
-	s.mu.Unlock()
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.senders--
-	}()
+	out := &frameWriter{w: w}
+	h := s.holdNewest(out)
+	defer s.release(out)
 
-	out := frameWriter{w: w}
 	sent := make([]uint64, len(h.Streams))
 	for i, span := range h.Streams {
 		sent[i] = span.First
 		out.frame(startFrame, uint64(i), binary.BigEndian.AppendUint64(nil, span.First))
 	}
 	for round := 1; ; round++ {
-		if err := s.sendRecords(&out, h, sent); err != nil {
+		if err := s.sendRecords(out, h, sent); err != nil {
 			return err
 		}
-		newest := s.current()
-		if newest == h || round == maxRounds {
+		if s.current() == h || round == maxRounds {
 			break
 		}
-		h = newest
+		h = s.holdNewest(out)
 	}
 	for _, index := range h.Entries {
 		data, err := s.entry(index)
@@ -62,6 +55,29 @@ func (s *Store) Send(w io.Writer) error {
 	}
 	out.frame(headFrame, 0, h.encode())
 	return out.err
+}
+
+// holdNewest returns the newest head. Save keeps that head's parts until the transfer holds another, or is released.
+func (s *Store) holdNewest(transfer *frameWriter) *head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sending == nil {
+		s.sending = map[*frameWriter]*head{}
+	}
+	s.sending[transfer] = s.head
+	return s.head
+}
+
+func (s *Store) release(transfer *frameWriter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.sending, transfer)
+}
+
+func (s *Store) headsBeingSent() []*head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.sending))
 }
 
 // sendRecords takes the streams in turn, so that the receiver writes to all its files at once.
