@@ -126,7 +126,8 @@ func (t *Table) Clear() {
 	for _, snapshot := range t.snapshots {
 		snapshot.table = old
 	}
-	*t = Table{initial: t.initial, directory: t.directory, unsaved: t.unsaved}
+	// Readers use t.directory before they hold the lock, so the table is not assigned as a whole.
+	t.pages, t.wide, t.touched, t.digest, t.snapshots = nil, nil, 0, nil, nil
 	if t.unsaved != nil {
 		t.unsaved.cleared = true
 		t.unsaved.list = t.unsaved.list[:0]
