@@ -47,6 +47,9 @@ type changes struct {
 // addresses, the slices then take twice the bytes of the changes, and a lap lasts two or three minutes.
 const changesPerRow, leastSliceRows = 5, 16
 
+// mostSpareChanges is the longest list of changes that is kept for reuse. An adoption makes one of millions.
+const mostSpareChanges = 1 << 17
+
 // The kinds of record. Each record starts with its kind.
 const (
 	addressesRecord = iota // the first row, and then addresses
@@ -126,7 +129,10 @@ func (inc *Increment) Write(out *checkpoint.Appender) {
 		}
 		writeStates(out, table, latestOf(c.list))
 		writeStates(out, table, inc.slices[table].all)
-		inc.set.spare[table] = c.list
+		inc.set.spare[table] = nil
+		if cap(c.list) <= mostSpareChanges {
+			inc.set.spare[table] = c.list
+		}
 	}
 	end := binary.AppendUvarint([]byte{endRecord}, inc.sliceEnd.lap)
 	out.Append(binary.AppendUvarint(binary.AppendUvarint(end, uint64(inc.sliceEnd.row)), uint64(inc.rows)))
