@@ -24,15 +24,17 @@ func LoadSet(in checkpoint.Records, initial *uint256.Int, tables int) (*Set, err
 		free <- nil
 	}
 	queues, errs := make([]chan []byte, tables+1), make([]error, tables+1)
+	// The stream holds every address, so its length bounds the rows, and with them what a bad record can allocate.
+	mostRows := min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
 	var decoders sync.WaitGroup
 	for i := range queues {
 		queues[i] = make(chan []byte, loadBuffers)
 		decoders.Go(func() {
 			for record := range queues[i] {
 				if i < tables {
-					errs[i] = errors.Join(errs[i], s.Tables[i].decode(record))
+					errs[i] = errors.Join(errs[i], s.Tables[i].decode(record, mostRows))
 				} else {
-					errs[i] = errors.Join(errs[i], s.directory.decode(record))
+					errs[i] = errors.Join(errs[i], s.directory.decode(record, mostRows))
 				}
 				free <- record
 			}
@@ -76,7 +78,7 @@ func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan 
 			s.add(savedIncrement{incrementStart, end})
 			incrementStart = number + 1
 			free <- record
-		case int(record[1]) < len(s.Tables):
+		case record[0] < endRecord && int(record[1]) < len(s.Tables):
 			queues[record[1]] <- record
 		default:
 			return wire.ErrMalformed
@@ -85,9 +87,9 @@ func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan 
 	return nil
 }
 
-func (d *directory) decode(record []byte) error {
+func (d *directory) decode(record []byte, mostRows uint64) error {
 	in := wire.Reader{Rest: record[1:]}
-	row := uint32(in.UpTo(math.MaxInt32))
+	row := uint32(in.UpTo(mostRows))
 	d.extend(row + uint32(len(in.Rest)/common.AddressLength))
 	for ; len(in.Rest) >= common.AddressLength; row++ {
 		*d.address(row) = in.Address()
@@ -95,7 +97,7 @@ func (d *directory) decode(record []byte) error {
 	return in.Err
 }
 
-func (t *Table) decode(record []byte) error {
+func (t *Table) decode(record []byte, mostRows uint64) error {
 	if record[0] == clearRecord {
 		t.pages, t.wide, t.touched = nil, nil, 0
 		return nil
@@ -105,6 +107,9 @@ func (t *Table) decode(record []byte) error {
 	for in.More() {
 		distance := in.UpTo(math.MaxUint32)
 		row += uint32(distance >> 1)
+		if uint64(row) >= mostRows {
+			return wire.ErrMalformed
+		}
 		s := stateWithSmallGain(in.Uint(), in.Int())
 		if distance&1 != 0 {
 			s.gainHigh = uint64(in.Int())
