@@ -251,7 +251,7 @@ type indexTable struct {
 const (
 	distanceBits = 24
 	distanceMask = 1<<distanceBits - 1
-	// A table has twice the slots of the one before it, within these bounds. The largest holds 5 s of the design load.
+	// A table has twice the slots of a full one before it, within these bounds. The largest holds 5 s of the design load.
 	leastSlots, mostSlots = 1 << 6, 1 << 18
 )
 
@@ -280,10 +280,13 @@ func (x *requestIndex) tableFor(sequence uint64) *indexTable {
 	slots := leastSlots
 	if n := len(x.tables); n > 0 {
 		t := x.tables[n-1]
-		if 4*t.used < 3*len(t.slots) && sequence-t.first < distanceMask {
+		full := 4*t.used >= 3*len(t.slots)
+		if !full && sequence-t.first < distanceMask {
 			return t
 		}
-		slots = min(2*len(t.slots), mostSlots)
+		if full {
+			slots = min(2*len(t.slots), mostSlots)
+		}
 	}
 	x.tables = append(x.tables, &indexTable{first: sequence, slots: make([]uint64, slots)})
 	return x.tables[len(x.tables)-1]
