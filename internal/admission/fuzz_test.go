@@ -50,6 +50,11 @@ func FuzzCheckpoint(f *testing.F) {
 	addSeed()
 	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 2, Voids: []uint32{0}})
 	addSeed()
+	r.promised(spend{from: 3})
+	head := r.captureHead()
+	head.Chains[ferrow].Blocks[0].Totals.Closed = 1 << 22 // Each closed leg takes room in the restored block.
+	claim, _ := head.encode()
+	f.Add(claim, []byte{}, []byte{}, r.log[2])
 	f.Fuzz(func(t *testing.T, head, accounts, statements, entry []byte) {
 		in := &checkpoint.Reader{
 			Data: head, Streams: []checkpoint.Records{split(accounts), split(statements)},
