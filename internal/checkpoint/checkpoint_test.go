@@ -231,6 +231,12 @@ func TestDamageLeavesAWholeCheckpointOrNone(t *testing.T) {
 		case lost > 0:
 			wentBack++
 		}
+		// New records take the numbers of the lost ones. They must not complete a head that was given up.
+		m.disk.SetFuse(&memlog.Fuse{ChangesLeft: m.random.IntN(15)})
+		for m.save() == nil {
+		}
+		m.disk.Crash(m.random)
+		m.restart()
 		m.expectToGoOn()
 	}
 	if wentBack == 0 || emptied == 0 {
