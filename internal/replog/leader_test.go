@@ -13,24 +13,36 @@ import (
 
 const storedBytes = 8 << 10 // of each old entry
 
-// An elected is replica 1 of three or more. It has just restarted and won term 2, and has applied none of its old entries.
+var storedData = make([]byte, storedBytes)
+
+// An elected is replica 1 of three or more. It has just restarted and won term 2. Its old entries are on the disk alone.
 type elected struct {
 	*Replica
 	t    *testing.T
 	host *recorder
 }
 
-// A recorder is a host with a log of term 1. It notes whom the replica tells to take over, and what it sends.
+// A recorder is a host with a log of term 1. It notes what the replica reads and sends.
 type recorder struct {
 	sink
-	heir string
-	read int                 // bytes
-	ends map[string][]uint64 // by peer, the last index of each message with entries
+	readBytes   int                 // by ReadEntries
+	reads       []func()            // that have yet to finish
+	invitations int                 // to fetch a checkpoint
+	ends        map[string][]uint64 // by peer, the last index of each message with entries
 }
 
 func (h *recorder) Read(index uint64) (*pb.Entry, error) {
-	h.read += storedBytes
-	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: make([]byte, storedBytes)}, nil
+	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: storedData}, nil
+}
+
+func (h *recorder) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
+	var entries []*pb.Entry
+	for index := first; index <= last && len(entries)*storedBytes < maxBytes; index++ {
+		entry, _ := h.Read(index)
+		entries = append(entries, entry)
+	}
+	h.readBytes += len(entries) * storedBytes
+	h.reads = append(h.reads, func() { done(entries) })
 }
 
 func (h *recorder) Send(to string, message any) {
@@ -38,8 +50,8 @@ func (h *recorder) Send(to string, message any) {
 	if err := proto.Unmarshal(message.(*protocol.Raft).Message, m); err != nil {
 		panic(err)
 	}
-	if m.GetType() == pb.MsgTimeoutNow {
-		h.heir = to
+	if m.GetType() == pb.MsgSnap {
+		h.invitations++
 	}
 	if entries := message.(*protocol.Raft).Entries; len(entries) > 0 {
 		h.ends[to] = append(h.ends[to], m.GetIndex()+uint64(len(entries)))
@@ -49,7 +61,8 @@ func (h *recorder) Send(to string, message any) {
 func elect(t *testing.T, next uint64, more ...string) elected {
 	host := &recorder{ends: map[string][]uint64{}}
 	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
-	r, err := New(time.Unix(0, 0), c, Stored{First: 1, Next: next}, host, host)
+	stored := Stored{Checkpoint: Point{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
+	r, err := New(time.Unix(0, 0), c, stored, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,13 +76,19 @@ func elect(t *testing.T, next uint64, more ...string) elected {
 	e.flush()
 	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
 		for i := range c.Members[1:] {
-			e.hear(uint64(i+2), false, &pb.Message{Type: &kind})
+			e.hear(uint64(i+2), 0, &pb.Message{Type: &kind})
 		}
 	}
 	return e
 }
 
+// flush finishes all reads and writes.
 func (e elected) flush() {
+	reads := e.host.reads
+	e.host.reads = nil
+	for _, finish := range reads {
+		finish()
+	}
 	for e.Flush(e.now); e.host.writes > 0; e.Flush(e.now) {
 		writes := e.host.writes
 		e.host.writes = 0
@@ -77,69 +96,68 @@ func (e elected) flush() {
 	}
 }
 
-func (e elected) hear(from uint64, fit bool, m *pb.Message) {
-	e.Receive(e.now, e.Members[from-1], e.envelope(from, fit, m))
-	e.flush()
-}
-
-func (e elected) envelope(from uint64, fit bool, m *pb.Message) *protocol.Raft {
+// hear gives the leader a message from a follower whose disk holds the old entries up to durable.
+func (e elected) hear(from, durable uint64, m *pb.Message) {
 	m.From, m.To, m.Term = &from, &e.id, new(uint64(2))
 	message, err := proto.Marshal(m)
 	if err != nil {
 		e.t.Fatal(err)
 	}
-	return &protocol.Raft{Boot: from, ToBoot: e.boot, Fit: fit, Message: message}
+	e.Receive(e.now, e.Members[from-1], &protocol.Raft{Boot: from, ToBoot: e.boot, DurableIndex: durable, DurableTerm: 1, Message: message})
+	e.flush()
 }
 
-func TestALeaderThatMustReplayHandsOverToOneThatNeedNot(t *testing.T) {
-	const marker = 4*fitBacklog + 1 // the leader's, after the old entries and raft's own
-	for name, c := range map[string]struct {
-		fit, replayed bool
-		acked         uint64
-		heir          string
-	}{
-		"the other has the state": {true, false, marker, "second"},
-		"the other replays too":   {false, false, marker, ""},
-		"the replay is over":      {true, true, marker, ""},
-		"its vote does not count": {true, false, marker - 1, ""},
-	} {
-		e := elect(t, 4*fitBacklog)
-		e.hear(2, c.fit, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &c.acked})
-		for c.replayed && e.Pending() > 0 {
-			e.flush()
-		}
-		e.Tick(e.now.Add(e.Election / beatsPerElection))
-		e.flush()
-		if passing := e.raft.BasicStatus().LeadTransferee != 0; e.host.heir != c.heir || passing != (c.heir != "") {
-			t.Errorf("%s: handing over is %v, to %q; want %q", name, passing, e.host.heir, c.heir)
-		}
+func (e elected) acknowledge(from, index uint64) {
+	e.hear(from, index, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &index})
+}
+
+// rejectProbe tells the leader that a follower's log ends at an old entry.
+func (e elected) rejectProbe(from, last uint64) {
+	probed := e.progressOf(from).Next - 1
+	e.hear(from, last, &pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: &probed, RejectHint: &last})
+	e.host.ends[e.Members[from-1]] = nil
+}
+
+const tick = 5 * time.Millisecond
+
+func (e elected) tick() {
+	e.Tick(e.now.Add(tick))
+	e.flush()
+}
+
+// sent returns the last entry that a follower has been sent, or 0.
+func (e elected) sent(to uint64) uint64 {
+	ends := e.host.ends[e.Members[to-1]]
+	if len(ends) == 0 {
+		return 0
 	}
+	return ends[len(ends)-1]
 }
 
 func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
-	const next, tick, roundTrip, designLoad = 20_000, 5 * time.Millisecond, 100 * time.Millisecond, 27 << 20
+	const next, roundTrip, designLoad = 20_000, 100 * time.Millisecond, 27 << 20
 	e := elect(t, next)
-	e.hear(2, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(next + 1))}) // so the leader has entries to apply
-	e.hear(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(uint64(1))})
+	e.acknowledge(2, e.Last().Index)
+	e.rejectProbe(3, 1)
 	var acked uint64
 	for range time.Second / roundTrip {
-		ends, read := e.host.ends["third"], e.host.read
+		ends, before := e.host.ends["third"], e.host.readBytes
 		e.host.ends["third"] = nil
-		for _, end := range ends {
-			if end < next { // not the first probes
-				acked = end
-				e.Receive(e.now, "third", e.envelope(3, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &end}))
-			}
+		for _, acked = range ends {
+			e.acknowledge(3, acked)
 		}
-		if e.host.read > read {
-			t.Fatalf("acknowledgements made the leader read %d bytes, unpaced", e.host.read-read)
+		if e.host.readBytes > before {
+			t.Fatalf("acknowledgements made the leader read %d bytes, unpaced", e.host.readBytes-before)
 		}
 		for range roundTrip / tick {
-			before := e.host.read
-			if e.Tick(e.now.Add(tick)); e.host.read-before > 1<<20 {
-				t.Fatalf("the leader's loop read %d bytes in one tick", e.host.read-before)
+			before := e.host.readBytes
+			e.tick()
+			if read := e.host.readBytes - before; read > 1<<20 {
+				t.Fatalf("the leader read %d bytes in one tick", read)
 			}
-			e.flush()
+		}
+		if unacked := (e.sent(3) - max(acked, 1)) * storedBytes; unacked > inflightBytes {
+			t.Fatalf("%d bytes are on their way to the follower", unacked)
 		}
 	}
 	if got := acked * storedBytes; got < 2*designLoad {
@@ -147,64 +165,84 @@ func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 	}
 }
 
-func TestProposalsDoNotHurryAFollowerThatIsBehindUnlessTheQuorumNeedsIt(t *testing.T) {
-	const entries, tick = 2000, 5 * time.Millisecond // all in the leader's memory
-	e := elect(t, 2)
-	ack := func(from, index uint64) { e.hear(from, true, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &index}) }
-	sent := func() int {
-		ends := e.host.ends["third"]
-		return int(ends[len(ends)-1]) * storedBytes
-	}
-	propose := func() {
-		if e.flush(); !e.Propose(make([]byte, storedBytes)) {
+func TestProposalsDoNotHurryAFollowerThatIsBehind(t *testing.T) {
+	e := elect(t, 2000)
+	e.acknowledge(2, e.Last().Index)
+	e.rejectProbe(3, 1)
+	e.tick()
+	for range 100 {
+		if !e.Propose(make([]byte, storedBytes)) {
 			t.Fatal("the leader takes no proposal")
 		}
 		e.flush()
 	}
-	ack(2, e.Last().Index)
-	for range entries {
-		propose()
-		ack(2, e.Last().Index)
-	}
-	ack(3, 2)
-	e.Tick(e.now.Add(tick))
-	for range 100 {
-		propose()
-	}
-	if got := sent(); got < messageBytes || got > 1<<20 {
+	if got := (e.sent(3) - 1) * storedBytes; got != catchUpBytes {
 		t.Fatalf("the follower got %d bytes in one tick", got)
 	}
-	if ends := e.host.ends["second"]; ends[len(ends)-1] != e.Last().Index {
-		t.Fatalf("the other follower got %d entries of %d", ends[len(ends)-1], e.Last().Index)
-	}
-	e.Tick(e.now.Add(e.Election / 5))
-	if e.flush(); sent() < inflightBytes {
-		t.Fatalf("with no commit for a while, the follower got only %d bytes", sent())
-	}
-	if ack(3, uint64(sent()/storedBytes)); sent() < 2*inflightBytes {
-		t.Fatalf("its acknowledgement brought it only to %d bytes", sent())
+	if e.sent(2) != e.Last().Index {
+		t.Fatalf("the other follower got %d entries of %d", e.sent(2), e.Last().Index)
 	}
 }
 
-func TestFollowersThatAreBehindDoNotShareARation(t *testing.T) {
-	const next, tick, ticks = 20_000, 5 * time.Millisecond, 10
+func TestAFollowerThatTheQuorumNeedsGoesFromOldEntriesToNewOnes(t *testing.T) {
+	const next = 2000
+	e := elect(t, next)
+	e.rejectProbe(3, 1)
+	for range 2 * next * storedBytes / catchUpBytes {
+		e.tick()
+		e.acknowledge(3, e.sent(3))
+	}
+	if !e.Leading() || e.Pending() > 0 {
+		t.Fatalf("the follower got %d entries of %d, and the leader has applied %d", e.sent(3), e.Last().Index, e.Applied().Index)
+	}
+}
+
+func TestFollowersThatAreBehindDoNotShareABudget(t *testing.T) {
+	const next, ticks = 20_000, 5
 	e := elect(t, next, "fourth", "fifth")
-	starts := map[uint64]uint64{2: next + 1, 3: next + 1, 4: 1, 5: next / 2}
-	for from := uint64(2); from <= 5; from++ {
-		if starts[from] < next {
-			e.hear(from, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: new(uint64(next - 1)), RejectHint: new(starts[from])})
-		}
-		e.hear(from, false, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: new(starts[from])})
+	e.acknowledge(2, e.Last().Index)
+	e.acknowledge(3, e.Last().Index)
+	starts := map[uint64]uint64{4: 1, 5: next / 2}
+	for from, start := range starts {
+		e.rejectProbe(from, start)
 	}
 	for range ticks {
-		e.Tick(e.now.Add(tick))
-		e.flush()
+		e.tick()
 	}
-	for _, from := range []uint64{4, 5} {
-		ends := e.host.ends[e.Members[from-1]]
-		got, due := int(ends[len(ends)-1]-starts[from])*storedBytes, int(catchUpBytes*ticks*tick/time.Second)
-		if got < due || got > due+2*messageBytes {
-			t.Errorf("follower %d got %d bytes, want about %d", from, got, due)
+	for from, start := range starts {
+		if got := (e.sent(from) - start) * storedBytes; got != ticks*catchUpBytes {
+			t.Errorf("follower %d got %d bytes, want %d", from, got, ticks*catchUpBytes)
+		}
+	}
+}
+
+func TestOldEntriesThatAreLostAreSentAgain(t *testing.T) {
+	e := elect(t, 20_000)
+	e.rejectProbe(3, 1)
+	e.tick()
+	acked := e.sent(3)
+	e.acknowledge(3, acked)
+	for range e.catchUpTimeout()/tick + 2 {
+		e.host.ends["third"] = nil
+		e.tick()
+		e.hear(3, acked, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	}
+	e.tick()
+	if want := acked + catchUpBytes/storedBytes; e.sent(3) != want {
+		t.Fatalf("after the timeout the follower got the entries up to %d, want %d", e.sent(3), want)
+	}
+}
+
+func TestALeaderInvitesAFollowerToFetchOnlyIfItsDiskLacksTheEntries(t *testing.T) {
+	const logFirst = 1000
+	for last, wantInvitation := range map[uint64]bool{logFirst - 2: true, logFirst - 1: false} {
+		e := elect(t, 2000)
+		e.Saved(logFirst)
+		e.rejectProbe(3, last)
+		e.tick()
+		invited, fed := e.host.invitations > 0, e.sent(3) > 0
+		if invited != wantInvitation || fed == wantInvitation {
+			t.Errorf("a follower with %d entries: invited is %v, and sent entries is %v", last, invited, fed)
 		}
 	}
 }

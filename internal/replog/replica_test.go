@@ -2,7 +2,6 @@ package replog
 
 import (
 	"encoding/binary"
-	"io"
 	"log/slog"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
@@ -20,12 +20,12 @@ type sink struct {
 	writes int
 }
 
-func (s *sink) Write(Write)        { s.writes++ }
-func (*sink) Send(string, any)     {}
-func (*sink) Wake()                {}
-func (*sink) Apply(uint64, []byte) {}
+func (s *sink) Write(Write)       { s.writes++ }
+func (*sink) Send(string, any)    {}
+func (*sink) Wake()               {}
+func (*sink) Apply(Point, []byte) {}
 
-func (*sink) Checkpoint() func(io.Writer) error { return nil }
+func (*sink) Checkpoint() (Point, checkpoint.Saver) { return Point{}, nil }
 
 func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 	const commit = 4 * fitBacklog
@@ -54,8 +54,8 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 	}
 }
 
-// A peer that starts from an offer never sees the marker inside it, and would stay suspect until the next checkpoint.
-func TestALeaderMarksASuspectPeerAgainAfterAnOffer(t *testing.T) {
+// A peer that installs a checkpoint never sees the marker inside it, and would stay suspect for ever.
+func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 	now, host := time.Unix(0, 0), new(sink)
 	c := Config{Members: []string{"leader", "suspect", "other"}, Self: "leader", Election: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
@@ -92,49 +92,14 @@ func TestALeaderMarksASuspectPeerAgainAfterAnOffer(t *testing.T) {
 		t.Fatalf("leading is %v with %d entries pending, want the first markers applied", r.Leading(), r.Pending())
 	}
 
-	at, _ := r.Offer()
+	at := r.Applied()
+	r.Receive(now, "suspect", &protocol.Raft{Boot: 2, Suspect: true, Installed: at.Index})
 	settle()
 	after, err := r.store.Entries(at.Index+1, r.Last().Index+1, messageBytes)
 	if err != nil || len(after) != 1 {
-		t.Fatalf("%d entries follow the offer, want one marker; error: %v", len(after), err)
+		t.Fatalf("%d entries follow the checkpoint, want one marker; error: %v", len(after), err)
 	}
 	if boot, _ := markerOf(after[0]); boot != 2 {
 		t.Fatalf("the marker is for boot %d, want the suspect peer's", boot)
-	}
-}
-
-type invitations struct {
-	sink
-	sent int
-}
-
-func (h *invitations) Send(string, any) { h.sent++ }
-
-func TestALeaderInvitesNobodyToFetchWhileItReplays(t *testing.T) {
-	now, host := time.Unix(0, 0), new(invitations)
-	c := Config{Members: []string{"leader", "empty", "other"}, Self: "leader", Election: time.Second, Log: slog.New(slog.DiscardHandler)}
-	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.peer(2).boot = 2
-	for index := range uint64(2 * fitBacklog) {
-		r.store.append([]*pb.Entry{{Index: new(index + 1), Term: new(uint64(1))}})
-	}
-	long := now.Add(-c.Election)
-	for name, step := range map[string]struct {
-		applied              uint64
-		appliedAt, electedAt time.Time
-		sent                 int
-	}{
-		"just elected": {0, long, now, 0},
-		"replaying":    {1, now, long, 0},
-		"stalled":      {1, long, long, 1},
-		"done":         {2 * fitBacklog, now, now, 1},
-	} {
-		r.applied.Index, r.appliedAt, r.electedAt, host.sent = step.applied, step.appliedAt, step.electedAt, 0
-		if r.send(r.address(&pb.Message{Type: pb.MsgSnap.Enum(), To: new(uint64(2))})); host.sent != step.sent {
-			t.Errorf("%s: %d invitations, want %d", name, host.sent, step.sent)
-		}
 	}
 }
