@@ -106,15 +106,22 @@ func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*R
 	if !fits {
 		r.write(Write{Reset: stored.Checkpoint.Index + 1}, nil)
 	}
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: r.id, Storage: r.store, Applied: stored.Checkpoint.Index,
+	config := raftConfig(r.id, r.store)
+	config.Applied = stored.Checkpoint.Index
+	config.MaxCommittedSizePerReady = cmp.Or(c.ApplyBytes, 128<<10)
+	config.Logger = &raftLogger{replica: r}
+	r.raft, err = raft.NewRawNode(config)
+	return r, err
+}
+
+// raftConfig has the settings that the departures in doc.go are tested with.
+func raftConfig(id uint64, storage raft.Storage) *raft.Config {
+	return &raft.Config{
+		ID: id, Storage: storage,
 		HeartbeatTick: 1, ElectionTick: 2 * beatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
-		MaxCommittedSizePerReady: cmp.Or(c.ApplyBytes, 128<<10),
-		Logger:                   &raftLogger{replica: r},
-	})
-	return r, err
+	}
 }
 
 // Leading reports whether this replica leads and has applied all that earlier leaders committed. The answer may be
