@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -32,7 +33,12 @@ type fetched struct {
 	since   time.Time
 }
 
-func (c *checkpoints) busy() bool { return c.captured != nil || c.saving || c.awaitsState() }
+// busy reports whether the checkpoints on the disk are in use. They are also while a write that resets the log is pending,
+// since that write adopts the fetched checkpoint and removes the replica's own.
+func (r *Replica) busy() bool {
+	resetting := slices.ContainsFunc(r.writes, func(w pendingWrite) bool { return w.resets })
+	return r.captured != nil || r.saving || r.awaitsState() || resetting
+}
 
 // awaitsState reports whether the replica is about to replace its state with a peer's.
 func (c *checkpoints) awaitsState() bool { return c.fetching || c.fetched != nil }

@@ -10,6 +10,7 @@ import (
 type pendingWrite struct {
 	since     time.Time
 	first     uint64 // the lowest entry that it changes, or 0
+	resets    bool   // it drops the whole log
 	responses []addressed
 }
 
@@ -44,7 +45,7 @@ func (r *Replica) persist(m *pb.Message) {
 func (r *Replica) write(w Write, responses []addressed) {
 	switch {
 	case w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0:
-		pending := pendingWrite{since: r.now, first: w.Reset, responses: responses}
+		pending := pendingWrite{since: r.now, first: w.Reset, resets: w.Reset > 0, responses: responses}
 		if len(w.Entries) > 0 {
 			pending.first = w.Entries[0].GetIndex()
 		}
