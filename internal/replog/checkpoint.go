@@ -70,6 +70,7 @@ func (r *Replica) Saved(logFirst uint64) {
 
 // needsCheckpoint reports whether a leader's MsgSnap names an entry that this replica cannot reach by its own log.
 func (r *Replica) needsCheckpoint(m *pb.Message) bool {
+	r.drain() // Raft may have replaced entries that the store still holds.
 	s, at := r.raft.BasicStatus(), pointOf(m.Snapshot)
 	return m.GetTerm() >= s.GetTerm() && at.Index > s.GetCommit() && !r.store.holds(at)
 }
