@@ -21,7 +21,7 @@ type catchUp struct {
 	term    uint64
 	next    uint64    // the first entry that has not been sent
 	unacked []uint64  // the last index of each message that has no acknowledgement
-	ackedAt time.Time // when that list last shrank
+	ackedAt time.Time // when that list last shrank, or was empty
 	reading bool
 }
 
@@ -54,6 +54,9 @@ func (r *Replica) sendOldEntries() {
 		}
 		for len(c.unacked) > 0 && c.unacked[0] <= progress.Match {
 			c.unacked, c.ackedAt = c.unacked[1:], r.now
+		}
+		if len(c.unacked) == 0 { // The follower owes nothing, however slow the leader's disk is.
+			c.ackedAt = r.now
 		}
 		readable := min(r.applied.Index, r.durable())
 		switch {

@@ -246,3 +246,23 @@ func TestALeaderInvitesAFollowerToFetchOnlyIfItsDiskLacksTheEntries(t *testing.T
 		}
 	}
 }
+
+func TestASlowReadOfOldEntriesIsAwaitedAndNotRepeated(t *testing.T) {
+	e := elect(t, 20_000)
+	e.rejectProbe(3, 1)
+	e.Tick(e.now.Add(tick))
+	slowRead := e.host.reads[0]
+	e.host.reads = nil
+	for range 2 * e.catchUpTimeout() / tick {
+		e.tick()
+		e.hear(3, 1, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	}
+	if e.host.readBytes > catchUpBytes {
+		t.Fatalf("the leader asked for %d bytes from a disk that has not finished its first read", e.host.readBytes)
+	}
+	slowRead()
+	e.tick()
+	if got := (e.sent(3) - 1) * storedBytes; got != 2*catchUpBytes {
+		t.Fatalf("the follower got %d bytes, want the slow read and the next", got)
+	}
+}
