@@ -207,7 +207,7 @@ func (f *Files) write(w Write) (err error) {
 		err = f.adopt()
 	}
 	if err == nil && w.Reset > 0 {
-		err = f.log.Reset(w.Reset)
+		err = f.reset(w.Reset)
 	}
 	if err == nil && len(w.Entries) > 0 && w.Entries[0].GetIndex() < f.log.Next() {
 		err = f.log.Cut(w.Entries[0].GetIndex())
@@ -218,6 +218,17 @@ func (f *Files) write(w Write) (err error) {
 		}
 	}
 	return err
+}
+
+// reset empties the log. A crash in Log.Reset may leave any run of the old entries, and one that began at next would seem
+// to continue the checkpoint. So the entries from there on go first.
+func (f *Files) reset(next uint64) error {
+	if f.log.First() < next && next < f.log.Next() {
+		if err := f.log.Cut(next); err != nil {
+			return err
+		}
+	}
+	return f.log.Reset(next)
 }
 
 // adopt makes the fetched checkpoint the replica's own. A crash before the log has been reset leaves a log that does not
