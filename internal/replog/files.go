@@ -36,7 +36,8 @@ const (
 // Options describe the files of a replica.
 type Options struct {
 	Streams []string // names the streams of the machine's checkpoints
-	// LogBytes of the newest entries stay on the disk, for followers that are behind.
+	// LogBytes of the newest entries stay on the disk, for followers that are behind. Twice as much stays while
+	// a checkpoint is being sent.
 	LogBytes int64
 }
 
@@ -49,6 +50,7 @@ type Files struct {
 	log     *disk.Log
 	own     atomic.Pointer[stateDir]
 	fetched atomic.Pointer[stateDir]
+	senders atomic.Int32 // calls of Send that are running
 }
 
 type stateDir struct {
@@ -245,18 +247,33 @@ func (f *Files) adopt() error {
 
 // Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to be left.
 func (f *Files) Save(at Point, save checkpoint.Saver) (logFirst uint64, err error) {
-	logFirst = f.log.First()
-	for surplus := f.log.Size() - f.options.LogBytes; surplus > 0 && logFirst < at.Index; logFirst++ {
-		surplus -= int64(f.log.Len(logFirst))
-	}
+	logFirst = f.firstToKeep(at, f.options.LogBytes)
 	if err := f.own.Load().Save(at, logFirst, save); err != nil {
 		return 0, err
+	}
+	// A transfer of an earlier checkpoint may need entries that this one has not copied. If the log outgrows even this
+	// margin, the peer could not go on from that checkpoint anyway.
+	if f.senders.Load() > 0 {
+		return logFirst, f.log.Prune(min(logFirst, f.firstToKeep(at, 2*f.options.LogBytes)))
 	}
 	return logFirst, f.log.Prune(logFirst)
 }
 
+// firstToKeep returns where the log must begin to take no more than maxBytes, but never an entry after at.
+func (f *Files) firstToKeep(at Point, maxBytes int64) uint64 {
+	first := f.log.First()
+	for surplus := f.log.Size() - maxBytes; surplus > 0 && first < at.Index; first++ {
+		surplus -= int64(f.log.Len(first))
+	}
+	return first
+}
+
 // Send writes the newest checkpoint for a peer's Receive.
-func (f *Files) Send(w io.Writer) error { return f.own.Load().Send(w) }
+func (f *Files) Send(w io.Writer) error {
+	f.senders.Add(1)
+	defer f.senders.Add(-1)
+	return f.own.Load().Send(w)
+}
 
 // Receive stores a peer's checkpoint beside the replica's own, as checkpoint.Receive does. A Write must then adopt it,
 // or Discard remove it.
