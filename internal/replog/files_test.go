@@ -123,8 +123,8 @@ type started struct {
 	fits   bool
 }
 
-func start(fsys *memfs.FS) (s started, err error) {
-	if s.Files, s.stored, err = OpenFiles(fsys, dataDir, smallFiles); err != nil {
+func start(fsys *memfs.FS, options Options) (s started, err error) {
+	if s.Files, s.stored, err = OpenFiles(fsys, dataDir, options); err != nil {
 		return s, err
 	}
 	s.store, s.fits, err = openStore(3, s.stored)
@@ -172,6 +172,22 @@ func (s started) liesBetween(before, after contents) error {
 	return s.follows(after.log)
 }
 
+// isDurable checks that a power cut takes back nothing that a start has found. The replica acts on it at once.
+func (s started) isDurable(fsys *memfs.FS) error {
+	again, err := start(fsys.PowerCut(0, 0), smallFiles)
+	if err != nil {
+		return err
+	}
+	defer again.close()
+	describe := func(s started) string {
+		return fmt.Sprintf("hard state %v, checkpoint %v and last entry %d", s.stored.HardState, s.stored.Checkpoint, s.store.last())
+	}
+	if describe(again) != describe(s) {
+		return fmt.Errorf("a start found %s, and a power cut then left %s", describe(s), describe(again))
+	}
+	return nil
+}
+
 // carryOn checks that files which have lost power are fit for another write, checkpoint and power cut.
 func (s started) carryOn(fsys *memfs.FS, h history) error {
 	const laterTerm = 99
@@ -189,7 +205,7 @@ func (s started) carryOn(fsys *memfs.FS, h history) error {
 	if err != nil {
 		return err
 	}
-	again, err := start(fsys.PowerCut(0, 0))
+	again, err := start(fsys.PowerCut(0, 0), smallFiles)
 	if err != nil {
 		return err
 	}
@@ -199,12 +215,15 @@ func (s started) carryOn(fsys *memfs.FS, h history) error {
 }
 
 func checkRecovery(fsys *memfs.FS, before, after contents) error {
-	s, err := start(fsys)
+	s, err := start(fsys, smallFiles)
 	if err != nil {
 		return err
 	}
 	defer s.close()
 	if err := s.liesBetween(before, after); err != nil {
+		return err
+	}
+	if err := s.isDurable(fsys); err != nil {
 		return err
 	}
 	if s.follows(after.log) == nil {
@@ -228,9 +247,9 @@ type story struct {
 }
 
 func newStory(t *testing.T) *story {
-	s := &story{t: t, fsys: memfs.New(), survivals: []float64{0, 0.5, 1}}
+	s := &story{t: t, fsys: memfs.New(), survivals: []float64{0, 0.5}}
 	s.step("open", contents{logFirst: 1}, func() (err error) {
-		if s.files, err = start(s.fsys); err != nil {
+		if s.files, err = start(s.fsys, smallFiles); err != nil {
 			return err
 		}
 		return s.files.Write([]Write{{Reset: 1}})
@@ -256,6 +275,10 @@ func (s *story) cutPower() {
 		if err := checkRecovery(s.fsys.PowerCut(survival, s.cuts), s.before, s.after); err != nil {
 			s.failure = fmt.Errorf("power cut %d, in %q, which %v of the unsynced changes survive: %w", s.cuts, s.name, survival, err)
 		}
+	}
+	// If only the process dies, the next one finds every change, and may lose power itself.
+	if err := checkRecovery(s.fsys.Restart(), s.before, s.after); err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("a kill in %q: %w", s.name, err)
 	}
 }
 
@@ -378,6 +401,55 @@ func TestAPowerCutLeavesNoEntryOfAnotherHistoryBehindAnAdoptedCheckpoint(t *test
 	s.survivals = slices.Repeat([]float64{0.5}, 12)
 	s.cutPowerEverywhere()
 	s.adopt(peer)
+}
+
+// A start removes the state that was replaced, perhaps on the word of a mark that its killed predecessor never synced.
+func TestAPowerCutWhileAStartFinishesAnAdoptionLeavesACheckpoint(t *testing.T) {
+	t.Parallel()
+	peer, s := newStory(t), newStory(t)
+	peer.write(1, 3, 1)
+	peer.save(3)
+	s.write(1, 1, 1)
+	s.save(1)
+	s.receive(peer)
+	after := peer.after
+	after.logFirst = 4
+	kills := copiesBeforeChanges(s.fsys, s.fsys.Restart, func() {
+		if err := s.files.Write([]Write{{Adopt: true, Reset: after.logFirst}}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	const changesOfTheMark = 8 // at most; they come first
+	for _, killed := range kills[:changesOfTheMark] {
+		cuts := copiesBeforeChanges(killed, func() *memfs.FS { return killed.PowerCut(0, 0) }, func() {
+			restarted, err := start(killed, smallFiles)
+			if err != nil {
+				t.Fatal(err)
+			}
+			restarted.close()
+		})
+		for _, cut := range cuts {
+			if err := checkRecovery(cut, s.after, after); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// copiesBeforeChanges returns a copy of the file system from before each change that run makes to it.
+func copiesBeforeChanges(fsys *memfs.FS, takeCopy func() *memfs.FS, run func()) []*memfs.FS {
+	var mu sync.Mutex
+	var copies []*memfs.FS
+	fsys.Observe(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		copies = append(copies, takeCopy())
+	})
+	run()
+	fsys.Observe(nil)
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Clone(copies)
 }
 
 func TestAFetchThatFailsOrIsDiscardedLeavesTheOwnStateAndTheNextFetchAlone(t *testing.T) {
