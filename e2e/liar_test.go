@@ -51,7 +51,7 @@ func (l *liar) receive(from string, message any) {
 	run := &protocol.Statements{First: want.From}
 	for _, p := range l.published {
 		if p.Sequence >= want.From {
-			run.Data = wire.AppendStatement(run.Data, p)
+			run.Runs = append(run.Runs, wire.AppendStatement(nil, p))
 		}
 	}
 	if l.Send(from, run); l.legs != nil {

@@ -94,18 +94,11 @@ func TestTheChainChangesItsSource(t *testing.T) {
 	}{
 		"not when idle":     {func(r *rig) { r.run(time.Second) }, ""},
 		"not at once":       {func(r *rig) { r.pingAll(ahead); r.run(patience - tick) }, ""},
-		"when left behind":  {func(r *rig) { r.pingAll(ahead); r.run(patience + tick) }, "stop b, pull c"},
-		"to whoever has it": {func(r *rig) { r.ping("a", ahead); r.run(patience + tick) }, "stop b, pull a"},
-		"on a hangup":       {func(r *rig) { r.deliver("b", &protocol.Hangup{}); r.run(tick) }, "pull c"},
+		"when left behind":  {func(r *rig) { r.pingAll(ahead); r.run(patience + tick) }, "stop b, pull a"},
+		"to whoever has it": {func(r *rig) { r.ping("c", ahead); r.run(patience + tick) }, "stop b, pull c"},
+		"on a hangup":       {func(r *rig) { r.deliver("b", &protocol.Hangup{}); r.run(tick) }, "pull a"},
 		"on a gap":          {func(r *rig) { r.run(patience); r.deliver("b", &protocol.Legs{After: ahead}) }, "pull b"},
 		"not for a stray":   {func(r *rig) { r.deliver("c", &protocol.Legs{}); r.deliver("c", &protocol.Legs{}) }, "stop c"},
-		"away from a leader": {func(r *rig) {
-			r.run(leaderStay)
-			r.deliver("b", &protocol.Ping{Leading: true})
-			r.ping("c", protocol.Cursor{}) // may be cut off from its leader
-			want(r.t, "pulls", r.pulls(), "")
-			r.ping("c", ahead)
-		}, "stop b, pull c"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReadyRig(t)
@@ -127,7 +120,7 @@ func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
 			break
 		}
 	}
-	want(t, "pulls", r.pulls(), "stop b, pull c")
+	want(t, "pulls", r.pulls(), "stop b, pull a")
 }
 
 func TestASlowAnswerToAPullBringsNoStorm(t *testing.T) {

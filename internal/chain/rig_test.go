@@ -98,13 +98,16 @@ func newRig(t testing.TB) *rig {
 	return r
 }
 
-// newReadyRig returns a chain that is sealing, and pulls from b, while a leads.
+// newReadyRig returns a chain that is sealing, and pulls from b, while a leads. The leader was heard last, and has
+// sent no legs yet.
 func newReadyRig(t testing.TB) *rig {
 	r := newRig(t)
 	r.view(0, 0)
 	r.now = r.now.Add(tick)
-	r.pingAll(protocol.Cursor{})
+	r.ping("b", protocol.Cursor{})
+	r.ping("c", protocol.Cursor{})
 	r.run(tick)
+	r.ping("a", protocol.Cursor{})
 	if !r.Ready() || r.feed.source.name != "b" {
 		t.Fatalf("the chain is %s and pulls from %s", r.phase, r.feed.source.name)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Legs that fail before, at and after the check of the signature's range must not shift their neighbours' results.
-func TestPrepareGivesEachLegItsOwnResult(t *testing.T) {
+func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
 	p := &process{rules: &config.DefaultGenesis(genesisTime).Chains[0]}
 	p.published.Store(new(progress))
 	highS, noKey := alice.pay(0), alice.pay(0)
@@ -26,7 +26,7 @@ func TestPrepareGivesEachLegItsOwnResult(t *testing.T) {
 		}
 		legs.Txs = append(legs.Txs, raw)
 	}
-	for i, tx := range p.prepare("", legs).(*Verified).txs {
+	for i, tx := range p.verified(legs).(*Verified).txs {
 		if tx.valid != (i%5 != 1) || tx.valid && (tx.From != senders[i%2].address || tx.Hash != hashOf(legs.Txs[i])) {
 			t.Errorf("leg %d: valid is %t, with hash %v from %v", i, tx.valid, tx.Hash, tx.From)
 		}

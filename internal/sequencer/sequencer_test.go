@@ -41,10 +41,12 @@ func (h *deafHost) Send(to string, message any) {
 	}
 }
 
-func (h *deafHost) Reply(r *Reply)          { h.answered = append(h.answered, r.Submit) }
-func (*deafHost) FetchAccounts(int, uint64) {}
-func (*deafHost) Wake()                     {}
-func (h *deafHost) Write(replog.Write)      { h.writes++ }
+func (h *deafHost) Reply(r *Reply)                { h.answered = append(h.answered, r.Submit) }
+func (*deafHost) FetchAccounts(int, uint64)       {}
+func (*deafHost) SendLegs(string, *protocol.Legs) {}
+func (*deafHost) Decided(replog.Point)            {}
+func (*deafHost) Wake()                           {}
+func (h *deafHost) Write(replog.Write)            { h.writes++ }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{host: &deafHost{holding: map[string]protocol.Ticket{}}, now: time.Unix(1e9, 0)}
@@ -52,7 +54,7 @@ func newRig(t *testing.T) *rig {
 	network.Tuning = config.DefaultTuning()
 	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
-	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointBytes: 1 << 40, Log: quiet}
+	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
 	var err error
 	if r.Log, err = replog.New(r.now, c, replog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
@@ -101,7 +103,7 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 		if got := r.chains[0].best(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
 			t.Errorf("%v behind: the delay is %d ms and legs arrive in %d; want %d", c.trails, got.DelayMs, got.ArrivalMs-chainMs, want)
 		}
-		if open := r.gate(0).First > 0; open != c.open {
+		if open := r.gate(0, 0).First > 0; open != c.open {
 			t.Errorf("%v behind: the chain gets promises: %t", c.trails, open)
 		}
 	}
@@ -192,7 +194,7 @@ func (r *rig) answerPings(held ...protocol.Cursor) {
 
 func (r *rig) expectGate(t *testing.T, when string, open, healthy bool) {
 	t.Helper()
-	if gate := r.gate(0); gate.First > 0 != open || gate.Healthy != healthy {
+	if gate := r.gate(0, 0); gate.First > 0 != open || gate.Healthy != healthy {
 		t.Fatalf("%s, the gate is %+v; want open %t, healthy %t", when, gate, open, healthy)
 	}
 }
@@ -225,7 +227,7 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	r.network.Tuning.ChainLegsPerSecond = 1
 	r.Receive(r.now, "settlement", &protocol.View{Height: 1, Escrow: config.Ether(1), Chains: make([]protocol.ChainView, len(r.chains))})
 	r.answerPings()
-	open := r.gate(0).First
+	open := r.gate(0, 0).First
 
 	var frame []byte
 	for nonce := range uint64(2) {
@@ -237,11 +239,11 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	}
 	r.Receive(r.now, "a", &protocol.Submit{Boot: 1, Session: 1, Epoch: r.Log.Term(), Requests: frame})
 	r.run(2 * beatEvery)
-	if gate := r.gate(0); gate.First != open+1 || gate.Healthy {
+	if gate := r.gate(0, 0); gate.First != open+1 || gate.Healthy {
 		t.Fatalf("with a slot's work unacknowledged, the gate is %+v; block %d was open", gate, open)
 	}
 	r.answerPings(protocol.Cursor{Block: open, Count: 2})
-	if gate := r.gate(0); gate.First != open || !gate.Healthy {
+	if gate := r.gate(0, 0); gate.First != open || !gate.Healthy {
 		t.Fatalf("with every leg acknowledged, the gate is %+v; block %d was open", gate, open)
 	}
 }

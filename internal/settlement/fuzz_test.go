@@ -1,13 +1,13 @@
 package settlement
 
 import (
-	"bufio"
-	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -16,8 +16,8 @@ import (
 // FuzzWhatPeersSend lets a sequencer choose its statements, and a chain its post. Every cut must still be a block.
 func FuzzWhatPeersSend(f *testing.F) {
 	g := newRig().genesis
-	f.Add(uint64(1), false, statements(g, 1, 4).Data, record.Encode(blockAfter(protocol.GenesisHeader(g, 0), 2, 1)))
-	f.Add(uint64(record.MaxSequence/2), true, statements(g, 1, 2).Data, []byte{})
+	f.Add(uint64(1), false, slices.Concat(statementsFrom(g, 1, 4).Runs...), record.Encode(blockAfter(protocol.GenesisHeader(g, 0), 2, 1)))
+	f.Add(uint64(record.MaxSequence/2), true, statementsFrom(g, 1, 2).Runs[0], []byte{})
 	f.Fuzz(func(t *testing.T, first uint64, jump bool, run, posted []byte) {
 		r := newRig()
 		fuzztest.Frugal(t, run, func() {
@@ -25,7 +25,7 @@ func FuzzWhatPeersSend(f *testing.F) {
 			if rlp.DecodeBytes(posted, &b) == nil {
 				r.post("ferrow", b)
 			}
-			r.Receive(r.now, "sequencer", &protocol.Statements{First: first, Jump: jump, Data: run})
+			r.Receive(r.now, "sequencer", &protocol.Statements{First: first, Jump: jump, Runs: [][]byte{run}})
 			r.pass(1200*time.Millisecond, nil)
 			for _, cut := range r.cuts {
 				if _, err := record.Seal(cut.Number, cut.TimeMs, g.Hash(), &cut.Body); err != nil {
@@ -41,6 +41,6 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(record.Encode(&m.state))
 	f.Add([]byte{0xfb, 0x70, 0, 0, 0, formatVersion, 1, 1, 0xfb, 0x50, 0, 0, 0, 1, 1, 0xbb, 0x40, 0, 0, 0}) // claims a gibibyte of statements
 	f.Fuzz(func(t *testing.T, image []byte) {
-		fuzztest.Frugal(t, image, func() { _, _ = m.Restore(bufio.NewReader(bytes.NewReader(image))) })
+		fuzztest.Frugal(t, image, func() { _, _ = m.Restore(&checkpoint.Reader{Data: image}) })
 	})
 }

@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"bufio"
 	"bytes"
 	"math/rand/v2"
 	"reflect"
@@ -12,9 +11,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/replog"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -58,7 +59,7 @@ func (l rigLog) Flush(time.Time) {
 	for _, data := range l.pending {
 		if !l.lose() {
 			l.entries = append(l.entries, data)
-			l.machine.Apply(1, data)
+			l.machine.Apply(replog.Point{Index: uint64(len(l.entries)), Term: 1}, data)
 		}
 	}
 	l.pending = nil
@@ -100,10 +101,10 @@ func promiseAt(g *config.Genesis, sequence uint64) *promise.Promise {
 	return &promise.Promise{Sequence: sequence, Penalty: *uint256.NewInt(1), Deadline: 1, Legs: []promise.Leg{leg}}
 }
 
-func statements(g *config.Genesis, first, end uint64) *protocol.Statements {
+func statementsFrom(g *config.Genesis, first, end uint64) *protocol.Statements {
 	s := &protocol.Statements{First: first}
 	for sequence := first; sequence < end; sequence++ {
-		s.Data = wire.AppendStatement(s.Data, promiseAt(g, sequence))
+		s.Runs = append(s.Runs, wire.AppendStatement(nil, promiseAt(g, sequence)))
 	}
 	return s
 }
@@ -150,9 +151,9 @@ func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 		if from > 500 {
 			first, end = max(first, 900), 1200
 		}
-		answer := statements(r.genesis, first, min(first+30, end))
+		answer := statementsFrom(r.genesis, first, min(first+30, end))
 		if from == 500 {
-			answer = statements(r.genesis, 900, 920)
+			answer = statementsFrom(r.genesis, 900, 920)
 			answer.Jump = true
 		}
 		answers = append(answers, answer)
@@ -186,12 +187,13 @@ func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
 func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 	r, _ := playLossy(1)
 	restarted := newRig()
-	for _, data := range r.entries {
-		restarted.machine.Apply(1, data)
-		var checkpoint bytes.Buffer
-		must(t, restarted.machine.Checkpoint()(&checkpoint))
+	for i, data := range r.entries {
+		restarted.machine.Apply(replog.Point{Index: uint64(i + 1), Term: 1}, data)
+		at, save := restarted.machine.Checkpoint()
+		saved, _, err := save(nil)
+		must(t, err)
 		restarted.machine = NewMachine(r.genesis, restarted)
-		install, err := restarted.machine.Restore(bufio.NewReader(&checkpoint))
+		install, err := restarted.machine.Restore(&checkpoint.Reader{At: at, Data: saved})
 		must(t, err)
 		install()
 	}
@@ -240,7 +242,7 @@ func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
 	r := newRig()
 	r.view.Chains[0].Landings = []protocol.Landing{{Block: 4}, {Block: 6}}
 	r.pass(100*time.Millisecond, nil)
-	r.Receive(r.now, "sequencer-1", statements(r.genesis, 1, 8))
+	r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, 1, 8))
 	r.post("ferrow", blockAfter(protocol.GenesisHeader(r.genesis, 0), 1, 1))
 	r.pass(100*time.Millisecond, nil)
 	for _, c := range []struct {

@@ -155,7 +155,7 @@ func (c *cluster) publish() *atomic.Uint64 {
 	go m.Serve(listener, func(from string, message any) {
 		if want, ok := message.(*protocol.WantStatements); ok {
 			asked.Store(want.From)
-			m.Send(from, statements(c.Genesis, want.From, want.From+50))
+			m.Send(from, statementsFrom(c.Genesis, want.From, want.From+50))
 		}
 	})
 	return asked
