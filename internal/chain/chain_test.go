@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"math/big"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -108,6 +109,41 @@ func TestTheChainChangesItsSource(t *testing.T) {
 	}
 }
 
+func TestTheChainPrefersTheLeader(t *testing.T) {
+	t.Run("as its first source", func(t *testing.T) {
+		r := newRig(t)
+		r.view(0, 0)
+		r.deliver("a", &protocol.Ping{})
+		r.deliver("b", &protocol.Ping{Leading: true})
+		r.deliver("c", &protocol.Ping{})
+		r.run(tick)
+		want(t, "pulls", r.pulls(), "pull b")
+	})
+	t.Run("once it brings new legs", func(t *testing.T) {
+		r := newReadyRig(t)
+		r.legs(1, 0, alice.pay(0))
+		r.deliver("a", &protocol.Legs{Block: 1, Leading: true, Txs: [][]byte{alice.pay(0)}})
+		want(t, "pulls while the leader trails", r.pulls(), "")
+		r.deliver("a", &protocol.Legs{Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)}})
+		want(t, "pulls", r.pulls(), "stop b")
+		want(t, "source", r.feed.source.name, "a")
+		wantHashes(t, r.seal().Hashes, alice.pay(0), alice.pay(1))
+	})
+	t.Run("and moves its stream back after a gap, without leaving the source", func(t *testing.T) {
+		r := newReadyRig(t)
+		afterGap := &protocol.Legs{After: protocol.Cursor{Block: 1, Count: 1}, Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)}}
+		r.deliver("a", afterGap)
+		want(t, "pulls", r.pulls(), "pull a")
+		r.run(rewindEvery - tick)
+		r.deliver("a", afterGap)
+		want(t, "pulls soon after", r.pulls(), "")
+		r.run(tick)
+		r.deliver("a", afterGap)
+		want(t, "pulls later", r.pulls(), "pull a")
+		want(t, "source", r.feed.source.name, "b")
+	})
+}
+
 // The source is a replica that falls behind its leader. It delivers without pause, at a third of the rate.
 func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
 	r := newReadyRig(t)
@@ -148,6 +184,45 @@ func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
 	r.run(tick)
 	want(t, "sealed", r.sealed(), 3)
 	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+}
+
+// The pause ends so close to the seal that the seal itself is not late.
+func TestTheChainDoesNotSealRightAfterStandingStill(t *testing.T) {
+	for name, fromSeal := range map[string]time.Duration{"just before the seal": -4 * tick, "just after the seal": 2 * tick} {
+		t.Run(name, func(t *testing.T) {
+			r := newReadyRig(t)
+			r.now = genesisTime.Add(slot + fromSeal)
+			r.run(6 * tick)
+			want(t, "sealed with legs in the sockets", r.sealed(), 0)
+			r.legs(1, 0, alice.pay(0))
+			r.pingAll(protocol.Cursor{Block: 1, Count: 1})
+			r.run(tick)
+			want(t, "sealed once it has caught up", r.sealed(), 1)
+			wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+		})
+	}
+}
+
+func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
+	r := newReadyRig(t)
+	r.now = genesisTime.Add(slot / 2)
+	r.run(slot / 2)
+	want(t, "sealed", r.sealed(), 1)
+}
+
+func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
+	legs := func(block uint64, first uint32, leading bool) *protocol.Legs {
+		after := protocol.Cursor{Block: block, Count: first}
+		return &protocol.Legs{After: after, Block: block, First: first, Sequence: uint64(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
+	}
+	apart := func() []any {
+		return []any{&protocol.Ping{}, legs(1, 2, true), legs(1, 4, true), legs(1, 5, false), legs(2, 6, false)}
+	}
+	joined := &protocol.Legs{After: protocol.Cursor{Block: 1}, Block: 1, Sequence: 1, Leading: true, Txs: [][]byte{{0}, {1}}}
+	got := joinLegs(append([]any{legs(1, 0, true), legs(1, 1, true)}, apart()...))
+	if !reflect.DeepEqual(got, append([]any{joined}, apart()...)) {
+		t.Fatalf("got %d messages, the first of them %+v", len(got), got[0])
+	}
 }
 
 func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) {

@@ -1,0 +1,245 @@
+package sequencer
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/ethtx"
+	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// clusterStep is how far a cluster's clock moves at once, and how long a message or an fsync takes.
+const clusterStep = time.Millisecond
+
+// A cluster is three sequencers on one clock, with disks that can stand still. Its chains answer every Ping at once.
+type cluster struct {
+	t        *testing.T
+	network  *config.Network
+	now      time.Time // It has a monotonic reading, as the time of a real node has.
+	replicas []*replica
+	inFlight []letter
+	stalled  bool // no disk finishes a write
+
+	held    []protocol.Cursor // by the first chain, which is the only one that gets legs
+	outputs []output
+	frames  uint64
+}
+
+type letter struct {
+	from, to string
+	message  any
+}
+
+// An output is legs or a reply, as a replica gave them to its host.
+type output struct {
+	at    time.Time
+	legs  *protocol.Legs
+	reply *Reply
+}
+
+// A replica is a sequencer with its host, which has only the methods that these tests make it call.
+type replica struct {
+	replog.Host
+	*Sequencer
+	cluster *cluster
+	name    string
+	writes  int
+	gone    bool
+}
+
+func (r *replica) Send(to string, message any) {
+	r.cluster.inFlight = append(r.cluster.inFlight, letter{r.name, to, message})
+}
+
+func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
+	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, legs: legs})
+	r.Send(chain, legs)
+}
+
+func (r *replica) Reply(reply *Reply) {
+	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
+}
+
+func (r *replica) Write(replog.Write)      { r.writes++ }
+func (*replica) FetchAccounts(int, uint64) {}
+func (*replica) Decided(replog.Point)      {}
+func (*replica) Wake()                     {}
+
+// newCluster returns a cluster that serves, just after the first chain has sealed its first block.
+func newCluster(t *testing.T) *cluster {
+	now := time.Now()
+	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
+	c.network = &config.Network{Genesis: config.DefaultGenesis(c.now)}
+	c.network.Tuning = config.DefaultTuning()
+	c.network.Nodes = []config.Node{{Name: "gateway", Role: config.Gateway}, {Name: "settlement", Role: config.Settlement}}
+	names := []string{"a", "b", "c"}
+	for _, name := range names {
+		c.network.Nodes = append(c.network.Nodes, config.Node{Name: name, Role: config.Sequencer})
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	for i, name := range names {
+		r := &replica{cluster: c, name: name}
+		r.Sequencer = New(c.network, name, uint64(i), r, quiet)
+		settings := replog.Config{
+			Members: names, Self: name, Election: c.network.Tuning.Election, Seed: uint64(i), Log: quiet,
+			CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
+		}
+		var err error
+		r.Log, err = replog.New(c.now, settings, replog.Stored{}, r, r.Sequencer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.replicas = append(c.replicas, r)
+	}
+	c.runUntil(c.seal(1).Add(100 * time.Millisecond))
+	return c
+}
+
+// seal returns when a block of the first chain seals.
+func (c *cluster) seal(block uint64) time.Time {
+	return time.UnixMilli(c.network.Genesis.SealMs(0, block))
+}
+
+func (c *cluster) leader() *replica {
+	c.t.Helper()
+	for _, r := range c.replicas {
+		if !r.gone && r.Serving() {
+			return r
+		}
+	}
+	c.t.Fatal("no sequencer serves")
+	return nil
+}
+
+func (c *cluster) run(d time.Duration) { c.runUntil(c.now.Add(d)) }
+
+func (c *cluster) runUntil(end time.Time) {
+	for c.now.Before(end) {
+		c.step()
+	}
+}
+
+func (c *cluster) step() {
+	c.now = c.now.Add(clusterStep)
+	letters := c.inFlight
+	c.inFlight = nil
+	for _, l := range letters {
+		c.deliver(l)
+	}
+	for _, r := range c.replicas {
+		if r.gone {
+			continue
+		}
+		if !c.stalled {
+			writes := r.writes
+			r.writes = 0
+			r.Log.Synced(c.now, writes)
+		}
+		r.Tick(c.now)
+		r.Flush(c.now)
+	}
+}
+
+// deliver passes a letter to its sequencer, or answers it as a chain or settlement would.
+func (c *cluster) deliver(l letter) {
+	g, nowMs := c.network.Genesis, c.now.UnixMilli()
+	answer := func(message any) { c.inFlight = append(c.inFlight, letter{l.to, l.from, message}) }
+	switch m := l.message.(type) {
+	case *protocol.Legs:
+		c.held = slices.DeleteFunc(c.held, func(held protocol.Cursor) bool { return held.Block == m.Block })
+		c.held = append(c.held, protocol.Cursor{Block: m.Block, Count: m.First + uint32(len(m.Txs))})
+	case *protocol.Ping:
+		chain := g.ChainByName(l.to)
+		pong := &protocol.Pong{ID: m.ID, ChainMs: uint64(nowMs), Sealed: g.BlockAt(chain, nowMs)}
+		if chain == 0 {
+			pong.Held = slices.Clone(c.held)
+		}
+		answer(pong)
+	case *protocol.WantView:
+		answer(&protocol.View{Height: 1, Escrow: config.Ether(100), Chains: make([]protocol.ChainView, len(g.Chains))})
+	}
+	for _, r := range c.replicas {
+		if r.name == l.to && !r.gone {
+			r.Receive(c.now, l.from, l.message)
+		}
+	}
+}
+
+// suspend moves the wall clock and leaves the monotonic clock, as the suspension of a machine does. Package time has
+// no way to make such a value, so this sets the monotonic reading by the layout of time.Time, and checks the result.
+func (c *cluster) suspend(d time.Duration) {
+	type layout struct {
+		_         uint64
+		monotonic int64
+		_         *time.Location
+	}
+	before := c.now
+	c.now = c.now.Add(d)
+	(*layout)(unsafe.Pointer(&c.now)).monotonic -= int64(d)
+	if c.now.Sub(before) != 0 || c.now.Round(0).Sub(before.Round(0)) != d {
+		c.t.Fatal("the layout of time.Time has changed")
+	}
+}
+
+// propose has the leader put a transfer on the first chain in its log. It returns the block that is open for it.
+func (c *cluster) propose() (open uint64) {
+	c.t.Helper()
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, c.frames)))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	leader := c.leader()
+	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
+	leader.Receive(c.now, "gateway", &protocol.Submit{Boot: 1, Session: 1, Frame: c.frames, Epoch: leader.Log.Term(), Requests: frame})
+	c.frames++
+	leader.Flush(c.now)
+	if len(leader.reign.queue) > 0 {
+		c.t.Fatal("the leader has not proposed the frame")
+	}
+	return leader.gate(0, 0).First
+}
+
+// promisedBlocks returns the block of each promise that a leader has passed on to be signed.
+func (c *cluster) promisedBlocks() (blocks []uint64) {
+	c.t.Helper()
+	for _, o := range c.outputs {
+		if o.reply == nil {
+			continue
+		}
+		decision := o.reply.Decisions.List[0]
+		if decision.Batch == nil {
+			c.t.Fatalf("a request was refused: %v", decision.Refusal)
+		}
+		var p promise.Promise
+		decision.Batch.Promise(0, &p)
+		blocks = append(blocks, p.Legs[0].BlockNumber)
+	}
+	return blocks
+}
+
+// expectLegsIn checks that every request was placed in that block: in each living replica's book, and in all legs that
+// were sent. They must have left before the block sealed.
+func (c *cluster) expectLegsIn(block uint64) {
+	c.t.Helper()
+	want := protocol.Cursor{Block: block, Count: uint32(c.frames)}
+	for _, r := range c.replicas {
+		if mark := r.book.Mark(0); !r.gone && mark != want {
+			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, mark, want)
+		}
+	}
+	if !slices.Equal(c.held, []protocol.Cursor{want}) {
+		c.t.Errorf("the chain was sent %+v, want only %+v", c.held, want)
+	}
+	for _, o := range c.outputs {
+		if o.legs != nil && !o.at.Before(c.seal(o.legs.Block)) {
+			c.t.Errorf("legs for block %d were sent %v after its seal", o.legs.Block, o.at.Sub(c.seal(o.legs.Block)))
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// settleTime is far more than a cluster needs to place an entry anew, and far less than a slot.
+const settleTime = 500 * time.Millisecond
+
+func (c *cluster) expectPromises(blocks ...uint64) {
+	c.t.Helper()
+	if got := c.promisedBlocks(); !slices.Equal(got, blocks) {
+		c.t.Errorf("the promises are for the blocks %v, want %v", got, blocks)
+	}
+}
+
+func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
+	for name, story := range map[string]struct {
+		stallEnds   time.Duration // from the seal of the block that was open
+		blocksLater uint64
+	}{
+		"the block is still open":  {-time.Second, 0},
+		"its cut-off has passed":   {-10 * time.Millisecond, 1},
+		"it has sealed":            {100 * time.Millisecond, 1},
+		"the next has sealed, too": {2100 * time.Millisecond, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.stalled = true
+			open := c.propose()
+			c.run(10 * time.Millisecond)
+			c.propose()
+			c.runUntil(c.seal(open).Add(story.stallEnds))
+			c.expectPromises()
+
+			c.stalled = false
+			c.run(settleTime)
+			block := open + story.blocksLater
+			c.expectPromises(block, block)
+			c.expectLegsIn(block)
+			if placedAnew := c.leader().placedAnew > 0; placedAnew != (block != open) {
+				t.Errorf("whether entries were placed anew is %t", placedAnew)
+			}
+		})
+	}
+}
+
+func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.stalled = true
+	open := c.propose()
+	c.runUntil(c.seal(open))
+
+	c.stalled = false
+	for leader.placedAnew == 0 && c.now.Before(c.seal(open+1)) {
+		c.step()
+	}
+	c.stalled = true
+	c.runUntil(c.seal(open + 1))
+	c.expectPromises()
+
+	c.stalled = false
+	c.run(settleTime)
+	c.expectPromises(open + 2)
+	c.expectLegsIn(open + 2)
+}
+
+func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {
+	c := newCluster(t)
+	open := c.propose()
+	c.suspend(c.seal(open).Sub(c.now))
+	c.run(settleTime)
+	c.expectPromises(open + 1)
+	c.expectLegsIn(open + 1)
+}
+
+func TestLegsAreSentBeforeTheirReply(t *testing.T) {
+	c := newCluster(t)
+	for range 20 {
+		c.propose()
+		c.run(2 * clusterStep) // Several entries are on their way at once.
+	}
+	c.run(settleTime)
+
+	var sent, replies uint64
+	for _, o := range c.outputs {
+		if o.legs != nil {
+			sent = o.legs.Sequence
+			continue
+		}
+		replies++
+		if sequence := o.reply.Decisions.List[0].Number; sequence > sent {
+			t.Fatalf("promise %d was passed on to be signed when only the legs up to %d had been sent", sequence, sent)
+		}
+	}
+	if replies != c.frames || sent != c.frames {
+		t.Fatalf("%d requests got %d replies, and %d legs", c.frames, replies, sent)
+	}
+}
+
+// A leader that is asked to stop early in a stall finds a follower to hand over to. Later, no disk is fit for that.
+func TestARetiringLeaderSettlesItsLateEntriesFirst(t *testing.T) {
+	for name, askedAfter := range map[string]time.Duration{"early": 10 * time.Millisecond, "late": 1500 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			leader := c.leader()
+			c.stalled = true
+			open := c.propose()
+			c.run(askedAfter)
+
+			stallEnds := c.seal(open).Add(100 * time.Millisecond)
+			for !leader.Retire() {
+				if c.now.Sub(stallEnds) > settleTime {
+					t.Fatal("the leader does not go")
+				}
+				c.stalled = c.now.Before(stallEnds)
+				c.step()
+			}
+			if c.stalled {
+				t.Fatal("the leader went during the stall")
+			}
+
+			leader.gone = true
+			c.inFlight = slices.DeleteFunc(c.inFlight, func(l letter) bool { return l.from == leader.name && l.to != "ferrow" })
+			c.run(settleTime)
+			c.leader()
+			c.expectLegsIn(open + 1)
+			if slices.Contains(c.promisedBlocks(), open) {
+				t.Error("a promise for the old block was signed")
+			}
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package sequencer
+
+import (
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/protocol"
+)
+
+// hostWithChain returns a running host whose link to the only chain is up. That chain passes its legs to take.
+func hostWithChain(t *testing.T, take func(*protocol.Legs)) *nodeHost {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	g.Chains = g.Chains[:1]
+	g.Chains[0].Name = string(config.Rollup)
+	address := listener.Addr().String()
+	for _, role := range config.Roles {
+		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
+	}
+	network, err := config.Create(t.TempDir(), g, topology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	join := func(role config.Role) *mesh.Mesh {
+		m, err := mesh.New(network, string(role), slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(m.Close)
+		return m
+	}
+	go join(config.Rollup).Serve(listener, func(_ string, message any) {
+		if legs, isLegs := message.(*protocol.Legs); isLegs {
+			take(legs)
+		}
+	})
+
+	h := &nodeHost{
+		Node:       &node.Node{Mesh: join(config.Sequencer)},
+		deliveries: make(chan delivery, deliveryQueue),
+		replies:    map[string]chan decided{"gateway": make(chan decided, replyQueue)},
+	}
+	for !h.Mesh.SendNow(string(config.Rollup), &protocol.Ping{}) {
+		time.Sleep(time.Millisecond)
+	}
+	go h.deliver()
+	t.Cleanup(func() { close(h.deliveries) })
+	return h
+}
+
+// The chain reads slowly. If it read nothing, its connection would time out, and that would end any wait for it.
+func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
+	const messages = 400 // Half of them are far more than a socket holds.
+	var read atomic.Int64
+	h := hostWithChain(t, func(*protocol.Legs) {
+		read.Add(1)
+		time.Sleep(50 * time.Millisecond)
+	})
+	legs := &protocol.Legs{Txs: [][]byte{make([]byte, streamBytes)}}
+	for range messages {
+		h.SendLegs(string(config.Rollup), legs)
+	}
+	h.Reply(&Reply{Gateway: "gateway"})
+	<-h.replies["gateway"]
+	if count := read.Load(); count > messages/2 {
+		t.Fatalf("the reply waited until the chain had read %d of %d messages", count, messages)
+	}
+}
+
+func TestLegsHaveLeftTheProcessWhenTheirReplyIsPassedOn(t *testing.T) {
+	const messages = 100
+	arrived := make(chan *protocol.Legs, messages)
+	h := hostWithChain(t, func(legs *protocol.Legs) { arrived <- legs })
+	for i := range uint32(messages) {
+		h.SendLegs(string(config.Rollup), &protocol.Legs{First: i})
+	}
+	h.Reply(&Reply{Gateway: "gateway"})
+	<-h.replies["gateway"]
+	h.Mesh.Close()
+	for i := range messages {
+		select {
+		case <-arrived:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("only %d of %d messages had left", i, messages)
+		}
+	}
+}
