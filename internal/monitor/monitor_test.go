@@ -19,6 +19,7 @@ func TestProblems(t *testing.T) {
 			{Name: "member", Role: config.Settlement}, {Name: "oracle", Role: config.Oracle},
 		}},
 	}
+	lagLimitMs := uint64(network.Tuning.LagLimit.Milliseconds())
 	for want, harm := range map[string]func(s []*status){
 		"": func(s []*status) { s[oracle].SettlementBlock, s[oracle].Digest = 1, "later" },
 
@@ -28,8 +29,8 @@ func TestProblems(t *testing.T) {
 		"penalties of 2 ether are owed and cannot be paid":                 func(s []*status) { s[oracle].Ether.Debt = 2 },
 		"second cannot lead until settlement confirms its signing key":     func(s []*status) { s[second].Registered = false },
 		"quay is paused":                  func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", Paused: true} },
-		"quay gets no promises":           func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", DelayMs: new(uint64(400))} },
-		"quay lags, and gets no promises": func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", DelayMs: new(uint64(401))} },
+		"quay gets no promises":           func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", DelayMs: new(lagLimitMs)} },
+		"quay lags, and gets no promises": func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", DelayMs: new(lagLimitMs + 1)} },
 		"quay is down":                    func(s []*status) { s[quay] = nil },
 		"oracle is not ready":             func(s []*status) { s[oracle].Ready, s[oracle].Digest = false, "suspect" },
 	} {
