@@ -63,18 +63,16 @@ class Run:
             if status.get("leader"):
                 return self.fault(do, status["name"])
 
-    def kill_sequencers_in_checkpoint(self, first, last):
-        """Strikes while a checkpoint is written over an older one: its spare lay still, and now changes."""
-        still = {}
-        self.wait_until(first - 5)
-        while self.now() < last:
-            for spare in self.net.glob("data/sequencer-*/**/checkpoint.spare"):
-                age = time.time() - spare.stat().st_mtime
-                if age < 0.2 and still.get(spare) and self.now() > first:
-                    time.sleep(0.2)
-                    return self.fault("kill", "sequencers")
-                still[spare] = age > 2
-            time.sleep(0.05)
+    def is_saving_checkpoint(self):
+        """A checkpoint writes its streams first and its head last, so one is under way while a stream is the newer."""
+        def last_write(log):
+            return max((segment.stat().st_mtime for segment in log.glob("*.log")), default=0)
+
+        try:
+            states = self.net.glob("data/sequencer-*/**/state-*")
+            return any(last_write(state / "accounts") > last_write(state / "heads") for state in states)
+        except FileNotFoundError:  # A segment has just been pruned.
+            return False
 
     def strike_when(self, condition, target, first, last, delay):
         self.wait_until(first)
@@ -149,7 +147,7 @@ class Run:
 SCHEDULES = {
     "single": dict(aim=lambda run: run.strike_settlement_leader("wipe", 41.52)),
     "combined": dict(aim=lambda run: run.strike_settlement_leader("corrupt", 124), tuning={"retain_mib": 64}, genesis={"claimWindow": 10}),
-    "outages": dict(aim=lambda run: run.kill_sequencers_in_checkpoint(36, 70), outages=4, tuning={"checkpoint_mib": 768}),
+    "outages": dict(aim=lambda run: run.strike_when(run.is_saving_checkpoint, "sequencers", 36, 70, 0), outages=4),
     "restarts": dict(aim=Run.strike_after_restarts, outages=2),
 }
 
