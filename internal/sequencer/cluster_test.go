@@ -27,6 +27,8 @@ type cluster struct {
 	inFlight []letter
 	stalled  bool // no disk finishes a write
 
+	resignationsToLose int
+
 	held    []protocol.Cursor // by the first chain, which is the only one that gets legs
 	outputs []output
 	frames  uint64
@@ -162,6 +164,11 @@ func (c *cluster) deliver(l letter) {
 			pong.Held = slices.Clone(c.held)
 		}
 		answer(pong)
+	case *protocol.Resigned:
+		if c.resignationsToLose > 0 {
+			c.resignationsToLose--
+			return
+		}
 	case *protocol.WantView:
 		answer(&protocol.View{Height: 1, Escrow: config.Ether(100), Chains: make([]protocol.ChainView, len(g.Chains))})
 	}

@@ -101,15 +101,24 @@ func TestLegsAreSentBeforeTheirReply(t *testing.T) {
 	}
 }
 
-// A leader that is asked to stop early in a stall finds a follower to hand over to. Later, no disk is fit for that.
+// In a short stall the leader hands over, and its successor places the entry anew. After a second no follower is fit
+// to lead, so the leader must do that itself.
 func TestARetiringLeaderSettlesItsLateEntriesFirst(t *testing.T) {
-	for name, askedAfter := range map[string]time.Duration{"early": 10 * time.Millisecond, "late": 1500 * time.Millisecond} {
+	for name, story := range map[string]struct {
+		beforeSeal, askedAfter time.Duration // when the stall begins, and how long after that the leader is asked to stop
+	}{
+		"in a short stall":      {500 * time.Millisecond, 10 * time.Millisecond},
+		"early in a long stall": {1800 * time.Millisecond, 10 * time.Millisecond},
+		"late in a long stall":  {1800 * time.Millisecond, 1500 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			leader := c.leader()
+			c.resignationsToLose = len(leader.peers) // The leader must stay to repeat it.
+			c.runUntil(c.seal(2).Add(-story.beforeSeal))
 			c.stalled = true
 			open := c.propose()
-			c.run(askedAfter)
+			c.run(story.askedAfter)
 
 			stallEnds := c.seal(open).Add(100 * time.Millisecond)
 			for !leader.Retire() {
