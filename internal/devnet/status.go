@@ -36,6 +36,7 @@ type Status struct {
 	Outstanding     uint64
 	SettlementBlock uint64
 	Digest          string
+	StallInjected   bool // a test has stopped its disk
 }
 
 // Status asks the node for its /status.

@@ -95,6 +95,9 @@ func (n *Node) takeStatus() (status, error) {
 		fields["ready"] = ready
 		maps.Copy(fields, extra)
 	}
+	if n.stall.inForce() {
+		fields["stallInjected"] = true
+	}
 	text, err := json.Marshal(fields)
 	return status{ready: fields["ready"] == true, text: append(text, '\n')}, err
 }

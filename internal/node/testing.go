@@ -78,6 +78,12 @@ func (s *stallFault) set(stalled bool) {
 	}
 }
 
+func (s *stallFault) inForce() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.end != nil
+}
+
 func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	var fault Fault
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {

@@ -18,7 +18,8 @@ const statusEvery = 250 * time.Millisecond
 // may call itself unready for want of a leader, which is just the delay that the audit must not excuse.
 type health struct {
 	trusted bool // has been ready since it last failed to answer, or started
-	faults  int
+	faults  int  // that this run has injected
+	stalled bool // by a fault that anyone has injected
 }
 
 // Poll samples every node's status and resources, until ctx ends.
@@ -42,7 +43,9 @@ func (w *Watcher) Faulted(nodes []string, change int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, name := range nodes {
-		w.health[name] = health{w.health[name].trusted, w.health[name].faults + change}
+		h := w.health[name]
+		h.faults += change
+		w.health[name] = h
 	}
 }
 
@@ -53,6 +56,7 @@ func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.
 	h := w.health[node.Name]
 	// A quick restart can fall between two polls, or within one that waits.
 	h.trusted = err == nil && (h.trusted && status.PID == last.PID || status.Ready)
+	h.stalled = status.StallInjected
 	w.health[node.Name] = h
 	switch sighting := (history.Sighting{At: w.now(), Node: node.Name}); {
 	case node.Role == config.Oracle && status.Digest != "" && status != last:
@@ -75,7 +79,7 @@ func (w *Watcher) outage(now history.Time) bool {
 	for _, node := range w.nodes {
 		all[node.Role]++
 		idle := node.Role == config.Rollup && w.run.Workload.Weight(phase, node.Name) == 0
-		if h := w.health[node.Name]; h.trusted && h.faults == 0 && !idle {
+		if h := w.health[node.Name]; h.trusted && h.faults == 0 && !h.stalled && !idle {
 			up[node.Role]++
 		}
 	}
