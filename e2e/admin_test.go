@@ -39,13 +39,17 @@ func TestAnOperatorsOrders(t *testing.T) {
 
 	// The new machine gets the pause in a checkpoint, and is needed for a majority once it leads.
 	leader, followers := s.leader(config.Sequencer)
-	checkpoints := strings.Count(read(s.logOf(leader)), "checkpoint saved")
+	segments, err := filepath.Glob(filepath.Join(s.node(leader).DataDir, "log", "*.log"))
+	check(t, errors.Join(err, expect(len(segments) > 0, "the leader's log was not found")))
 	s.inject("wipe", followers[0])
 	fails(t, "ready to lead", s.admin("hand-over", "--to", followers[0])...)
 	harness.Eventually(t, "the leader has pruned the pause", func() error {
-		return expect(strings.Count(read(s.logOf(leader)), "checkpoint saved") > checkpoints, "it has no new checkpoint")
+		_, err := os.Stat(slices.Max(segments))
+		return expect(errors.Is(err, os.ErrNotExist), "it still has the segment that was the newest")
 	})
 	s.replace(followers[0])
+	installed := strings.Contains(read(s.logOf(followers[0])), "installed a peer's checkpoint")
+	equal(t, "whether the new machine began with a checkpoint", installed, true)
 	s.handOver(followers[0])
 	s.inject("kill", leader)
 	staysPaused()
