@@ -92,6 +92,7 @@ func New(g *config.Genesis) *Book {
 		b.chains = append(b.chains, &chain{Chain: &g.Chains[i]})
 	}
 	b.useAccounts(accounts.NewSet(g.InitialBalance, len(g.Chains)))
+	b.limits = newBudgetLimits(g, &b.Escrow)
 	return b
 }
 

@@ -29,7 +29,7 @@ type reign struct {
 // checkReign starts or ends this replica's service. A reign that ends never resumes in the same epoch with frames
 // missing: its sessions end with it, so the gateways start new ones.
 func (s *Sequencer) checkReign() {
-	leading := s.Log.Leading() && !s.unregistered()
+	leading := s.Log.Leading() && !s.unregistered() && !s.retiring
 	switch r := s.reign; {
 	case r != nil && (r.epoch != s.Log.Term() || !leading && s.undecided() == 0 || s.lacksPromises()):
 		s.reign = nil
