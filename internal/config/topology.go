@@ -72,7 +72,7 @@ type Tuning struct {
 // DefaultTuning suits nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Election: 130 * time.Millisecond, Cutoff: 320 * time.Millisecond, LagLimit: 300 * time.Millisecond,
+		Election: 120 * time.Millisecond, Cutoff: 320 * time.Millisecond, LagLimit: 300 * time.Millisecond,
 		SilenceLimit: 80 * time.Millisecond, FinalityLimit: 2 * time.Second,
 		ChainLegsPerSecond: 40_000, ChainMiBPerSecond: 40,
 		LogMiB: 384, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
