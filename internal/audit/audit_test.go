@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -42,6 +43,9 @@ func TestAnHonestRunIsCleanAndCounted(t *testing.T) {
 	}
 	if !maps.Equal(r.Misses, map[Miss]int{{Chain: 1, Second: 50}: 1}) || !maps.Equal(r.ToPayment, map[uint64]int{1000: 1}) || len(r.Epochs) != 3 {
 		t.Errorf("misses %v, times to payment %v, epochs %v", r.Misses, r.ToPayment, r.Epochs)
+	}
+	if at := r.FirstReceipt[Miss{Chain: 1, Second: 50}].Duration(); at.Truncate(time.Second) != 50*time.Second {
+		t.Errorf("the broken promise's receipt is dated %v", at)
 	}
 }
 

@@ -53,6 +53,8 @@ type Result struct {
 	Misses map[Miss]int
 	// PaidWithin has, for each of those groups, the longest wait in milliseconds from the seal to the payment.
 	PaidWithin map[Miss]uint64
+	// FirstReceipt has, for each of those groups, when a client first held one of its receipts.
+	FirstReceipt map[Miss]history.Time
 	// ToPayment has, for each wait in milliseconds from a missed seal to its payment, the number of own promises.
 	ToPayment map[uint64]int
 	// Blocks lists the final blocks that were read, by chain and number.
@@ -83,7 +85,10 @@ type Fill struct {
 }
 
 func newResult() *Result {
-	return &Result{Counts: map[Rule]int{}, Misses: map[Miss]int{}, PaidWithin: map[Miss]uint64{}, ToPayment: map[uint64]int{}, Epochs: map[uint64]bool{}}
+	return &Result{
+		Counts: map[Rule]int{}, Misses: map[Miss]int{}, PaidWithin: map[Miss]uint64{}, FirstReceipt: map[Miss]history.Time{},
+		ToPayment: map[uint64]int{}, Epochs: map[uint64]bool{},
+	}
 }
 
 func (r *Result) violate(rule Rule, format string, args ...any) {

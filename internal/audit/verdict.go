@@ -66,7 +66,11 @@ func (a *auditor) noteMiss(r *history.Request, missedLegs []uint64, height uint6
 	for _, i := range missedLegs {
 		leg := &r.Legs[i]
 		miss := Miss{int(leg.Chain), int(r.Scheduled.Duration() / time.Second)}
-		if a.Misses[miss]++; block != nil {
+		if a.Misses[miss] == 0 || r.Done() < a.FirstReceipt[miss] {
+			a.FirstReceipt[miss] = r.Done()
+		}
+		a.Misses[miss]++
+		if block != nil {
 			waitMs := uint64(a.At(block.timeMs).Since(a.Seal(leg)).Duration().Milliseconds())
 			longest, a.PaidWithin[miss] = max(longest, waitMs), max(a.PaidWithin[miss], waitMs)
 		}

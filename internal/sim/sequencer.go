@@ -17,6 +17,10 @@ type sequencerNode struct {
 	core       *sequencer.Sequencer
 	signer     sequencer.Signer
 	overriding bool // the operator stands by to override it as it starts
+
+	// These let a test plant a bug. censor replaces a message that the core sends, or drops it by returning nil.
+	legsDelay millis
+	censor    func(message any) any
 }
 
 func newSequencerNode(n *node) *sequencerNode {
@@ -65,7 +69,22 @@ func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
 	}, err
 }
 
-func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) { s.Send(chain, legs) }
+func (s *sequencerNode) Send(to string, message any) {
+	if s.censor != nil {
+		message = s.censor(message)
+	}
+	if message != nil {
+		s.replica.Send(to, message)
+	}
+}
+
+func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
+	if s.legsDelay > 0 {
+		s.after(s.legsDelay, func() { s.Send(chain, legs) })
+		return
+	}
+	s.Send(chain, legs)
+}
 
 func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.judge.durable(s.replica, "signs")

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
 )
 
@@ -92,4 +94,99 @@ func (s sluggish) Write(w replog.Write) {
 		s.slowness = 2000
 	}
 	s.replica.Write(w)
+}
+
+// Each bug is planted in the wiring of every sequencer, and must violate its rule in some seed of its script.
+func TestPlantedBugsOfLateEntriesAreCaught(t *testing.T) {
+	const seeds = 1000 // the search ends as soon as the bug is found
+	for _, bug := range []struct {
+		name   string
+		script script
+		plant  func(*sequencerNode)
+		rule   Rule
+	}{
+		{"a late entry keeps its blocks", stalledDisks, plantOnMachine(keepsBlocks), OnlyTime},
+		{"a follower decides without the leader's word", stalledDisks, plantOnMachine(followerDecidesAlone), SameBook},
+		{"legs leave after their receipts", allKilled, func(s *sequencerNode) { s.legsDelay = tickEvery }, Binding},
+		{"a resignation leaves out what was decided", stallAndNewLeader, plantLyingResignation, SameBook},
+		{"a deposed leader does not resign", stallAndNewLeader, plantSilentResignation, OnlyTime},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			found := false
+			eachSeed(0, seeds, func(seed uint64) Result {
+				w := newWorldOf([]script{bug.script}, seed, nil)
+				for _, s := range w.sequencers {
+					bug.plant(s)
+				}
+				return w.play()
+			}, func(seed uint64, r Result) bool {
+				if !found && slices.ContainsFunc(r.Violations, func(v Violation) bool { return v.Rule == bug.rule }) {
+					t.Logf("seed %d violates %q", seed, bug.rule)
+					found = true
+				}
+				return !found
+			})
+			if !found {
+				t.Errorf("none of %d seeds violated %q", seeds, bug.rule)
+			}
+		})
+	}
+}
+
+// An entryEditor changes each entry before a sequencer sees it.
+type entryEditor struct {
+	replog.Machine
+	edit func(replog.Point, *admission.Entry)
+}
+
+func (e entryEditor) Apply(at replog.Point, data []byte) {
+	entry := must(admission.DecodeEntry(data))
+	e.edit(at, entry)
+	e.Machine.Apply(at, entry.Encode())
+}
+
+func plantOnMachine(newEdit func(*replica) func(replog.Point, *admission.Entry)) func(*sequencerNode) {
+	return func(s *sequencerNode) {
+		s.tamper = func(r *replica) { r.machine = entryEditor{r.machine, newEdit(r)} }
+	}
+}
+
+// keepsBlocks makes an entry that should place the held ones anew have them decided as they stand.
+func keepsBlocks(*replica) func(replog.Point, *admission.Entry) {
+	return func(at replog.Point, entry *admission.Entry) {
+		if entry.PlacesAnew {
+			entry.Decided = at.Index - 1
+		}
+	}
+}
+
+// followerDecidesAlone is keepsBlocks on the followers only.
+func followerDecidesAlone(r *replica) func(replog.Point, *admission.Entry) {
+	return func(at replog.Point, entry *admission.Entry) {
+		if !r.log.Leading() {
+			keepsBlocks(r)(at, entry)
+		}
+	}
+}
+
+// plantLyingResignation also loses what the leader says of its decisions, so that its successor has only the lie.
+func plantLyingResignation(s *sequencerNode) {
+	s.censor = func(message any) any {
+		switch m := message.(type) {
+		case *protocol.Resigned:
+			return &protocol.Resigned{Term: m.Term}
+		case *protocol.Decided:
+			return nil
+		}
+		return message
+	}
+}
+
+func plantSilentResignation(s *sequencerNode) {
+	s.censor = func(message any) any {
+		if _, resigns := message.(*protocol.Resigned); resigns {
+			return nil
+		}
+		return message
+	}
 }

@@ -84,6 +84,8 @@ type Misses struct {
 	To           int    `json:"to"`
 	Legs         int    `json:"legs"`
 	PaidWithinMs uint64 `json:"paidWithinMs"` // of their seals
+	// FirstReceiptAt is when a client first held one of these receipts, in seconds of the run.
+	FirstReceiptAt float64 `json:"firstReceiptAt"`
 }
 
 // A Phase covers the valid requests that were scheduled in it.
@@ -153,12 +155,13 @@ func (r *Report) addVerdicts(run *history.Run, result *audit.Result) {
 
 	r.Misses = []Misses{}
 	for _, miss := range slices.SortedFunc(maps.Keys(result.Misses), audit.Miss.Compare) {
-		name := run.Genesis.Chains[miss.Chain].Name
+		name, firstReceiptAt := run.Genesis.Chains[miss.Chain].Name, result.FirstReceipt[miss].Duration().Seconds()
 		if last := len(r.Misses) - 1; last < 0 || r.Misses[last].Chain != name || r.Misses[last].To != miss.Second {
-			r.Misses = append(r.Misses, Misses{Chain: name, From: miss.Second})
+			r.Misses = append(r.Misses, Misses{Chain: name, From: miss.Second, FirstReceiptAt: firstReceiptAt})
 		}
 		stretch := &r.Misses[len(r.Misses)-1]
 		stretch.To, stretch.Legs = miss.Second+1, stretch.Legs+result.Misses[miss]
+		stretch.FirstReceiptAt = min(stretch.FirstReceiptAt, firstReceiptAt)
 		stretch.PaidWithinMs = max(stretch.PaidWithinMs, result.PaidWithin[miss])
 	}
 }

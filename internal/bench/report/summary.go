@@ -119,7 +119,8 @@ func (r *Report) printVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "  %s wei was paid: p50 %.0f ms and at most %.0f ms after the missed seal.\n", r.Paid, r.ToPaymentMs["p50"], r.ToPaymentMs["max"])
 	}
 	for _, m := range r.Misses {
-		fmt.Fprintf(w, "  %d legs missed on %s, of promises made from %d to %d s, and were paid within %d ms.\n", m.Legs, m.Chain, m.From, m.To, m.PaidWithinMs)
+		fmt.Fprintf(w, "  %d legs missed on %s, of promises made from %d to %d s, and were paid within %d ms. The first of their receipts came at %.3f s.\n",
+			m.Legs, m.Chain, m.From, m.To, m.PaidWithinMs, m.FirstReceiptAt)
 	}
 	if r.Others != (Others{}) {
 		fmt.Fprintf(w, "  Of promises that no client of this run holds, %d were honored and %d broken.\n", r.Others.Honored, r.Others.Broken)
