@@ -20,7 +20,9 @@ type chainLink struct {
 	name      string
 	streaming bool
 	streamed  protocol.Cursor
-	behind    bool // the stream has been moved back, and has not yet reached its end again
+	received  protocol.Cursor
+	owes      protocol.Cursor // a chain that was too slow is not waited for until it has received this much
+	behind    bool            // the stream has been moved back, and has not yet reached its end again
 
 	nextPing   uint64
 	unanswered []ping // the ids up to nextPing
