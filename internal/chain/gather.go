@@ -21,17 +21,8 @@ const (
 // They stay in order, so a Ping behind legs waits for them.
 func (p *process) verifyFeeds(ctx context.Context, n *node.Node) {
 	for _, name := range n.Net.Names(config.Sequencer) {
-		arrivals, queue := make(chan any, gatherQueue), make(chan any, gatherQueue)
-		n.Divert(name, arrivals)
-		go func() {
-			_ = each(ctx, arrivals, func(message any) error { // never fails
-				if legs, isLegs := message.(*protocol.Legs); isLegs && legs.Leading {
-					n.Mesh.SendNow(name, &protocol.Received{Through: endOf(legs)})
-				}
-				queue <- message
-				return nil
-			})
-		}()
+		queue := make(chan any, gatherQueue)
+		n.Divert(name, queue)
 		go func() {
 			_ = each(ctx, queue, func(first any) error { // never fails
 				next := time.Now().Add(gatherFor)

@@ -53,7 +53,6 @@ var Routes = []Route{
 	{Relay{}, sequencer, sequencer},
 	{Decided{}, sequencer, sequencer},
 	{Resigned{}, sequencer, sequencer},
-	{Received{}, chain, sequencer},
 }
 
 var (
@@ -96,9 +95,6 @@ type Entry struct {
 // Decided tells the other sequencers that the leader has decided the log up to an entry, so that they may too. Each
 // entry says the same of earlier ones, so this matters only for the last few.
 type Decided struct{ Index, Term uint64 }
-
-// Received tells the leader that a chain's process has read its legs up to a cursor. It has not checked or stored them yet.
-type Received struct{ Through Cursor }
 
 // Resigned comes from a sequencer that led in Term, and no longer does. It decided no entry after Decided, and never
 // will. So the next leader may place the later ones anew.

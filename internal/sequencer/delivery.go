@@ -20,9 +20,7 @@ type chainLink struct {
 	name      string
 	streaming bool
 	streamed  protocol.Cursor
-	received  protocol.Cursor
-	owes      protocol.Cursor // a chain that was too slow is not waited for until it has received this much
-	behind    bool            // the stream has been moved back, and has not yet reached its end again
+	behind    bool // the stream has been moved back, and has not yet reached its end again
 
 	nextPing   uint64
 	unanswered []ping // the ids up to nextPing

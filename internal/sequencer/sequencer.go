@@ -78,7 +78,6 @@ type Sequencer struct {
 	leadership *leadership // nil unless this replica leads
 	reign      *reign      // nil unless it also serves requests
 	replies    []*Reply    // decided, and waiting for their legs to be sent
-	awaiting   []awaitingReplies
 	retiring   bool
 	resumeAt   time.Time // before which a leader that has stood still takes no requests
 
@@ -115,8 +114,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].pong(now, m)
 		s.witness = max(s.witness, m.Sequence)
-	case *protocol.Received:
-		s.chains[s.network.Genesis.ChainByName(from)].received = m.Through
 	case *protocol.Pull:
 		s.takePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:
@@ -192,7 +189,11 @@ func (s *Sequencer) Flush(now time.Time) {
 	s.checkLeadership()
 	s.decideHeld()
 	s.streamNewLegs()
-	s.releaseReplies()
+	for _, reply := range s.replies {
+		s.host.Reply(reply)
+	}
+	clear(s.replies)
+	s.replies = s.replies[:0]
 
 	s.checkReign()
 	for s.reign != nil && s.propose() {
