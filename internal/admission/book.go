@@ -89,7 +89,7 @@ func (d *Decisions) FindEarlier(id *common.Hash) (sequence uint64, found bool) {
 func New(g *config.Genesis) *Book {
 	b := &Book{genesis: g, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	for i := range g.Chains {
-		b.chains = append(b.chains, &chain{Chain: &g.Chains[i]})
+		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], marked: map[common.Address]struct{}{}})
 	}
 	b.useAccounts(accounts.NewSet(g.InitialBalance, len(g.Chains)))
 	b.limits = newBudgetLimits(g, &b.Escrow)
@@ -238,7 +238,8 @@ func (b *Book) override(epoch uint64, o *Override) {
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	for i, c := range b.chains {
-		c.Closed, c.blocks, c.marked, c.Adopting = max(c.Closed, o.Closed[i]), nil, 0, true
+		c.Closed, c.blocks, c.Adopting = max(c.Closed, o.Closed[i]), nil, true
+		clear(c.marked)
 		c.senders.Clear()
 		c.Budget.Open = exposure{}
 	}

@@ -21,7 +21,7 @@ type chain struct {
 	chainTotals
 	accounts *accounts.Table
 	senders  cold.Map[common.Address, sender] // those with open legs
-	marked   int                              // how many of them are recovering
+	marked   map[common.Address]struct{}      // those of them that are recovering
 	blocks   []*block                         // those with open legs, in order
 	busy     cold.Map[common.Address, uint64] // the gas of each recipient in the last block
 	busiest  uint64                           // the most of those
@@ -159,7 +159,7 @@ func (c *chain) doubtFrom(b *block, position uint32) {
 func (c *chain) doubt(address common.Address) {
 	if s := c.senders.Open(&address); !s.recovering {
 		s.recovering = true
-		c.marked++
+		c.marked[address] = struct{}{}
 	}
 }
 
@@ -223,7 +223,7 @@ func (c *chain) closeLeg() *leg {
 	}
 	if s := c.senders.Open(&l.from); s.legs == 1 {
 		if s.recovering {
-			c.marked--
+			delete(c.marked, l.from)
 		}
 		c.senders.Delete(&l.from)
 	} else {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -37,7 +38,7 @@ type savedHead struct {
 type savedChain struct {
 	Totals     chainTotals
 	Blocks     []savedBlock
-	Recovering []common.Address
+	Recovering []common.Address // A mark can outlive the leg that caused it, so it cannot be derived.
 }
 
 type savedBlock struct {
@@ -80,7 +81,7 @@ func (b *Book) captureHead() *capturedHead {
 		head.Open = append(head.Open, batch.open...)
 	}
 	for _, c := range b.chains {
-		saved := savedChain{Totals: c.chainTotals, Recovering: c.recovering()}
+		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.marked))}
 		var legs []legList
 		for _, block := range c.blocks {
 			saved.Blocks = append(saved.Blocks, savedBlock{Totals: block.blockTotals})
@@ -114,19 +115,6 @@ func (h *capturedHead) encode() (data []byte, entries []uint64) {
 	slices.Sort(entries)
 	data, _ = rlp.EncodeToBytes(&h.savedHead) // has no field that can fail
 	return data, slices.Compact(entries)
-}
-
-// recovering lists the marked senders. A mark can outlive the leg that caused it, so it is saved.
-func (c *chain) recovering() (list []common.Address) {
-	if c.marked == 0 {
-		return nil
-	}
-	for address, s := range c.senders.All() {
-		if s.recovering {
-			list = append(list, address)
-		}
-	}
-	return list
 }
 
 // Fingerprint returns a hash of all that decides the book's future, the derived parts included. Two books that have

@@ -61,8 +61,9 @@ type Log struct {
 	mu       sync.RWMutex
 	segments []*segment // never empty
 
-	pruning  sync.Mutex // one Prune or Reset at a time, or a crash could leave a hole; taken before flushing
-	flushing sync.Mutex // one writeback at a time; taken before mu
+	pruning  sync.Mutex   // one Prune or Reset at a time, or a crash could leave a hole; taken first
+	reading  sync.RWMutex // keeps a record in its file while it is read, and never holds up Append; taken before flushing
+	flushing sync.Mutex   // one writeback at a time; taken before mu
 	dirty    chan struct{}
 }
 
@@ -285,9 +286,9 @@ func (l *Log) Read(number uint64) ([]byte, error) { return l.ReadInto(number, ni
 
 // ReadInto is Read, but puts the record at the start of buffer if its capacity is enough.
 func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	s, start, end := l.locate(number)
+	l.reading.RLock()
+	defer l.reading.RUnlock()
+	s, start, end, _ := l.find(number)
 	if s == nil {
 		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrNoRecord)
 	}
@@ -307,9 +308,9 @@ func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 
 // ReadAt fills p from a record, starting at offset, after checking the pages that it lies in.
 func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	s, start, end := l.locate(number)
+	l.reading.RLock()
+	defer l.reading.RUnlock()
+	s, start, end, stored := l.find(number)
 	if start += headerBytes; s == nil || offset < 0 || start+offset+int64(len(p)) > end {
 		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
 	}
@@ -318,11 +319,22 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	if _, err := s.file.ReadAt(pages, start+from); err != nil {
 		return err
 	}
-	if sums := pageSums(pages); !slices.Equal(sums, s.sums[number-s.first][from/pageBytes:][:len(sums)]) {
+	if sums := pageSums(pages); !slices.Equal(sums, stored[from/pageBytes:][:len(sums)]) {
 		return l.damaged(number)
 	}
 	copy(p, pages[offset-from:])
 	return nil
+}
+
+// find returns where a record lies and the checksums of its pages, or a nil segment.
+func (l *Log) find(number uint64) (s *segment, start, end int64, sums []uint32) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	s, start, end = l.locate(number)
+	if s != nil {
+		sums = s.sums[number-s.first]
+	}
+	return s, start, end, sums
 }
 
 // damaged also tells the operator, since the error may go only to a client; but once, since a client can repeat it.
@@ -347,6 +359,8 @@ func (l *Log) Cut(number uint64) error {
 	if number < l.First() {
 		return l.Reset(number)
 	}
+	l.reading.Lock()
+	defer l.reading.Unlock()
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	l.mu.Lock()
@@ -380,7 +394,14 @@ func (l *Log) Prune(number uint64) error {
 	if len(dropped) == 0 {
 		return nil
 	}
+	l.awaitReads()
 	return l.spares.add(dropped)
+}
+
+// awaitReads returns when the reads that have already begun are over.
+func (l *Log) awaitReads() {
+	l.reading.Lock()
+	defer l.reading.Unlock()
 }
 
 // Reset durably drops every record, and numbers the next one first. A crash during the call may leave any run of the
@@ -388,6 +409,8 @@ func (l *Log) Prune(number uint64) error {
 func (l *Log) Reset(first uint64) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
+	l.reading.Lock()
+	defer l.reading.Unlock()
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	l.mu.Lock()

@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,7 +11,7 @@ import (
 
 // Raft sees only the entries that are in memory. When a follower needs older ones, raft pauses its replication and asks
 // for a snapshot to be sent. If the leader's disk still has those entries, the leader sends them instead: they are read
-// beside the event loop, one message in each tick, so a follower that is far behind cannot hold up a receipt. Raft
+// beside the event loop, one message in each tick. Raft
 // resumes by itself once the follower's acknowledgements reach the entries in memory.
 
 // catchUpBytes is the size of one such message. With a tick of 5 ms that is 200 MB/s, or seven times the design load.
@@ -58,6 +59,9 @@ func (r *Replica) sendOldEntries() {
 		if len(c.unacked) == 0 { // The follower owes nothing, however slow the leader's disk is.
 			c.ackedAt = r.now
 		}
+		if !c.reading { // A follower ignores a message that begins before what it has committed.
+			c.next = max(c.next, progress.Match+1)
+		}
 		readable := min(r.applied.Index, r.durable())
 		switch {
 		case r.now.Sub(c.ackedAt) > r.catchUpTimeout():
@@ -71,6 +75,14 @@ func (r *Replica) sendOldEntries() {
 
 // catchUpTimeout is how long a follower may go without acknowledging old entries, before they count as lost.
 func (r *Replica) catchUpTimeout() time.Duration { return 4 * r.Election }
+
+// noteRejection ends a catch-up whose entries do not fit the follower's log. Raft ignores the rejection in that state.
+func (r *Replica) noteRejection(m *pb.Message) {
+	c := r.peer(m.GetFrom()).catchUp
+	if c != nil && c.term == m.GetTerm() && slices.ContainsFunc(c.unacked, func(last uint64) bool { return m.GetIndex() < last }) {
+		r.abandonCatchUp(m.GetFrom())
+	}
+}
 
 // abandonCatchUp lets raft probe the follower again. If that is still behind, another catch-up starts.
 func (r *Replica) abandonCatchUp(id uint64) {

@@ -16,10 +16,12 @@ type checkpoints struct {
 	captured   *captured // waits for its entries to be durable
 	saving     bool
 
-	fetching  bool
-	fetches   int      // since this start
-	fetched   *fetched // waits for raft to take it
-	installed uint64   // the index of the last checkpoint that was installed since this start
+	fetching   bool
+	fetches    int      // since this start
+	source     string   // of the last fetch
+	sourceTerm uint64   // of the invitation to that fetch
+	fetched    *fetched // waits for raft to take it
+	installed  uint64   // the index of the last checkpoint that was installed since this start
 }
 
 type captured struct {
@@ -81,11 +83,18 @@ func (r *Replica) answerInvitation(m *pb.Message) {
 	if !r.busy() {
 		r.fetching = true
 		r.fetches++
-		r.host.FetchCheckpoint(r.chooseSource(m))
+		r.source, r.sourceTerm = r.chooseSource(m), m.GetTerm()
+		r.host.FetchCheckpoint(r.source)
 		return
 	}
 	f := r.fetched
 	if f == nil || f.at.Term > m.GetTerm() {
+		return
+	}
+	// Another follower's disk may still hold a history that an override gave up. It cannot if it has an entry of this term.
+	inLeadersHistory := f.at.Term == m.GetTerm() || r.source == r.Members[m.GetFrom()-1] && r.sourceTerm == m.GetTerm()
+	if !inLeadersHistory {
+		r.discardFetched()
 		return
 	}
 	r.drain()

@@ -51,6 +51,9 @@ func (r *Replica) step(m *pb.Message, suspect bool) {
 // pass gives raft a peer's message, and notes whether it came from the leader.
 func (r *Replica) pass(m *pb.Message) {
 	r.stepRaft(m)
+	if m.GetType() == pb.MsgAppResp && m.GetReject() {
+		r.noteRejection(m)
+	}
 	if s := r.raft.BasicStatus(); s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm() && m.GetType() != pb.MsgPreVote {
 		r.hearLeader(s.Lead)
 		if m.GetType() == pb.MsgApp { // A heartbeat tells of no more than this log holds.

@@ -221,6 +221,7 @@ func (s *Sequencer) settleInherited() {
 		// Those promises would break anyway, so it costs nothing to wait for word from their leader.
 	default:
 		s.decideThrough(last)
+		l.clock = s.now // The time for which the book remembers these promises must not include the wait for them.
 	}
 }
 
@@ -275,8 +276,12 @@ func (s *Sequencer) announceDecisions() {
 		if s.leadership != nil {
 			s.host.Send(peer, &protocol.Decided{Index: s.decided.Index, Term: s.decided.Term})
 		}
-		if s.owesResignation() {
-			s.host.Send(peer, new(s.resigned.Resigned))
+		if !s.owesResignation() {
+			continue
+		}
+		// One long stall can outlast several leaders, and the successor needs the word of each.
+		for _, term := range slices.Sorted(maps.Keys(s.resignations)) {
+			s.host.Send(peer, &protocol.Resigned{Term: term, Decided: s.resignations[term]})
 		}
 	}
 	s.announced = s.decided

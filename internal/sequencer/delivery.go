@@ -73,8 +73,8 @@ func (s *Sequencer) takePull(chain int, m *protocol.Pull) {
 		c.streaming = s.leadership != nil
 		return
 	}
+	// The next tick answers. So a chain that asks without end gets no more than one that is behind.
 	c.streaming, c.streamed, c.behind = true, m.From, true
-	s.streamSome(chain, 1)
 }
 
 // streamNewLegs sends the legs that have just been decided, to each chain that is not behind.

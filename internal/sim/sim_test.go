@@ -133,9 +133,9 @@ func runSlowly(seed uint64) Result {
 	return w.play()
 }
 
-// These seeds found the bugs of journal/simulation.md.
+// These seeds found the bugs of journal/simulation.md and journal/state-by-lifetime.md.
 func TestRegressions(t *testing.T) {
-	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632, 1220989} {
+	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632, 1220989, 2021427, 2034782, 2036211, 2044348} {
 		report(t, seed, Run(seed, nil))
 	}
 	report(t, 1760673, runSlowly(1760673))
