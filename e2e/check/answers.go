@@ -84,7 +84,7 @@ func (t *trial) checkOrder() {
 }
 
 // checkGaps counts new promises only: a repeat does not show that the network can promise.
-func (t *trial) checkGaps(outages int) {
+func (t *trial) checkGaps() {
 	const notable, allowed = 250 * time.Millisecond, 3 * time.Second
 	times := []time.Time{t.Start, t.End}
 	for _, s := range t.promised {
@@ -103,7 +103,7 @@ func (t *trial) checkGaps(outages int) {
 			long++
 		}
 	}
-	t.expect(shortGaps, long <= outages, "%d gaps were longer, with %d outages", long, outages)
+	t.expect(shortGaps, long <= t.Outages, "%d gaps were longer, with %d outages", long, t.Outages)
 }
 
 // checkNonces bounds each nonce that a node has named. A leg that landed counts from when its receipt was held, and

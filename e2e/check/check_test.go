@@ -77,15 +77,42 @@ func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
 	must(t, recordFaults(t).save(path))
 	r, err := load(path)
 	must(t, err)
-	f := judge(r, 0)
+	f := judge(r, Faults{})
 	if t.Log(f); len(f.violations) > 0 {
 		t.Fatal("the network broke its guarantees")
 	}
 	for _, d := range doctorings {
 		r, err := load(path)
 		must(t, err)
-		if d.edit(r); len(judge(r, 0).violations[d.rule]) == 0 {
+		if d.edit(r); len(judge(r, Faults{}).violations[d.rule]) == 0 {
 			t.Errorf("%s: no violation of %q", d.name, d.rule)
+		}
+	}
+	// A halted chain broke these promises, so nothing that happened to the sequencers excuses them.
+	if len(judge(r, Faults{SequencersOnly: true}).violations[staysBinding]) == 0 {
+		t.Errorf("no violation of %q", staysBinding)
+	}
+}
+
+func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
+	sent := time.Unix(100, 0)
+	held := sent.Add(2 * time.Second)
+	for name, c := range map[string]struct {
+		death   time.Time
+		excused bool
+	}{
+		"before the request": {sent.Add(-time.Millisecond), false},
+		"in flight":          {sent.Add(time.Second), true},
+		"after the receipt":  {held.Add(time.Millisecond), false},
+	} {
+		trial := &trial{
+			Faults:   Faults{SequencersOnly: true, Deaths: []time.Time{c.death}},
+			findings: findings{tested: map[rule]int{}, violations: map[rule][]string{}},
+		}
+		trial.checkBinding(&story{sent: sent, held: held, receipt: new(Receipt)}, []number{0})
+		excused := len(trial.violations) == 0
+		if excused != c.excused {
+			t.Errorf("a death %s: excused is %t", name, excused)
 		}
 	}
 }

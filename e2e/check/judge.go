@@ -25,6 +25,7 @@ const (
 	pendingNonce  rule = "the next nonce counts every promise that is held, and none that was refused"
 	shortGaps     rule = "receipts resume within 3 s"
 	keptOrPaid    rule = "every promise is judged once, rightly, and as soon as it is due"
+	staysBinding  rule = "a fault of the sequencers breaks only what was in flight at a death"
 	paidOnce      rule = "a broken promise is paid in full, once"
 	onlyInPlace   rule = "a transaction lands only where it was promised, and is charged once"
 	capacity      rule = "no block is overbooked"
@@ -91,6 +92,7 @@ func (s *story) account(leg int) account {
 
 type trial struct {
 	*Record
+	Faults
 	findings
 	stories  []*story
 	promised []*story // by sequence number
@@ -100,16 +102,17 @@ type trial struct {
 	history  []SettlementBlock
 }
 
-// judge holds a record against every rule. It excuses as many long gaps as there were outages.
-func judge(record *Record, outages int) *findings {
-	t := &trial{Record: record, findings: findings{tested: map[rule]int{}, violations: map[rule][]string{}}, chains: map[number]Chain{}}
+// judge holds a record against every rule, and excuses only what the faults do.
+func judge(record *Record, faults Faults) *findings {
+	t := &trial{Record: record, Faults: faults, findings: findings{tested: map[rule]int{}, violations: map[rule][]string{}}, chains: map[number]Chain{}}
 	for _, chain := range t.Network.Chains {
 		t.chains[chain.ChainID] = chain
 	}
 	t.tellStories()
 	t.expect(evidence, len(t.Unfinished) == 0 && len(t.promised) > 0, "%d promises; not collected: %.500q", len(t.promised), strings.Join(t.Unfinished, "; "))
 	t.checkOrder()
-	t.checkGaps(outages)
+	t.checkGaps()
+	t.countRepeats()
 	t.checkHistory()
 	t.checkLandings()
 	t.checkNonces()

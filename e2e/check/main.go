@@ -45,8 +45,15 @@ func (c *runCmd) Run() error {
 }
 
 type judgeCmd struct {
-	Record  string `arg:"" help:"The record's file, which is gzipped JSON."`
-	Outages int    `help:"How often more nodes were down than the network tolerates. So many gaps may exceed 3 s."`
+	Faults
+	Record string `arg:"" help:"The record's file, which is gzipped JSON."`
+}
+
+// Faults are what the judge is told of the faults in a run.
+type Faults struct {
+	Outages        int         `help:"How often more nodes were down than the network tolerates. So many gaps may exceed 3 s."`
+	SequencersOnly bool        `help:"Only sequencers had faults, so no promise may break unless it was in flight at one of the deaths."`
+	Deaths         []time.Time `placeholder:"TIME" help:"When all sequencers died, or the leader died during a stall, such as 2030-01-02T15:04:05.25Z."`
 }
 
 func (c *judgeCmd) Run() error {
@@ -58,7 +65,7 @@ func (c *judgeCmd) Run() error {
 }
 
 func (c *judgeCmd) report(record *Record) error {
-	f := judge(record, c.Outages)
+	f := judge(record, c.Faults)
 	fmt.Print(f)
 	if len(f.violations) > 0 {
 		return fmt.Errorf("%d of the guarantees did not hold", len(f.violations))

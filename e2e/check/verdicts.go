@@ -37,6 +37,7 @@ func (t *trial) checkVerdicts() {
 			}
 			broken[second][t.chains[p.Legs[missed[0]].ChainID].Name]++
 		}
+		t.checkBinding(s, missed)
 		t.checkQueries(s, missed)
 	}
 	for _, second := range slices.Sorted(maps.Keys(broken)) {
