@@ -33,7 +33,8 @@ The clock only chooses what the leader writes. What an entry comes to still foll
 ## What it took beyond the idea
 
 - **A new leader cannot know what the last one signed.** So it keeps the blocks of the entries that it inherits, unless their leader has
-  *resigned*: said up to which entry it decided. A leader that lives therefore costs no promise, whether it hands over, is paused or is cut off.
+  *resigned*: said up to which entry it decided. A leader that lives therefore costs no promise, if it can be heard within an election timeout of the
+  stall's end. One that is still paused or cut off then cannot be told from a dead one, and no longer wait would change that.
 - **Disks that are slow, and not stalled.** If every fsync takes 600 ms, the entry that places others anew is late too, for ever. So after a
   second late entry the leader closes blocks earlier, by one and a half commits, up to 1.5 s. Beyond that it refuses.
 - **A suspended machine.** Linux's monotonic clock stands still during a suspension. The leader takes the longer of monotonic and wall time.
@@ -53,4 +54,6 @@ Five planted bugs are each caught within 30 seeds: a late entry that keeps its b
 their receipts, a resignation that lies, and one that is never sent.
 
 The simulation cannot stop a process within one turn of its loop. A leader that is paused between reading the clock and writing the legs to
-their sockets, some tens of microseconds, sends them late. Those promises are unsigned, and break only if no follower was told of the decision.
+their sockets sends them late. We first took that for tens of microseconds. A review pointed out that it includes deciding the entry, so
+at full load it is a good share of the leader's time. If only the leader is paused, its successor delivers those legs in time. If all
+sequencers are, the promises of that entry break, unsigned, and are paid. [The measurements](recovery-figures.md) have such pauses.

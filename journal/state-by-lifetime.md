@@ -50,4 +50,18 @@ Tests written by others than the author found these before any run did.
 - The list of changes of an adopted chain, 100 MB, was kept for reuse for ever.
 - We listed seven departures from raft's contract. There were eleven.
 
-Left as it is: nothing is pruned while a transfer runs, and only the connection's write deadline bounds that time.
+The first 100,000 seeds of the simulation found two more, in 7 seeds.
+
+- **A fork after an override.** A replica fetched its checkpoint from another follower, whose disk still held the history that the override had
+  given up. The old design captured the follower's live state, and had no such window. A follower's checkpoint now counts only if it is of the leader's term.
+- A catch-up began just before what its follower had committed. The follower ignored that message and rejected the next, and raft ignores a rejection
+  in that state. So the follower was out of the quorum for half a second, which showed when the leader's disk turned slow.
+
+A review found that a read of the log held the lock that an append needs, so a cold read for a follower could still delay a receipt.
+
+## Left as it is
+
+- Nothing is pruned while a transfer runs, and only the connection's write deadline bounds that time.
+- A restart reads every entry that has an open leg. That is about 4 s of log, and up to 15 s while settlement is down. It only decodes them.
+- Some bulk work remains on the loop, all of it in memory: a byte for each open promise at every checkpoint, marking the senders of a whole
+  missed block, and deciding up to 4 MiB of entries that were placed anew together.
