@@ -20,6 +20,8 @@ const clusterStep = time.Millisecond
 
 // A cluster is three sequencers on one clock, with disks that can stand still. Its chains answer every Ping at once.
 type cluster struct {
+	pullsAfterEachTick bool // the first chain asks every replica for all its legs
+
 	t        *testing.T
 	network  *config.Network
 	now      time.Time // It has a monotonic reading, as the time of a real node has.
@@ -145,6 +147,9 @@ func (c *cluster) step() {
 			r.Log.Synced(c.now, writes)
 		}
 		r.Tick(c.now)
+		if c.pullsAfterEachTick {
+			r.takePull(0, &protocol.Pull{})
+		}
 		r.Flush(c.now)
 	}
 }

@@ -101,6 +101,16 @@ func TestLegsAreSentBeforeTheirReply(t *testing.T) {
 	}
 }
 
+func TestLegsAreSentBeforeTheirReplyJustAfterAPull(t *testing.T) {
+	c := newCluster(t)
+	c.pullsAfterEachTick = true
+	c.propose()
+	c.run(settleTime)
+	if c.outputs[0].legs == nil {
+		t.Fatal("the reply was passed on before its legs were sent")
+	}
+}
+
 // In a short stall the leader hands over, and its successor places the entry anew. After a second no follower is fit
 // to lead, so the leader must do that itself.
 func TestARetiringLeaderSettlesItsLateEntriesFirst(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	streamBytes = 512 << 10 // in one message, of which a chain that is behind gets one in each tick
+	streamBytes      = 512 << 10 // in one message, of which a chain that is behind gets one in each tick
+	nearlyLevelBytes = 256 << 10
 	// maxNewLegMessages covers all that the log can have had in flight.
 	maxNewLegMessages = 16
 	maxPings          = 400 // unanswered: ten seconds, far beyond any delay that still gets promises
@@ -80,10 +81,16 @@ func (s *Sequencer) takePull(chain int, m *protocol.Pull) {
 // streamNewLegs sends the legs that have just been decided, to each chain that is not behind.
 func (s *Sequencer) streamNewLegs() {
 	for chain := range s.chains {
-		if !s.chains[chain].behind {
+		if !s.chains[chain].behind || len(s.replies) > 0 && s.isNearlyLevel(chain) {
 			s.streamSome(chain, maxNewLegMessages)
 		}
 	}
+}
+
+// isNearlyLevel reports whether a chain's stream is so little behind that the rest can still leave before the receipts.
+func (s *Sequencer) isNearlyLevel(chain int) bool {
+	_, bytes := s.book.Backlog(chain, s.chains[chain].streamed)
+	return bytes <= nearlyLevelBytes
 }
 
 // streamBacklogs sends one message to each chain that is behind.

@@ -5,6 +5,7 @@ usage: run.py BIN OUT [SCHEDULE...]     BIN holds keelhaul and check, which is e
 """
 import gzip
 import json
+import os
 import re
 import shutil
 import signal
@@ -73,6 +74,27 @@ class Run:
             return any(last_write(state / "accounts") > last_write(state / "heads") for state in states)
         except FileNotFoundError:  # A segment has just been pruned.
             return False
+
+    def signal_sequencers(self, number):
+        for process in Path("/proc").glob("[0-9]*"):
+            try:
+                arguments = (process / "cmdline").read_text().split("\0")
+            except OSError:  # It has just ended.
+                continue
+            if arguments[1:2] == ["sequencer"] and str(self.net / "config") in arguments:
+                os.kill(int(process.name), number)
+
+    def strike_in_checkpoint(self, first, last):
+        """A checkpoint is short. So this stops the sequencers at once, and kills them only if it is still unfinished then."""
+        self.wait_until(first)
+        while self.now() < last:
+            if self.is_saving_checkpoint():
+                self.signal_sequencers(signal.SIGSTOP)
+                time.sleep(0.005)
+                if self.is_saving_checkpoint():
+                    return self.fault("kill", "sequencers")
+                self.signal_sequencers(signal.SIGCONT)
+            time.sleep(0.002)
 
     def strike_when(self, condition, target, first, last, delay):
         self.wait_until(first)
@@ -147,7 +169,7 @@ class Run:
 SCHEDULES = {
     "single": dict(aim=lambda run: run.strike_settlement_leader("wipe", 41.52)),
     "combined": dict(aim=lambda run: run.strike_settlement_leader("corrupt", 124), tuning={"retain_mib": 64}, genesis={"claimWindow": 10}),
-    "outages": dict(aim=lambda run: run.strike_when(run.is_saving_checkpoint, "sequencers", 36, 70, 0), outages=4),
+    "outages": dict(aim=lambda run: run.strike_in_checkpoint(36, 70), outages=4),
     "restarts": dict(aim=Run.strike_after_restarts, outages=2),
 }
 
