@@ -35,6 +35,16 @@ def is_ready(url):
         return False
 
 
+def signal_all(processes, number):
+    for process in processes:
+        os.kill(process, number)
+
+
+def is_stopped(process):
+    """A thread that is in the middle of a write finishes it before it stops."""
+    return all("State:\tT" in status.read_text() for status in Path(f"/proc/{process}/task").glob("*/status"))
+
+
 class Run:
     def __init__(self, binaries, out, name):
         self.keelhaul, self.check = binaries / "keelhaul", binaries / "check"
@@ -75,25 +85,32 @@ class Run:
         except FileNotFoundError:  # A segment has just been pruned.
             return False
 
-    def signal_sequencers(self, number):
+    def find_sequencers(self):
+        """Returns the ids of the sequencers' processes. It fails unless it finds all, or the aim would be weaker unnoticed."""
+        wanted, found = [b"sequencer", b"--config", bytes(self.net / "config")], []
         for process in Path("/proc").glob("[0-9]*"):
             try:
-                arguments = (process / "cmdline").read_text().split("\0")
+                arguments = (process / "cmdline").read_bytes().split(b"\0")
             except OSError:  # It has just ended.
                 continue
-            if arguments[1:2] == ["sequencer"] and str(self.net / "config") in arguments:
-                os.kill(int(process.name), number)
+            if arguments[1:4] == wanted:
+                found.append(int(process.name))
+        if len(found) != len(SEQUENCERS):
+            raise RuntimeError(f"found {len(found)} of {len(SEQUENCERS)} sequencers")
+        return found
 
     def strike_in_checkpoint(self, first, last):
         """A checkpoint is short. So this stops the sequencers at once, and kills them only if it is still unfinished then."""
         self.wait_until(first)
+        sequencers = self.find_sequencers()
         while self.now() < last:
             if self.is_saving_checkpoint():
-                self.signal_sequencers(signal.SIGSTOP)
-                time.sleep(0.005)
+                signal_all(sequencers, signal.SIGSTOP)
+                while not all(map(is_stopped, sequencers)):
+                    time.sleep(0.001)
                 if self.is_saving_checkpoint():
                     return self.fault("kill", "sequencers")
-                self.signal_sequencers(signal.SIGCONT)
+                signal_all(sequencers, signal.SIGCONT)
             time.sleep(0.002)
 
     def strike_when(self, condition, target, first, last, delay):
