@@ -3,6 +3,7 @@
 An independent check of [late entries](late-entries.md), of sending legs before signing, and of incremental checkpoints, by someone who wrote none of them.
 
 **In 42 million promises, nothing was lost, given twice or left unpaid. But 32 promises broke that nothing excuses**, in two events: see [what failed](#what-failed).
+[The repeat](#the-repeat-after-the-last-fixes) saw both kinds again, and a third.
 
 ## What is promised
 
@@ -67,3 +68,31 @@ The check's own faults:
 | `ffd24ea`: the audit counts a node with `stallInjected` as down | Yes, for all that is promised. It excuses only a gap, only while a majority is stalled or down, and only for the `stall` fault, as it did when bench itself injected that. In I it excused that fault, and still reported the frozen disks. It allows 3 s after a stall, where 1 s is wanted, and no unit test covers the new field. |
 | `af1beee`: `TestAnOperatorsOrders` waits for pruning | Stricter. A new checkpoint did not prove that the pause had left the log. The loss of the segment does, and the test now also demands that the new machine installed a checkpoint. |
 | `d7a6b51`: the schedules aim at the new checkpoints | No seed or limit moved, and `fetching` is a fair successor of the shortcut. But **`run.py`'s aim is weaker**. A checkpoint took seconds, and now shows for 50 to 57 ms. The script looks every 20 ms and then starts `keelhaul fault`, and nothing confirms that the kill came in time. Sending the signal from the script, and looking at the files afterwards, would. The limits are also still those of the old design: 16 and 20 s, and any miss near an outage. |
+
+## The repeat after the last fixes
+
+Another checker, who also wrote none of the code, played the schedules on `d7b8ede`, on the same kind of machines.
+The clocks were set before each run and drifted apart by at most 5 ms, and the deaths' times were measured.
+**Nothing was lost, given twice or left unpaid.** No replay of the record was run.
+
+| run | promises | broken and paid | of those: by a pause | with legs in the kernel | by one sequencer's loss |
+| --- | --- | --- | --- | --- | --- |
+| K, mistimed | 8,230,378 | 5,144 | 0 | 0 | **367** |
+| K | 8,038,250 | 4,973 | 0 | 0 | 0 |
+| L | 7,675,154 | 82,417 | **62** | **63** | 0 |
+
+All other breaks were in flight at a death. The recorder's other rules held, and the audit reported only the gaps of the capped disks.
+The three columns count receipts that came before the next death, or just after it. One that came after the restart counts as in flight.
+
+- **The pause** was again the one from 184.8 to 186.3 s. The 62 promises lie from 5,129,828 to 5,130,120, and were asked for in the last 15 ms before it.
+- **Legs in the kernel, now with a cause.** All vanished at 200.5 s, 0.4 s after service had resumed. Clients held the 63 receipts from 65 ms before the death, and all missed Otterby.
+  This time the sockets were listed at each death. The leader's socket to Otterby held 512,513 unsent bytes, and had sent nothing for 84 ms. Its sockets to the other chains held none unsent.
+  Otterby's receive window stood at 55,296 bytes, which is less than one packet on this network of 60,000-byte packets, so TCP was probably waiting for it to open.
+  The connection was new, and met the burst of requests that had waited. The leader signs once the kernel has the legs, as [the guarantees](../docs/guarantees.md) admit.
+- **The loss of the leader alone broke 367 promises, 1.1 s after a stall had ended.** The first K was played up to 20 s late from its second fault on, by the checker's mistake, which is why K ran again.
+  So the leader fell silent just after a cap of 6 s and two hand-overs, in the burst that follows a stall. Its successor was elected after 194 ms, with a follower 28 entries behind, and served after 500 ms.
+  The gap was 540 ms, and Almsgate sealed 300 ms into it. No client had held these receipts before. The guarantees ask that the election and delivery fit the cut-off, and here they did not.
+
+**The aim of `run.py` at a checkpoint** now stops the sequencers, and kills them only if the checkpoint is still unfinished. On one such machine its lookup found all three, and `outages` passed the audit and the recorder.
+The review added two things: the lookup fails unless it finds all three, and the second look waits until every thread has stopped, and not for 5 ms. In four trials of that, the checkpoint was still unfinished 0.3 s later.
+So it hits a checkpoint more surely than the first design's aim did. It is weaker in one respect: that aim hit a checkpoint that wrote over an old file, and the streams had reused no segment by 70 s, when the aim's time ends.
