@@ -80,14 +80,16 @@ The clocks were set before each run and drifted apart by at most 5 ms, and the d
 | K, mistimed | 8,230,378 | 5,144 | 0 | 0 | **367** |
 | K | 8,038,250 | 4,973 | 0 | 0 | 0 |
 | L | 7,675,154 | 82,417 | **62** | **63** | 0 |
+| I, without the recorder | 8,833,869 | 299 | 0 | 0 | 0 |
 
-All other breaks were in flight at a death. The recorder's other rules held, and the audit reported only the gaps of the capped disks.
+All other breaks were in flight at a death. The recorder's other rules held, and the audit reported only the gaps of the capped and frozen disks.
+In I the checker copied the recorder's file before it was complete, and so lost it. Only the load's history was judged there.
 The three columns count receipts that came before the next death, or just after it. One that came after the restart counts as in flight.
 
 - **The pause** was again the one from 184.8 to 186.3 s. The 62 promises lie from 5,129,828 to 5,130,120, and were asked for in the last 15 ms before it.
 - **Legs in the kernel, now with a cause.** All vanished at 200.5 s, 0.4 s after service had resumed. Clients held the 63 receipts from 65 ms before the death, and all missed Otterby.
   This time the sockets were listed at each death. The leader's socket to Otterby held 512,513 unsent bytes, and had sent nothing for 84 ms. Its sockets to the other chains held none unsent.
-  Otterby's receive window stood at 55,296 bytes, which is less than one packet on this network of 60,000-byte packets, so TCP was probably waiting for it to open.
+  Otterby's receive window stood at 55,296 bytes, which is less than one of this network's large segments of 57,856, so TCP was probably waiting for it to open.
   The connection was new, and met the burst of requests that had waited. The leader signs once the kernel has the legs, as [the guarantees](../docs/guarantees.md) admit.
 - **The loss of the leader alone broke 367 promises, 1.1 s after a stall had ended.** The first K was played up to 20 s late from its second fault on, by the checker's mistake, which is why K ran again.
   So the leader fell silent just after a cap of 6 s and two hand-overs, in the burst that follows a stall. Its successor was elected after 194 ms, with a follower 28 entries behind, and served after 500 ms.
