@@ -69,7 +69,7 @@ A new test failed on that, and we left the step out, which a reviewer found less
 | **A ration for each follower** (`839abcb`) | Chosen. Once it is spent, the store gives raft nothing to send, from memory or disk, until the next tick |
 
 The step is back in the test, which a reviewer found stricter than each earlier version. Another new test had to acknowledge and tick in the other order for the last design; a second reviewer accepted that.
-On A that second has since been under 15 ms in five runs of six, and 18 in the other. But no run on A compared the two commits, and on B, run alternately, [the host's noise was larger than any gain](../docs/performance.md#faults).
+On A that second has since been under 15 ms in five runs of six, and 18 in the other. But no run on A compared the two commits, and on B, run alternately, [the host's noise was larger than any gain](first-figures.md#faults).
 
 **The cost.** The ration is lifted only after 50 ms in which nothing was applied, so a quorum that suddenly needs that follower waits so much longer.
 

@@ -35,3 +35,21 @@ A needless election costs a gap; a stall beyond the cut-off costs penalties. One
 heavy work, had a gap of 597 ms around the pause, with nothing broken.
 
 **What it came to** on failover.json is in [performance](../docs/performance.md).
+
+## Weighed again, once stalls were harmless
+
+The reason for 250 and 500 was that the cut-off had to absorb every stall of a disk. Since [late entries](late-entries.md) are placed anew, it need
+cover only a commit of 50 ms, an election and delivery. A needless election now costs a gap, and no penalty.
+
+| timeout | cut-off | gap when the leader falls silent, at 44,000 a second | median to the seal |
+| --- | --- | --- | --- |
+| 250 | 500 | 257 to 264 ms | 1,675 ms |
+| 130 | 320 | 141 and 151 ms, in one run | 1,495 ms |
+| **120** | **320** | 132 to 147 ms, in three runs | 1,495 ms |
+
+320 is the longest cut-off that meets the aim of 1,500 ms. With 120 ms, a soak of half an hour had no election, although its host took up to
+8 cores. On a machine with a load average of 49, a follower once went 104 ms without hearing its leader, so there is little to gain below that.
+The limit on a chain's lag went from 400 to 300 ms, to stay below the cut-off.
+
+What the shorter cut-off costs: in [the check on separate machines](check-of-stalls.md), a leader fell silent just after a stall, while a follower was still behind.
+Its successor served after 500 ms, and 367 unsigned promises broke. A cut-off of 500 ms might have saved some of them.

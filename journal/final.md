@@ -147,7 +147,7 @@ There one loss cost at most 306 ms, E's quorum 1.4 s, and the slowest restart of
     [Mended](simulation.md) in 67aaa72, and reviewed by a second person; the seed passes, and so do the 15,000 around it.
 15. **The check's own fault: E's lag refused no sender behind a missed leg**, so its judge failed promise 10 for want of a case. 9ba358c adds two short lags, which give the case; a second person found E as strict.
 16. **On 0a3b4de, 15 ms is not held reliably. Open.** Single had 15.7 ms before its faults, and was not run again. Right after it, steady.json was as slow on 596e817 as on this commit. F's median second had 17.2 ms, while the hosts took 909 s of CPU, against 60 in A. [Both soaks](soak.md) missed, and so did
-    [eleven of twelve runs](../docs/performance.md#separate-machines) of steady.json on other separate machines.
+    [eleven of twelve runs](first-figures.md#separate-machines) of steady.json on other separate machines.
     On 9e93ca2 it failed in outages, A and C, and in two soaks. The hosts took much CPU each time, which is a likely cause, not a proven one. See [slack](slack.md).
 17. **G, on fffbab0: a rebuilt chain gave old blocks another `size`.** Mended in 9e93ca2. A, D and E had run on fffbab0 too, and held their limits.
 18. **The check's own fault, in that run: it garbled a block that the recorder had yet to read**, which failed three rules. Such a segment is now garbled up to 6 s later.
