@@ -44,6 +44,17 @@ runs have it. [The independent check](check-of-stalls.md) judges the same rule.
 - **The simulation**: 50,000 seeds each of `TestSeeds` and `TestStalls`, from 3,000,000, all passed. The 100,000 before them, from 2,000,000,
   had found [two bugs](state-by-lifetime.md#what-we-got-wrong).
 
+## What it costs without faults
+
+steady.json, alternately, on one machine, with seeds 1641 to 1643. The host took 6 to 8 cores at times during the second pair.
+
+| | p50, ms | p99, ms | the nodes' cores | their memory, GiB |
+| --- | --- | --- | --- | --- |
+| before this work, with prices and budgets | 4.1, 4.8, 4.4 | 7.9, 13.4, 8.5 | 9.5, 9.6, 9.7 | 9.7 to 9.9 |
+| after it, with the code of `d7b8ede` | **4.5, 5.6, 4.7** | 7.6, **18.2**, 8.5 | **10.1, 9.8, 10.0** | 7.7 |
+
+The median is 0.3 to 0.8 ms slower; we have not traced why. The chains take half a core more, probably because they now get a message every millisecond.
+
 ## Prices and budgets, before all this
 
 One run each with seed 1501, after [prices](prices.md) and [budgets](budgets.md): steady.json had p50 4.7 and p99 10.7 on 9.4 cores and 9.8 GiB, and double.json 7.4 and 19.3.
