@@ -59,20 +59,16 @@ func joinLegs(messages []any) (joined []any) {
 	return joined
 }
 
-func endOf(legs *protocol.Legs) protocol.Cursor {
-	return protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}
-}
-
 func continues(legs, earlier *protocol.Legs) bool {
 	start := protocol.Cursor{Block: legs.Block, Count: legs.First}
-	return start == endOf(earlier) && legs.After == start && legs.Leading == earlier.Leading
+	return start == earlier.End() && legs.After == start && legs.Leading == earlier.Leading
 }
 
 // verified checks the signatures of legs. It passes over those that are repeated or late, which a chain that is behind
 // can least afford to verify.
 func (p *process) verified(message any) any {
 	legs, isLegs := message.(*protocol.Legs)
-	if !isLegs || p.published.Load().cursor.Compare(endOf(legs)) >= 0 {
+	if !isLegs || p.published.Load().cursor.Compare(legs.End()) >= 0 {
 		return message
 	}
 	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}

@@ -326,3 +326,6 @@ const RollupBlocks = "rollup-blocks"
 type Offer struct {
 	Action []byte // record.Action.Encode
 }
+
+// End returns where a chain's stream stands after these legs.
+func (l *Legs) End() Cursor { return Cursor{Block: l.Block, Count: l.First + uint32(len(l.Txs))} }

@@ -10,7 +10,7 @@ import (
 
 const (
 	streamBytes      = 512 << 10 // in one message, of which a chain that is behind gets one in each tick
-	nearlyLevelBytes = 256 << 10
+	nearlyLevelBytes = 256 << 10 // the largest backlog that is sent at once, so that it precedes the receipts
 	// maxNewLegMessages covers all that the log can have had in flight.
 	maxNewLegMessages = 16
 	maxPings          = 400 // unanswered: ten seconds, far beyond any delay that still gets promises
@@ -78,7 +78,8 @@ func (s *Sequencer) takePull(chain int, m *protocol.Pull) {
 	c.streaming, c.streamed, c.behind = true, m.From, true
 }
 
-// streamNewLegs sends the legs that have just been decided, to each chain that is not behind.
+// streamNewLegs sends the legs that have just been decided, to each chain that is not behind. Before receipts leave,
+// it also sends them to a chain that is nearly level.
 func (s *Sequencer) streamNewLegs() {
 	for chain := range s.chains {
 		if !s.chains[chain].behind || len(s.replies) > 0 && s.isNearlyLevel(chain) {
@@ -117,7 +118,7 @@ func (s *Sequencer) streamSome(chain, messages int) {
 			return
 		}
 		legs.Leading = s.leadership != nil
-		c.streamed = protocol.Cursor{Block: legs.Block, Count: legs.First + uint32(len(legs.Txs))}
+		c.streamed = legs.End()
 		s.host.SendLegs(c.name, legs)
 	}
 	c.behind = s.book.Mark(chain).Compare(c.streamed) > 0
