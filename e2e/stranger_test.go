@@ -111,9 +111,9 @@ func hasStatus(web *http.Client, method, url string, status int) error {
 func testPeerPort(t *testing.T, node config.Node, foreign *config.Network) {
 	for _, name := range []string{"", "gateway-1", "sequencer-1", config.OperatorName} {
 		certificate := new(tls.Certificate)
-		if settings, err := foreign.TLS(name); name != "" {
+		if identity, err := foreign.Identity(name); name != "" {
 			check(t, err)
-			certificate = &settings.Certificates[0]
+			certificate = &identity.TLS().Certificates[0]
 		}
 		harness.Eventually(t, fmt.Sprintf("%s refuses the certificate %q", node.Name, name), func() error {
 			conn, err := tls.Dial("tcp", node.Peer, &tls.Config{

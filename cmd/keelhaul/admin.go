@@ -94,7 +94,7 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 func (c *replaceCmd) move(address string, port uint16) string {
 	_, kept, err := net.SplitHostPort(address)
 	switch {
-	case err != nil: // an oracle's peer address, which is empty
+	case err != nil: // the peer address of a gateway or an oracle, which is empty
 		return address
 	case port == 0:
 		return net.JoinHostPort(c.Host, kept)

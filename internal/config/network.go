@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/BurntSushi/toml"
 )
@@ -45,7 +46,6 @@ func Load(dir string) (*Network, error) {
 	if text, err = os.ReadFile(path); err != nil {
 		return nil, err
 	}
-	n.moves = &moves{text: text}
 	meta, err := toml.Decode(string(text), &n.Topology)
 	if err == nil && len(meta.Undecoded()) > 0 {
 		err = fmt.Errorf("unknown setting %s; remove or correct it", meta.Undecoded()[0])
@@ -56,6 +56,7 @@ func Load(dir string) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	n.moves = &moves{text: text, removed: slices.Clone(n.RemovedGateways)}
 	return n, nil
 }
 

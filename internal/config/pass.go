@@ -2,7 +2,6 @@ package config
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
@@ -18,7 +17,7 @@ var passEncoding = base64.StdEncoding.Strict()
 type Passes struct {
 	network  *Network
 	self     string
-	identity *tls.Config
+	identity *Identity
 
 	made     sync.Map // a madePass for each receiver's host:port
 	accepted sync.Map // the Node that showed each pass; a node has only one for this receiver
@@ -28,7 +27,7 @@ type madePass struct{ receiver, text string }
 
 // Passes returns the passes of the node name.
 func (n *Network) Passes(name string) (*Passes, error) {
-	identity, err := n.TLS(name)
+	identity, err := n.Identity(name)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +40,7 @@ func (p *Passes) For(address string) string {
 	if pass, ok := cached.(madePass); ok && p.network.Locate(pass.receiver).HTTP == address {
 		return pass.text
 	}
-	certificate := p.identity.Certificates[0]
+	certificate := p.identity.certificate
 	key, isEd25519 := certificate.PrivateKey.(ed25519.PrivateKey)
 	for _, node := range p.network.Nodes {
 		if isEd25519 && p.network.Locate(node.Name).HTTP == address {
@@ -57,7 +56,12 @@ func (p *Passes) For(address string) string {
 // Check returns the gateway or oracle that made a pass for this node.
 func (p *Passes) Check(pass string) (sender Node, ok bool) {
 	if known, ok := p.accepted.Load(pass); ok {
-		return known.(Node), true
+		sender = known.(Node)
+		if p.network.IsRemoved(sender.Name) {
+			p.accepted.Delete(pass)
+			return Node{}, false
+		}
+		return sender, true
 	}
 	raw, err := passEncoding.DecodeString(pass)
 	if err != nil || len(raw) < ed25519.SignatureSize {
@@ -68,14 +72,11 @@ func (p *Passes) Check(pass string) (sender Node, ok bool) {
 	if err != nil {
 		return Node{}, false
 	}
-	sender, _ = p.network.Node(certificate.Subject.CommonName)
-	if sender.Role != Gateway && sender.Role != Oracle {
-		return Node{}, false
-	}
 	if certificate.CheckSignature(x509.PureEd25519, passText(p.self), signature) != nil {
 		return Node{}, false
 	}
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: p.identity.RootCAs}); err != nil {
+	sender, err = p.identity.Recognize(certificate)
+	if err != nil || sender.Role != Gateway && sender.Role != Oracle {
 		return Node{}, false
 	}
 	p.accepted.Store(pass, sender)

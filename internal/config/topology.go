@@ -23,12 +23,15 @@ const (
 // Roles lists them in the order in which a request meets them.
 var Roles = []Role{Gateway, Sequencer, Rollup, Settlement, Oracle}
 
+// HasPeerPort reports whether other nodes dial the nodes of this role. Gateways dial the sequencers, and oracles use HTTP.
+func (r Role) HasPeerPort() bool { return r != Gateway && r != Oracle }
+
 // A Node is one process. A chain's node has the chain's name.
 type Node struct {
 	Name string `toml:"name"`
 	Role Role   `toml:"role"`
 	HTTP string `toml:"http"`           // host:port for JSON-RPC, status and metrics
-	Peer string `toml:"peer,omitempty"` // host:port for other nodes; oracles have none
+	Peer string `toml:"peer,omitempty"` // host:port for other nodes; gateways and oracles have none
 	// HTTPS makes a gateway serve its clients over TLS only, with keys/NAME.https.crt and keys/NAME.https.key.
 	HTTPS bool `toml:"https,omitempty"`
 }
@@ -81,6 +84,9 @@ func DefaultTuning() Tuning {
 
 // Topology is the content of network.toml.
 type Topology struct {
+	// RemovedGateways are the names whose certificates no longer count. No node can have such a name again.
+	RemovedGateways []string `toml:"removed_gateways,omitempty"`
+
 	Tuning  Tuning   `toml:"tuning"`
 	Nodes   []Node   `toml:"node"`
 	APIKeys []APIKey `toml:"api_key,omitempty"`
@@ -115,6 +121,9 @@ func (t *Topology) Validate(g *Genesis) error {
 		if n.Name == "" || seen[n.Name] {
 			return fmt.Errorf("give each node a name of its own; %q is empty or taken", n.Name)
 		}
+		if slices.Contains(t.RemovedGateways, n.Name) {
+			return fmt.Errorf("%s is among removed_gateways, and a name is never used twice; use keelhaul admin add-gateway", n.Name)
+		}
 		seen[n.Name] = true
 		if err := n.validate(g); err != nil {
 			return err
@@ -144,7 +153,7 @@ func (n Node) validate(g *Genesis) error {
 	if _, _, err := net.SplitHostPort(n.HTTP); err != nil {
 		return fmt.Errorf("set %s's http to host:port: %w", n.Name, err)
 	}
-	if _, _, err := net.SplitHostPort(n.Peer); err != nil && n.Role != Oracle {
+	if _, _, err := net.SplitHostPort(n.Peer); err != nil && n.Role.HasPeerPort() {
 		return fmt.Errorf("set %s's peer to host:port: %w", n.Name, err)
 	}
 	if n.HTTPS && n.Role != Gateway {

@@ -43,7 +43,7 @@ func Place(g *config.Genesis, hosts map[config.Role][]string, port int) ([]confi
 			if role == config.Rollup {
 				node.Name = g.Chains[i].Name
 			}
-			if role != config.Oracle {
+			if role.HasPeerPort() {
 				node.Peer = address(peerOffset)
 			}
 			nodes = append(nodes, node)

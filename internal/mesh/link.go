@@ -3,7 +3,6 @@ package mesh
 import (
 	"bytes"
 	"context"
-	"io"
 	"sync"
 	"time"
 
@@ -17,12 +16,14 @@ const (
 	redialsToWarn = 40
 )
 
-// A link is the way out to one peer. It is dialled at the first Send or SendNow.
+// A link is the way out to one peer. It is dialled at the first Send or SendNow, unless the peer is a gateway.
 type link struct {
 	mesh  *Mesh
 	peer  config.Node
 	start sync.Once
 	queue chan any
+	// deliver takes what the peer sends back. It is nil unless one end is a gateway.
+	deliver func(from string, message any)
 
 	// mu keeps the bytes of different messages apart. On a link that allows SendNow, it is never held while waiting
 	// for the peer.
@@ -34,8 +35,8 @@ type link struct {
 
 // Send queues a message for a node, or drops it.
 func (m *Mesh) Send(to string, message any) {
-	l := m.links[to]
-	if m.faults.blocks(l.peer.Role) {
+	l := m.linkTo(to)
+	if l == nil || m.faults.blocks(l.peer.Role) {
 		return
 	}
 	l.start.Do(l.open)
@@ -53,7 +54,10 @@ func (m *Mesh) Send(to string, message any) {
 //
 // SendNow keeps no reference to the message. It is not for links between replicas, which have several connections.
 func (m *Mesh) SendNow(to string, message any) bool {
-	l := m.links[to]
+	l := m.linkTo(to)
+	if l == nil {
+		return false
+	}
 	if !l.allowsSendNow() {
 		panic("SendNow is not for links between replicas")
 	}
@@ -85,7 +89,11 @@ func (l *link) run() {
 	for failures := 1; m.ctx.Err() == nil; failures++ {
 		conn, err := m.dial(m.ctx, l.peer, hello{})
 		if err == nil {
-			failures, err = 0, l.pump(conn)
+			connected := time.Now()
+			err = l.pump(m.ctx, conn)
+			if time.Since(connected) > time.Second { // TLS reports a rejected certificate only after the dial has succeeded.
+				failures = 0
+			}
 		}
 		if failures == redialsToWarn {
 			m.log.Warn("cannot reach a peer", "peer", l.peer.Name, "error", err)
@@ -98,9 +106,9 @@ func (l *link) run() {
 }
 
 // pump writes the queue and the socket's backlog until the connection fails.
-func (l *link) pump(conn *braid) error {
-	ctx, cancel := context.WithCancel(l.mesh.ctx)
-	defer cancel()
+func (l *link) pump(ctx context.Context, conn *braid) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	context.AfterFunc(ctx, conn.close)
 	socket := conn.strands[0].conn.NetConn().(*socket)
 	if l.allowsSendNow() {
@@ -112,17 +120,14 @@ func (l *link) pump(conn *braid) error {
 	l.setConnection(conn, socket)
 	defer l.setConnection(nil, nil)
 	for _, s := range conn.strands {
-		go func() { // The peer never writes, so this returns when the connection is gone.
-			s.in.Peek(1)
-			cancel()
-		}()
+		go func() { cancel(l.read(conn, s)) }()
 	}
 	var batch bytes.Buffer
 	for {
 		var err error
 		select {
 		case <-ctx.Done():
-			return io.EOF
+			return context.Cause(ctx)
 		case <-socket.hasBacklog:
 		case message := <-l.queue:
 			err = l.writeBatch(&batch, message)
@@ -135,6 +140,15 @@ func (l *link) pump(conn *braid) error {
 			return err
 		}
 	}
+}
+
+// read returns when the connection is gone.
+func (l *link) read(conn *braid, s strand) error {
+	if l.deliver != nil {
+		return l.mesh.receive(conn, l.peer, l.deliver)
+	}
+	_, err := s.in.Peek(1) // This peer never writes.
+	return err
 }
 
 func (l *link) setConnection(conn *braid, socket *socket) {

@@ -4,6 +4,8 @@
 // Sending never blocks. Messages to one peer arrive in order, except across a redial, and are dropped while it is
 // unreachable or far behind; the protocols above cope with both. Send leaves the work to another goroutine.
 // SendNow does it at once, and so may overtake a message that Send has queued.
+//
+// A connection carries messages from the node that dialled it. Only a gateway's carries them both ways; see gateways.go.
 package mesh
 
 import (
@@ -22,7 +24,7 @@ import (
 )
 
 // version opens every connection, so that nodes with different formats refuse each other.
-const version = "keelhaul/5"
+const version = "keelhaul/6"
 
 const (
 	handshakeTimeout = 2 * time.Second
@@ -31,14 +33,16 @@ const (
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
-	network *config.Network
-	self    config.Node
-	tls     *tls.Config
-	log     *slog.Logger
-	ctx     context.Context
-	close   context.CancelFunc
-	links   map[string]*link
-	faults  faults
+	network  *config.Network
+	self     config.Node
+	identity *config.Identity
+	tls      *tls.Config
+	log      *slog.Logger
+	ctx      context.Context
+	close    context.CancelFunc
+	links    map[string]*link // to the nodes that have a peer port
+	gateways sync.Map         // the *gatewayLink of each gateway that is connected, by name
+	faults   faults
 
 	mu      sync.Mutex
 	offers  map[string]Transfer
@@ -48,19 +52,22 @@ type Mesh struct {
 
 // New returns a mesh that can send and fetch as name, which is a node or config.OperatorName.
 func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) {
-	settings, err := network.TLS(name)
+	identity, err := network.Identity(name)
 	if err != nil {
 		return nil, err
 	}
+	settings := identity.TLS()
 	settings.NextProtos = []string{version}
 	m := &Mesh{
-		network: network, tls: settings, log: log,
+		network: network, identity: identity, tls: settings, log: log,
 		links: map[string]*link{}, offers: map[string]Transfer{}, inbound: map[string]*braid{}, loose: map[looseKey]*looseBraid{},
 	}
 	m.self, _ = network.Node(name)
 	m.ctx, m.close = context.WithCancel(context.Background())
 	for _, peer := range network.Nodes {
-		m.links[peer.Name] = &link{mesh: m, peer: peer}
+		if peer.Role.HasPeerPort() {
+			m.links[peer.Name] = &link{mesh: m, peer: peer}
+		}
 	}
 	return m, nil
 }
@@ -109,13 +116,16 @@ func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patien
 	if m.strandsTo(peer) > 1 {
 		dialer.KeepAlive = -1 // One lost probe would count as silence, and end the braid. The peer still sends its own.
 	}
+	if m.self.Role == config.Gateway {
+		dialer.KeepAliveConfig = gatewayKeepAlive
+	}
 	raw, err := dialer.DialContext(ctx, "tcp", m.network.Locate(peer.Name).Peer)
 	if err != nil {
 		return strand{}, err
 	}
 	settings := m.tls.Clone()
 	settings.ServerName = peer.Name
-	conn := tls.Client(&socket{TCPConn: raw.(*net.TCPConn)}, settings)
+	conn := tls.Client(&socket{tcpConn: raw.(tcpConn)}, settings)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		_, err = conn.Write(appendFrame(nil, 0, &h))
 	}

@@ -37,7 +37,7 @@ func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message an
 		go func() {
 			defer conn.Close()
 			defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-			if err := m.welcome(tls.Server(conn, m.tls), deliver); err != nil && !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
+			if err := m.welcome(tls.Server(&socket{tcpConn: conn.(tcpConn)}, m.tls), deliver); err != nil && !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
 				m.log.Debug("connection ended", "from", conn.RemoteAddr(), "error", err)
 			}
 		}()
@@ -49,7 +49,7 @@ func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
-	limit.Trust(conn.NetConn())
+	limit.Trust(conn.NetConn().(*socket).tcpConn)
 	in := newFrameReader(conn)
 	in.limit = smallFrameBytes
 	var h hello
@@ -57,16 +57,20 @@ func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
 		return err
 	}
 	conn.SetDeadline(time.Time{})
-	name := conn.ConnectionState().PeerCertificates[0].Subject.CommonName
-	peer, known := m.network.Node(name)
+	peer, err := m.identity.Recognize(conn.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return err
+	}
 	var serve func(*braid) error
-	switch peer.Name = name; {
-	case h.Transfer != "" && (known || name == config.OperatorName):
+	switch {
+	case h.Transfer != "":
 		serve = func(b *braid) error { return m.serveTransfer(b, peer, h) }
-	case known && name != m.self.Name:
-		serve = func(b *braid) error { return m.receive(b, peer, deliver) }
+	case peer.Name == config.OperatorName || peer.Name == m.self.Name:
+		return fmt.Errorf("%q is not a peer of this node", peer.Name)
+	case peer.Role == config.Gateway:
+		serve = func(b *braid) error { return m.serveGateway(b, peer, deliver) }
 	default:
-		return fmt.Errorf("%q is not a peer of this node", name)
+		serve = func(b *braid) error { return m.receive(b, peer, deliver) }
 	}
 	return m.gather(peer, h, strand{conn, in.in}, serve)
 }
@@ -131,6 +135,9 @@ func (m *Mesh) receive(conn *braid, peer config.Node, deliver func(string, any))
 	defer func() {
 		m.mu.Lock()
 		current := m.inbound[peer.Name] == conn
+		if current {
+			delete(m.inbound, peer.Name)
+		}
 		m.mu.Unlock()
 		if current {
 			line.pass(&protocol.Hangup{})

@@ -9,11 +9,18 @@ import (
 // backlogBytes is how much may wait behind a full socket before SendNow drops messages.
 const backlogBytes = 4 << 20
 
+// A tcpConn is a *net.TCPConn, or one that a limit.Gate has accepted.
+type tcpConn interface {
+	net.Conn
+	syscall.Conn
+	SetWriteBuffer(bytes int) error
+}
+
 // A socket is the TCP connection beneath TLS. After stopBlocking its Write never waits: what the kernel does not take
 // at once goes to a backlog, which another goroutine must drain. The backlog lies beneath TLS because TLS cannot resume
 // a write that was cut short.
 type socket struct {
-	*net.TCPConn
+	tcpConn
 
 	// These are nil until stopBlocking.
 	writer     *instantWriter
@@ -39,7 +46,7 @@ func (s *socket) stopBlocking() error {
 
 func (s *socket) Write(p []byte) (int, error) {
 	if s.writer == nil {
-		return s.TCPConn.Write(p)
+		return s.tcpConn.Write(p)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -79,7 +86,7 @@ func (s *socket) drain() error {
 		s.spare = nil // One huge message should not hold its memory for good.
 	}
 	for len(taken) > 0 {
-		written, err := s.TCPConn.Write(taken[:min(len(taken), writeBytes)])
+		written, err := s.tcpConn.Write(taken[:min(len(taken), writeBytes)])
 		if err != nil {
 			return err
 		}

@@ -63,8 +63,11 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 		}
 	}()
 	go n.admitVisits()
-	if n.Mesh != nil {
+	if n.peer != nil {
 		go n.Mesh.Serve(n.peer, n.receive)
+	}
+	if n.Role == config.Gateway {
+		n.Mesh.DialSequencers(n.receive)
 	}
 	n.Log.Info("started", "url", n.URL())
 	return n.loop(ctx, actor)

@@ -103,8 +103,10 @@ func (n *Node) claimPorts() (err error) {
 	if n.public, err = listen(n.HTTP); err != nil || n.Role == config.Oracle {
 		return err
 	}
-	if n.peer, err = listen(n.Peer); err != nil {
-		return err
+	if n.Role.HasPeerPort() {
+		if n.peer, err = listen(n.Peer); err != nil {
+			return err
+		}
 	}
 	n.Mesh, err = mesh.New(n.Net, n.Name, n.Log)
 	return err

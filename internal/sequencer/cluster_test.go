@@ -71,7 +71,9 @@ func (r *replica) Reply(reply *Reply) {
 	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
 }
 
-func (r *replica) Write(replog.Write)      { r.writes++ }
+func (r *replica) Write(replog.Write) { r.writes++ }
+func (*replica) Gateways() []string   { return []string{"gateway"} }
+
 func (*replica) FetchAccounts(int, uint64) {}
 func (*replica) Decided(replog.Point)      {}
 func (*replica) Wake()                     {}

@@ -75,7 +75,7 @@ func (s *Sequencer) stand() {
 	if standing.Leading {
 		s.reign.findOldest(holding)
 	}
-	for _, gateway := range s.gateways {
+	for _, gateway := range s.host.Gateways() {
 		standing.Holding = holding[gateway]
 		s.host.Send(gateway, new(standing))
 	}

@@ -27,7 +27,7 @@ const (
 // take queues a gateway's frame, or drops it.
 func (s *Sequencer) take(gateway string, m *protocol.Submit) {
 	r := s.reign
-	if r == nil || !s.sessions.advance(gateway, m) {
+	if r == nil || !s.sessions.advance(s.now, gateway, m) {
 		return
 	}
 	from := caller{gateway, m.Boot}

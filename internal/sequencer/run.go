@@ -17,9 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replog"
 )
 
-// A gateway has at most some dozens of frames in flight. Replies beyond the bound are dropped, and asked for again.
-const replyQueue = 256
-
 // maxLateBatches bounds the old batches that wait to be signed again: under a second of work, for one goroutine.
 const maxLateBatches = 2048
 
@@ -44,7 +41,7 @@ type nodeHost struct {
 	sequencer  *Sequencer
 	signer     Signer
 	deliveries chan delivery
-	replies    map[string]chan decided // by gateway
+	replies    replyQueues
 	late       chan *Repeats
 	lateRoom   *semaphore.Weighted // in batches
 
@@ -64,7 +61,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h := &nodeHost{
-		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key}, replies: map[string]chan decided{},
+		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
 		deliveries: make(chan delivery, deliveryQueue),
 		late:       make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
@@ -80,11 +77,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if s.Log, err = replog.Open(n, c, replog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
 		return err
 	}
-	for _, gateway := range s.gateways {
-		replies := make(chan decided, replyQueue)
-		h.replies[gateway] = replies
-		go h.answer(replies)
-	}
+	h.replies.answer = h.answer
 	go h.deliver()
 	go h.answerLate()
 	n.Status = s.status
@@ -97,6 +90,8 @@ func Run(ctx context.Context, n *node.Node) error {
 }
 
 func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
+
+func (h *nodeHost) Gateways() []string { return h.Mesh.Gateways() }
 
 func (h *nodeHost) Decided(replog.Point) {}
 
@@ -114,29 +109,24 @@ func (h *nodeHost) deliver() {
 			h.Mesh.SendNow(d.chain, d.legs)
 			continue
 		}
-		select {
-		case h.replies[d.reply.Gateway] <- d.reply:
-		default:
-		}
+		h.replies.add(d.reply)
 	}
 }
 
-func (h *nodeHost) answer(replies <-chan decided) {
-	for reply := range replies {
-		answer, repeats, err := h.signer.Answer(reply.Reply)
-		if err != nil {
-			h.Fail(err)
-			return
-		}
-		h.Mesh.Send(reply.Gateway, answer)
-		if repeats != nil {
-			h.queueLate(repeats)
-		}
-		h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
-		h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
-		h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
-		h.signing.Observe(time.Since(reply.admitted).Seconds())
+func (h *nodeHost) answer(reply decided) {
+	answer, repeats, err := h.signer.Answer(reply.Reply)
+	if err != nil {
+		h.Fail(err)
+		return
 	}
+	h.Mesh.Send(reply.Gateway, answer)
+	if repeats != nil {
+		h.queueLate(repeats)
+	}
+	h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
+	h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
+	h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
+	h.signing.Observe(time.Since(reply.admitted).Seconds())
 }
 
 func (h *nodeHost) queueLate(repeats *Repeats) {

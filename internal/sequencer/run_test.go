@@ -14,7 +14,8 @@ import (
 )
 
 // hostWithChain returns a running host whose link to the only chain is up. That chain passes its legs to take.
-func hostWithChain(t *testing.T, take func(*protocol.Legs)) *nodeHost {
+// The channel gets a value for each reply that the host passes on.
+func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan struct{}) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -47,21 +48,22 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) *nodeHost {
 	h := &nodeHost{
 		Node:       &node.Node{Mesh: join(config.Sequencer)},
 		deliveries: make(chan delivery, deliveryQueue),
-		replies:    map[string]chan decided{"gateway": make(chan decided, replyQueue)},
 	}
+	replied := make(chan struct{}, 1)
+	h.replies.answer = func(decided) { replied <- struct{}{} }
 	for !h.Mesh.SendNow(string(config.Rollup), &protocol.Ping{}) {
 		time.Sleep(time.Millisecond)
 	}
 	go h.deliver()
 	t.Cleanup(func() { close(h.deliveries) })
-	return h
+	return h, replied
 }
 
 // The chain reads slowly. If it read nothing, its connection would time out, and that would end any wait for it.
 func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 	const messages = 400 // Half of them are far more than a socket holds.
 	var read atomic.Int64
-	h := hostWithChain(t, func(*protocol.Legs) {
+	h, replied := hostWithChain(t, func(*protocol.Legs) {
 		read.Add(1)
 		time.Sleep(50 * time.Millisecond)
 	})
@@ -70,7 +72,7 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 		h.SendLegs(string(config.Rollup), legs)
 	}
 	h.Reply(&Reply{Gateway: "gateway"})
-	<-h.replies["gateway"]
+	<-replied
 	if count := read.Load(); count > messages/2 {
 		t.Fatalf("the reply waited until the chain had read %d of %d messages", count, messages)
 	}
@@ -79,12 +81,12 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 func TestLegsHaveLeftTheProcessWhenTheirReplyIsPassedOn(t *testing.T) {
 	const messages = 100
 	arrived := make(chan *protocol.Legs, messages)
-	h := hostWithChain(t, func(legs *protocol.Legs) { arrived <- legs })
+	h, replied := hostWithChain(t, func(legs *protocol.Legs) { arrived <- legs })
 	for i := range uint32(messages) {
 		h.SendLegs(string(config.Rollup), &protocol.Legs{First: i})
 	}
 	h.Reply(&Reply{Gateway: "gateway"})
-	<-h.replies["gateway"]
+	<-replied
 	h.Mesh.Close()
 	for i := range messages {
 		select {

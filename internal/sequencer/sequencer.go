@@ -39,6 +39,8 @@ type Host interface {
 	// Reply signs the reply with a Signer, and sends it to its gateway. The legs of all earlier calls of SendLegs
 	// leave this process first.
 	Reply(*Reply)
+	// Gateways returns the names of the gateways that are connected now.
+	Gateways() []string
 	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
 	FetchAccounts(chain int, block uint64)
 	// Decided is told of each entry that the book has applied, for a simulation to check.
@@ -57,7 +59,7 @@ type Sequencer struct {
 	now     time.Time
 	signer  *common.Address // see SignAs
 
-	gateways, peers, members []string
+	peers, members []string
 
 	sessions  sessions
 	standings uint64 // sent so far
@@ -90,8 +92,8 @@ type Sequencer struct {
 func New(network *config.Network, name string, seed uint64, host Host, logger *slog.Logger) *Sequencer {
 	s := &Sequencer{
 		network: network, host: host, logger: logger, book: admission.New(network.Genesis), resignations: map[uint64]uint64{},
-		gateways: network.Names(config.Gateway), members: network.Names(config.Settlement),
-		peers: slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name }),
+		members: network.Names(config.Settlement),
+		peers:   slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name }),
 	}
 	for _, c := range network.Genesis.Chains {
 		s.chains = append(s.chains, chainLink{name: c.Name, nextPing: seed >> 1, reports: make([]report, len(s.peers))})
@@ -173,6 +175,7 @@ func (s *Sequencer) beat() {
 	if slow {
 		s.lastSlowBeat = s.now
 		s.askForView()
+		s.sessions.forget(s.now, s.host.Gateways())
 	}
 }
 

@@ -42,6 +42,7 @@ func (h *deafHost) Send(to string, message any) {
 }
 
 func (h *deafHost) Reply(r *Reply)                { h.answered = append(h.answered, r.Submit) }
+func (*deafHost) Gateways() []string              { return []string{"a", "b"} }
 func (*deafHost) FetchAccounts(int, uint64)       {}
 func (*deafHost) SendLegs(string, *protocol.Legs) {}
 func (*deafHost) Decided(replog.Point)            {}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/config"
 	shell "github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
@@ -113,3 +114,5 @@ func (s *sequencerNode) FetchAccounts(chain int, block uint64) {
 		return snapshot != nil
 	}, func(bool) { s.core.Adopt(chain, block, pieces) })
 }
+
+func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }

@@ -1,0 +1,158 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// A network has two certificate authorities. The nodes' authority signs for the operator and for every node but the
+// gateways. Its key is not kept, so nobody can add such a node. The gateways' authority keeps its key among the
+// operator's, and whoever shows one of its certificates is a gateway and nothing else.
+const (
+	// authorityFile holds the certificate of the nodes' authority, and then that of the gateways'.
+	authorityFile = "ca.crt"
+	// gatewayAuthorityKind ends the name of the file with that authority's key.
+	gatewayAuthorityKind = "gateways.key"
+)
+
+type authority struct {
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+}
+
+// certificateTemplate has unbounded validity, so that a wrong clock cannot cut a node off.
+func certificateTemplate(name string) *x509.Certificate {
+	return &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+}
+
+func newAuthority(name string) authority {
+	public, key, _ := ed25519.GenerateKey(nil) // cannot fail
+	template := certificateTemplate(name)
+	template.IsCA, template.BasicConstraintsValid, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	der := must(x509.CreateCertificate(rand.Reader, template, template, public, key))
+	return authority{must(x509.ParseCertificate(der)), key}
+}
+
+// issue adds a key and a certificate for name to files.
+func (a authority) issue(files map[string][]byte, name string) {
+	public, key, _ := ed25519.GenerateKey(nil) // cannot fail
+	template := certificateTemplate(name)
+	template.DNSNames = []string{name}
+	files[keyFile(name, "crt")] = encodeCertificate(must(x509.CreateCertificate(rand.Reader, template, a.certificate, public, a.key)))
+	files[keyFile(name, "key")] = encodeKey(key)
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+func issueCertificates(files map[string][]byte, t Topology) {
+	nodes, gateways := newAuthority("Keelhaul network"), newAuthority("Keelhaul gateways")
+	files[authorityFile] = append(encodeCertificate(nodes.certificate.Raw), encodeCertificate(gateways.certificate.Raw)...)
+	files[keyFile(OperatorName, gatewayAuthorityKind)] = encodeKey(gateways.key)
+	nodes.issue(files, OperatorName)
+	for _, n := range t.Nodes {
+		if n.Role == Gateway {
+			gateways.issue(files, n.Name)
+		} else {
+			nodes.issue(files, n.Name)
+		}
+	}
+}
+
+// readAuthorities returns the certificates of the two authorities.
+func (n *Network) readAuthorities() (nodes, gateways *x509.Certificate, err error) {
+	text, err := os.ReadFile(filepath.Join(n.Dir, authorityFile))
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; copy it from where keelhaul init ran", err)
+	}
+	var der []byte
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		der = append(der, block.Bytes...)
+	}
+	certificates, err := x509.ParseCertificates(der)
+	if err != nil || len(certificates) != 2 {
+		return nil, nil, fmt.Errorf("%s does not hold the certificates of two authorities; copy it from where keelhaul init ran", authorityFile)
+	}
+	return certificates[0], certificates[1], nil
+}
+
+// An Identity is what a node or the operator needs to prove who it is, and to tell who others are.
+type Identity struct {
+	network          *Network
+	certificate      tls.Certificate
+	nodeAuthority    *x509.CertPool
+	bothAuthorities  *x509.CertPool
+	gatewayAuthority *x509.Certificate
+}
+
+// Identity reads the certificate and the key of name.
+func (n *Network) Identity(name string) (*Identity, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(n.Dir, keyFile(name, "crt")), filepath.Join(n.Dir, keyFile(name, "key")))
+	if err != nil {
+		return nil, fmt.Errorf("%s's certificate: %w; copy it from where keelhaul init ran", name, err)
+	}
+	nodes, gateways, err := n.readAuthorities()
+	if err != nil {
+		return nil, err
+	}
+	id := &Identity{network: n, certificate: certificate, nodeAuthority: x509.NewCertPool(), gatewayAuthority: gateways}
+	id.nodeAuthority.AddCert(nodes)
+	id.bothAuthorities = id.nodeAuthority.Clone()
+	id.bothAuthorities.AddCert(gateways)
+	return id, nil
+}
+
+// TLS returns the settings with which to prove this identity, and to demand the same of the other end. The gateways'
+// authority counts only for the end that dials. A removed gateway fails in the handshake, so that its log says why.
+func (id *Identity) TLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.certificate},
+		RootCAs: id.nodeAuthority, ClientCAs: id.bothAuthorities, ClientAuth: tls.RequireAndVerifyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return id.refuseRemoved(state.PeerCertificates[0].Subject.CommonName)
+		},
+		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
+	}
+}
+
+func (id *Identity) refuseRemoved(name string) error {
+	if id.network.IsRemoved(name) {
+		return fmt.Errorf("the gateway %s has been removed", name)
+	}
+	return nil
+}
+
+// Recognize returns the name and the role of a certificate's owner. The operator has a name and no role. A gateway need
+// not be in this node's network.toml, so that one can be added while the network runs.
+func (id *Identity) Recognize(certificate *x509.Certificate) (Node, error) {
+	chains, err := certificate.Verify(x509.VerifyOptions{Roots: id.bothAuthorities})
+	if err != nil {
+		return Node{}, err
+	}
+	name := certificate.Subject.CommonName
+	node, listed := id.network.Node(name)
+	isOtherNode := name == OperatorName || listed && node.Role != Gateway
+	root := chains[0][len(chains[0])-1]
+	if !root.Equal(id.gatewayAuthority) {
+		if !isOtherNode {
+			return Node{}, fmt.Errorf("%q is not in %s", name, TopologyFile)
+		}
+		return Node{Name: name, Role: node.Role}, nil
+	}
+	if isOtherNode {
+		return Node{}, fmt.Errorf("%q has a gateway's certificate, and the name of another node", name)
+	}
+	if err := id.refuseRemoved(name); err != nil {
+		return Node{}, err
+	}
+	return Node{Name: name, Role: Gateway}, nil
+}
