@@ -17,9 +17,35 @@ type jacobian struct {
 
 func (p *jacobian) set(q *affine) { p.affine, p.z = *q, one }
 
-// double is right for every point, as none has y = 0. Here and in add, steps that do not depend on each other are
-// neighbours, so that the processor overlaps them.
+// double is right for every point, as none has y = 0.
 func (p *jacobian) double() {
+	if using == byIFMA {
+		doubleIFMA(p)
+	} else {
+		p.doubleInSteps()
+	}
+}
+
+// add adds q. It is wrong only where q is p or −p, and there the ratio is 0, which fails the lane.
+func (p *jacobian) add(q *affine) {
+	if using == byIFMA {
+		addIFMA(p, q)
+	} else {
+		p.addInSteps(q)
+	}
+}
+
+// addJacobian adds q, on the curve where that is affine. It fails the lanes that have failed in q too.
+func (p *jacobian) addJacobian(q *jacobian, room *scale) {
+	room.set(&q.z)
+	room.apply(&p.affine)
+	p.add(&q.affine)
+	mul(&p.z, &p.z, &q.z)
+}
+
+// doubleInSteps is double with a call for each operation in the field. Here and in addInSteps, steps that do not depend
+// on each other are neighbours, so that the processor overlaps them.
+func (p *jacobian) doubleInSteps() {
 	xx, yy, xyy, t := &p.a, &p.b, &p.c, &p.d
 	square(xx, &p.x)
 	square(yy, &p.y)
@@ -34,8 +60,7 @@ func (p *jacobian) double() {
 	subtract(&p.y, 1, t, 8, yy) // y′ = 3x²(4xy² − x′) − 8y⁴
 }
 
-// add adds q. It is wrong only where q is p or −p, and there h is 0, which fails the lane.
-func (p *jacobian) add(q *affine) {
+func (p *jacobian) addInSteps(q *affine) {
 	h, r, hh, hhh, v := &p.ratio, &p.a, &p.b, &p.c, &p.d
 	square(v, &p.z)
 	mul(r, &q.y, &p.z)
@@ -69,16 +94,28 @@ func (s *scale) apply(p *affine) {
 	mul(&p.y, &p.y, &s.fff)
 }
 
-// A multiple is an entry of a table: a point and its opposite.
+// A multiple is an entry of a table: a point, with the x of λ times the point, and the y of its opposite.
 type multiple struct {
-	x element
+	x [2]element
 	y [2]element
 }
 
-// rescale applies s to the point, and derives the opposite.
-func (m *multiple) rescale(s *scale) {
-	mul(&m.x, &m.x, &s.ff)
+// rescale multiplies the z of the point (x[0], y[0]) by f, and derives the other x and y. It also multiplies f by what
+// y[1] held before.
+func (m *multiple) rescale(f *element, room *scale) {
+	if using == byIFMA {
+		rescaleIFMA(m, f, &beta)
+	} else {
+		m.rescaleInSteps(f, room)
+	}
+}
+
+func (m *multiple) rescaleInSteps(f *element, s *scale) {
+	s.set(f)
+	mul(f, f, &m.y[1])
+	mul(&m.x[0], &m.x[0], &s.ff)
 	mul(&m.y[0], &m.y[0], &s.fff)
+	mul(&m.x[1], &m.x[0], &beta)
 	subtract(&m.y[1], 0, &m.y[0], 1, &m.y[0])
 }
 
@@ -92,10 +129,10 @@ func (w *workspace) oddMultiples(table []multiple, q *affine) {
 	w.scale.set(&w.z)
 	w.scale.apply(q)
 	p.set(q)
-	table[0].x, table[0].y[0] = p.x, p.y
+	table[0].x[0], table[0].y[0] = p.x, p.y
 	for i := 1; i < len(table); i++ {
 		p.add(twice)
-		table[i].x, table[i].y[0] = p.x, p.y
+		table[i].x[0], table[i].y[0] = p.x, p.y
 		table[i].y[1] = p.ratio // kept here until rescale
 	}
 	mul(&w.z, &w.z, &p.z)
@@ -103,10 +140,6 @@ func (w *workspace) oddMultiples(table []multiple, q *affine) {
 	// Each entry is short of the last one's z by the ratios of all the additions after it.
 	w.t = one
 	for i := len(table) - 1; i >= 0; i-- {
-		w.scale.set(&w.t)
-		if i > 0 {
-			mul(&w.t, &w.t, &table[i].y[1])
-		}
-		table[i].rescale(&w.scale)
+		table[i].rescale(&w.t, &w.scale)
 	}
 }

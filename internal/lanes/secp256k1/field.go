@@ -1,6 +1,10 @@
 package secp256k1
 
-import "github.com/holiman/uint256"
+import (
+	"unsafe"
+
+	"github.com/holiman/uint256"
+)
 
 // An element is one number modulo p in each lane, in radix 2^52, by limb and then by lane. Limbs 0 to 3 are below
 // 2^52, and limb 4 below 2^48 + 2^8, so the number is below 2p. Every operation takes any such element and gives
@@ -32,8 +36,23 @@ func (z *element) setLimbs(lane int, l *limbs) {
 	z[0][lane], z[1][lane], z[2][lane], z[3][lane], z[4][lane] = l[0], l[1], l[2], l[3], l[4]
 }
 
-func (z *element) copyLane(lane int, x *element) {
-	z[0][lane], z[1][lane], z[2][lane], z[3][lane], z[4][lane] = x[0][lane], x[1][lane], x[2][lane], x[3][lane], x[4][lane]
+// The strides of gather: the bytes from one limb of a number to the next.
+const (
+	inLimbs   = 8
+	inElement = 8 * Lanes
+)
+
+// gather sets each lane to the number whose first limb is at that lane's address. None may lie in z.
+func (z *element) gather(from *[Lanes]*uint64, stride uintptr) {
+	if using == byIFMA {
+		gatherIFMA(z, from, stride)
+		return
+	}
+	for lane, first := range from {
+		for k := range z {
+			z[k][lane] = *(*uint64)(unsafe.Add(unsafe.Pointer(first), uintptr(k)*stride))
+		}
+	}
 }
 
 func (z *element) set(lane int, n *uint256.Int) {
@@ -53,11 +72,6 @@ func (z *element) get(lane int) uint256.Int {
 
 // powers is room for an exponentiation. Field xk is x to the power of 2^k − 1, which is k ones.
 type powers struct{ x2, x3, x11, x22, x44, x88, t element }
-
-// sqrt sets z to x^((p+1)/4), which is a square root of x if x has one.
-func (w *powers) sqrt(z, x *element) {
-	mul(z, w.quarter(x), x)
-}
 
 // invert sets z to x^(p−2), which is 1/x, or 0 if x is 0.
 func (w *powers) invert(z, x *element) {
@@ -86,9 +100,13 @@ func (w *powers) quarter(x *element) *element {
 
 // extend sets z to x^(2^n)·y, which appends y's exponent to x's as n more bits. It overwrites w.t.
 func (w *powers) extend(z, x *element, n int, y *element) {
-	for range n {
-		square(&w.t, x)
-		x = &w.t
+	if using == byIFMA {
+		squareRepeatedlyIFMA(&w.t, x, n)
+	} else {
+		for range n {
+			square(&w.t, x)
+			x = &w.t
+		}
 	}
-	mul(z, x, y)
+	mul(z, &w.t, y)
 }

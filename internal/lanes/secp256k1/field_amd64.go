@@ -29,3 +29,22 @@ func square(z, x *element)
 //
 //go:noescape
 func subtract(z *element, m uint64, x *element, n uint64, y *element)
+
+//go:generate go run ./generate
+
+//go:noescape
+func doubleIFMA(p *jacobian)
+
+//go:noescape
+func addIFMA(p *jacobian, q *affine)
+
+//go:noescape
+func rescaleIFMA(m *multiple, f, beta *element)
+
+// squareRepeatedlyIFMA sets z to x^(2^n), where n is at least 1.
+//
+//go:noescape
+func squareRepeatedlyIFMA(z, x *element, n int)
+
+//go:noescape
+func gatherIFMA(z *element, from *[Lanes]*uint64, stride uintptr)

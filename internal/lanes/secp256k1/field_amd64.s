@@ -141,3 +141,20 @@ TEXT ·subtract(SB), NOSPLIT, $0-40
 	ZERO(A1)
 	FINISH
 	RET
+
+// LANE merges into C0 to C4 the five limbs at the lane's address, which lie BX apart. DX is three times BX.
+#define LANE(lane) \
+	MOVQ (8*lane)(SI), AX; MOVL $(1<<lane), CX; KMOVW CX, K1; \
+	VPBROADCASTQ (AX), K1, C0; VPBROADCASTQ (AX)(BX*1), K1, C1; VPBROADCASTQ (AX)(BX*2), K1, C2; \
+	VPBROADCASTQ (AX)(DX*1), K1, C3; VPBROADCASTQ (AX)(BX*4), K1, C4
+
+// func gatherIFMA(z *element, from *[Lanes]*uint64, stride uintptr)
+TEXT ·gatherIFMA(SB), NOSPLIT, $0-24
+	MOVQ z+0(FP), DI
+	MOVQ from+8(FP), SI
+	MOVQ stride+16(FP), BX
+	LEAQ (BX)(BX*2), DX
+	ZERO(C0); ZERO(C1); ZERO(C2); ZERO(C3); ZERO(C4)
+	LANE(0); LANE(1); LANE(2); LANE(3); LANE(4); LANE(5); LANE(6); LANE(7)
+	VMOVDQU64 C0, 0(DI); VMOVDQU64 C1, 64(DI); VMOVDQU64 C2, 128(DI); VMOVDQU64 C3, 192(DI); VMOVDQU64 C4, 256(DI)
+	RET

@@ -8,3 +8,8 @@ func paths() []path { return []path{byLibrary} }
 func mul(_, _, _ *element)                                            { panic("no lanes") }
 func square(_, _ *element)                                            { panic("no lanes") }
 func subtract(_ *element, _ uint64, _ *element, _ uint64, _ *element) { panic("no lanes") }
+func doubleIFMA(*jacobian)                                            { panic("no lanes") }
+func addIFMA(*jacobian, *affine)                                      { panic("no lanes") }
+func rescaleIFMA(_ *multiple, _, _ *element)                          { panic("no lanes") }
+func squareRepeatedlyIFMA(_, _ *element, _ int)                       { panic("no lanes") }
+func gatherIFMA(*element, *[Lanes]*uint64, uintptr)                   { panic("no lanes") }

@@ -3,6 +3,7 @@ package secp256k1
 import (
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -61,6 +62,50 @@ func (l limbs) big() *big.Int {
 
 func TestFieldAtItsBounds(t *testing.T) { inLanes(t, fieldAtItsBounds) }
 
+// The generated formulas must give what the same formulas give in steps, and elements within the bounds.
+func TestFormulasAtTheirBounds(t *testing.T) { inLanes(t, formulasAtTheirBounds) }
+
+func formulasAtTheirBounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	same := func(formula string, got, want []element) {
+		for i := range got {
+			for lane := range Lanes {
+				ok := got[i].get(lane) == want[i].get(lane)
+				for k, bound := range limbBounds {
+					ok = ok && got[i][k][lane] < bound
+				}
+				if !ok {
+					t.Fatalf("result %d of %s is %x, want %x", i, formula, got[i].limbs(lane), want[i].limbs(lane))
+				}
+			}
+		}
+	}
+	for range 10_000 * *effort {
+		start := jacobian{affine: affine{edgy(random), edgy(random)}, z: edgy(random)}
+		q := affine{edgy(random), edgy(random)}
+
+		got, want := start, start
+		got.double()
+		want.doubleInSteps()
+		same("double", []element{got.x, got.y, got.z}, []element{want.x, want.y, want.z})
+
+		got, want = start, start
+		got.add(&q)
+		want.addInSteps(&q)
+		same("add", []element{got.x, got.y, got.z, got.ratio}, []element{want.x, want.y, want.z, want.ratio})
+
+		m := multiple{x: [2]element{start.x}, y: [2]element{start.y, start.z}}
+		f, wantM, wantF := q.x, m, q.x
+		m.rescale(&f, new(scale))
+		wantM.rescaleInSteps(&wantF, new(scale))
+		same("rescale", slices.Concat(m.x[:], m.y[:], []element{f}), slices.Concat(wantM.x[:], wantM.y[:], []element{wantF}))
+
+		new(powers).extend(&got.x, &q.x, 1, &one)
+		square(&want.x, &q.x)
+		same("extend", []element{got.x}, []element{want.x})
+	}
+}
+
 func fieldAtItsBounds(t *testing.T) {
 	p, random := prime.ToBig(), rand.New(rand.NewPCG(1, 1))
 	var x, y, z element
@@ -93,8 +138,8 @@ func fieldAtItsBounds(t *testing.T) {
 		if round%100 == 0 {
 			new(powers).invert(&z, &z)
 			check("invert", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Sub(p, big.NewInt(2)), p) })
-			new(powers).sqrt(&z, &z)
-			check("sqrt", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Add(p, big.NewInt(1)).Rsh(y, 2), p) })
+			z = *new(powers).quarter(&z)
+			check("quarter", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Rsh(p, 2), p) })
 		}
 	}
 }

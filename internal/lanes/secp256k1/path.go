@@ -27,7 +27,7 @@ type Pace struct {
 var paces = [...]Pace{
 	byLibrary: {Pass: 1, Share: 4},
 	byAVX2:    {Pass: Lanes, Share: Lanes, fewest: 4},
-	byIFMA:    {Pass: Lanes, Share: 4 * Lanes, fewest: 2},
+	byIFMA:    {Pass: Lanes, Share: 8 * Lanes, fewest: 1},
 }
 
 // ThisPace returns the Pace of this processor.

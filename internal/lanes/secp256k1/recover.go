@@ -2,8 +2,8 @@
 //
 // The answer for every input is go-ethereum's, which is libsecp256k1's. The lanes give a key only where every step
 // was an ordinary one, and never refuse a signature: whatever they do not finish goes to the library, as does
-// everything on other processors, with the build tag purego, or after UseLibraryOnly. No lane's result depends on
-// another lane.
+// everything on other processors, with the build tag purego, or after UseLibraryOnly. No signature's key depends
+// on another signature.
 //
 // Nothing here takes constant time, so it must never see a secret.
 package secp256k1
@@ -17,7 +17,7 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// Lanes is how many signatures one pass recovers. It costs the same with fewer.
+// Lanes is how many signatures one pass recovers. It costs nearly the same with fewer.
 const Lanes = 8
 
 // A Recovery is a signed digest, and what RecoverAll finds.
@@ -70,28 +70,39 @@ func pass(group []Recovery) (done [Lanes]bool) {
 	defer workspaces.Put(w)
 
 	var r, s [Lanes]fr.Element
+	var oddY [Lanes]bool
 	for i := range group {
 		sig := &group[i].Signature
 		done[i] = readScalar(&r[i], sig[:32]) && readScalar(&s[i], sig[32:64]) && sig[64] <= 1
+		if !done[i] {
+			r[i].SetOne() // A zero would spoil the inverses of the others.
+		}
+		oddY[i] = sig[64] == 1
 		w.point.x.set(i, new(uint256.Int).SetBytes32(sig[:32]))
 	}
-	onCurve := w.lift()
-
-	var u, v [Lanes][2]half
-	for i, inverse := range fr.BatchInvert(r[:len(group)]) { // which passes over zeros
-		var digest fr.Element
-		digest.SetBytes(group[i].Digest[:])
-		if byte(w.point.y.get(i)[0]&1) != group[i].Signature[64] {
-			s[i].Neg(&s[i]) // The lane holds −R.
-		}
-		u[i] = split(digest.Neg(&digest).Mul(&digest, &inverse).Bits())
-		v[i] = split(s[i].Mul(&s[i], &inverse).Bits())
+	if !invertAll(r[:len(group)]) {
+		return [Lanes]bool{}
 	}
-	w.ladder(&u, &v)
-
+	var u, v scalars
 	for i := range group {
-		x, y, z := w.point.x.get(i), w.point.y.get(i), w.z.get(i)
-		if done[i] = done[i] && onCurve[i] && !z.IsZero(); done[i] {
+		var digest fr.Element
+		readScalar(&digest, group[i].Digest[:])
+		u.set(i, digest.Neg(&digest).Mul(&digest, &r[i]))
+		v.set(i, s[i].Mul(&s[i], &r[i]))
+	}
+	if len(group) <= Lanes/2 {
+		u.spread()
+		v.spread()
+		for i := range Lanes / 2 {
+			w.point.x.setLimbs(i+Lanes/2, new(w.point.x.limbs(i)))
+		}
+	}
+
+	finished := w.combine(&u, &v, &oddY)
+	for i := range group {
+		done[i] = done[i] && finished[i]
+		if done[i] {
+			x, y := w.sum.x.get(i), w.sum.y.get(i)
 			x.PutUint256(group[i].Key[:32])
 			y.PutUint256(group[i].Key[32:])
 			group[i].Valid = true
@@ -100,21 +111,16 @@ func pass(group []Recovery) (done [Lanes]bool) {
 	return done
 }
 
-// lift finds a y for the x in w.point, and reports the lanes that have one.
-func (w *workspace) lift() (onCurve [Lanes]bool) {
-	x, y, want, got := &w.point.x, &w.point.y, &w.t, &w.z
-	square(want, x)
-	mul(want, want, x)
-	subtract(want, 1, want, 1, &minusSeven)
-	w.powers.sqrt(y, want)
-	square(got, y)
-	for lane := range Lanes {
-		onCurve[lane] = got.get(lane) == want.get(lane)
-	}
-	return onCurve
-}
-
-// readScalar reports whether b is from 1 to n − 1.
+// readScalar sets z to b modulo n, and reports whether b is from 1 to n − 1.
+//
+// The words of z are the number's own, and not its Montgomery form, which would cost a multiplication each way.
+// A product of such a number and one in Montgomery form has its own words again.
 func readScalar(z *fr.Element, b []byte) bool {
-	return z.SetBytesCanonical(b) == nil && !z.IsZero()
+	var k uint256.Int
+	inRange := k.SetBytes32(b).Lt(order)
+	if !inRange {
+		k.Sub(&k, order)
+	}
+	*z = fr.Element(k)
+	return inRange && !k.IsZero()
 }

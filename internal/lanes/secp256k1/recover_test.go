@@ -70,35 +70,84 @@ func (h *half) value(at, width uint) *big.Int {
 	return new(big.Int).Lsh(big.NewInt((2*int64(index)+1)*(1-2*int64(sign))), at)
 }
 
-// colliding returns a signature for which one of the ladder's additions meets an equal or opposite point. It follows
-// the ladder with the sum as g·G + r·R, and solves for R.
-func colliding(random *rand.Rand) Recovery {
-	u, v := modN(uniform(random)), modN(uniform(random))
+// A tally follows a sum of points as a multiple of one point, and notes whether an addition met an equal or opposite one.
+type tally struct {
+	sum      *big.Int
+	collided bool
+}
+
+func (t *tally) add(term *big.Int) {
+	if t.sum == nil {
+		t.sum = modN(term)
+		return
+	}
+	t.collided = t.collided || t.sum.Cmp(modN(term)) == 0 || t.sum.Cmp(minus(term)) == 0
+	t.sum = modN(t.sum.Add(t.sum, term))
+}
+
+func (t *tally) join(other tally) {
+	t.add(other.sum)
+	t.collided = t.collided || other.collided
+}
+
+// collisions follows the additions of a pass for u·G + v·k·G, and reports which of them meet an equal or opposite point:
+// one among the multiples of G, one among those of R, or the last.
+func collisions(u, v, k *big.Int, isSpread bool) [3]bool {
 	us, vs := split(*uint256.MustFromBig(u)), split(*uint256.MustFromBig(v))
-	g, r := new(big.Int), new(big.Int)
-	var solutions []func() *big.Int
-	add := func(sum, term *big.Int) {
-		if g.Sign() != 0 || sum == g { // Multiples of R alone meet or not whatever R is.
-			for range 2 { // sum + term, then sum − term
-				sum.Add(sum, term)
-				g, r := minus(g), modN(r)
-				solutions = append(solutions, func() *big.Int { return times(g, r.ModInverse(r, n)) })
-				sum.Sub(sum, term)
-				term.Neg(term)
-			}
+	factors := []*big.Int{big.NewInt(1), lambda}
+	var ofG, ofR [2]tally
+	tallyOf := func(part int) int {
+		if isSpread {
+			return part
 		}
-		sum.Add(sum, term)
+		return 0
+	}
+	for _, part := range []int{1, 0} {
+		for at := uint(0); at < halfBits; at += widthG {
+			ofG[tallyOf(part)].add(times(factors[part], us[part].value(at, widthG)))
+		}
 	}
 	for at := halfBits - widthR; at >= 0; at -= widthR {
-		for part, factor := range []*big.Int{big.NewInt(1), lambda} {
-			add(r, times(factor, vs[part].value(uint(at), widthR)))
-			if at%widthG == 0 {
-				add(g, times(factor, us[part].value(uint(at), widthG)))
-			}
+		for part := range 2 {
+			ofR[tallyOf(part)].add(times(factors[part], vs[part].value(uint(at), widthR)))
 		}
 	}
-	return crafted(u, v, solutions[random.IntN(len(solutions))]())
+	if isSpread {
+		ofG[0].join(ofG[1])
+		ofR[0].join(ofR[1])
+	}
+	last := tally{sum: modN(u)}
+	last.add(times(v, k))
+	return [3]bool{ofG[0].collided, ofR[0].collided, last.collided}
 }
+
+// nearCollision draws u, v and k so that an addition often meets an equal or opposite point. Within one multiplication
+// that takes a scalar that is zero, or twice its last term, or twice one of its halves.
+func nearCollision(random *rand.Rand) (u, v, k *big.Int) {
+	u, v, k = modN(uniform(random)), modN(uniform(random)), modN(uniform(random))
+	small := func(bound int64) *big.Int { return big.NewInt(2 * (random.Int64N(2*bound+1) - bound)) }
+	twiceAHalf := modN(new(big.Int).Add(times(small(2), a1.ToBig()), times(small(2), a2.ToBig())))
+	switch random.IntN(6) {
+	case 0:
+		u = modN(new(big.Int).Lsh(small(1<<widthG), halfBits-widthG))
+	case 1:
+		u = twiceAHalf
+	case 2:
+		v = times(small(1<<widthR), lambda)
+	case 3:
+		v = twiceAHalf
+	case 4:
+		u = times(v, k)
+	case 5:
+		u = minus(times(v, k))
+	}
+	if v.Sign() == 0 { // No signature has that.
+		return nearCollision(random)
+	}
+	return u, v, k
+}
+
+func colliding(random *rand.Rand) Recovery { return crafted(nearCollision(random)) }
 
 func ordinary(random *rand.Rand) Recovery {
 	for {
@@ -170,19 +219,43 @@ func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) { inLanes(t, 
 
 func finishesOrGivesUp(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
-	for range 300 {
-		group, want := make([]Recovery, Lanes), [Lanes]bool{}
+	seen := map[bool]*[3]int{false: {}, true: {}}
+	for range 1500 {
+		group, want := make([]Recovery, 1+random.IntN(Lanes)), [Lanes]bool{}
+		isSpread := len(group) <= Lanes/2
 		for i := range group {
-			if want[i] = random.IntN(2) == 0; want[i] {
-				group[i] = ordinary(random)
-			} else {
-				group[i] = colliding(random)
+			if random.IntN(3) == 0 {
+				group[i], want[i] = ordinary(random), true
+				continue
+			}
+			u, v, k := nearCollision(random)
+			collided := collisions(u, v, k, isSpread)
+			group[i], want[i] = crafted(u, v, k), collided == [3]bool{}
+			if place := slices.Index(collided[:], true); place >= 0 {
+				seen[isSpread][place]++
 			}
 		}
 		if done := pass(group); done != want {
 			t.Fatalf("finished %v, want %v, of %v", done, want, group)
 		}
 		compare(t, group)
+	}
+	if slices.Contains(seen[false][:], 0) || slices.Contains(seen[true][:], 0) {
+		t.Fatalf("some kind of collision never came up: %v in full passes, %v in half-full ones", *seen[false], *seen[true])
+	}
+}
+
+// A wrong inverse would only send signatures to the library, so agreement with that would not show it.
+func TestInvertsScalars(t *testing.T) {
+	random := rand.New(rand.NewPCG(8, 8))
+	for range 50_000 * *effort {
+		k := modN(special(random))
+		if k.Sign() == 0 {
+			continue
+		}
+		if got := invertScalar(*uint256.MustFromBig(k)); got.ToBig().Cmp(new(big.Int).ModInverse(k, n)) != 0 {
+			t.Fatalf("the inverse of %x is not %x", k, got.ToBig())
+		}
 	}
 }
 
@@ -222,10 +295,12 @@ func FuzzAgreesWithLibsecp256k1(f *testing.F) {
 		f.Add(c.Digest[:], c.Signature[:], uint8(lane))
 	}
 	f.Fuzz(func(t *testing.T, digest, sig []byte, lane uint8) {
-		all := slices.Repeat([]Recovery{neighbour}, Lanes)
-		copy(all[lane%Lanes].Digest[:], digest)
-		copy(all[lane%Lanes].Signature[:], sig)
-		onEveryPath(func() { compare(t, all) })
+		for _, size := range []uint8{Lanes / 2, Lanes} {
+			all := slices.Repeat([]Recovery{neighbour}, int(size))
+			copy(all[lane%size].Digest[:], digest)
+			copy(all[lane%size].Signature[:], sig)
+			onEveryPath(func() { compare(t, all) })
+		}
 	})
 }
 

@@ -1,6 +1,10 @@
 package secp256k1
 
-import "github.com/holiman/uint256"
+import (
+	"math/bits"
+
+	"github.com/holiman/uint256"
+)
 
 // Multiplying a point by λ, a cube root of 1 modulo the group's order n, multiplies its x by beta (Gallant, Lambert
 // and Vanstone). Both a1 − b1·λ and a2 + a1·λ are 0 modulo n, and a1² + a2·b1 = n. Of the three only a2 is even.
@@ -21,17 +25,33 @@ type half uint256.Int
 
 // split returns odd k1 and k2 for which k1 + k2·λ is k modulo n.
 //
-// That holds whatever c1 and c2 are. They are within 1 of k·a1/n and k·b1/n, which would make both halves zero, so
-// |k1| ≤ a1 + a2 and |k2| ≤ b1 + a1. Both are below 2^129, so it does no harm that the products wrap at 2^256.
+// That holds whatever c1 and c2 are. Both halves would be zero if they were k·a1/n and k·b1/n. Dividing by 2^256 in
+// place of n takes less than 1.2 from those, and rounding takes or adds at most 1. So |k1| < 2.2·(a1 + a2) and
+// |k2| < 2.2·(b1 + a1). Both are below 2^130, so it does no harm that the products wrap at 2^256.
 func split(k uint256.Int) [2]half {
-	var c1, c2, k1, k2, t uint256.Int
-	c1.MulDivOverflow(&k, a1, order)
-	c2.MulDivOverflow(&k, b1, order)
+	var k1, k2, t uint256.Int
+	c1, c2 := highProduct(&k, a1), highProduct(&k, b1)
 	c1.AddUint64(&c1, (k[0]^c1[0]^1)&1)  // makes k1 odd
 	c2.AddUint64(&c2, (c1[0]^c2[0]^1)&1) // makes k2 odd
 	k1.Sub(&k, t.Mul(&c1, a1)).Sub(&k1, t.Mul(&c2, a2))
 	k2.Mul(&c1, b1).Sub(&k2, t.Mul(&c2, a1))
 	return [2]half{toHalf(&k1), toHalf(&k2)}
+}
+
+// highProduct returns k·m / 2^256, where m is below 2^128.
+func highProduct(k, m *uint256.Int) uint256.Int {
+	var product [6]uint64
+	for i, factor := range m[:2] {
+		var carried uint64
+		for j, word := range k {
+			high, low := bits.Mul64(word, factor)
+			low, firstCarry := bits.Add64(low, carried, 0)
+			low, secondCarry := bits.Add64(low, product[i+j], 0)
+			product[i+j], carried = low, high+firstCarry+secondCarry
+		}
+		product[i+len(k)] = carried
+	}
+	return uint256.Int{product[4], product[5]}
 }
 
 // toHalf returns the bits v for which 2v − (2^130 − 1) is k, which is odd and in two's complement.
@@ -42,7 +62,7 @@ func toHalf(k *uint256.Int) half {
 
 // digit returns what width bits, from bit at up, count in units of 2^at: 2·index + 1, negated if sign is 1.
 func (h *half) digit(at, width uint) (index, sign uint64) {
-	bits := h[at/64]>>(at%64) | h[at/64+1]<<(64-at%64)
-	sign = ^bits >> (width - 1) & 1
-	return (bits ^ -sign) & (1<<(width-1) - 1), sign
+	run := h[at/64]>>(at%64) | h[at/64+1]<<(64-at%64)
+	sign = ^run >> (width - 1) & 1
+	return (run ^ -sign) & (1<<(width-1) - 1), sign
 }

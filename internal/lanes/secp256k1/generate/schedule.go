@@ -1,0 +1,66 @@
+package main
+
+import "slices"
+
+// The model of a processor is Zen 5. Another one runs the same order correctly, and reorders it somewhat by itself.
+const (
+	stepsPerCycle           = 4
+	multiplicationsPerCycle = 2
+	multiplicationCycles    = 4
+	otherCycles             = 2
+)
+
+// lookAhead is how many waiting steps the model chooses among.
+const lookAhead = 250
+
+// schedule returns the steps that the outputs need, in the order in which the model would start them. In each cycle the
+// model takes the earliest steps of the formula whose operands are ready, but it looks only so far ahead, because all
+// that it starts needs registers.
+func (r *routine) schedule() (order []*value) {
+	waiting := r.neededSteps()
+	readyAt := map[*value]int{}
+	for cycle := 0; len(waiting) > 0; cycle++ {
+		isPending := func(operand *value) bool {
+			at, started := readyAt[operand]
+			return operand.instruction != "" && (!started || at > cycle)
+		}
+		var steps, multiplications int
+		for i := 0; i < min(lookAhead, len(waiting)) && steps < stepsPerCycle; i++ {
+			v := waiting[i]
+			multiplierIsBusy := v.multiplies() && multiplications == multiplicationsPerCycle
+			if multiplierIsBusy || slices.ContainsFunc(v.operands, isPending) || r.overwritesNeededInput(v, waiting) {
+				continue
+			}
+			readyAt[v] = cycle + otherCycles
+			if v.multiplies() {
+				readyAt[v] = cycle + multiplicationCycles
+				multiplications++
+			}
+			steps++
+			order = append(order, v)
+			waiting = slices.Delete(waiting, i, i+1)
+			i--
+		}
+	}
+	return order
+}
+
+// neededSteps leaves out the steps on which no output depends, such as the masks of factors.
+func (r *routine) neededSteps() []*value {
+	needed := map[*value]bool{}
+	for _, v := range slices.Backward(r.steps) {
+		needed[v] = needed[v] || v.isOutput()
+		for _, operand := range v.operands {
+			needed[operand] = needed[operand] || needed[v]
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(r.steps), func(v *value) bool { return !needed[v] })
+}
+
+// overwritesNeededInput reports whether v is an output into the place of an input that a waiting step still reads.
+func (r *routine) overwritesNeededInput(v *value, waiting []*value) bool {
+	if !v.isOutput() {
+		return false
+	}
+	return slices.ContainsFunc(waiting, func(other *value) bool { return slices.Contains(other.operands, r.inputs[v.home]) })
+}

@@ -1,0 +1,140 @@
+package secp256k1
+
+import (
+	"math/bits"
+
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+	"github.com/holiman/uint256"
+)
+
+// montgomerySquare is the Montgomery form of 2^256.
+var montgomerySquare = *new(fr.Element).SetBigInt(new(uint256.Int).Neg(order).ToBig())
+
+// invertAll replaces up to Lanes numbers, as readScalar gives them and none zero, by their inverses modulo n in
+// Montgomery form. It inverts only their product. It checks that inverse, and reports whether it was right.
+func invertAll(numbers []fr.Element) bool {
+	var before [Lanes]fr.Element // the product of the numbers before each
+	product := fr.One()
+	for i := range numbers {
+		before[i] = product
+		product.Mul(&product, &numbers[i])
+	}
+	inverse := fr.Element(invertScalar(uint256.Int(product)))
+	inverse.Mul(&inverse, &montgomerySquare)
+	if *product.Mul(&product, &inverse) != (fr.Element{1}) {
+		return false
+	}
+	for i := len(numbers) - 1; i >= 0; i-- {
+		number := numbers[i]
+		numbers[i].Mul(&inverse, &before[i])
+		inverse.Mul(&inverse, &number)
+	}
+	return true
+}
+
+// A signed is a number in radix 2^62. Only its last limb may be negative, or have more than 62 bits.
+type signed [5]int64
+
+const mask62 = 1<<62 - 1
+
+func toSigned(k *uint256.Int) signed {
+	return signed{
+		int64(k[0] & mask62), int64((k[0]>>62 | k[1]<<2) & mask62), int64((k[1]>>60 | k[2]<<4) & mask62),
+		int64((k[2]>>58 | k[3]<<6) & mask62), int64(k[3] >> 56),
+	}
+}
+
+var signedOrder = toSigned(order)
+
+// orderInverse times n is 1 modulo 2^62.
+const orderInverse = 0x34f20099aa774ec1
+
+// invertScalar returns 1/k modulo n, for k from 1 to n − 1, by the division steps of Bernstein and Yang (2019).
+// Modulo n, f is d·k and g is e·k throughout. The steps bring g to zero, and f to 1 or −1.
+func invertScalar(k uint256.Int) uint256.Int {
+	f, g, d, e := signedOrder, toSigned(&k), signed{}, signed{1}
+	delta := 1
+	for g != (signed{}) {
+		var m matrix
+		m, delta = divisionSteps(uint64(f[0]), uint64(g[0]), delta)
+		f, g = m[0].apply(&f, &g, 0), m[1].apply(&f, &g, 0)
+		d, e = m[0].applyModulo(&d, &e), m[1].applyModulo(&d, &e)
+	}
+
+	// Each round has added at most n to the size of d, so its part from 2^256 up is small.
+	low := uint256.Int{
+		uint64(d[0]) | uint64(d[1])<<62, uint64(d[1])>>2 | uint64(d[2])<<60,
+		uint64(d[2])>>4 | uint64(d[3])<<58, uint64(d[3])>>6 | uint64(d[4])<<56,
+	}
+	if !low.Lt(order) {
+		low.Sub(&low, order)
+	}
+	inverse := fr.Element(low)
+	var high fr.Element
+	inverse.Add(&inverse, high.SetInt64(d[4]>>8)) // whose Montgomery form is that times 2^256
+	if f[4] < 0 {
+		inverse.Neg(&inverse)
+	}
+	return uint256.Int(inverse)
+}
+
+// A matrix has the rows that give 2^62 times the next f and g from the present ones.
+type matrix [2]row
+
+// A row is two factors, whose sizes add up to at most 2^62.
+type row struct{ first, second int64 }
+
+// divisionSteps makes 62 steps, which depend only on the low 62 bits of f and g.
+func divisionSteps(f, g uint64, delta int) (matrix, int) {
+	forF, forG := row{1, 0}, row{0, 1}
+	for left := 62; ; {
+		zeros := bits.TrailingZeros64(g|1<<(left&63)) & 63
+		g >>= zeros
+		forF = row{forF.first << zeros, forF.second << zeros}
+		delta += zeros
+		left -= zeros
+		if left == 0 {
+			return matrix{forF, forG}, delta
+		}
+		if delta > 0 {
+			delta, f, g = -delta, g, -f
+			forF, forG = forG, row{-forF.first, -forF.second}
+		}
+		// Until delta is positive again, steps only add f to g. One multiple of f stands for up to six of them,
+		// because f·(f² − 2) is −1/f modulo 64.
+		steps := min(1-delta, left, 6) & 63
+		multiple := g * f * (f*f - 2) & (1<<steps - 1)
+		g += multiple * f
+		forG = row{forG.first + int64(multiple)*forF.first, forG.second + int64(multiple)*forF.second}
+	}
+}
+
+// apply returns (first·x + second·y + multiple·n) / 2^62, which must be whole.
+func (r row) apply(x, y *signed, multiple int64) (z signed) {
+	var sum int128
+	for k := range x {
+		sum = sum.addProduct(r.first, x[k]).addProduct(r.second, y[k]).addProduct(multiple, signedOrder[k])
+		if k > 0 {
+			z[k-1] = int64(sum.low & mask62)
+		}
+		sum = int128{sum.low>>62 | uint64(sum.high)<<2, sum.high >> 62}
+	}
+	z[4] = int64(sum.low)
+	return z
+}
+
+// applyModulo returns (first·x + second·y) / 2^62 modulo n.
+func (r row) applyModulo(x, y *signed) signed {
+	return r.apply(x, y, -(r.first*x[0]+r.second*y[0])*orderInverse&mask62)
+}
+
+type int128 struct {
+	low  uint64
+	high int64
+}
+
+func (s int128) addProduct(a, b int64) int128 {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	low, carry := bits.Add64(s.low, low, 0)
+	return int128{low, s.high + int64(high+carry) - a>>63&b - b>>63&a}
+}
