@@ -5,6 +5,7 @@ package ethtx
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -37,7 +38,7 @@ type Tx struct {
 	data, accessList []byte
 	unsigned         []byte // the fields before the signature
 	parity           uint64
-	r, s             uint256.Int
+	r, s             []byte
 }
 
 // Decode parses raw, hashes it and recovers its sender.
@@ -63,21 +64,23 @@ func (tx *Tx) Parse(raw []byte) error {
 	if tx.kind != types.LegacyTxType {
 		tx.ChainID = f.uint()
 	}
-	tx.Nonce, tx.TipCap = f.uint(), f.amount()
+	tx.Nonce = f.uint()
+	f.amount(&tx.TipCap)
 	tx.FeeCap = tx.TipCap
 	if tx.kind == types.DynamicFeeTxType {
-		tx.FeeCap = f.amount()
+		f.amount(&tx.FeeCap)
 	}
 	tx.Gas = f.uint()
 	to := f.bytes()
 	tx.Creation = len(to) == 0
 	copy(tx.To[:], to)
-	tx.Value, tx.data = f.amount(), f.bytes()
+	f.amount(&tx.Value)
+	tx.data = f.bytes()
 	if tx.kind != types.LegacyTxType {
 		tx.accessList = f.list()
 	}
 	tx.unsigned = all[:len(all)-len(f.rest)]
-	tx.parity, tx.r, tx.s = f.uint(), f.amount(), f.amount()
+	tx.parity, tx.r, tx.s = f.uint(), f.number(32), f.number(32)
 	if !outer.done() || !f.done() || !tx.Creation && len(to) != common.AddressLength {
 		return refusal.Malformed.Because("not a signed EIP-1559, EIP-2930 or legacy transaction")
 	}
@@ -140,7 +143,11 @@ func (tx *Tx) costAt(price uint256.Int) (fee, debit uint256.Int) {
 		fee.Lsh(uint256.NewInt(1), 160)
 		return fee, fee
 	}
-	fee.Mul(&price, uint256.NewInt(tx.Gas))
+	if price.IsUint64() {
+		fee[1], fee[0] = bits.Mul64(price[0], tx.Gas)
+	} else {
+		fee.Mul(&price, uint256.NewInt(tx.Gas))
+	}
 	debit.Add(&fee, &tx.Value)
 	return fee, debit
 }
@@ -205,23 +212,34 @@ func (f *fields) list() []byte {
 }
 
 func (f *fields) bytes() []byte {
+	// Most fields are strings of 2 to 55 bytes, for which every encoding is canonical.
+	if len(f.rest) > 0 {
+		if size := int(f.rest[0]) - 0x80; size >= 2 && size <= 55 && size < len(f.rest) {
+			content := f.rest[1 : 1+size]
+			f.rest = f.rest[1+size:]
+			return content
+		}
+	}
 	content, rest, err := rlp.SplitString(f.rest)
 	f.advance(rest, err)
 	return content
 }
 
-func (f *fields) uint() uint64 {
-	n, rest, err := rlp.SplitUint64(f.rest)
-	f.advance(rest, err)
+// number returns the bytes of a number, which may have at most that many.
+func (f *fields) number(maxBytes int) []byte {
+	b := f.bytes()
+	if len(b) > maxBytes || len(b) > 0 && b[0] == 0 {
+		f.advance(nil, rlp.ErrCanonInt)
+		return nil
+	}
+	return b
+}
+
+func (f *fields) uint() (n uint64) {
+	for _, b := range f.number(8) {
+		n = n<<8 | uint64(b)
+	}
 	return n
 }
 
-func (f *fields) amount() (n uint256.Int) {
-	b := f.bytes()
-	if len(b) > 32 || len(b) > 0 && b[0] == 0 {
-		f.advance(nil, rlp.ErrCanonInt)
-		return n
-	}
-	n.SetBytes(b)
-	return n
-}
+func (f *fields) amount(n *uint256.Int) { n.SetBytes(f.number(32)) }

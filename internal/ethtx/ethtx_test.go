@@ -147,7 +147,7 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 func TestRecoverAllAgreesWithGoEthereum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var txs []*ethtx.Tx
-		for range rapid.IntRange(0, 20).Draw(t, "count") {
+		for range rapid.OneOf(rapid.IntRange(0, 20), rapid.IntRange(60, 70)).Draw(t, "count") {
 			raw, tx := signed.Draw(t, "tx"), new(ethtx.Tx)
 			if rapid.Bool().Draw(t, "changed") {
 				raw[len(raw)-rapid.SampledFrom([]int{1, 32, 40, 41}).Draw(t, "back")] ^= 0x80

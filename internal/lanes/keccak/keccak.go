@@ -4,7 +4,6 @@ package keccak
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,9 +32,9 @@ type state [25][lanes]uint64
 
 // A lane works through one message, and then takes the next, so a long message holds up no other.
 type lane struct {
-	sum    *common.Hash // where the result goes; nil while idle
-	buffer []byte       // the message, padded
-	read   int
+	message int    // its number
+	buffer  []byte // the message, padded
+	unread  []byte // the end of buffer; empty while the lane is idle
 }
 
 type sponges struct {
@@ -62,37 +61,49 @@ func SumAll(sums []common.Hash, message func(i int, b []byte) []byte) {
 
 func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 	for started, finished := 0, 0; finished < len(sums); {
+		var blocks [lanes]*[rate]byte // nil for an idle lane
+		var continuing uint8          // a bit for each lane that is in the middle of its message
 		for i := range s.lanes {
 			l := &s.lanes[i]
-			if l.sum == nil && started < len(sums) {
-				*l = lane{sum: &sums[started], buffer: pad(message(started, l.buffer[:0]))}
-				s.state.reset(i)
+			if len(l.unread) > 0 {
+				continuing |= 1 << i
+			} else if started < len(sums) {
+				l.message, l.buffer = started, pad(message(started, l.buffer[:0]))
+				l.unread = l.buffer
 				started++
+			} else {
+				continue
 			}
-			if l.sum != nil {
-				s.state.absorb(i, (*[rate]byte)(l.buffer[l.read:]))
-				l.read += rate
-			}
+			blocks[i], l.unread = (*[rate]byte)(l.unread), l.unread[rate:]
 		}
-		s.permute()
+		if using == byAVX512 {
+			absorbAVX512(s.state, &blocks, continuing)
+		} else {
+			s.state.absorbAVX2(&blocks, continuing)
+		}
 		for i := range s.lanes {
-			if l := &s.lanes[i]; l.sum != nil && l.read == len(l.buffer) {
-				s.state.squeeze(i, l.sum)
-				l.sum = nil
+			if l := &s.lanes[i]; blocks[i] != nil && len(l.unread) == 0 {
+				s.state.squeeze(i, &sums[l.message])
 				finished++
 			}
 		}
 	}
 }
 
-func (s *sponges) permute() {
-	if using == byAVX512 {
-		permuteAVX512(s.state)
-		return
+// absorbAVX2 is absorbAVX512, for four lanes at a time.
+func (s *state) absorbAVX2(blocks *[lanes]*[rate]byte, continuing uint8) {
+	for lane, block := range blocks {
+		if block == nil {
+			continue
+		}
+		if continuing&(1<<lane) == 0 {
+			s.reset(lane)
+		}
+		s.mixIn(lane, block)
 	}
 	for first := 0; first < lanes; first += 4 {
-		if slices.ContainsFunc(s.lanes[first:first+4], func(l lane) bool { return l.sum != nil }) {
-			permuteAVX2(s.state, first)
+		if [4]*[rate]byte(blocks[first:]) != [4]*[rate]byte{} {
+			permuteAVX2(s, first)
 		}
 	}
 }
@@ -111,7 +122,7 @@ func (s *state) reset(lane int) {
 	}
 }
 
-func (s *state) absorb(lane int, block *[rate]byte) {
+func (s *state) mixIn(lane int, block *[rate]byte) {
 	for word := range rate / 8 {
 		s[word][lane] ^= binary.LittleEndian.Uint64(block[8*word : 8*word+8])
 	}

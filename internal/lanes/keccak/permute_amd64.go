@@ -25,8 +25,10 @@ var roundConstants = [24]uint64{
 	0x8000000080008081, 0x8000000000008080, 0x0000000080000001, 0x8000000080008008,
 }
 
+// absorbAVX512 resets each lane that has no bit in continuing, mixes in each block that is not nil, and permutes.
+//
 //go:noescape
-func permuteAVX512(s *state)
+func absorbAVX512(s *state, blocks *[lanes]*[rate]byte, continuing uint8)
 
 // permuteAVX2 permutes four lanes, from the first, which is 0 or 4.
 //

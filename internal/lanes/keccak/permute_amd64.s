@@ -17,24 +17,46 @@
 	VMOVDQA64 a, Z25; VMOVDQA64 b, Z26; \
 	MIX(b, c, a); MIX(c, d, b); MIX(d, e, c); MIX(e, Z25, d); MIX(Z25, Z26, e)
 
+// LOAD gives zero in the lanes that K1 leaves out.
 #define LOAD(y, a, b, c, d, e) \
-	VMOVDQU64 (320*y)(DI), a; VMOVDQU64 (320*y+64)(DI), b; VMOVDQU64 (320*y+128)(DI), c; \
-	VMOVDQU64 (320*y+192)(DI), d; VMOVDQU64 (320*y+256)(DI), e
+	VMOVDQU64.Z (320*y)(DI), K1, a; VMOVDQU64.Z (320*y+64)(DI), K1, b; VMOVDQU64.Z (320*y+128)(DI), K1, c; \
+	VMOVDQU64.Z (320*y+192)(DI), K1, d; VMOVDQU64.Z (320*y+256)(DI), K1, e
+
+// WORD mixes a word of the block at AX into the lane in K1.
+#define WORD(i, to) VPXORQ.BCST (8*i)(AX), to, K1, to
 
 #define STORE(y, a, b, c, d, e) \
 	VMOVDQU64 a, (320*y)(DI); VMOVDQU64 b, (320*y+64)(DI); VMOVDQU64 c, (320*y+128)(DI); \
 	VMOVDQU64 d, (320*y+192)(DI); VMOVDQU64 e, (320*y+256)(DI)
 
-// func permuteAVX512(s *state)
-TEXT ·permuteAVX512(SB), NOSPLIT, $0-8
+// func absorbAVX512(s *state, blocks *[lanes]*[rate]byte, continuing uint8)
+TEXT ·absorbAVX512(SB), NOSPLIT, $0-17
 	MOVQ s+0(FP), DI
-	LEAQ ·roundConstants(SB), SI
-	XORQ CX, CX
+	MOVQ blocks+8(FP), SI
+	MOVBLZX continuing+16(FP), AX
+	KMOVW AX, K1
 	LOAD(0, Z0, Z1, Z2, Z3, Z4)
 	LOAD(1, Z5, Z6, Z7, Z8, Z9)
 	LOAD(2, Z10, Z11, Z12, Z13, Z14)
 	LOAD(3, Z15, Z16, Z17, Z18, Z19)
 	LOAD(4, Z20, Z21, Z22, Z23, Z24)
+	MOVL $1, CX // the lane's bit
+
+lane:
+	MOVQ  (SI), AX
+	TESTQ AX, AX
+	JZ    next
+	KMOVW CX, K1
+	WORD(0, Z0); WORD(1, Z1); WORD(2, Z2); WORD(3, Z3); WORD(4, Z4); WORD(5, Z5); WORD(6, Z6); WORD(7, Z7); WORD(8, Z8)
+	WORD(9, Z9); WORD(10, Z10); WORD(11, Z11); WORD(12, Z12); WORD(13, Z13); WORD(14, Z14); WORD(15, Z15); WORD(16, Z16)
+
+next:
+	ADDQ $8, SI
+	SHLB $1, CX
+	JNZ  lane
+
+	LEAQ ·roundConstants(SB), SI
+	XORQ CX, CX
 
 round:
 	PARITY(Z0, Z5, Z10, Z15, Z20, Z25)

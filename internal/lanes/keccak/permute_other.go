@@ -5,5 +5,5 @@ package keccak
 // With no lanes, SumAll never reaches the permutations.
 func paths() []path { return []path{byLibrary} }
 
-func permuteAVX512(*state)    { panic("no lanes") }
-func permuteAVX2(*state, int) { panic("no lanes") }
+func absorbAVX512(*state, *[lanes]*[rate]byte, uint8) { panic("no lanes") }
+func permuteAVX2(*state, int)                         { panic("no lanes") }
