@@ -35,22 +35,6 @@ type body struct {
 
 func (b body) Read(p []byte) (int, error) { return b.task.Read(b.ReadCloser, p) }
 
-// Conn returns a connection for the task's own goroutine, which is read by Task.Read and written by Task.Write.
-func (t *Task) Conn(inner net.Conn) net.Conn {
-	if t == nil {
-		return inner
-	}
-	return conn{inner, t}
-}
-
-type conn struct {
-	net.Conn
-	task *Task
-}
-
-func (c conn) Read(p []byte) (int, error)  { return c.task.Read(c.Conn, p) }
-func (c conn) Write(p []byte) (int, error) { return c.task.Write(c.Conn, p) }
-
 // Serve runs an HTTP handler as the task, and then ends the task.
 func (t *Task) Serve(handler http.Handler, w http.ResponseWriter, r *http.Request) {
 	t.Resume()

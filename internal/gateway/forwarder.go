@@ -106,8 +106,6 @@ func (f *Forwarder[T]) Backlog() int { return f.count }
 // Overloaded reports whether more requests come than the leader takes.
 func (f *Forwarder[T]) Overloaded() bool { return f.strained || f.full() }
 
-// Idle reports whether no frame is in flight.
-func (f *Forwarder[T]) Idle() bool { return len(f.flights) == 0 }
 
 func (f *Forwarder[T]) full() bool { return f.count >= maxBacklog || f.bytes >= maxBacklogBytes }
 

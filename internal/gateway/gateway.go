@@ -60,21 +60,25 @@ func newGateway(n *node.Node) *gateway {
 	g := &gateway{
 		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
-		line:    line{wake: make(chan struct{}, 1)},
 	}
+	g.line.pass = g.pass
 	g.ceiling.Store(math.MaxInt64)
 	g.share.Store(shareOfBacklog(0, 0))
 	return g
 }
 
-// Flush leaves the building of receipts to another goroutine. The backlog's bound is also the bound on those.
+// repliesPerGoroutine keeps the last client of a frame from waiting long while the others' receipts are written.
+const repliesPerGoroutine = 16
+
+// Flush leaves the building and writing of receipts to other goroutines. The backlog's bound is also the bound on those.
 func (g *gateway) Flush(now time.Time) {
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
 		g.answered += len(results)
 		g.chargeSenders(now, results)
-		go g.reply(now, results)
+		for share := range slices.Chunk(results, repliesPerGoroutine) {
+			go g.reply(now, share)
+		}
 	}
-	g.line.want(now, g.Idle())
 	g.setCeiling(now)
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }

@@ -18,21 +18,23 @@ import (
 // maxTurn requests are recovered at a time, so that a backlog reaches the leader in pieces.
 const maxTurn = 2 * maxFrameRequests
 
-// turnSpacing is the longest that requests gather. It needs no timer: the next request or answer looks at the clock.
-const turnSpacing = time.Millisecond
+const (
+	// turnSpacing is the least time between two turns of the poller, and so the longest that a request gathers.
+	turnSpacing = 250 * time.Microsecond
+	// The poller's own thread recovers a turn of up to smallTurn requests. A longer one would delay its next turn.
+	smallTurn = 12
+)
 
-// A line is where requests wait, in order, to have their senders recovered. That is cheapest for many at once, so
-// under load they are left to gather.
+// A line is where requests wait, in order, to have their senders recovered. That is cheapest for many at once.
 type line struct {
-	wake       chan struct{}
+	pass       func([]*errand) // takes each turn of errands, with data or err set
 	overloaded atomic.Bool
 
-	mu      sync.Mutex
-	waiting []*errand
-	bytes   int
-	taken   time.Time
-	wanted  bool // the Forwarder has nothing in flight
-	strain  strain
+	mu       sync.Mutex
+	waiting  []*errand
+	bytes    int
+	attended bool // some goroutine is working on the line, and will see what joins it
+	strain   strain
 }
 
 // An errand is a request on its way to the Forwarder.
@@ -61,7 +63,10 @@ func (l *line) join(e *errand) bool {
 	if room {
 		l.waiting, l.bytes = append(l.waiting, e), l.bytes+e.size
 	}
-	l.rouseIfDue(e.started)
+	if !l.attended {
+		l.attended = true
+		go l.work()
+	}
 	return room
 }
 
@@ -71,49 +76,52 @@ func (l *line) length() (count, bytes int) {
 	return len(l.waiting), l.bytes
 }
 
-// want tells the line whether the Forwarder is waiting for requests.
-func (l *line) want(now time.Time, wanted bool) {
+// gather is a turn of the poller. The requests that it reads go on together, and if they are few, on the same thread.
+func (l *line) gather(readRequests func()) {
+	l.mu.Lock()
+	wasAttended := l.attended
+	l.attended = true
+	l.mu.Unlock()
+
+	readRequests()
+	if wasAttended {
+		return
+	}
+	count, _ := l.length()
+	if count <= smallTurn {
+		l.passTurn()
+	}
+	if !l.leave() {
+		go l.work()
+	}
+}
+
+// work passes on turns until the line is empty.
+func (l *line) work() {
+	for !l.leave() {
+		l.passTurn()
+	}
+}
+
+func (l *line) passTurn() {
+	turn := l.take(time.Now())
+	if len(turn) > 0 {
+		recoverSenders(turn)
+		l.pass(turn)
+	}
+}
+
+// leave ends the caller's attendance if the line is empty, and reports whether it was.
+func (l *line) leave() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.wanted = wanted
-	l.rouseIfDue(now)
-}
-
-func (l *line) rouseIfDue(now time.Time) {
-	if count := len(l.waiting); count >= maxFrameRequests || count > 0 && (l.wanted || now.Sub(l.taken) >= turnSpacing) {
-		l.rouse()
-	}
-}
-
-func (l *line) rouse() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
-// run passes on each turn of errands, with data or err set, until ctx ends.
-func (l *line) run(ctx context.Context, pass func([]*errand)) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.wake:
-		}
-		if turn := l.take(time.Now()); len(turn) > 0 {
-			recoverSenders(turn)
-			pass(turn)
-		}
-	}
+	l.attended = len(l.waiting) > 0
+	return !l.attended
 }
 
 func (l *line) take(now time.Time) (turn []*errand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	select {
-	case <-l.wake: // It was meant for these.
-	default:
-	}
 	count := min(len(l.waiting), maxTurn)
 	turn, l.waiting = l.waiting[:count:count], l.waiting[count:]
 	overloaded := l.strain.observe(now, len(l.waiting) > 0 && now.Sub(l.waiting[0].started) >= slowQueue)
@@ -124,12 +132,7 @@ func (l *line) take(now time.Time) (turn []*errand) {
 			e.err = refusal.Overloaded
 		}
 	}
-	if count > 0 {
-		l.wanted, l.taken = false, now
-	}
-	if len(l.waiting) > 0 {
-		l.rouse()
-	} else {
+	if len(l.waiting) == 0 {
 		l.waiting = nil
 	}
 	return turn
@@ -178,7 +181,7 @@ func (g *gateway) pass(turn []*errand) {
 			e.reply(nil, e.err)
 		}
 	}
-	g.node.Post(func(now time.Time) {
+	g.node.Do(func(now time.Time) {
 		for _, e := range turn {
 			if e.err != nil {
 				g.answered++

@@ -27,33 +27,40 @@ const (
 
 var errCrowded = refusal.Overloaded.Because("this address or API key has too many large messages or calls under way")
 
-// An intake reads one message, and charges its memory to the client as it arrives.
+// An intake charges the memory of one message to its client, as the message arrives.
 type intake struct {
-	reader io.Reader
+	reader io.Reader // for Read
 	client *limit.Client
 	task   *fair.Task // of the goroutine that reads
-	large  func()     // if set, it is called when the message first holds memory
 
 	size, held int64
 }
 
 func (in *intake) Read(p []byte) (int, error) {
 	n, err := in.reader.Read(p)
-	if in.size += int64(n); in.size <= freeBytes {
-		return n, err
-	}
-	if in.held == 0 && in.large != nil {
-		in.large()
+	return n, cmp.Or(in.growTo(in.size+int64(n)), err)
+}
+
+// growTo notes how much of the message has arrived.
+func (in *intake) growTo(size int64) error {
+	in.size = max(in.size, size)
+	if in.size <= freeBytes {
+		return nil
 	}
 	more := messageCopies*in.size - in.held
 	if !in.client.Hold(in.task, more) {
-		return n, errCrowded
+		return errCrowded
 	}
 	in.held += more
-	return n, err
+	return nil
 }
 
-func (in *intake) release() { in.client.Release(in.held) }
+// release gives the memory back, and readies the intake for the next message.
+func (in *intake) release() {
+	in.client.Release(in.held)
+	in.size = 0
+	in.held = 0
+}
 
 // holdAnswers charges for the answers to a message, if they are many, with those that the client has not read.
 func (d *dispatcher) holdAnswers(m *message) error {

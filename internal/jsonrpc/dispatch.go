@@ -42,7 +42,8 @@ type dispatcher struct {
 	client    *limit.Client
 	task      *fair.Task // of the goroutine that dispatches; nil at a gateway
 	done      func(*message)
-	unwritten *semaphore.Weighted
+	unwritten atomic.Int64  // calls that have started, and whose answers are not written
+	roomMade  chan struct{} // wakes makeRoom
 	running   chan struct{}
 	held      atomic.Int64 // the sum of its messages' held
 	unread    atomic.Int64 // calls of a WebSocket that are answered and not yet written
@@ -51,7 +52,7 @@ type dispatcher struct {
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
 	return &dispatcher{server: s, ctx: ctx, client: limit.Of(ctx), task: fair.Of(ctx),
-		done: done, unwritten: semaphore.NewWeighted(maxUnwritten), running: make(chan struct{}, maxRunning)}
+		done: done, roomMade: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
 }
 
 // dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
@@ -65,7 +66,34 @@ func (d *dispatcher) dispatch(text []byte) error {
 	}
 	m, parsed := d.parse(parser, text)
 	defer d.client.Release(parsed)
-	units := max(len(m.calls), len(text)/limit.UnitBytes)
+	return d.start(m, len(text))
+}
+
+// dispatchAtOnce is dispatch for a light message, which takes little work and no waiting to start.
+// For any other it does nothing, and returns errNeedsGoroutine.
+func (d *dispatcher) dispatchAtOnce(text []byte) error {
+	values, modest := countValues(text)
+	if !modest || values > freeValues {
+		return errNeedsGoroutine
+	}
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	m := parse(parser, text)
+	if len(m.calls) > fewCalls || d.unwritten.Load()+int64(len(m.calls)) > freeAnswers {
+		return errNeedsGoroutine
+	}
+	for i := range m.calls {
+		if d.server.Ordered[string(m.calls[i].method)] == nil {
+			return errNeedsGoroutine
+		}
+	}
+	m.isLight = true
+	return d.start(m, len(text))
+}
+
+// start charges for a message of that many bytes, and starts its calls.
+func (d *dispatcher) start(m *message, size int) error {
+	units := max(len(m.calls), size/limit.UnitBytes)
 	d.charge(m, units)
 	if err := d.makeRoom(m); err != nil {
 		return err
@@ -91,17 +119,32 @@ func (d *dispatcher) dispatch(text []byte) error {
 }
 
 // makeRoom waits until the client has read enough answers for a message to start.
-func (d *dispatcher) makeRoom(m *message) (err error) {
-	calls := int64(len(m.calls))
-	if !d.unwritten.TryAcquire(calls) {
-		d.task.Wait(func() { err = d.unwritten.Acquire(d.ctx, calls) })
+func (d *dispatcher) makeRoom(m *message) error {
+	d.unwritten.Add(int64(len(m.calls)))
+	for d.unwritten.Load() > maxUnwritten {
+		d.task.Wait(func() {
+			select {
+			case <-d.roomMade:
+			case <-d.ctx.Done():
+			}
+		})
+		if d.ctx.Err() != nil {
+			return d.ctx.Err()
+		}
 	}
-	return err
+	return nil
 }
 
 // written frees the room that a message took.
 func (d *dispatcher) written(m *message) {
-	d.unwritten.Release(int64(len(m.calls)))
+	calls := int64(len(m.calls))
+	wasFull := d.unwritten.Add(-calls)+calls > maxUnwritten
+	if wasFull {
+		select {
+		case d.roomMade <- struct{}{}:
+		default:
+		}
+	}
 	d.held.Add(-m.held.Load())
 	d.client.Release(m.held.Load() + m.forAnswers)
 	if d.server.Written != nil {

@@ -1,8 +1,8 @@
 // Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket, and calls it over HTTP.
 //
 // The calls of one batch, and of one WebSocket, start in the order sent, and none waits for an earlier answer.
-// Answering never blocks: a connection encodes and writes on its own goroutine, and one whose client does not
-// read is itself no longer read, so it costs a bounded amount of memory and delays nobody else.
+// Answering never blocks. A client that does not read is itself no longer read, so it costs a bounded amount of memory
+// and delays nobody else.
 package jsonrpc
 
 import (
@@ -52,6 +52,10 @@ type Reply func(result any, err error)
 type Server struct {
 	Methods Methods
 	Ordered map[string]Ordered
+	// Poller, if set, reads the server's WebSockets, and starts their small Ordered calls on its own thread.
+	// The Ordered methods must then take microseconds, and wait for nothing.
+	Poller *poll.Poller
+
 	// Admit, if set, is asked about each message that has Ordered calls. If it says no, they are refused as overloaded,
 	// before any work and all together, so that a batch is left with no holes.
 	Admit func(load limit.Load, calls int) bool

@@ -22,6 +22,7 @@ const (
 type message struct {
 	calls      []call
 	batch      bool
+	isLight    bool // see dispatchAtOnce
 	client     *limit.Client
 	load       int64        // what it adds to its client's, until its last reply
 	waiting    atomic.Int32 // calls without a reply

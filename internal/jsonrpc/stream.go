@@ -123,7 +123,7 @@ func (k *socket) stream(s *subscription) {
 }
 
 func (k *socket) notify(s *subscription, member string, values []json.RawMessage) error {
-	const closing, maxFrameHeader = "}}", 10
+	const closing = "}}"
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,%q:`, s.Notification, s.id, member)
 	size := 0
 	for _, value := range values {
@@ -139,9 +139,5 @@ func (k *socket) notify(s *subscription, member string, values []json.RawMessage
 	if s.ctx.Err() != nil || len(frames) == 0 {
 		return nil
 	}
-	_ = k.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if this fails, so does the write
-	if _, err := k.conn.Write(frames); err != nil {
-		return err
-	}
-	return k.conn.SetWriteDeadline(time.Time{})
+	return k.writeAndWait(frames)
 }

@@ -105,7 +105,7 @@ func (l listener) Accept() (net.Conn, error) {
 // admit finds a place for a new connection, or returns nil.
 func (l listener) admit(raw *net.TCPConn) *conn {
 	g, now := l.gate, time.Now()
-	c := &conn{TCPConn: raw, subscriber: subscriber(raw.RemoteAddr().(*net.TCPAddr).IP)}
+	c := &conn{Conn: poll.NewConn(raw), subscriber: subscriber(raw.RemoteAddr().(*net.TCPAddr).IP)}
 	c.address = g.addresses.slot(c.subscriber)
 	if l.limitDials && !c.address.dials.take(now, 1, g.limits.AddressConnections) {
 		return nil
@@ -144,7 +144,7 @@ func subscriber(ip net.IP) [16]byte {
 }
 
 type conn struct {
-	*net.TCPConn
+	*poll.Conn
 	subscriber [16]byte
 	address    *account
 	place      holding // in the pool of connections
@@ -160,7 +160,7 @@ func (c *conn) Close() error {
 	c.cancel()
 	c.place.end()
 	defer c.task.Load().End()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }
 
 // abort closes the connection, and drops what the kernel has not yet sent. Both fail only if it is closed already.

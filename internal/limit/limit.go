@@ -66,15 +66,22 @@ func Of(ctx context.Context) *Client {
 
 // Wait returns when the connection may be read again, or ctx has ended.
 func (c *Client) Wait(ctx context.Context) {
-	if c == nil {
+	wait := c.Delay()
+	if wait <= 0 {
 		return
 	}
-	if wait := c.conn.pace.debt(time.Now()) - connectionBurst; wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
 	}
+}
+
+// Delay returns how long Wait would wait, if that is above zero.
+func (c *Client) Delay() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return c.conn.pace.debt(time.Now()) - connectionBurst
 }
 
 // Admit charges for a message, and reports whether the client's address or key can afford it.

@@ -40,17 +40,17 @@ func (c *conn) Read(p []byte) (int, error) {
 	// With a read of one byte, net/http watches for a hangup. That goroutine then ends, and would keep the turn.
 	if len(p) == 1 {
 		task.Pause()
-		return c.TCPConn.Read(p)
+		return c.Conn.Read(p)
 	}
-	return task.Read(c.TCPConn, p)
+	return task.Read(c.Conn, p)
 }
 
-func (c *conn) Write(p []byte) (int, error) { return c.task.Load().Write(c.TCPConn, p) }
+func (c *conn) Write(p []byte) (int, error) { return c.task.Load().Write(c.Conn, p) }
 
 // CloseWrite ends the connection's turn, because net/http sleeps after calling it.
 func (c *conn) CloseWrite() error {
 	c.task.Load().Pause()
-	return c.TCPConn.CloseWrite()
+	return c.Conn.CloseWrite()
 }
 
 // handOver sets the connection's task aside while a handler runs, which has a task of its own.
