@@ -36,7 +36,11 @@ func impersonate(t *testing.T, network *config.Network, name string) *liar {
 	l.Mesh, err = mesh.New(network, name, slog.New(slog.DiscardHandler))
 	check(t, err)
 	t.Cleanup(l.Close)
-	go l.Serve(listener, l.receive)
+	go l.Serve(listener, func(from string, messages []any) {
+		for _, message := range messages {
+			l.receive(from, message)
+		}
+	})
 	return l
 }
 

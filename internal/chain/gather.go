@@ -1,11 +1,8 @@
 package chain
 
 import (
-	"context"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
@@ -13,31 +10,17 @@ import (
 // read them. Checking signatures and storing legs are cheapest for many at once, so the chain lets them gather.
 const (
 	gatherFor   = 5 * time.Millisecond
-	gatherQueue = 256       // messages of one sequencer; a full queue stops the reading of its connection
 	gatherBytes = 512 << 10 // about the most that is joined into one message
 )
 
-// verifyFeeds gives each sequencer's messages a goroutine that checks their signatures, on their way to the event loop.
-// They stay in order, so a Ping behind legs waits for them.
-func (p *process) verifyFeeds(ctx context.Context, n *node.Node) {
-	for _, name := range n.Net.Names(config.Sequencer) {
-		queue := make(chan any, gatherQueue)
-		n.Divert(name, queue)
-		go func() {
-			_ = each(ctx, queue, func(first any) error { // never fails
-				next := time.Now().Add(gatherFor)
-				messages := []any{first}
-				for range len(queue) {
-					messages = append(messages, <-queue)
-				}
-				for _, message := range joinLegs(messages) {
-					n.Deliver(name, p.verified(message))
-				}
-				time.Sleep(time.Until(next))
-				return nil
-			})
-		}()
+// prepare checks the signatures in a peer's messages, on their way to the event loop. They stay in order, so a Ping
+// behind legs waits for them.
+func (p *process) prepare(messages []any) []any {
+	messages = joinLegs(messages)
+	for i, message := range messages {
+		messages[i] = p.verified(message)
 	}
+	return messages
 }
 
 // joinLegs makes one message of Legs that follow each other in the list and in the stream.

@@ -25,7 +25,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	p.publish()
 	p.register(n)
 	n.Status = p.status
-	p.verifyFeeds(ctx, n)
+	n.Prepare = p.prepare
+	n.Mesh.Gather(gatherFor)
 	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Visit, published: p.published.Load}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
 	n.Mesh.Offer(protocol.ChainAccounts, reads.sendAccounts)

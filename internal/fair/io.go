@@ -2,7 +2,6 @@ package fair
 
 import (
 	"io"
-	"net"
 	"net/http"
 )
 

@@ -15,7 +15,8 @@ const (
 
 	maxFrameRequests = 256
 	maxFrameBytes    = 1 << 20 // but a larger request goes alone
-	eagerFrames      = 16      // with fewer in flight, a request goes at once
+	eagerFrames      = 16      // with fewer in flight, a frame need not be full
+	framesPerTrip    = 8       // that are not full
 	maxFrames        = 32      // in flight, reached only with full frames
 	// Fewer are once requests could expire in the leader's queue, and a slow disk be spent on them. Not sooner: a
 	// disk that is slow for each fsync, and not for each byte, needs them all.
@@ -62,6 +63,7 @@ type Forwarder[T any] struct {
 	again        []request[T] // sent in an earlier session, so perhaps admitted
 	fresh        []request[T] // never sent
 	count, bytes int          // of all four
+	lastArrival  time.Time    // never goes back, so that requests expire in order
 	strain       strain
 	strained     bool
 	results      []Result[T]
@@ -106,7 +108,6 @@ func (f *Forwarder[T]) Backlog() int { return f.count }
 // Overloaded reports whether more requests come than the leader takes.
 func (f *Forwarder[T]) Overloaded() bool { return f.strained || f.full() }
 
-
 func (f *Forwarder[T]) full() bool { return f.count >= maxBacklog || f.bytes >= maxBacklogBytes }
 
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush.
@@ -115,7 +116,10 @@ func (f *Forwarder[T]) Submit(now time.Time, data []byte, ticket T) {
 		f.results = append(f.results, Result[T]{Ticket: ticket, Outcome: protocol.Outcome{Refusal: refusal.Overloaded}})
 		return
 	}
-	f.fresh = append(f.fresh, request[T]{ticket, data, now})
+	if now.After(f.lastArrival) {
+		f.lastArrival = now
+	}
+	f.fresh = append(f.fresh, request[T]{ticket, data, f.lastArrival})
 	f.count, f.bytes = f.count+1, f.bytes+len(data)
 }
 
@@ -157,16 +161,16 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	if m.Boot != f.boot || m.Session != f.session {
 		return
 	}
-	answered := func(l flight[T]) bool { return l.frame == m.Frame && l.size == len(m.Outcomes) }
 	if m.Late {
-		if i := slices.IndexFunc(f.deferred, answered); i >= 0 {
+		i := slices.IndexFunc(f.deferred, func(l flight[T]) bool { return l.frame == m.Frame && l.size == len(m.Outcomes) })
+		if i >= 0 {
 			f.finishFlight(f.deferred[i], m)
 			f.deferred = slices.Delete(f.deferred, i, i+1)
 		}
 		return
 	}
-	i := slices.IndexFunc(f.flights, answered)
-	if i < 0 {
+	i, found := f.joinFlights(m.Frame, len(m.Outcomes))
+	if !found {
 		return
 	}
 	f.finishFlight(f.flights[i], m)
@@ -180,6 +184,31 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 		f.window, f.resized = min(f.window+1, maxFrames), now
 	}
 	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
+}
+
+// joinFlights finds the frames from first on that carried size requests together. It makes one flight of them, as the
+// leader has, and returns its index.
+func (f *Forwarder[T]) joinFlights(first uint64, size int) (index int, found bool) {
+	index = slices.IndexFunc(f.flights, func(l flight[T]) bool { return l.frame == first })
+	if index < 0 {
+		return 0, false
+	}
+	end, carried := index, 0
+	for end < len(f.flights) && carried < size && f.flights[end].frame == first+uint64(end-index) {
+		carried += f.flights[end].size
+		end++
+	}
+	if carried != size || size == 0 {
+		return 0, false
+	}
+	// Requests expire in order, so those that are left are still the last that the joined flight carried.
+	joined := &f.flights[index]
+	for _, later := range f.flights[index+1 : end] {
+		joined.requests = append(joined.requests, later.requests...)
+	}
+	joined.size = size
+	f.flights = slices.Delete(f.flights, index+1, end)
+	return index, true
 }
 
 // finishFlight ends the requests that have not expired, except those whose outcomes are deferred.
@@ -265,13 +294,23 @@ func pop[T any](queue *[]request[T]) (r request[T]) {
 func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
 	for f.leader != "" && len(f.flights) < f.window {
 		count, bytes, full := f.measureFrame()
-		if count == 0 || !full && len(f.flights) >= f.eager {
+		if count == 0 || !full && !f.maySendPartFrame(now) {
 			break
 		}
 		f.sendFrame(now, count, bytes)
 	}
 	results, f.results = f.results, nil
 	return results
+}
+
+// maySendPartFrame spreads the frames that are not full over a round trip. Otherwise, with a distant leader, all that
+// may be in flight would leave in its first part.
+func (f *Forwarder[T]) maySendPartFrame(now time.Time) bool {
+	if len(f.flights) == 0 {
+		return true
+	}
+	oldest, newest := f.flights[0].sent, f.flights[len(f.flights)-1].sent
+	return len(f.flights) < f.eager && now.Sub(newest) >= now.Sub(oldest)/framesPerTrip
 }
 
 // measureFrame returns what the next frame would hold, and whether waiting could not add to it.

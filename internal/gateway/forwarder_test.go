@@ -470,7 +470,7 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 }
 
 func TestTheLineReportsOverloadOnlyBehindALastingQueue(t *testing.T) {
-	l, now := line{wake: make(chan struct{}, 1)}, time.Unix(1e9, 0)
+	l, now := line{attended: true}, time.Unix(1e9, 0)
 	fill := func(turns int) {
 		for range turns * maxTurn {
 			l.join(&errand{ticket: ticket{started: now}})
@@ -501,8 +501,8 @@ func TestADeferredOutcomeHoldsUpNeitherItsFrameNorTheWindow(t *testing.T) {
 	first.Outcomes[1] = protocol.Outcome{Deferred: true}
 
 	r.receive("a", first)
-	if len(r.results) != 2 || !r.Idle() || r.Backlog() != 1 {
-		t.Fatalf("after the first answer: results %v, backlog %d, idle %t", r.results, r.Backlog(), r.Idle())
+	if len(r.results) != 2 || len(r.flights) > 0 || r.Backlog() != 1 {
+		t.Fatalf("after the first answer: results %v, backlog %d, %d in flight", r.results, r.Backlog(), len(r.flights))
 	}
 	r.receive("a", late)
 	r.receive("a", late)
@@ -526,5 +526,66 @@ func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
 	r.wait(unknownAfter)
 	if r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
 		t.Fatalf("results %v, backlog %d", r.results, r.Backlog())
+	}
+}
+
+func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *testing.T) {
+	r := newRig()
+	r.eager = eagerFrames
+	r.receive("a", leading(1))
+	r.submit(2, 0)
+	r.now = r.now.Add(time.Second)
+	r.submit(3, 0)
+	r.now = r.now.Add(time.Second)
+	r.submit(1, 0)
+	frames := expectSizes(t, r.take(), 2, 3, 1)
+	r.now = r.now.Add(unknownAfter - 2*time.Second)
+	r.awaited = r.now
+	r.Tick(r.now)
+
+	joined := answer(frames[0])
+	joined.Outcomes = append(joined.Outcomes, answer(frames[1]).Outcomes...)
+	tooShort := *joined
+	tooShort.Outcomes = joined.Outcomes[:4]
+	r.receive("a", &tooShort)
+	if len(r.results) != 2 || r.results[1].Refusal != refusal.OutcomeUnknown {
+		t.Fatalf("an answer that ends within a frame left the results %v", r.results)
+	}
+	r.receive("a", joined)
+	for number := uint64(2); number < 5; number++ {
+		if r.results[number].Number != number {
+			t.Errorf("request %d got %v", number, r.results[number])
+		}
+	}
+	if r.Backlog() != 1 {
+		t.Errorf("%d requests still wait, and not only the last", r.Backlog())
+	}
+}
+
+func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
+	const trip, step = 40 * time.Millisecond, 250 * time.Microsecond
+	r := newRig()
+	r.eager = eagerFrames
+	r.receive("a", leading(1))
+	var unanswered []*protocol.Submit
+	var sentAt []time.Time
+	lastSent, longestPause := r.now, time.Duration(0)
+	for elapsed := time.Duration(0); elapsed < 20*trip; elapsed += step {
+		r.now = r.now.Add(step)
+		for len(unanswered) > 0 && r.now.Sub(sentAt[0]) >= trip {
+			r.receive("a", answer(unanswered[0]))
+			unanswered, sentAt = unanswered[1:], sentAt[1:]
+		}
+		r.submit(1, 0)
+		for _, frame := range r.take() {
+			unanswered, sentAt = append(unanswered, frame), append(sentAt, r.now)
+			if elapsed > 5*trip {
+				longestPause = max(longestPause, r.now.Sub(lastSent))
+			}
+			lastSent = r.now
+		}
+	}
+	if longestPause > trip/4 {
+		t.Errorf("requests waited up to %v for a frame, in a round trip of %v", longestPause, trip)
 	}
 }

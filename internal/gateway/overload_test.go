@@ -113,7 +113,7 @@ func TestOverloadByEqualClientsKeepsTheQueueShort(t *testing.T) {
 }
 
 func TestOnlyAnOverloadedLineGivesUpOnOldRequests(t *testing.T) {
-	l, now := line{wake: make(chan struct{}, 1)}, time.Unix(1e9, 0)
+	l, now := line{attended: true}, time.Unix(1e9, 0)
 	for turn := range 4 {
 		for range maxTurn {
 			l.join(&errand{ticket: ticket{ask: protocol.AskPromise, started: now.Add(time.Duration(turn/2) * 3 * time.Second)}})

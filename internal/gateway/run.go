@@ -5,13 +5,20 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/dashboard"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/poll"
 	"github.com/keelhaul/keelhaul/internal/wallet"
 )
 
 // Run runs a gateway until ctx ends.
-func Run(ctx context.Context, n *node.Node) error {
+func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
-	n.Mux.Handle("/{$}", g.server())
+	ctx = g.drained(ctx)
+	root := g.server()
+	root.Poller, err = poll.Start(ctx, turnSpacing, g.line.gather)
+	if err != nil {
+		return err
+	}
+	n.Mux.Handle("/{$}", root)
 	for i, chain := range n.Net.Genesis.Chains {
 		server := wallet.Server(n.Net, i, g)
 		server.Ordered["eth_sendBundle"], server.Admit = g.bundleMethod, g.admit
@@ -26,7 +33,5 @@ func Run(ctx context.Context, n *node.Node) error {
 		leader, epoch := g.Leader()
 		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}
 	}
-	ctx = g.drained(ctx)
-	go g.line.run(ctx, g.pass)
 	return n.Run(ctx, g)
 }

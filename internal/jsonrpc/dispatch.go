@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/valyala/fastjson"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/limit"

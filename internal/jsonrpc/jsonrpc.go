@@ -17,6 +17,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/limit"
+	"github.com/keelhaul/keelhaul/internal/poll"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )

@@ -1,5 +1,22 @@
 package jsonrpc
 
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/gobwas/ws"
+
+	"github.com/keelhaul/keelhaul/internal/fair"
+	"github.com/keelhaul/keelhaul/internal/poll"
+)
+
 // A socket is one WebSocket. Its connection lies with a poller, so reading and writing it never wait.
 //
 // A light connection of a server with its own Poller needs no goroutine at all. The poller's thread reads and starts

@@ -1,5 +1,22 @@
 package jsonrpc
 
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/keelhaul/keelhaul/internal/limit"
+	"github.com/keelhaul/keelhaul/internal/poll"
+)
+
 const (
 	readBytes = freeBytes // in one read
 	// In one turn, the poller's thread spends at most this many steps on a connection. A step is a read, a frame or a call.

@@ -1,5 +1,16 @@
 package jsonrpc
 
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/keelhaul/keelhaul/internal/fair"
+)
+
 const (
 	// flushBytes is how many bytes of answers share one write, at most, if more are waiting.
 	flushBytes = 64 << 10

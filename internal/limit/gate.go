@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/fair"
+	"github.com/keelhaul/keelhaul/internal/poll"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 

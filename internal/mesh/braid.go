@@ -32,11 +32,31 @@ type braid struct {
 
 	writing int
 	piece   []byte
+	// perhapsUnsent is at least what the first strand has yet to send. While that is little, the kernel need not be asked.
+	perhapsUnsent int
 }
 
 type strand struct {
 	conn *tls.Conn
 	in   *bufio.Reader
+}
+
+func (s strand) socket() *socket { return s.conn.NetConn().(*socket) }
+
+func (s strand) write(p []byte) error {
+	_, err := s.conn.Write(p)
+	if err != nil {
+		return err
+	}
+	return s.socket().flush()
+}
+
+// waitingBytes returns how much of what was written to the braid is not yet in the kernel.
+func (b *braid) waitingBytes() (bytes int) {
+	for _, s := range b.strands {
+		bytes += s.socket().waitingBytes()
+	}
+	return bytes
 }
 
 func (m *Mesh) strandsTo(peer config.Node) int {
@@ -50,9 +70,10 @@ func (b *braid) Write(p []byte) (n int, err error) {
 	for n < len(p) {
 		size, next := min(len(p)-n, pieceBytes), b.choose()
 		b.piece = append(append(b.piece[:0], byte(next), byte(size), byte(size>>8), byte(size>>16)), p[n:n+size]...)
-		if _, err := b.strands[b.writing].conn.Write(b.piece); err != nil {
+		if err := b.strands[b.writing].write(b.piece); err != nil {
 			return n, err
 		}
+		b.perhapsUnsent += size
 		n, b.writing = n+size, next
 	}
 	return n, nil
@@ -60,8 +81,15 @@ func (b *braid) Write(p []byte) (n int, err error) {
 
 // choose returns the first strand that has less than a piece waiting to be sent, or else the one with the least.
 func (b *braid) choose() (best int) {
-	for i, least := 0, 0; i < len(b.strands) && len(b.strands) > 1; i++ {
-		waiting := unsent(b.strands[i].conn.NetConn())
+	if len(b.strands) == 1 || b.perhapsUnsent < pieceBytes {
+		return 0
+	}
+	for i, least := 0, 0; i < len(b.strands); i++ {
+		socket := b.strands[i].socket()
+		waiting := socket.waitingBytes() + unsentInKernel(socket.raw)
+		if i == 0 {
+			b.perhapsUnsent = waiting
+		}
 		if waiting < pieceBytes {
 			return i
 		}

@@ -37,7 +37,7 @@ func (f *faults) delay(role config.Role) time.Duration {
 type delayLine struct {
 	faults  *faults
 	role    config.Role
-	deliver func(any)
+	deliver func([]any)
 	queue   chan delayed
 }
 
@@ -46,18 +46,20 @@ type delayed struct {
 	message any
 }
 
-func (d *delayLine) pass(message any) {
+func (d *delayLine) pass(messages []any) {
 	switch {
 	case d.faults.blocks(d.role):
 		return
 	case d.queue == nil && d.faults.delay(d.role) == 0:
-		d.deliver(message)
+		d.deliver(messages)
 		return
 	case d.queue == nil:
 		d.queue = make(chan delayed, 16*queueLength)
 		go d.drain()
 	}
-	d.queue <- delayed{time.Now(), message}
+	for _, message := range messages {
+		d.queue <- delayed{time.Now(), message}
+	}
 }
 
 func (d *delayLine) drain() {
@@ -65,7 +67,7 @@ func (d *delayLine) drain() {
 		for time.Since(next.arrived) < d.faults.delay(d.role) {
 			time.Sleep(2 * time.Millisecond)
 		}
-		d.deliver(next.message)
+		d.deliver([]any{next.message})
 	}
 }
 

@@ -58,6 +58,7 @@ type frameReader struct {
 	in    *bufio.Reader
 	body  bytes.Buffer
 	limit uint32
+	rest  io.LimitedReader // of the frame that is being read
 }
 
 func newFrameReader(r io.Reader) *frameReader {
@@ -76,7 +77,11 @@ func (f *frameReader) next() (tag byte, err error) {
 	}
 	f.in.Discard(frameHeader)
 	f.body.Reset()
-	_, err = io.CopyN(&f.body, f.in, int64(length))
+	f.rest = io.LimitedReader{R: f.in, N: int64(length)}
+	_, err = f.body.ReadFrom(&f.rest)
+	if err == nil && f.rest.N > 0 {
+		err = io.EOF
+	}
 	return tag, err
 }
 

@@ -27,7 +27,7 @@ type gatewayLink struct {
 
 // DialSequencers keeps a gateway connected to every sequencer until Close, and calls deliver with what they send, as
 // Serve does. It must come before the first Send.
-func (m *Mesh) DialSequencers(deliver func(from string, message any)) {
+func (m *Mesh) DialSequencers(deliver Deliver) {
 	for _, name := range m.network.Names(config.Sequencer) {
 		l := m.links[name]
 		l.deliver = deliver
@@ -55,15 +55,11 @@ func (m *Mesh) linkTo(name string) *link {
 }
 
 // serveGateway carries messages both ways until the connection ends, the gateway dials anew, or it is removed.
-func (m *Mesh) serveGateway(conn *braid, gateway config.Node, deliver func(string, any)) error {
+func (m *Mesh) serveGateway(conn *braid, gateway config.Node, deliver Deliver) error {
 	if m.self.Role != config.Sequencer {
 		return fmt.Errorf("%s is a gateway, and may speak only to sequencers", gateway.Name)
 	}
-	raw, err := conn.strands[0].conn.NetConn().(*socket).SyscallConn()
-	if err != nil {
-		return err
-	}
-	if err := giveUpOnSilence("", "", raw); err != nil {
+	if err := giveUpOnSilence("", "", conn.strands[0].socket().raw); err != nil {
 		return err
 	}
 

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 const (
-	queueLength   = 1024 // messages; each protocol bounds its own bytes in flight
-	writeBytes    = 256 << 10
+	queueLength = 1024 // messages; each protocol bounds its own bytes in flight
+	writeBytes  = 256 << 10
+	// Send leaves a message above smallBytes to the link's goroutine, since to encrypt it takes longer than to wake that.
+	smallBytes    = 64 << 10
 	redialRest    = 25 * time.Millisecond
 	redialsToWarn = 40
 )
@@ -22,27 +26,28 @@ type link struct {
 	peer  config.Node
 	start sync.Once
 	queue chan any
+	// queued counts the messages in queue, and those that have been taken from it but not yet written.
+	queued atomic.Int32
 	// deliver takes what the peer sends back. It is nil unless one end is a gateway.
-	deliver func(from string, message any)
+	deliver Deliver
 
-	// mu keeps the bytes of different messages apart. On a link that allows SendNow, it is never held while waiting
-	// for the peer.
-	mu     sync.Mutex
-	conn   *braid       // is nil while the link is down
-	socket *socket      // lies beneath the first strand of conn
-	frame  bytes.Buffer // is where SendNow encodes
+	// mu keeps the bytes of different messages apart. It is never held while waiting for the peer.
+	mu    sync.Mutex
+	conn  *braid       // is nil while the link is down
+	frame bytes.Buffer // is where write encodes
 }
 
-// Send queues a message for a node, or drops it.
+// Send sends a message to a node, or drops it.
 func (m *Mesh) Send(to string, message any) {
-	l := m.linkTo(to)
-	if l == nil || m.faults.blocks(l.peer.Role) {
+	l := m.openLink(to)
+	if l == nil || l.writeIfFree(message) {
 		return
 	}
-	l.start.Do(l.open)
+	l.queued.Add(1)
 	select {
 	case l.queue <- message:
 	default:
+		l.queued.Add(-1)
 	}
 }
 
@@ -52,32 +57,54 @@ func (m *Mesh) Send(to string, message any) {
 // If the socket is full, the rest of the message waits in a backlog. The message is dropped whole if that backlog is
 // full, if a fault cuts the link, or if the link is down, as it is until the first Send or SendNow has had it dialled.
 //
-// SendNow keeps no reference to the message. It is not for links between replicas, which have several connections.
+// SendNow keeps no reference to the message.
 func (m *Mesh) SendNow(to string, message any) bool {
-	l := m.linkTo(to)
+	l := m.openLink(to)
 	if l == nil {
 		return false
 	}
-	if !l.allowsSendNow() {
-		panic("SendNow is not for links between replicas")
-	}
-	if m.faults.blocks(l.peer.Role) {
-		return false
-	}
-	l.start.Do(l.open)
-
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn == nil || l.socket.waitingBytes() >= backlogBytes {
+	if l.conn == nil || l.conn.waitingBytes() >= backlogBytes {
 		return false
 	}
+	l.write(message)
+	return l.conn.waitingBytes() == 0
+}
+
+// openLink returns the link to a node, and has it dialled. It returns nil if there is none, or a fault cuts it.
+func (m *Mesh) openLink(to string) *link {
+	l := m.linkTo(to)
+	if l == nil || m.faults.blocks(l.peer.Role) {
+		return nil
+	}
+	l.start.Do(l.open)
+	return l
+}
+
+// writeIfFree writes a small message on the caller's goroutine, if no other is before it. It reports whether it did.
+func (l *link) writeIfFree(message any) bool {
+	if l.queued.Load() > 0 || protocol.PayloadBytes(message) > smallBytes {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil || l.conn.waitingBytes() > 0 {
+		return false
+	}
+	l.write(message)
+	return true
+}
+
+// write sends a message, and closes a connection that fails. The caller holds mu.
+func (l *link) write(message any) {
 	l.frame.Reset()
 	writeMessage(&l.frame, message)
 	_, err := l.conn.Write(l.frame.Bytes())
-	return err == nil && l.socket.waitingBytes() == 0
+	if err != nil {
+		l.conn.close()
+	}
 }
-
-func (l *link) allowsSendNow() bool { return l.mesh.strandsTo(l.peer) == 1 }
 
 func (l *link) open() {
 	l.queue = make(chan any, queueLength)
@@ -101,43 +128,38 @@ func (l *link) run() {
 		time.Sleep(redialRest)
 		for range len(l.queue) { // stale by now
 			<-l.queue
+			l.queued.Add(-1)
 		}
 	}
 }
 
-// pump writes the queue and the socket's backlog until the connection fails.
+// pump writes the queue until the connection fails.
 func (l *link) pump(ctx context.Context, conn *braid) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, conn.close)
-	socket := conn.strands[0].conn.NetConn().(*socket)
-	if l.allowsSendNow() {
-		err := socket.stopBlocking()
-		if err != nil {
-			return err
-		}
+	for _, s := range conn.strands {
+		s.socket().stopBlocking()
 	}
-	l.setConnection(conn, socket)
-	defer l.setConnection(nil, nil)
+	l.setConnection(conn)
+	defer l.setConnection(nil)
 	for _, s := range conn.strands {
 		go func() { cancel(l.read(conn, s)) }()
 	}
 	var batch bytes.Buffer
 	for {
-		var err error
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-socket.hasBacklog:
 		case message := <-l.queue:
-			err = l.writeBatch(&batch, message)
+			err := l.writeBatch(&batch, message)
+			if err != nil {
+				return err
+			}
 		}
-		if err == nil {
-			// Draining after each batch leaves a slow peer's messages in the queue, which is bounded.
-			err = socket.drain()
-		}
-		if err != nil {
-			return err
+		// This wait leaves a slow peer's messages in the queue, which is bounded.
+		for _, s := range conn.strands {
+			s.socket().awaitDrained()
 		}
 	}
 }
@@ -151,20 +173,21 @@ func (l *link) read(conn *braid, s strand) error {
 	return err
 }
 
-func (l *link) setConnection(conn *braid, socket *socket) {
+func (l *link) setConnection(conn *braid) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conn = conn
-	l.socket = socket
 }
 
 // writeBatch writes a message together with those that are queued behind it.
 func (l *link) writeBatch(batch *bytes.Buffer, first any) error {
 	batch.Reset()
 	writeMessage(batch, first)
-	for len(l.queue) > 0 && batch.Len() < writeBytes {
+	taken := int32(1)
+	for ; len(l.queue) > 0 && batch.Len() < writeBytes; taken++ {
 		writeMessage(batch, <-l.queue)
 	}
+	defer l.queued.Add(-taken)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, err := l.conn.Write(batch.Bytes())

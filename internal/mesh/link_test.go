@@ -56,10 +56,12 @@ func serveInbox(t *testing.T, network *config.Network, name string) (*Mesh, inbo
 	setAddress(network, name, listener.Addr().String())
 	m := join(t, network, name)
 	in := make(inbox)
-	go m.Serve(listener, func(_ string, message any) {
-		select {
-		case in <- message:
-		case <-m.ctx.Done():
+	go m.Serve(listener, func(_ string, messages []any) {
+		for _, message := range messages {
+			select {
+			case in <- message:
+			case <-m.ctx.Done():
+			}
 		}
 	})
 	return m, in
@@ -72,10 +74,13 @@ func awaitLink(m *Mesh, to string, old *socket) *socket {
 	l.start.Do(l.open)
 	for {
 		l.mu.Lock()
-		current := l.socket
+		var current *socket
+		if l.conn != nil {
+			current = l.conn.strands[0].socket()
+		}
 		l.mu.Unlock()
 		if current != nil && current != old {
-			current.writer.raw.Control(func(fd uintptr) {
+			current.raw.Control(func(fd uintptr) {
 				unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0)
 			})
 			return current

@@ -2,8 +2,8 @@
 // certificate, and may send only what protocol.Routes allows its role.
 //
 // Sending never blocks. Messages to one peer arrive in order, except across a redial, and are dropped while it is
-// unreachable or far behind; the protocols above cope with both. Send leaves the work to another goroutine.
-// SendNow does it at once, and so may overtake a message that Send has queued.
+// unreachable or far behind; the protocols above cope with both. Send writes a small message at once if
+// the link is free, and leaves any other to a goroutine. SendNow always writes at once, and so may overtake Send.
 //
 // A connection carries messages from the node that dialled it. Only a gateway's carries them both ways; see gateways.go.
 package mesh
@@ -33,16 +33,17 @@ const (
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
-	network  *config.Network
-	self     config.Node
-	identity *config.Identity
-	tls      *tls.Config
-	log      *slog.Logger
-	ctx      context.Context
-	close    context.CancelFunc
-	links    map[string]*link // to the nodes that have a peer port
-	gateways sync.Map         // the *gatewayLink of each gateway that is connected, by name
-	faults   faults
+	network   *config.Network
+	self      config.Node
+	identity  *config.Identity
+	tls       *tls.Config
+	log       *slog.Logger
+	ctx       context.Context
+	close     context.CancelFunc
+	links     map[string]*link // to the nodes that have a peer port
+	gateways  sync.Map         // the *gatewayLink of each gateway that is connected, by name
+	faults    faults
+	gatherFor time.Duration // see Gather
 
 	mu      sync.Mutex
 	offers  map[string]Transfer
@@ -58,6 +59,7 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 	}
 	settings := identity.TLS()
 	settings.NextProtos = []string{version}
+	settings.DynamicRecordSizingDisabled = true // Small records help a browser to begin, and a message is of use only whole.
 	m := &Mesh{
 		network: network, identity: identity, tls: settings, log: log,
 		links: map[string]*link{}, offers: map[string]Transfer{}, inbound: map[string]*braid{}, loose: map[looseKey]*looseBraid{},
@@ -71,6 +73,10 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 	}
 	return m, nil
 }
+
+// Gather makes a busy connection rest for that long after each read, so that its messages are delivered in batches,
+// and cost few wake-ups. It is for a node for whose reading nobody waits. Call it before Serve.
+func (m *Mesh) Gather(period time.Duration) { m.gatherFor = period }
 
 // Close ends every connection.
 func (m *Mesh) Close() { m.close() }
@@ -125,7 +131,7 @@ func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patien
 	}
 	settings := m.tls.Clone()
 	settings.ServerName = peer.Name
-	conn := tls.Client(&socket{tcpConn: raw.(tcpConn)}, settings)
+	conn := tls.Client(newSocket(raw), settings)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		_, err = conn.Write(appendFrame(nil, 0, &h))
 	}

@@ -31,7 +31,11 @@ func serveSequencer(t *testing.T) (*config.Network, *Mesh, <-chan received) {
 	network := create(t, listener.Addr().String())
 	inbox := make(chan received, 4*queueLength)
 	sequencer := join(t, network, "sequencer")
-	go sequencer.Serve(listener, func(from string, message any) { inbox <- received{from, message} })
+	go sequencer.Serve(listener, func(from string, messages []any) {
+		for _, message := range messages {
+			inbox <- received{from, message}
+		}
+	})
 	return network, sequencer, inbox
 }
 

@@ -22,8 +22,18 @@ var peerLimits = config.Limits{Connections: 2048, AddressConnections: 1024}
 // handshakeCores is the processor time that all who have yet to show a certificate may use together.
 const handshakeCores = 0.5
 
+// Deliver takes the messages that have come from a peer, in order. The peer is not read until it returns.
+// It may keep the messages, but not the slice.
+type Deliver func(from string, messages []any)
+
+// A batch of messages is delivered when nothing more has arrived, or when it has reached one of these bounds.
+const (
+	batchMessages = 256
+	batchBytes    = 512 << 10
+)
+
 // Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
-func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message any)) {
+func (m *Mesh) Serve(listener net.Listener, deliver Deliver) {
 	gate := limit.NewGate(peerLimits, nil)
 	gate.Schedule(fair.NewScheduler(handshakeCores))
 	listener = gate.Listen(listener)
@@ -37,14 +47,14 @@ func (m *Mesh) Serve(listener net.Listener, deliver func(from string, message an
 		go func() {
 			defer conn.Close()
 			defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-			if err := m.welcome(tls.Server(&socket{tcpConn: conn.(tcpConn)}, m.tls), deliver); err != nil && !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
+			if err := m.welcome(tls.Server(newSocket(conn), m.tls), deliver); err != nil && !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
 				m.log.Debug("connection ended", "from", conn.RemoteAddr(), "error", err)
 			}
 		}()
 	}
 }
 
-func (m *Mesh) welcome(conn *tls.Conn, deliver func(string, any)) error {
+func (m *Mesh) welcome(conn *tls.Conn, deliver Deliver) error {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := conn.Handshake(); err != nil {
 		return err
@@ -123,7 +133,7 @@ func (m *Mesh) giveUp(key looseKey, b *looseBraid) {
 }
 
 // receive delivers a peer's messages until the connection ends, or a newer one of that peer replaces it.
-func (m *Mesh) receive(conn *braid, peer config.Node, deliver func(string, any)) error {
+func (m *Mesh) receive(conn *braid, peer config.Node, deliver Deliver) error {
 	m.mu.Lock()
 	older := m.inbound[peer.Name]
 	m.inbound[peer.Name] = conn
@@ -131,8 +141,21 @@ func (m *Mesh) receive(conn *braid, peer config.Node, deliver func(string, any))
 	if older != nil {
 		older.setDeadline(time.Now())
 	}
-	line := delayLine{faults: &m.faults, role: peer.Role, deliver: func(message any) { deliver(peer.Name, message) }}
+	line := delayLine{faults: &m.faults, role: peer.Role, deliver: func(messages []any) { deliver(peer.Name, messages) }}
+	var batch []any
+	var bytes int
+	deliverBatch := func() {
+		if len(batch) > 0 {
+			line.pass(batch)
+			clear(batch)
+			batch, bytes = batch[:0], 0
+		}
+	}
+	for _, s := range conn.strands {
+		s.socket().beforeWaiting = m.beforeWaiting(s.socket(), deliverBatch)
+	}
 	defer func() {
+		deliverBatch()
 		m.mu.Lock()
 		current := m.inbound[peer.Name] == conn
 		if current {
@@ -140,7 +163,7 @@ func (m *Mesh) receive(conn *braid, peer config.Node, deliver func(string, any))
 		}
 		m.mu.Unlock()
 		if current {
-			line.pass(&protocol.Hangup{})
+			line.pass([]any{&protocol.Hangup{}})
 		}
 		line.close()
 	}()
@@ -154,6 +177,28 @@ func (m *Mesh) receive(conn *braid, peer config.Node, deliver func(string, any))
 		if err != nil {
 			return err
 		}
-		line.pass(message)
+		batch = append(batch, message)
+		bytes += in.body.Len()
+		if len(batch) == batchMessages || bytes >= batchBytes {
+			deliverBatch()
+		}
+	}
+}
+
+// beforeWaiting returns what a socket does when it has been read to the end.
+func (m *Mesh) beforeWaiting(s *socket, deliverBatch func()) func() {
+	if m.gatherFor == 0 {
+		return deliverBatch
+	}
+	var lastWaitBegan time.Time
+	return func() {
+		now := time.Now()
+		deliverBatch()
+		isBusy := now.Sub(lastWaitBegan) < m.gatherFor
+		hasKeptUp := time.Since(now) < m.gatherFor
+		if isBusy && hasKeptUp {
+			s.rest(m.gatherFor - time.Since(now))
+		}
+		lastWaitBegan = time.Now()
 	}
 }

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,12 +17,13 @@ func giveUpOnSilence(_, _ string, conn syscall.RawConn) error {
 	})
 }
 
-// unsent returns how much of what was written to a TCP connection has yet to leave, or 0 if it cannot tell.
-func unsent(conn net.Conn) (bytes int) {
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD) })
-		}
-	}
+// unsentInKernel returns how much of what was written to a TCP connection has yet to leave, or 0 if it cannot tell.
+func unsentInKernel(conn syscall.RawConn) (bytes int) {
+	_ = conn.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD) })
 	return bytes
+}
+
+// setLowWater sets how many bytes must have arrived before the kernel reports a socket as readable.
+func setLowWater(conn syscall.RawConn, bytes int) {
+	_ = conn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -33,7 +34,7 @@ const (
 // ErrStopped is the error of a Call on a node that has stopped.
 var ErrStopped = errors.New("the node has stopped")
 
-// An Actor is a role's state machine. Its methods run on one goroutine and must not block.
+// An Actor is a role's state machine. Its methods run one at a time, and must not block.
 type Actor interface {
 	// Receive takes a pointer to one of package protocol's messages.
 	Receive(now time.Time, from string, message any)
@@ -73,42 +74,103 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	return n.loop(ctx, actor)
 }
 
+// The event loop has no goroutine of its own to wake. Whoever brings an event runs the actor, unless somebody else is
+// doing so, who then takes that event too. Only ticks while nothing happens, and leftovers, fall to Run's goroutine.
+type eventLoop struct {
+	events chan event
+	roused chan struct{} // tells Run's goroutine that events are waiting
+
+	running  sync.Mutex // is held while the actor runs
+	actor    Actor      // is nil before and after Run
+	rested   *time.Timer
+	tickedAt time.Time
+}
+
+// burstsPerBringer is how many bursts of events a goroutine handles before it goes back to its own work.
+const burstsPerBringer = 2
+
 func (n *Node) loop(ctx context.Context, actor Actor) error {
 	rested := time.NewTimer(TickEvery)
 	defer rested.Stop()
-	var tickedAt, leftAt time.Time
+	n.setActor(actor, rested)
+	defer n.setActor(nil, nil)
+	stopping := ctx.Done()
+	var leaving <-chan time.Time
+	var leftAt time.Time
 	for {
 		select {
 		case err := <-n.failed:
 			return err
-		case e := <-n.events:
-			n.dispatch(actor, e)
-			for range len(n.events) {
-				n.dispatch(actor, <-n.events)
-			}
-			actor.Flush(time.Now()) // first, so that a tick that is due passes on what these events brought
+		case <-stopping:
+			stopping, leaving, leftAt = nil, time.Tick(TickEvery), time.Now()
+		case <-leaving:
+		case <-n.roused:
 		case <-rested.C:
 		}
-		now := time.Now()
-		if now.Sub(tickedAt) < TickEvery {
-			continue
-		}
-		if still := now.Sub(tickedAt); still > Rest(n.Role)+longStall && !tickedAt.IsZero() {
-			n.Log.Warn("this node stood still; look at its machine", "for", still.Round(time.Millisecond))
-		}
-		tickedAt = now
-		rested.Reset(Rest(n.Role))
-		actor.Tick(now)
-		actor.Flush(time.Now())
-		if ctx.Err() == nil {
-			continue
-		}
-		if leftAt.IsZero() {
-			leftAt = now
-		}
-		if n.Leaving == nil || n.Leaving(now) || now.Sub(leftAt) > leaveTimeout {
+		n.running.Lock()
+		n.runBurst()
+		mayLeave := leaving != nil && (n.Leaving == nil || n.Leaving(time.Now()) || time.Since(leftAt) > leaveTimeout)
+		n.running.Unlock()
+		if mayLeave {
 			return nil
 		}
+		n.runEvents()
+	}
+}
+
+func (n *Node) setActor(actor Actor, rested *time.Timer) {
+	n.running.Lock()
+	defer n.running.Unlock()
+	n.actor = actor
+	n.rested = rested
+}
+
+// runEvents handles the events that are waiting, on the caller's goroutine. If the actor is running already, it
+// returns at once: that goroutine looks at the queue again when it has let go.
+func (n *Node) runEvents() {
+	for bursts := 0; len(n.events) > 0; bursts++ {
+		if bursts == burstsPerBringer {
+			n.rouse()
+			return
+		}
+		if !n.running.TryLock() {
+			return
+		}
+		n.runBurst()
+		n.running.Unlock()
+	}
+}
+
+// runBurst gives the actor the events that are waiting, and a tick if one is due. The caller holds n.running.
+func (n *Node) runBurst() {
+	actor := n.actor
+	if actor == nil || n.hasFailed.Load() {
+		return
+	}
+	if len(n.events) > 0 {
+		for range len(n.events) {
+			n.dispatch(actor, <-n.events)
+		}
+		actor.Flush(time.Now()) // first, so that a tick that is due passes on what these events brought
+	}
+	now := time.Now()
+	sinceTick := now.Sub(n.tickedAt)
+	if sinceTick < TickEvery {
+		return
+	}
+	if sinceTick > Rest(n.Role)+longStall && !n.tickedAt.IsZero() {
+		n.Log.Warn("this node stood still; look at its machine", "for", sinceTick.Round(time.Millisecond))
+	}
+	n.tickedAt = now
+	n.rested.Reset(Rest(n.Role))
+	actor.Tick(now)
+	actor.Flush(time.Now())
+}
+
+func (n *Node) rouse() {
+	select {
+	case n.roused <- struct{}{}:
+	default:
 	}
 }
 
@@ -120,31 +182,25 @@ func (n *Node) dispatch(actor Actor, e event) {
 	}
 }
 
-// Divert sends a peer's messages to a queue in place of the loop, for work that needs no state, such as checking
-// signatures. Whoever reads the queue passes them on with Deliver. Call it before Run.
-func (n *Node) Divert(from string, queue chan<- any) {
-	if n.diverted == nil {
-		n.diverted = map[string]chan<- any{}
+// receive gives the actor a peer's messages, on the goroutine that has read them.
+func (n *Node) receive(from string, messages []any) {
+	if n.Prepare != nil {
+		messages = n.Prepare(messages)
 	}
-	n.diverted[from] = queue
+	for _, message := range messages {
+		n.enqueue(event{from: from, message: message})
+	}
+	n.runEvents()
 }
 
-// Deliver gives the loop a peer's message.
-func (n *Node) Deliver(from string, message any) { n.enqueue(event{from: from, message: message}) }
-
-func (n *Node) receive(from string, message any) {
-	queue, diverted := n.diverted[from]
-	if !diverted {
-		n.Deliver(from, message)
-		return
-	}
-	select {
-	case queue <- message:
-	case <-n.stopped:
-	}
-}
-
+// enqueue waits while the queue is full. The caller must then see to it that the event is handled.
 func (n *Node) enqueue(e event) {
+	select {
+	case n.events <- e:
+		return
+	default:
+	}
+	n.rouse()
 	select {
 	case n.events <- e:
 	case <-n.stopped:
@@ -152,7 +208,17 @@ func (n *Node) enqueue(e event) {
 }
 
 // Post runs f on the loop, later. It waits while the queue is full, so the loop itself must not call it.
-func (n *Node) Post(f func(now time.Time)) { n.enqueue(event{run: f}) }
+func (n *Node) Post(f func(now time.Time)) {
+	n.enqueue(event{run: f})
+	n.rouse()
+}
+
+// Do is Post for the way of a receipt. It spares a wake-up, since the caller's goroutine runs the loop if that is idle.
+// So the caller must hold no lock that the actor takes.
+func (n *Node) Do(f func(now time.Time)) {
+	n.enqueue(event{run: f})
+	n.runEvents()
+}
 
 // Wake asks for another Flush soon. Anyone may call it, the loop too.
 func (n *Node) Wake() {
@@ -160,6 +226,7 @@ func (n *Node) Wake() {
 	case n.events <- event{}:
 	default:
 	}
+	n.rouse()
 }
 
 // Call runs f on the loop and waits for it. After an error f may still run, so leave alone what it writes.
@@ -186,6 +253,7 @@ func (n *Node) await(ctx context.Context, done <-chan struct{}) error {
 
 // Fail stops the node with err. It is for failures after which no answer could be trusted, such as a failed fsync.
 func (n *Node) Fail(err error) {
+	n.hasFailed.Store(true)
 	select {
 	case n.failed <- err:
 	default:

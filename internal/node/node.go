@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,7 +36,10 @@ type Node struct {
 
 	// Status runs on the loop. It says whether the node has caught up, and what it adds to /status.
 	Status func() (ready bool, extra map[string]any)
-	// Leaving runs on the loop after each tick, once the node has been asked to stop. The node stops when it
+	// Prepare, if set, may change a peer's messages on their way to the loop. It is for work that needs no state, such as
+	// checking signatures, and runs on the goroutine that reads that peer.
+	Prepare func(messages []any) []any
+	// Leaving runs on the loop at each tick, once the node has been asked to stop. The node stops when it
 	// returns true, or after a few seconds.
 	Leaving func(now time.Time) (done bool)
 
@@ -44,12 +48,12 @@ type Node struct {
 	server       *http.Server
 	publicTLS    *tls.Config // nil for plain HTTP
 	readings     []func()
-	diverted     map[string]chan<- any // by sender
-	events       chan event
-	visits       chan func()
-	failed       chan error
-	stopped      chan struct{}
-	stall        stallFault
+	eventLoop
+	hasFailed atomic.Bool
+	visits    chan func()
+	failed    chan error
+	stopped   chan struct{}
+	stall     stallFault
 }
 
 // AnyRole lets Open take the role from the configuration.
@@ -73,9 +77,10 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	registry := prometheus.NewRegistry()
 	n := &Node{
 		Node: self, Net: network, DataDir: dataDir, Mux: http.NewServeMux(), Metrics: promauto.With(registry),
-		Log:    slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
-		events: make(chan event, eventQueue), visits: make(chan func(), visitsPerEvent),
-		failed: make(chan error, 1), stopped: make(chan struct{}),
+		Log:       slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
+		eventLoop: eventLoop{events: make(chan event, eventQueue), roused: make(chan struct{}, 1)},
+		visits:    make(chan func(), visitsPerEvent),
+		failed:    make(chan error, 1), stopped: make(chan struct{}),
 	}
 	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Log.Handler()}, slog.LevelError)}
 	defer func() {

@@ -132,7 +132,8 @@ type Submit struct {
 	Requests             []byte // a run of AppendRequest
 }
 
-// Answer gives an outcome for each request of a frame, once the frame is committed.
+// Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the next
+// frames of the session to it. Their outcomes then follow in the same Answer.
 //
 // A request that already has an old promise needs that promise's batch to be signed again, which is costly. Its
 // outcome is Deferred, so that it holds up no other. A second Answer, which is Late, has only those outcomes.
@@ -329,3 +330,24 @@ type Offer struct {
 
 // End returns where a chain's stream stands after these legs.
 func (l *Legs) End() Cursor { return Cursor{Block: l.Block, Count: l.First + uint32(len(l.Txs))} }
+
+// PayloadBytes returns about how large a message is, for those that can be large. For the others it returns 0.
+func PayloadBytes(message any) (bytes int) {
+	switch m := message.(type) {
+	case *Raft:
+		for _, entry := range m.Entries {
+			bytes += len(entry.Data)
+		}
+	case *Submit:
+		bytes = len(m.Requests)
+	case *Statements:
+		for _, run := range m.Runs {
+			bytes += len(run)
+		}
+	case *Post:
+		for _, block := range m.Blocks {
+			bytes += len(block.Hashes) * common.HashLength
+		}
+	}
+	return bytes
+}

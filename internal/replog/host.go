@@ -117,7 +117,7 @@ func (h *nodeHost) writeLoop() {
 		if took > stalledDisk {
 			h.Log.Warn("the log's disk stood still", "for", took)
 		}
-		h.Post(func(now time.Time) { h.replica.Synced(now, len(writes)) })
+		h.Do(func(now time.Time) { h.replica.Synced(now, len(writes)) })
 	}
 }
 

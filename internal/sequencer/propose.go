@@ -11,9 +11,11 @@ import (
 const (
 	// While an entry is on its way, frames gather for the next, until it is full or entrySpacing has passed. That
 	// needs no timer, since under such load the loop is never idle for long.
-	entrySpacing    = time.Millisecond
+	entrySpacing    = 600 * time.Microsecond
 	entriesInFlight = 16
 	entryBytes      = 256 << 10
+	// joinedFrameBytes is about a hundred ordinary requests.
+	joinedFrameBytes = 64 << 10
 	// bytesInFlight keeps large requests from making the log slow, which would leave a chosen block out of reach.
 	bytesInFlight = 4 << 20
 	// Requests that the book will refuse cost their senders nothing, and take up the log like any others. So the log
@@ -38,7 +40,32 @@ func (s *Sequencer) take(gateway string, m *protocol.Submit) {
 		s.sessions.end(from)
 		return
 	}
-	r.queue, r.queued = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now}), r.queued+len(m.Requests)
+	r.queued += len(m.Requests)
+	if !r.joinLast(gateway, m) {
+		r.queue = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now})
+	}
+}
+
+// joinLast adds a frame to the one before it, if that is still in the queue and both are small. It reports whether it
+// did. The two then share a signature and an answer, so a gateway can send often at little cost.
+func (r *reign) joinLast(gateway string, m *protocol.Submit) bool {
+	for _, reply := range slices.Backward(r.queue) {
+		last := reply.Submit
+		if reply.Gateway != gateway || last.Boot != m.Boot {
+			continue
+		}
+		if last.Session != m.Session || len(last.Requests)+len(m.Requests) > joinedFrameBytes {
+			return false
+		}
+		if !reply.isJoined { // A message that has been sent must not change.
+			reply.Submit = new(*last)
+			reply.Submit.Requests = slices.Clip(last.Requests)
+			reply.isJoined = true
+		}
+		reply.Submit.Requests = append(reply.Submit.Requests, m.Requests...)
+		return true
+	}
+	return false
 }
 
 // abandon drops what is queued of a gateway's earlier sessions, as if the link had lost it. Nobody would read those

@@ -26,24 +26,13 @@ const (
 	checkpointBytes = 28 << 20
 )
 
-// deliveryQueue is never full for long, since the goroutine behind it waits for nobody.
-const deliveryQueue = 4096
-
-// A delivery is either legs for a chain, or a reply. They share a queue, so that legs leave before their receipts.
-type delivery struct {
-	chain string
-	legs  *protocol.Legs
-	reply decided
-}
-
 type nodeHost struct {
 	*node.Node
-	sequencer  *Sequencer
-	signer     Signer
-	deliveries chan delivery
-	replies    replyQueues
-	late       chan *Repeats
-	lateRoom   *semaphore.Weighted // in batches
+	sequencer *Sequencer
+	signer    Signer
+	replies   replyQueues
+	late      chan *Repeats
+	lateRoom  *semaphore.Weighted // in batches
 
 	queueing, replication, admission, signing prometheus.Observer
 }
@@ -62,8 +51,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	h := &nodeHost{
 		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
-		deliveries: make(chan delivery, deliveryQueue),
-		late:       make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
+		late: make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
@@ -78,7 +66,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h.replies.answer = h.answer
-	go h.deliver()
 	go h.answerLate()
 	n.Status = s.status
 	h.measure()
@@ -95,23 +82,11 @@ func (h *nodeHost) Gateways() []string { return h.Mesh.Gateways() }
 
 func (h *nodeHost) Decided(replog.Point) {}
 
-func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
-	h.deliveries <- delivery{chain: chain, legs: legs}
-}
-
-func (h *nodeHost) Reply(reply *Reply) { h.deliveries <- delivery{reply: decided{reply, time.Now()}} }
-
-// deliver writes legs to their chains' sockets, and only then passes their replies on to be signed. The kernel sends
+// SendLegs writes to the chain's socket before it returns, and so before any later reply is signed. The kernel sends
 // what it has been given even if this process dies. A chain whose socket is full or closed is not waited for.
-func (h *nodeHost) deliver() {
-	for d := range h.deliveries {
-		if d.legs != nil {
-			h.Mesh.SendNow(d.chain, d.legs)
-			continue
-		}
-		h.replies.add(d.reply)
-	}
-}
+func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) { h.Mesh.SendNow(chain, legs) }
+
+func (h *nodeHost) Reply(reply *Reply) { h.replies.add(decided{reply, time.Now()}) }
 
 func (h *nodeHost) answer(reply decided) {
 	answer, repeats, err := h.signer.Answer(reply.Reply)

@@ -39,23 +39,20 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 		t.Cleanup(m.Close)
 		return m
 	}
-	go join(config.Rollup).Serve(listener, func(_ string, message any) {
-		if legs, isLegs := message.(*protocol.Legs); isLegs {
-			take(legs)
+	go join(config.Rollup).Serve(listener, func(_ string, messages []any) {
+		for _, message := range messages {
+			if legs, isLegs := message.(*protocol.Legs); isLegs {
+				take(legs)
+			}
 		}
 	})
 
-	h := &nodeHost{
-		Node:       &node.Node{Mesh: join(config.Sequencer)},
-		deliveries: make(chan delivery, deliveryQueue),
-	}
+	h := &nodeHost{Node: &node.Node{Mesh: join(config.Sequencer)}}
 	replied := make(chan struct{}, 1)
 	h.replies.answer = func(decided) { replied <- struct{}{} }
 	for !h.Mesh.SendNow(string(config.Rollup), &protocol.Ping{}) {
 		time.Sleep(time.Millisecond)
 	}
-	go h.deliver()
-	t.Cleanup(func() { close(h.deliveries) })
 	return h, replied
 }
 

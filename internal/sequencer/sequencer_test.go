@@ -124,10 +124,33 @@ func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	r.submit("a", 1, 1, 1, 1)
 	want = append(want, r.submit("b", 1, 1, 0, 1), r.submit("a", 2, 1, 0, 1))
 	r.submit("a", 1, 1, 2, 1)
-	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, 1))
+	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, joinedFrameBytes))
 	r.submit("a", 1, 1, 0, 1) // A late copy starts no session.
 	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.reign.queued != 0 {
 		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.reign.queued, len(want))
+	}
+}
+
+func TestOnlyConsecutiveSmallFramesOfOneSessionAreJoined(t *testing.T) {
+	r := newRig(t)
+	r.submit("a", 1, 1, 0, 1)
+	r.Flush(r.now) // That one is in the log, and waits for the disk.
+	first := r.submit("a", 1, 1, 1, 2)
+	r.submit("b", 1, 1, 0, 4)
+	r.submit("a", 2, 1, 0, 8)
+	r.submit("a", 1, 1, 2, 16)
+	r.submit("a", 1, 1, 3, joinedFrameBytes-17)
+	r.submit("a", 1, 1, 4, 1)
+	r.run(time.Second)
+
+	type frame struct{ number, bytes int }
+	var got []frame
+	for _, m := range r.host.answered {
+		got = append(got, frame{int(m.Frame), len(m.Requests)})
+	}
+	want := []frame{{0, 1}, {1, 18}, {0, 4}, {0, 8}, {3, joinedFrameBytes - 16}}
+	if !slices.Equal(got, want) || len(first.Requests) != 2 {
+		t.Errorf("the answered frames are %v, and not %v; a received frame has %d bytes", got, want, len(first.Requests))
 	}
 }
 

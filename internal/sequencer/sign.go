@@ -21,6 +21,7 @@ type Reply struct {
 	Gateway   string
 	Submit    *protocol.Submit
 	Decisions *admission.Decisions
+	isJoined  bool // Submit is a copy, to which the requests of later frames have been added
 
 	Received, Proposed, Committed time.Time
 }

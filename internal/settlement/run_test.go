@@ -152,10 +152,12 @@ func (c *cluster) publish() *atomic.Uint64 {
 	must(c.t, err)
 	c.t.Cleanup(func() { m.Close(); listener.Close() })
 	asked := new(atomic.Uint64)
-	go m.Serve(listener, func(from string, message any) {
-		if want, ok := message.(*protocol.WantStatements); ok {
-			asked.Store(want.From)
-			m.Send(from, statementsFrom(c.Genesis, want.From, want.From+50))
+	go m.Serve(listener, func(from string, messages []any) {
+		for _, message := range messages {
+			if want, ok := message.(*protocol.WantStatements); ok {
+				asked.Store(want.From)
+				m.Send(from, statementsFrom(c.Genesis, want.From, want.From+50))
+			}
 		}
 	})
 	return asked
