@@ -205,13 +205,20 @@ func flipMiddle(f file) (flipped bool, err error) {
 	if err != nil || used < 2*int64(len(middle)) {
 		return false, err
 	}
-	if _, err := handle.ReadAt(middle[:], used/2); err != nil {
-		return false, err
+	// Zeros may be a gap between the records of a log, where damage would do no harm.
+	at := used / 2
+	for ; ; at++ {
+		if _, err := handle.ReadAt(middle[:], at); err != nil {
+			return false, err
+		}
+		if middle[0] != 0 || at+int64(len(middle)) >= used {
+			break
+		}
 	}
 	for i := range middle {
 		middle[i] ^= 0xff
 	}
-	_, err = handle.WriteAt(middle[:], used/2)
+	_, err = handle.WriteAt(middle[:], at)
 	return true, err
 }
 

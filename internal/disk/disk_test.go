@@ -59,11 +59,11 @@ func TestLogMatchesASlice(outer *testing.T) {
 			"reopen": func(*rapid.T) { reopen() },
 			"damage": func(t *rapid.T) {
 				number := within()
-				s, start, end := l.locate(number)
+				s, r := l.find(number)
 				if s == nil {
 					t.Skip()
 				}
-				b, at := []byte{0}, rapid.Int64Range(start, end-1).Draw(t, "at")
+				b, at := []byte{0}, rapid.Int64Range(r.start, r.end-1).Draw(t, "at")
 				s.file.ReadAt(b, at)
 				s.file.WriteAt([]byte{b[0] ^ 0x10}, at)
 				reopen()
@@ -104,8 +104,8 @@ func TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt(outer *testing.T) {
 		}
 		defer l.Close()
 		at := rapid.IntRange(0, len(record)-1).Draw(t, "at")
-		s, start, _ := l.locate(1)
-		_, err = s.file.WriteAt([]byte{^record[at]}, start+headerBytes+int64(at))
+		s, r := l.find(1)
+		_, err = s.file.WriteAt([]byte{^record[at]}, r.start+headerBytes+int64(at))
 		must(t, err)
 
 		from := rapid.IntRange(0, len(record)-1).Draw(t, "from")

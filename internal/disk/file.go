@@ -13,13 +13,6 @@ import (
 	"time"
 )
 
-// Background writes go in pieces of paceBytes, paceRest apart: at most about 120 MB/s for each writer,
-// and never more than a millisecond of the device's time in front of an fsync.
-const (
-	paceBytes = 256 << 10
-	paceRest  = 2 * time.Millisecond
-)
-
 // WriteFile is WriteFileOn for the real file system.
 func WriteFile(path string, write func(io.Writer) error) error { return WriteFileOn(OS, path, write) }
 
@@ -43,7 +36,7 @@ func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
 // fill durably makes what write produces, and its checksum, the whole content of f.
 func fill(fsys FS, f File, write func(io.Writer) error) error {
 	sum := crc32.New(castagnoli)
-	paced := &pacedWriter{fsys: fsys, file: f}
+	paced := newPacedWriter(fsys, f)
 	out := bufio.NewWriterSize(io.MultiWriter(paced, sum), paceBytes)
 	if err := write(out); err != nil {
 		return err
@@ -118,24 +111,26 @@ func (u *unhurried) Write(p []byte) (int, error) {
 }
 
 // Paced returns a writer that fills f from its start, without a burst of writes to the device.
-func Paced(f *os.File) io.Writer { return &pacedWriter{fsys: OS, file: osFile{f}} }
+func Paced(f *os.File) io.Writer { return newPacedWriter(OS, osFile{f}) }
 
 type pacedWriter struct {
-	fsys          FS
+	pacer
 	file          File
 	size, written int64
-	next          time.Time // for a piece
+	patience      time.Duration // that is left
 }
 
-// Write leaves its last piece on the way, so that the caller makes the next one meanwhile.
+func newPacedWriter(fsys FS, f File) *pacedWriter {
+	return &pacedWriter{pacer: pacer{fsys: fsys}, file: f, patience: defaultPatience}
+}
+
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.size)
-	for w.size += int64(n); err == nil && w.written+paceBytes <= w.size; w.written += paceBytes {
-		w.fsys.Rest(time.Until(w.next))
-		// On a device that is slower than the pace, pieces would otherwise pile up in front of the log's fsync.
-		err = w.file.AwaitWriteBack(max(0, w.written-paceBytes), paceBytes)
-		w.file.WriteBack(w.written, paceBytes)
-		w.next = time.Now().Add(paceRest)
+	w.size += int64(n)
+	for ; err == nil && w.written+paceBytes <= w.size; w.written += paceBytes {
+		var backedOff time.Duration
+		backedOff, err = w.writeBack(w.file, w.written, paceRest, w.patience)
+		w.patience -= backedOff
 	}
 	return n, err
 }

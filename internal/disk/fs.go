@@ -57,9 +57,7 @@ type Hints interface {
 	Cache(offset, bytes int64)
 	// Uncache drops the file from the page cache.
 	Uncache()
-	// WriteBack starts to write a range to the device. It does not wait, because that would take an error away from
-	// the next Sync.
-	WriteBack(offset, bytes int64)
-	// AwaitWriteBack may report an error that a later Sync then does not, so the caller must not drop it.
-	AwaitWriteBack(offset, bytes int64) error
+	// WriteBack writes a range to the device, and waits until it is there. It may report an error that a later Sync
+	// then does not, so the caller must not drop it.
+	WriteBack(offset, bytes int64) error
 }

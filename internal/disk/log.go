@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sort"
@@ -35,6 +36,9 @@ const cachedSegments = 8
 // An urgent log has this much beyond its end in the page cache.
 const cachedAhead = 8 << 20
 
+// minAllocation is how far the file of an empty log grows at a time.
+const minAllocation = 64 << 10
+
 // Options configure a Log. The zero value suits a log that nobody is waiting for.
 type Options struct {
 	FS           FS    // OS by default
@@ -45,6 +49,8 @@ type Options struct {
 	// Spread slows the writeback of all that is waiting so that it takes about this long. It is for logs that
 	// several nodes append to at the same moment.
 	Spread time.Duration
+	// Patience is the most that one round of writeback is put off while the device is slow; 1.5 s by default.
+	Patience time.Duration
 }
 
 // A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
@@ -56,7 +62,9 @@ type Log struct {
 	buffer   []byte
 	spares   spares
 	appended atomic.Int64 // bytes, since Open
-	warned   sync.Once
+	// syncBegun says that a Sync has begun since the last Append, so that the last page is written or on its way.
+	syncBegun atomic.Bool
+	warned    sync.Once
 
 	mu       sync.RWMutex
 	segments []*segment // never empty
@@ -65,6 +73,10 @@ type Log struct {
 	reading  sync.RWMutex // keeps a record in its file while it is read, and never holds up Append; taken before flushing
 	flushing sync.Mutex   // one writeback at a time; taken before mu
 	dirty    chan struct{}
+
+	// Guarded by flushing.
+	pacer        pacer
+	writeBackErr error // the first; the kernel does not report it again
 }
 
 // Open opens or creates the log in dir. It checks every record, and drops the first bad one with all that follows:
@@ -74,8 +86,9 @@ func Open(dir string, options Options) (*Log, error) {
 	if options.SegmentBytes == 0 {
 		options.SegmentBytes = 64 << 20
 	}
+	options.Patience = cmp.Or(options.Patience, defaultPatience)
 	fsys := cmp.Or(options.FS, OS)
-	l := &Log{fsys: fsys, dir: dir, options: options, spares: spares{fsys: fsys, dir: dir}, dirty: make(chan struct{}, 1)}
+	l := &Log{fsys: fsys, dir: dir, options: options, spares: spares{fsys: fsys, dir: dir}, dirty: make(chan struct{}, 1), pacer: pacer{fsys: fsys}}
 	if !options.ReadOnly {
 		if err := MakeDir(fsys, dir); err != nil {
 			return nil, err
@@ -157,50 +170,104 @@ func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
-		bytes += s.size()
+		bytes += s.bytes
 	}
 	return bytes
 }
 
 // Append adds one record, made of parts. It can be read at once, and is durable after the next Sync.
 func (l *Log) Append(parts ...[]byte) error {
-	l.mu.RLock()
-	s := l.last()
-	l.mu.RUnlock()
-	if s.size() >= l.options.SegmentBytes {
-		if err := l.addSegment(s.next()); err != nil {
-			return err
-		}
-		return l.Append(parts...)
+	s, err := l.segmentWithRoom()
+	if err != nil {
+		return err
 	}
-	l.buffer = append(l.buffer[:0], make([]byte, headerBytes)...)
-	for _, part := range parts {
-		l.buffer = append(l.buffer, part...)
+	length := lengthOf(parts)
+	r := record{start: l.place(s, headerBytes+length), sums: pageSums(parts...)}
+	r.end = r.start + headerBytes + length
+	l.allocate(s, r.end)
+
+	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(length))
+	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, s.checksum(s.next(), parts...))
+	if err := l.write(s.file, r.start, parts); err != nil {
+		return err
 	}
-	binary.LittleEndian.PutUint32(l.buffer, uint32(len(l.buffer)-headerBytes))
-	binary.LittleEndian.PutUint32(l.buffer[4:], s.checksum(s.next(), l.buffer[headerBytes:]))
-	start, end, sums := s.size(), s.size()+int64(len(l.buffer)), pageSums(l.buffer[headerBytes:])
-	// To write part of a page in a reused file, Linux might first have to read it.
-	l.buffer = append(l.buffer, make([]byte, -end&(pageBytes-1))...)
-	// Linux may cache one write in pieces of 2 MiB, which then reach the device whole, whatever the pace.
-	for at, rest := start, l.buffer; len(rest) > 0; {
-		n, err := s.file.WriteAt(rest[:min(len(rest), int(paceBytes-at%paceBytes))], at)
-		if err != nil {
-			return err
-		}
-		at, rest = at+int64(n), rest[n:]
-	}
-	l.appended.Add(end - start)
+	l.appended.Add(r.end - r.start)
+	filledPiece := r.end/paceBytes > s.end()/paceBytes
 	l.mu.Lock()
-	s.add(end, sums)
+	s.add(r)
 	l.mu.Unlock()
-	if s.size()/paceBytes > start/paceBytes {
+	if filledPiece {
 		select {
 		case l.dirty <- struct{}{}:
 		default:
 		}
 	}
 	return nil
+}
+
+// segmentWithRoom returns the last segment, after adding one if that is full.
+func (l *Log) segmentWithRoom() (*segment, error) {
+	l.mu.RLock()
+	s := l.last()
+	l.mu.RUnlock()
+	if s.end() < l.options.SegmentBytes {
+		return s, nil
+	}
+	s, err := l.createSegment(s.next())
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, s)
+	return s, nil
+}
+
+// place returns where the next record starts. The device takes whole pages. So after a Sync, a record that does not fit
+// in the last page starts on a new one, and the last page is not written twice.
+func (l *Log) place(s *segment, size int64) int64 {
+	afterSync := l.syncBegun.Swap(false)
+	fitsInLastPage := s.end()+size <= pageEnd(s.end())
+	if afterSync && !fitsInLastPage {
+		return pageEnd(s.end())
+	}
+	return s.end()
+}
+
+// allocate makes room up to end, so that an fsync has no blocks to find. It goes further by as much as the log holds:
+// a busy log gets a whole segment at once, and an idle one takes next to no space.
+func (l *Log) allocate(s *segment, end int64) {
+	if end <= s.allocated {
+		return
+	}
+	ahead := max(l.Size(), minAllocation)
+	s.allocated = pageEnd(max(end, min(end+ahead, l.options.SegmentBytes)))
+	s.file.Preallocate(s.allocated)
+}
+
+// write puts what l.buffer holds at offset, and the parts behind it. It writes a piece at a time, because Linux may cache
+// a larger write in units of 2 MiB, which then reach the device whole, whatever the pace.
+func (l *Log) write(f File, offset int64, parts [][]byte) error {
+	pieceEnd := (offset+int64(len(l.buffer)))/paceBytes*paceBytes + paceBytes
+	for _, part := range parts {
+		for {
+			room := pieceEnd - offset - int64(len(l.buffer))
+			if int64(len(part)) <= room {
+				break
+			}
+			l.buffer, part = append(l.buffer, part[:room]...), part[room:]
+			if _, err := f.WriteAt(l.buffer, offset); err != nil {
+				return err
+			}
+			l.buffer, offset, pieceEnd = l.buffer[:0], pieceEnd, pieceEnd+paceBytes
+		}
+		l.buffer = append(l.buffer, part...)
+	}
+	// To write part of a page in a reused file, Linux might first have to read it.
+	end := offset + int64(len(l.buffer))
+	l.buffer = append(l.buffer, make([]byte, pageEnd(end)-end)...)
+	_, err := f.WriteAt(l.buffer, offset)
+	return err
 }
 
 // Sync makes every record appended so far durable. After an error, nothing more may be assumed durable.
@@ -210,6 +277,10 @@ func (l *Log) Sync() error {
 	if !l.options.Urgent {
 		l.trickle(l.options.Spread / 2)
 	}
+	if l.writeBackErr != nil {
+		return l.writeBackErr
+	}
+	l.syncBegun.Store(true)
 	for _, u := range l.unsynced() {
 		if err := u.file.Sync(); err != nil {
 			return err
@@ -233,24 +304,24 @@ func (l *Log) unsynced() (list []unsynced) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
-		if s.synced < s.size() {
-			list = append(list, unsynced{s, s.size()})
+		if s.synced < s.end() {
+			list = append(list, unsynced{s, s.end()})
 		}
 	}
 	return list
 }
 
-// trickle writes back whole pieces, so that neither Sync nor the kernel later finds a burst to write.
+// trickle is one round of writeback. It writes the whole pieces that are waiting, so that neither Sync nor the kernel
+// later finds a burst to write.
 func (l *Log) trickle(spread time.Duration) {
-	list, pieces := l.unsynced(), int64(1)
+	list, pieces := l.unsynced(), time.Duration(1)
 	for _, u := range list {
-		pieces += (u.upTo - u.written) / paceBytes
+		pieces += time.Duration((u.upTo - u.written) / paceBytes)
 	}
-	rest := max(paceRest, spread/time.Duration(pieces))
+	interval, patience := max(paceRest, spread/pieces), l.options.Patience/pieces
 	for _, u := range list {
-		for ; u.written+paceBytes <= u.upTo; u.written += paceBytes {
-			u.file.WriteBack(u.written, paceBytes)
-			l.fsys.Rest(rest)
+		for ; l.writeBackErr == nil && u.written+paceBytes <= u.upTo; u.written += paceBytes {
+			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, patience)
 		}
 	}
 }
@@ -259,7 +330,7 @@ func (l *Log) trickle(spread time.Duration) {
 // of a page can take most of the time that a busy log has for it.
 func (l *Log) cacheAhead() {
 	l.mu.RLock()
-	s, size := l.last(), l.last().size()
+	s, size := l.last(), l.last().end()
 	l.mu.RUnlock()
 	var pieces errgroup.Group
 	pieces.SetLimit(4) // A replica that is catching up writes faster than one thread can follow.
@@ -288,53 +359,57 @@ func (l *Log) Read(number uint64) ([]byte, error) { return l.ReadInto(number, ni
 func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 	l.reading.RLock()
 	defer l.reading.RUnlock()
-	s, start, end, _ := l.find(number)
+	s, r := l.find(number)
 	if s == nil {
 		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrNoRecord)
 	}
-	length := int(end - start - headerBytes)
-	header, record := make([]byte, headerBytes), slices.Grow(buffer[:0], length)[:length]
-	if _, err := s.file.ReadAt(header, start); err != nil {
+	buffer = slices.Grow(buffer[:0], int(r.length()))[:r.length()]
+	if err := l.readPages(s, &r, number, buffer, 0); err != nil {
 		return nil, err
 	}
-	if _, err := s.file.ReadAt(record, start+headerBytes); err != nil {
-		return nil, err
-	}
-	if binary.LittleEndian.Uint32(header[4:]) != s.checksum(number, record) {
-		return nil, l.damaged(number)
-	}
-	return record, nil
+	return buffer, nil
 }
 
 // ReadAt fills p from a record, starting at offset, after checking the pages that it lies in.
 func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	l.reading.RLock()
 	defer l.reading.RUnlock()
-	s, start, end, stored := l.find(number)
-	if start += headerBytes; s == nil || offset < 0 || start+offset+int64(len(p)) > end {
+	s, r := l.find(number)
+	end := offset + int64(len(p))
+	if s == nil || offset < 0 || end > r.length() {
 		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
 	}
-	from, to := offset&^(pageBytes-1), min(end-start, (offset+int64(len(p))+pageBytes-1)&^(pageBytes-1))
+	from, to := offset&^(pageBytes-1), min(r.length(), pageEnd(end))
 	pages := make([]byte, to-from)
-	if _, err := s.file.ReadAt(pages, start+from); err != nil {
+	if err := l.readPages(s, &r, number, pages, from); err != nil {
 		return err
-	}
-	if sums := pageSums(pages); !slices.Equal(sums, stored[from/pageBytes:][:len(sums)]) {
-		return l.damaged(number)
 	}
 	copy(p, pages[offset-from:])
 	return nil
 }
 
-// find returns where a record lies and the checksums of its pages, or a nil segment.
-func (l *Log) find(number uint64) (s *segment, start, end int64, sums []uint32) {
+// readPages reads whole pages of a record, and checks them.
+func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offset int64) error {
+	if err := s.read(r, pages, offset); err != nil {
+		return err
+	}
+	sums := pageSums(pages)
+	if !slices.Equal(sums, r.sums[offset/pageBytes:][:len(sums)]) {
+		return l.damaged(number)
+	}
+	return nil
+}
+
+// find returns a record and its segment, or a nil segment.
+func (l *Log) find(number uint64) (*segment, record) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	s, start, end = l.locate(number)
-	if s != nil {
-		sums = s.sums[number-s.first]
+	i := l.index(number)
+	if i < 0 || number >= l.segments[i].next() {
+		return nil, record{}
 	}
-	return s, start, end, sums
+	s := l.segments[i]
+	return s, s.records[number-s.first]
 }
 
 // damaged also tells the operator, since the error may go only to a client; but once, since a client can repeat it.
@@ -348,10 +423,11 @@ func (l *Log) damaged(number uint64) error {
 
 // Len returns the length of a record, or 0 if there is none.
 func (l *Log) Len(number uint64) int {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	_, start, end := l.locate(number)
-	return int(max(0, end-start-headerBytes))
+	s, r := l.find(number)
+	if s == nil {
+		return 0
+	}
+	return int(r.length())
 }
 
 // Cut durably drops the records from number on.
@@ -369,15 +445,10 @@ func (l *Log) Cut(number uint64) error {
 	dropped := l.segments[keep:]
 	l.segments = l.segments[:keep]
 	s := l.last()
-	kept := min(number, s.next()) - s.first
-	s.ends, s.sums = s.ends[:kept], s.sums[:kept]
-	s.synced, s.written = min(s.synced, s.size()), min(s.written, s.size())
+	s.cut(number)
+	s.allocated = s.end()
 	// Old bytes must not stay behind the end, where they could pass for records again.
-	if err := errors.Join(l.removeAll(dropped), s.file.Truncate(s.size()), s.file.Sync(), l.fsys.SyncDir(l.dir)); err != nil {
-		return err
-	}
-	s.file.Preallocate(l.options.SegmentBytes)
-	return nil
+	return errors.Join(l.removeAll(dropped), s.file.Truncate(s.end()), s.file.Sync(), l.fsys.SyncDir(l.dir))
 }
 
 // Prune drops whole segments that lie before number, so some older records may stay.
@@ -431,21 +502,11 @@ func (l *Log) Close() (err error) {
 	close(l.dirty)
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
+	l.writeBackErr = fs.ErrClosed // One more round may be waiting.
 	for _, s := range l.segments {
 		err = errors.Join(err, s.file.Close())
 	}
 	return err
-}
-
-func (l *Log) addSegment(first uint64) error {
-	s, err := l.createSegment(first)
-	if err != nil {
-		return err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.segments = append(l.segments, s)
-	return nil
 }
 
 func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
@@ -453,16 +514,4 @@ func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
 // index returns the last segment that starts at or before number, or -1.
 func (l *Log) index(number uint64) int {
 	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].first > number }) - 1
-}
-
-func (l *Log) locate(number uint64) (s *segment, start, end int64) {
-	i := l.index(number)
-	if i < 0 || number >= l.segments[i].next() {
-		return nil, 0, 0
-	}
-	s = l.segments[i]
-	if number > s.first {
-		start = s.ends[number-s.first-1]
-	}
-	return s, start, s.ends[number-s.first]
 }

@@ -117,12 +117,8 @@ func (f osFile) Cache(offset, bytes int64) {
 
 func (f osFile) Uncache() { _ = unix.Fadvise(f.fd(), 0, 0, unix.FADV_DONTNEED) }
 
-func (f osFile) WriteBack(offset, bytes int64) {
-	_ = unix.SyncFileRange(f.fd(), offset, bytes, unix.SYNC_FILE_RANGE_WRITE)
-}
-
-func (f osFile) AwaitWriteBack(offset, bytes int64) error {
-	err := unix.SyncFileRange(f.fd(), offset, bytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+func (f osFile) WriteBack(offset, bytes int64) error {
+	err := unix.SyncFileRange(f.fd(), offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	if err == unix.ENOSYS {
 		return nil
 	}

@@ -1,12 +1,10 @@
 package disk
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,54 +13,101 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A record is its length, its checksum and its bytes. A segment's name has its first record, its salt and the format's
-// version.
+// A record is its length, its checksum and its bytes. It starts where the last one ends, or else on the next page.
+// A segment's name has its first record, its salt and the format's version.
 const (
 	headerBytes = 8
-	segmentName = "%020d.%08x.v2.log"
+	segmentName = "%020d.%08x.v3.log"
 	pageBytes   = 4096
 )
 
 type segment struct {
-	file  File
-	first uint64
-	salt  uint32
-	ends  []int64    // where each record ends
-	sums  [][]uint32 // of each pageBytes of each record, so that a part can be checked without reading the whole
+	file    File
+	first   uint64
+	salt    uint32
+	records []record
+	bytes   int64 // that the records take, without the gaps between them
 
 	// Guarded by Log.flushing.
 	written, synced int64
 	uncached        bool
 
-	reused bool  // so it is in the page cache, or would have to be read
-	cached int64 // by cacheAhead, which alone uses this
+	allocated int64 // the size of the file; only the goroutine that changes the log uses this
+	reused    bool  // so it is in the page cache, or would have to be read
+	cached    int64 // by cacheAhead, which alone uses this
 }
 
-func (s *segment) next() uint64 { return s.first + uint64(len(s.ends)) }
+// A record says where one lies in its segment.
+type record struct {
+	start, end int64    // with its header
+	sums       []uint32 // of each pageBytes, so that a part can be checked without reading the whole
+}
 
-func (s *segment) size() int64 {
-	if len(s.ends) == 0 {
+func (r *record) length() int64 { return r.end - r.start - headerBytes }
+
+func (s *segment) next() uint64 { return s.first + uint64(len(s.records)) }
+
+// end returns where the last record ends.
+func (s *segment) end() int64 {
+	if len(s.records) == 0 {
 		return 0
 	}
-	return s.ends[len(s.ends)-1]
+	return s.records[len(s.records)-1].end
 }
 
-func (s *segment) add(end int64, sums []uint32) {
-	s.ends, s.sums = append(s.ends, end), append(s.sums, sums)
+func (s *segment) add(r record) {
+	s.records = append(s.records, r)
+	s.bytes += r.end - r.start
 }
 
-func pageSums(record []byte) []uint32 {
-	sums := make([]uint32, 0, len(record)/pageBytes+1)
-	for page := range slices.Chunk(record, pageBytes) {
-		sums = append(sums, crc32.Checksum(page, castagnoli))
+// cut forgets the records from number on.
+func (s *segment) cut(number uint64) {
+	kept := min(number, s.next()) - s.first
+	for _, r := range s.records[kept:] {
+		s.bytes -= r.end - r.start
+	}
+	s.records = s.records[:kept]
+	s.synced, s.written = min(s.synced, s.end()), min(s.written, s.end())
+}
+
+// read fills p from a record, starting at offset.
+func (s *segment) read(r *record, p []byte, offset int64) error {
+	_, err := s.file.ReadAt(p, r.start+headerBytes+offset)
+	return err
+}
+
+// pageEnd returns the first boundary between pages that is not before offset.
+func pageEnd(offset int64) int64 { return (offset + pageBytes - 1) &^ (pageBytes - 1) }
+
+func lengthOf(parts [][]byte) (length int64) {
+	for _, part := range parts {
+		length += int64(len(part))
+	}
+	return length
+}
+
+// pageSums returns the checksum of each pageBytes of the record that consists of parts.
+func pageSums(parts ...[]byte) []uint32 {
+	sums := make([]uint32, pageEnd(lengthOf(parts))/pageBytes)
+	at := 0
+	for _, part := range parts {
+		for len(part) > 0 {
+			n := min(len(part), pageBytes-at%pageBytes)
+			sums[at/pageBytes] = crc32.Update(sums[at/pageBytes], castagnoli, part[:n])
+			at, part = at+n, part[n:]
+		}
 	}
 	return sums
 }
 
 // checksum covers the record's number too, so a record in the wrong place is a bad one, and so are zeros.
 // Behind the last record of a reused file lie bytes that clients chose. Without the salt they could forge a record there.
-func (s *segment) checksum(number uint64, record []byte) uint32 {
-	return crc32.Update((uint32(number)+s.salt)<<1|1, castagnoli, record)
+func (s *segment) checksum(number uint64, parts ...[]byte) uint32 {
+	sum := (uint32(number)+s.salt)<<1 | 1
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return sum
 }
 
 func (l *Log) createSegment(first uint64) (s *segment, err error) {
@@ -74,20 +119,20 @@ func (l *Log) createSegment(first uint64) (s *segment, err error) {
 	if s.file, err = l.fsys.OpenFile(path, os.O_RDWR|os.O_CREATE); err != nil {
 		return nil, err
 	}
-	if fileSize, err := s.file.Size(); err == nil {
-		s.reused = fileSize > 0
+	if s.allocated, err = s.file.Size(); err != nil {
+		return nil, errors.Join(err, s.file.Close())
 	}
-	s.file.Preallocate(l.options.SegmentBytes)
+	s.reused = s.allocated > 0
 	return s, nil
 }
 
-// SegmentLength returns how many bytes the good records of a segment file take. It fails for any other file.
+// SegmentLength returns where the good records of a segment file end. It fails for any other file.
 func SegmentLength(path string) (int64, error) {
 	s, err := scanSegment(OS, path, true)
 	if err != nil {
 		return 0, err
 	}
-	return s.size(), s.file.Close()
+	return s.end(), s.file.Close()
 }
 
 // scanSegments opens the segments of dir in order, each with its records up to the first bad one.
@@ -124,34 +169,59 @@ func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	return s, s.scan()
 }
 
-func (s *segment) scan() error {
-	fileSize, err := s.file.Size()
-	if err != nil {
+func (s *segment) scan() (err error) {
+	if s.allocated, err = s.file.Size(); err != nil {
 		return err
 	}
-	in := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, fileSize), int(min(fileSize, 256<<10)))
-	var header [headerBytes]byte
-	var record []byte
-	for s.size()+headerBytes <= fileSize {
-		if _, err := io.ReadFull(in, header[:]); err != nil {
-			return err
+	in := &window{file: s.file, fileSize: s.allocated}
+	for found := true; found && err == nil; {
+		end := s.end()
+		found, err = s.scanRecord(in, end)
+		if !found && err == nil {
+			found, err = s.scanRecord(in, pageEnd(end))
 		}
-		length := int64(binary.LittleEndian.Uint32(header[:]))
-		end := s.size() + headerBytes + length
-		if end > fileSize {
-			break
-		}
-		record = slices.Grow(record[:0], int(length))[:length]
-		if _, err := io.ReadFull(in, record); err != nil {
-			return err
-		}
-		if binary.LittleEndian.Uint32(header[4:]) != s.checksum(s.next(), record) {
-			break
-		}
-		s.add(end, pageSums(record))
 	}
-	s.written, s.synced = s.size(), s.size()
-	return nil
+	s.written, s.synced = s.end(), s.end()
+	return err
+}
+
+// scanRecord adds the segment's next record, if it lies at start.
+func (s *segment) scanRecord(in *window, start int64) (found bool, err error) {
+	header, err := in.at(start, headerBytes)
+	if header == nil {
+		return false, err
+	}
+	length, sum := int64(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:])
+	stored, err := in.at(start, headerBytes+length)
+	if stored == nil || sum != s.checksum(s.next(), stored[headerBytes:]) {
+		return false, err
+	}
+	s.add(record{start: start, end: start + headerBytes + length, sums: pageSums(stored[headerBytes:])})
+	return true, nil
+}
+
+// A window reads a file in large steps.
+type window struct {
+	file     File
+	fileSize int64
+	offset   int64
+	bytes    []byte // of the file, from offset on
+}
+
+// at returns bytes of the file, which are good until the next call. It returns nil if the file ends before they do.
+func (w *window) at(offset, length int64) ([]byte, error) {
+	if offset+length > w.fileSize {
+		return nil, nil
+	}
+	inside := offset >= w.offset && offset+length <= w.offset+int64(len(w.bytes))
+	if !inside {
+		size := int(min(max(length, paceBytes), w.fileSize-offset))
+		w.offset, w.bytes = offset, slices.Grow(w.bytes[:0], size)[:size]
+		if _, err := w.file.ReadAt(w.bytes, offset); err != nil {
+			return nil, err
+		}
+	}
+	return w.bytes[offset-w.offset:][:length], nil
 }
 
 // removeAll goes newest first, so that a crash leaves a prefix.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type Options struct {
 	// LogBytes of the newest entries stay on the disk, for followers that are behind. Twice as much stays while
 	// a checkpoint is being sent.
 	LogBytes int64
+	// Patience makes the log a background writer, as in disk.Options. It is 0 for a log that receipts wait for.
+	Patience time.Duration
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
@@ -72,7 +75,8 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	var logs checkpoint.Logs
 	var opening errgroup.Group
 	opening.Go(func() (err error) {
-		f.log, err = disk.Open(filepath.Join(dir, "log"), disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(64 << 20), Urgent: true})
+		logOptions := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(32 << 20), Urgent: options.Patience == 0, Patience: options.Patience}
+		f.log, err = disk.Open(filepath.Join(dir, "log"), logOptions)
 		return err
 	})
 	opening.Go(func() (err error) {

@@ -22,6 +22,8 @@ import (
 
 const (
 	election = time.Second
+	// logPatience is far below the time after which a leader with a slow disk hands over.
+	logPatience = election / 10
 	// A member's log grows at a quarter of the rate of a sequencer's, so it keeps a quarter as much.
 	logRatio = 4
 )
@@ -38,7 +40,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
 	// A checkpoint holds the whole block that is in the making, a few megabytes, so it is taken less often than a sequencer's.
 	c := replog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
-	log, err := replog.Open(n, c, replog.Options{LogBytes: logBytes}, machine)
+	log, err := replog.Open(n, c, replog.Options{LogBytes: logBytes, Patience: logPatience}, machine)
 	if err != nil {
 		return errors.Join(err, follower.Close())
 	}

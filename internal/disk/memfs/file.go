@@ -149,7 +149,6 @@ func (f *file) checkOpen() error {
 
 // The other hints do nothing: any unsynced page may reach the device at any time anyway.
 
-func (*file) Cache(offset, bytes int64)                {}
-func (*file) Uncache()                                 {}
-func (*file) WriteBack(offset, bytes int64)            {}
-func (*file) AwaitWriteBack(offset, bytes int64) error { return nil }
+func (*file) Cache(offset, bytes int64)           {}
+func (*file) Uncache()                            {}
+func (*file) WriteBack(offset, bytes int64) error { return nil }

@@ -1,0 +1,45 @@
+package disk
+
+import "time"
+
+const (
+	// Background writes go in pieces of paceBytes, which start at least paceRest apart. That is at most about 120 MB/s
+	// for each writer, and no more than a millisecond of the device's time in front of an fsync.
+	paceBytes = 256 << 10
+	paceRest  = 2 * time.Millisecond
+
+	// slowPiece is several times what a piece takes if nothing is queued in front of it.
+	slowPiece = 4 * time.Millisecond
+	// maxBackoff lets a writer find out soon that the device is quick again.
+	maxBackoff = 250 * time.Millisecond
+	// defaultPatience is the most that backing off adds to one file, or to one round of a log's writeback. A Sync waits for
+	// three rounds at most. That is far less than the 15 s for which a chain's blocks may stay away from settlement.
+	defaultPatience = 1500 * time.Millisecond
+)
+
+// A pacer sends the pieces of a background writer to the device, one at a time. A piece that takes long has stood in
+// the same queue as the fsyncs that receipts wait for. So the pacer then backs off, and lets that queue drain.
+type pacer struct {
+	fsys         FS
+	backoff      time.Duration
+	began, ended time.Time // the last piece
+}
+
+// writeBack writes the piece at offset to the device, and waits for it. The piece begins at least interval after the last
+// one began. If the device is slow, it also begins up to patience after the last one ended. It returns how long it backed off.
+func (p *pacer) writeBack(f File, offset int64, interval, patience time.Duration) (backedOff time.Duration, err error) {
+	backedOff = max(0, time.Until(p.ended.Add(min(p.backoff, patience))))
+	p.fsys.Rest(max(backedOff, time.Until(p.began.Add(interval))))
+
+	p.began = time.Now()
+	err = f.WriteBack(offset, paceBytes)
+	p.ended = time.Now()
+
+	took := p.ended.Sub(p.began)
+	if took > slowPiece {
+		p.backoff = min(2*max(p.backoff, took), maxBackoff)
+	} else {
+		p.backoff -= p.backoff / 8
+	}
+	return backedOff, err
+}
