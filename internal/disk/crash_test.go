@@ -86,6 +86,7 @@ func (m *machine) content() []byte {
 type crashingLog struct {
 	*machine
 	log     *disk.Log
+	lender  *disk.Log // never synced, and often pruned
 	records map[uint64][]byte
 
 	oldest    uint64 // the records before it are durably pruned
@@ -95,14 +96,22 @@ type crashingLog struct {
 	resetting bool   // a Reset is under way, which may leave any run of the records, or none
 }
 
-func openLog(fsys *memfs.FS) (*disk.Log, error) {
-	return disk.Open("node/data/log", disk.Options{FS: fsys, SegmentBytes: 10_000})
+func openLogs(fsys *memfs.FS) (log, lender *disk.Log, err error) {
+	if lender, err = disk.Open("node/data/lender", disk.Options{FS: fsys, SegmentBytes: 6000}); err != nil {
+		return nil, nil, err
+	}
+	if log, err = disk.Open("node/data/log", disk.Options{FS: fsys, SegmentBytes: 10_000}); err != nil {
+		lender.Close()
+		return nil, nil, err
+	}
+	return log, lender, nil
 }
 
 func (c *crashingLog) checkRecovery(fsys *memfs.FS) {
-	log, err := openLog(fsys)
+	log, lender, err := openLogs(fsys)
 	c.must(err)
 	defer log.Close()
+	defer lender.Close()
 	c.checkBounds(log)
 }
 
@@ -132,10 +141,11 @@ func (c *crashingLog) checkBounds(log *disk.Log) {
 func (c *crashingLog) open() {
 	if c.log != nil {
 		c.log.Close() // It may fail after a crash, which leaves some files closed.
+		c.lender.Close()
 	}
 	for opened := false; !opened; {
 		opened = c.survives(func() (err error) {
-			c.log, err = openLog(c.fsys)
+			c.log, c.lender, err = openLogs(c.fsys)
 			return err
 		})
 	}
@@ -161,6 +171,46 @@ func (c *crashingLog) append(t *rapid.T) {
 		c.next++
 		c.try(func() error { return c.log.Append(record) })
 	}
+}
+
+// borrow appends records of which some parts are borrowed. The lender then goes on, and reuses what files it can.
+func (c *crashingLog) borrow(t *rapid.T) {
+	for range rapid.IntRange(1, 4).Draw(t, "records") {
+		parts := make([]disk.Part, rapid.IntRange(1, 3).Draw(t, "parts"))
+		var record []byte
+		for i := range parts {
+			parts[i].Bytes = c.content()
+			record = append(record, parts[i].Bytes...)
+		}
+		c.records[c.next] = record
+		c.next++
+		c.try(func() error {
+			if err := c.lend(parts); err != nil {
+				return err
+			}
+			if err := c.log.AppendBorrowing(parts); err != nil {
+				return err
+			}
+			if c.random.IntN(8) == 0 {
+				return c.lender.Reset(0)
+			}
+			return nil
+		})
+	}
+}
+
+// lend gives most of the parts a place in the lender, which may have pruned it again by the end.
+func (c *crashingLog) lend(parts []disk.Part) error {
+	for i := range parts {
+		number, prefix := c.lender.Next(), []byte("prefix")
+		if err := errors.Join(c.lender.Append(prefix, parts[i].Bytes), c.lender.Prune(number-min(number, 1))); err != nil {
+			return err
+		}
+		if c.random.IntN(4) > 0 {
+			parts[i].Place = c.lender.Locate(number, prefix, parts[i].Bytes)
+		}
+	}
+	return nil
 }
 
 func (c *crashingLog) sync(*rapid.T) {
@@ -201,6 +251,8 @@ func TestAPowerCutKeepsWhatALogSyncedAndBringsNothingBack(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"append":          c.append,
 			"append and sync": func(t *rapid.T) { c.append(t); c.sync(t) },
+			"borrow":          c.borrow,
+			"borrow and sync": func(t *rapid.T) { c.borrow(t); c.sync(t) },
 			"sync":            c.sync,
 			"cut":             c.cut,
 			"prune":           c.prune,
@@ -208,7 +260,7 @@ func TestAPowerCutKeepsWhatALogSyncedAndBringsNothingBack(t *testing.T) {
 			"crash":           func(*rapid.T) { c.crash(); c.open() },
 			"":                func(*rapid.T) { c.checkPowerCut() },
 		})
-		c.must(c.log.Close())
+		c.must(errors.Join(c.log.Close(), c.lender.Close()))
 	})
 }
 

@@ -19,6 +19,8 @@ type FS interface {
 	// Exchange swaps two files of one directory in one step. It is Rename if the second is missing, or if the
 	// file system cannot swap files.
 	Exchange(from, to string) error
+	// Link gives a file one more name.
+	Link(from, to string) error
 	// Remove removes a file or an empty directory.
 	Remove(path string) error
 	SyncDir(dir string) error

@@ -49,7 +49,7 @@ type Options struct {
 	// Spread slows the writeback of all that is waiting so that it takes about this long. It is for logs that
 	// several nodes append to at the same moment.
 	Spread time.Duration
-	// Patience is the most that one round of writeback is put off while the device is slow; 1.5 s by default.
+	// Patience is the most that one round of writeback is put off while the device is slow; 2.5 s by default.
 	Patience time.Duration
 }
 
@@ -73,6 +73,9 @@ type Log struct {
 	reading  sync.RWMutex // keeps a record in its file while it is read, and never holds up Append; taken before flushing
 	flushing sync.Mutex   // one writeback at a time; taken before mu
 	dirty    chan struct{}
+
+	locating sync.Mutex // guards located; taken before reading
+	located  []byte     // the record that Locate searches
 
 	// Guarded by flushing.
 	pacer        pacer
@@ -126,7 +129,7 @@ func (l *Log) load() error {
 	l.segments = found[:good]
 	if l.options.ReadOnly {
 		for _, s := range found[good:] {
-			s.file.Close()
+			s.close()
 		}
 		if good == 0 {
 			return ErrNoRecord
@@ -136,7 +139,7 @@ func (l *Log) load() error {
 	if err := l.removeAll(found[good:]); err != nil {
 		return err
 	}
-	if err := l.spares.find(); err != nil {
+	if err := errors.Join(l.spares.find(), l.freeStrayLinks()); err != nil {
 		return err
 	}
 	if good == 0 {
@@ -144,11 +147,20 @@ func (l *Log) load() error {
 	}
 	// What a dead process left in the page cache may not be on the device yet.
 	for _, s := range l.segments {
-		if err := s.file.Sync(); err != nil {
+		if err := syncAll(s.files()); err != nil {
 			return err
 		}
 	}
 	return l.Cut(l.Next())
+}
+
+func syncAll(files []File) error {
+	for _, file := range files {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // First returns the number of the oldest record.
@@ -170,7 +182,7 @@ func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
-		bytes += s.bytes
+		bytes += s.bytes + s.borrowedBytes()
 	}
 	return bytes
 }
@@ -181,22 +193,32 @@ func (l *Log) Append(parts ...[]byte) error {
 	if err != nil {
 		return err
 	}
+	return l.store(s, record{sums: pageSums(parts...)}, parts)
+}
+
+// store writes a header and the parts at the end of s, and adds r as the record that lies there.
+func (l *Log) store(s *segment, r record, parts [][]byte) error {
 	length := lengthOf(parts)
-	r := record{start: l.place(s, headerBytes+length), sums: pageSums(parts...)}
+	r.start = l.place(s, headerBytes+length)
 	r.end = r.start + headerBytes + length
 	l.allocate(s, r.end)
 
-	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(length))
-	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, s.checksum(s.next(), parts...))
+	var flag uint32 // It goes into the checksum too, so that damage to it shows.
+	if r.borrowed != nil {
+		flag = borrowsFlag
+	}
+	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(length)|flag)
+	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, s.checksum(s.next(), parts...)^flag)
 	if err := l.write(s.file, r.start, parts); err != nil {
 		return err
 	}
 	l.appended.Add(r.end - r.start)
-	filledPiece := r.end/paceBytes > s.end()/paceBytes
+	// The first record of a segment may leave an old one to be dropped from the page cache.
+	needsTending := r.end/paceBytes > s.end()/paceBytes || r.start == 0 && !l.options.Urgent
 	l.mu.Lock()
 	s.add(r)
 	l.mu.Unlock()
-	if filledPiece {
+	if needsTending {
 		select {
 		case l.dirty <- struct{}{}:
 		default:
@@ -210,7 +232,7 @@ func (l *Log) segmentWithRoom() (*segment, error) {
 	l.mu.RLock()
 	s := l.last()
 	l.mu.RUnlock()
-	if s.end() < l.options.SegmentBytes {
+	if s.end()+s.borrowedBytes() < l.options.SegmentBytes {
 		return s, nil
 	}
 	s, err := l.createSegment(s.next())
@@ -234,13 +256,13 @@ func (l *Log) place(s *segment, size int64) int64 {
 	return s.end()
 }
 
-// allocate makes room up to end, so that an fsync has no blocks to find. It goes further by as much as the log holds:
+// allocate makes room up to end, so that an fsync has no blocks to find. It goes further by as much as was appended since Open:
 // a busy log gets a whole segment at once, and an idle one takes next to no space.
 func (l *Log) allocate(s *segment, end int64) {
 	if end <= s.allocated {
 		return
 	}
-	ahead := max(l.Size(), minAllocation)
+	ahead := max(l.appended.Load(), minAllocation)
 	s.allocated = pageEnd(max(end, min(end+ahead, l.options.SegmentBytes)))
 	s.file.Preallocate(s.allocated)
 }
@@ -282,22 +304,25 @@ func (l *Log) Sync() error {
 	}
 	l.syncBegun.Store(true)
 	for _, u := range l.unsynced() {
-		if err := u.file.Sync(); err != nil {
+		if err := syncAll(u.files); err != nil {
 			return err
 		}
-		if u.synced == 0 {
+		links := len(u.files) - 1
+		hasNewNames := u.synced == 0 || u.syncedLinks < links
+		if hasNewNames {
 			if err := l.fsys.SyncDir(l.dir); err != nil {
 				return err
 			}
 		}
-		u.synced, u.written = u.upTo, u.upTo
+		u.synced, u.written, u.syncedLinks = u.upTo, u.upTo, links
 	}
 	return nil
 }
 
 type unsynced struct {
 	*segment
-	upTo int64
+	upTo  int64
+	files []File
 }
 
 func (l *Log) unsynced() (list []unsynced) {
@@ -305,7 +330,7 @@ func (l *Log) unsynced() (list []unsynced) {
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
 		if s.synced < s.end() {
-			list = append(list, unsynced{s, s.end()})
+			list = append(list, unsynced{s, s.end(), s.files()})
 		}
 	}
 	return list
@@ -347,7 +372,9 @@ func (l *Log) uncacheOne() {
 	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
 	l.mu.RUnlock()
 	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
-		old[i].file.Uncache()
+		for _, file := range old[i].files() {
+			file.Uncache()
+		}
 		old[i].uncached = true
 	}
 }
@@ -504,7 +531,7 @@ func (l *Log) Close() (err error) {
 	defer l.flushing.Unlock()
 	l.writeBackErr = fs.ErrClosed // One more round may be waiting.
 	for _, s := range l.segments {
-		err = errors.Join(err, s.file.Close())
+		err = errors.Join(err, s.close())
 	}
 	return err
 }

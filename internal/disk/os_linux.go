@@ -44,6 +44,10 @@ func (osFS) Exchange(from, to string) error {
 	})
 }
 
+func (osFS) Link(from, to string) error {
+	return onDevice(func() error { return os.Link(from, to) })
+}
+
 func (osFS) Remove(path string) error {
 	return onDevice(func() error { return os.Remove(path) })
 }

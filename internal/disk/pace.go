@@ -13,8 +13,8 @@ const (
 	// maxBackoff lets a writer find out soon that the device is quick again.
 	maxBackoff = 250 * time.Millisecond
 	// defaultPatience is the most that backing off adds to one file, or to one round of a log's writeback. A Sync waits for
-	// three rounds at most. That is far less than the 15 s for which a chain's blocks may stay away from settlement.
-	defaultPatience = 1500 * time.Millisecond
+	// three rounds at most. That is half of the 15 s for which a chain's blocks may stay away from settlement.
+	defaultPatience = 2500 * time.Millisecond
 )
 
 // A pacer sends the pieces of a background writer to the device, one at a time. A piece that takes long has stood in

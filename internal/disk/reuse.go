@@ -47,6 +47,11 @@ func (s *spares) add(segments []*segment) error {
 	if err := s.fsys.SyncDir(s.dir); err != nil {
 		return err
 	}
+	for _, old := range segments {
+		if err := old.freeLinks(s.fsys); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
 	s.paths = append(s.paths, paths...)
 	surplus := slices.Clone(s.paths[:max(0, len(s.paths)-2*len(segments)-1)])

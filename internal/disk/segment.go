@@ -26,10 +26,12 @@ type segment struct {
 	first   uint64
 	salt    uint32
 	records []record
-	bytes   int64 // that the records take, without the gaps between them
+	bytes   int64 // that the records take in file, without the gaps between them
+	links   []*link
 
 	// Guarded by Log.flushing.
 	written, synced int64
+	syncedLinks     int // how many have durable names
 	uncached        bool
 
 	allocated int64 // the size of the file; only the goroutine that changes the log uses this
@@ -39,11 +41,17 @@ type segment struct {
 
 // A record says where one lies in its segment.
 type record struct {
-	start, end int64    // with its header
-	sums       []uint32 // of each pageBytes, so that a part can be checked without reading the whole
+	start, end int64     // with its header
+	sums       []uint32  // of each pageBytes, so that a part can be checked without reading the whole
+	borrowed   *borrowed // nil unless it has loans
 }
 
-func (r *record) length() int64 { return r.end - r.start - headerBytes }
+func (r *record) length() int64 {
+	if r.borrowed != nil {
+		return r.borrowed.length
+	}
+	return r.end - r.start - headerBytes
+}
 
 func (s *segment) next() uint64 { return s.first + uint64(len(s.records)) }
 
@@ -58,20 +66,53 @@ func (s *segment) end() int64 {
 func (s *segment) add(r record) {
 	s.records = append(s.records, r)
 	s.bytes += r.end - r.start
+	if r.borrowed != nil {
+		r.borrowed.extend()
+	}
+}
+
+// borrowedBytes returns how much of the lenders' files the segment keeps from being freed, leaving out their ends.
+func (s *segment) borrowedBytes() (bytes int64) {
+	for _, k := range s.links {
+		bytes += k.to - k.from
+	}
+	return bytes
+}
+
+// files returns the segment's own file, and the linked ones.
+func (s *segment) files() []File {
+	files := []File{s.file}
+	for _, k := range s.links {
+		files = append(files, k.file)
+	}
+	return files
+}
+
+func (s *segment) close() (err error) {
+	for _, file := range s.files() {
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }
 
 // cut forgets the records from number on.
 func (s *segment) cut(number uint64) {
-	kept := min(number, s.next()) - s.first
-	for _, r := range s.records[kept:] {
-		s.bytes -= r.end - r.start
+	kept := s.records[:min(number, s.next())-s.first]
+	s.records, s.bytes = s.records[:0], 0
+	for _, k := range s.links {
+		k.from, k.to = 0, 0
 	}
-	s.records = s.records[:kept]
+	for _, r := range kept {
+		s.add(r)
+	}
 	s.synced, s.written = min(s.synced, s.end()), min(s.written, s.end())
 }
 
 // read fills p from a record, starting at offset.
 func (s *segment) read(r *record, p []byte, offset int64) error {
+	if r.borrowed != nil {
+		return r.borrowed.read(s.file, r.start+headerBytes, p, offset)
+	}
 	_, err := s.file.ReadAt(p, r.start+headerBytes+offset)
 	return err
 }
@@ -132,7 +173,7 @@ func SegmentLength(path string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return s.end(), s.file.Close()
+	return s.end(), s.close()
 }
 
 // scanSegments opens the segments of dir in order, each with its records up to the first bad one.
@@ -158,12 +199,14 @@ func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil {
 		return nil, fmt.Errorf("%s is not in this version's format; run the version that wrote it", path)
 	}
+	open := func(path string) (File, error) { return fsys.OpenFile(path, os.O_RDWR) }
 	if readOnly {
-		s.file, err = openToRead(fsys, path)
-	} else {
-		s.file, err = fsys.OpenFile(path, os.O_RDWR)
+		open = func(path string) (File, error) { return openToRead(fsys, path) }
 	}
-	if err != nil {
+	if s.file, err = open(path); err != nil {
+		return nil, err
+	}
+	if err := s.openLinks(open); err != nil {
 		return nil, err
 	}
 	return s, s.scan()
@@ -174,29 +217,37 @@ func (s *segment) scan() (err error) {
 		return err
 	}
 	in := &window{file: s.file, fileSize: s.allocated}
+	var buffer []byte
 	for found := true; found && err == nil; {
 		end := s.end()
-		found, err = s.scanRecord(in, end)
+		found, err = s.scanRecord(in, end, &buffer)
 		if !found && err == nil {
-			found, err = s.scanRecord(in, pageEnd(end))
+			found, err = s.scanRecord(in, pageEnd(end), &buffer)
 		}
 	}
 	s.written, s.synced = s.end(), s.end()
 	return err
 }
 
-// scanRecord adds the segment's next record, if it lies at start.
-func (s *segment) scanRecord(in *window, start int64) (found bool, err error) {
+// scanRecord adds the segment's next record, if it lies at start. It uses buffer for a record that has loans.
+func (s *segment) scanRecord(in *window, start int64, buffer *[]byte) (found bool, err error) {
 	header, err := in.at(start, headerBytes)
 	if header == nil {
 		return false, err
 	}
-	length, sum := int64(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:])
-	stored, err := in.at(start, headerBytes+length)
-	if stored == nil || sum != s.checksum(s.next(), stored[headerBytes:]) {
+	word, sum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	size, flag := headerBytes+int64(word&^borrowsFlag), word&borrowsFlag
+	stored, err := in.at(start, size)
+	if stored == nil || sum != s.checksum(s.next(), stored[headerBytes:])^flag {
 		return false, err
 	}
-	s.add(record{start: start, end: start + headerBytes + length, sums: pageSums(stored[headerBytes:])})
+	r := record{start: start, end: start + size}
+	if flag == 0 {
+		r.sums = pageSums(stored[headerBytes:])
+	} else if intact, err := s.checkLoans(&r, stored[headerBytes:], buffer); !intact {
+		return false, err
+	}
+	s.add(r)
 	return true, nil
 }
 
@@ -227,7 +278,7 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 // removeAll goes newest first, so that a crash leaves a prefix.
 func (l *Log) removeAll(segments []*segment) error {
 	for _, s := range slices.Backward(segments) {
-		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close()); err != nil {
+		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close(), s.freeLinks(l.fsys)); err != nil {
 			return err
 		}
 	}

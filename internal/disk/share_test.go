@@ -3,11 +3,13 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -141,70 +143,120 @@ func TestAnErrorInWritebackIsNotLost(t *testing.T) {
 	}
 }
 
-// every calls do at that interval until the deadline. If do is slow, its argument says how many turns are due.
-func every(interval time.Duration, deadline time.Time, do func(turns int)) {
-	for due := time.Now(); time.Now().Before(deadline); {
-		time.Sleep(time.Until(due))
-		turns := 1 + int(time.Since(due)/interval)
-		due = due.Add(time.Duration(turns) * interval)
-		do(turns)
+// every calls do at that interval until the deadline, with the times of the turns that are due.
+func every(interval time.Duration, deadline time.Time, do func(due []time.Time)) {
+	for next := time.Now(); next.Before(deadline); {
+		time.Sleep(time.Until(next))
+		var due []time.Time
+		for ; !next.After(time.Now()); next = next.Add(interval) {
+			due = append(due, next)
+		}
+		do(due)
 	}
 }
 
-// BenchmarkSharedDevice does for 10 s what a whole network does to one disk at 40,000 requests a second, and reports how
-// long entries wait to be durable. From 3 s to 7 s a neighbour, who does not yield, takes some of the device.
+// A slowDevice is a model of a disk that has only so much bandwidth, and serves its writers in turn.
+// It makes nothing durable.
+type slowDevice struct {
+	FS
+	bytesPerSecond func() float64
+
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+// enqueue returns when the device will have written so many more bytes.
+func (d *slowDevice) enqueue(bytes int64) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	busy := max(0, time.Until(d.freeAt)) + time.Duration(float64(bytes)/d.bytesPerSecond()*float64(time.Second))
+	d.freeAt = time.Now().Add(busy)
+	return d.freeAt
+}
+
+func (d *slowDevice) SyncDir(string) error { return nil }
+
+func (d *slowDevice) OpenFile(path string, flags int) (File, error) {
+	f, err := OS.OpenFile(path, flags)
+	return &slowFile{File: f, device: d}, err
+}
+
+type slowFile struct {
+	File
+	device *slowDevice
+	dirty  atomic.Int64
+}
+
+func (f *slowFile) Preallocate(int64) {}
+
+func (f *slowFile) WriteAt(p []byte, _ int64) (int, error) {
+	f.dirty.Add(int64(len(p)))
+	return len(p), nil
+}
+
+func (f *slowFile) WriteBack(_, bytes int64) error {
+	f.dirty.Add(-bytes)
+	time.Sleep(time.Until(f.device.enqueue(bytes)))
+	return nil
+}
+
+func (f *slowFile) Sync() error {
+	time.Sleep(time.Until(f.device.enqueue(f.dirty.Swap(0))))
+	return nil
+}
+
+// BenchmarkSharedDevice does for 16 s what a whole network does to one disk at 40,000 requests a second: three logs write
+// 27 MB/s each, and twelve other writers 72 MB/s together. The disk takes 300 MB/s, but less from 4 s to 12 s.
+// The benchmark reports how long the entries of those seconds waited to be durable, and how long the other writers did.
 func BenchmarkSharedDevice(b *testing.B) {
-	for name, rate := range map[string]int{"alone": 0, "neighbour=150MBps": 150e6, "neighbour=190MBps": 190e6} {
-		b.Run(name, func(b *testing.B) { shareDevice(b, rate) })
+	for _, megabytes := range []float64{300, 180, 150, 130} {
+		b.Run(fmt.Sprint(megabytes, "MBps"), func(b *testing.B) { shareDevice(b, megabytes*1e6) })
 	}
 }
 
-func shareDevice(b *testing.B, neighbourRate int) {
-	var writers sync.WaitGroup
+func shareDevice(b *testing.B, slowRate float64) {
+	start := time.Now()
+	isSlow := func(at time.Time) bool { return at.Sub(start) > 4*time.Second && at.Sub(start) < 12*time.Second }
+	device := &slowDevice{FS: OS, bytesPerSecond: func() float64 {
+		if isSlow(time.Now()) {
+			return slowRate
+		}
+		return 300e6
+	}}
 	var mu sync.Mutex
 	var entries, blocks []time.Duration
-	data, deadline := make([]byte, 32<<20), time.Now().Add(10*time.Second)
-	run := func(options Options, interval time.Duration, size int, waits *[]time.Duration) {
-		l, err := Open(b.TempDir(), options)
+	data := make([]byte, 12e6)
+	write := func(urgent bool, interval time.Duration, size int, waits *[]time.Duration) {
+		l, err := Open(b.TempDir(), Options{FS: device, Urgent: urgent})
 		must(b, err)
 		defer l.Close()
-		every(interval, deadline, func(turns int) {
-			began := time.Now()
-			for range turns {
+		every(interval, start.Add(16*time.Second), func(due []time.Time) {
+			for range due {
 				must(b, l.Append(data[:size]))
 			}
 			must(b, l.Sync())
 			mu.Lock()
 			defer mu.Unlock()
-			for turn := range turns {
-				*waits = append(*waits, time.Since(began)+time.Duration(turn)*interval)
+			for _, at := range due {
+				if isSlow(at) {
+					*waits = append(*waits, time.Since(at))
+				}
 			}
 		})
 	}
+	var writers sync.WaitGroup
 	for range 3 {
-		writers.Go(func() { run(Options{Urgent: true}, time.Millisecond, 27_000, &entries) })
+		writers.Go(func() { write(true, time.Millisecond, 27_000, &entries) })
 	}
 	for i := range 12 {
 		writers.Go(func() {
 			time.Sleep(time.Duration(i) * 2 * time.Second / 12)
-			run(Options{}, 2*time.Second, 14e6, &blocks)
-		})
-	}
-	if neighbourRate > 0 {
-		neighbour, err := OS.OpenFile(filepath.Join(b.TempDir(), "neighbour"), os.O_WRONLY|os.O_CREATE)
-		must(b, err)
-		defer neighbour.Close()
-		time.Sleep(3 * time.Second)
-		every(time.Second*paceBytes/time.Duration(neighbourRate), time.Now().Add(4*time.Second), func(turns int) {
-			piece := data[:min(turns*paceBytes, len(data))]
-			_, err := neighbour.WriteAt(piece, 0)
-			must(b, errors.Join(err, neighbour.Sync()))
+			write(false, 2*time.Second, len(data), &blocks)
 		})
 	}
 	writers.Wait()
 	slices.Sort(entries)
 	b.ReportMetric(entries[len(entries)/2].Seconds()*1e3, "entry-p50-ms")
-	b.ReportMetric(entries[len(entries)*9/10].Seconds()*1e3, "entry-p90-ms")
 	b.ReportMetric(entries[len(entries)*99/100].Seconds()*1e3, "entry-p99-ms")
 	b.ReportMetric(slices.Max(blocks).Seconds(), "block-max-s")
 }

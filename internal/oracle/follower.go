@@ -127,12 +127,12 @@ func (f *Follower) publish() {
 	}
 }
 
-// Add folds and stores the next block.
-func (f *Follower) Add(b *record.Block) error {
+// Add folds and stores the next block, as record.Store.Append does.
+func (f *Follower) Add(b *record.Block, copies ...record.Copy) error {
 	if err := f.state.Accepts(b); err != nil {
 		return err
 	}
-	err := f.fold(b)
+	err := f.fold(b, copies)
 	if err == nil {
 		f.publish()
 		err = f.tidy()
@@ -147,12 +147,12 @@ func onDisk(err error) error {
 	return nil
 }
 
-func (f *Follower) fold(b *record.Block) error {
+func (f *Follower) fold(b *record.Block, copies []record.Copy) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ruling, err := f.state.Fold(b, f.store)
 	if err == nil {
-		err = f.store.Append(b, ruling)
+		err = f.store.Append(b, ruling, copies...)
 	}
 	if err != nil {
 		f.state = nil

@@ -11,12 +11,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -129,6 +131,37 @@ func statementAfter(run []byte, skip, sequence uint64) *promise.Promise {
 		return nil
 	}
 	return p
+}
+
+// A Copy says that some of a block's statements, or of one rollup's hashes, are on the disk already.
+type Copy struct {
+	Rollup         int // its index in the block, or OfStatements
+	Offset, Length int // within those hashes or statements
+	Place          disk.Place
+}
+
+// OfStatements is the Rollup of a Copy of statements.
+const OfStatements = -1
+
+// Stretch returns the bytes that a Copy is about.
+func (b *Block) Stretch(c Copy) []byte { return b.Bytes[b.startOf(c):][:c.Length] }
+
+func (b *Block) startOf(c Copy) int {
+	if c.Rollup == OfStatements {
+		return int(b.marks[0]) + c.Offset
+	}
+	return int(b.hashesAt[c.Rollup]) + c.Offset
+}
+
+// parts splits the block's bytes at its copies, which do not overlap.
+func (b *Block) parts(copies []Copy) (parts []disk.Part) {
+	inOrder := func(x, y Copy) int { return b.startOf(x) - b.startOf(y) }
+	at := 0
+	for _, c := range slices.SortedFunc(slices.Values(copies), inOrder) {
+		parts = append(parts, disk.Part{Bytes: b.Bytes[at:b.startOf(c)]}, disk.Part{Bytes: b.Stretch(c), Place: c.Place})
+		at = b.startOf(c) + c.Length
+	}
+	return append(parts, disk.Part{Bytes: b.Bytes[at:]})
 }
 
 // Genesis returns block 0, which is empty and has no encoding.

@@ -106,7 +106,8 @@ func (s *Store) Range() (first, last uint64) {
 }
 
 // Append adds the next block. It survives the process at once, and the machine after the next Sync.
-func (s *Store) Append(b *Block, ruling *Ruling) error {
+// The bytes of the copies are borrowed, and not written again.
+func (s *Store) Append(b *Block, ruling *Ruling, copies ...Copy) error {
 	if b.Number != s.log.Next() {
 		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
 	}
@@ -118,7 +119,8 @@ func (s *Store) Append(b *Block, ruling *Ruling) error {
 	encoded := Encode(&x)
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
 	x.start = uint32(len(length) + len(encoded))
-	if err := s.log.Append(length, encoded, b.Bytes, Encode(ruling)); err != nil {
+	parts := slices.Concat([]disk.Part{{Bytes: length}, {Bytes: encoded}}, b.parts(copies), []disk.Part{{Bytes: Encode(ruling)}})
+	if err := s.log.AppendBorrowing(parts); err != nil {
 		return fmt.Errorf("store block %d: %w", b.Number, err)
 	}
 	s.mu.Lock()

@@ -193,6 +193,12 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 	return binary.BigEndian.Uint64(record), record[termBytes:], nil
 }
 
+// Locate returns where the log holds some bytes of a committed entry, for another log to borrow. It returns the zero
+// Place if that entry is not in the log yet, or no longer.
+func (f *Files) Locate(at Point, bytes []byte) disk.Place {
+	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
+}
+
 // Write carries out writes, and makes them durable.
 func (f *Files) Write(writes []Write) error {
 	for _, w := range writes {

@@ -52,6 +52,12 @@ func Open(n *node.Node, c Config, options Options, machine Machine) (*Replica, e
 	if err != nil {
 		return nil, err
 	}
+	n.Log.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
+	return Start(n, c, files, stored, machine)
+}
+
+// Start is Open for a caller that has opened the files itself.
+func Start(n *node.Node, c Config, files *Files, stored Stored, machine Machine) (*Replica, error) {
 	opened := time.Now()
 	install, err := machine.Restore(files.Checkpoint())
 	if err != nil {
@@ -69,7 +75,7 @@ func Open(n *node.Node, c Config, options Options, machine Machine) (*Replica, e
 		return nil, err
 	}
 	n.Log.Info("log loaded, and suspect until caught up", "checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
-		"checking", opened.Sub(began).Round(time.Millisecond), "restoring", time.Since(opened).Round(time.Millisecond))
+		"restoring", time.Since(opened).Round(time.Millisecond))
 	n.Mesh.Offer(checkpointTransfer, func(asker config.Node, _ []byte, w io.Writer) error {
 		if asker.Role != n.Role {
 			return mesh.ErrForbidden

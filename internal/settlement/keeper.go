@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/replog"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 type keeper struct {
 	*oracle.Follower
 	node  *node.Node
+	log   *replog.Files
 	peers []string
 
 	cuts     chan *Cut
@@ -35,8 +37,8 @@ type keeper struct {
 	stopped  chan struct{}
 }
 
-func newKeeper(n *node.Node, follower *oracle.Follower, peers []string) *keeper {
-	return &keeper{Follower: follower, node: n, peers: peers, cuts: make(chan *Cut, oracle.MaxLag), stopped: make(chan struct{})}
+func newKeeper(n *node.Node, follower *oracle.Follower, log *replog.Files, peers []string) *keeper {
+	return &keeper{Follower: follower, node: n, log: log, peers: peers, cuts: make(chan *Cut, oracle.MaxLag), stopped: make(chan struct{})}
 }
 
 // Keep holds up the loop only when the queue is full, as while the log is replayed: after a power cut, the log
@@ -112,7 +114,12 @@ func (k *keeper) add(cut *Cut) error {
 	if err != nil {
 		return err
 	}
-	return k.Add(b)
+	copies := make([]record.Copy, len(cut.origins))
+	for i, o := range cut.origins {
+		copies[i] = o.Copy
+		copies[i].Place = k.log.Locate(o.entry, b.Stretch(o.Copy))
+	}
+	return k.Add(b, copies...)
 }
 
 // fetch asks a peer for blocks, unless the queue may still have them.

@@ -59,6 +59,14 @@ type piece struct {
 type Cut struct {
 	Number, TimeMs uint64
 	Body           record.Body
+	origins        []origin
+}
+
+// An origin says which entry brought a stretch of a block, so that the record can borrow it from the log.
+// Origins are no part of the replicated state. What came before a checkpoint that was restored has none, and is written again.
+type origin struct {
+	record.Copy // without its Place
+	entry       replog.Point
 }
 
 // A Keeper turns cuts into the record, off the loop.
@@ -84,6 +92,9 @@ type Machine struct {
 	actions map[common.Hash]bool // of the open block
 	last    replog.Point         // the last entry that was applied
 	applied uint64               // entries, since this process started
+
+	origins        []origin   // of the open block
+	partialOrigins [][]origin // of each chain's partial block
 }
 
 type state struct {
@@ -103,7 +114,7 @@ type chainEnd struct {
 
 // NewMachine returns the state at the genesis.
 func NewMachine(g *config.Genesis, keeper Keeper) *Machine {
-	m := &Machine{genesis: g, keeper: keeper, actions: map[common.Hash]bool{}}
+	m := &Machine{genesis: g, keeper: keeper, actions: map[common.Hash]bool{}, partialOrigins: make([][]origin, len(g.Chains))}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {
 		header := protocol.GenesisHeader(g, chain)
@@ -124,6 +135,7 @@ func (m *Machine) Apply(at replog.Point, data []byte) {
 	if first, count, run := m.news(&e.Statements); count > 0 {
 		m.Open.First = first - m.Open.Count
 		m.Open.Count += count
+		m.origins = append(m.origins, origin{record.Copy{Rollup: record.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}, at})
 		m.Open.Statements = append(m.Open.Statements, run...)
 	}
 	for i := range e.Pieces {
@@ -188,14 +200,24 @@ func (m *Machine) takePiece(p *piece) {
 		return
 	}
 	block := record.Rollup{Header: p.Header, Hashes: append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)}
-	if end.Partial = block; !p.Last {
+	if p.Offset == 0 {
+		m.partialOrigins[chain] = nil
+	}
+	origins := append(m.partialOrigins[chain], origin{record.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}, m.last})
+	if !p.Last {
+		end.Partial, m.partialOrigins[chain] = block, origins
 		return
 	}
-	end.Partial = record.Rollup{}
-	if whole(&block) {
-		end.Number, end.Hash = block.Header.Number, block.Header.Hash()
-		m.Open.Rollups, m.Hashes = append(m.Open.Rollups, block), m.Hashes+uint64(block.Count())
+	end.Partial, m.partialOrigins[chain] = record.Rollup{}, nil
+	if !whole(&block) {
+		return
 	}
+	for _, o := range origins {
+		o.Rollup = len(m.Open.Rollups)
+		m.origins = append(m.origins, o)
+	}
+	end.Number, end.Hash = block.Header.Number, block.Header.Hash()
+	m.Open.Rollups, m.Hashes = append(m.Open.Rollups, block), m.Hashes+uint64(block.Count())
 }
 
 // whole reports whether a rollup block has the hashes that its header commits to.
@@ -205,7 +227,8 @@ func whole(r *record.Rollup) bool {
 
 func (m *Machine) cut(timeMs uint64) {
 	m.Height, m.TimeMs = m.Height+1, max(m.TimeMs+1, timeMs)
-	cut := &Cut{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open}
+	cut := &Cut{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
+	m.origins = nil
 	size := len(m.Open.Statements)
 	m.Open, m.Hashes = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}, 0
 	clear(m.actions)
@@ -245,7 +268,8 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		return nil, err
 	}
 	return func() {
-		m.state, m.last = s, r.At
+		m.state, m.last, m.origins = s, r.At, nil
+		clear(m.partialOrigins)
 		clear(m.actions)
 		for _, action := range s.Open.Actions {
 			m.actions[crypto.Keccak256Hash(action)] = true

@@ -184,6 +184,24 @@ func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
 	}
 }
 
+func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
+	r, _ := playLossy(2)
+	for _, cut := range r.cuts {
+		b, err := record.Seal(cut.Number, cut.TimeMs, common.Hash{}, &cut.Body)
+		must(t, err)
+		left := len(b.Statements) + bytesOf(b.Rollups)
+		for _, o := range cut.origins {
+			left -= o.Length
+			if !bytes.Contains(r.entries[o.entry.Index-1], b.Stretch(o.Copy)) {
+				t.Fatalf("block %d has the wrong origin %+v", cut.Number, o)
+			}
+		}
+		if left != 0 {
+			t.Fatalf("%d bytes of block %d have no origin", left, cut.Number)
+		}
+	}
+}
+
 func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 	r, _ := playLossy(1)
 	restarted := newRig()

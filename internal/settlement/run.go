@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 	"github.com/keelhaul/keelhaul/internal/node"
@@ -30,17 +31,22 @@ const (
 
 // Run is a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
+	// The record borrows from the log's files, and opening the log may cut them. So the record is checked afterwards.
+	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
+	files, stored, err := replog.OpenFiles(disk.OS, n.DataDir, replog.Options{LogBytes: logBytes, Patience: logPatience})
+	if err != nil {
+		return err
+	}
 	follower, err := oracle.Open(ctx, n.Net, n.Name, n.DataDir, n.Log)
 	if err != nil {
 		return err
 	}
 	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
-	keeper := newKeeper(n, follower, peers)
+	keeper := newKeeper(n, follower, files, peers)
 	machine := NewMachine(n.Net.Genesis, keeper)
-	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
 	// A checkpoint holds the whole block that is in the making, a few megabytes, so it is taken less often than a sequencer's.
 	c := replog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
-	log, err := replog.Open(n, c, replog.Options{LogBytes: logBytes, Patience: logPatience}, machine)
+	log, err := replog.Start(n, c, files, stored, machine)
 	if err != nil {
 		return errors.Join(err, follower.Close())
 	}

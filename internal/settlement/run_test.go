@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/mesh"
 	"github.com/keelhaul/keelhaul/internal/node"
@@ -199,6 +200,12 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 	asked := c.publish()
 	for _, member := range everyone[:3] {
 		c.until(member+" has pruned", func() bool { return errors.Is(c.call(member, nil, "keelhaul_getVerdicts", "0x1"), refusal.Pruned) })
+	}
+	for _, member := range everyone[:3] {
+		c.until(member+"'s record borrows from its log", func() bool {
+			links, err := disk.List(filepath.Join(c.data, member, "record"), ".borrowed")
+			return err == nil && len(links) > 0
+		})
 	}
 	for _, name := range everyone[1:] {
 		c.stop(name)

@@ -119,6 +119,22 @@ func (m *FS) move(from, to string, exchange bool) error {
 	})
 }
 
+// Link gives a file one more name.
+func (m *FS) Link(from, to string) error {
+	return m.changeName(to, func(dir *inode, name string) error {
+		n, err := m.find(from)
+		if err != nil {
+			return err
+		}
+		if dir.current.entries[name] != noInode {
+			return pathError(to, syscall.EEXIST)
+		}
+		number := slices.Index(m.inodes, n)
+		dir.take(func(s *state) { s.entries[name] = number })
+		return nil
+	})
+}
+
 // Remove removes a file or an empty directory.
 func (m *FS) Remove(path string) error {
 	return m.changeName(path, func(dir *inode, name string) error {

@@ -3,7 +3,6 @@ package memfs
 import (
 	"io"
 	"io/fs"
-	"slices"
 	"syscall"
 )
 
@@ -105,23 +104,22 @@ func (f *file) LockToWrite(names int) bool {
 	f.fsys.mu.Lock()
 	defer f.fsys.mu.Unlock()
 	lockedByOthers := f.inode.readers > 0 || f.inode.writing && !f.writing
-	// There are no hard links here, so no file has more than one name.
-	if lockedByOthers || names == 0 && f.hasName() {
+	if lockedByOthers || f.names() > names {
 		return false
 	}
 	f.writing, f.inode.writing = true, true
 	return true
 }
 
-func (f *file) hasName() bool {
-	return slices.ContainsFunc(f.fsys.inodes, func(dir *inode) bool {
+func (f *file) names() (count int) {
+	for _, dir := range f.fsys.inodes {
 		for _, number := range dir.current.entries {
 			if f.fsys.inodes[number] == f.inode {
-				return true
+				count++
 			}
 		}
-		return false
-	})
+	}
+	return count
 }
 
 func (f *file) Close() error {
