@@ -32,7 +32,7 @@ type Client struct {
 }
 
 // Dial learns the network from the first of the gateways that answers. A URL is like http://host:port, and may end
-// in ?key=API_KEY.
+// in ?key=API_KEY. If the operator lists its gateways, the Client goes on to the others when these fail.
 func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("name at least one gateway")
@@ -79,6 +79,7 @@ func (c *Client) refresh(ctx context.Context) error {
 		return errors.New("the gateways now describe another network; check their URLs, and dial again")
 	}
 	c.network.Store(n)
+	c.gateways.learn(n.Gateways)
 	c.askedMs.Store(asked.UnixMilli())
 	return nil
 }

@@ -24,6 +24,7 @@ type Network struct {
 	GraceBlocks     uint64
 	ClaimWindow     uint64
 	Chains          []Chain
+	Gateways        []string // their URLs, if the operator lists them
 
 	SettlementBlock time.Duration
 	// Settlement is a recent block, from which Check reckons deadlines. If it is zero, only a late one is caught.
@@ -81,6 +82,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		GenesisTimeMs, SlotMs, SettlementBlockMs  hexutil.Uint64
 		PenaltyMultiple, GraceBlocks, ClaimWindow hexutil.Uint64
 		MaxPenalty                                hexutil.Big
+		Gateways                                  []string
 		Settlement                                *struct{ Number, TimeMs hexutil.Uint64 }
 		Chains                                    []struct {
 			Name                                 string
@@ -92,7 +94,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	}
 	millis := func(ms hexutil.Uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
 	*n = Network{
-		Domain: in.Domain, Signers: in.Signers,
+		Domain: in.Domain, Signers: in.Signers, Gateways: in.Gateways,
 		GenesisTime: time.UnixMilli(int64(in.GenesisTimeMs)), Slot: millis(in.SlotMs), SettlementBlock: millis(in.SettlementBlockMs),
 		PenaltyMultiple: uint64(in.PenaltyMultiple), MaxPenalty: in.MaxPenalty.ToInt(),
 		GraceBlocks: uint64(in.GraceBlocks), ClaimWindow: uint64(in.ClaimWindow),

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +22,46 @@ const (
 
 // A rota is nodes of which any can answer.
 type rota struct {
-	urls      []string
-	preferred atomic.Int32 // the one after the last that failed
+	urls      []string                 // as the user gave them
+	learned   atomic.Pointer[[]string] // those, and then the gateways that the network lists
+	preferred atomic.Int32             // the one after the last that failed
+}
+
+// learn replaces the gateways that are tried after the user's own. They get the API key of the first of those. If that
+// one uses TLS, then so must they.
+func (r *rota) learn(listed []string) {
+	first, err := url.Parse(r.urls[0])
+	if err != nil {
+		return
+	}
+	all := slices.Clone(r.urls)
+	for _, text := range listed {
+		other, err := url.Parse(text)
+		if err != nil || other.Scheme != "https" && other.Scheme != first.Scheme {
+			continue
+		}
+		known := slices.ContainsFunc(r.urls, func(given string) bool { return hostOf(given) == other.Host })
+		if !known {
+			other.RawQuery = first.RawQuery
+			all = append(all, other.String())
+		}
+	}
+	r.learned.Store(&all)
+}
+
+func hostOf(text string) string {
+	parsed, err := url.Parse(text)
+	if err != nil {
+		return ""
+	}
+	return parsed.Host
+}
+
+func (r *rota) nodes() []string {
+	if all := r.learned.Load(); all != nil {
+		return *all
+	}
+	return r.urls
 }
 
 // A method is what the calls of one batch share.
@@ -59,14 +98,15 @@ func (r *rota) one(ctx context.Context, m method, result any, params ...any) err
 func (r *rota) batch(ctx context.Context, m method, open []*call) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	urls := r.nodes()
 	for attempt, first := 0, int(r.preferred.Load()); ctx.Err() == nil; attempt++ {
-		node := (first + attempt) % len(r.urls)
-		m.attempt(ctx, r.urls[node], open)
+		node := (first + attempt) % len(urls)
+		m.attempt(ctx, urls[node], open)
 		if open = m.stillOpen(open); len(open) == 0 {
 			return
 		}
-		r.preferred.Store(int32((node + 1) % len(r.urls)))
-		if (attempt+1)%len(r.urls) == 0 {
+		r.preferred.Store(int32((node + 1) % len(urls)))
+		if (attempt+1)%len(urls) == 0 {
 			sleep(ctx, roundRest)
 		}
 	}

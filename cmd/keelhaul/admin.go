@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,24 +13,31 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admin"
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
 )
 
 type adminCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory, with the operator's certificate."`
+	Config string `xor:"network" required:"" type:"path" placeholder:"DIR" help:"The configuration directory, with the operator's keys."`
+	Dir    string `xor:"network" required:"" type:"path" placeholder:"D" help:"Or the directory of a local network."`
 
 	HandOver handOverCmd `cmd:"" help:"Pass the leadership to a sequencer that is ready."`
 	Pause    pauseCmd    `cmd:"" help:"Make no new promises on a chain. Open ones are still delivered."`
 	Resume   pauseCmd    `cmd:"" help:"Make promises on a paused chain again."`
 	Replace  replaceCmd  `cmd:"" help:"Give a node another machine."`
 	Override overrideCmd `cmd:"" help:"Go on from the sequencers' disks that are left, although promises may be lost."`
+
+	AddGateway    addGatewayCmd    `cmd:"" help:"Add a gateway to the running network, and issue its certificate."`
+	RemoveGateway removeGatewayCmd `cmd:"" help:"Remove a gateway from the running network, and revoke its certificate."`
 }
+
+func (c *adminCmd) configDir() string { return cmp.Or(c.Config, devnet.ConfigDir(c.Dir)) }
 
 type handOverCmd struct {
 	To string `placeholder:"NAME" help:"The sequencer (default: the one that is furthest along)."`
 }
 
 func (c *handOverCmd) Run(ctx context.Context, parent *adminCmd) error {
-	operator, err := admin.Open(parent.Config)
+	operator, err := admin.Open(parent.configDir())
 	if err != nil {
 		return err
 	}
@@ -46,7 +54,7 @@ type pauseCmd struct {
 }
 
 func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
-	operator, err := admin.Open(parent.Config)
+	operator, err := admin.Open(parent.configDir())
 	if err != nil {
 		return err
 	}
@@ -65,7 +73,7 @@ type replaceCmd struct {
 }
 
 func (c *replaceCmd) Run(parent *adminCmd) error {
-	network, err := config.Load(parent.Config)
+	network, err := config.Load(parent.configDir())
 	if err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if !c.AcceptLostPromises {
 		return errors.New("an override gives up whatever only the missing disks hold; if they cannot come back, stop every sequencer that you cannot reach, and add --accept-lost-promises")
 	}
-	operator, err := admin.Open(parent.Config)
+	operator, err := admin.Open(parent.configDir())
 	if err != nil {
 		return err
 	}

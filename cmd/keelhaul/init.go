@@ -68,7 +68,7 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir, config.GenesisFile)
-	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral.\n", config.OperatorName)
+	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral, and adds gateways.\n", config.OperatorName)
 	if forLoadTests {
 		fmt.Printf("The limits on clients suit load tests. Before the public comes, delete [tuning.limits] from %s.\n", config.TopologyFile)
 	}

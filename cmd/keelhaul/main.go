@@ -33,7 +33,7 @@ type cli struct {
 	Node       nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a node in whichever role network.toml gives it."`
 	Status     statusCmd  `cmd:"" group:"Run it on any hosts" help:"Show how a network stands, and fail if it has a problem."`
 	Targets    targetsCmd `cmd:"" group:"Run it on any hosts" help:"List the nodes for Prometheus."`
-	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, replace a machine, or override a disaster."`
+	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a gateway, replace a machine, or override a disaster."`
 
 	Collateral collateralCmd `cmd:"" group:"The game" help:"Show or move the operator's collateral, and change its signers."`
 	Replay     replayCmd     `cmd:"" group:"The game" help:"Judge a stopped network's settlement record afresh."`

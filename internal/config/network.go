@@ -65,9 +65,28 @@ func (n *Network) SaveTopology() error {
 	if err := n.Topology.Validate(n.Genesis); err != nil {
 		return err
 	}
-	path := filepath.Join(n.Dir, TopologyFile)
-	if err := os.WriteFile(path+".new", must(toml.Marshal(n.Topology)), 0o644); err != nil {
+	return replaceFile(filepath.Join(n.Dir, TopologyFile), must(toml.Marshal(n.Topology)), 0o644)
+}
+
+// replaceFile leaves the old content or the new, also after a power cut.
+func replaceFile(path string, content []byte, mode os.FileMode) error {
+	if err := os.WriteFile(path+".new", content, mode); err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	if err := syncPath(path + ".new"); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
 }

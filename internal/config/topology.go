@@ -68,6 +68,9 @@ type Tuning struct {
 	// UseLibsecp256k1 makes gateways and chains recover every sender with libsecp256k1, in place of Keelhaul's own
 	// assembly, which is several times faster.
 	UseLibsecp256k1 bool `toml:"use_libsecp256k1"`
+	// ListGateways makes keelhaul_network give the gateways' URLs, so that clients learn of new ones. It must stay off if
+	// clients cannot reach those addresses or should not know them, as behind a proxy.
+	ListGateways bool `toml:"list_gateways"`
 
 	Limits Limits `toml:"limits"`
 }

@@ -22,6 +22,7 @@ func configure(dir string, o Options) (*config.Network, error) {
 	g.Testing = true
 	t := config.Topology{Tuning: config.DefaultTuning()}
 	t.Tuning.Limits = config.LoadTestLimits()
+	t.Tuning.ListGateways = true
 	o.apply(g, &t.Tuning)
 	counts := map[config.Role]int{
 		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),
@@ -56,6 +57,9 @@ func reconfigure(dir string, o Options) (*config.Network, error) {
 	if o.Port != 0 {
 		if c.Nodes, err = placeLocally(c.Genesis, counts, o.Port); err != nil {
 			return nil, err
+		}
+		for i, name := range before.Names(config.Gateway) { // They come first, and a removal leaves a gap in their numbers.
+			c.Nodes[i].Name = name
 		}
 	}
 	if err := cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes)); err != nil {

@@ -11,10 +11,17 @@ import (
 	"time"
 )
 
-// One connection to control.sock carries one fault. The client sends a Fault and gets a reply. The fault lasts
-// until the client stops writing, so one that is killed leaves nothing in force. A second reply follows the undo.
+// One connection to control.sock carries one request, which gets a reply. A fault then lasts until the client stops
+// writing, so one that is killed leaves nothing in force. A second reply follows the undo.
+type request struct {
+	Fault
+	AddGateway    bool   `json:"addGateway,omitempty"`
+	RemoveGateway string `json:"removeGateway,omitempty"`
+}
+
 type reply struct {
 	Targets []string `json:"targets,omitempty"`
+	Added   Node     `json:"added,omitzero"`
 	Error   string   `json:"error,omitempty"`
 }
 
@@ -38,29 +45,58 @@ func (n *Network) serveControl(ctx context.Context, l net.Listener) {
 		if err != nil {
 			return
 		}
-		n.chores.Go(func() { n.serveFault(ctx, conn) })
+		n.chores.Go(func() { n.serveRequest(ctx, conn) })
 	}
 }
 
-func (n *Network) serveFault(ctx context.Context, conn net.Conn) {
+func (n *Network) serveRequest(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	answer := func(targets []string, err error) {
-		r := reply{Targets: targets}
+	answer := func(r reply, err error) {
 		if err != nil {
 			r.Error = err.Error()
 		}
 		_ = json.NewEncoder(conn).Encode(r) // a client that is gone needs no reply
 	}
-	var f Fault
-	if json.NewDecoder(conn).Decode(&f) != nil {
+	var asked request
+	if json.NewDecoder(conn).Decode(&asked) != nil {
 		return
 	}
-	targets, undo, err := n.Inject(ctx, f)
-	if answer(targets, err); err == nil {
-		_, _ = io.Copy(io.Discard, conn)
-		answer(targets, undo(ctx))
+	switch {
+	case asked.AddGateway:
+		added, err := n.AddGateway(ctx)
+		answer(reply{Added: added}, err)
+	case asked.RemoveGateway != "":
+		answer(reply{}, n.RemoveGateway(asked.RemoveGateway))
+	default:
+		targets, undo, err := n.Inject(ctx, asked.Fault)
+		answer(reply{Targets: targets}, err)
+		if err == nil {
+			_, _ = io.Copy(io.Discard, conn)
+			answer(reply{Targets: targets}, undo(ctx))
+		}
 	}
+}
+
+// askOwner sends a request that gets one reply to the process that runs the network in dir.
+func askOwner(ctx context.Context, dir string, asked request) (r reply, err error) {
+	conn, err := dialControl(dir)
+	if err != nil {
+		return r, notRunning(dir)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := errors.Join(json.NewEncoder(conn).Encode(asked), json.NewDecoder(conn).Decode(&r)); err != nil {
+		return r, fmt.Errorf("the network in %s did not answer (%w); keelhaul status shows what it has done", dir, err)
+	}
+	if r.Error != "" {
+		return r, errors.New(r.Error)
+	}
+	return r, nil
+}
+
+func notRunning(dir string) error {
+	return fmt.Errorf("no network is running in %s; start one with keelhaul up --dir %[1]s", dir)
 }
 
 // InjectAt applies a fault to the network that another process runs in dir, and tells applied which nodes it hit.
@@ -68,7 +104,7 @@ func (n *Network) serveFault(ctx context.Context, conn net.Conn) {
 func InjectAt(ctx context.Context, dir string, f Fault, d time.Duration, applied func(targets []string)) error {
 	conn, err := dialControl(dir)
 	if err != nil {
-		return fmt.Errorf("no network is running in %s; start one with keelhaul up --dir %[1]s", dir)
+		return notRunning(dir)
 	}
 	defer conn.Close()
 	var r reply

@@ -5,7 +5,7 @@
 //
 // The process that called Up owns the network. It holds a lock on the directory, is the parent of every node that
 // Keelhaul starts, and alone writes cluster.json and knows which faults are in force. Other processes ask it for
-// faults through control.sock. A node is recognised by its command line, so one that a user restarted by hand is
+// faults, and to add and remove gateways, through control.sock. A node is recognised by its command line, so one that a user restarted by hand is
 // found too, and a process that inherited a dead node's pid is never signalled.
 package devnet
 
@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/config"
@@ -58,14 +59,16 @@ type Cluster struct {
 
 // A Network is a running network, as its owner sees it. Its methods may be called concurrently.
 type Network struct {
-	Config *config.Network
+	Config *config.Network // as it was at the start; CurrentNodes follows the gateways
 
 	dir      string
 	log      *slog.Logger
 	lock     *os.File
-	members  []*member
-	children sync.WaitGroup // one for each child that is not yet reaped
-	chores   sync.WaitGroup // the goroutines that run until Stop
+	binary   string
+	roster   atomic.Pointer[[]*member] // replaced under mu, and never changed in place
+	scaling  sync.Mutex                // held while a gateway is added or removed
+	children sync.WaitGroup            // one for each child that is not yet reaped
+	chores   sync.WaitGroup            // the goroutines that run until Stop
 	dismiss  context.CancelFunc
 	stopOnce func() error
 
@@ -115,8 +118,7 @@ func Up(ctx context.Context, o Options) (*Network, error) {
 // open takes the directory and settles the configuration. If it fails, it has changed no file.
 func open(o Options) (_ *Network, err error) {
 	n := &Network{log: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
-	binary, err := findBinary(o.Binary)
-	if err != nil {
+	if n.binary, err = findBinary(o.Binary); err != nil {
 		return nil, err
 	}
 	if n.dir, err = filepath.Abs(o.Dir); err != nil {
@@ -140,13 +142,23 @@ func open(o Options) (_ *Network, err error) {
 	if n.Config, err = configure(ConfigDir(n.dir), o); err != nil {
 		return nil, err
 	}
+	var members []*member
 	for _, c := range n.Config.Nodes {
-		data := DataDir(n.dir, c.Name)
-		argv := append([]string{binary}, NodeArgs(c, n.Config.Dir, data)...)
-		n.members = append(n.members, &member{Node: Node{Name: c.Name, Role: c.Role, URL: c.URL(), DataDir: data, Argv: argv}})
+		members = append(members, n.newMember(c))
 	}
+	n.setMembers(members)
 	return n, nil
 }
+
+func (n *Network) newMember(c config.Node) *member {
+	data := DataDir(n.dir, c.Name)
+	argv := append([]string{n.binary}, NodeArgs(c, n.Config.Dir, data)...)
+	return &member{Node: Node{Name: c.Name, Role: c.Role, URL: c.URL(), DataDir: data, Argv: argv}}
+}
+
+func (n *Network) members() []*member { return *n.roster.Load() }
+
+func (n *Network) setMembers(members []*member) { n.roster.Store(&members) }
 
 func findBinary(path string) (string, error) {
 	if path == "" {
@@ -176,7 +188,7 @@ func (n *Network) launch(ctx, chores context.Context) error {
 	if err := errors.Join(os.RemoveAll(ClusterFile(n.dir)), n.KeepDisks()); err != nil {
 		return err
 	}
-	for _, m := range n.members {
+	for _, m := range n.members() {
 		n.mu.Lock()
 		err := n.start(m)
 		n.mu.Unlock()
@@ -209,7 +221,7 @@ func (n *Network) Nodes() []Node {
 }
 
 func (n *Network) cluster() (c Cluster) {
-	for _, m := range n.members {
+	for _, m := range n.members() {
 		c.Nodes = append(c.Nodes, m.Node)
 	}
 	return c
@@ -227,5 +239,5 @@ func (n *Network) publish() error {
 
 // of returns the members that have one of the roles.
 func (n *Network) of(roles ...config.Role) []*member {
-	return slices.DeleteFunc(slices.Clone(n.members), func(m *member) bool { return !slices.Contains(roles, m.Role) })
+	return slices.DeleteFunc(slices.Clone(n.members()), func(m *member) bool { return !slices.Contains(roles, m.Role) })
 }

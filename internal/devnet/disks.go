@@ -52,7 +52,7 @@ func (n *Network) KeepDisks() error {
 		return err
 	}
 	var copies errgroup.Group
-	for _, m := range n.members {
+	for _, m := range n.members() {
 		copies.Go(func() error { return clone(m.DataDir, n.keptDir(m.Name)) })
 	}
 	return copies.Wait()

@@ -45,7 +45,8 @@ func preallocated(data string) []byte { return append([]byte(data), make([]byte,
 func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
 	dir := t.TempDir()
 	m := &member{Node: Node{Name: "quay", DataDir: DataDir(dir, "quay")}}
-	n := &Network{dir: dir, members: []*member{m}}
+	n := &Network{dir: dir}
+	n.setMembers([]*member{m})
 	segment := func(i int) string { return filepath.Join(m.DataDir, "log", fmt.Sprint(i, ".log")) }
 	for i := range 5 {
 		writeAged(t, segment(i), preallocated(fmt.Sprint("segment ", i)), time.Duration(5-i)*time.Hour)

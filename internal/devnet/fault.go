@@ -135,8 +135,8 @@ func (n *Network) resolve(f Fault) ([]*member, error) {
 		}
 		return n.of(config.Settlement), nil
 	}
-	if i := slices.IndexFunc(n.members, func(m *member) bool { return m.Name == f.Target }); i >= 0 {
-		return []*member{n.members[i]}, nil
+	if i := slices.IndexFunc(n.members(), func(m *member) bool { return m.Name == f.Target }); i >= 0 {
+		return []*member{n.members()[i]}, nil
 	}
 	return nil, fmt.Errorf("%q is no target; use leader, follower, sequencers, gateway, oracle, settlement, or a name in %s", f.Target, ClusterFile(n.dir))
 }

@@ -144,7 +144,8 @@ func (n *Network) reap(m *member, cmd *exec.Cmd) {
 	_ = cmd.Wait() // ProcessState says the same
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.serving && m.PID == cmd.Process.Pid && !m.under(Fault.kills) {
+	wanted := n.serving && slices.Contains(n.members(), m)
+	if wanted && m.PID == cmd.Process.Pid && !m.under(Fault.kills) {
 		n.log.Warn("a node has ended; its argv in cluster.json restarts it", "node", m.Name, "how", cmd.ProcessState.String(), "log", LogFile(n.dir, m.Name))
 	}
 }

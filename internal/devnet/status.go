@@ -87,7 +87,7 @@ func (n *Network) awaitService(ctx context.Context) error {
 	deadline := time.Now().Add(startLimit)
 	for {
 		var waiting error
-		for _, m := range n.members {
+		for _, m := range n.members() {
 			if !m.process.alive() {
 				return fmt.Errorf("%s ended as the network started: %s", m.Name, logTail(LogFile(n.dir, m.Name)))
 			}
@@ -129,7 +129,7 @@ func (m *member) serves(ctx context.Context) error {
 func (n *Network) watch(ctx context.Context) {
 	for ok := true; ok; ok = sleep(ctx, 2*pollEvery) {
 		n.noteLeader(ctx)
-		for _, m := range n.members {
+		for _, m := range n.members() {
 			_ = n.tellFault(ctx, m) // tried again in the next round
 		}
 	}

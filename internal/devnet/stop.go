@@ -27,7 +27,7 @@ func (n *Network) stop() error {
 	n.mu.Lock()
 	served := n.serving
 	n.serving = false
-	for _, m := range n.members {
+	for _, m := range n.members() {
 		m.faults = nil
 		m.locate().signal(syscall.SIGCONT)
 	}
@@ -35,7 +35,7 @@ func (n *Network) stop() error {
 	err := os.RemoveAll(ClusterFile(n.dir))
 	n.dismiss()
 	n.chores.Wait()
-	for _, m := range n.members {
+	for _, m := range n.members() {
 		_ = n.tellFault(context.Background(), m) // a node that cannot be healed is about to end anyway
 	}
 

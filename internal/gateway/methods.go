@@ -23,7 +23,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	oracles, settlement := newRelay(g.node.Net, config.Oracle), newRelay(g.node.Net, config.Settlement)
 	feed := newFeed(g.node.Net)
 	methods := jsonrpc.Methods{
-		"keelhaul_network": networkMethod(g.genesis, oracles, settlement), "keelhaul_slots": g.slotsMethod,
+		"keelhaul_network": networkMethod(g.node.Net, oracles, settlement), "keelhaul_slots": g.slotsMethod,
 		"keelhaul_subscribe": feed.subscribe, "keelhaul_unsubscribe": jsonrpc.Unsubscribe, "keelhaul_getEvents": feed.getEvents,
 		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) { return json.RawMessage(openRPC), p.Bind() },
 	}

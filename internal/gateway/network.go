@@ -82,7 +82,8 @@ func (l *listing) cut() (at time.Time) {
 	return at
 }
 
-func networkMethod(genesis *config.Genesis, sources ...relay) jsonrpc.Method {
+func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
+	genesis := network.Genesis
 	var chains []map[string]any
 	for _, c := range genesis.Chains {
 		chains = append(chains, map[string]any{
@@ -99,8 +100,12 @@ func networkMethod(genesis *config.Genesis, sources ...relay) jsonrpc.Method {
 		if err != nil {
 			return nil, err
 		}
+		gateways := []string{}
+		if network.Tuning.ListGateways {
+			gateways = network.URLs(config.Gateway)()
+		}
 		return map[string]any{
-			"domain": domain, "signers": listed.signers, "chains": chains,
+			"gateways": gateways, "domain": domain, "signers": listed.signers, "chains": chains,
 			"genesisTimeMs": hexutil.Uint64(genesis.TimeMs), "slotMs": hexutil.Uint64(genesis.SlotMs),
 			"penaltyMultiple": hexutil.Uint64(genesis.PenaltyMultiple), "maxPenalty": genesis.MaxPenalty.Hex(),
 			"largePenalty": genesis.LargePenalty.Hex(),

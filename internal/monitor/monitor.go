@@ -5,6 +5,7 @@
 package monitor
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -26,6 +27,7 @@ const maxAnswerBytes = 1 << 20
 type Monitor struct {
 	network *config.Network
 	client  *http.Client
+	trusted []byte // the content of config.TrustFile that the client was made with
 
 	looked time.Time
 	counts map[string]*counts // by gateway, at the last look
@@ -33,8 +35,9 @@ type Monitor struct {
 
 // A status is one node's /status. Each role fills its part.
 type status struct {
-	Name          string
-	Ready, Leader bool
+	Name            string
+	Ready, Leader   bool
+	RemovedGateways int
 
 	Epoch, Sequence, Outstanding uint64
 	Registered                   bool
@@ -48,23 +51,32 @@ type status struct {
 
 // New returns a monitor that takes a node for down if it does not answer within patience.
 func New(network *config.Network, patience time.Duration) *Monitor {
+	return &Monitor{network: network, client: &http.Client{Timeout: patience}}
+}
+
+// renewTrust follows the certificates of the gateways that serve TLS, which change as gateways are added and removed.
+func (m *Monitor) renewTrust() {
+	trusted, _ := os.ReadFile(filepath.Join(m.network.Dir, config.TrustFile)) // only if gateways serve TLS
+	if m.client.Transport != nil && bytes.Equal(trusted, m.trusted) {
+		return
+	}
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		roots = x509.NewCertPool()
 	}
-	ownCertificates, _ := os.ReadFile(filepath.Join(network.Dir, config.TrustFile)) // only if gateways serve TLS
-	roots.AppendCertsFromPEM(ownCertificates)
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, IdleConnTimeout: memory, DisableCompression: true}
-	return &Monitor{network: network, client: &http.Client{Transport: transport, Timeout: patience}}
+	roots.AppendCertsFromPEM(trusted)
+	m.trusted = trusted
+	m.client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, IdleConnTimeout: memory, DisableCompression: true}
 }
 
 // Look asks every node at once. The traffic is that since the last look, if there was one lately.
 func (m *Monitor) Look(ctx context.Context) *Overview {
-	now, nodes := time.Now(), m.network.Nodes
+	m.renewTrust()
+	now, nodes := time.Now(), m.network.CurrentNodes()
 	statuses, counted := make([]*status, len(nodes)), make([]*counts, len(nodes))
 	var asks sync.WaitGroup
 	for i, node := range nodes {
-		url := m.network.Locate(node.Name).URL()
+		url := node.URL()
 		asks.Go(func() { statuses[i] = get(ctx, m.client, url+"/status", readStatus(node.Name)) })
 		if node.Role == config.Gateway {
 			asks.Go(func() { counted[i] = get(ctx, m.client, url+"/metrics", readCounts) })
@@ -72,7 +84,7 @@ func (m *Monitor) Look(ctx context.Context) *Overview {
 	}
 	asks.Wait()
 
-	overview := summarize(m.network, now, statuses)
+	overview := summarize(m.network, nodes, now, statuses)
 	latest := map[string]*counts{}
 	for i, c := range counted {
 		if c != nil {

@@ -42,7 +42,7 @@ func TestProblems(t *testing.T) {
 			})
 		}
 		harm(statuses)
-		if got := summarize(network, time.Now(), statuses).Problems; !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
+		if got := summarize(network, network.Nodes, time.Now(), statuses).Problems; !slices.Equal(got, slices.DeleteFunc([]string{want}, func(s string) bool { return s == "" })) {
 			t.Errorf("the problems are %q, want %q", got, want)
 		}
 	}

@@ -85,12 +85,12 @@ type Ether struct {
 	Paid     float64 `json:"paid"`
 }
 
-// summarize takes a status for each of the network's nodes, nil for one that did not answer.
-func summarize(network *config.Network, now time.Time, statuses []*status) *Overview {
+// summarize takes a status for each of the nodes, nil for one that did not answer.
+func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*status) *Overview {
 	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}}
 	of := map[config.Role][]*status{}
 	for i, s := range statuses {
-		if role := network.Nodes[i].Role; s != nil {
+		if role := nodes[i].Role; s != nil {
 			of[role] = append(of[role], s)
 		}
 	}
@@ -106,8 +106,14 @@ func summarize(network *config.Network, now time.Time, statuses []*status) *Over
 	}
 	o.readJudges(slices.Concat(of[config.Oracle], of[config.Settlement]))
 	o.checkChains(network.Tuning.LagLimit)
-	for i, node := range network.Nodes {
+	for i, node := range nodes {
 		o.addNode(node, statuses[i])
+	}
+	removed := len(network.Removed())
+	for _, s := range statuses {
+		if s != nil && s.RemovedGateways < removed {
+			o.report("%s has an old %s, and so still accepts a gateway that was removed", s.Name, config.TopologyFile)
+		}
 	}
 	return o
 }

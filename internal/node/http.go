@@ -88,7 +88,7 @@ type status struct {
 }
 
 func (n *Node) takeStatus() (status, error) {
-	fields := map[string]any{"name": n.Name, "role": n.Role, "ready": false, "pid": os.Getpid()}
+	fields := map[string]any{"name": n.Name, "role": n.Role, "ready": false, "pid": os.Getpid(), "removedGateways": len(n.Net.Removed())}
 	var ready bool
 	var extra map[string]any
 	if n.Status != nil && n.Call(context.Background(), func() { ready, extra = n.Status() }) == nil {

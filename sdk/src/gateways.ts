@@ -84,10 +84,12 @@ export class Gateways {
 
   private async refresh(): Promise<Network> {
     const askedMs = Date.now()
-    const network = parseNetwork(await this.rota.call({ name: 'keelhaul_network' }))
+    const described = await this.rota.call<Wire<Network> & { gateways?: string[] }>({ name: 'keelhaul_network' })
+    const network = parseNetwork(described)
     if (this.known && this.known.domain.salt !== network.domain.salt)
       throw new Error('the gateways now describe another network; check their URLs, and make a new client')
     this.known = network
+    this.rota.learn(described.gateways ?? [])
     this.askedMs = askedMs
     return network
   }

@@ -25,8 +25,24 @@ export class Rota {
   /** The node after the last that failed. */
   private preferred = 0
 
-  constructor(private readonly urls: readonly string[]) {
-    if (urls.length === 0) throw new TypeError('name at least one node')
+  /** Those that were given, and then the gateways that the network lists. */
+  private urls: readonly string[]
+
+  constructor(private readonly given: readonly string[]) {
+    if (given.length === 0) throw new TypeError('name at least one node')
+    this.urls = given
+  }
+
+  /** Replaces the gateways that are tried after the given ones. They get the API key of the first of those. If that one uses TLS, then so must they. */
+  learn(listed: readonly string[]) {
+    const given = this.given.map((url) => new URL(url))
+    const first = given[0] as URL
+    const others = listed
+      .filter((url) => URL.canParse(url))
+      .map((url) => new URL(first.search, url))
+      .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
+      .filter((url) => !given.some((known) => known.host === url.host))
+    this.urls = [...this.given, ...others.map(String)]
   }
 
   async call<T>(method: Method, ...params: unknown[]): Promise<T> {

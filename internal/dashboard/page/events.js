@@ -14,9 +14,9 @@ export function noteChanges(before, after) {
   const say = (tone, text) => note(tone, text, after.timeMs);
   for (const problem of after.problems) if (!before.problems.includes(problem)) say("warn", problem);
   if (elected(before, after)) say("", `${after.leader} leads, in epoch ${after.epoch}`);
-  after.nodes.forEach((node, i) => {
-    if (node.state === "ready" && before.nodes[i].state !== "ready") say("good", `${node.name} is ready`);
-  });
+  const stateIn = (overview, name) => overview.nodes.find((node) => node.name === name)?.state;
+  for (const { name, state } of after.nodes) if (state === "ready" && stateIn(before, name) !== "ready") say("good", `${name} is ready`);
+  for (const { name } of before.nodes) if (!stateIn(after, name)) say("", `${name} was removed`);
   after.chains.forEach((chain, i) => {
     if (chain.accepting && !before.chains[i].accepting && before.leader) say("good", `${chain.name} gets promises again`);
   });

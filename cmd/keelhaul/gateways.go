@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+)
+
+type addGatewayCmd struct {
+	Host     string `help:"The gateway's machine. Needed with --config."`
+	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"Its port for clients (default: the first that is free on that host)."`
+}
+
+func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
+	if parent.Dir != "" {
+		return c.addLocally(ctx, parent.Dir)
+	}
+	if notAHost(c.Host) {
+		return errors.New("give --host as a name or an IP address without a port")
+	}
+	added, err := config.AddGateway(parent.Config, c.Host, int(c.HTTPPort))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Added %s, for %s. The sequencers accept it as soon as it runs.\n", added.Name, added.URL())
+	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n", config.TopologyFile)
+	printInstructions([]config.Node{added})
+	return nil
+}
+
+func (c *addGatewayCmd) addLocally(ctx context.Context, dir string) error {
+	if c.Host != "" || c.HTTPPort != 0 {
+		return errors.New("a local network chooses the address; leave out --host and --http-port, or use --config")
+	}
+	added, err := devnet.AddGatewayAt(ctx, dir)
+	if err == nil {
+		fmt.Printf("Added %s, which serves at %s.\n", added.Name, added.URL)
+	}
+	return err
+}
+
+type removeGatewayCmd struct {
+	Name  string `arg:"" help:"The gateway's name. No gateway can have it again."`
+	Force bool   `help:"With --config, remove it although it still runs, as when it is in other hands. The requests that it holds will fail."`
+}
+
+func (c *removeGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
+	if parent.Dir != "" {
+		err := devnet.RemoveGatewayAt(ctx, parent.Dir, c.Name)
+		if err == nil {
+			fmt.Printf("Stopped and removed %s. Within two seconds no node accepts its certificate.\n", c.Name)
+		}
+		return err
+	}
+	network, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	gateway, err := network.RemovableGateway(c.Name)
+	if err != nil {
+		return err
+	}
+	if !c.Force && takesConnections(gateway.HTTP) {
+		return fmt.Errorf("%s still runs; stop it first, so that it answers what it has taken on, or add --force", c.Name)
+	}
+	if err := config.RemoveGateway(parent.Config, c.Name); err != nil {
+		return err
+	}
+	fmt.Printf("Removed %s. Copy the new %s to every host: a node accepts the old certificate until it has that file.\n", c.Name, config.TopologyFile)
+	fmt.Println("keelhaul status names each node that still lacks it.")
+	return nil
+}
+
+func takesConnections(address string) bool {
+	conn, err := net.DialTimeout("tcp", address, 2*time.Second)
+	if err != nil {
+		return false
+	}
+	conn.Close()
+	return true
+}

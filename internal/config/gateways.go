@@ -1,0 +1,176 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+)
+
+// addedPorts is how many ports, from the network's lowest, AddGateway may choose from.
+const addedPorts = 49
+
+// AddGateway enters a new gateway in the configuration directory dir, and issues its certificate. If port is 0, it takes
+// the lowest of the network's ports that no node on that host has. The gateway serves TLS if the first one does.
+func AddGateway(dir, host string, port int) (added Node, err error) {
+	err = edit(dir, func(n *Network) error {
+		issuer, err := n.gatewayAuthority()
+		if err != nil {
+			return err
+		}
+		address, err := n.freeAddress(host, port)
+		if err != nil {
+			return err
+		}
+		gateways := n.Of(Gateway)
+		added = Node{Name: n.unusedGatewayName(), Role: Gateway, HTTP: address, HTTPS: gateways[0].HTTPS}
+		last := slices.Index(n.Nodes, gateways[len(gateways)-1])
+		n.Nodes = slices.Insert(n.Nodes, last+1, added)
+		if err := n.Topology.Validate(n.Genesis); err != nil {
+			return err
+		}
+
+		files := map[string][]byte{}
+		issuer.issue(files, added.Name)
+		if added.HTTPS {
+			files[TrustFile] = n.trustedExcept(added.Name)
+			issueHTTPS(files, Topology{Nodes: []Node{added}})
+		}
+		for name, content := range files {
+			if err := replaceFile(filepath.Join(dir, name), content, 0o600); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return added, err
+}
+
+// RemoveGateway takes a gateway out of the configuration directory dir, and lists its name among the removed ones.
+func RemoveGateway(dir, name string) error {
+	return edit(dir, func(n *Network) error {
+		gateway, err := n.RemovableGateway(name)
+		if err != nil {
+			return err
+		}
+		n.Nodes = slices.DeleteFunc(n.Nodes, func(node Node) bool { return node == gateway })
+		n.RemovedGateways = append(n.RemovedGateways, name)
+		if !gateway.HTTPS {
+			return nil
+		}
+		return replaceFile(filepath.Join(dir, TrustFile), n.trustedExcept(name), 0o600)
+	})
+}
+
+// RemovableGateway returns the gateway name, or the reason why it cannot be removed.
+func (t *Topology) RemovableGateway(name string) (Node, error) {
+	gateway, _ := t.Node(name)
+	switch {
+	case slices.Contains(t.RemovedGateways, name):
+		return Node{}, fmt.Errorf("%s has been removed already", name)
+	case gateway.Role != Gateway:
+		return Node{}, fmt.Errorf("there is no gateway %q; use one of %v", name, t.Names(Gateway))
+	case len(t.Of(Gateway)) == 1:
+		return Node{}, fmt.Errorf("%s is the last gateway; add another first", name)
+	}
+	return gateway, nil
+}
+
+// edit loads the configuration, changes it and saves network.toml. A lock keeps one edit from undoing another.
+func edit(dir string, change func(*Network) error) error {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	n, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	if err := change(n); err != nil {
+		return err
+	}
+	return n.SaveTopology()
+}
+
+func (n *Network) gatewayAuthority() (authority, error) {
+	_, certificate, err := n.readAuthorities()
+	if err != nil {
+		return authority{}, err
+	}
+	path := filepath.Join(n.Dir, keyFile(OperatorName, gatewayAuthorityKind))
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return authority{}, fmt.Errorf("%w; add gateways where keelhaul init ran", err)
+	}
+	var parsed any
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ = x509.ParsePKCS8PrivateKey(block.Bytes) // A damaged key is nil, and is reported below.
+	}
+	key, isKey := parsed.(ed25519.PrivateKey)
+	if !isKey || !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return authority{}, fmt.Errorf("%s is not the key of this network's authority for gateways; restore it from a backup", path)
+	}
+	return authority{certificate, key}, nil
+}
+
+// unusedGatewayName returns a name that no node has or had, and for which no certificate has been issued.
+func (n *Network) unusedGatewayName() string {
+	for number := 1; ; number++ {
+		name := fmt.Sprintf("%s-%d", Gateway, number)
+		_, listed := n.Node(name)
+		_, err := os.Stat(filepath.Join(n.Dir, keyFile(name, "crt")))
+		issued := !errors.Is(err, fs.ErrNotExist)
+		if !listed && !issued && !slices.Contains(n.RemovedGateways, name) {
+			return name
+		}
+	}
+}
+
+// freeAddress returns host:port, or chooses a port if it is 0.
+func (t *Topology) freeAddress(host string, port int) (string, error) {
+	owners, lowest := map[string]string{}, 1<<16
+	for _, node := range t.Nodes {
+		owners[node.HTTP], owners[node.Peer] = node.Name, node.Name
+		_, text, _ := net.SplitHostPort(node.HTTP)
+		if number, err := strconv.Atoi(text); err == nil {
+			lowest = min(lowest, number)
+		}
+	}
+	at := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+	if port != 0 {
+		if owner := owners[at(port)]; owner != "" {
+			return "", fmt.Errorf("%s has the address %s; choose another port", owner, at(port))
+		}
+		return at(port), nil
+	}
+	for port := lowest; port < lowest+addedPorts; port++ {
+		if owners[at(port)] == "" {
+			return at(port), nil
+		}
+	}
+	return "", fmt.Errorf("the nodes on %s have all ports from %d to %d; choose another host or port", host, lowest, lowest+addedPorts-1)
+}
+
+// trustedExcept returns the certificates in TrustFile, without that of one gateway.
+func (n *Network) trustedExcept(name string) (kept []byte) {
+	text, _ := os.ReadFile(filepath.Join(n.Dir, TrustFile)) // An operator whose gateways have public certificates needs none.
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil || certificate.Subject.CommonName != name {
+			kept = append(kept, pem.EncodeToMemory(block)...)
+		}
+	}
+	return kept
+}

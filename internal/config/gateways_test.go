@@ -1,0 +1,115 @@
+package config
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// rereadNow spares a test the wait for rereadEvery.
+func rereadNow(n *Network) { n.moves.read = time.Time{} }
+
+func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
+	n := smallNetwork(t)
+	if RemoveGateway(n.Dir, "gateway") == nil || RemoveGateway(n.Dir, "sequencer") == nil {
+		t.Fatal("the last gateway, or a sequencer, was removed")
+	}
+	first := must(AddGateway(n.Dir, "host", 0))
+	if first != (Node{Name: "gateway-1", Role: Gateway, HTTP: "host:3"}) {
+		t.Fatalf("the new gateway is %+v", first)
+	}
+	must(0, RemoveGateway(n.Dir, first.Name))
+	must(0, os.Remove(filepath.Join(n.Dir, keyFile(first.Name, "crt"))))
+	if second := must(AddGateway(n.Dir, "host", 0)); second.Name != "gateway-2" {
+		t.Errorf("after a removal the new gateway is %s", second.Name)
+	}
+
+	edited := must(Load(n.Dir))
+	edited.Nodes = append(edited.Nodes, first)
+	if edited.SaveTopology() == nil {
+		t.Error("a removed name was entered by hand")
+	}
+
+	// An old network.toml is restored, which lacks gateway-2. Its certificate is still out there.
+	n.RemovedGateways = []string{first.Name}
+	must(0, n.SaveTopology())
+	if third := must(AddGateway(n.Dir, "host", 0)); third.Name != "gateway-3" {
+		t.Errorf("after a restore the new gateway is %s", third.Name)
+	}
+}
+
+func TestAPassHoldsFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
+	running := smallNetwork(t)
+	checker := must(running.Passes("gateway"))
+	added := must(AddGateway(running.Dir, "elsewhere", 0))
+	pass := must(must(Load(running.Dir)).Passes(added.Name)).For("host:1")
+	if sender, ok := checker.Check(pass); !ok || sender.Role != Gateway {
+		t.Fatalf("the new gateway is taken for %+v", sender)
+	}
+
+	must(0, RemoveGateway(running.Dir, added.Name))
+	holds := func(checker *Passes) bool {
+		rereadNow(running)
+		_, ok := checker.Check(pass)
+		return ok
+	}
+	if holds(checker) || holds(must(must(Load(running.Dir)).Passes("gateway"))) {
+		t.Error("the pass holds after the removal")
+	}
+	must(0, running.SaveTopology())
+	if holds(checker) {
+		t.Error("an older network.toml has brought the gateway back")
+	}
+}
+
+func TestTheGatewaysAuthorityCanVouchForNoOtherNode(t *testing.T) {
+	n := smallNetwork(t)
+	chain := must(n.Identity("chain"))
+	for _, name := range []string{"sequencer", OperatorName} {
+		files := map[string][]byte{}
+		must(n.gatewayAuthority()).issue(files, name)
+		forged := must(tls.X509KeyPair(files[keyFile(name, "crt")], files[keyFile(name, "key")]))
+		if node, err := chain.Recognize(forged.Leaf); err == nil {
+			t.Errorf("a forged %s that dials is taken for %+v", name, node)
+		}
+
+		listener := must(tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{forged}}))
+		defer listener.Close()
+		go func() {
+			conn := must(listener.Accept())
+			defer conn.Close()
+			_ = conn.(*tls.Conn).Handshake() // The other end is under test.
+		}()
+		settings := chain.TLS()
+		settings.ServerName = name
+		conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), settings)
+		defer conn.Close()
+		if conn.Handshake() == nil {
+			t.Errorf("a forged %s that is dialled passes", name)
+		}
+	}
+}
+
+func TestClientsTrustTheCertificatesOfTheCurrentGateways(t *testing.T) {
+	small := smallNetwork(t)
+	small.Nodes[0].HTTPS = true
+	n := must(Create(t.TempDir(), small.Genesis, small.Topology))
+	original := must(os.ReadFile(filepath.Join(n.Dir, TrustFile)))
+	added := must(AddGateway(n.Dir, "elsewhere", 443))
+	must(n.PublicTLS(added))
+	if !bytes.HasPrefix(must(os.ReadFile(filepath.Join(n.Dir, TrustFile))), original) {
+		t.Error("the first gateway is no longer trusted")
+	}
+
+	must(0, RemoveGateway(n.Dir, "gateway"))
+	block, rest := pem.Decode(must(os.ReadFile(filepath.Join(n.Dir, TrustFile))))
+	if len(rest) > 0 || must(x509.ParseCertificate(block.Bytes)).VerifyHostname("elsewhere") != nil {
+		t.Error("the new gateway is not the only one that is trusted")
+	}
+}
