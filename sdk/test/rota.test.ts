@@ -1,0 +1,31 @@
+import { keelhaulActions } from '@keelhaul/sdk'
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { createClient, http, zeroHash } from 'viem'
+import { serve } from './support.js'
+
+test('a client turns to a listed gateway, with its API key, when its own has gone', async (t) => {
+  const asked: (string | undefined)[] = []
+  const added = await serve(t, (request, response) => {
+    asked.push(request.url)
+    response.end('[{"id":0,"result":[]}]')
+  })
+
+  const numbers = ['genesisTimeMs', 'slotMs', 'settlementBlockMs', 'penaltyMultiple', 'maxPenalty', 'graceBlocks', 'claimWindow']
+  const network = {
+    ...Object.fromEntries(numbers.map((name) => [name, '0x1'])),
+    domain: { chainId: '0x9', salt: zeroHash },
+    signers: [],
+    chains: [],
+    settlement: null,
+    gateways: [added],
+  }
+  let gone = false
+  const first = await serve(t, (_, response) => (gone ? response.destroy() : response.end(JSON.stringify([{ id: 0, result: network }]))))
+
+  const client = createClient({ transport: http(first) }).extend(keelhaulActions({ gateways: [`${first}?key=k`] }))
+  await client.getNetwork()
+  gone = true
+  await client.getSlots()
+  assert.deepEqual(asked, ['/?key=k'])
+})
