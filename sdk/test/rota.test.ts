@@ -24,8 +24,8 @@ test('a client turns to a listed gateway, with its API key, when its own has gon
   const first = await serve(t, (_, response) => (gone ? response.destroy() : response.end(JSON.stringify([{ id: 0, result: network }]))))
 
   const client = createClient({ transport: http(first) }).extend(keelhaulActions({ gateways: [`${first}?key=k`] }))
-  await client.getNetwork()
+  await client.keelhaul.getNetwork()
   gone = true
-  await client.getSlots()
+  await client.keelhaul.getSlots()
   assert.deepEqual(asked, ['/?key=k'])
 })
