@@ -27,9 +27,11 @@ func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *test
 	}
 	defer gateway.Close()
 	answers := make(chan *protocol.Answer, 2)
-	gateway.DialSequencers(func(from string, message any) {
-		if answer, isAnswer := message.(*protocol.Answer); isAnswer && from == "sequencer" {
-			answers <- answer
+	gateway.DialSequencers(func(from string, messages []any) {
+		for _, message := range messages {
+			if answer, isAnswer := message.(*protocol.Answer); isAnswer && from == "sequencer" {
+				answers <- answer
+			}
 		}
 	})
 	gateway.Send("sequencer", &protocol.Submit{})
