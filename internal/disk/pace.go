@@ -39,7 +39,7 @@ func (p *pacer) writeBack(f File, offset int64, interval, patience time.Duration
 	if took > slowPiece {
 		p.backoff = min(2*max(p.backoff, took), maxBackoff)
 	} else {
-		p.backoff -= p.backoff / 8
+		p.backoff -= p.backoff / 4
 	}
 	return backedOff, err
 }

@@ -19,25 +19,53 @@ import (
 // blocks if the store loses its end, and so that a replay of a pruned record always has some to judge afresh.
 const checkpointEvery = 30
 
-// tidy writes a checkpoint when one is due, and prunes behind it.
+// tidy starts to write a checkpoint when one is due, and to prune behind it. Both go on beside the fold, because they
+// wait when the disk is slow, and verdicts should not.
 func (f *Follower) tidy() error {
-	if f.state.Height < f.turn || f.taken != nil && f.state.Height < f.takenAt+checkpointEvery {
+	isDue := f.state.Height >= f.turn && (f.taken == nil || f.state.Height >= f.takenAt+checkpointEvery)
+	saveHasEnded := len(f.saving) > 0
+	if !isDue && !saveHasEnded {
 		return nil
 	}
-	if f.taken != nil {
-		if err := f.save(f.taken, f.takenAt); err != nil {
+	if err := f.awaitSave(); err != nil || !isDue {
+		return err
+	}
+	previous := f.taken
+	if previous != nil {
+		f.savedAt = f.takenAt
+	}
+	f.taken, f.takenAt = f.state.Checkpoint(), f.state.Height
+
+	keep, result := oldestNeeded(f.savedAt, f.state.horizon), make(chan error, 1)
+	f.saving = result
+	go func() { result <- f.saveAndPrune(previous, keep) }()
+	return nil
+}
+
+// awaitSave waits for what tidy has started, if anything, and returns its error.
+func (f *Follower) awaitSave() error {
+	if f.saving == nil {
+		return nil
+	}
+	err := <-f.saving
+	f.saving = nil
+	return err
+}
+
+// saveAndPrune writes a checkpoint, unless it is nil, and then prunes the blocks before keep that are not to be retained.
+func (f *Follower) saveAndPrune(checkpoint []byte, keep uint64) error {
+	if checkpoint != nil {
+		if err := f.save(checkpoint); err != nil {
 			return err
 		}
 	}
-	f.taken, f.takenAt = f.state.Checkpoint(), f.state.Height
-	return f.store.Prune(oldestNeeded(f.savedAt, f.state.horizon), f.tuning.RetainMiB<<20, uint64(f.tuning.RetainFor.Milliseconds()))
+	return f.store.Prune(keep, f.tuning.RetainMiB<<20, uint64(f.tuning.RetainFor.Milliseconds()))
 }
 
-func (f *Follower) save(checkpoint []byte, height uint64) error {
+func (f *Follower) save(checkpoint []byte) error {
 	if err := f.store.Sync(); err != nil {
 		return err
 	}
-	f.savedAt = height
 	return disk.WriteFile(filepath.Join(f.dir, checkpointFile), func(w io.Writer) error {
 		_, err := w.Write(checkpoint)
 		return err
@@ -46,6 +74,9 @@ func (f *Follower) save(checkpoint []byte, height uint64) error {
 
 // reset empties the disk. The checkpoint goes first, so that a crash never leaves one beside other blocks.
 func (f *Follower) reset(first uint64) error {
+	if err := f.awaitSave(); err != nil {
+		return err
+	}
 	f.taken, f.takenAt, f.savedAt = nil, 0, 0
 	if err := os.Remove(filepath.Join(f.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

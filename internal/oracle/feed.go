@@ -143,7 +143,8 @@ func (f *Follower) refill(in feed, state *State, checkpoint []byte) error {
 	if last.Hash != state.Hash || ruling.Digest != state.Digest {
 		return fmt.Errorf("%w: the blocks do not lead to the checkpoint", record.ErrDamaged)
 	}
-	return onDisk(f.save(checkpoint, state.Height))
+	f.savedAt = state.Height
+	return onDisk(f.save(checkpoint))
 }
 
 func (f *Follower) replace(state *State) {

@@ -131,7 +131,7 @@ func (f *fold) back(t *tracked) {
 
 func (f *fold) judgeLog() {
 	var p promise.Promise
-	still := slices.Grow(f.spare[:0], len(f.Open))
+	still := f.Open[:0] // It is written behind what has been read.
 	for in := (wire.Reader{Rest: f.Open}); in.More(); {
 		before := in.Rest
 		sequence, reserved := in.Uint(), in.Uint() == 1
@@ -141,7 +141,7 @@ func (f *fold) judgeLog() {
 			still = append(still, before[:len(before)-len(in.Rest)]...)
 		}
 	}
-	f.Open, f.spare = still, f.Open
+	f.Open = still
 }
 
 // judgeTracked also forgets a promise once neither a claim nor its statement can bring it back.

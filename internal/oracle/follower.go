@@ -53,7 +53,8 @@ type Follower struct {
 
 	taken            []byte // the next checkpoint to be written
 	takenAt, savedAt uint64
-	turn             uint64 // the block of the first checkpoint, so that followers do not all write theirs at once
+	saving           chan error // gets the result of the save that tidy started; nil if there is none
+	turn             uint64     // the block of the first checkpoint, so that followers do not all write theirs at once
 }
 
 // A Head describes the follower after one block. It never changes, and reading it waits for nothing.
@@ -91,7 +92,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 }
 
 // Close syncs and releases the store.
-func (f *Follower) Close() error { return errors.Join(f.store.Sync(), f.store.Close()) }
+func (f *Follower) Close() error { return errors.Join(f.awaitSave(), f.store.Sync(), f.store.Close()) }
 
 // Sync makes every block up to the current Head durable.
 func (f *Follower) Sync() error { return f.store.Sync() }

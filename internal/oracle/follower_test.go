@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -119,6 +121,34 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 				t.Fatalf("it came to block %d with digest %s, want %d and %s", f.state.Height, f.state.Digest, g.Height, g.Digest)
 			}
 		})
+	}
+}
+
+func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
+	g, dir := bulkyGame(t), t.TempDir()
+	f := openFollower(t, g, dir, 1)
+	// To open a pipe for writing takes until it has a reader.
+	spare := filepath.Join(dir, checkpointFile+disk.SpareSuffix)
+	must(t, syscall.Mkfifo(spare, 0o644))
+	added := make(chan error, 1)
+	go func() {
+		var err error
+		for _, b := range g.blocks[:2*checkpointEvery] {
+			err = errors.Join(err, f.Add(b))
+		}
+		added <- err
+	}()
+	select {
+	case err := <-added:
+		must(t, err)
+	case <-time.After(time.Minute):
+		t.Fatalf("the fold stands at block %d", f.Head().Height)
+	}
+	reader, err := os.OpenFile(spare, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	must(t, err)
+	defer reader.Close()
+	if f.Close() == nil {
+		t.Error("a checkpoint cannot be written to a pipe, but the error was lost")
 	}
 }
 

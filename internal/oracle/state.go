@@ -46,7 +46,6 @@ type State struct {
 	horizon uint64
 	tracked map[common.Hash]*tracked
 	slashed map[common.Hash]struct{} // pairs of batches
-	spare   []byte                   // the buffer of the previous Open
 }
 
 // saved is the part of a State that goes into a checkpoint as it is.

@@ -214,12 +214,11 @@ func parse(encoded []byte) (*Block, error) {
 	offset := func() uint32 { return uint32(len(encoded) - len(in.Rest)) }
 
 	b.First, b.Count = in.UpTo(MaxSequence), in.UpTo(MaxStatementBytes)
-	var p promise.Promise
 	for i := uint64(0); i < b.Count && in.Err == nil; i++ {
 		if i%markEvery == 0 {
 			b.marks = append(b.marks, offset())
 		}
-		in.Statement(&p, 0)
+		in.SkipStatement()
 	}
 	b.marks = append(b.marks, offset())
 	b.Statements = encoded[b.marks[0]:offset()]

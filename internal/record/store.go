@@ -145,16 +145,9 @@ func (s *Store) Reset(first uint64) error {
 }
 
 // Prune drops old blocks while the store exceeds maxBytes or they are more than maxAgeMs older than the newest.
-// It keeps every block from keep on.
+// It keeps every block from keep on. It may run beside Append.
 func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
-	cut, size := s.first, s.log.Size()
-	for _, x := range s.indexes {
-		if cut >= keep || size <= maxBytes && x.TimeMs+maxAgeMs >= s.indexes[len(s.indexes)-1].TimeMs {
-			break
-		}
-		cut, size = cut+1, size-int64(s.log.Len(cut))
-	}
-	if err := s.log.Prune(cut); err != nil {
+	if err := s.log.Prune(s.firstToKeep(keep, maxBytes, maxAgeMs)); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -168,4 +161,18 @@ func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
 		s.rollups[id] = list[sort.Search(len(list), func(i int) bool { return list[i].FinalAt >= s.first }):]
 	}
 	return nil
+}
+
+func (s *Store) firstToKeep(keep uint64, maxBytes int64, maxAgeMs uint64) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	first, size := s.first, s.log.Size()
+	for _, x := range s.indexes {
+		isRecent := x.TimeMs+maxAgeMs >= s.indexes[len(s.indexes)-1].TimeMs
+		if first >= keep || size <= maxBytes && isRecent {
+			break
+		}
+		first, size = first+1, size-int64(s.log.Len(first))
+	}
+	return first
 }

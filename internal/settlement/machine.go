@@ -24,7 +24,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/replog"
 	"github.com/keelhaul/keelhaul/internal/wire"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // formatVersion is the first field of entries and checkpoints.
@@ -93,6 +92,10 @@ type Machine struct {
 	last    replog.Point         // the last entry that was applied
 	applied uint64               // entries, since this process started
 
+	// A checkpoint is of the moment after the last cut, when the open block was empty. So it holds no bytes of that block.
+	atCut    state
+	cutEntry replog.Point
+
 	origins        []origin   // of the open block
 	partialOrigins [][]origin // of each chain's partial block
 }
@@ -160,14 +163,14 @@ func (m *Machine) news(s *statements) (first, count uint64, run []byte) {
 	if s.First > m.next() && (!s.Jump || m.Open.Count > 0 || s.First > record.MaxSequence/2) {
 		return 0, 0, nil
 	}
-	var p promise.Promise
 	in := wire.Reader{Rest: s.Data}
 	for first = s.First; first < m.next() && in.More(); first++ {
-		in.Statement(&p, first)
+		in.SkipStatement()
 	}
 	rest := in.Rest
 	for in.More() && len(m.Open.Statements)+len(run) < record.MaxStatementBytes {
-		if in.Statement(&p, first+count); in.Err == nil {
+		in.SkipStatement()
+		if in.Err == nil {
 			count, run = count+1, rest[:len(rest)-len(in.Rest)]
 		}
 	}
@@ -232,17 +235,23 @@ func (m *Machine) cut(timeMs uint64) {
 	size := len(m.Open.Statements)
 	m.Open, m.Hashes = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}, 0
 	clear(m.actions)
+	m.markCut()
 	m.keeper.Keep(cut)
+}
+
+// markCut notes the state for the next checkpoint.
+func (m *Machine) markCut() {
+	m.atCut, m.cutEntry = m.state, m.last
+	m.atCut.Chains = slices.Clone(m.Chains) // Its other slices only grow.
 }
 
 // Checkpoint leaves out the record itself, so it is not complete until the keeper has made that durable.
 func (m *Machine) Checkpoint() (replog.Point, checkpoint.Saver) {
-	if m.last == (replog.Point{}) {
-		return m.last, nil
+	if m.cutEntry == (replog.Point{}) {
+		return m.cutEntry, nil
 	}
-	s := m.state // Its other slices only grow.
-	s.Chains = slices.Clone(s.Chains)
-	return m.last, func([]*checkpoint.Appender) ([]byte, []uint64, error) {
+	s := m.atCut
+	return m.cutEntry, func([]*checkpoint.Appender) ([]byte, []uint64, error) {
 		if err := m.keeper.Secure(s.Height); err != nil {
 			return nil, nil, err
 		}
@@ -271,9 +280,7 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		m.state, m.last, m.origins = s, r.At, nil
 		clear(m.partialOrigins)
 		clear(m.actions)
-		for _, action := range s.Open.Actions {
-			m.actions[crypto.Keccak256Hash(action)] = true
-		}
+		m.markCut()
 		m.keeper.Skip(s.Height)
 	}, nil
 }

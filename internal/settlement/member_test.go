@@ -205,15 +205,24 @@ func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
 func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 	r, _ := playLossy(1)
 	restarted := newRig()
-	for i, data := range r.entries {
-		restarted.machine.Apply(replog.Point{Index: uint64(i + 1), Term: 1}, data)
-		at, save := restarted.machine.Checkpoint()
-		saved, _, err := save(nil)
-		must(t, err)
+	for applied := range uint64(len(r.entries)) {
+		var at replog.Point
+		var saved []byte
+		if point, save := restarted.machine.Checkpoint(); save != nil {
+			data, _, err := save(nil)
+			must(t, err)
+			at, saved = point, data
+		}
 		restarted.machine = NewMachine(r.genesis, restarted)
 		install, err := restarted.machine.Restore(&checkpoint.Reader{At: at, Data: saved})
 		must(t, err)
 		install()
+		if open := &restarted.machine.Open; len(open.Statements)+len(open.Rollups) > 0 {
+			t.Fatal("the checkpoint holds a part of the open block")
+		}
+		for index := at.Index + 1; index <= applied+1; index++ {
+			restarted.machine.Apply(replog.Point{Index: index, Term: 1}, r.entries[index-1])
+		}
 	}
 	if !bytes.Equal(record.Encode(restarted.cuts), record.Encode(r.cuts)) {
 		t.Fatal("the cuts differ")

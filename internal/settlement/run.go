@@ -44,7 +44,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
 	keeper := newKeeper(n, follower, files, peers)
 	machine := NewMachine(n.Net.Genesis, keeper)
-	// A checkpoint holds the whole block that is in the making, a few megabytes, so it is taken less often than a sequencer's.
+	// A checkpoint waits for the record to be durable, so it is taken less often than a sequencer's.
 	c := replog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
 	log, err := replog.Start(n, c, files, stored, machine)
 	if err != nil {

@@ -111,16 +111,20 @@ func (r *Reader) Amount() (n uint256.Int) {
 	return n
 }
 
-// SkipStatement passes over what AppendStatement wrote.
+// SkipStatement passes over what AppendStatement wrote. It fails on the same bytes as Statement.
 func (r *Reader) SkipStatement() {
 	r.Take(common.HashLength + common.AddressLength)
 	r.Take(r.UpTo(32))
 	r.Uint()
-	for range r.UpTo(promise.MaxLegs) {
+	legs := r.UpTo(promise.MaxLegs)
+	for range legs {
 		r.Uint()
 		r.Uint()
-		r.Uint()
+		r.UpTo(1<<32 - 1)
 		r.Take(common.HashLength)
+	}
+	if legs == 0 {
+		r.Fail()
 	}
 }
 
