@@ -128,7 +128,7 @@ func (s *shard) resize(slots int) {
 
 func (d *directory) prefetchSlot(address *common.Address) {
 	if s, tag := d.locate(address); s != nil && len(s.slots) > 0 {
-		cold.Prefetch(unsafe.Pointer(s.slot(tag)))
+		cold.Prefetch(unsafe.Pointer(s.slot(tag)), 3*unsafe.Sizeof(tag)) // A search may go on for some slots.
 	}
 }
 

@@ -224,7 +224,7 @@ func TestASetGivesBackTheMemoryOfAnAdoption(t *testing.T) {
 func TestATableMayBeReadWhileItIsCleared(t *testing.T) {
 	table := New(initial)
 	var reader sync.WaitGroup
-	reader.Go(func() { table.Get(common.Address{}) })
+	reader.Go(func() { table.Rows() })
 	table.Clear()
 	reader.Wait()
 }

@@ -165,18 +165,41 @@ func (t *Table) Merge(in *bufio.Reader) error {
 	t.lock()
 	defer t.unlock()
 	count, err := binary.ReadUvarint(in)
-	var address common.Address
-	for ; err == nil && count > 0; count-- {
-		_, addressErr := io.ReadFull(in, address[:])
-		nonce, nonceErr := binary.ReadUvarint(in)
-		lossLow, lowErr := binary.ReadVarint(in)
-		lossHigh, highErr := binary.ReadVarint(in)
-		gainLow, gainHigh := negate(uint64(lossLow), uint64(lossHigh))
-		t.change(t.directory.open(&address), state{nonce, gainLow, gainHigh})
-		err = errors.Join(addressErr, nonceErr, lowErr, highErr)
+	var room [mergeGroup]storedAccount
+	for err == nil && count > 0 {
+		group := room[:0]
+		for ; err == nil && count > 0 && len(group) < mergeGroup; count-- {
+			group = group[:len(group)+1]
+			account := &group[len(group)-1]
+			err = account.read(in)
+			t.directory.prefetchSlot(&account.address)
+		}
+		for i := range group {
+			t.change(t.directory.open(&group[i].address), group[i].state)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("load accounts: %w", err)
 	}
 	return nil
+}
+
+// mergeGroup accounts are read before the first is looked up, so that their waits for memory overlap.
+const mergeGroup = 32
+
+type storedAccount struct {
+	address common.Address
+	state
+}
+
+// read reads what appendAccount wrote.
+func (a *storedAccount) read(in *bufio.Reader) error {
+	a.address = common.Address{}
+	_, addressErr := io.ReadFull(in, a.address[:])
+	nonce, nonceErr := binary.ReadUvarint(in)
+	lossLow, lowErr := binary.ReadVarint(in)
+	lossHigh, highErr := binary.ReadVarint(in)
+	a.nonce = nonce
+	a.gainLow, a.gainHigh = negate(uint64(lossLow), uint64(lossHigh))
+	return errors.Join(addressErr, nonceErr, lowErr, highErr)
 }

@@ -44,7 +44,7 @@ type cell struct{ nonce, gainLow, gainHigh uint32 }
 
 const wideNonce = math.MaxUint32
 
-// A Table is safe for one writer and any readers.
+// A Table has one writer. Other goroutines may call Rows, and write its snapshots.
 type Table struct {
 	initial   uint256.Int
 	directory *directory
@@ -69,10 +69,8 @@ func (t *Table) Rows() int {
 	return t.touched
 }
 
-// Get returns the state of an address.
+// Get returns the state of an address. It takes no lock, so only the writer may call it.
 func (t *Table) Get(address common.Address) Account {
-	t.lock()
-	defer t.unlock()
 	if row, found := t.directory.find(&address); found {
 		return t.account(t.get(row))
 	}
@@ -89,9 +87,9 @@ func (t *Table) PrefetchRow(address *common.Address) {
 	if !found {
 		return
 	}
-	cold.Prefetch(unsafe.Pointer(t.directory.address(row)))
+	cold.Prefetch(unsafe.Pointer(t.directory.address(row)), common.AddressLength)
 	if c := t.cell(row); c != nil {
-		cold.Prefetch(unsafe.Pointer(c))
+		cold.Prefetch(unsafe.Pointer(c), unsafe.Sizeof(*c))
 	}
 }
 

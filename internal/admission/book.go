@@ -16,6 +16,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -38,9 +39,12 @@ type Book struct {
 	collateral collateral
 	limits     budgetLimits // derived from Escrow
 
-	batches []*Batch // by sequence number, from the oldest that may hold a reserved penalty
-	broken  brokenRequests
-	archive *Archive
+	batches  []*Batch // by sequence number, from the oldest that may hold a reserved penalty
+	openLegs legCounts
+	broken   brokenRequests
+	archive  *Archive
+
+	choresLeft int // the steps that the last entry still owes
 
 	group  [warmGroup]protocol.Request // this and the next two are scratch
 	plan   plan
@@ -103,8 +107,15 @@ func (b *Book) useAccounts(set *accounts.Set) {
 	}
 }
 
-// Apply decides the entry at that place of the log, and calls decided once for each frame, in order.
+// Apply is Decide and then FinishEntry.
 func (b *Book) Apply(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
+	b.Decide(at, e, decided)
+	b.FinishEntry()
+}
+
+// Decide decides the entry at that place of the log, and calls decided once for each frame, in order.
+func (b *Book) Decide(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
+	b.FinishEntry()
 	epoch := at.Term
 	b.nextTx = txRef{entry: at.Index}
 	b.ClockMs += e.ElapsedMs
@@ -131,9 +142,9 @@ func (b *Book) Apply(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
 		decided(&Decisions{List: decisions, Archive: b.archive, first: b.Fence, next: b.NextSequence})
 	}
 	if len(e.Frames) == 0 {
-		b.doChores(choresWhenIdle)
+		b.choresLeft = choresWhenIdle
 	} else {
-		b.doChores(choresPerEntry + legs*3/2)
+		b.choresLeft = choresPerEntry + legs*3/2
 	}
 }
 
@@ -154,7 +165,10 @@ func (b *Book) settle(view *protocol.View, gates []Gate) {
 
 func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []Decision, legs int) {
 	decisions = make([]Decision, 0, len(frame)/400+1)
-	batch := &Batch{Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs, statements: b.plan.statements[:0]}
+	batch := &Batch{
+		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs,
+		statements: b.plan.statements[:0], starts: b.plan.starts[:0], firstCount: b.openLegs.next(),
+	}
 	for in := (wire.Reader{Rest: frame}); in.More(); {
 		group := protocol.ReadRequests(&in, b.group[:])
 		b.warmRequests(group)
@@ -167,8 +181,9 @@ func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []De
 			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
 		}
 	}
-	if batch.Count() > 0 { // It will be kept for seconds, so it gets a buffer of just its size.
-		b.plan.statements, batch.statements = batch.statements, append([]byte(nil), batch.statements...)
+	if batch.Count() > 0 { // It will be kept for seconds, so it gets buffers of just its size.
+		b.plan.statements, batch.statements = batch.statements, slices.Clone(batch.statements)
+		b.plan.starts, batch.starts = batch.starts, slices.Clone(batch.starts)
 		b.archive.add(batch)
 	}
 	return decisions, legs
@@ -227,7 +242,8 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 		b.batches = append(b.batches, batch)
 	}
 	batch.add(p)
-	b.collateral.reserve(p)
+	b.openLegs.counts = append(b.openLegs.counts, byte(len(p.Legs)))
+	b.collateral.reserve(&p.Beneficiary, &p.Penalty)
 	return Decision{Number: p.Sequence, Batch: batch}
 }
 

@@ -18,8 +18,12 @@ import (
 // largeTurnoverMs is the least time in which a chain sells all its large penalties: about as long as a promise is open.
 const largeTurnoverMs = 3000
 
-// budgetLimits are the parts of a chain's budget. They follow from the genesis and the escrow.
+// budgetLimits are the bounds on all penalties, and the parts of a chain's budget. They follow from the genesis and
+// the escrow.
 type budgetLimits struct {
+	escrow      uint256.Int
+	beneficiary uint256.Int // the most that may be open for one
+
 	ordinary, large uint256.Int
 	largeBurst      uint256.Int // how much of large may be sold at once
 	largePerMs      uint256.Int // and how much more in each millisecond
@@ -28,6 +32,9 @@ type budgetLimits struct {
 }
 
 func newBudgetLimits(g *config.Genesis, escrow *uint256.Int) (l budgetLimits) {
+	l.escrow = *escrow
+	l.beneficiary.Mul(escrow, uint256.NewInt(g.BeneficiaryExposureBps))
+	l.beneficiary.Div(&l.beneficiary, uint256.NewInt(10_000))
 	budget := g.ChainBudget(escrow)
 	l.large.Div(&budget, uint256.NewInt(4))
 	l.ordinary.Sub(&budget, &l.large)
@@ -80,7 +87,7 @@ func (b *budget) room(limits *budgetLimits, healthy bool) (room exposure) {
 }
 
 func (b *budget) admits(limits *budgetLimits, healthy bool, penalty *exposure) bool {
-	room := b.room(limits, healthy)
+	room := b.room(limits, healthy && !penalty.Large.IsZero()) // Most penalties need no room among the large ones.
 	return !penalty.Ordinary.Gt(&room.Ordinary) && !penalty.Large.Gt(&room.Large)
 }
 

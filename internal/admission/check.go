@@ -14,7 +14,8 @@ type plan struct {
 	legs       [promise.MaxLegs]plannedLeg
 	promise    promise.Promise // its beneficiary, penalty and deadline
 	exposure   exposure        // of that penalty
-	statements []byte
+	statements []byte          // these two are the room in which a batch grows
+	starts     []uint32
 }
 
 type plannedLeg struct {
@@ -63,7 +64,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 
 // checkPenalty checks the planned penalty against the escrow, and against the budget of each chain.
 func (b *Book) checkPenalty(e *Entry, legs int) Decision {
-	if reason := b.collateral.check(b.genesis, &b.Escrow, &b.plan.promise); reason != refusal.None {
+	if reason := b.collateral.check(&b.limits, &b.plan.promise); reason != refusal.None {
 		return Decision{Refusal: reason}
 	}
 	b.plan.exposure = exposureOf(b.genesis, &b.plan.promise.Penalty)

@@ -31,7 +31,7 @@ type savedHead struct {
 	Totals     totals
 	FirstOpen  uint64 // the sequence number with which Book.batches begins
 	SweptCount uint64 // of the first of those
-	Open       []byte // Batch.open of them all
+	Open       []byte // Book.openLegs
 	Chains     []savedChain
 }
 
@@ -57,6 +57,7 @@ type capturedHead struct {
 // Checkpoint captures the book without copying anything large. The result saves it, on any goroutine. It must be
 // called once, and before the next capture.
 func (b *Book) Checkpoint() checkpoint.Saver {
+	b.FinishEntry()
 	head, increment, archive := b.captureHead(), b.accounts.Capture(), b.archive
 	statements := archiveSave{next: b.NextSequence, oldestNeeded: head.FirstOpen, clockMs: b.ClockMs, broken: b.broken.takeUnsaved()}
 	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
@@ -72,14 +73,7 @@ func (b *Book) captureHead() *capturedHead {
 	if len(b.batches) > 0 {
 		head.FirstOpen, head.SweptCount = b.batches[0].First, uint64(b.batches[0].sweptCount)
 	}
-	promises := 0
-	for _, batch := range b.batches {
-		promises += len(batch.open)
-	}
-	head.Open = make([]byte, 0, promises)
-	for _, batch := range b.batches {
-		head.Open = append(head.Open, batch.open...)
-	}
+	head.Open = slices.Clone(b.openLegs.counts)
 	for _, c := range b.chains {
 		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.marked))}
 		var legs []legList
@@ -120,6 +114,7 @@ func (h *capturedHead) encode() (data []byte, entries []uint64) {
 // Fingerprint returns a hash of all that decides the book's future, the derived parts included. Two books that have
 // applied the same entries have the same, whatever checkpoints they went through. It reads the whole book.
 func (b *Book) Fingerprint() common.Hash {
+	b.FinishEntry()
 	var sum common.Hash
 	// Parts are combined without regard to their order, since that of a hash table differs between processes.
 	add := func(part ...any) {

@@ -211,11 +211,11 @@ func (r *rig) expectSame(other *rig) {
 	}
 }
 
-// follow decides the entries of another rig that this one lacks.
+// follow decides the entries of another rig that this one lacks. Unlike the other, it leaves each entry's chores for later.
 func (r *rig) follow(leader *rig) {
 	for r.gates = leader.gates; len(r.log) < len(leader.log); {
 		r.log = append(r.log, leader.log[len(r.log)])
-		r.Apply(r.last(), r.decode(r.last().Index), func(*Decisions) {})
+		r.Decide(r.last(), r.decode(r.last().Index), func(*Decisions) {})
 	}
 }
 

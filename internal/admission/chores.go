@@ -10,6 +10,14 @@ const (
 // A request gets the same promise for this long: the documented minute, and the time that an answer may take.
 const rememberMs = 70_000
 
+// FinishEntry does the chores that Decide has left, if there are any. No answer depends on them, so a leader can send its
+// legs and receipts first. The next Decide, Checkpoint or Fingerprint calls it anyway, so replicas stay identical whenever
+// they call it. Until then the book reads as if it had closed fewer of its final legs.
+func (b *Book) FinishEntry() {
+	b.doChores(b.choresLeft)
+	b.choresLeft = 0
+}
+
 // doChores does up to that many steps of each chore.
 func (b *Book) doChores(steps int) {
 	b.closeLegs(steps)
@@ -23,12 +31,12 @@ func (b *Book) closeLegs(steps int) {
 			b.warmLegs(c, c.blocks[0])
 			b.countLoss(c)
 			l := c.closeLeg()
-			i, reserved := l.promise()
-			if !reserved {
+			i, openLegs := b.promiseOf(l)
+			if openLegs == nil {
 				continue
 			}
-			l.batch.open[i]--
-			if l.batch.open[i] == 0 && l.sequence <= b.Recorded {
+			*openLegs--
+			if *openLegs == 0 && l.sequence <= b.Recorded {
 				b.release(l.batch, i)
 			}
 		}
@@ -45,8 +53,8 @@ func (b *Book) countLoss(c *chain) {
 	if block.landed(block.Closed) || l.sequence == block.LastLost {
 		return
 	}
-	i, reserved := l.promise()
-	if !reserved { // The sweep has noted it, at its deadline.
+	i, openLegs := b.promiseOf(l)
+	if openLegs == nil { // The sweep has noted it, at its deadline.
 		return
 	}
 	block.LastLost = l.sequence
@@ -67,14 +75,15 @@ func (b *Book) sweep(steps int) {
 	for ; steps > 0 && b.sweepable(); steps-- {
 		batch := b.batches[0]
 		i := batch.sweptCount
-		if openLegs := batch.open[i]; openLegs != released {
-			if openLegs > 0 {
+		if openLegs := b.openLegs.of(batch, i); openLegs != nil {
+			if *openLegs > 0 {
 				b.noteBroken(batch, i)
 			}
 			b.release(batch, i)
 		}
 		batch.sweptCount++
 		if batch.sweptCount == batch.Count() {
+			b.openLegs.drop(batch)
 			b.batches[0] = nil
 			b.batches = b.batches[1:]
 		}
@@ -92,7 +101,7 @@ func (b *Book) sweepable() bool {
 	if batch.First+uint64(i) > b.Recorded {
 		return false
 	}
-	if batch.open[i] == 0 || batch.open[i] == released {
+	if openLegs := b.openLegs.of(batch, i); openLegs == nil || *openLegs == 0 {
 		return true
 	}
 	batch.Promise(i, &b.plan.promise)
@@ -100,7 +109,7 @@ func (b *Book) sweepable() bool {
 }
 
 func (b *Book) release(batch *Batch, i int) {
-	batch.Promise(i, &b.plan.promise)
-	b.collateral.release(&b.plan.promise)
-	batch.open[i] = released
+	beneficiary, penalty := batch.reservation(i)
+	b.collateral.release(&beneficiary, &penalty)
+	*b.openLegs.of(batch, i) = released
 }

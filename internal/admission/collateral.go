@@ -5,7 +5,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/cold"
-	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -16,29 +15,27 @@ type collateral struct {
 	beneficiaries cold.Map[common.Address, uint256.Int]
 }
 
-func (c *collateral) check(g *config.Genesis, escrow *uint256.Int, p *promise.Promise) refusal.Reason {
-	over := func(open uint256.Int, bps uint64) bool {
-		var limit uint256.Int
-		return open.Mul(open.Add(&open, &p.Penalty), uint256.NewInt(10_000)).Gt(limit.Mul(escrow, uint256.NewInt(bps)))
-	}
-	if over(c.reserved, 10_000) {
+func (c *collateral) check(limits *budgetLimits, p *promise.Promise) refusal.Reason {
+	var sum uint256.Int
+	if sum.Add(&c.reserved, &p.Penalty).Gt(&limits.escrow) {
 		return refusal.CollateralExhausted
 	}
-	if open, _ := c.beneficiaries.Get(&p.Beneficiary); over(open, g.BeneficiaryExposureBps) {
+	open, _ := c.beneficiaries.Get(&p.Beneficiary)
+	if sum.Add(&open, &p.Penalty).Gt(&limits.beneficiary) {
 		return refusal.ExposureLimit
 	}
 	return refusal.None
 }
 
-func (c *collateral) reserve(p *promise.Promise) { c.add(p, p.Penalty) }
+func (c *collateral) release(beneficiary *common.Address, penalty *uint256.Int) {
+	c.reserve(beneficiary, new(uint256.Int).Neg(penalty))
+}
 
-func (c *collateral) release(p *promise.Promise) { c.add(p, *new(uint256.Int).Neg(&p.Penalty)) }
-
-func (c *collateral) add(p *promise.Promise, amount uint256.Int) {
-	c.reserved.Add(&c.reserved, &amount)
-	open := c.beneficiaries.Open(&p.Beneficiary)
-	open.Add(open, &amount)
+func (c *collateral) reserve(beneficiary *common.Address, penalty *uint256.Int) {
+	c.reserved.Add(&c.reserved, penalty)
+	open := c.beneficiaries.Open(beneficiary)
+	open.Add(open, penalty)
 	if open.IsZero() {
-		c.beneficiaries.Delete(&p.Beneficiary)
+		c.beneficiaries.Delete(beneficiary)
 	}
 }

@@ -1,10 +1,12 @@
 package admission
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/wire"
 )
@@ -18,7 +20,7 @@ const rulesVersion = 4
 type Entry struct {
 	ElapsedMs uint64 // on the leader's monotonic clock since its last entry
 	Stale     bool   // the view of settlement is too old to set deadlines by
-	Gates     []Gate // by chain; empty in an entry that only says what is Decided
+	Gates     Gates  // by chain; empty in an entry that only says what is Decided
 
 	// Decided is the index up to which earlier entries are decided as the log stands.
 	Decided uint64
@@ -43,6 +45,55 @@ type Gate struct {
 	// acknowledged; it leaves out the blocks with none.
 	Known, Due uint64
 	Held       []protocol.Cursor
+}
+
+// Gates are most of an entry's header, so they are decoded without reflection.
+type Gates []Gate
+
+// DecodeRLP reads what RLP makes of a list of Gate.
+func (g *Gates) DecodeRLP(in *rlp.Stream) error {
+	raw, err := in.Raw()
+	if err != nil {
+		return err
+	}
+	list, _, err := rlp.SplitList(raw)
+	if err != nil {
+		return err
+	}
+	count, err := rlp.CountValues(list)
+	if err != nil || count > config.MaxChains {
+		return wire.ErrMalformed
+	}
+	*g = make(Gates, count)
+	for i := range *g {
+		var fields []byte
+		fields, list, err = rlp.SplitList(list)
+		if err != nil {
+			return err
+		}
+		if err := (*g)[i].decode(fields); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gate) decode(fields []byte) (err error) {
+	var healthy uint64
+	for _, number := range [...]*uint64{&g.First, &g.SealHeight, &healthy, &g.Known, &g.Due} {
+		*number, fields, err = rlp.SplitUint64(fields)
+		if err != nil {
+			return err
+		}
+	}
+	if healthy > 1 {
+		return wire.ErrMalformed
+	}
+	g.Healthy = healthy == 1
+	if bytes.Equal(fields, rlp.EmptyList) {
+		return nil
+	}
+	return rlp.DecodeBytes(fields, &g.Held)
 }
 
 // An Override is an operator's decision to go on although promises may have been lost. It steps over every

@@ -23,13 +23,14 @@ type txRef struct {
 	number uint32
 }
 
-// promise returns the index of the leg's promise in its batch, if its penalty is still reserved.
-func (l *leg) promise() (i int, reserved bool) {
+// promiseOf returns the index of a leg's promise in its batch, and the count of that promise's open legs. The count is nil
+// if the penalty is no longer reserved.
+func (b *Book) promiseOf(l *leg) (i int, openLegs *byte) {
 	if l.batch == nil {
-		return 0, false
+		return 0, nil
 	}
 	i = int(l.sequence - l.batch.First)
-	return i, l.batch.open[i] != released
+	return i, b.openLegs.of(l.batch, i)
 }
 
 const legsPerPage = 128

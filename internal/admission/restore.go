@@ -63,13 +63,15 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 	}
 	b.broken.takeUnsaved()
 
-	open, p := wire.Reader{Rest: head.Open}, &b.plan.promise
+	open := wire.Reader{Rest: head.Open}
 	for _, batch := range batches {
-		batch.open = slices.Clone(open.Take(uint64(batch.Count())))
-		for i, openLegs := range batch.open {
+		counts := open.Take(uint64(batch.Count()))
+		batch.firstCount = b.openLegs.next()
+		b.openLegs.counts = append(b.openLegs.counts, counts...)
+		for i, openLegs := range counts {
 			if openLegs != released {
-				batch.Promise(i, p)
-				b.collateral.reserve(p)
+				beneficiary, penalty := batch.reservation(i)
+				b.collateral.reserve(&beneficiary, &penalty)
 			}
 		}
 	}

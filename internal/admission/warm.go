@@ -3,6 +3,8 @@ package admission
 import (
 	"unsafe"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/cold"
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/protocol"
@@ -45,9 +47,13 @@ func (b *Book) warmLegs(c *chain, block *block) {
 		return
 	}
 	furthest := block.legs.at(block.Closed + 2*far)
-	cold.Prefetch(unsafe.Pointer(&furthest.batch))
-	cold.Prefetch(unsafe.Pointer(&furthest.value))
+	cold.Prefetch(unsafe.Pointer(&furthest.batch), unsafe.Sizeof(leg{})-unsafe.Offsetof(leg{}.batch))
+	cold.Prefetch(unsafe.Pointer(&furthest.from), common.AddressLength)
+	cold.Prefetch(unsafe.Pointer(block.legs.at(block.Closed+far+near).batch), unsafe.Sizeof(Batch{}))
 	l := block.legs.at(block.Closed + far)
+	if l.batch != nil {
+		cold.Prefetch(unsafe.Pointer(&l.batch.starts[l.sequence-l.batch.First]), 1)
+	}
 	c.accounts.PrefetchSlot(&l.from)
 	c.accounts.PrefetchSlot(&l.to)
 	c.senders.Prefetch(&l.from)
@@ -56,8 +62,7 @@ func (b *Book) warmLegs(c *chain, block *block) {
 	c.accounts.PrefetchRow(&l.from)
 	c.accounts.PrefetchRow(&l.to)
 	if l.batch != nil {
-		i := l.sequence - l.batch.First
-		cold.Prefetch(unsafe.Pointer(&l.batch.open[i]))
-		cold.Prefetch(unsafe.Pointer(&l.batch.statements[l.batch.starts[i]]))
+		start := l.batch.starts[l.sequence-l.batch.First]
+		cold.Prefetch(unsafe.Pointer(&l.batch.statements[start+common.HashLength]), 32) // the beneficiary and the penalty
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"unsafe"
 )
 
+// LineBytes is the size of a line of the processor's cache.
+const LineBytes = 64
+
 // A Key is an address, or half of a hash.
 type Key interface{ ~[16]byte | ~[20]byte }
 
@@ -28,14 +31,16 @@ func Hash[K Key](key *K) uint64 {
 // shardCount parts of a Map grow one at a time, so that none holds up its caller for long.
 const shardCount = 512
 
-// A Map is a hash table with open addressing. The zero value is empty. It never shrinks.
+// A Map is a hash table with open addressing. The zero value is empty. It never shrinks. Even its reads are for one goroutine.
 type Map[K Key, V any] struct {
 	shards *[shardCount]shard[K, V]
+	clears uint32 // how often Clear has been called
 }
 
 type shard[K Key, V any] struct {
-	slots []slot[K, V] // a power of two, never all used
-	used  int
+	slots  []slot[K, V] // a power of two, never all used
+	used   int32
+	clears uint32 // how many of the Map's it has carried out
 }
 
 type slot[K Key, V any] struct {
@@ -49,7 +54,17 @@ func (m *Map[K, V]) locate(key *K) (s *shard[K, V], tag uint32) {
 		m.shards = new([shardCount]shard[K, V])
 	}
 	hash := Hash(key)
-	return &m.shards[hash%shardCount], uint32(hash>>32) | 1<<31
+	return m.shard(hash % shardCount), uint32(hash>>32) | 1<<31
+}
+
+// shard returns a shard, which it empties first if a Clear has not reached it yet.
+func (m *Map[K, V]) shard(i uint64) *shard[K, V] {
+	s := &m.shards[i]
+	if s.clears != m.clears {
+		clear(s.slots)
+		s.used, s.clears = 0, m.clears
+	}
+	return s
 }
 
 // find returns the slot of key, or the free one where it belongs. The shard must have slots.
@@ -65,7 +80,7 @@ func (s *shard[K, V]) find(tag uint32, key *K) uint32 {
 // Prefetch starts to bring the place of key into the processor's cache.
 func (m *Map[K, V]) Prefetch(key *K) {
 	if s, tag := m.locate(key); len(s.slots) > 0 {
-		Prefetch(unsafe.Pointer(&s.slots[tag&uint32(len(s.slots)-1)]))
+		Prefetch(unsafe.Pointer(&s.slots[tag&uint32(len(s.slots)-1)]), LineBytes+1) // A search goes on to the next slot.
 	}
 }
 
@@ -81,7 +96,7 @@ func (m *Map[K, V]) Get(key *K) (value V, found bool) {
 // Open returns the place of key's value, which starts as zero. It is good until the next Open or Delete.
 func (m *Map[K, V]) Open(key *K) *V {
 	s, tag := m.locate(key)
-	if 4*s.used >= 3*len(s.slots) {
+	if 4*int(s.used) >= 3*len(s.slots) {
 		s.grow()
 	}
 	at := &s.slots[s.find(tag, key)]
@@ -122,21 +137,14 @@ func (m *Map[K, V]) Delete(key *K) {
 	s.used--
 }
 
-// Clear removes everything, and keeps the room.
-func (m *Map[K, V]) Clear() {
-	for i := 0; m.shards != nil && i < shardCount; i++ {
-		if s := &m.shards[i]; s.used > 0 {
-			clear(s.slots)
-			s.used = 0
-		}
-	}
-}
+// Clear removes everything, and keeps the room. It takes no time: each shard is emptied when it is next used.
+func (m *Map[K, V]) Clear() { m.clears++ }
 
 // All yields every key with its value, in an order that differs between processes.
 func (m *Map[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
 		for i := 0; m.shards != nil && i < shardCount; i++ {
-			for _, at := range m.shards[i].slots {
+			for _, at := range m.shard(uint64(i)).slots {
 				if at.tag != 0 && !yield(at.key, at.value) {
 					return
 				}

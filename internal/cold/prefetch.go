@@ -4,7 +4,8 @@ package cold
 
 import "unsafe"
 
-// Prefetch starts to bring the 128 bytes or so from p on into the processor's cache, and does not wait for them.
+// Prefetch starts to bring the first and the last of that many bytes at p into the processor's cache, with the lines that
+// they lie in. It does not wait for them, and p need not be valid.
 //
 //go:noescape
-func Prefetch(p unsafe.Pointer)
+func Prefetch(p unsafe.Pointer, bytes uintptr)

@@ -61,7 +61,7 @@ func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 			requests = room[:len(requests)+1]
 		}
 	}
-	ids := make([]common.Hash, len(requests))
+	ids := slices.Grow(make([]common.Hash, 0, 32), len(requests))[:len(requests)] // on the stack, if there are few
 	// These are promise.RequestID's bytes, hashed eight at a time. A test holds the two together.
 	keccak.SumAll(ids, func(i int, b []byte) []byte {
 		for j := range requests[i].Txs {

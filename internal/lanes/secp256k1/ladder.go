@@ -199,8 +199,7 @@ func prefetchBase(u *scalars) {
 			for lane := range Lanes {
 				index, _ := u.halves[part][lane].digit(uint(digit*widthG), widthG)
 				m := &tables[digit][index]
-				cold.Prefetch(unsafe.Pointer(&m.x))
-				cold.Prefetch(unsafe.Pointer(&m.y[1]))
+				cold.Prefetch(unsafe.Pointer(m), unsafe.Sizeof(*m))
 			}
 		}
 	}
