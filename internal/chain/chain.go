@@ -114,6 +114,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.onLegs(now, sender, &Verified{Legs: m})
 	case *Verified:
 		c.onLegs(now, sender, m)
+		m.release()
 	case *protocol.Hangup:
 		c.onHangup(now, sender)
 	}

@@ -54,7 +54,5 @@ func (p *process) verified(message any) any {
 	if !isLegs || p.published.Load().cursor.Compare(legs.End()) >= 0 {
 		return message
 	}
-	verified := &Verified{Legs: legs, txs: make([]verifiedTx, len(legs.Txs))}
-	verify(verified.txs, legs.Txs, p.rules)
-	return verified
+	return &Verified{legs, verify(legs.Txs, p.rules)}
 }

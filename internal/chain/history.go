@@ -3,7 +3,6 @@ package chain
 import (
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -60,14 +59,14 @@ type piece struct {
 }
 
 func newHistory(log *disk.Log, g *config.Genesis, chain int) *history {
-	return &history{log: log, genesis: g, chain: chain, next: log.First(), index: index{seed: maphash.MakeSeed()}}
+	return &history{log: log, genesis: g, chain: chain, next: log.First()}
 }
 
 // erase empties the log.
 func (h *history) erase() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.next, h.blocks, h.open, h.bytes, h.index.generations, h.floor, h.failed = h.log.Next(), nil, nil, 0, nil, 0, nil
+	h.next, h.blocks, h.open, h.bytes, h.index, h.floor, h.failed = h.log.Next(), nil, nil, 0, index{}, 0, nil
 	return h.log.Reset(h.next)
 }
 
@@ -137,13 +136,8 @@ func (h *history) add(record uint64) error {
 	if err != nil {
 		return err
 	}
-	for i, hash := range hashes {
-		if hash != (common.Hash{}) {
-			h.index.add(hash, place{e.header.Number, uint32(i)})
-		}
-	}
 	e.hash = e.header.Hash()
-	h.index.add(e.hash, place{e.header.Number, wholeBlock})
+	h.index.addBlock(e.header.Number, e.hash, hashes)
 	h.blocks, h.bytes = append(h.blocks, e), h.bytes+e.bytes
 	return nil
 }
@@ -185,7 +179,7 @@ func (h *history) find(hash common.Hash) (p place, found bool, err error) {
 
 // hashes returns a block's list, by position.
 func (h *history) hashes(e *entry) ([]common.Hash, error) {
-	list := []common.Hash{}
+	list := make([]common.Hash, 0, e.size()/common.HashLength)
 	var buffer []byte
 	for _, p := range e.pieces {
 		buffer = slices.Grow(buffer[:0], p.size())[:p.size()-headBytes]

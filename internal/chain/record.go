@@ -25,8 +25,8 @@ type head struct {
 	hashes uint32
 }
 
-func (h head) encode(room int) []byte {
-	b := append(make([]byte, 0, h.size()+room), h.kind)
+func (h head) appendTo(b []byte) []byte {
+	b = append(b, h.kind)
 	b = binary.BigEndian.AppendUint64(b, h.start.Block)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, h.start.Count), h.hashes)
 }
@@ -58,12 +58,8 @@ type storedLeg struct {
 	raw  []byte
 }
 
-func (r *run) encode() []byte {
-	room := 2*binary.MaxVarintLen64 + common.HashLength
-	for i := range r.legs {
-		room += common.AddressLength + binary.MaxVarintLen32 + len(r.legs[i].raw)
-	}
-	b := head{runRecord, r.start, uint32(len(r.legs))}.encode(room)
+func (r *run) appendTo(b []byte) []byte {
+	b = head{runRecord, r.start, uint32(len(r.legs))}.appendTo(b)
 	for i := range r.legs {
 		b = append(b, r.legs[i].hash[:]...)
 	}
@@ -80,6 +76,7 @@ func decodeRun(record []byte) (*run, error) {
 	h := readHead(&in)
 	hashes := wire.Reader{Rest: in.Take(uint64(h.size() - headBytes))}
 	r := &run{start: h.start, gasBefore: in.Uint(), sequence: in.Uint(), digest: in.Hash()}
+	r.legs = make([]storedLeg, 0, len(hashes.Rest)/common.HashLength)
 	for hashes.More() {
 		r.legs = append(r.legs, storedLeg{hashes.Hash(), in.Address(), in.Bytes()})
 	}
@@ -92,7 +89,7 @@ func decodeRun(record []byte) (*run, error) {
 // encodeSeal returns the seal of a block whose first inRuns positions lie in earlier records.
 func encodeSeal(header *protocol.Header, inRuns uint32, hashes []common.Hash) []byte {
 	rest, _ := rlp.EncodeToBytes(header) // has no field that can fail
-	b := head{sealRecord, protocol.Cursor{Block: header.Number, Count: inRuns}, uint32(len(hashes))}.encode(len(rest))
+	b := head{sealRecord, protocol.Cursor{Block: header.Number, Count: inRuns}, uint32(len(hashes))}.appendTo(nil)
 	for i := range hashes {
 		b = append(b, hashes[i][:]...)
 	}

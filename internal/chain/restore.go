@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/accounts"
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/wire"
 )
@@ -108,21 +108,40 @@ func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
 	if r.start != b.end() || r.start.Compare(s.Cursor()) < 0 {
 		return errors.New("the legs do not follow those before them")
 	}
-	for _, leg := range r.legs {
-		var tx ethtx.Tx
-		if len(leg.raw) == 0 {
-			b.Hashes = append(b.Hashes, common.Hash{})
-			continue
-		} else if err := tx.Parse(leg.raw); err != nil {
+	for group := range slices.Chunk(r.legs, prefetchGroup) {
+		if err := s.replayLegs(b, group, execute); err != nil {
 			return err
-		}
-		tx.Hash, tx.From = leg.hash, leg.from
-		if t := b.add(&tx, s.rules()); execute {
-			s.accounts.Transfer(t.from, t.to, &t.debit, &t.value)
 		}
 	}
 	s.sequence = max(s.sequence, r.sequence)
 	s.endRun(b, r, number)
+	return nil
+}
+
+// replayLegs adds up to prefetchGroup stored legs to b.
+func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
+	var room [prefetchGroup]verifiedTx
+	txs := room[:len(legs)]
+	for i, leg := range legs {
+		if len(leg.raw) == 0 {
+			continue
+		}
+		if err := txs[i].Parse(leg.raw); err != nil {
+			return err
+		}
+		txs[i].Hash, txs[i].From, txs[i].valid = leg.hash, leg.from, true
+	}
+	s.prefetchAccounts(txs)
+	for i := range txs {
+		if !txs[i].valid {
+			b.Hashes = append(b.Hashes, common.Hash{})
+			continue
+		}
+		t := b.add(&txs[i].Tx, s.rules())
+		if execute {
+			t.applyTo(s.accounts)
+		}
+	}
 	return nil
 }
 

@@ -67,7 +67,10 @@ func (p *process) Flush(now time.Time) {
 }
 
 func (p *process) publish() {
-	p.published.Store(new(p.progress()))
+	now := p.progress()
+	if last := p.published.Load(); last == nil || *last != now {
+		p.published.Store(new(now))
+	}
 }
 
 func (p *process) status() (bool, map[string]any) {

@@ -31,21 +31,47 @@ type State struct {
 	final    uint64
 	durable  uint64 // the last block that may be shown
 	sequence uint64 // the highest promise heard of
+
+	// These two are the room in which take builds a record.
+	legs   []storedLeg
+	record []byte
 }
 
 // A block's header has its Number, GasUsed and StateDigest while it is open, and the rest once it is sealed.
 type block struct {
 	protocol.RollupBlock
 	hash      common.Hash
-	transfers []transfer
+	transfers transferList
 	bytes     uint64
 	first     uint64 // its first record
 	resume    uint64 // once sealed: the first record that later blocks need
 }
 
+// A transfer is what a leg did to the accounts. A balance covered both amounts, so they fit in 128 bits.
 type transfer struct {
 	from, to     common.Address
-	debit, value uint256.Int
+	debit, value [2]uint64
+}
+
+func widen(amount [2]uint64) *uint256.Int { return &uint256.Int{amount[0], amount[1]} }
+
+func (t *transfer) applyTo(table *accounts.Table) {
+	table.Transfer(t.from, t.to, widen(t.debit), widen(t.value))
+}
+
+// transfersPerPage fill 8 KiB.
+const transfersPerPage = 113
+
+// A transferList grows in pages, so it copies nothing and wastes little.
+type transferList [][]transfer
+
+func (list *transferList) add(t transfer) *transfer {
+	if n := len(*list); n == 0 || len((*list)[n-1]) == transfersPerPage {
+		*list = append(*list, make([]transfer, 0, transfersPerPage))
+	}
+	page := &(*list)[len(*list)-1]
+	*page = append(*page, t)
+	return &(*page)[len(*page)-1]
 }
 
 // NewState returns a chain's state at its genesis.
@@ -111,20 +137,46 @@ func (s *State) take(legs *Verified, store Store, counts *Counts) {
 	if counts.Repeated += uint64(repeats); repeats == len(legs.Txs) {
 		return
 	}
-	r := run{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence}
-	for i := repeats; i < len(legs.Txs); i++ {
-		if tx := legs.tx(i, s.rules()); tx.valid && s.executable(b, &tx.Tx) {
-			t := b.add(&tx.Tx, s.rules())
-			s.accounts.Transfer(t.from, t.to, &t.debit, &t.value)
-			r.legs = append(r.legs, storedLeg{tx.Hash, tx.From, tx.Raw})
-			counts.Executed++
-		} else {
-			b.Hashes, r.legs = append(b.Hashes, common.Hash{}), append(r.legs, storedLeg{})
-			counts.Void++
+	txs := legs.from(repeats, s.rules())
+	r := run{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, legs: s.legs[:0]}
+	for group := range slices.Chunk(txs, prefetchGroup) {
+		s.prefetchAccounts(group)
+		for i := range group {
+			r.legs = append(r.legs, s.execute(b, &group[i], counts))
 		}
 	}
 	r.digest = s.accounts.Digest()
-	s.endRun(b, &r, store.Append(r.encode()))
+	s.record = r.appendTo(s.record[:0])
+	s.endRun(b, &r, store.Append(s.record))
+	clear(r.legs) // so that the bodies can be freed
+	s.legs = r.legs
+}
+
+// prefetchGroup legs have their accounts fetched together. The table is far larger than the processor's caches, and
+// one leg alone would wait for memory six times in a row.
+const prefetchGroup = 16
+
+func (s *State) prefetchAccounts(txs []verifiedTx) {
+	for i := range txs {
+		s.accounts.PrefetchSlot(&txs[i].From)
+		s.accounts.PrefetchSlot(&txs[i].To)
+	}
+	for i := range txs {
+		s.accounts.PrefetchRow(&txs[i].From)
+		s.accounts.PrefetchRow(&txs[i].To)
+	}
+}
+
+// execute gives a leg the next position of b, which stays void if the leg cannot execute.
+func (s *State) execute(b *block, tx *verifiedTx, counts *Counts) storedLeg {
+	if !tx.valid || !s.executable(b, &tx.Tx) {
+		b.Hashes = append(b.Hashes, common.Hash{})
+		counts.Void++
+		return storedLeg{}
+	}
+	b.add(&tx.Tx, s.rules()).applyTo(s.accounts)
+	counts.Executed++
+	return storedLeg{tx.Hash, tx.From, tx.Raw}
 }
 
 // opened returns the open block with that number, or a new one that endRun will add.
@@ -161,16 +213,17 @@ func (s *State) executable(b *block, tx *ethtx.Tx) bool {
 
 func (b *block) add(tx *ethtx.Tx, rules *config.Chain) *transfer {
 	_, debit := tx.Cost(rules.BaseFee)
-	b.Hashes, b.transfers = append(b.Hashes, tx.Hash), append(b.transfers, transfer{tx.From, tx.To, debit, tx.Value})
+	b.Hashes = append(b.Hashes, tx.Hash)
 	b.Header.GasUsed += tx.Gas
 	b.bytes += uint64(len(tx.Raw))
-	return &b.transfers[len(b.transfers)-1]
+	return b.transfers.add(transfer{tx.From, tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])})
 }
 
 func (s *State) endRun(b *block, r *run, record uint64) {
 	b.Header.StateDigest = r.digest
 	if r.start.Count == 0 {
 		b.first, s.open = record, append(s.open, b)
+		b.Hashes = slices.Grow(b.Hashes, len(s.head().Hashes)) // It will likely be about as full as the last.
 	}
 }
 
@@ -207,7 +260,7 @@ func (s *State) accountAt(address common.Address, number uint64) func() accounts
 	account := s.accounts.Get(address)
 	var later [][]transfer
 	for _, b := range slices.Concat(s.sealed[number-s.sealed[0].Header.Number+1:], s.open) {
-		later = append(later, b.transfers)
+		later = append(later, b.transfers...)
 	}
 	return func() accounts.Account {
 		a := account
@@ -216,10 +269,10 @@ func (s *State) accountAt(address common.Address, number uint64) func() accounts
 				t := &transfers[i]
 				if t.from == address {
 					a.Nonce--
-					a.Balance.Add(&a.Balance, &t.debit)
+					a.Balance.Add(&a.Balance, widen(t.debit))
 				}
 				if t.to == address {
-					a.Balance.Sub(&a.Balance, &t.value)
+					a.Balance.Sub(&a.Balance, widen(t.value))
 				}
 			}
 		}

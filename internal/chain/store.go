@@ -16,10 +16,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 )
 
-// A checkpoint is due when the log has grown by checkpointRatio times the last one's size. That adds a quarter to
-// the bytes written, and a restart replays about a leg for every four accounts that it loads.
+// A checkpoint is due when the log has grown by checkpointRatio times the last one's size. That adds a twelfth to
+// the bytes written, and a restart replays at most about two legs for every three accounts that it loads.
 const (
-	checkpointRatio    = 4
+	checkpointRatio    = 12
 	minCheckpointBytes = 4 << 20
 	checkpointRate     = 10 << 20 // bytes a second
 )
