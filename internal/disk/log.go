@@ -344,8 +344,12 @@ func (l *Log) trickle(spread time.Duration) {
 		pieces += time.Duration((u.upTo - u.written) / paceBytes)
 	}
 	interval, patience := max(paceRest, spread/pieces), l.options.Patience/pieces
+	backlogStart := l.appended.Load() - int64(pieces)*paceBytes
 	for _, u := range list {
 		for ; l.writeBackErr == nil && u.written+paceBytes <= u.upTo; u.written += paceBytes {
+			if l.appended.Load()-backlogStart > maxBacklog {
+				patience = 0
+			}
 			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, patience)
 		}
 	}

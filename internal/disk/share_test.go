@@ -129,6 +129,15 @@ func TestBackgroundWritersYieldToASlowDeviceButNotForLong(t *testing.T) {
 	}
 }
 
+func TestALogWithALargeBacklogDoesNotBackOff(t *testing.T) {
+	const pieces = maxBacklog/paceBytes + 1
+	fsys := newWatchedFS(func() error { time.Sleep(slowPiece + time.Millisecond); return nil })
+	must(t, backgroundWriters["log"](fsys, t.TempDir(), pieces))
+	if fsys.rested > pieces*paceRest {
+		t.Errorf("it rested for %s", fsys.rested)
+	}
+}
+
 func TestAnErrorInWritebackIsNotLost(t *testing.T) {
 	for name, write := range backgroundWriters {
 		failure := errors.New("the device failed")
