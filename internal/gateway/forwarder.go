@@ -63,7 +63,6 @@ type Forwarder[T any] struct {
 	again        []request[T] // sent in an earlier session, so perhaps admitted
 	fresh        []request[T] // never sent
 	count, bytes int          // of all four
-	lastArrival  time.Time    // never goes back, so that requests expire in order
 	strain       strain
 	strained     bool
 	results      []Result[T]
@@ -116,10 +115,7 @@ func (f *Forwarder[T]) Submit(now time.Time, data []byte, ticket T) {
 		f.results = append(f.results, Result[T]{Ticket: ticket, Outcome: protocol.Outcome{Refusal: refusal.Overloaded}})
 		return
 	}
-	if now.After(f.lastArrival) {
-		f.lastArrival = now
-	}
-	f.fresh = append(f.fresh, request[T]{ticket, data, f.lastArrival})
+	f.fresh = append(f.fresh, request[T]{ticket, data, now})
 	f.count, f.bytes = f.count+1, f.bytes+len(data)
 }
 
@@ -264,6 +260,9 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	}
 	for i := range f.flights {
 		f.expire(&f.flights[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)
+		if len(f.flights[i].requests) > 0 {
+			break // A later frame can hold older requests, but joinFlights needs them to expire in the order sent.
+		}
 	}
 	for i := range f.deferred {
 		f.expire(&f.deferred[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)

@@ -589,3 +589,30 @@ func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 		t.Errorf("requests waited up to %v for a frame, in a round trip of %v", longestPause, trip)
 	}
 }
+
+// A deferred request is sent again before an older one whose answer was lost.
+func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder(t *testing.T) {
+	r := newRig()
+	r.receive("a", leading(1))
+	r.submit(1, 0)
+	expiry := r.now.Add(unknownAfter)
+	r.now = r.now.Add(time.Second)
+	r.submit(maxFrameRequests, 0)
+	deferred := answer(expectSizes(t, r.take(), 1, maxFrameRequests)[1])
+	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, maxFrameRequests)
+	r.receive("a", deferred)
+	r.receive("b", leading(2))
+	frames := expectSizes(t, r.take(), maxFrameRequests, 1)
+
+	r.now, r.awaited = expiry, expiry
+	r.Tick(r.now)
+	joined := answer(frames[0])
+	joined.Outcomes = append(joined.Outcomes, answer(frames[1]).Outcomes...)
+	r.receive("b", joined)
+	for number := range r.next {
+		result, ended := r.results[number]
+		if !ended || result.Refusal != refusal.OutcomeUnknown && result.Number != number {
+			t.Fatalf("request %d got %+v", number, result)
+		}
+	}
+}
