@@ -21,6 +21,8 @@ const (
 	readBytes = freeBytes // in one read
 	// In one turn, the poller's thread spends at most this many steps on a connection. A step is a read, a frame or a call.
 	stepsOnPoller = 16
+	// Only readsOnPoller of those may be reads, because a client can make TLS renew its keys 16 times within one.
+	readsOnPoller = 4
 )
 
 var errNeedsGoroutine = errors.New("the next step could hold up the poller")
@@ -28,6 +30,7 @@ var errNeedsGoroutine = errors.New("the next step could hold up the poller")
 // input is what a socket has read and not yet dispatched. Either the poller or the socket's goroutine owns it.
 type input struct {
 	buffer *bytes.Buffer // is nil while the socket has nothing unhandled
+	reads  int           // in this turn of the poller
 
 	fragmented bool   // a message has begun, and its last frame has not come
 	message    []byte // a message's payload so far; it may point into buffer
@@ -39,24 +42,50 @@ type input struct {
 
 // readUntilEnd is the socket's own goroutine. It reads until nothing is left, and then lends the socket to the poller.
 func (k *socket) readUntilEnd() {
-	readOnPoller := k.readOnPoller
 	for {
 		k.task.Resume()
 		err := k.readOnGoroutine()
 		k.task.Pause()
 		if err != poll.ErrWouldBlock {
-			k.client.Admit(int(k.input.memory.size / limit.UnitBytes))
+			k.dropInput()
 			return
 		}
-		if k.tcp.Watch(readOnPoller) != nil {
+		// The input of a large message is never lent, so that this goroutine can drop it when the socket ends.
+		lendsInput := k.server.Poller != nil && k.task == nil && k.input.memory.held == 0
+		if lendsInput && !k.awaitHandOver(k.readOnPoller) {
 			return
 		}
-		select {
-		case <-k.handOver:
-		case <-k.ctx.Done():
+		if !lendsInput && !k.awaitHandOver(k.wakeReader) {
+			k.dropInput()
 			return
 		}
 	}
+}
+
+// awaitHandOver has the poller call readable until that calls wakeReader. It reports false if the socket ends first.
+func (k *socket) awaitHandOver(readable func()) bool {
+	if k.tcp.Watch(readable) != nil {
+		return false
+	}
+	select {
+	case <-k.handOver:
+		return true
+	case <-k.ctx.Done():
+		return false
+	}
+}
+
+// wakeReader hands the socket from the poller to its goroutine.
+func (k *socket) wakeReader() {
+	k.tcp.Unwatch()
+	k.handOver <- struct{}{}
+}
+
+// dropInput charges for an unfinished message, and frees it. A call that has no reply yet keeps the socket in memory,
+// when its client no longer pays for that.
+func (k *socket) dropInput() {
+	k.client.Admit(int(k.input.memory.size / limit.UnitBytes))
+	k.input = input{}
 }
 
 func (k *socket) readOnGoroutine() error {
@@ -83,14 +112,14 @@ func (k *socket) readOnPoller() {
 		}
 	}()
 	var err error
-	if k.server.Poller != nil && k.task == nil && k.client.Delay() <= 0 {
+	if k.client.Delay() <= 0 {
+		k.input.reads = 0
 		for steps := 0; steps < stepsOnPoller && err == nil; steps++ {
 			err = k.step(true)
 		}
 	}
 	if err != poll.ErrWouldBlock {
-		k.tcp.Unwatch()
-		k.handOver <- struct{}{}
+		k.wakeReader()
 	}
 }
 
@@ -114,7 +143,7 @@ func (k *socket) step(onPoller bool) error {
 		state = state.Set(ws.StateFragmented)
 	}
 	isMalformed := err != nil || ws.CheckHeader(header, state) != nil
-	isTooLarge := header.Length > int64(MaxMessageBytes-len(in.message))
+	isTooLarge := header.OpCode.IsData() && header.Length > int64(MaxMessageBytes-len(in.message))
 	isWholeMessage := header.Fin && !in.fragmented && header.OpCode.IsData()
 	switch {
 	case onPoller && (isMalformed || isTooLarge || !isWholeMessage):
@@ -137,7 +166,7 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 	in := &k.input
 	switch {
 	case header.OpCode == ws.OpClose:
-		return k.close(ws.StatusNormalClosure)
+		return k.close(statusInReply(payload))
 	case header.OpCode == ws.OpPing:
 		k.client.Blame() // Any number of control frames could come between two messages.
 		return k.writeControl(ws.NewPongFrame(payload))
@@ -157,8 +186,24 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 	return nil
 }
 
+// statusInReply returns the status with which to answer the payload of a close frame (RFC 6455, section 5.5.1).
+func statusInReply(payload []byte) ws.StatusCode {
+	const largestStatus = 4999
+	if len(payload) == 0 {
+		return ws.StatusNormalClosure
+	}
+	status, reason := ws.ParseCloseFrameData(payload)
+	if status > largestStatus || ws.CheckCloseFrameData(status, reason) != nil {
+		return ws.StatusProtocolError
+	}
+	return status
+}
+
 func (k *socket) dispatchMessage(onPoller bool) (err error) {
 	in := &k.input
+	if in.deadline != nil {
+		in.deadline.Stop() // The message has arrived. If its calls now wait for room, that is not the client's delay.
+	}
 	if onPoller {
 		err = k.dispatchAtOnce(in.message)
 	} else {
@@ -170,7 +215,6 @@ func (k *socket) dispatchMessage(onPoller bool) (err error) {
 	in.message = nil
 	in.complete = false
 	if in.deadline != nil {
-		in.deadline.Stop()
 		in.deadline = nil
 		in.buffer = bytes.NewBuffer(slices.Clone(in.buffer.Bytes())) // The large buffer is no longer paid for.
 	}
@@ -186,7 +230,8 @@ func (k *socket) readMore(onPoller bool) error {
 	}
 	// All that is here belongs to one message, since no whole frame is left.
 	size := int64(in.buffer.Len() + len(in.message))
-	if size > freeBytes && onPoller {
+	in.reads++
+	if onPoller && (size > freeBytes || in.reads > readsOnPoller) {
 		return errNeedsGoroutine
 	}
 	err := in.memory.growTo(size)

@@ -9,11 +9,15 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/keelhaul/keelhaul/internal/fair"
+	"github.com/keelhaul/keelhaul/internal/poll"
 )
 
 const (
 	// flushBytes is how many bytes of answers share one write, at most, if more are waiting.
 	flushBytes = 64 << 10
+	// pieceBytes is the most that a connection is given at once. What the kernel does not take of it is copied to the
+	// backlog, for which no client is charged.
+	pieceBytes = poll.MaxBacklog / 2
 	// With more than fewCalls under way, a socket's answers are left to a goroutine, which writes several at once.
 	fewCalls = 8
 	// maxFrameHeader is the size of the longest header that appendFrameHeader appends.
@@ -33,7 +37,8 @@ func (k *socket) answer(m *message) {
 	k.leaveToWriter(m)
 }
 
-// writeAtOnce writes an answer on the caller's goroutine. It reports false if earlier ones are still being written.
+// writeAtOnce writes an answer on the caller's goroutine. It reports false if the answer is large, or if earlier
+// ones are still being written.
 func (k *socket) writeAtOnce(m *message) bool {
 	if !k.writing.TryLock() {
 		return false
@@ -45,7 +50,10 @@ func (k *socket) writeAtOnce(m *message) bool {
 	frame := buffers.Get().(*bytes.Buffer)
 	defer release(frame)
 	appendAnswerFrame(frame, m)
-	if frame.Len() == 0 {
+	if frame.Len() > pieceBytes {
+		return false
+	}
+	if frame.Len() == 0 || k.ctx.Err() != nil {
 		return true
 	}
 	_, err := k.conn.Write(frame.Bytes())
@@ -137,19 +145,24 @@ func (k *socket) writeControl(frame ws.Frame) error {
 	defer k.task.Resume()
 	k.writing.Lock()
 	defer k.writing.Unlock()
+	if frame.Header.OpCode == ws.OpClose {
+		defer k.hangUp() // before the lock is released, since no frame may follow a close
+	}
 	return k.writeAndWait(ws.MustCompileFrame(frame))
 }
 
 // writeAndWait returns when the kernel has the connection's backlog and these frames. The caller holds k.writing.
 func (k *socket) writeAndWait(frames []byte) error {
+	if k.ctx.Err() != nil {
+		return k.ctx.Err()
+	}
 	deadline := time.Now().Add(writeTimeout)
 	for {
 		err := k.tcp.Drain(k.ctx, deadline)
 		if err != nil || len(frames) == 0 {
 			return err
 		}
-		// Writing in pieces keeps the backlog, which is a copy, small.
-		written, err := k.conn.Write(frames[:min(len(frames), 2*flushBytes)])
+		written, err := k.conn.Write(frames[:min(len(frames), pieceBytes)])
 		if err != nil {
 			return err
 		}

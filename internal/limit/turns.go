@@ -59,10 +59,11 @@ func (c *conn) handOver() (takeBack func()) {
 	task.Pause()
 	return func() {
 		c.task.Store(task)
-		task.Resume()
-		if c.ctx.Err() != nil { // The connection was closed while its task was set aside.
+		// A closed WebSocket's last write may still resume the task, so this goroutine must not do so as well.
+		if c.ctx.Err() != nil {
 			task.End()
 		}
+		task.Resume()
 	}
 }
 

@@ -3,6 +3,7 @@ package poll
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"os"
 	"sync"
@@ -10,6 +11,12 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// MaxBacklog bounds a connection's backlog, which TLS adds to by itself whenever its peer asks for new keys.
+const MaxBacklog = 64 << 10
+
+// ErrBacklogFull is the error of a Write that finds MaxBacklog bytes waiting.
+var ErrBacklogFull = errors.New("the peer does not read what is written to it")
 
 // A Conn is a TCP connection that can move from Go's poller to a Poller.
 //
@@ -129,6 +136,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	defer c.mu.Unlock()
 	if c.closed {
 		return 0, net.ErrClosed
+	}
+	if len(c.backlog) >= MaxBacklog {
+		return 0, ErrBacklogFull
 	}
 	rest := p
 	if len(c.backlog) == 0 {

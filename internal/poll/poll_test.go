@@ -1,0 +1,256 @@
+package poll
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// patience is how long a test waits for something that must happen.
+const patience = 20 * time.Second
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func await[T any](t *testing.T, what string, events <-chan T) T {
+	t.Helper()
+	select {
+	case event := <-events:
+		return event
+	case <-time.After(patience):
+		t.Fatalf("waited in vain for %s", what)
+		panic("unreachable")
+	}
+}
+
+// start returns a Poller, and the count of its turns.
+func start(t *testing.T) (*Poller, *atomic.Int64) {
+	turns := new(atomic.Int64)
+	p, err := Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) {
+		turns.Add(1)
+		handleSockets()
+	})
+	must(t, err)
+	return p, turns
+}
+
+// connect returns a connection that has moved to p, and its other end.
+func connect(t *testing.T, p *Poller) (*Conn, net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	peer, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	t.Cleanup(func() { peer.Close() })
+	must(t, peer.SetDeadline(time.Now().Add(patience)))
+	accepted, err := listener.Accept()
+	must(t, err)
+	c := NewConn(accepted.(*net.TCPConn))
+	must(t, c.MoveTo(p))
+	t.Cleanup(func() { c.Close() })
+	return c, peer
+}
+
+// fill writes random bytes until c has a backlog, and returns them.
+func fill(t *testing.T, c *Conn) (written []byte) {
+	piece := make([]byte, MaxBacklog/4)
+	for c.Backlog() == 0 {
+		rand.Read(piece)
+		_, err := c.Write(piece)
+		must(t, err)
+		written = append(written, piece...)
+	}
+	return written
+}
+
+// There are more sockets than one turn takes, and each turn reads only a part of what a socket has.
+func TestEverySocketIsReadToItsEndByOneThreadAtATime(t *testing.T) {
+	const text = "more than one read takes"
+	p, _ := start(t)
+	received := make(chan string, socketsPerTurn+socketsPerThread)
+	var watchers []func()
+	for range cap(received) {
+		c, peer := connect(t, p)
+		_, err := io.WriteString(peer, text)
+		must(t, err)
+		must(t, peer.Close())
+		var got []byte
+		read := func() {
+			var room [5]byte
+			n, err := c.Read(room[:])
+			got = append(got, room[:n]...)
+			if err == io.EOF {
+				c.Unwatch()
+				received <- string(got)
+			}
+		}
+		watchers = append(watchers, func() { must(t, c.Watch(read)) })
+	}
+	for _, watch := range watchers {
+		watch()
+	}
+	for range cap(received) {
+		got := await(t, "the end of a socket", received)
+		if got != text {
+			t.Fatalf("a socket gave %q", got)
+		}
+	}
+}
+
+func TestDataThatArrivesWhileNobodyWatchesIsNotMissed(t *testing.T) {
+	p, _ := start(t)
+	c, peer := connect(t, p)
+	readable := make(chan struct{}, 1)
+	room := make([]byte, 16)
+	for number := range byte(200) {
+		_, err := c.Read(room)
+		if err != ErrWouldBlock {
+			t.Fatalf("reading an empty socket returned %v", err)
+		}
+		_, err = peer.Write([]byte{number})
+		must(t, err)
+		must(t, c.Watch(func() {
+			c.Unwatch()
+			readable <- struct{}{}
+		}))
+		await(t, "a turn", readable)
+		n, err := c.Read(room)
+		if n != 1 || room[0] != number {
+			t.Fatalf("read %v and %v in the place of %d", room[:n], err, number)
+		}
+	}
+}
+
+func TestABrokenSocketThatNobodyWatchesCostsNoTurns(t *testing.T) {
+	p, turns := start(t)
+	c, peer := connect(t, p)
+	must(t, peer.(*net.TCPConn).SetLinger(0))
+	must(t, peer.Close())
+	seen := make(chan struct{}, 1)
+	must(t, c.Watch(func() {
+		c.Unwatch()
+		seen <- struct{}{}
+	}))
+	await(t, "the reset", seen)
+	time.Sleep(50 * time.Millisecond)
+	if turns.Load() != 1 {
+		t.Errorf("the poller has had %d turns", turns.Load())
+	}
+}
+
+func TestASlowPeerGetsEveryByteInOrder(t *testing.T) {
+	p, _ := start(t)
+	c, peer := connect(t, p)
+	for range 3 {
+		want := fill(t, c)
+		got := make([]byte, len(want)+len("last"))
+		// The kernel has room again, but the next write must still go behind the backlog.
+		inKernel := len(want) - c.Backlog()
+		_, err := io.ReadFull(peer, got[:inKernel])
+		must(t, err)
+		_, err = c.Write([]byte("last"))
+		must(t, err)
+		must(t, c.Drain(t.Context(), time.Now().Add(patience)))
+		_, err = io.ReadFull(peer, got[inKernel:])
+		must(t, err)
+		if !bytes.Equal(got, append(want, "last"...)) {
+			t.Fatal("the peer got other bytes than were written")
+		}
+	}
+}
+
+// clog leaves c with a backlog that the kernel will not take until the peer reads.
+func clog(t *testing.T, c *Conn) {
+	for {
+		fill(t, c)
+		err := c.Drain(t.Context(), time.Now().Add(100*time.Millisecond))
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		must(t, err)
+	}
+}
+
+func TestDrainWaitsUntilThePeerReadsOrSomethingEnds(t *testing.T) {
+	for name, end := range map[string]func(c *Conn, peer net.Conn, cancel func()) (succeeds bool){
+		"the peer reads":   func(_ *Conn, peer net.Conn, _ func()) bool { go io.Copy(io.Discard, peer); return true },
+		"the peer resets":  func(_ *Conn, peer net.Conn, _ func()) bool { peer.Close(); return false },
+		"it is closed":     func(c *Conn, _ net.Conn, _ func()) bool { c.Close(); return false },
+		"its context ends": func(_ *Conn, _ net.Conn, cancel func()) bool { cancel(); return false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := start(t)
+			c, peer := connect(t, p)
+			// With fixed buffers, the kernel finds no more room by itself.
+			must(t, unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 64<<10))
+			clog(t, c)
+			c.backlog = make([]byte, 32<<20)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			drained := make(chan error, 1)
+			go func() { drained <- c.Drain(ctx, time.Now().Add(time.Hour)) }()
+			time.Sleep(10 * time.Millisecond) // Drain is most likely waiting by then.
+			succeeds := end(c, peer, cancel)
+			err := await(t, "Drain", drained)
+			if (err == nil) != succeeds {
+				t.Errorf("Drain returned %v", err)
+			}
+		})
+	}
+}
+
+func TestTheBacklogIsBounded(t *testing.T) {
+	p, _ := start(t)
+	c, _ := connect(t, p)
+	fill(t, c)
+	keyUpdate := make([]byte, 27)
+	for c.Backlog() < 2*MaxBacklog {
+		_, err := c.Write(keyUpdate)
+		if err == ErrBacklogFull {
+			return
+		}
+		must(t, err)
+	}
+	t.Errorf("the backlog has grown to %d bytes", c.Backlog())
+}
+
+func TestCloseEndsTheSocketAndLeavesItsDescriptorAlone(t *testing.T) {
+	p, _ := start(t)
+	c, peer := connect(t, p)
+	must(t, c.Watch(func() {}))
+	var closers sync.WaitGroup
+	for range 4 {
+		closers.Go(func() { c.Close() })
+	}
+	closers.Wait()
+	_, err := peer.Read(make([]byte, 1))
+	if err != io.EOF {
+		t.Errorf("the peer read %v, so some descriptor of the socket is still open", err)
+	}
+	if len(p.conns) > 0 {
+		t.Error("the poller still has the connection")
+	}
+
+	// The descriptor's number may belong to another socket by now.
+	_, readErr := c.Read(make([]byte, 1))
+	_, writeErr := c.Write([]byte{0})
+	for _, err := range []error{readErr, writeErr, c.Watch(func() {}), c.Drain(t.Context(), time.Now()), c.SetLinger(0), c.Close()} {
+		if !errors.Is(err, net.ErrClosed) {
+			t.Errorf("a closed connection returned %v", err)
+		}
+	}
+}
