@@ -199,6 +199,7 @@ func (f *Forwarder[T]) joinFlights(first uint64, size int) (index int, found boo
 	}
 	// Requests expire in order, so those that are left are still the last that the joined flight carried.
 	joined := &f.flights[index]
+	joined.requests = slices.Grow(joined.requests, size-len(joined.requests))
 	for _, later := range f.flights[index+1 : end] {
 		joined.requests = append(joined.requests, later.requests...)
 	}
@@ -210,6 +211,7 @@ func (f *Forwarder[T]) joinFlights(first uint64, size int) (index int, found boo
 // finishFlight ends the requests that have not expired, except those whose outcomes are deferred.
 func (f *Forwarder[T]) finishFlight(l flight[T], m *protocol.Answer) {
 	expired := len(m.Outcomes) - len(l.requests)
+	f.results = slices.Grow(f.results, len(l.requests))
 	deferred := flight[T]{frame: l.frame}
 	for i, outcome := range m.Outcomes {
 		if outcome.Deferred {
@@ -329,19 +331,38 @@ func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
 }
 
 func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
-	requests, data := make([]request[T], count), make([]byte, 0, bytes)
+	requests := make([]request[T], count)
 	for i := range requests {
 		queue := &f.again
 		if len(f.again) == 0 {
 			queue = &f.fresh
 		}
 		requests[i] = pop(queue)
-		data = append(data, requests[i].data...)
 	}
+	data := joinData(requests, bytes)
 	if len(f.flights) == 0 {
 		f.awaited = now
 	}
 	f.flights = append(f.flights, flight[T]{f.frame, now, count, requests})
 	f.sender.Send(f.leader, &protocol.Submit{Boot: f.boot, Session: f.session, Frame: f.frame, Epoch: f.epoch, Requests: data})
 	f.frame++
+}
+
+// joinData returns the encodings of requests in one slice of that many bytes. Those of one turn lie side by side
+// already, and are not copied.
+func joinData[T any](requests []request[T], bytes int) []byte {
+	if first := requests[0].data; cap(first) >= bytes {
+		rest := first[:bytes]
+		for i := 0; len(rest) > 0 && len(requests[i].data) > 0 && &requests[i].data[0] == &rest[0]; i++ {
+			rest = rest[len(requests[i].data):]
+		}
+		if len(rest) == 0 {
+			return first[:bytes:bytes]
+		}
+	}
+	data := make([]byte, 0, bytes)
+	for i := range requests {
+		data = append(data, requests[i].data...)
+	}
+	return data
 }

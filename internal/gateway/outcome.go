@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -59,7 +60,7 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 
 func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatch) (*promise.Receipt, error) {
 	if signed != r.batch {
-		r.batch, r.tree = signed, r.tree[:0]
+		r.batch, r.tree = signed, slices.Grow(r.tree[:0], len(signed.Tree)/common.HashLength)
 		for flat := signed.Tree; len(flat) >= common.HashLength; flat = flat[common.HashLength:] {
 			r.tree = append(r.tree, common.Hash(flat))
 		}
