@@ -3,6 +3,7 @@ package admission
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -118,7 +119,10 @@ type Adoption struct {
 }
 
 // Encode returns the entry's bytes for the log.
-func (e *Entry) Encode() []byte {
+func (e *Entry) Encode() []byte { return e.Append(nil) }
+
+// Append appends what Encode returns.
+func (e *Entry) Append(b []byte) []byte {
 	header, err := rlp.EncodeToBytes(e)
 	if err != nil {
 		panic(err) // a field of a type that RLP lacks
@@ -127,7 +131,7 @@ func (e *Entry) Encode() []byte {
 	for _, frame := range e.Frames {
 		size += len(frame) + 4
 	}
-	b := wire.AppendBytes(append(make([]byte, 0, size), rulesVersion), header)
+	b = wire.AppendBytes(append(slices.Grow(b, size), rulesVersion), header)
 	for _, frame := range e.Frames {
 		b = wire.AppendBytes(b, frame)
 	}

@@ -161,7 +161,7 @@ func (r *Replica) Last() Point { return r.store.point(r.store.last()) }
 // Pending returns how many entries the log holds that the machine has not seen.
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
 
-// Propose appends data, which it keeps, if this replica leads. If the replica goes on leading in this term, the
+// Propose appends a copy of data, if this replica leads. If the replica goes on leading in this term, the
 // machine will see it; otherwise it may or may not. The caller bounds Pending.
 func (r *Replica) Propose(data []byte) bool {
 	ok := r.Leading() && r.raft.Propose(append(data, proposalEntry)) == nil

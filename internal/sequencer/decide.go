@@ -102,7 +102,7 @@ func (s *Sequencer) decideThrough(index uint64) {
 
 		r := s.reign
 		own := r != nil && r.epoch == held.at.Term
-		s.book.Apply(held.at, held.Entry, func(decisions *admission.Decisions) {
+		s.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
 			if own {
 				reply := r.takeProposed()
 				reply.Decisions, reply.Committed = decisions, s.now

@@ -122,7 +122,8 @@ func (s *Sequencer) hasRoom() bool {
 
 // proposeEntry appends an entry to the log. The caller has checked mayPropose.
 func (s *Sequencer) proposeEntry(entry *admission.Entry) {
-	if !s.Log.Propose(entry.Encode()) {
+	s.encoded = entry.Append(s.encoded[:0])
+	if !s.Log.Propose(s.encoded) {
 		panic("a leader could not propose") // The replies would fall out of step.
 	}
 	l := s.leadership

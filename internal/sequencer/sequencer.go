@@ -80,6 +80,7 @@ type Sequencer struct {
 	leadership *leadership // nil unless this replica leads
 	reign      *reign      // nil unless it also serves requests
 	replies    []*Reply    // decided, and waiting for their legs to be sent
+	encoded    []byte      // the last proposal, whose memory the next one reuses
 	retiring   bool
 	resumeAt   time.Time // before which a leader that has stood still takes no requests
 
@@ -204,6 +205,7 @@ func (s *Sequencer) Flush(now time.Time) {
 	if s.leadership != nil && s.undecided() == 0 && s.announced != s.decided {
 		s.announceDecisions() // No entry is on its way that would say it.
 	}
+	s.book.FinishEntry() // last, since no request waits for it
 }
 
 // noteEpoch counts the leaders that commit an entry, except those that this replica meets while it catches up.
