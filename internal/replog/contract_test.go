@@ -388,3 +388,16 @@ func TestDeparture11AnEmptyLogWhoseStorageNamesTheMembersNeedsNoBootstrap(t *tes
 		t.Fatalf("the log begins with %v, want the leader's empty entry", first)
 	}
 }
+
+func TestDeparture12RaftCopiesAProposal(t *testing.T) {
+	c, leader := newLedCluster(t)
+	data := []byte("proposed")
+	c.must(leader.Propose(data))
+	clear(data)
+	c.settle()
+	entries, err := c.nodes[2].storage.Entries(2, 3, messageBytes)
+	c.must(err)
+	if string(entries[0].Data) != "proposed" {
+		t.Fatalf("the log holds %q", entries[0].Data)
+	}
+}

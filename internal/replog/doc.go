@@ -40,4 +40,5 @@
 //     candidate adopting the higher term of that refusal, whether it asked for a pre-vote or for a vote.
 //  11. There is no Bootstrap and no first snapshot: the Storage names the members, and its log begins at index 1 (store.go).
 //     It relies on raft electing a leader from empty logs, and on raft's own entries being plain and empty.
+//  12. Propose lets its caller reuse the data at once (replica.go). It relies on raft copying a proposal.
 package replog

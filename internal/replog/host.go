@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -99,6 +100,11 @@ func (h *nodeHost) Write(w Write) {
 	h.mu.Unlock()
 	select {
 	case h.queued <- struct{}{}:
+		// A follower goes on to apply earlier entries, for which nobody waits. So this thread starts the write, and
+		// the applying moves to the thread that has yet to wake up.
+		if h.replica != nil && h.replica.Leader() != h.Name {
+			runtime.Gosched()
+		}
 	default:
 	}
 }
