@@ -79,3 +79,69 @@ With AVX2, two million recoveries agreed with libsecp256k1, and the field's test
 
 **Not kept.** Inverting the eight z together outside the lanes takes 3 to 6 µs for 14 to 16, which is about 5% of a
 pass, and ties each lane's key to the others. Another form of the fused instruction changed nothing.
+
+## Nearer to the roofline
+
+**Problem.** Recovery was still the largest known work, and a gateway that waits for no batch fills few lanes. A pass took
+57 µs whether it held two signatures or eight, and a lone signature took 41 µs in the library.
+
+**The roofline.** Zen 5 starts two IFMA instructions a cycle, each takes four cycles, and this one runs at 3.8 GHz. The old pass had
+about 2,600 products, or 136,000 such instructions: 18 µs. It took three times that because one product is a chain of
+75 to 120 cycles with 21 to 31 cycles of work in it, and the next independent product lay further ahead than the processor looks.
+The rest of the time was a second exponentiation (5 µs), copying table entries lane by lane (7) and scalars (9).
+The new pass has 121,000 instructions, so its roofline is **16 µs, or 2 µs a key**. A lone signature has another bound, the chain of
+125 doublings and 253 squarings, which is 11 µs.
+
+| change | what it gave |
+| --- | --- |
+| Doubling, addition and rescaling are each one routine, which `generate/` schedules. Sums are carried once, and two products share a reduction. | a doubling takes 238 cycles (its multiplications need 174), an addition 400 (310) |
+| Repeated squaring stays in registers, and its reduction has no chain of carries | 54 cycles for 72 to 75 |
+| One exponentiation finds both R's y and the inverse of z | 4 µs less |
+| G has a table for each digit (832 KiB, prefetched), so its multiples need no scaling and can be summed before y is known | 65 products less |
+| Table entries are gathered with masked loads | 3.7 µs for 7 |
+| A pass of up to four signatures gives the second half of each scalar to an idle lane | 5 to 6 µs less |
+| Scalars: division steps for `math/big`'s inverse, no division in the split, no conversions to Montgomery form | about 4.5 µs for 9, and no allocation |
+
+| signatures in a pass, least of 1,500 passes | 1 | 2 | 4 | 5 | 8 |
+| --- | --- | --- | --- | --- | --- |
+| µs | 24.2 | 24.7 | 25.1 | 30.3 | 31.8 |
+
+The old figures above are means. Means of `ethtx.RecoverAll`, which includes the three hashes, old and new in turn on a busy machine:
+
+| transactions | old | new | allocations, old and new |
+| --- | --- | --- | --- |
+| 1 | 44 µs | 32 µs | 4, 0 |
+| 8 | 69 µs | 43 µs | 26, 0 |
+| 64 | 589 µs | 344 µs | 187, 0 |
+
+In the chains' profile at 40,000 requests a second, a key went from 9.5 to 5.7 µs. With IFMA even a lone signature now takes a lane.
+AVX2 shares all but the generated routines and the gathering. Its pass takes about 140 µs, and was not timed in turn with the old one.
+
+**Tuning the generator,** in cycles for a doubling and an addition. An addition varied between 390 and 450 with no pattern.
+
+| | doubling | addition |
+| --- | --- | --- |
+| the fused formulas in the order in which they are written | 288 | 400 |
+| scheduled, with a chain of carries through the high columns | 256 to 286 | 395 to 447 |
+| **scheduled, with every other carry replaced by a multiplication** | 238 | 404 |
+| scheduled, with every carry replaced | 242 | 391 |
+
+So fusing gave most of the gain, and scheduling a sixth of a doubling. We had expected scheduling to help the addition too.
+
+**Not built.** A pass is at twice its roofline. These are estimates of what is left:
+
+- Interleaving two passes would fill the idle cycles of doublings and squarings: a fifth, but only for chains, which is 0.06 cores.
+- Digits of 13 bits for G would save six additions, 2%, for tables four times as large.
+- Co-Z additions in the table of R would save 2%, and choosing entries with vector instructions perhaps 5%.
+
+**Checks.** The generator carries the largest value of every register, and refuses a formula that could overflow. A test holds the committed
+assembly to its output, and another holds each formula against the same one in steps, at the bounds of an element. The test of
+collisions now follows every addition with `math/big`, in full and half-full passes, and demands that the lanes give up exactly the
+signatures that collide. The lanes share one inverse of their r, as before; it is now checked by a multiplication.
+1.6 million recoveries agreed with libsecp256k1. Of twelve bugs planted by hand ten were caught. The other two only sent more
+signatures to the library, and the test of collisions now catches them too.
+
+**Keccak.** A permutation is 24 rounds of about 90 instructions, at four a cycle: 140 ns for eight blocks, or 18 ns a block. Whole hashes
+took 60 ns a block, in part because blocks were mixed in with scalar stores, which the vector loads then waited for. Mixing them in
+within the registers gives 47 ns (64 messages of 450 bytes: 11.9 µs for 15.4). A lone short message still takes 390 ns. All hashing
+is now under 0.8 µs a transaction, so we stopped there.

@@ -226,6 +226,13 @@ func finishesOrGivesUp(t *testing.T) {
 		for i := range group {
 			if random.IntN(3) == 0 {
 				group[i], want[i] = ordinary(random), true
+				switch random.IntN(8) {
+				case 0: // An r of zero must not cost the neighbours their lanes.
+					clear(group[i].Signature[:32])
+					want[i] = false
+				case 1: // A digest may exceed n.
+					copy(group[i].Digest[:], bytes.Repeat([]byte{0xff}, 16))
+				}
 				continue
 			}
 			u, v, k := nearCollision(random)
