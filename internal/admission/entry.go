@@ -1,8 +1,8 @@
 package admission
 
 import (
-	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -91,10 +91,27 @@ func (g *Gate) decode(fields []byte) (err error) {
 		return wire.ErrMalformed
 	}
 	g.Healthy = healthy == 1
-	if bytes.Equal(fields, rlp.EmptyList) {
-		return nil
+	held, fields, err := rlp.SplitList(fields)
+	if err != nil || len(fields) > 0 {
+		return wire.ErrMalformed
 	}
-	return rlp.DecodeBytes(fields, &g.Held)
+	for len(held) > 0 && err == nil {
+		var cursor protocol.Cursor
+		cursor, held, err = splitCursor(held)
+		g.Held = append(g.Held, cursor)
+	}
+	return err
+}
+
+// splitCursor reads the first cursor of a list.
+func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
+	fields, rest, listErr := rlp.SplitList(list)
+	block, fields, blockErr := rlp.SplitUint64(fields)
+	count, fields, countErr := rlp.SplitUint64(fields)
+	if listErr != nil || blockErr != nil || countErr != nil || count > math.MaxUint32 || len(fields) > 0 {
+		return cursor, nil, wire.ErrMalformed
+	}
+	return protocol.Cursor{Block: block, Count: uint32(count)}, rest, nil
 }
 
 // An Override is an operator's decision to go on although promises may have been lost. It steps over every

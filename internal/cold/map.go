@@ -28,8 +28,9 @@ func Hash[K Key](key *K) uint64 {
 	return high ^ low
 }
 
-// shardCount parts of a Map grow one at a time, so that none holds up its caller for long.
-const shardCount = 512
+// shardCount parts of a Map grow one at a time, so that none holds up its caller for long. With many more, the list of
+// them would itself fall out of the caches.
+const shardCount = 64
 
 // A Map is a hash table with open addressing. The zero value is empty. It never shrinks. Even its reads are for one goroutine.
 type Map[K Key, V any] struct {
@@ -96,7 +97,7 @@ func (m *Map[K, V]) Get(key *K) (value V, found bool) {
 // Open returns the place of key's value, which starts as zero. It is good until the next Open or Delete.
 func (m *Map[K, V]) Open(key *K) *V {
 	s, tag := m.locate(key)
-	if 4*int(s.used) >= 3*len(s.slots) {
+	if 8*int(s.used) >= 5*len(s.slots) {
 		s.grow()
 	}
 	at := &s.slots[s.find(tag, key)]
