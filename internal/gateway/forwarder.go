@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// The backlog carries 50,000 requests a second, of 585 bytes and some to spare, through 1.5 s with no leader.
-	maxBacklog      = 75_000
-	maxBacklogBytes = maxBacklog << 10
-
 	maxFrameRequests = 256
 	maxFrameBytes    = 1 << 20 // but a larger request goes alone
 	eagerFrames      = 16      // with fewer in flight, a frame need not be full
@@ -32,7 +28,6 @@ const (
 
 	unavailableAfter = 3 * time.Second // the longest that a failover may delay a request
 	unknownAfter     = 5 * time.Second
-	slowQueue        = 50 * time.Millisecond // ten commits or so
 )
 
 // A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine. T is
@@ -52,20 +47,17 @@ type Forwarder[T any] struct {
 	slots  []protocol.Slot
 
 	session, frame uint64
-	answered       bool          // in this session
 	awaited        time.Time     // since when flights[0] has been first, with no word of it
 	patience       time.Duration // for it
 	window         int           // how many frames may be in flight
 	resized        time.Time     // when that was last decided
 
-	flights      []flight[T]  // sent in this session
-	deferred     []flight[T]  // decided in this session, and waiting for a late answer; outside the window
-	again        []request[T] // sent in an earlier session, so perhaps admitted
-	fresh        []request[T] // never sent
-	count, bytes int          // of all four
-	strain       strain
-	strained     bool
-	results      []Result[T]
+	flights  []flight[T]  // sent in this session
+	deferred []flight[T]  // decided in this session, and waiting for a late answer; outside the window
+	again    []request[T] // sent in an earlier session, so perhaps admitted
+	fresh    []request[T] // never sent
+	count    int          // of all four
+	results  []Result[T]
 }
 
 type request[T any] struct {
@@ -82,8 +74,8 @@ type flight[T any] struct {
 	requests []request[T] // the last of them: the others have expired
 }
 
-// A Result ends a request, with the leader's outcome or with one of three refusals of the gateway's own: Overloaded
-// and Unavailable for a request that was never sent, and OutcomeUnknown for one that was.
+// A Result ends a request, with the leader's outcome or with one of two refusals of the gateway's own:
+// Unavailable for a request that was never sent, and OutcomeUnknown for one that was.
 type Result[T any] struct {
 	Ticket  T
 	Outcome protocol.Outcome
@@ -104,19 +96,10 @@ func (f *Forwarder[T]) Slots() []protocol.Slot { return f.slots }
 // Backlog returns how many requests have no Result yet.
 func (f *Forwarder[T]) Backlog() int { return f.count }
 
-// Overloaded reports whether more requests come than the leader takes.
-func (f *Forwarder[T]) Overloaded() bool { return f.strained || f.full() }
-
-func (f *Forwarder[T]) full() bool { return f.count >= maxBacklog || f.bytes >= maxBacklogBytes }
-
-// Submit queues a request, encoded by protocol.AppendRequest, for the next Flush.
+// Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller bounds the backlog.
 func (f *Forwarder[T]) Submit(now time.Time, data []byte, ticket T) {
-	if f.full() {
-		f.results = append(f.results, Result[T]{Ticket: ticket, Outcome: protocol.Outcome{Refusal: refusal.Overloaded}})
-		return
-	}
 	f.fresh = append(f.fresh, request[T]{ticket, data, now})
-	f.count, f.bytes = f.count+1, f.bytes+len(data)
+	f.count++
 }
 
 // Receive takes a message from a sequencer.
@@ -179,7 +162,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	} else if trip < slowTrip/2 || now.Sub(f.resized) >= trip { // Growing at each answer doubles it before a longer trip shows.
 		f.window, f.resized = min(f.window+1, maxFrames), now
 	}
-	f.flights, f.answered = slices.Delete(f.flights, i, i+1), true
+	f.flights = slices.Delete(f.flights, i, i+1)
 }
 
 // joinFlights finds the frames from first on that carried size requests together. It makes one flight of them, as the
@@ -232,7 +215,7 @@ func (f *Forwarder[T]) finishFlight(l flight[T], m *protocol.Answer) {
 
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
 	f.results = append(f.results, Result[T]{r.ticket, outcome, batches})
-	f.count, f.bytes = f.count-1, f.bytes-len(r.data)
+	f.count--
 }
 
 func (f *Forwarder[T]) loseLeader() {
@@ -247,7 +230,7 @@ func (f *Forwarder[T]) newSession() {
 		unanswered = append(unanswered, l.requests...)
 	}
 	f.flights, f.deferred, f.again = nil, nil, append(unanswered, f.again...)
-	f.session, f.frame, f.answered = f.session+1, 0, false
+	f.session, f.frame = f.session+1, 0
 }
 
 // Tick acts on timeouts. It is called every few milliseconds.
@@ -272,10 +255,6 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	f.deferred = slices.DeleteFunc(f.deferred, func(l flight[T]) bool { return len(l.requests) == 0 })
 	f.expire(&f.again, now.Add(-unknownAfter), refusal.OutcomeUnknown)
 	f.expire(&f.fresh, now.Add(-unavailableAfter), refusal.Unavailable)
-
-	// A queue while nobody answers is a failover, which the backlog is there to outlast.
-	queueing := f.answered && len(f.fresh) > 0 && now.Sub(f.fresh[0].arrived) >= slowQueue
-	f.strained = f.strain.observe(now, queueing)
 }
 
 func (f *Forwarder[T]) expire(queue *[]request[T], cutoff time.Time, reason refusal.Reason) {

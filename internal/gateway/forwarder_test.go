@@ -288,7 +288,7 @@ func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
 func TestTheWindowComesBackAfterAHiccupAndAtANewEpochButNotAtALostHeartbeat(t *testing.T) {
 	r := newRig()
 	r.receive("a", leading(1))
-	r.submit(maxBacklog, 0)
+	r.submit(75_000, 0)
 	round := func(trip time.Duration) (inFlight int) {
 		r.now = r.now.Add(trip)
 		for _, frame := range r.take() {
@@ -312,59 +312,6 @@ func TestTheWindowComesBackAfterAHiccupAndAtANewEpochButNotAtALostHeartbeat(t *t
 	}
 	if r.receive("b", leading(2)); len(r.flights) != maxFrames {
 		t.Errorf("%d frames are in flight to a new leader", len(r.flights))
-	}
-}
-
-func TestBacklogIsBounded(t *testing.T) {
-	for _, c := range []struct{ count, size int }{{maxBacklog, 0}, {maxBacklogBytes>>20 + 1, 1 << 20}} {
-		r := newRig()
-		if r.submit(c.count-1, c.size); r.Overloaded() {
-			t.Fatal("overloaded below the bound")
-		}
-		if r.submit(2, c.size); !r.Overloaded() || len(r.results) != 1 || r.results[r.next-1].Refusal != refusal.Overloaded {
-			t.Fatalf("at the bound: %v", r.results)
-		}
-	}
-}
-
-// load offers perTick requests, unless the Forwarder is overloaded, to a leader that answers one frame in each tick.
-func (r *rig) load(d time.Duration, perTick int) (refused int) {
-	for range d / tick {
-		if r.Overloaded() {
-			refused += perTick
-		} else {
-			r.submit(perTick, 0)
-		}
-		if len(r.sent) > 0 {
-			p := r.sent[0]
-			r.sent = r.sent[1:]
-			r.receive(p.peer, answer(p.message.(*protocol.Submit)))
-		}
-		r.wait(tick)
-	}
-	return refused
-}
-
-func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
-	r := newRig()
-	refused := r.load(1200*time.Millisecond, 100)
-	r.receive("a", leading(1))
-	if refused += r.load(2*time.Second, 100); refused > 0 || r.Backlog() > maxFrameRequests {
-		t.Fatalf("through a failover, %d refused and %d waiting", refused, r.Backlog())
-	}
-	r.load(3*time.Second, 400)
-	served := len(r.results)
-	for range 100 {
-		if refused += r.load(10*tick, 400); r.Backlog() > maxBacklog/4 {
-			t.Fatalf("in lasting overload, %d wait", r.Backlog())
-		}
-	}
-	if served = len(r.results) - served; refused == 0 || served < 1000*maxFrameRequests*9/10 {
-		t.Fatalf("in lasting overload, %d refused and %d served", refused, served)
-	}
-	r.load(time.Second, 100)
-	if refused := r.load(time.Second, 100); refused > 0 {
-		t.Fatalf("%d refused after the load fell", refused)
 	}
 }
 
@@ -466,28 +413,6 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 	}
 	if outcomes[refusal.None] < outcomes[refusal.OutcomeUnknown] || outcomes[refusal.OutcomeUnknown] == 0 || outcomes[refusal.Unavailable] == 0 {
 		t.Fatalf("the seeds no longer reach every outcome: %v", outcomes)
-	}
-}
-
-func TestTheLineReportsOverloadOnlyBehindALastingQueue(t *testing.T) {
-	l, now := line{attended: true}, time.Unix(1e9, 0)
-	fill := func(turns int) {
-		for range turns * maxTurn {
-			l.join(&errand{ticket: ticket{started: now}})
-		}
-	}
-	fill(3)
-	if l.take(now.Add(slowQueue)); l.overloaded.Load() {
-		t.Fatal("refused behind a new queue")
-	}
-	if l.take(now.Add(slowQueue + burstPatience)); !l.overloaded.Load() {
-		t.Fatal("took more behind a lasting queue")
-	}
-	if l.take(now.Add(slowQueue + burstPatience)); l.overloaded.Load() {
-		t.Fatal("refused with no queue")
-	}
-	if fill(maxBacklog/maxTurn + 1); l.join(new(errand)) {
-		t.Fatal("joined a full line")
 	}
 }
 

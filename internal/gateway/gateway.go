@@ -11,10 +11,8 @@ package gateway
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -38,21 +36,17 @@ type gateway struct {
 	node    *node.Node
 	genesis *config.Genesis
 	metrics *metrics
+	door    door
 	line    line
 	senders *limit.Senders
 	newest  uint64 // the highest promise that this gateway has seen; on the loop only
-
-	answered int          // since the last Flush; on the loop only
-	shedder  shedder      // likewise
-	ceiling  atomic.Int64 // its last word, for the connections' goroutines
-	share    atomic.Int64 // see shareOfBacklog
-	refused  atomic.Bool  // theirs, for it
 }
 
 // A ticket is who waits for a request. The reply is a *promise.Receipt, nil for none, or a uint64 for a nonce.
 type ticket struct {
 	ask     protocol.Ask
 	sender  common.Address // of the first leg
+	units   int64          // in the door's backlog
 	started time.Time
 	reply   jsonrpc.Reply
 }
@@ -63,8 +57,6 @@ func newGateway(n *node.Node) *gateway {
 		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 	}
 	g.line.pass = g.pass
-	g.ceiling.Store(math.MaxInt64)
-	g.share.Store(shareOfBacklog(0, 0))
 	return g
 }
 
@@ -74,13 +66,13 @@ const repliesPerGoroutine = 16
 // Flush leaves the building and writing of receipts to other goroutines. The backlog's bound is also the bound on those.
 func (g *gateway) Flush(now time.Time) {
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
-		g.answered += len(results)
+		g.release(results)
 		g.chargeSenders(now, results)
 		for share := range slices.Chunk(results, repliesPerGoroutine) {
 			go g.reply(now, share)
 		}
 	}
-	g.setCeiling(now)
+	g.door.review(now, g.Backlog())
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }
 

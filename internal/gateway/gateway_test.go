@@ -262,10 +262,7 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 
 func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	for range maxBacklog {
-		g.Submit(time.Now(), nil, ticket{})
-	}
-	g.Flush(time.Now())
+	g.door.enter(maxBacklog)
 	answer := httptest.NewRecorder()
 	g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise"}`)))
 	if !strings.Contains(answer.Body.String(), `"reason":"overloaded"`) {

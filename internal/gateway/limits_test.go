@@ -152,11 +152,14 @@ func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
 // The answers are held back, so what waits, and thus who is refused, does not depend on timing.
 func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	g.ceiling.Store(1000)
+	g.door.closed.Store(maxBacklog - 1000)
 	held := make(chan jsonrpc.Reply, jsonrpc.MaxBatch)
-	web := &http.Server{Handler: &jsonrpc.Server{Admit: g.admit, Ordered: map[string]jsonrpc.Ordered{
+	web := &http.Server{Handler: &jsonrpc.Server{Door: g, Ordered: map[string]jsonrpc.Ordered{
 		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
-			return func(reply jsonrpc.Reply) { held <- reply }, nil
+			return func(reply jsonrpc.Reply) {
+				g.door.enter(1) // as the gateway's own methods do
+				held <- reply
+			}, nil
 		},
 		"work": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
 	}}}
@@ -171,13 +174,17 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	answered := make(chan string)
 	go func() { answered <- s.postFrom("127.0.0.2", "", calls(500, "hold")) }()
 	first := <-held
+	for len(held) < 499 || g.door.backlog.Load() > 500 { // until all its calls have started
+		time.Sleep(time.Millisecond)
+	}
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"overloaded"`, 3)
-	s.wantFrom("127.0.0.3", "", calls(1000, "work"), `"reason":"block_full"`, 1000)
+	s.wantFrom("127.0.0.3", "", calls(250, "work"), `"reason":"block_full"`, 250)
 	first(nil, nil)
 	for range 499 {
 		(<-held)(nil, nil)
 	}
 	<-answered
-	g.ceiling.Store(1) // Neither the answered nor the refused calls have left any load behind.
+	g.door.leave(500)
+	g.door.closed.Store(maxBacklog - 2*3) // Neither the answered nor the refused calls have left any load behind.
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"block_full"`, 3)
 }

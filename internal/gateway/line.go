@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,14 +25,11 @@ const (
 
 // A line is where requests wait, in order, to have their senders recovered. That is cheapest for many at once.
 type line struct {
-	pass       func([]*errand) // takes each turn of errands, with data or err set
-	overloaded atomic.Bool
+	pass func([]*errand) // takes each turn of errands, with data or err set
 
 	mu       sync.Mutex
 	waiting  []*errand
-	bytes    int
 	attended bool // some goroutine is working on the line, and will see what joins it
-	strain   strain
 }
 
 // An errand is a request on its way to the Forwarder.
@@ -51,28 +47,24 @@ func newErrand(r *protocol.Request) *errand {
 	for i := range r.Txs {
 		e.size += overhead + len(r.Txs[i].Raw)
 	}
+	e.units = unitsOf(e.size)
 	return e
 }
 
-// join reports false if the line is full.
-func (l *line) join(e *errand) bool {
+func (l *line) join(e *errand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	room := len(l.waiting) < maxBacklog && l.bytes < maxBacklogBytes
-	if room {
-		l.waiting, l.bytes = append(l.waiting, e), l.bytes+e.size
-	}
+	l.waiting = append(l.waiting, e)
 	if !l.attended {
 		l.attended = true
 		go l.work()
 	}
-	return room
 }
 
-func (l *line) length() (count, bytes int) {
+func (l *line) length() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.waiting), l.bytes
+	return len(l.waiting)
 }
 
 // gather is a turn of the poller. The requests that it reads go on together, and if they are few, on the same thread.
@@ -86,8 +78,7 @@ func (l *line) gather(readRequests func()) {
 	if wasAttended {
 		return
 	}
-	count, _ := l.length()
-	if count <= smallTurn {
+	if l.length() <= smallTurn {
 		l.passTurn()
 	}
 	if !l.leave() {
@@ -103,7 +94,7 @@ func (l *line) work() {
 }
 
 func (l *line) passTurn() {
-	turn := l.take(time.Now())
+	turn := l.take()
 	if len(turn) > 0 {
 		recoverSenders(turn)
 		l.pass(turn)
@@ -118,19 +109,11 @@ func (l *line) leave() bool {
 	return !l.attended
 }
 
-func (l *line) take(now time.Time) (turn []*errand) {
+func (l *line) take() (turn []*errand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	count := min(len(l.waiting), maxTurn)
 	turn, l.waiting = l.waiting[:count:count], l.waiting[count:]
-	overloaded := l.strain.observe(now, len(l.waiting) > 0 && now.Sub(l.waiting[0].started) >= slowQueue)
-	l.overloaded.Store(overloaded)
-	for _, e := range turn {
-		// A gateway that spends its cores on refusals would take many seconds over what it let in at first.
-		if l.bytes -= e.size; overloaded && e.ask == protocol.AskPromise && now.Sub(e.started) >= burstPatience {
-			e.err = refusal.Overloaded
-		}
-	}
 	if len(l.waiting) == 0 {
 		l.waiting = nil
 	}
@@ -142,7 +125,7 @@ func recoverSenders(turn []*errand) {
 	for _, e := range turn {
 		size += e.size
 		for i := range e.request.Txs {
-			if tx := &e.request.Txs[i]; e.err == nil && tx.Hash == (common.Hash{}) { // The wallet endpoints recover their own.
+			if tx := &e.request.Txs[i]; tx.Hash == (common.Hash{}) { // The wallet endpoints recover their own.
 				txs, owners = append(txs, tx), append(owners, e)
 			}
 		}
@@ -183,7 +166,7 @@ func (g *gateway) pass(turn []*errand) {
 	g.node.Do(func(now time.Time) {
 		for _, e := range turn {
 			if e.err != nil {
-				g.answered++
+				g.door.leave(e.units)
 			} else if !g.closing {
 				g.Submit(now, e.data, e.ticket)
 			}
@@ -195,9 +178,13 @@ func (g *gateway) pass(turn []*errand) {
 func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
 	e := newErrand(r)
 	return func(reply jsonrpc.Reply) {
-		if e.started, e.reply = time.Now(), reply; !g.line.join(e) {
+		if !g.door.enter(e.units) {
 			g.metrics.count(refusal.Overloaded)
 			reply(nil, refusal.Overloaded)
+			return
 		}
+		e.started = time.Now()
+		e.reply = reply
+		g.line.join(e)
 	}
 }

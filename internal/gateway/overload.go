@@ -1,115 +1,162 @@
 package gateway
 
 import (
-	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/limit"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
 
+// The backlog, the room and a client's load are all counted in the units of package limit.
 const (
-	burstPatience    = time.Second // to work off a failover's backlog, or the clients of a dead gateway
-	overloadPatience = 25 * time.Millisecond
-	overloadMemory   = time.Second
+	// maxBacklog is the full room, and the bound on a gateway's memory for requests. One client may take half of it,
+	// which carries 40,000 ordinary requests a second through 1.3 s with no leader.
+	maxBacklog = 150_000
+
+	// A backlog is too long if the gateway needs more than targetDelay to answer it.
+	targetDelay = 50 * time.Millisecond
+	// But a distant leader or a slow fsync needs many requests under way, and to refuse some would speed up no others.
+	// So a backlog of up to pipelineUnits is never too long, if its requests have at most ordinaryUnits on average.
+	pipelineUnits = 4096
+	ordinaryUnits = 2
+
+	reviewEvery = 50 * time.Millisecond
+	// A backlog that is too long counts as a burst until burstReviews have found that it does not fall.
+	burstReviews = 12
 )
 
-// A strain tells overload from a burst: a burst's queue empties in time. Soon after overload, a queue gets little
-// patience, so that lasting overload means quick refusals and not a second of delay between them.
-type strain struct {
-	since      time.Time // when the queue formed; zero while there is none
-	overloaded time.Time // when it last had stood for too long
+// A door decides which requests a gateway takes on. It has one rule: a client may have no more waiting than the
+// gateway has free room. So the heaviest client is refused first, and leaves room for every lighter one.
+//
+// The room is maxBacklog, except in overload: when the leader answers, and yet the backlog stays too long and does not
+// fall. A failover is no overload, because at first nothing is answered, and then the backlog falls.
+// See journal/overload.md.
+type door struct {
+	backlog atomic.Int64 // of the requests that were taken on and have not ended
+	closed  atomic.Int64 // how much of maxBacklog is not room at present; only the loop writes it
+
+	// The rest is for the loop only.
+	answered     int64 // by the leader, since the last review
+	reviewed     time.Time
+	fallingLimit int64 // the longest backlog that would count as falling
+	badReviews   int   // up to burstReviews; each good review takes one away
+	shrinking    bool
 }
 
-// observe notes whether there is a queue now, and reports whether that is overload.
-func (s *strain) observe(now time.Time, queueing bool) bool {
-	if !queueing {
-		s.since = time.Time{}
+// unitsOf returns what a request of that size adds to the backlog. Its client sent it in hex, at twice the size.
+func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/limit.UnitBytes)) }
+
+// reserve applies the rule to a message, which is counted in its client's load. An admitted message counts in the
+// backlog at once, or several large ones could each be given the same room while they are decoded.
+func (d *door) reserve(load limit.Load, units int64) bool {
+	// A connection with a large part of its address's load counts that load twice. So of the clients that share an
+	// address, the heavy ones lose first too.
+	const largePart = 32
+	weight := load.Account + min(largePart*load.Connection, load.Account)
+	for {
+		backlog := d.backlog.Load()
+		if weight > d.room()-backlog {
+			return false
+		}
+		if d.backlog.CompareAndSwap(backlog, backlog+units) {
+			return true
+		}
+	}
+}
+
+func (d *door) room() int64 { return maxBacklog - d.closed.Load() }
+
+// enter adds a request to the backlog, unless that is full. The rule keeps it from filling, but a wallet's call may
+// make further requests after it was admitted.
+func (d *door) enter(units int64) bool {
+	if d.backlog.Add(units) > maxBacklog {
+		d.leave(units)
 		return false
 	}
-	if s.since.IsZero() {
-		s.since = now
-	}
-	patience := burstPatience
-	if now.Sub(s.overloaded) < overloadMemory {
-		patience = overloadPatience
-	}
-	if now.Sub(s.since) < patience {
-		return false
-	}
-	s.overloaded = now
 	return true
 }
 
-// leastRoom is the room in lasting overload. A lone client then keeps between a fifth and a third of it waiting:
-// from some 2,500 units on a few connections to 4,096, which fill the eager frames, on many.
-const leastRoom = 3 * eagerFrames * maxFrameRequests
+// leave takes requests out of the backlog.
+func (d *door) leave(units int64) { d.backlog.Add(-units) }
 
-// A shedder decides who is refused in overload: whoever weighs more than the room that the backlog leaves. So the
-// heaviest client stops the backlog's growth while there is still room for every lighter one, at whatever speed the
-// sequencers go. See limit.Load.Weight.
-type shedder struct {
-	room  int64     // in units
-	until time.Time // when overload is over, unless it shows again
-}
-
-// A pressure is what a shedder is told, each time the backlog has changed.
-type pressure struct {
-	backlog  int64 // in units
-	answered int64 // likewise, since the last time
-	strained bool  // the backlog is too long or too old
-	refused  bool  // somebody was, since the last time
-}
-
-// ceiling returns the weight from which a client is refused.
-func (s *shedder) ceiling(now time.Time, p pressure) int64 {
-	shedding := now.Before(s.until)
-	if !shedding {
-		s.room = math.MaxInt64
+// noteAnswers is told of the requests that the leader has answered, before they leave. While the room shrinks, they
+// give back only half of their place. The backlog then falls, and light clients still find room.
+func (d *door) noteAnswers(units int64) {
+	d.answered += units
+	if d.shrinking {
+		d.closed.Add(units / 2)
 	}
-	// Shedding keeps the queue short, so it is refusals that show that the overload lasts.
-	if p.strained || shedding && p.refused {
-		s.until = now.Add(overloadMemory)
-	} else if !shedding {
-		return math.MaxInt64
+}
+
+// review adjusts the room, if that is due. forwarded is how many requests wait for the leader.
+func (d *door) review(now time.Time, forwarded int) {
+	elapsed := now.Sub(d.reviewed)
+	if elapsed < reviewEvery {
+		return
 	}
-	// The room shrinks no faster than the backlog can, or the light clients would be refused until that had drained.
-	s.room = max(leastRoom, min(s.room-2*p.answered, 4*p.backlog))
-	return s.room - p.backlog
-}
-
-// setCeiling follows each Flush.
-func (g *gateway) setCeiling(now time.Time) {
-	count, bytes := g.line.length()
-	count, bytes = count+g.count, bytes+g.bytes
-	units := count + bytes/limit.UnitBytes
-	ceiling := g.shedder.ceiling(now, pressure{
-		backlog: int64(units), answered: int64(g.answered * units / max(count, 1)), refused: g.refused.Swap(false),
-		strained: g.Overloaded() || g.line.overloaded.Load() || count >= maxBacklog || bytes >= maxBacklogBytes,
-	})
-	if g.answered = 0; g.full() {
-		ceiling = 0
+	backlog := d.backlog.Load()
+	answeredInTime := d.answered * int64(targetDelay) / int64(elapsed)
+	pipeline := min(pipelineUnits, ordinaryUnits*int64(forwarded))
+	// A backlog counts as falling if, since its peak, it has lost an eighth of what was answered.
+	d.fallingLimit -= d.answered / 8
+	switch {
+	case backlog <= max(answeredInTime, pipeline):
+		d.fallingLimit = backlog
+		d.relax()
+	case d.answered == 0:
+		return // The leader is away or stands still, and the room is there to outlast that.
+	case backlog > d.fallingLimit:
+		d.fallingLimit = backlog
+		d.tighten(backlog)
 	}
-	g.ceiling.Store(ceiling)
-	g.share.Store(shareOfBacklog(count, bytes))
+	d.answered = 0
+	d.reviewed = now
 }
 
-// shareOfBacklog returns the load, in units, up to which a client may add to a backlog of that size. The share shrinks
-// with the free room, so heavy clients stop before the backlog is full, and leave the rest to light ones.
-func shareOfBacklog(count, bytes int) int64 {
-	const whenEmpty = 400_000 // One client can then fill about three quarters of the backlog.
-	fullness := max(float64(count)/maxBacklog, float64(bytes)/maxBacklogBytes)
-	return int64((1 - fullness) * whenEmpty)
+// relax makes the room a quarter larger.
+func (d *door) relax() {
+	d.badReviews = max(d.badReviews-1, 0)
+	d.shrinking = false
+	growth := max(d.room(), pipelineUnits) / 4
+	d.closed.Store(max(d.closed.Load()-growth, 0))
 }
 
-// admit is the servers' Admit.
-func (g *gateway) admit(load limit.Load, calls int) bool {
-	// The connection's load includes this message. It counts four times, so that a large one cannot take the last of the room.
-	withinShare := load.Account+4*load.Connection < g.share.Load()
-	if withinShare && load.Weight() < g.ceiling.Load() {
+// tighten takes away a third of the free room, unless the backlog may still be a burst.
+func (d *door) tighten(backlog int64) {
+	if d.badReviews < burstReviews {
+		d.badReviews++
+		return
+	}
+	d.shrinking = true
+	free := max(d.room()-backlog, 0)
+	kept := min(free*2/3, 2*backlog) // No client weighs more than twice the backlog, so more room would refuse nobody.
+	d.closed.Add(free - kept)
+}
+
+// Admit is part of jsonrpc.Door.
+func (g *gateway) Admit(load limit.Load, units int64, calls int) bool {
+	if g.door.reserve(load, units) {
 		return true
 	}
-	g.refused.Store(true)
 	g.metrics.outcomes[refusal.Overloaded].Add(float64(calls))
 	return false
+}
+
+// Started is part of jsonrpc.Door.
+func (g *gateway) Started(units int64) { g.door.leave(units) }
+
+// release takes the requests that have ended out of the backlog.
+func (g *gateway) release(results []Result[ticket]) {
+	var ended, answered int64
+	for i := range results {
+		r := &results[i]
+		ended += r.Ticket.units
+		hasExpired := r.Outcome.Refusal == refusal.Unavailable || r.Outcome.Refusal == refusal.OutcomeUnknown
+		if !hasExpired {
+			answered += r.Ticket.units
+		}
+	}
+	g.door.noteAnswers(answered)
+	g.door.leave(ended)
 }

@@ -21,7 +21,8 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/{$}", root)
 	for i, chain := range n.Net.Genesis.Chains {
 		server := wallet.Server(n.Net, i, g)
-		server.Ordered["eth_sendBundle"], server.Admit = g.bundleMethod, g.admit
+		server.Ordered["eth_sendBundle"] = g.bundleMethod
+		server.Door = g
 		for name, method := range server.Ordered {
 			server.Ordered[name] = g.counted(method)
 		}

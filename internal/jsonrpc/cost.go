@@ -109,15 +109,14 @@ func (d *dispatcher) shed(m *message, units int64) {
 			count++
 		}
 	}
-	if count == 0 || d.server.Admit == nil {
+	if count == 0 || d.server.Door == nil {
 		return
 	}
-	if d.server.Admit(d.client.Begin(units), count) {
+	if d.server.Door.Admit(d.client.Begin(units), units, count) {
 		m.load = units
 		return
 	}
 	d.client.End(units)
-	d.client.Shed(count)
 	for i := range m.calls {
 		if c := &m.calls[i]; ordered(c) {
 			c.err = refusal.Overloaded

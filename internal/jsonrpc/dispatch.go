@@ -101,6 +101,9 @@ func (d *dispatcher) start(m *message, size int) error {
 		return err
 	}
 	d.shed(m, int64(units))
+	if m.load > 0 {
+		defer d.server.Door.Started(m.load)
+	}
 	m.done = d.done
 	m.waiting.Store(int32(len(m.calls)))
 	d.prepareAll(m.calls)

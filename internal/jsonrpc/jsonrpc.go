@@ -57,11 +57,19 @@ type Server struct {
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller
 
-	// Admit, if set, is asked about each message that has Ordered calls. If it says no, they are refused as overloaded,
-	// before any work and all together, so that a batch is left with no holes.
-	Admit func(load limit.Load, calls int) bool
+	// Door, if set, is asked about each message that has Ordered calls.
+	Door Door
 	// Written, if set, is told how long each message took from its last reply until it was written.
 	Written func(time.Duration)
+}
+
+// A Door decides which messages a Server takes on in overload.
+type Door interface {
+	// Admit reserves room for a message of that many units and Ordered calls, or reports false. The calls are then
+	// refused as overloaded, before any work and all together, so that a batch is left with no holes.
+	Admit(load limit.Load, units int64, calls int) bool
+	// Started ends the reservation, once the message's calls have started.
+	Started(units int64)
 }
 
 // Handler serves methods that need no order.

@@ -38,6 +38,7 @@ func (w *Workload) validate() error {
 	var p problems
 	p.need(w.Accounts >= 1 && w.Accounts <= maxAccounts, "set accounts to between 1 and %d", maxAccounts)
 	p.need(w.Connections >= 1, "set connections to at least 1")
+	p.need(w.Addresses >= 0 && w.Addresses <= 1<<16, "set addresses to at most 65,536, or leave it out")
 	w.validateNetwork(&p)
 	w.validateTransactions(&p)
 	w.validateMix(&p, "", w.Mix)

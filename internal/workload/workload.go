@@ -23,6 +23,7 @@ type Workload struct {
 	Seed         int64            `json:"seed"`
 	Accounts     int              `json:"accounts"`
 	Connections  int              `json:"connections"`
+	Addresses    int              `json:"addresses,omitempty"` // of loopback, that the connections come from
 	Chains       map[string]Chain `json:"chains"`
 	Transactions []Transaction    `json:"transactions"`
 	Mix

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,7 @@ const (
 // A client is one connection and the senders who keep to it. One goroutine signs and writes, and another reads.
 type client struct {
 	*Generator
+	http      *http.Client
 	neighbour *client                 // began on another gateway, and lends the requests that this one duplicates
 	promised  atomic.Pointer[request] // the last valid request that got a receipt; it no longer changes
 

@@ -7,6 +7,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"runtime"
@@ -42,7 +43,6 @@ type Generator struct {
 	domain     promise.Domain
 	keys       *keyring
 	signatures signatures
-	http       *http.Client
 	clients    []*client
 
 	start      atomic.Pointer[time.Time]
@@ -57,18 +57,30 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 	w, chains := run.Workload, len(run.Genesis.Chains)
 	g := &Generator{
 		run: run, gateways: gateways, domain: run.Genesis.Domain(), keys: newKeyring(label, w.Accounts),
-		http: &http.Client{Transport: new(http.Transport)}, ended: make(chan *history.Request, endedQueue),
+		ended: make(chan *history.Request, endedQueue),
 	}
 	g.start.Store(new(time.Now()))
 	next := slices.Repeat([]uint32{0}, w.Accounts*chains) // unlike make, this takes its page faults now
 	for i := run.Share; i < w.Connections; i += run.Shares {
 		c := &client{Generator: g, wake: make(chan struct{}, 1), gateway: len(g.clients), wallet: wallet{nonces: nonces{chains, next}}}
+		c.http = httpClientOf(i, w.Addresses)
 		g.clients = append(g.clients, c)
 	}
 	for i, c := range g.clients {
 		c.neighbour = g.clients[(i+1)%len(g.clients)]
 	}
 	return g
+}
+
+// httpClientOf returns the client that dials a connection. With addresses above zero, it dials from one of that many
+// in 127.1.0.0/16, and so reaches only this machine.
+func httpClientOf(connection, addresses int) *http.Client {
+	var dialer net.Dialer
+	if addresses > 0 {
+		number := connection % addresses
+		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(number>>8), byte(number))}
+	}
+	return &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}
 }
 
 // Connect opens the connections, which last until ctx ends.

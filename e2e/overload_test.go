@@ -1,0 +1,239 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/bench/report"
+	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/workload"
+)
+
+// A deluge is large requests whose nonces are too high. They are free, and only the sequencers can refuse them.
+type deluge struct {
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	decided atomic.Int64 // by the sequencers
+	shed    atomic.Int64 // refused as overloaded
+}
+
+// startDeluge opens that many connections from each of several addresses, in turn to each gateway. Each connection
+// sends a request of legs times 128 KB as soon as its last one is answered.
+func startDeluge(t *testing.T, gateways []*gateway, addresses, connections, legs int) *deluge {
+	sender := gateways[0].newAccount()
+	sender.nonces[ferrow] = 1
+	var txs []*types.Transaction
+	for range legs {
+		txs = append(txs, sender.next(ferrow, gas(1_400_000), func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 128_000) }))
+	}
+	body, err := json.Marshal(bundle(txs...).message(1))
+	check(t, err)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	d := &deluge{stop: cancel}
+	t.Cleanup(d.end)
+	for address := range addresses {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 2, byte(1+address))}}
+		web := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: connections}}
+		for connection := range connections {
+			url := gateways[connection%len(gateways)].url
+			d.running.Go(func() {
+				for ctx.Err() == nil {
+					d.send(ctx, web, url, body)
+				}
+			})
+		}
+	}
+	return d
+}
+
+func (d *deluge) send(ctx context.Context, web *http.Client, url string, body []byte) {
+	var a answer
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	response, err := web.Do(request)
+	if err == nil {
+		_ = json.NewDecoder(response.Body).Decode(&a) // A failure counts as neither outcome.
+		response.Body.Close()
+	}
+	switch {
+	case a.reason() == "nonce_too_high":
+		d.decided.Add(1)
+		return
+	case a.reason() == "overloaded" && !strings.Contains(a.Error.Message, "large messages"): // not for want of memory
+		d.shed.Add(1)
+	}
+	time.Sleep(20 * time.Millisecond)
+}
+
+func (d *deluge) end() {
+	d.stop()
+	d.running.Wait()
+}
+
+// The deluge waits for its answers, so it overloads a network of any speed. It never has enough under way to be
+// refused while a gateway has its full room.
+func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
+	s := underLoad(t, devnet.Options{Genesis: shortSlots})
+	flood := startDeluge(t, []*gateway{s.g}, 2, 16, 4)
+	harness.Eventually(t, "the flood is refused", func() error { return expect(flood.shed.Load() > 0, "%d were decided", flood.decided.Load()) })
+
+	// The flood still gets what the others leave, and is still refused the rest.
+	decided, shed := flood.decided.Load(), flood.shed.Load()
+	s.serves()
+	harness.Eventually(t, "the flood is served in part", func() error {
+		return expect(flood.decided.Load() > decided+32 && flood.shed.Load() > shed, "%d were decided", flood.decided.Load())
+	})
+
+	flood.end()
+	r := s.auditUnharmed()
+	equal(t, "the number of light requests that were refused as overloaded", r.Refused["overloaded"], 0)
+}
+
+// TestOverloadFigures prints the figures of journal/overload.md. Each case confines one role to few cores, and offers
+// the traffic of workloads/overload.json at a multiple of what the network can then serve.
+func TestOverloadFigures(t *testing.T) {
+	if !*measure {
+		t.Skip("run with -measure -v")
+	}
+	for _, c := range []struct {
+		name      string
+		confined  config.Role
+		gateways  int
+		addresses int
+		capacity  int // requests a second
+	}{
+		{"gateway-one-address", config.Gateway, 1, 1, 20_000},
+		{"gateway-many-addresses", config.Gateway, 1, 200, 20_000},
+		{"sequencers-one-address", config.Sequencer, 3, 1, 30_000},
+		{"sequencers-many-addresses", config.Sequencer, 3, 200, 30_000},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w, err := workload.Load("../workloads/overload.json")
+			check(t, err)
+			w.Addresses = c.addresses
+			capacity := float64(c.capacity)
+			w.Phases = []workload.Phase{
+				{Seconds: 8, Rate: capacity / 2, RampTo: new(capacity * 3 / 2)},
+				{Seconds: 4, Rate: capacity / 4},
+				{Seconds: 10, Rate: 3 * capacity},
+				{Seconds: 3, Rate: capacity / 2},
+			}
+			network := harness.Start(t, devnet.Options{Gateways: c.gateways, Genesis: w.Shape})
+			confine(t, network, c.confined)
+			measureOverload(t, network, w)
+		})
+	}
+	t.Run("large-requests", func(t *testing.T) {
+		w, err := workload.Load(calmWorkload(t, "steady", `{"seconds": 15, "rate": 5000}`))
+		check(t, err)
+		w.Addresses = 1
+		network := harness.Start(t, devnet.Options{Genesis: w.Shape})
+		flood := startDeluge(t, []*gateway{connect(t, network.Gateway(0)), connect(t, network.Gateway(1))}, 5, 10, 16)
+		measureOverload(t, network, w)
+		t.Logf("of the flood, %d requests were decided and %d refused as overloaded", flood.decided.Load(), flood.shed.Load())
+	})
+}
+
+// confine gives the nodes of a role the last core to share, and everything else the other cores.
+func confine(t *testing.T, network *harness.Network, role config.Role) {
+	t.Setenv("GOMAXPROCS", "2") // what a node chooses on a machine with one core
+	for _, name := range network.Config.Names(role) {
+		_, restart := inject(t, network, devnet.Fault{Do: "kill", Target: name})
+		restart()
+		awaitReady(t, network.Nodes())
+	}
+	check(t, os.Unsetenv("GOMAXPROCS"))
+
+	last := runtime.NumCPU() - 1
+	pin := func(pid int, cores string) {
+		check(t, exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cores, strconv.Itoa(pid)).Run())
+	}
+	others := fmt.Sprint("0-", last-1)
+	pin(os.Getpid(), others)
+	for _, node := range network.Nodes() {
+		if node.Role == role {
+			pin(node.PID, strconv.Itoa(last))
+		} else {
+			pin(node.PID, others)
+		}
+	}
+}
+
+// measureOverload runs the workload, and prints each second beside what a light client at another address got.
+func measureOverload(t *testing.T, network *harness.Network, w *workload.Workload) {
+	dir := t.TempDir()
+	text, err := json.Marshal(w)
+	check(t, err)
+	workloadFile, reportFile := filepath.Join(dir, "workload.json"), filepath.Join(dir, "report.json")
+	check(t, os.WriteFile(workloadFile, text, 0o644))
+
+	start := time.Now().Add(6 * time.Second).Truncate(time.Second)
+	light := make([]lightSecond, int(w.Duration().Seconds()))
+	g := connect(t, network.Gateway(0))
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for second := range light {
+		asking.Go(func() { light[second].ask(g, start.Add(time.Duration(second)*time.Second)) })
+	}
+	succeeds(t, "bench", "--workload", workloadFile, "--config", network.Config.Dir, "--dir", dir, "--report", reportFile, "--start", start.Format(time.RFC3339))
+	asking.Wait()
+
+	r, err := readJSON[report.Report](reportFile)
+	check(t, err)
+	for i, second := range r.Seconds[:len(light)] {
+		waits := light[i].waits
+		slices.Sort(waits)
+		t.Logf("second %2d: %6d offered, %6d receipts arrived, p50 %4.0f ms, p99 %4.0f ms; light client: median %3d ms, %d of %d failed; refused %v",
+			i, second.Offered, second.Arrived, second.LatencyMs["p50"], second.LatencyMs["p99"],
+			waits[len(waits)/2].Milliseconds(), light[i].failed, len(waits), second.Refused)
+	}
+	t.Logf("refusals took %v ms; %d elections, %d broken, %d unanswered; cores %v; peak MiB %v",
+		r.RefusalLatencyMs, r.LeaderChanges, r.Broken+r.Others.Broken, r.Unanswered, r.Cores, r.PeakMemoryMiB)
+}
+
+// A lightSecond is what a light client got in one second.
+type lightSecond struct {
+	mu     sync.Mutex
+	waits  []time.Duration
+	failed int
+}
+
+// ask sends twenty requests in the second from start on.
+func (l *lightSecond) ask(g *gateway, start time.Time) {
+	const count = 20
+	var asking sync.WaitGroup
+	for i := range count {
+		asking.Go(func() {
+			r := bundle(g.newAccount().next(ferrow))
+			due := start.Add(time.Duration(i) * time.Second / count)
+			time.Sleep(time.Until(due))
+			receipt := g.tryOnce(r)
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.waits = append(l.waits, time.Since(due))
+			if receipt == nil {
+				l.failed++
+			}
+		})
+	}
+	asking.Wait()
+}
