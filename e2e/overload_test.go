@@ -121,8 +121,8 @@ func TestOverloadFigures(t *testing.T) {
 		addresses int
 		capacity  int // requests a second
 	}{
-		{"gateway-one-address", config.Gateway, 1, 1, 20_000},
-		{"gateway-many-addresses", config.Gateway, 1, 200, 20_000},
+		{"gateway-one-address", config.Gateway, 1, 1, 30_000},
+		{"gateway-many-addresses", config.Gateway, 1, 200, 30_000},
 		{"sequencers-one-address", config.Sequencer, 3, 1, 30_000},
 		{"sequencers-many-addresses", config.Sequencer, 3, 200, 30_000},
 	} {

@@ -93,9 +93,23 @@ func errorObject(err error) Error {
 	return object
 }
 
-// appendError is written by hand because in a rush there are as many refusals as receipts.
+// bareRefusals holds the error object of each reason that comes with no detail. In overload most answers are one.
+var bareRefusals = func() (objects [refusal.Count][]byte) {
+	for reason := range refusal.Count {
+		objects[reason] = appendErrorObject(nil, errorObject(reason))
+	}
+	return objects
+}()
+
 func appendError(b []byte, err error) []byte {
-	e := errorObject(err)
+	if reason, isBare := err.(refusal.Reason); isBare && reason < refusal.Count {
+		return append(b, bareRefusals[reason]...)
+	}
+	return appendErrorObject(b, errorObject(err))
+}
+
+// appendErrorObject is written by hand because in a rush there are as many refusals as receipts.
+func appendErrorObject(b []byte, e Error) []byte {
 	b = strconv.AppendInt(append(b, `{"code":`...), int64(e.Code), 10)
 	b = appendString(append(b, `,"message":`...), e.Message)
 	if e.Data.Reason != "" {
