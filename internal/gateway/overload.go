@@ -81,11 +81,11 @@ func (d *door) enter(units int64) bool {
 func (d *door) leave(units int64) { d.backlog.Add(-units) }
 
 // noteAnswers is told of the requests that the leader has answered, before they leave. While the room shrinks, they
-// give back only half of their place. The backlog then falls, and light clients still find room.
+// give back only a quarter of their place. The backlog then falls, and light clients still find room.
 func (d *door) noteAnswers(units int64) {
 	d.answered += units
 	if d.shrinking {
-		d.closed.Add(units / 2)
+		d.closed.Add(units * 3 / 4)
 	}
 }
 
