@@ -121,10 +121,10 @@ func TestOverloadFigures(t *testing.T) {
 		addresses int
 		capacity  int // requests a second
 	}{
-		{"gateway-one-address", config.Gateway, 1, 1, 30_000},
-		{"gateway-many-addresses", config.Gateway, 1, 200, 30_000},
-		{"sequencers-one-address", config.Sequencer, 3, 1, 30_000},
-		{"sequencers-many-addresses", config.Sequencer, 3, 200, 30_000},
+		{"gateway-one-address", config.Gateway, 1, 1, 40_000},
+		{"gateway-many-addresses", config.Gateway, 1, 200, 40_000},
+		{"sequencers-one-address", config.Sequencer, 3, 1, 50_000},
+		{"sequencers-many-addresses", config.Sequencer, 3, 200, 50_000},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w, err := workload.Load("../workloads/overload.json")
@@ -132,8 +132,8 @@ func TestOverloadFigures(t *testing.T) {
 			w.Addresses = c.addresses
 			capacity := float64(c.capacity)
 			w.Phases = []workload.Phase{
-				{Seconds: 8, Rate: capacity / 2, RampTo: new(capacity * 3 / 2)},
-				{Seconds: 4, Rate: capacity / 4},
+				{Seconds: 7, Rate: capacity / 2, RampTo: new(capacity * 6 / 5)},
+				{Seconds: 3, Rate: capacity / 4},
 				{Seconds: 10, Rate: 3 * capacity},
 				{Seconds: 3, Rate: capacity / 2},
 			}
