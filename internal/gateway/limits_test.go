@@ -152,7 +152,6 @@ func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
 // The answers are held back, so what waits, and thus who is refused, does not depend on timing.
 func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	g.door.closed.Store(maxBacklog - 1000)
 	held := make(chan jsonrpc.Reply, jsonrpc.MaxBatch)
 	web := &http.Server{Handler: &jsonrpc.Server{Door: g, Ordered: map[string]jsonrpc.Ordered{
 		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
@@ -177,8 +176,9 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	for len(held) < 499 || g.door.backlog.Load() > 500 { // until all its calls have started
 		time.Sleep(time.Millisecond)
 	}
+	g.door.closed.Store(maxBacklog - 500 - 250)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"overloaded"`, 3)
-	s.wantFrom("127.0.0.3", "", calls(250, "work"), `"reason":"block_full"`, 250)
+	s.wantFrom("127.0.0.3", "", calls(125, "work"), `"reason":"block_full"`, 125)
 	first(nil, nil)
 	for range 499 {
 		(<-held)(nil, nil)

@@ -10,9 +10,9 @@ import (
 
 // The backlog, the room and a client's load are all counted in the units of package limit.
 const (
-	// maxBacklog is the full room, and the bound on a gateway's memory for requests. One client may take half of it,
-	// which carries 40,000 ordinary requests a second through 1.3 s with no leader.
-	maxBacklog = 150_000
+	// maxBacklog is the full room, and the bound on a gateway's memory for requests. One client may take at least half
+	// of it, which is some 60,000 ordinary requests: 3 s of a third of the design load, and some to spare.
+	maxBacklog = 200_000
 
 	// A backlog is too long if the gateway needs more than targetDelay to answer it.
 	targetDelay = 50 * time.Millisecond
@@ -26,8 +26,8 @@ const (
 	burstReviews = 12
 )
 
-// A door decides which requests a gateway takes on. It has one rule: a client may have no more waiting than the
-// gateway has free room. So the heaviest client is refused first, and leaves room for every lighter one.
+// A door decides which requests a gateway takes on. It has one rule: a message must leave as much room free as its
+// client has waiting. So the heaviest client is refused first, and leaves room for every lighter one.
 //
 // The room is maxBacklog, except in overload: when the leader answers, and yet the backlog stays too long and does not
 // fall. A failover is no overload, because at first nothing is answered, and then the backlog falls.
@@ -47,16 +47,20 @@ type door struct {
 // unitsOf returns what a request of that size adds to the backlog. Its client sent it in hex, at twice the size.
 func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/limit.UnitBytes)) }
 
+// weightOf returns between half and all of an address's load: the more of it is the connection's own, the more.
+// So of the clients that share an address, the heavy ones lose first too.
+func weightOf(load limit.Load) int64 {
+	const largePart = 32 // A connection with one part in this many weighs as much as its whole address.
+	return (load.Account + min(largePart*load.Connection, load.Account)) / 2
+}
+
 // reserve applies the rule to a message, which is counted in its client's load. An admitted message counts in the
 // backlog at once, or several large ones could each be given the same room while they are decoded.
 func (d *door) reserve(load limit.Load, units int64) bool {
-	// A connection with a large part of its address's load counts that load twice. So of the clients that share an
-	// address, the heavy ones lose first too.
-	const largePart = 32
-	weight := load.Account + min(largePart*load.Connection, load.Account)
+	needed := weightOf(load) + units
 	for {
 		backlog := d.backlog.Load()
-		if weight > d.room()-backlog {
+		if needed > d.room()-backlog {
 			return false
 		}
 		if d.backlog.CompareAndSwap(backlog, backlog+units) {
@@ -130,7 +134,7 @@ func (d *door) tighten(backlog int64) {
 	}
 	d.shrinking = true
 	free := max(d.room()-backlog, 0)
-	kept := min(free*2/3, 2*backlog) // No client weighs more than twice the backlog, so more room would refuse nobody.
+	kept := min(free*2/3, backlog) // No client weighs more than the whole backlog.
 	d.closed.Add(free - kept)
 }
 

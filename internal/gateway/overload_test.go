@@ -208,6 +208,16 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 	}
 }
 
+// One address has a third of the design load, and one of its connections an eighth of that. Requests take 1.6 units.
+func TestTheRoomOutlastsTheLongestFailover(t *testing.T) {
+	c, address := newCrowd(), new(int64)
+	c.capacity = 0
+	got := c.run(unavailableAfter, callers(210, address, 10, 1), callers(1, address, 1, 3))
+	if got.refused[0]+got.refused[1] > 0 {
+		t.Errorf("%v were refused", got.refused)
+	}
+}
+
 func TestRequestsThatExpireDoNotShrinkTheRoom(t *testing.T) {
 	c := newCrowd()
 	for range 10 * burstReviews {
@@ -277,7 +287,7 @@ func TestMessagesThatAreStillBeingDecodedLeaveRoomToo(t *testing.T) {
 
 // These requests pass by the rule, as a wallet's further ones do.
 func TestBacklogIsBounded(t *testing.T) {
-	for _, c := range []struct{ size, fit int }{{0, maxBacklog}, {1 << 20, 73}} {
+	for _, c := range []struct{ size, fit int }{{0, maxBacklog}, {1 << 20, 97}} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
 		g.line.attended = true
 		request := &protocol.Request{Txs: []ethtx.Tx{{Raw: make([]byte, c.size)}}}
