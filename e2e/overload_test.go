@@ -145,7 +145,7 @@ func TestOverloadFigures(t *testing.T) {
 	t.Run("large-requests", func(t *testing.T) {
 		w, err := workload.Load(calmWorkload(t, "steady", `{"seconds": 15, "rate": 5000}`))
 		check(t, err)
-		w.Addresses = 1
+		w.Addresses = 1 // not that of the light client
 		network := harness.Start(t, devnet.Options{Genesis: w.Shape})
 		flood := startDeluge(t, []*gateway{connect(t, network.Gateway(0)), connect(t, network.Gateway(1))}, 5, 10, 16)
 		measureOverload(t, network, w)

@@ -39,6 +39,8 @@ compiling; the two runs alone show the noise. Every audit was clean.
 
 ## Shedding
 
+[One rule](overload.md) has since replaced what this section describes.
+
 **Problem.** An overloaded gateway refused everybody alike, so a flood cost the honest a third to two thirds of their requests.
 
 **Choice.** In overload, refuse a message if its client's *weight*, plus the backlog, exceeds a fixed room. Weight is what
