@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +32,13 @@ const (
 )
 
 // A garbage collection delays requests for some 30 ms. This makes it come every 20 s at 40,000 requests a second.
-var tuneHeap = sync.OnceFunc(func() { <-heap.Tend(heap.Plan{Garbage: 2 << 30, Huge: 3 << 30, Ready: 2560 << 20}) })
+var tuneHeap = sync.OnceFunc(func() {
+	if os.Getenv("K_PLAINBENCH") != "" {
+		debug.SetGCPercent(300)
+		return
+	}
+	<-heap.Tend(heap.Plan{Garbage: 2 << 30, Huge: 3 << 30, Ready: 2560 << 20})
+})
 
 // Options describe one load generator's part in a run.
 type Options struct {

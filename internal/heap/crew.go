@@ -3,6 +3,7 @@ package heap
 import (
 	"fmt"
 	"iter"
+	"os"
 	"runtime/debug"
 	"sync"
 )
@@ -28,6 +29,10 @@ var crew struct {
 // allocates during a collection, Go makes it pay with a fixed amount of marking, and thousands of those payments
 // stall the process until the marking is done. A caller that allocates nothing outside work never pays.
 func Borrow(work func()) {
+	if direct {
+		work()
+		return
+	}
 	h := takeHand()
 	h.work = work
 	h.resume()
@@ -67,3 +72,5 @@ func newHand() *hand {
 	})
 	return h
 }
+
+var direct = os.Getenv("K_NOBORROW") != ""

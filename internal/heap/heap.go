@@ -54,6 +54,9 @@ func Tend(plan Plan) <-chan struct{} {
 		return ready
 	}
 	t := &tender{garbage: plan.Garbage, pages: reserve(plan.Huge)}
+	if Untouched {
+		t.pages = nil
+	}
 	go func() {
 		// A node that restarts fills its heap faster than one thread can touch it.
 		last, threads := measure(usage{}), min(4, (runtime.GOMAXPROCS(0)+1)/2)
@@ -161,3 +164,9 @@ func read(names ...string) (sum uint64) {
 	}
 	return sum
 }
+
+// Untouched is for a trial.
+var Untouched bool
+
+// Reserve is for a trial.
+func Reserve(bytes int) { reserve(bytes) }

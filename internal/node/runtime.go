@@ -4,7 +4,9 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,7 +52,7 @@ const busyGas = 7.5e9
 // a process that runs this node and nothing else.
 func (n *Node) TuneProcess() {
 	a, cores := appetites[n.Role], runtime.GOMAXPROCS(0)
-	if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" && os.Getenv("K_ALLCORES") == "" {
 		// Sixteen runtimes that each believe in all the cores spend them on spinning, and on bursts of collection.
 		runtime.GOMAXPROCS(max(2, min(cores, 2*cores*a.weight/n.weightOfHost()+1)))
 	}
@@ -61,10 +63,34 @@ func (n *Node) TuneProcess() {
 	if gas < busyGas {
 		a.heap.Ready = 0
 	}
-	if a.niceness > 0 {
+	if a.niceness > 0 && os.Getenv("K_NOSCHED") == "" {
 		giveWay(a.niceness, cores)
 	}
-	heap.Tend(a.heap)
+	if os.Getenv("K_SLACK") != "" {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			_ = os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", []byte("1000"), 0)
+		}
+	}
+	mode := os.Getenv("K_HEAP")
+	switch {
+	case mode == "":
+		heap.Tend(a.heap)
+	case mode == "notouch":
+		heap.Untouched = true
+		heap.Tend(a.heap)
+	case strings.Contains(mode, "percent"):
+		debug.SetGCPercent(map[config.Role]int{config.Gateway: 800, config.Sequencer: 50, config.Rollup: 100, config.Settlement: 100, config.Oracle: 100}[n.Role])
+	case strings.Contains(mode, "ballast"):
+		ballast = make([]byte, map[config.Role]int{config.Gateway: 256, config.Sequencer: 192, config.Rollup: 64, config.Settlement: 64, config.Oracle: 64}[n.Role]<<22)
+		debug.SetGCPercent(25)
+	case strings.Contains(mode, "limit"):
+		debug.SetGCPercent(-1)
+		debug.SetMemoryLimit(map[config.Role]int64{config.Gateway: 256, config.Sequencer: 640, config.Rollup: 256, config.Settlement: 192, config.Oracle: 192}[n.Role] << 20)
+	}
+	if strings.Contains(mode, "huge") || strings.Contains(mode, "seq") && n.Role == config.Sequencer {
+		heap.Reserve(a.heap.Huge)
+	}
 }
 
 // giveWay lets the threads that a receipt waits for take a core from this process. Niceness alone does not, if each
@@ -90,3 +116,5 @@ func (n *Node) weightOfHost() (weight int) {
 	}
 	return weight
 }
+
+var ballast []byte
