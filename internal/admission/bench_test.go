@@ -25,7 +25,7 @@ func BenchmarkReplay(b *testing.B) {
 	for i := range g.Chains {
 		g.Chains[i].GasLimit = 1e10
 	}
-	<-heap.Tend(heap.Plan{Garbage: 512 << 20, Huge: 8 << 30, Ready: 1 << 30}) // as a sequencer does
+	heap.Configure(heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 8 << 30}) // as a sequencer does
 	log := steadyLog(g, b.N)
 	runtime.GC()
 	book := New(g)

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -31,14 +30,24 @@ const (
 	leadIn = time.Second
 )
 
-// A garbage collection delays requests for some 30 ms. This makes it come every 20 s at 40,000 requests a second.
-var tuneHeap = sync.OnceFunc(func() {
-	if os.Getenv("K_PLAINBENCH") != "" {
-		debug.SetGCPercent(300)
-		return
-	}
-	<-heap.Tend(heap.Plan{Garbage: 2 << 30, Huge: 3 << 30, Ready: 2560 << 20})
-})
+// garbagePerRate is how many bytes of garbage may pile up in the generator for each request a second. A collection
+// delays requests for some 30 ms, and this allowance makes one come about every 20 s.
+const garbagePerRate = 50 << 10
+
+// maxGarbage bounds that allowance at high rates.
+const maxGarbage = 2 << 30
+
+var heapIsPrepared sync.Once
+
+// prepareHeap keeps the generator's own collections and page faults out of the latencies that it measures.
+// The first run in a process decides.
+func prepareHeap(rate int) {
+	heapIsPrepared.Do(func() {
+		garbage := min(maxGarbage, rate*garbagePerRate)
+		heap.Configure(heap.Settings{GarbageBytes: garbage, HugePageBytes: garbage * 3 / 2})
+		heap.Prefault(garbage * 5 / 4)
+	})
+}
 
 // Options describe one load generator's part in a run.
 type Options struct {
@@ -72,7 +81,8 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := o.check(); err != nil {
 		return err
 	}
-	tuneHeap()
+	rate := int(o.Workload.PeakRate()) / o.Shares
+	prepareHeap(rate)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s := &session{Options: o, run: &history.Run{Genesis: o.Config.Genesis, Workload: o.Workload, Share: o.Share, Shares: o.Shares}}
@@ -83,7 +93,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
-	cores := spareCores + int(o.Workload.PeakRate())/o.Shares/ratePerCore
+	cores := spareCores + rate/ratePerCore
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(cores, runtime.GOMAXPROCS(0))))
 	s.play(ctx, fail)
 	s.run.Workload = s.Workload.Until(s.generator.Lasted)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/ethtx"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/poll"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
 )
@@ -19,6 +18,7 @@ const maxTurn = 2 * maxFrameRequests
 
 const (
 	// turnSpacing is the least time between two turns of the poller, and so the longest that a request gathers.
+	turnSpacing = 250 * time.Microsecond
 	// The poller's own thread recovers a turn of up to smallTurn requests. A longer one would delay its next turn.
 	smallTurn = 12
 )
@@ -188,5 +188,3 @@ func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
 		g.line.join(e)
 	}
 }
-
-var turnSpacing = poll.Knob("TURN", 250)

@@ -1,33 +1,42 @@
 package heap
 
-import "testing"
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
 
-const mib = 1 << 20
-
-func TestACollectionComesEarlyOnlyIfTheHeapWouldOutrunWhatIsTouched(t *testing.T) {
-	for name, c := range map[string]struct {
-		touched, taken, garbage uint64
-		due                     bool
-	}{
-		"with room":               {1000, 600, 500, false},
-		"at the allowance":        {1000, 613, 513, true},
-		"near the end":            {420, 400, 300, true},
-		"with too little to gain": {150, 160, 60, false},
-		"with no page left":       {2048, 2448, 300, false},
-	} {
-		tender := tender{garbage: 512 * mib, pages: make([]uintptr, 2048*mib/pageBytes), touched: int(c.touched * mib / pageBytes)}
-		u := usage{live: 100 * mib, garbage: c.garbage * mib, taken: c.taken * mib, perSecond: 100 * mib}
-		if tender.due(u) != c.due {
-			t.Errorf("%s: due is not %v", name, c.due)
-		}
+// The settings hold for a whole process and are off under the race detector, so the test builds a program of its own.
+func TestTheSettingsSpaceCollectionsAndTakeNoMemoryUntilItIsUsed(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "garbage")
+	if output, err := exec.Command("go", "build", "-o", program, "./testdata/garbage").CombinedOutput(); err != nil {
+		t.Fatalf("build: %v\n%s", err, output)
 	}
-}
-
-func TestTouchingStaysAheadOfABusyHeapAndLeavesAnIdleOneSmall(t *testing.T) {
-	tender := tender{garbage: 512 * mib}
-	for perSecond, want := range map[uint64]uint64{0: 110, 10: 160, 1000: 100 + 512 + 128} {
-		if got := tender.wanted(usage{live: 100 * mib, garbage: 10 * mib, taken: 110 * mib, perSecond: perSecond * mib}); got != want*mib {
-			t.Errorf("at %d MiB a second, %d MiB are wanted, not %d", perSecond, got/mib, want)
+	run := func(environment ...string) (idleMiB, collections int) {
+		command := exec.Command(program)
+		command.Env = append(os.Environ(), "GOGC=", "GOMEMLIMIT=")
+		command.Env = append(command.Env, environment...)
+		output, err := command.Output()
+		if err != nil {
+			t.Fatal(err)
 		}
+		fields := strings.Fields(string(output))
+		idleMiB, _ = strconv.Atoi(fields[0])
+		collections, _ = strconv.Atoi(fields[1])
+		return idleMiB, collections
+	}
+
+	idleMiB, collections := run()
+	if idleMiB == 0 || idleMiB > 100 {
+		t.Errorf("with 512 MiB of ballast and 1 GiB marked for huge pages, an idle process holds %d MiB", idleMiB)
+	}
+	if collections < 7 || collections > 14 {
+		t.Errorf("1 GiB of garbage, of which 128 MiB may pile up, took %d collections", collections)
+	}
+	if _, collections := run("GOGC=100"); collections < 30 {
+		t.Errorf("GOGC was ignored: 1 GiB of garbage took only %d collections", collections)
 	}
 }

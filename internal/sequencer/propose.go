@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/poll"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 )
 
 const (
 	// While an entry is on its way, frames gather for the next, until it is full or entrySpacing has passed. That
 	// needs no timer, since under such load the loop is never idle for long.
+	entrySpacing    = 600 * time.Microsecond
 	entriesInFlight = 16
 	entryBytes      = 256 << 10
 	// joinedFrameBytes is about a hundred ordinary requests.
@@ -191,5 +191,3 @@ func (r *reign) takeProposed() *Reply {
 	r.proposedBytes -= len(reply.Submit.Requests)
 	return reply
 }
-
-var entrySpacing = poll.Knob("ENTRY", 600)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/coder/websocket"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/heap"
 	"github.com/keelhaul/keelhaul/internal/history"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/refusal"
@@ -64,17 +62,14 @@ func (c *client) rouse() {
 // channel would queue for its lock.
 func (c *client) write(ctx context.Context) {
 	var arrivals []workload.Arrival
-	send := func() {
-		for i := range arrivals {
-			c.prepare(&arrivals[i])
-			c.flush()
-		}
-	}
 	for <-c.wake; ctx.Err() == nil; <-c.wake {
 		c.inboxMu.Lock()
 		arrivals, c.inbox = c.inbox, arrivals[:0]
 		c.inboxMu.Unlock()
-		heap.Borrow(send)
+		for i := range arrivals {
+			c.prepare(&arrivals[i])
+			c.flush()
+		}
 		if c.connection() == nil && c.dial(ctx, silenceLimit.Duration()/2) != nil {
 			time.Sleep(redialRest)
 			c.rouse()
@@ -222,19 +217,18 @@ func (c *client) read(ctx context.Context, conn *websocket.Conn) {
 	defer c.abandon(conn)
 	defer context.AfterFunc(ctx, func() { conn.CloseNow() })()
 	var message bytes.Buffer
-	var reader io.Reader
-	var err error
-	stay := true
-	receive := func() {
-		message.Reset()
-		_, err := message.ReadFrom(reader)
-		stay = err == nil && c.receive(c.now(), message.Bytes())
-	}
-	for stay {
-		if _, reader, err = conn.Reader(context.Background()); err != nil {
+	for {
+		_, reader, err := conn.Reader(context.Background())
+		if err != nil {
 			return
 		}
-		heap.Borrow(receive)
+		message.Reset()
+		if _, err := message.ReadFrom(reader); err != nil {
+			return
+		}
+		if !c.receive(c.now(), message.Bytes()) {
+			return
+		}
 	}
 }
 

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package heap
-
-func touch(uintptr) {}
