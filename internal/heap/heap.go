@@ -21,6 +21,8 @@ const (
 
 // ballast is allocated and never read or written, so it takes address space but no memory. The collector counts the
 // ballast as live, and therefore lets more garbage pile up before it runs.
+//
+//lint:ignore U1000 The variable exists only to keep the blocks alive.
 var ballast [][]byte
 
 // Settings says what a process asks of its heap.
