@@ -72,7 +72,7 @@ func (g *gateway) Flush(now time.Time) {
 			go g.reply(now, share)
 		}
 	}
-	g.door.review(now, g.Backlog())
+	g.door.review(now, g.Backlog(), g.deferredUnits)
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }
 

@@ -34,7 +34,9 @@ const (
 // See journal/overload.md.
 type door struct {
 	backlog atomic.Int64 // of the requests that were taken on and have not ended
-	closed  atomic.Int64 // how much of maxBacklog is not room at present; only the loop writes it
+	// reserved is the part of the backlog that messages hold until all their calls have started.
+	reserved atomic.Int64
+	closed   atomic.Int64 // how much of maxBacklog is not room at present; only the loop writes it
 
 	// The rest is for the loop only.
 	answered     int64 // by the leader, since the last review
@@ -64,6 +66,7 @@ func (d *door) reserve(load limit.Load, units int64) bool {
 			return false
 		}
 		if d.backlog.CompareAndSwap(backlog, backlog+units) {
+			d.reserved.Add(units)
 			return true
 		}
 	}
@@ -94,12 +97,15 @@ func (d *door) noteAnswers(units int64) {
 }
 
 // review adjusts the room, if that is due. forwarded is how many requests wait for the leader.
-func (d *door) review(now time.Time, forwarded int) {
+//
+// It leaves out reservations, and requests that wait for a late answer. A client can make either last for seconds,
+// and to refuse others would not shorten that.
+func (d *door) review(now time.Time, forwarded int, deferredUnits func() int64) {
 	elapsed := now.Sub(d.reviewed)
 	if elapsed < reviewEvery {
 		return
 	}
-	backlog := d.backlog.Load()
+	backlog := d.backlog.Load() - d.reserved.Load() - deferredUnits()
 	answeredInTime := d.answered * int64(targetDelay) / int64(elapsed)
 	pipeline := min(pipelineUnits, ordinaryUnits*int64(forwarded))
 	// A backlog counts as falling if, since its peak, it has lost an eighth of what was answered.
@@ -112,7 +118,7 @@ func (d *door) review(now time.Time, forwarded int) {
 		return // The leader is away or stands still, and the room is there to outlast that.
 	case backlog > d.fallingLimit:
 		d.fallingLimit = backlog
-		d.tighten(backlog)
+		d.tighten(d.backlog.Load())
 	}
 	d.answered = 0
 	d.reviewed = now
@@ -148,7 +154,20 @@ func (g *gateway) Admit(load limit.Load, units int64, calls int) bool {
 }
 
 // Started is part of jsonrpc.Door.
-func (g *gateway) Started(units int64) { g.door.leave(units) }
+func (g *gateway) Started(units int64) {
+	g.door.reserved.Add(-units)
+	g.door.leave(units)
+}
+
+// deferredUnits returns how much of the backlog waits for late answers.
+func (g *gateway) deferredUnits() (units int64) {
+	for _, l := range g.deferred {
+		for i := range l.requests {
+			units += l.requests[i].ticket.units
+		}
+	}
+	return units
+}
 
 // release takes the requests that have ended out of the backlog.
 func (g *gateway) release(results []Result[ticket]) {

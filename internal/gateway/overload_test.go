@@ -41,6 +41,8 @@ type caller struct {
 
 const servedEachMs = 100
 
+func noneDeferred() int64 { return 0 }
+
 func newCrowd() *crowd { return &crowd{capacity: servedEachMs, now: time.Unix(1e9, 0)} }
 
 // callers returns connections that send small calls. If address is nil, each has an address of its own.
@@ -76,7 +78,7 @@ func (c *crowd) run(d time.Duration, groups ...[]*caller) tally {
 		}
 		c.now = c.now.Add(time.Millisecond)
 		c.answer(&result)
-		c.door.review(c.now, len(c.waiting))
+		c.door.review(c.now, len(c.waiting), noneDeferred)
 	}
 	return result
 }
@@ -173,7 +175,7 @@ func TestWhatIsLetInAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 }
 
 func TestABurstIsNotShed(t *testing.T) {
-	got := newCrowd().run(200*time.Millisecond, callers(1, new(int64), 1, 3*servedEachMs))
+	got := newCrowd().run(300*time.Millisecond, callers(1, new(int64), 1, 3*servedEachMs))
 	if got.refused[0] > 0 {
 		t.Errorf("%d refused", got.refused[0])
 	}
@@ -227,7 +229,7 @@ func TestRequestsThatExpireDoNotShrinkTheRoom(t *testing.T) {
 			{Ticket: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.OutcomeUnknown}},
 		})
 		c.now = c.now.Add(reviewEvery)
-		c.door.review(c.now, 0)
+		c.door.review(c.now, 0, noneDeferred)
 	}
 	if closed := c.door.closed.Load(); closed > 0 {
 		t.Errorf("with no leader, the room shrank by %d", closed)
@@ -266,7 +268,7 @@ func TestHeavyClientsLeaveRoomInTheBacklog(t *testing.T) {
 		c.capacity = 0
 		c.run(time.Second, flood)
 		backlog := c.door.backlog.Load()
-		if backlog < maxBacklog/4 || !c.offer(callers(1, nil, 1, 1)[0]) {
+		if backlog < maxBacklog/2-flood[0].units || !c.offer(callers(1, nil, 1, 1)[0]) {
 			t.Errorf("%d attackers took %d units of %d", attackers, backlog, maxBacklog)
 		}
 	}
