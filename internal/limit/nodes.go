@@ -53,7 +53,9 @@ func (c *Client) name() string {
 // relayed call takes memory as its user would. A node's own calls take it from a pool that no client can touch.
 func (g *Gate) nodeClient(r *http.Request, conn *conn) *Client {
 	pass, own := r.Header.Get(passHeader), passes.Load()
-	if pass == "" || own == nil {
+	// No node opens a WebSocket. A pass is checked only as one opens, so its allowance would outlast a gateway's removal.
+	isUpgrade := r.Header.Get("Upgrade") != ""
+	if pass == "" || own == nil || isUpgrade {
 		return nil
 	}
 	node, ok := own.Check(pass)
