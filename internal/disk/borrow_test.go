@@ -66,6 +66,36 @@ func TestBorrowedBytesAreNotWrittenAndOutliveTheirLender(outer *testing.T) {
 	})
 }
 
+// A lateLinker has found the file that it is to link, but is held up before it gives that its new name.
+type lateLinker struct {
+	FS
+	meanwhile func() (newPath string)
+}
+
+func (f lateLinker) Link(_, to string) error { return f.FS.Link(f.meanwhile(), to) }
+
+func TestAFileThatIsReusedWhileItIsBeingLinkedLendsNothing(t *testing.T) {
+	lender, err := Open(t.TempDir(), Options{SegmentBytes: pageBytes})
+	must(t, err)
+	defer lender.Close()
+	part := lend(t, lender, randomBytes(pageBytes))
+	writeOver := func() string {
+		must(t, errors.Join(lender.Append(make([]byte, pageBytes)), lender.Prune(1), lender.Append(make([]byte, pageBytes))))
+		if !lender.last().reused {
+			t.Fatal("the lender has not reused its first file")
+		}
+		return lender.last().file.Name()
+	}
+	l, err := Open(t.TempDir(), Options{FS: lateLinker{OS, writeOver}})
+	must(t, err)
+	defer l.Close()
+
+	must(t, l.AppendBorrowing([]Part{part}))
+	if got, err := l.Read(0); !bytes.Equal(got, part.Bytes) {
+		t.Errorf("the record came back changed: %v", err)
+	}
+}
+
 func TestOnlyTheRightRecordLends(t *testing.T) {
 	lender, err := Open(t.TempDir(), Options{})
 	must(t, err)

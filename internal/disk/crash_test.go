@@ -86,7 +86,7 @@ func (m *machine) content() []byte {
 type crashingLog struct {
 	*machine
 	log     *disk.Log
-	lender  *disk.Log // never synced, and often pruned
+	lender  *disk.Log // synced only by a Cut, and often pruned
 	records map[uint64][]byte
 
 	oldest    uint64 // the records before it are durably pruned
@@ -191,8 +191,12 @@ func (c *crashingLog) borrow(t *rapid.T) {
 			if err := c.log.AppendBorrowing(parts); err != nil {
 				return err
 			}
-			if c.random.IntN(8) == 0 {
+			switch c.random.IntN(8) {
+			case 0:
 				return c.lender.Reset(0)
+			case 1: // as a new leader replaces entries that were never committed
+				uncommitted := c.lender.Next()
+				return errors.Join(c.lender.Append(c.content()), c.lender.Append(c.content()), c.lender.Cut(uncommitted))
 			}
 			return nil
 		})
