@@ -1,12 +1,10 @@
 package secp256k1
 
 import (
-	"unsafe"
-
 	"github.com/holiman/uint256"
 )
 
-// An element is one number modulo p in each lane, in radix 2^52, by limb and then by lane. Limbs 0 to 3 are below
+// An element is one number modulo p in each lane in use, in radix 2^52, by limb and then by lane. Limbs 0 to 3 are below
 // 2^52, and limb 4 below 2^48 + 2^8, so the number is below 2p. Every operation takes any such element and gives
 // another, as the assembly argues, so the formulas have no bounds to keep track of.
 type element [5][Lanes]uint64
@@ -46,12 +44,8 @@ const (
 func (z *element) gather(from *[Lanes]*uint64, stride uintptr) {
 	if using == byIFMA {
 		gatherIFMA(z, from, stride)
-		return
-	}
-	for lane, first := range from {
-		for k := range z {
-			z[k][lane] = *(*uint64)(unsafe.Add(unsafe.Pointer(first), uintptr(k)*stride))
-		}
+	} else {
+		gatherAVX2(z, from, stride)
 	}
 }
 

@@ -13,3 +13,7 @@ func addIFMA(*jacobian, *affine)                                      { panic("n
 func rescaleIFMA(_ *multiple, _, _ *element)                          { panic("no lanes") }
 func squareRepeatedlyIFMA(_, _ *element, _ int)                       { panic("no lanes") }
 func gatherIFMA(*element, *[Lanes]*uint64, uintptr)                   { panic("no lanes") }
+func doubleAVX2(*jacobian)                                            { panic("no lanes") }
+func addAVX2(*jacobian, *affine)                                      { panic("no lanes") }
+func rescaleAVX2(_ *multiple, _, _ *element)                          { panic("no lanes") }
+func gatherAVX2(*element, *[Lanes]*uint64, uintptr)                   { panic("no lanes") }

@@ -39,7 +39,7 @@ var (
 // edgy draws an element whose limbs are mostly at or beside zero, p's limb, 2^48 or their bound, or are 2^51, whose
 // odd multiples are the ties when AVX2 rounds a product.
 func edgy(random *rand.Rand) (z element) {
-	for lane := range Lanes {
+	for lane := range lanesInUse() {
 		kind := random.IntN(6)
 		for i, bound := range limbBounds {
 			if random.IntN(4) == 0 {
@@ -69,7 +69,7 @@ func formulasAtTheirBounds(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 9))
 	same := func(formula string, got, want []element) {
 		for i := range got {
-			for lane := range Lanes {
+			for lane := range lanesInUse() {
 				ok := got[i].get(lane) == want[i].get(lane)
 				for k, bound := range limbBounds {
 					ok = ok && got[i][k][lane] < bound
@@ -96,8 +96,8 @@ func formulasAtTheirBounds(t *testing.T) {
 
 		m := multiple{x: [2]element{start.x}, y: [2]element{start.y, start.z}}
 		f, wantM, wantF := q.x, m, q.x
-		m.rescale(&f, new(scale))
-		wantM.rescaleInSteps(&wantF, new(scale))
+		m.rescale(&f)
+		wantM.rescaleInSteps(&wantF)
 		same("rescale", slices.Concat(m.x[:], m.y[:], []element{f}), slices.Concat(wantM.x[:], wantM.y[:], []element{wantF}))
 
 		new(powers).extend(&got.x, &q.x, 1, &one)
@@ -110,7 +110,7 @@ func fieldAtItsBounds(t *testing.T) {
 	p, random := prime.ToBig(), rand.New(rand.NewPCG(1, 1))
 	var x, y, z element
 	check := func(op string, want func(x, y *big.Int) *big.Int) {
-		for lane := range Lanes {
+		for lane := range lanesInUse() {
 			n := want(x.limbs(lane).big(), y.limbs(lane).big())
 			got := z.get(lane)
 			ok := got.ToBig().Cmp(n.Mod(n, p)) == 0

@@ -48,7 +48,7 @@ func (s *scalars) set(lane int, k *fr.Element) {
 }
 
 func (s *scalars) spread() {
-	copy(s.halves[0][Lanes/2:], s.halves[1][:])
+	copy(s.halves[0][lanesInUse()/2:], s.halves[1][:])
 	s.isSpread = true
 }
 
@@ -94,7 +94,7 @@ func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]b
 	mul(&w.scale.ff, y, power) // 1/z²
 	square(&w.t, y)
 	subtract(x, 0, y, 1, y)
-	for lane := range Lanes {
+	for lane := range lanesInUse() {
 		finished[lane] = w.t.get(lane) == yy.get(lane)
 		if isOdd := y.get(lane)[0]&1 == 1; isOdd != oddY[lane] {
 			y.setLimbs(lane, new(x.limbs(lane)))
@@ -136,7 +136,7 @@ func (w *workspace) multiplyR(v *scalars) {
 // multipleOfR returns, in each lane, a digit of v's first half times R, or a digit of its second half times λR.
 func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
 	var xs, ys [Lanes]*uint64
-	for lane := range Lanes {
+	for lane := range lanesInUse() {
 		index, sign := v.halves[part][lane].digit(at, widthR)
 		m := &w.table[index]
 		xs[lane], ys[lane] = &m.x[part][0][lane], &m.y[sign][0][lane]
@@ -150,8 +150,8 @@ func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
 func (w *workspace) join(p *jacobian) {
 	for i, coordinate := range [...]*element{&p.x, &p.y, &p.z} {
 		var upper [Lanes]*uint64
-		for lane := range upper {
-			upper[lane] = &coordinate[0][lane|Lanes/2]
+		for lane := range lanesInUse() {
+			upper[lane] = &coordinate[0][lane|lanesInUse()/2]
 		}
 		[...]*element{&w.copy.x, &w.copy.y, &w.copy.z}[i].gather(&upper, inElement)
 	}
@@ -181,7 +181,7 @@ func (w *workspace) multiplyG(u *scalars) {
 func (w *workspace) multipleOfG(u *scalars, part, digit int) *affine {
 	table := &base()[digit]
 	var xs, ys [Lanes]*uint64
-	for lane := range Lanes {
+	for lane := range lanesInUse() {
 		index, sign := u.halves[part][lane].digit(uint(digit*widthG), widthG)
 		m := &table[index]
 		xs[lane], ys[lane] = &m.x[0], &m.y[sign][0]
@@ -196,7 +196,7 @@ func prefetchBase(u *scalars) {
 	tables := base()
 	for part := range u.parts() {
 		for digit := range tables {
-			for lane := range Lanes {
+			for lane := range lanesInUse() {
 				index, _ := u.halves[part][lane].digit(uint(digit*widthG), widthG)
 				m := &tables[digit][index]
 				cold.Prefetch(unsafe.Pointer(m), unsafe.Sizeof(*m))
@@ -230,7 +230,7 @@ var base = sync.OnceValue(func() *baseTables {
 		for i := range multiples {
 			m, entry := &multiples[i], &tables[digit][i]
 			m.y[1] = one // which leaves w.t as it is
-			m.rescale(&w.t, &w.scale)
+			m.rescale(&w.t)
 			entry.x, entry.y = m.x[0].limbs(0), [2]limbs{m.y[0].limbs(0), m.y[1].limbs(0)}
 		}
 		for range widthG {

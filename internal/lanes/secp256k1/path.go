@@ -26,9 +26,12 @@ type Pace struct {
 // The times are in journal/lanes.md.
 var paces = [...]Pace{
 	byLibrary: {Pass: 1, Share: 4},
-	byAVX2:    {Pass: Lanes, Share: Lanes, fewest: 4},
+	byAVX2:    {Pass: Lanes / 2, Share: 2 * Lanes, fewest: 1},
 	byIFMA:    {Pass: Lanes, Share: 8 * Lanes, fewest: 1},
 }
+
+// lanesInUse returns how many lanes the path in use has.
+func lanesInUse() int { return paces[using].Pass }
 
 // ThisPace returns the Pace of this processor.
 func ThisPace() Pace { return paces[using] }

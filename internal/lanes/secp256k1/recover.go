@@ -1,4 +1,5 @@
-// Package secp256k1 recovers public keys eight at a time, in the lanes of AVX-512 IFMA, or of AVX2 with FMA.
+// Package secp256k1 recovers public keys eight at a time in the lanes of AVX-512 IFMA, or four at a time in those of
+// AVX2 with FMA.
 //
 // The answer for every input is go-ethereum's, which is libsecp256k1's. The lanes give a key only where every step
 // was an ordinary one, and never refuse a signature: whatever they do not finish goes to the library, as does
@@ -17,7 +18,7 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// Lanes is how many signatures one pass recovers. It costs nearly the same with fewer.
+// Lanes is the most signatures that one pass recovers on any processor.
 const Lanes = 8
 
 // A Recovery is a signed digest, and what RecoverAll finds.
@@ -32,7 +33,7 @@ type Recovery struct {
 // RecoverAll sets each Key and Valid as crypto.Ecrecover would.
 func RecoverAll(all []Recovery) {
 	var leftToLibrary uint64
-	for group := range slices.Chunk(all, Lanes) {
+	for group := range slices.Chunk(all, lanesInUse()) {
 		var done [Lanes]bool
 		if using != byLibrary && len(group) >= paces[using].fewest {
 			done = pass(group)
@@ -90,11 +91,11 @@ func pass(group []Recovery) (done [Lanes]bool) {
 		u.set(i, digest.Neg(&digest).Mul(&digest, &r[i]))
 		v.set(i, s[i].Mul(&s[i], &r[i]))
 	}
-	if len(group) <= Lanes/2 {
+	if len(group) <= lanesInUse()/2 {
 		u.spread()
 		v.spread()
-		for i := range Lanes / 2 {
-			w.point.x.setLimbs(i+Lanes/2, new(w.point.x.limbs(i)))
+		for i := range lanesInUse() / 2 {
+			w.point.x.setLimbs(i+lanesInUse()/2, new(w.point.x.limbs(i)))
 		}
 	}
 

@@ -221,8 +221,8 @@ func finishesOrGivesUp(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
 	seen := map[bool]*[3]int{false: {}, true: {}}
 	for range 1500 {
-		group, want := make([]Recovery, 1+random.IntN(Lanes)), [Lanes]bool{}
-		isSpread := len(group) <= Lanes/2
+		group, want := make([]Recovery, 1+random.IntN(lanesInUse())), [Lanes]bool{}
+		isSpread := len(group) <= lanesInUse()/2
 		for i := range group {
 			if random.IntN(3) == 0 {
 				group[i], want[i] = ordinary(random), true
@@ -302,7 +302,7 @@ func FuzzAgreesWithLibsecp256k1(f *testing.F) {
 		f.Add(c.Digest[:], c.Signature[:], uint8(lane))
 	}
 	f.Fuzz(func(t *testing.T, digest, sig []byte, lane uint8) {
-		for _, size := range []uint8{Lanes / 2, Lanes} {
+		for _, size := range []uint8{Lanes / 4, Lanes / 2, Lanes} {
 			all := slices.Repeat([]Recovery{neighbour}, int(size))
 			copy(all[lane%size].Digest[:], digest)
 			copy(all[lane%size].Signature[:], sig)
@@ -317,10 +317,10 @@ func BenchmarkRecoverAll(b *testing.B) {
 		all[i] = ordinary(random)
 	}
 	onEveryPath(func() {
-		for _, size := range []int{1, 2, 4, 8, 64} {
+		for _, size := range []int{1, 2, 3, 4, 6, 8, 64} {
 			b.Run(fmt.Sprint(using, "/", size), func(b *testing.B) {
 				b.ReportAllocs()
-				for at := 0; b.Loop(); at = (at + size) % len(all) {
+				for at := 0; b.Loop(); at = (at + size) % (len(all) - size) {
 					RecoverAll(all[at : at+size])
 				}
 			})

@@ -8,38 +8,49 @@ import (
 	"strings"
 )
 
-const (
-	registerBytes = 64
-	registerCount = 32
-	never         = math.MaxInt
-)
+const never = math.MaxInt
 
 // loopRegister holds limb k from one round of a loop to the next.
-func loopRegister(k int) string { return registerName(registerCount - len(number{}) + k) }
+func (t *target) loopRegister(k int) string {
+	return t.registerName(t.registerCount - len(number{}) + k)
+}
 
-func registerName(register int) string { return fmt.Sprint("Z", register) }
+func (t *target) registerName(register int) string { return fmt.Sprint(t.registerPrefix, register) }
 
 // A constantPool is the constants of all routines.
-type constantPool struct{ words []uint64 }
+type constantPool struct {
+	*target
+	words []uint64
+}
+
+// constantBytes is the room of one constant. Without broadcasts it has a copy for each lane.
+func (t *target) constantBytes() int {
+	if t.broadcasts {
+		return 8
+	}
+	return t.registerBytes
+}
 
 func (p *constantPool) address(n uint64) string {
 	if !slices.Contains(p.words, n) {
 		p.words = append(p.words, n)
 	}
-	return fmt.Sprintf("constants<>+%d(SB)", 8*slices.Index(p.words, n))
+	return fmt.Sprintf("constants<>+%d(SB)", p.constantBytes()*slices.Index(p.words, n))
 }
 
 func (p *constantPool) emit(out *bytes.Buffer) {
 	fmt.Fprintln(out)
-	for _, word := range p.words {
-		fmt.Fprintf(out, "DATA %s/8, $%#x\n", p.address(word), word)
+	size := p.constantBytes() * len(p.words)
+	for at := 0; at < size; at += 8 {
+		fmt.Fprintf(out, "DATA constants<>+%d(SB)/8, $%#x\n", at, p.words[at/p.constantBytes()])
 	}
-	fmt.Fprintf(out, "GLOBL constants<>(SB), RODATA|NOPTR, $%d\n", 8*len(p.words))
+	fmt.Fprintf(out, "GLOBL constants<>(SB), RODATA|NOPTR, $%d\n", size)
 }
 
 // An allocator gives registers to the values of a routine, and writes its instructions. When it has no free register,
 // it takes that of the value which is needed last, and saves that value in the frame, at BX.
 type allocator struct {
+	*target
 	code      bytes.Buffer
 	registers []*value          // what each holds
 	uses      map[*value][]int  // the steps that have yet to read each value
@@ -48,7 +59,7 @@ type allocator struct {
 }
 
 func (r *routine) emit(out *bytes.Buffer) {
-	a := &allocator{registers: make([]*value, registerCount), uses: map[*value][]int{}, saved: map[*value]string{}}
+	a := &allocator{target: r.target, registers: make([]*value, r.registerCount), uses: map[*value][]int{}, saved: map[*value]string{}}
 	for home, input := range r.inputs {
 		a.saved[input] = home
 	}
@@ -68,11 +79,11 @@ func (r *routine) emit(out *bytes.Buffer) {
 		a.endLoop()
 	}
 
-	fmt.Fprintf(out, "\nTEXT ·%s(SB), 0, $%d-%d\n", r.name, (len(a.frame)+1)*registerBytes, 8*len(r.arguments))
+	fmt.Fprintf(out, "\nTEXT ·%s(SB), 0, $%d-%d\n", r.name+r.target.name, (len(a.frame)+1)*r.registerBytes, 8*len(r.arguments))
 	for i, argument := range r.arguments {
 		fmt.Fprintf(out, "\tMOVQ %s+%d(FP), %s\n", argument.name, 8*i, argument.register)
 	}
-	fmt.Fprintf(out, "\tLEAQ %d(SP), BX\n\tANDQ $-%d, BX\n%s\tVZEROUPPER\n\tRET\n", registerBytes-1, registerBytes, &a.code)
+	fmt.Fprintf(out, "\tLEAQ %d(SP), BX\n\tANDQ $-%d, BX\n%s\tVZEROUPPER\n\tRET\n", r.registerBytes-1, r.registerBytes, &a.code)
 }
 
 func (a *allocator) write(instruction string, operands ...string) {
@@ -80,9 +91,9 @@ func (a *allocator) write(instruction string, operands ...string) {
 }
 
 func (a *allocator) beginLoop() {
-	a.registers = a.registers[:registerCount-len(number{})]
+	a.registers = a.registers[:a.registerCount-len(number{})]
 	for k := range len(number{}) {
-		a.write(move, limbAddress("SI", 0, k), loopRegister(k))
+		a.write(a.move, limbAddress("SI", 0, k), a.loopRegister(k))
 	}
 	a.code.WriteString("again:\n")
 }
@@ -91,14 +102,14 @@ func (a *allocator) endLoop() {
 	a.write("DECQ", "CX")
 	a.write("JNZ", "again")
 	for k := range len(number{}) {
-		a.write(move, loopRegister(k), limbAddress("DI", 0, k))
+		a.write(a.move, a.loopRegister(k), limbAddress("DI", 0, k))
 	}
 }
 
 func (a *allocator) emitStep(v *value) {
 	switch {
 	case v.isOutput():
-		a.write(move, a.inRegister(v.operands[0], v), v.home)
+		a.write(a.move, a.inRegister(v.operands[0], v), v.home)
 		a.markRead(v)
 	case v.multiplies():
 		a.emitMultiplication(v)
@@ -107,7 +118,11 @@ func (a *allocator) emitStep(v *value) {
 		a.markRead(v)
 		a.write(v.instruction, fmt.Sprint("$", v.shift), source, a.take(v, v))
 	default:
-		suffix, first, second := a.sources(v, v.operands[0], v.operands[1])
+		operands := slices.Clone(v.operands)
+		if a.target == avx2 && v.instruction == "VPADDQ" && a.place(operands[1]) == "" {
+			slices.Reverse(operands) // Only the first can stay in memory, and AVX2 is short of registers.
+		}
+		suffix, first, second := a.sources(v, operands[0], operands[1])
 		a.markRead(v)
 		a.write(v.instruction+suffix, first, second, a.take(v, v))
 	}
@@ -130,7 +145,7 @@ func (a *allocator) emitMultiplication(v *value) {
 	} else {
 		source := a.inRegister(sum, v)
 		result = a.take(v, v)
-		a.write(move, source, result)
+		a.write(a.move, source, result)
 	}
 	a.write(v.instruction+suffix, firstSource, secondSource, result)
 	a.markRead(v)
@@ -142,7 +157,7 @@ func (a *allocator) sources(step, first, second *value) (suffix, firstSource, se
 	switch {
 	case a.place(first) != "":
 		return "", a.place(first), secondSource
-	case first.isConstant:
+	case first.isConstant && a.broadcasts:
 		return ".BCST", a.saved[first], secondSource
 	}
 	return "", a.saved[first], secondSource
@@ -151,20 +166,20 @@ func (a *allocator) sources(step, first, second *value) (suffix, firstSource, se
 // place returns the register that holds v, or nothing.
 func (a *allocator) place(v *value) string {
 	if register := slices.Index(a.registers, v); register >= 0 {
-		return registerName(register)
+		return a.registerName(register)
 	}
-	if strings.HasPrefix(a.saved[v], "Z") {
+	if strings.HasPrefix(a.saved[v], a.registerPrefix) {
 		return a.saved[v]
 	}
 	return ""
 }
 
 func (a *allocator) inRegister(v, step *value) string {
-	if a.place(v) == "" && v.isConstant {
+	if a.place(v) == "" && v.isConstant && a.broadcasts {
 		a.write("VPBROADCASTQ", a.saved[v], a.take(v, step))
 	}
 	if a.place(v) == "" {
-		a.write(move, a.saved[v], a.take(v, step))
+		a.write(a.move, a.saved[v], a.take(v, step))
 	}
 	return a.place(v)
 }
@@ -193,10 +208,10 @@ func (a *allocator) take(v, step *value) string {
 	}
 	if evicted := a.registers[best]; a.nextUse(evicted) != never && a.saved[evicted] == "" {
 		a.saved[evicted] = a.placeInFrame(evicted, step)
-		a.write(move, registerName(best), a.saved[evicted])
+		a.write(a.move, a.registerName(best), a.saved[evicted])
 	}
 	a.registers[best] = v
-	return registerName(best)
+	return a.registerName(best)
 }
 
 func (a *allocator) placeInFrame(v, step *value) string {
@@ -206,5 +221,5 @@ func (a *allocator) placeInFrame(v, step *value) string {
 		i, a.frame = len(a.frame), append(a.frame, nil)
 	}
 	a.frame[i] = v
-	return fmt.Sprintf("%d(BX)", i*registerBytes)
+	return fmt.Sprintf("%d(BX)", i*a.registerBytes)
 }

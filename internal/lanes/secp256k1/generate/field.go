@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	elementBytes = 5 * registerBytes
+	limbBytes    = 64 // for eight lanes, of which AVX2 uses the first four
+	elementBytes = 5 * limbBytes
 	mask52       = 1<<52 - 1
 	mask48       = 1<<48 - 1
 	two256       = 0x1000003D1 // 2^256 modulo p
@@ -44,22 +45,23 @@ func (r *routine) store(base string, offset int, x number) {
 func (r *routine) repeat(step func(number) number) {
 	var x number
 	for k := range x {
-		x[k] = r.input(loopRegister(k), elementBounds[k])
+		x[k] = r.input(r.loopRegister(k), elementBounds[k])
 	}
 	x = step(x)
 	requireElement(x)
 	r.isLoop = true
 	for k := range x {
-		r.output(loopRegister(k), x[k])
+		r.output(r.loopRegister(k), x[k])
 	}
 }
 
 func limbAddress(base string, offset, k int) string {
-	return fmt.Sprintf("%d(%s)", offset+k*registerBytes, base)
+	return fmt.Sprintf("%d(%s)", offset+k*limbBytes, base)
 }
 
 func requireElement(x number) {
 	for k := range x {
+		requirePlain(x[k])
 		require(x[k].most <= elementBounds[k], "a limb may exceed the bound of an element")
 	}
 }
@@ -68,6 +70,9 @@ func (r *routine) product(x, y number) columns { return r.addProduct(columns{}, 
 
 // addProduct returns c + x·y. The high columns come first, because the reduction starts with them.
 func (r *routine) addProduct(c columns, x, y number) columns {
+	if r.target == avx2 {
+		return r.addSplitProducts(c, x, y, func(i, j int) bool { return true })
+	}
 	requireElement(x)
 	requireElement(y)
 	for k := 9; k >= 0; k-- {
@@ -78,6 +83,10 @@ func (r *routine) addProduct(c columns, x, y number) columns {
 
 // square takes each product of two different limbs once, and doubles their sum.
 func (r *routine) square(x number) (c columns) {
+	if r.target == avx2 {
+		different := r.addSplitProducts(c, x, x, func(i, j int) bool { return i < j })
+		return r.addSplitProducts(r.twice(different), x, x, func(i, j int) bool { return i == j })
+	}
 	requireElement(x)
 	for k := 9; k >= 0; k-- {
 		different := r.addToColumn(nil, k, x, x, func(i, j int) bool { return i < j })
@@ -127,6 +136,9 @@ func (r *routine) twice(c columns) columns {
 // fold moves columns 5 to 9 five columns down, times 2^260 modulo p. The multiplier reads only 52 bits of a column.
 // The other bits either join the next column before that moves, or are multiplied apart. Taking turns was fastest.
 func (r *routine) fold(c columns) number {
+	if r.target == avx2 {
+		return r.foldDoubles(c)
+	}
 	factor := r.constant(two260)
 	moveDown := func(k int, low *value) {
 		c[k-5] = r.addLow(c[k-5], low, factor)
@@ -149,9 +161,16 @@ func (r *routine) fold(c columns) number {
 
 // carry returns x as an element. The bits from 2^256 up come back at the bottom, times 2^256 modulo p.
 func (r *routine) carry(x number) number {
-	top, factor := r.shiftRight(x[4], 48), r.constant(two256)
-	require(bitsOfProduct(top, factor) <= 52, "the product of the top bits may have a high half")
-	x[0], x[4] = r.addLow(x[0], top, factor), r.and(x[4], mask48)
+	x = r.madePlain(x)
+	top := r.shiftRight(x[4], 48)
+	if r.target == avx2 {
+		x[0] = r.addSmallProduct(x[0], top, 0)
+	} else {
+		factor := r.constant(two256)
+		require(bitsOfProduct(top, factor) <= 52, "the product of the top bits may have a high half")
+		x[0] = r.addLow(x[0], top, factor)
+	}
+	x[4] = r.and(x[4], mask48)
 	for k := range 4 {
 		x[k+1] = r.sum(x[k+1], r.shiftRight(x[k], 52))
 		x[k] = r.and(x[k], mask52)
@@ -175,19 +194,41 @@ func (r *routine) plus(x, y number) number {
 	return x
 }
 
-func (r *routine) minus(x, y number) number { return r.plus(x, r.negated(y)) }
-
-// negated subtracts x from a multiple of p whose limbs are no less than those of x can be.
-func (r *routine) negated(x number) number {
-	most := new(big.Int)
-	for k := 4; k >= 0; k-- {
-		most.Lsh(most, 52).Add(most, new(big.Int).SetUint64(x[k].most))
+func (r *routine) minus(x, y number) number {
+	if r.target == ifma {
+		return r.plus(x, r.negated(y))
 	}
-	lacking := most.Neg(most).Mod(most, prime)
 	for k := range x {
-		limb := new(big.Int).And(lacking, big.NewInt(mask52)).Uint64()
-		x[k] = r.subtractFrom(checkedSum(x[k].most, limb), x[k])
-		lacking.Rsh(lacking, 52)
+		x[k] = r.difference(x[k], y[k])
 	}
 	return x
+}
+
+// negated returns −x modulo p. With IFMA no limb may be negative, so it subtracts x from a multiple of p.
+func (r *routine) negated(x number) number {
+	if r.target == avx2 {
+		return r.minus(number{}, x)
+	}
+	var most [5]uint64
+	for k, limb := range x {
+		most[k] = limb.most
+	}
+	for k, limb := range multipleOfPrime(most) {
+		x[k] = r.subtractFrom(limb, x[k])
+	}
+	return x
+}
+
+// multipleOfPrime returns the limbs of a multiple of p, of which none is less than the given one.
+func multipleOfPrime(least [5]uint64) (limbs [5]uint64) {
+	total := new(big.Int)
+	for k := 4; k >= 0; k-- {
+		total.Lsh(total, 52).Add(total, new(big.Int).SetUint64(least[k]))
+	}
+	lacking := total.Neg(total).Mod(total, prime)
+	for k := range limbs {
+		limbs[k] = checkedSum(least[k], new(big.Int).And(lacking, big.NewInt(mask52)).Uint64())
+		lacking.Rsh(lacking, 52)
+	}
+	return limbs
 }

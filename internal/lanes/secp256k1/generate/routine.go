@@ -3,10 +3,12 @@ package main
 import (
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
 // A routine is a formula as instructions, each of which makes a new value.
 type routine struct {
+	*target
 	name        string
 	arguments   []argument
 	isLoop      bool
@@ -29,19 +31,30 @@ type value struct {
 	isConstant  bool
 	most        uint64 // what it can be at most
 	unmasked    *value // a value with the same low 52 bits that is ready earlier, or nil
+
+	// Only AVX2 uses these.
+	belowZero     uint64 // how far below zero it can be
+	bias          uint64 // what its register holds beyond it, modulo 2^64
+	asDouble      *value // the same number as a double, or nil until that is needed
+	isReadyAtOnce bool   // the scheduler takes its result to need no time
 }
 
 const (
 	multiplyLow  = "VPMADD52LUQ"
 	multiplyHigh = "VPMADD52HUQ"
-	move         = "VMOVDQU64"
+	output       = "output"
 )
 
 func (v *value) multiplies() bool {
-	return v.instruction == multiplyLow || v.instruction == multiplyHigh
+	return slices.Contains([]string{multiplyLow, multiplyHigh, fusedAdd, fusedSubtract}, v.instruction)
 }
 
-func (v *value) isOutput() bool { return v.instruction == move }
+func (v *value) isOutput() bool { return v.instruction == output }
+
+// isPlain reports whether the register of v holds just v, which is not negative.
+func (v *value) isPlain() bool { return v.belowZero == 0 && v.bias == 0 }
+
+func requirePlain(v *value) { require(v.isPlain(), "a value may be negative, or has a bias") }
 
 func require(holds bool, otherwise string) {
 	if !holds {
@@ -83,7 +96,7 @@ func (r *routine) constant(n uint64) *value {
 }
 
 func (r *routine) output(home string, v *value) {
-	r.step(&value{instruction: move, operands: []*value{v}, home: home})
+	r.step(&value{instruction: output, operands: []*value{v}, home: home})
 }
 
 // sum returns a + b, where nil stands for zero.
@@ -94,7 +107,10 @@ func (r *routine) sum(a, b *value) *value {
 	if b == nil {
 		return a
 	}
-	return r.step(&value{instruction: "VPADDQ", operands: []*value{a, b}, most: checkedSum(a.most, b.most)})
+	return r.step(&value{
+		instruction: "VPADDQ", operands: []*value{a, b},
+		most: checkedSum(a.most, b.most), belowZero: checkedSum(a.belowZero, b.belowZero), bias: a.bias + b.bias,
+	})
 }
 
 func (r *routine) subtractFrom(n uint64, v *value) *value {
@@ -103,11 +119,13 @@ func (r *routine) subtractFrom(n uint64, v *value) *value {
 }
 
 func (r *routine) shiftRight(v *value, shift int) *value {
+	requirePlain(v)
 	return r.step(&value{instruction: "VPSRLQ", operands: []*value{v}, shift: shift, most: v.most >> shift})
 }
 
 func (r *routine) and(v *value, mask uint64) *value {
-	masked := r.step(&value{instruction: "VPANDQ", operands: []*value{r.constant(mask), v}, most: min(mask, v.most)})
+	requirePlain(v)
+	masked := r.step(&value{instruction: r.target.and, operands: []*value{r.constant(mask), v}, most: min(mask, v.most)})
 	if mask == mask52 {
 		masked.unmasked = v
 	}

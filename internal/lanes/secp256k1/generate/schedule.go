@@ -2,18 +2,7 @@ package main
 
 import "slices"
 
-// The model of a processor is Zen 5. Another one runs the same order correctly, and reorders it somewhat by itself.
-const (
-	stepsPerCycle           = 4
-	multiplicationsPerCycle = 2
-	multiplicationCycles    = 4
-	otherCycles             = 2
-)
-
-// lookAhead is how many waiting steps the model chooses among.
-const lookAhead = 250
-
-// schedule returns the steps that the outputs need, in the order in which the model would start them. In each cycle the
+// schedule returns the steps that the outputs need, in the order in which the target's model would start them. In each cycle the
 // model takes the earliest steps of the formula whose operands are ready, but it looks only so far ahead, because all
 // that it starts needs registers.
 func (r *routine) schedule() (order []*value) {
@@ -25,16 +14,19 @@ func (r *routine) schedule() (order []*value) {
 			return operand.instruction != "" && (!started || at > cycle)
 		}
 		var steps, multiplications int
-		for i := 0; i < min(lookAhead, len(waiting)) && steps < stepsPerCycle; i++ {
+		for i := 0; i < min(r.lookAhead, len(waiting)) && steps < r.stepsPerCycle; i++ {
 			v := waiting[i]
-			multiplierIsBusy := v.multiplies() && multiplications == multiplicationsPerCycle
+			multiplierIsBusy := v.multiplies() && multiplications == r.multiplicationsPerCycle
 			if multiplierIsBusy || slices.ContainsFunc(v.operands, isPending) || r.overwritesNeededInput(v, waiting) {
 				continue
 			}
-			readyAt[v] = cycle + otherCycles
+			readyAt[v] = cycle + r.otherCycles
 			if v.multiplies() {
-				readyAt[v] = cycle + multiplicationCycles
+				readyAt[v] = cycle + r.multiplicationCycles
 				multiplications++
+			}
+			if v.isReadyAtOnce {
+				readyAt[v] = cycle
 			}
 			steps++
 			order = append(order, v)
