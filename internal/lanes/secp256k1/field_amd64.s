@@ -42,7 +42,7 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 #define A4 Z30
 #define T Z31
 
-// UNLESS_IFMA hands the call to field_avx2_amd64.s. Choosing in Go would cost every operation a second call.
+// UNLESS_IFMA hands the call to the routine for AVX2. Choosing in Go would cost every operation a second call.
 #define UNLESS_IFMA(other) CMPB ·using(SB), $const_byIFMA; JEQ 2(PC); JMP other
 
 #define ZERO(r) VPXORQ r, r, r

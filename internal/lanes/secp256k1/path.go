@@ -26,7 +26,7 @@ type Pace struct {
 // The times are in journal/lanes.md.
 var paces = [...]Pace{
 	byLibrary: {Pass: 1, Share: 4},
-	byAVX2:    {Pass: Lanes / 2, Share: 2 * Lanes, fewest: 1},
+	byAVX2:    {Pass: Lanes / 2, Share: Lanes, fewest: 2},
 	byIFMA:    {Pass: Lanes, Share: 8 * Lanes, fewest: 1},
 }
 

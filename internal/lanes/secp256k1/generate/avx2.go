@@ -3,14 +3,15 @@ package main
 import (
 	"math"
 	"math/big"
+	"math/bits"
 	"slices"
 )
 
 // AVX2 has no multiplier for 52 bits, so it multiplies limbs as doubles. This file has what then differs from IFMA.
 //
 // The parts of a product come out of the multiplier with a constant added, and the low part may be negative. Neither is
-// put right at once. Each value knows its bias and how far below zero it can be, and a column is put right with one
-// addition, just before it is shifted or masked.
+// put right at once. Each value knows its bias and how far below zero it can be, and a limb is put right with one
+// addition, just before it is carried.
 
 const (
 	fusedAdd      = "VFMADD231PD"
@@ -91,34 +92,51 @@ func (r *routine) keepTogether(first int) {
 
 // foldDoubles is fold for AVX2. Each of columns 5 to 7 gives its overflow to the next, and that of column 8 is
 // multiplied apart, because column 9 has moved by then.
+//
+// A column is cut in two with its bias still in it. The bias's upper bits stay with the overflow, as the bias of that.
+// Its lower 52 bits move down with the column's, and their product becomes part of the biases there.
 func (r *routine) foldDoubles(c columns) number {
-	factor := r.doubleConstant(two260)
-	factor.most = two260
-	// The double has 2^52 too much, and so the high part has the factor too much, which becomes part of its bias.
-	moveDown := func(k int, low *value) {
-		double := r.plusTwo52(low)
-		first := len(r.steps)
-		high, negatedLow := r.split(double, factor)
-		high.most, high.bias = high.most-two260, high.bias+two260
-		c[k-4] = r.sum(c[k-4], high)
-		c[k-5] = r.difference(c[k-5], negatedLow)
-		r.keepTogether(first)
-	}
-	moveDown(9, r.lifted(c[9], 0))
+	require(c[9].belowZero == 0 && c[9].most <= mask52, "column 9 may not fit a double")
+	top := r.step(&value{
+		instruction: "VPADDQ", operands: []*value{r.constant(math.Float64bits(1<<52) - c[9].bias), c[9]},
+		most: 1<<52 + c[9].most,
+	})
+	r.moveDown(&c, 9, top, 1<<52)
 	for k := 5; k <= 8; k++ {
-		// A whole number of 2^52 makes the column positive. It changes no low bit, and becomes the bias of the overflow.
-		lift := c[k].belowZero>>52 + 1
-		column := r.lifted(c[k], lift<<52)
-		overflow := r.shiftRight(column, 52)
-		overflow.most, overflow.belowZero, overflow.bias = overflow.most-lift, lift, lift
+		// Nothing else reads this column, so from here on its value stands for all that its register holds.
+		register, bias := c[k], c[k].bias
+		require(register.belowZero <= bias, "a column's register may wrap")
+		least := bias - register.belowZero
+		register.most, register.belowZero, register.bias = checkedSum(register.most, bias), 0, 0
+		overflow := r.shiftRight(register, 52)
+		overflow.bias = bias >> 52
+		overflow.most -= overflow.bias
+		overflow.belowZero = overflow.bias - least>>52
 		if k == 8 {
 			c[4] = r.addSmallProduct(c[4], overflow, 4)
 		} else {
 			c[k+1] = r.sum(c[k+1], overflow)
 		}
-		moveDown(k, r.and(column, mask52))
+		r.moveDown(&c, k, r.plusTwo52(r.and(register, mask52)), 1<<52+bias&mask52)
 	}
 	return number(c[:5])
+}
+
+// moveDown adds column k, which is double − excess, to columns k − 5 and k − 4, times 2^260 modulo p.
+func (r *routine) moveDown(c *columns, k int, double *value, excess uint64) {
+	factor := r.doubleConstant(two260)
+	factor.most = two260
+	first := len(r.steps)
+	high, negatedLow := r.split(double, factor)
+
+	upper, lower := bits.Mul64(excess, two260)
+	excessHigh, excessLow := upper<<12|lower>>52, lower&mask52
+	high.bias, high.belowZero = high.bias+excessHigh, excessHigh
+	negatedLow.bias, negatedLow.most = negatedLow.bias-excessLow, negatedLow.most+excessLow
+
+	c[k-4] = r.sum(c[k-4], high)
+	c[k-5] = r.difference(c[k-5], negatedLow)
+	r.keepTogether(first)
 }
 
 // addSmallProduct returns sum + v·2^(256+shift) modulo p, for a v of a few bits. 2^256 is 2^32 + 977 modulo p.

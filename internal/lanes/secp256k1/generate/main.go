@@ -50,7 +50,7 @@ const (
 	atRatio
 )
 
-// double computes what jacobian.doubleInSteps does.
+// double computes what doubleInSteps does in the package's tests.
 func double(r *routine) {
 	r.name, r.arguments = "double", []argument{{"p", "DI"}}
 	x, y, z := r.load("DI", atX), r.load("DI", atY), r.load("DI", atZ)
@@ -66,7 +66,7 @@ func double(r *routine) {
 	r.store("DI", atY, r.carry(r.negated(r.fold(r.addProduct(yyyy8, m, u)))))
 }
 
-// add computes what jacobian.addInSteps does.
+// add computes what addInSteps does.
 func add(r *routine) {
 	r.name, r.arguments = "add", []argument{{"p", "DI"}, {"q", "SI"}}
 	x, y, z := r.load("DI", atX), r.load("DI", atY), r.load("DI", atZ)
@@ -88,7 +88,7 @@ func add(r *routine) {
 	r.store("DI", atY, r.carry(r.negated(r.fold(r.addProduct(r.product(y, hhhCarried), rise, u)))))
 }
 
-// rescale computes what multiple.rescaleInSteps does.
+// rescale computes what rescaleInSteps does.
 func rescale(r *routine) {
 	r.name, r.arguments = "rescale", []argument{{"m", "DI"}, {"f", "SI"}, {"beta", "DX"}}
 	const atX0, atX1, atY0, atY1 = 0, elementBytes, 2 * elementBytes, 3 * elementBytes

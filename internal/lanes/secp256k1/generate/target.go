@@ -26,9 +26,9 @@ var ifma = &target{
 	stepsPerCycle: 4, multiplicationsPerCycle: 2, multiplicationCycles: 4, otherCycles: 2, lookAhead: 250,
 }
 
-// The model for AVX2 is no real processor. Its figures are those that gave the fastest code: see journal/lanes.md.
+// The model for AVX2 is no real processor. Its figures were tuned for Zen 2, Zen 3 and Intel together: see journal/lanes.md.
 var avx2 = &target{
 	name: "AVX2", file: "formulas_avx2_amd64.s",
 	registerPrefix: "Y", registerCount: 16, registerBytes: 32, move: "VMOVDQU", and: "VPAND",
-	stepsPerCycle: 4, multiplicationsPerCycle: 4, multiplicationCycles: 4, otherCycles: 2, lookAhead: 120,
+	stepsPerCycle: 4, multiplicationsPerCycle: 4, multiplicationCycles: 4, otherCycles: 2, lookAhead: 80,
 }
