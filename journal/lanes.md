@@ -115,7 +115,7 @@ The old figures above are means. Means of `ethtx.RecoverAll`, which includes the
 | 64 | 589 µs | 344 µs | 187, 0 |
 
 In the chains' profile at 40,000 requests a second, a key went from 9.5 to 5.7 µs. With IFMA even a lone signature now takes a lane.
-AVX2 shares all but the generated routines and the gathering. Its pass takes about 140 µs, and was not timed in turn with the old one.
+AVX2 shared all but the generated routines and the gathering. Its pass took about 140 µs, and was not timed in turn with the old one.
 
 **Tuning the generator,** in cycles for a doubling and an addition. An addition varied between 390 and 450 with no pattern.
 
@@ -145,3 +145,78 @@ signatures to the library, and the test of collisions now catches them too.
 took 60 ns a block, in part because blocks were mixed in with scalar stores, which the vector loads then waited for. Mixing them in
 within the registers gives 47 ns (64 messages of 450 bytes: 11.9 µs for 15.4). A lone short message still takes 390 ns. All hashing
 is now under 0.8 µs a transaction, so we stopped there.
+
+## AVX2 nearer to its roofline
+
+**Problem.** With only AVX2 a pass took about 140 µs, nearly the same for four signatures as for eight, and fewer than four went to
+the library. A gateway's turn holds three to eight. Gateways took 4.1 cores where IFMA takes 2.3, and chains 2.3 for 0.95.
+
+All times here are from an Intel Xeon (Sapphire Rapids, 3.6 GHz) with `GODEBUG=cpu.avx512f=off`. We had no Zen 2 or Zen 3 to time.
+
+**The roofline.** IFMA multiplies two limbs in eight lanes with two instructions. AVX2 needs five for four lanes, so five times as many.
+A pass of four now has 126 doublings of 1,186 arithmetic instructions, 93 additions of 1,998, 16 rescalings of 1,172, and about
+260 squarings of 154 and 40 products of 205: 400,000 in all. This Xeon starts three a cycle, so its roofline is **37 µs, or 9.3 µs a key**.
+Zen 3 starts four, which would be 28 µs at the same clock. The pass takes 59 µs, 1.6 times the roofline. Even at the roofline
+a key would cost more than twice what it does with IFMA.
+
+| µs for so many signatures, least of 500 | 1 | 2 | 3 | 4 | 6 | 8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 36 | 72 | 107 | 107 | 133 | 134 |
+| passes of four lanes, and generated formulas | 37 | 50 | 61 | 61 | 112 | 122 |
+| **and columns folded with their biases** | 37 | 48 | 59 | 59 | 108 | 118 |
+| and co-Z additions in the table of R; not kept | 39 | 46 | 57 | 57 | 105 | 115 |
+
+| change | what it gave by itself |
+| --- | --- |
+| A pass has four lanes, one register's worth. It used to do everything twice, whether or not the upper lanes held anything. | Half of the old full pass would be 67 µs, so this is 40 of the 48 µs saved on three or four signatures. It gives a large batch nothing. |
+| The generator writes AVX2 too, from the same formulas. The hand-written product and square are gone. | For four lanes a doubling takes 151 ns for 179, and an addition 252 for 303. A squaring takes 28 ns for 21, because the two halves used to hide each other's waits. |
+| A column is cut in two without first taking away its bias, which saves five instructions in each reduction | 3.5%; 6 to 11% of a formula in `llvm-mca` |
+| Table entries are gathered with broadcasts and blends | not timed apart |
+
+**Scheduling,** by how many steps the scheduler looks ahead, before the change to the biases. The Xeon prefers no scheduling by 3%.
+`llvm-mca` says that processors with smaller windows need it, and those are the ones that have only AVX2, so we chose 80 on its word.
+
+| look ahead | µs for a pass on the Xeon | `llvm-mca`'s cycles for a doubling and an addition: Zen 2 | Zen 3 | Skylake |
+| --- | --- | --- | --- | --- |
+| the old steps, for four lanes | | 716, 1,204 | 625, 1,051 | 682, 1,137 |
+| 1 | 58.5 | 729, 1,244 | 624, 1,037 | 616, 1,033 |
+| 40 | 59 | 630, 1,071 | 580, 982 | 560, 920 |
+| **80** | 60.8 | 582, 952 | 558, 942 | 533, 865 |
+| 120 | 61.0 | 571, 934 | 569, 942 | 534, 872 |
+
+A doubling and an addition are together 4,100 instructions and 27 KB, slightly more than Zen 2 and Zen 3 cache decoded, and `llvm-mca`
+does not model that. On the Xeon, the ladder's mix of the two was 20 to 27% faster than the same in four-lane steps, quiet or busy.
+But in one run while the host was at its busiest, the median doubling took twice its least time and was no faster than the old one.
+Eight signatures then took 268 µs for 296, and four 138 for 229.
+
+**The whole network,** `steady.json` cut to 20 s, in the order of the runs. The load generator did not change, so its cores show how fast the host was.
+
+| | gateways' cores | chains' | load generator's | p50 of a gateway's decode stage, ms | p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 4.58 | 2.85 | 4.33 | 1.19 | 6.85 | 16.45 |
+| after, without the change to the biases | 4.05 | 2.46 | 4.08 | 0.78 | 5.68 | 18.05 |
+| the same, with `smallTurn` 4 for 12 | 4.54 | 2.72 | 4.45 | 0.89 | 6.11 | 12.51 |
+| **after** | 4.26 | 2.58 | 4.29 | 0.77 | 5.17 | 10.53 |
+| before | 4.16 | 2.56 | 4.09 | 0.83 | 5.04 | 10.94 |
+
+The two runs of the old code differ by more than old and new do, so **these runs do not show a gain**. Over the load generator's cores,
+gateways went from 1.02 and 1.06 to 0.99, and chains from 0.63 and 0.66 to 0.60. The change is kept for the times of the passes.
+
+**Not kept.**
+
+- A lone signature in a lane takes 48 µs, and 37 in the library, where it stays.
+- A smaller `smallTurn` showed no gain in its one run, so that does not follow the path.
+- Co-Z additions gave 2%, for a fourth formula.
+
+**Not built.** These are counts on paper. We had hoped that another representation would be much cheaper, and found none.
+
+- Instructions for a product, where ours has 205: nine limbs of 29 bits with `VPMULUDQ`, about 250. Eleven limbs of 24 bits as doubles, 230.
+  Six limbs of 43 bits as doubles, with the high parts summed by the multiplier, 210. Five signed limbs of 51 bits in the same way, 175,
+  but with no room for a sum before a carry, and no longer the elements that IFMA uses.
+- `MULX` and `ADX` need about 85 instructions for a product in one signature, where a full pass needs 64 with its moves. They could win
+  only for one or two signatures.
+
+**Checks.** The generator now also carries how far below zero each value can be, and its bias. It refuses a product that might not
+split exactly, a column that could wrap, and a limb that could be negative when it is carried. Its code for IFMA is unchanged, byte for byte.
+With AVX2, two million recoveries of the usual mix of ordinary, special and colliding cases agreed with libsecp256k1
+(`-run 'Agrees.*/AVX2' -effort 10`). Of ten bugs planted by hand, four of them in the bounds, the generator refused one and the tests caught nine.
