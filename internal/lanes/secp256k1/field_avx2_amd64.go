@@ -1,5 +1,7 @@
 //go:build !purego
 
+//lint:file-ignore U1000 Only the assembly calls the first three.
+
 package secp256k1
 
 // These do what the routines of field_amd64.go do, in the first four lanes.
