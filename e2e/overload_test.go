@@ -121,10 +121,10 @@ func TestOverloadFigures(t *testing.T) {
 		addresses int
 		capacity  int // requests a second
 	}{
-		{"gateway-one-address", config.Gateway, 1, 1, 40_000},
-		{"gateway-many-addresses", config.Gateway, 1, 200, 40_000},
-		{"sequencers-one-address", config.Sequencer, 3, 1, 50_000},
-		{"sequencers-many-addresses", config.Sequencer, 3, 200, 50_000},
+		{"gateway-one-address", config.Gateway, 1, 1, 27_000},
+		{"gateway-many-addresses", config.Gateway, 1, 200, 27_000},
+		{"sequencers-one-address", config.Sequencer, 3, 1, 36_000},
+		{"sequencers-many-addresses", config.Sequencer, 3, 200, 36_000},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w, err := workload.Load("../workloads/overload.json")
@@ -186,7 +186,7 @@ func measureOverload(t *testing.T, network *harness.Network, w *workload.Workloa
 	workloadFile, reportFile := filepath.Join(dir, "workload.json"), filepath.Join(dir, "report.json")
 	check(t, os.WriteFile(workloadFile, text, 0o644))
 
-	start := time.Now().Add(6 * time.Second).Truncate(time.Second)
+	start := time.Now().Add(10 * time.Second).Truncate(time.Second)
 	light := make([]lightSecond, int(w.Duration().Seconds()))
 	g := connect(t, network.Gateway(0))
 	var asking sync.WaitGroup

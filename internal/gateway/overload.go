@@ -27,7 +27,8 @@ const (
 )
 
 // A door decides which requests a gateway takes on. It has one rule: a message must leave as much room free as its
-// client has waiting. So the heaviest client is refused first, and leaves room for every lighter one.
+// client has waiting. So the heaviest client is refused first, and leaves room for every lighter one. A client's
+// recent refusals count as waiting too; see limit.Load.
 //
 // The room is maxBacklog, except in overload: when the leader answers, and yet the backlog stays too long and does not
 // fall. A failover is no overload, because at first nothing is answered, and then the backlog falls.
@@ -140,7 +141,7 @@ func (d *door) tighten(backlog int64) {
 	}
 	d.shrinking = true
 	free := max(d.room()-backlog, 0)
-	kept := min(free*2/3, backlog) // No client weighs more than the whole backlog.
+	kept := min(free*2/3, backlog) // No client has more waiting than the whole backlog.
 	d.closed.Add(free - kept)
 }
 

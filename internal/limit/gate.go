@@ -41,6 +41,7 @@ type Gate struct {
 // An account is an address, an API key or a node.
 type account struct {
 	calls, dials bucket
+	refusals     bucket // see NoteRefusal
 	load         gauge
 }
 
