@@ -14,7 +14,8 @@ in flight and queue at the leader. Beside five such addresses [a bystander waite
 A gateway has one backlog: all that it has taken on and not answered, in units of about one request or 512 bytes.
 **A message must leave as much room free as its client has waiting** (`internal/gateway/overload.go`).
 The heaviest client therefore stops first, and what it must leave free is there for lighter ones. The rule costs a request
-one compare-and-swap and two additions, beside the client's own two counters.
+one compare-and-swap and two additions, beside the client's own two counters. Frequent refusals count as waiting too,
+up to about 900 units ([why](#telling-a-light-client-from-many-heavy-ones)).
 
 The room is 200,000 units, which also bounds memory. Every 50 ms the gateway reviews it:
 
@@ -41,7 +42,7 @@ Only the last was built.
 | A queue for each client | Most of the wait is in frames that have left, and the flood would still be decoded. |
 | **A room that shrinks only while a long backlog does not fall** | It needs no estimate of capacity. Its fixed floor of 4,096 units serves a round trip of up to about 200 ms at 13,000 requests a second. |
 
-## Measured
+## Measured at first
 
     go test ./e2e -run 'OverloadFigures/sequencers-one' -measure -v
 
@@ -73,11 +74,68 @@ At 44,000 a second, nothing was refused through a kill, a pause, a cut and a sta
 - **A room of 150,000 units, of which a busy connection's address could take a third.** A stall of 2 s had 2,046 requests refused.
 - **Giving back half of each answer's place.** A lone client's first backlog took 8 s to work off.
 
+## Measured again, on a slower machine
+
+These runs are of the present code, after the nodes stopped touching their memory ahead. The capacity is the best
+second of each run's ramp. The offers were 81,000 and 108,000 a second, which proved to be 2.8 times that. The machine's speed varied
+much from second to second. Each row is one run, and none had a broken promise, an unanswered request or a violation.
+
+| short of cores | addresses | capacity | served | refusals, p50 and p99 | light client's median, at worst and in the end | light client refused | elections | gateways' peak |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| sequencers | 1 | 39,000 (from the next row; its own ramp reached 29,700) | 35,700 (92%) | 0.9 and 9 ms | 3.7 s, 200 ms | **5** of 200 | **5** | 923 MiB |
+| sequencers | 200 | 39,400 | 38,300 (97%) | 0.9 and 7 ms | 1.4 s, 280 ms | 0 of 200 | 0 | 813 MiB |
+| gateway | 1 | 28,900 | 17,100 (**59%**) | 104 and 441 ms | 2.1 s, 310 ms | 0 of 200 | 0 | 377 MiB |
+| gateway | 200 | 28,600 | 16,600 (**58%**) | 83 and 379 ms | 5.5 s, 430 ms | 0 of 200 | 0 | 599 MiB |
+
+The light client's five failures came in a second in which 2,071 other requests ended as `unavailable`.
+The elections do not come from counting refusals. Without that, the first row served 38,500 and had two elections.
+In that run the followers lost touch with the leader several times, from the ramp's first second on. The cause was not found.
+
+## Telling a light client from many heavy ones
+
+Beside 200 heavy addresses, each has about 20 units waiting, and at times none. While a backlog is worked off, each is admitted
+about 30 times a second, which is hardly more than the light client asks. So what is waiting cannot tell them apart. What is refused can.
+An address's refusals beyond 100 a second now add up to about 900 units to its load, and fade within a second (`internal/limit/load.go`).
+An address that was never refused pays one atomic load for this.
+
+| of the light client's 200 requests, with the gateway short of cores | refused in each run |
+| --- | --- |
+| before | 42, 44, 48, 52, 77; and 0 in three runs whose first backlog lasted to the end |
+| with refusals counted | 0 in all six, of which three had worked off their first backlog well before the end |
+
+These are all the runs with 200 addresses, with and without the remedies below. With the sequencers short of cores, 0 and 1 were refused, against 18 at first.
+
+## A gateway that is short of cores
+
+A profile at 90,000 a second shows where the one core goes: 23% to the kernel's reads and writes, 14% to parsing (6% is the check that
+the text is valid JSON), 22% to recovering senders, and 11% to touching new memory, which was still done ahead. The 600 readers outnumber the
+goroutines that serve, so all refusing is done first, and serving gets the rest. A request takes about 37 µs, and we estimate a refusal at 5 µs.
+That predicts 69% served. For 80%, a refusal must take at most 3.4 µs, of which the kernel's read alone takes 1.3 to 2.
+
+Three remedies were tried, with 200 addresses and 81,000 a second. None reached 80%, and **none was kept**.
+A star marks a run beside two other networks, each with its own confined core. That was meant to save time, and made the runs vary more.
+
+| remedy | served in each run, and its share of that run's capacity | verdict |
+| --- | --- | --- |
+| none, or only counting refusals | 15,600 (58%); 16,600 (58%); 10,600 (its ramp reached only 14,200); 7,100 (25%)\*; 14,300 (its ramp reached only 17,500)\* | |
+| Do not check that a refused message is valid JSON | 19,700 (70%); 17,300 (67%)\* | The profile promises about 4 points, and the runs vary by more. Text that is not JSON would be answered with `overloaded`. This is the one to try again. |
+| Leave a refused connection unread for 50 ms, and answer its refusals in one write | 14,300 (50%); 21,300 (77%)\*; with refusals counted, 13,900 (53%) and 10,700 (42%) | The kernel's share did not fall. A busy core already reads each connection only every 100 ms, and the cost is for each packet and byte. |
+| A floor of 12,288 units | 9,400 (31%)\* | The run says nothing about the floor, since the first backlog lasted to its end. Waits would be three times as long. |
+| the first two, with refusals counted | 18,300 (74%), while memory was still touched ahead | |
+| all three, with a rest of 100 ms and refusals counted | 9,700 (47%)\* | |
+
+With one address, 18,600 (69%) were served while memory was still touched ahead, and 19,200 (70%) later with the rest of 50 ms.
+Where the sequencers were short of cores, that rest made the median refusal take 25 ms instead of 0.9.
+They served 29,500 from one address, with five elections, and 35,000 from 200.
+
+In five of these runs the gateway took on so much in the first second that requests waited 8 to 11 s, and in four of those the bench gave up on
+some: 43, 964, 1,221 and 55,015. The forwarder's limit of 5 s does not cover the line before it.
+Where memory was not touched ahead, such runs peaked at 520 to 790 MiB, and the others at less than 600. The cost of new pages may be the cause.
+
 ## Left
 
-- **A gateway that is short of cores misses the 80%.** It must read and parse what it refuses. At 90,000 a second, the kernel's reads
-  and writes took 22% of the core, and parsing 18%, over half of which was the check that the text is valid JSON. We also suspect the floor:
-  every step on that core takes some 100 ms, so 4,096 units may be too few to keep it serving. A larger floor was not tried.
-- **Beside hundreds of heavy addresses a light client is refused at times.** Each of them has so little waiting that it leaves next
-  to nothing free. The model does not show this. A margin that only the lightest clients may use was not tried.
+- **A gateway that is short of cores misses the 80%**, and its first backlog can take longer than 5 s. Finding only the id of a refused
+  message was not tried; by the estimate above it would just fall short. Nor was giving the line the core before the readers.
+- **Three sequencers on one slow core had elections** in each of three runs with one address, and in neither of two with 200.
+- **Addresses that are each refused less than 100 times a second** still look like light clients.
 - **The first second of overload is taken for a burst**, and working that off takes another 3 to 5 s.
