@@ -97,8 +97,9 @@ func (f *Forwarder[T]) Slots() []protocol.Slot { return f.slots }
 func (f *Forwarder[T]) Backlog() int { return f.count }
 
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller bounds the backlog.
-func (f *Forwarder[T]) Submit(now time.Time, data []byte, ticket T) {
-	f.fresh = append(f.fresh, request[T]{ticket, data, now})
+// The request's time limits count from arrived, which is when the gateway took it on.
+func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, ticket T) {
+	f.fresh = append(f.fresh, request[T]{ticket, data, arrived})
 	f.count++
 }
 

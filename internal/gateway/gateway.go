@@ -47,7 +47,7 @@ type ticket struct {
 	ask     protocol.Ask
 	sender  common.Address // of the first leg
 	units   int64          // in the door's backlog
-	started time.Time
+	decoded time.Time
 	reply   jsonrpc.Reply
 }
 
@@ -95,7 +95,7 @@ func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
 		result, err := reader.read(t.ask, &results[i].Outcome, results[i].Batches)
 		if t.ask == protocol.AskPromise {
 			g.metrics.count(err)
-			g.metrics.forward.Observe(answered.Sub(t.started).Seconds())
+			g.metrics.forward.Observe(answered.Sub(t.decoded).Seconds())
 		}
 		t.reply(result, err)
 	}

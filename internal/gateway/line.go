@@ -23,6 +23,12 @@ const (
 	smallTurn = 12
 )
 
+// maxLineWait is the longest that a request waits for its recovery. The wait counts towards unavailableAfter, and
+// must end well before that, or the gateway would spend its cores on requests that then expire unsent.
+const maxLineWait = unavailableAfter - time.Second
+
+var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
+
 // A line is where requests wait, in order, to have their senders recovered. That is cheapest for many at once.
 type line struct {
 	pass func([]*errand) // takes each turn of errands, with data or err set
@@ -36,8 +42,9 @@ type line struct {
 type errand struct {
 	ticket
 	request *protocol.Request
-	size    int    // at least that of its encoding
-	data    []byte // once it is recovered
+	arrived time.Time // when the gateway took it on
+	size    int       // at least that of its encoding
+	data    []byte    // once it is recovered
 	err     error
 }
 
@@ -94,7 +101,13 @@ func (l *line) work() {
 }
 
 func (l *line) passTurn() {
-	turn := l.take()
+	overdue, turn := l.take(time.Now())
+	if len(overdue) > 0 {
+		for _, e := range overdue {
+			e.err = errWaitedTooLong
+		}
+		l.pass(overdue)
+	}
 	if len(turn) > 0 {
 		recoverSenders(turn)
 		l.pass(turn)
@@ -109,15 +122,22 @@ func (l *line) leave() bool {
 	return !l.attended
 }
 
-func (l *line) take() (turn []*errand) {
+// take removes all errands that have waited too long, and the next turn behind them.
+func (l *line) take(now time.Time) (overdue, turn []*errand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	count := min(len(l.waiting), maxTurn)
-	turn, l.waiting = l.waiting[:count:count], l.waiting[count:]
+	first := 0
+	for first < len(l.waiting) && now.Sub(l.waiting[first].arrived) >= maxLineWait {
+		first++
+	}
+	end := min(len(l.waiting), first+maxTurn)
+	overdue = l.waiting[:first:first]
+	turn = l.waiting[first:end:end]
+	l.waiting = l.waiting[end:]
 	if len(l.waiting) == 0 {
 		l.waiting = nil
 	}
-	return turn
+	return overdue, turn
 }
 
 func recoverSenders(turn []*errand) {
@@ -151,27 +171,38 @@ var errSenderLimited = refusal.RateLimited.Because("this sender has had its shar
 func (g *gateway) pass(turn []*errand) {
 	now := time.Now()
 	for _, e := range turn {
-		if e.ask != protocol.AskPromise {
-			continue
-		}
-		g.metrics.decode.Observe(now.Sub(e.started).Seconds())
-		if e.sender, e.started = e.request.Txs[0].From, now; e.err == nil && !g.senders.Allow(now, e.sender) {
-			e.err = errSenderLimited
+		if e.ask == protocol.AskPromise {
+			g.checkPromiseRequest(now, e)
 		}
 		if e.err != nil {
-			g.metrics.count(e.err)
 			e.reply(nil, e.err)
 		}
 	}
-	g.node.Do(func(now time.Time) {
-		for _, e := range turn {
-			if e.err != nil {
-				g.door.leave(e.units)
-			} else if !g.closing {
-				g.Submit(now, e.data, e.ticket)
-			}
+	g.node.Do(func(time.Time) { g.submitTurn(turn) })
+}
+
+// checkPromiseRequest applies the limit on a request's sender, and counts the request if it has failed.
+func (g *gateway) checkPromiseRequest(now time.Time, e *errand) {
+	g.metrics.decode.Observe(now.Sub(e.arrived).Seconds())
+	e.sender = e.request.Txs[0].From
+	e.decoded = now
+	if e.err == nil && !g.senders.Allow(now, e.sender) {
+		e.err = errSenderLimited
+	}
+	if e.err != nil {
+		g.metrics.count(e.err)
+	}
+}
+
+// submitTurn runs on the loop.
+func (g *gateway) submitTurn(turn []*errand) {
+	for _, e := range turn {
+		if e.err != nil {
+			g.door.leave(e.units)
+		} else if !g.closing {
+			g.Submit(e.arrived, e.data, e.ticket)
 		}
-	})
+	}
 }
 
 // forward returns the step that puts r in line.
@@ -183,7 +214,7 @@ func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
 			reply(nil, refusal.Overloaded)
 			return
 		}
-		e.started = time.Now()
+		e.arrived = time.Now()
 		e.reply = reply
 		g.line.join(e)
 	}
