@@ -270,6 +270,35 @@ func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 	}
 }
 
+func TestOnlyARefusedCallWithAValidIDIsAnsweredWithoutValidation(t *testing.T) {
+	const (
+		refused = `{"jsonrpc":"2.0","id":7,"error":{"code":-32005,`
+		notJSON = `{"jsonrpc":"2.0","id":null,"error":{"code":-32700,`
+	)
+	for _, c := range []struct {
+		backlog    int64
+		text, want string
+	}{
+		{maxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, refused},
+		{maxBacklog, `{"jsonrpc":"2.0","id":7.7.7,"method":"keelhaul_promise"}`, notJSON},
+		{maxBacklog, `{"jsonrpc":"2.0","id":"\x","method":"keelhaul_promise"}`, notJSON},
+		{maxBacklog, `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
+		{maxBacklog, `[{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}]`, notJSON},
+		{0, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
+	} {
+		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
+		g.door.enter(c.backlog)
+		answer := httptest.NewRecorder()
+		g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(c.text)))
+		if !strings.HasPrefix(answer.Body.String(), c.want) {
+			t.Errorf("with a backlog of %d, %s got %s", c.backlog, c.text, answer.Body)
+		}
+		if backlog := g.door.backlog.Load(); backlog != c.backlog {
+			t.Errorf("%s changed the backlog from %d to %d", c.text, c.backlog, backlog)
+		}
+	}
+}
+
 func TestRelaysGetPastPausedNodes(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
 	for method, want := range map[string]refusal.Reason{"keelhaul_getBalance": refusal.Unavailable, "keelhaul_claim": refusal.OutcomeUnknown} {

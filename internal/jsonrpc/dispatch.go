@@ -65,7 +65,7 @@ func (d *dispatcher) dispatch(text []byte) error {
 	}
 	m, parsed := d.parse(parser, text)
 	defer d.client.Release(parsed)
-	return d.start(m, len(text))
+	return d.start(m, text)
 }
 
 // dispatchAtOnce is dispatch for a light message, which takes little work and no waiting to start.
@@ -87,12 +87,12 @@ func (d *dispatcher) dispatchAtOnce(text []byte) error {
 		}
 	}
 	m.isLight = true
-	return d.start(m, len(text))
+	return d.start(m, text)
 }
 
-// start charges for a message of that many bytes, and starts its calls.
-func (d *dispatcher) start(m *message, size int) error {
-	units := max(len(m.calls), size/limit.UnitBytes)
+// start charges for a message that was parsed from text, and starts its calls.
+func (d *dispatcher) start(m *message, text []byte) error {
+	units := max(len(m.calls), len(text)/limit.UnitBytes)
 	d.charge(m, units)
 	if err := d.makeRoom(m); err != nil {
 		return err
@@ -103,6 +103,9 @@ func (d *dispatcher) start(m *message, size int) error {
 	d.shed(m, int64(units))
 	if m.load > 0 {
 		defer d.server.Door.Started(m.load)
+	}
+	if m.needsValidation {
+		m.validateSingleCall(text)
 	}
 	m.done = d.done
 	m.waiting.Store(int32(len(m.calls)))

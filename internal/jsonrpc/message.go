@@ -20,17 +20,18 @@ const (
 
 // A message is one call or one batch, from its arrival until its answer is written.
 type message struct {
-	calls      []call
-	batch      bool
-	isLight    bool // see dispatchAtOnce
-	client     *limit.Client
-	load       int64        // what it adds to its client's, until its last reply
-	waiting    atomic.Int32 // calls without a reply
-	held       atomic.Int64 // bytes of encoded results
-	forAnswers int64        // bytes that its client holds for its answers; see holdAnswers
-	subscribed atomic.Bool  // its answer carries the id of a subscription
-	answered   time.Time
-	done       func(*message) // called after the last reply
+	calls           []call
+	batch           bool
+	isLight         bool // see dispatchAtOnce
+	needsValidation bool // see parse
+	client          *limit.Client
+	load            int64        // what it adds to its client's, until its last reply
+	waiting         atomic.Int32 // calls without a reply
+	held            atomic.Int64 // bytes of encoded results
+	forAnswers      int64        // bytes that its client holds for its answers; see holdAnswers
+	subscribed      atomic.Bool  // its answer carries the id of a subscription
+	answered        time.Time
+	done            func(*message) // called after the last reply
 }
 
 type call struct {
@@ -51,13 +52,22 @@ var null = []byte("null")
 // failure returns a message that could not be read at all.
 func failure(err error) *message { return &message{calls: []call{{id: null, err: err}}} }
 
+var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch")
+
 // parse reads a message that countValues has let through. A call that is not well formed has its err set.
+//
+// The parser alone lets bad numbers and escapes through, so the text must also be validated. For a single call, parse
+// leaves that to validateSingleCall.
 func parse(parser *fastjson.Parser, text []byte) *message {
 	root, err := parser.ParseBytes(text)
-	if err != nil || fastjson.ValidateBytes(text) != nil { // The parser alone lets bad numbers and escapes through.
-		return failure(newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch"))
+	if err != nil {
+		return failure(errNotJSON)
 	}
 	m, items := &message{batch: root.Type() == fastjson.TypeArray}, []*fastjson.Value{root}
+	if m.batch && fastjson.ValidateBytes(text) != nil {
+		return failure(errNotJSON)
+	}
+	m.needsValidation = !m.batch
 	if m.batch {
 		items = root.GetArray()
 	}
@@ -72,6 +82,22 @@ func parse(parser *fastjson.Parser, text []byte) *message {
 		m.calls[i].err = m.calls[i].read(item)
 	}
 	return m
+}
+
+// validateSingleCall fails the message's one call if the text is not JSON. If the door has refused the call, only the
+// id must be valid, since nothing else is used. That makes a refusal cheaper; see journal/overload.md.
+func (m *message) validateSingleCall(text []byte) {
+	c := &m.calls[0]
+	if c.err == refusal.Overloaded && fastjson.ValidateBytes(c.id) == nil {
+		return
+	}
+	if fastjson.ValidateBytes(text) == nil {
+		return
+	}
+	c.id = null
+	if c.err != refusal.RateLimited {
+		c.err = errNotJSON
+	}
 }
 
 // countValues reports whether text is shallow and has few values, and how many it has. The parser takes 80 bytes for
