@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -78,6 +79,21 @@ func (r *Replica) beat(s raft.BasicStatus) {
 	othersAreFaster := r.diskIsSlow() && s.GetCommit() > r.durable()
 	if othersAreFaster && s.LeadTransferee == raft.None && r.HandOver("") == nil {
 		r.Log.Warn("handing over: this disk is slow")
+	}
+}
+
+// SendHeartbeats tells the followers at once that this replica still leads, if it does. It is for a machine whose work
+// keeps Tick from running for long. It changes nothing in raft, so Machine.Apply may call it too.
+func (r *Replica) SendHeartbeats() {
+	s := r.raft.BasicStatus()
+	if s.RaftState != raft.StateLeader {
+		return
+	}
+	for i := range r.peers {
+		id := uint64(i + 1)
+		if id != r.id { // The heartbeat names no commit index, so it suits a follower with any log.
+			r.send(r.address(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &r.id, To: &id, Term: new(s.GetTerm())}))
+		}
 	}
 }
 

@@ -91,8 +91,14 @@ func (s *Sequencer) Apply(at replog.Point, data []byte) {
 }
 
 // decideThrough gives the book the held entries up to an index, and keeps the replies to this leader's own.
+//
+// Entries that were placed anew are decided together, and may be all that was in flight. On a busy core that takes
+// longer than an election timeout, so a leader sends heartbeats between them. See journal/overload.md.
 func (s *Sequencer) decideThrough(index uint64) {
-	for len(s.held) > 0 && s.held[0].at.Index <= index {
+	for count := 0; len(s.held) > 0 && s.held[0].at.Index <= index; count++ {
+		if count > 0 {
+			s.Log.SendHeartbeats()
+		}
 		held := s.held[0]
 		s.held[0] = nil
 		s.held = s.held[1:]
