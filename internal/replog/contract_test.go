@@ -401,3 +401,15 @@ func TestDeparture12RaftCopiesAProposal(t *testing.T) {
 		t.Fatalf("the log holds %q", entries[0].Data)
 	}
 }
+
+func TestDeparture13AHeartbeatWithoutACommitIndexOnlyConfirmsTheLeader(t *testing.T) {
+	c, _ := newLedCluster(t)
+	follower := c.nodes[2]
+	c.must(follower.ForgetLeader())
+	c.give(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1))})
+	if s := follower.BasicStatus(); s.Lead != 1 || s.GetCommit() != 1 {
+		t.Fatalf("the follower has leader %d and commit index %d, want 1 and 1", s.Lead, s.GetCommit())
+	}
+	c.wantState(1, raft.StateLeader, 1)
+	c.wantProgress(2, tracker.StateReplicate, 1)
+}

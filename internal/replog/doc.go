@@ -41,4 +41,6 @@
 //  11. There is no Bootstrap and no first snapshot: the Storage names the members, and its log begins at index 1 (store.go).
 //     It relies on raft electing a leader from empty logs, and on raft's own entries being plain and empty.
 //  12. Propose lets its caller reuse the data at once (replica.go). It relies on raft copying a proposal.
+//  13. A busy leader sends heartbeats that raft did not make, and that name no commit index (election.go). It relies on a
+//     follower keeping its own index, and on the leader accepting answers to heartbeats that it does not know of.
 package replog

@@ -30,6 +30,9 @@ type cluster struct {
 	stalled  bool // no disk finishes a write
 
 	resignationsToLose int
+	decisionTime       time.Duration // how long a leader takes to decide one entry
+	legsTime           time.Duration // to send one message of legs
+	replyTime          time.Duration // and to pass on one reply
 
 	held    []protocol.Cursor // by the first chain, which is the only one that gets legs
 	outputs []output
@@ -56,6 +59,7 @@ type replica struct {
 	name    string
 	writes  int
 	gone    bool
+	busy    bool // it is at work, so its letters wait
 }
 
 func (r *replica) Send(to string, message any) {
@@ -65,18 +69,30 @@ func (r *replica) Send(to string, message any) {
 func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, legs: legs})
 	r.Send(chain, legs)
+	r.work(r.cluster.legsTime)
 }
 
 func (r *replica) Reply(reply *Reply) {
 	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
+	r.work(r.cluster.replyTime)
 }
 
 func (r *replica) Write(replog.Write) { r.writes++ }
 func (*replica) Gateways() []string   { return []string{"gateway"} }
 
 func (*replica) FetchAccounts(int, uint64) {}
-func (*replica) Decided(replog.Point)      {}
 func (*replica) Wake()                     {}
+
+func (r *replica) Decided(replog.Point) { r.work(r.cluster.decisionTime) }
+
+// work lets time pass within a leader's call. Meanwhile the other replicas run, and get what the leader has sent.
+func (r *replica) work(d time.Duration) {
+	if r.leadership != nil {
+		r.busy = true
+		r.cluster.run(d)
+		r.busy = false
+	}
+}
 
 // newCluster returns a cluster that serves, just after the first chain has sealed its first block.
 func newCluster(t *testing.T) *cluster {
@@ -140,7 +156,7 @@ func (c *cluster) step() {
 		c.deliver(l)
 	}
 	for _, r := range c.replicas {
-		if r.gone {
+		if r.gone || r.busy {
 			continue
 		}
 		if !c.stalled {
@@ -180,7 +196,9 @@ func (c *cluster) deliver(l letter) {
 		answer(&protocol.View{Height: 1, Escrow: config.Ether(100), Chains: make([]protocol.ChainView, len(g.Chains))})
 	}
 	for _, r := range c.replicas {
-		if r.name == l.to && !r.gone {
+		if r.name == l.to && r.busy {
+			c.inFlight = append(c.inFlight, l)
+		} else if r.name == l.to && !r.gone {
 			r.Receive(c.now, l.from, l.message)
 		}
 	}

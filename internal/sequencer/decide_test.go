@@ -47,6 +47,31 @@ func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
 	}
 }
 
+func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
+	c := newCluster(t)
+	term := c.leader().Log.Term()
+	c.stalled = true
+	var open uint64
+	const entries = entriesInFlight / 2
+	for range entries {
+		open = c.propose()
+		c.run(10 * time.Millisecond)
+	}
+	c.runUntil(c.seal(open).Add(100 * time.Millisecond))
+
+	c.stalled = false
+	c.decisionTime = c.network.Tuning.Election / 4
+	c.legsTime = c.network.Tuning.Election / 2
+	c.replyTime = c.network.Tuning.Election / 2 / entries
+	c.run(settleTime)
+	for _, r := range c.replicas {
+		if r.Log.Term() != term {
+			t.Errorf("%s has gone from term %d to %d", r.name, term, r.Log.Term())
+		}
+	}
+	c.expectPromises(slices.Repeat([]uint64{open + 1}, entries)...)
+}
+
 func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()

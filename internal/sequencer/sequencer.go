@@ -29,6 +29,7 @@ const (
 	beatEvery      = 25 * time.Millisecond  // pings to the chains, reports to the leader, its standing to the gateways
 	slowBeatEvery  = 100 * time.Millisecond // asking for views, and what followers say to all but the leader
 	statementBytes = 1 << 20
+	manyEntries    = entriesInFlight / 2 // for one Flush to decide
 )
 
 // A Host is the world around a Sequencer. No method blocks, or calls the sequencer before it returns.
@@ -188,11 +189,15 @@ func (s *Sequencer) Flush(now time.Time) {
 	}
 	s.now, s.lastFlush = now, now
 
+	decidedBefore := s.decided.Index
 	s.checkLeadership() // before a new leader's entries are applied
 	s.Log.Flush(now)
 	s.checkLeadership()
 	s.decideHeld()
 	s.streamNewLegs()
+	if s.decided.Index >= decidedBefore+manyEntries {
+		s.Log.SendHeartbeats() // To send so many legs takes about as long as to decide them; see decideThrough.
+	}
 	for _, reply := range s.replies {
 		s.host.Reply(reply)
 	}
