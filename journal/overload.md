@@ -26,7 +26,7 @@ The room is 200,000 units, which also bounds memory. Every 50 ms the gateway rev
 | is longer, and falls | stays, or goes on shrinking if it had begun to |
 | is longer, and has not fallen in twelve reviews | loses a third of its free part, and then three quarters of each answer's place |
 
-Three things remain, and none of them refuses a request. The log's rate is a part of the leader's capacity, and the leader's
+Beside the rule, [a time limit](#a-time-limit-on-the-line) refuses what has waited too long. Three more things remain, and none of them refuses a request. The log's rate is a part of the leader's capacity, and the leader's
 `queueBytes` bounds its memory. The forwarder's window keeps requests from [expiring in front of a very slow disk](resends.md).
 The door cannot do that, because it learns only from answers that come in time.
 
@@ -89,7 +89,7 @@ much from second to second. Each row is one run, and none had a broken promise, 
 
 The light client's five failures came in a second in which 2,071 other requests ended as `unavailable`.
 The elections do not come from counting refusals. Without that, the first row served 38,500 and had two elections.
-In that run the followers lost touch with the leader several times, from the ramp's first second on. The cause was not found.
+In that run the followers lost touch with the leader several times, from the ramp's first second on. [The cause was found later](#elections-on-one-core).
 
 ## Telling a light client from many heavy ones
 
@@ -118,7 +118,7 @@ A star marks a run beside two other networks, each with its own confined core. T
 | remedy | served in each run, and its share of that run's capacity | verdict |
 | --- | --- | --- |
 | none, or only counting refusals | 15,600 (58%); 16,600 (58%); 10,600 (its ramp reached only 14,200); 7,100 (25%)\*; 14,300 (its ramp reached only 17,500)\* | |
-| Do not check that a refused message is valid JSON | 19,700 (70%); 17,300 (67%)\* | The profile promises about 4 points, and the runs vary by more. Text that is not JSON would be answered with `overloaded`. This is the one to try again. |
+| Do not check that a refused message is valid JSON | 19,700 (70%); 17,300 (67%)\* | The profile promises about 4 points, and the runs vary by more. Text that is not JSON would be answered with `overloaded`. It was [built later](#cheaper-refusals). |
 | Leave a refused connection unread for 50 ms, and answer its refusals in one write | 14,300 (50%); 21,300 (77%)\*; with refusals counted, 13,900 (53%) and 10,700 (42%) | The kernel's share did not fall. A busy core already reads each connection only every 100 ms, and the cost is for each packet and byte. |
 | A floor of 12,288 units | 9,400 (31%)\* | The run says nothing about the floor, since the first backlog lasted to its end. Waits would be three times as long. |
 | the first two, with refusals counted | 18,300 (74%), while memory was still touched ahead | |
@@ -129,13 +129,82 @@ Where the sequencers were short of cores, that rest made the median refusal take
 They served 29,500 from one address, with five elections, and 35,000 from 200.
 
 In five of these runs the gateway took on so much in the first second that requests waited 8 to 11 s, and in four of those the bench gave up on
-some: 43, 964, 1,221 and 55,015. The forwarder's limit of 5 s does not cover the line before it.
+some: 43, 964, 1,221 and 55,015. The forwarder's limit of 5 s did not cover the line before it.
 Where memory was not touched ahead, such runs peaked at 520 to 790 MiB, and the others at less than 600. The cost of new pages may be the cause.
+
+## Elections on one core
+
+A copy of the code logged each burst of the event loop that took over 40 ms, with its processor time, page faults and stack.
+It also logged each time that a follower forgot its leader, which it does after 96 ms of silence.
+
+The leader's bursts took 100 to 230 ms, a few times a second, and its heartbeats wait for the end of a burst. On a shared core a commit
+takes longer than 50 ms, so whenever one of the six chains closes a block, an entry is [late](late-entries.md). The leader places it anew, and
+then decides all that was in flight at once. In a second run all 58 of the leader's runs of several entries were of this kind, most with 14 to 16
+entries. It then sends their legs, and proposes as many new entries. That is 40 to 90 ms of processor time, on a third of a core.
+
+Now the leader sends heartbeats between such entries, and again after their legs. Ordinary entries are decided one by one, and get none.
+
+| with one address, one run each | followers forgot the leader | elections | served |
+| --- | --- | --- | --- |
+| before | 38 times | 4 | 24,500 |
+| heartbeats between entries | 4 times | 0 | 33,400 |
+| and after their legs, which is the final code | not logged | 0 | 26,900 |
+
+The silences that remained in the second row began after the last entry, which is why the legs got a heartbeat too. What is served varies with the
+machine's speed, so these runs show no gain there.
+
+Other guesses were wrong, or minor:
+
+- **The first burst of requests.** One election came in the ramp, and the long bursts went on to the end of the overload.
+- **First touches of huge pages.** They added up to 80 ms to some bursts, but others took 150 ms with one or two page faults.
+- **A follower that runs its loop and does not read.** Followers had bursts of 130 ms too, but a burst counts as only 12 ms of silence.
+
+The leader could instead decide one entry in each burst, which would shorten the bursts themselves. That was not built. The rest could
+become late again meanwhile, and each time the leader would wait for another commit with nothing new in flight.
+
+## A time limit on the line
+
+The limits of 3 s and 5 s now count from when the gateway took a request on. The line refuses what has waited 2 s, before recovery
+and all in one turn. The reason is `overloaded`, since no sequencer has seen the request. A limit of 3 s there would let the gateway
+recover requests that then expire unsent.
+
+In a run with 200 addresses and this limit, the slowest refusal took 2.7 s and no second's p99 was above 2.6 s. Before, waits had reached 11 s.
+The price is that the line does not know light clients from heavy ones: in that run the light client was refused 13 times of 200, and never before.
+
+## Cheaper refusals
+
+A single call that the door refuses has only its id validated. If the id is missing or not valid JSON, or the message is a batch, the whole
+text is validated as before. So an answer is always valid JSON with the right id, but in overload, a call with a bad number or escape
+elsewhere gets `overloaded` instead of a parse error.
+
+The change was not measured by itself again. The earlier trials gave 67 and 70%, and the profile promised 4 points. Together with the
+time limit, the first run served 15,800 of 26,200 (60%), so **no gain was shown** beyond what the runs vary.
+
+## The final code
+
+Each row is one run, and none had an election, a broken promise, an unanswered request or a violation.
+The capacity is the best second of the run's own ramp. The offers were 108,000 and 81,000 a second.
+
+| short of cores | addresses | capacity | served | refusals, p50 and p99 | light client's median, at worst and in the end | light client refused | gateways' peak |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| sequencers | 1 | 25,800 | 26,900 (104%) | 1.1 ms and **3.1 s** | 3.4 s, **2.5 s** | **41** of 200 | 962 MiB |
+| sequencers | 200 | 22,400 | 27,300 (122%) | 1.0 ms and **3.0 s** | 3.5 s, 460 ms | 9 of 200 | 897 MiB |
+| gateway | 1 | 21,600 | 14,300 (**66%**) | 150 ms and **2.7 s** | 2.2 s, 400 ms | **23** of 200 | 434 MiB |
+| gateway | 200 | 18,900 | 13,900 (**74%**) | 129 ms and **2.8 s** | 2.4 s, **1.2 s** | **44** of 200 | 526 MiB |
+
+All four ramps were slower than the earlier ones, so the offers were 3.8 to 4.8 times the capacity, and the shares flatter. Against the
+earlier capacities, the sequencers served 68 and 69%, and the gateway 49%. The earlier code was not run in turn with this one, so these runs
+do not prove that the machine alone is to blame. But the earlier code's ramp had reached only 28,400 a few minutes before, with the sequencers confined.
+
+The slow refusals are of the first backlog, which met the time limits. The slowest took 4.2 s. With 200 addresses, the light client was also
+refused in the ramps, 40 and 14 times of 140. Just above the capacity, each address is refused too seldom to look heavy.
 
 ## Left
 
-- **A gateway that is short of cores misses the 80%**, and its first backlog can take longer than 5 s. Finding only the id of a refused
-  message was not tried; by the estimate above it would just fall short. Nor was giving the line the core before the readers.
-- **Three sequencers on one slow core had elections** in each of three runs with one address, and in neither of two with 200.
+- **A gateway that is short of cores misses the 80%.** Finding only the id of a refused message was not tried; by the estimate above it
+  would just fall short. Nor was giving the line the core before the readers.
+- **The first second of overload is taken for a burst.** Working that off takes 3 to 5 s, and in two runs above more than 9.
+  What expires meanwhile is refused late, light clients' requests too. Ending the burst when the line is 600 ms long was not tried,
+  because one stall of the gateway's machine would look the same.
+- **The leader's bursts are still long** when entries are placed anew. They no longer silence it, but one long page fault or stall still can.
 - **Addresses that are each refused less than 100 times a second** still look like light clients.
-- **The first second of overload is taken for a burst**, and working that off takes another 3 to 5 s.
