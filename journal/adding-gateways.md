@@ -74,4 +74,4 @@ a new gateway, and `keelhaul bench` keeps the list that it started with.
 `TestGatewaysComeAndGoAndNothingIsRefused` runs at 60 requests a second. It adds a gateway, kills the leader, removes another gateway, and
 tries the removed one's key against a leader that has lost its disk. It then adds a gateway that no other node's file lists, and removes
 it by force. One run had 1,178 receipts, none refused, unanswered or broken, and a longest gap of 131 ms. On an idle local network, adding took 0.07 s and
-removing 0.13 s. None of this has run at full load, or on separate machines.
+removing 0.13 s. [One later run](scale.md#adding-and-removing-a-gateway) added and removed a gateway at full load, on separate machines.

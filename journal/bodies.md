@@ -33,3 +33,5 @@ a receipt needs three such round trips.
 **What would remove it** is to keep bodies off the sequencers altogether, on stores that scale out and from which the chains pull.
 Admission would then trust a gateway's summary of each transaction, and a promise would need two durable writes in turn. We did not
 build that.
+
+[A second trial](scale.md#ordering-digests-again), on a later version, came to the same choice.

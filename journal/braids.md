@@ -30,7 +30,7 @@ Only replicas of one role have them, for messages and for transfers.
 | seeds 1, 2, 3 | gap at the leader's death, ms | promises broken | the killed follower, from loaded to trusted, s | the emptied one's transfer, s |
 | --- | --- | --- | --- | --- |
 | `5c51ec9` | **4,277, 4,210, 4,197** | 96, 64, 80 | 4.4, 4.8, 4.3 | 10.6, 10.5, 10.6 |
-| `4b15a68` (seed 1: `aec1220`) | 419, 442, 548 | none | 1.9, 1.7, 2.2 | 5.6, 5.5, 5.8 |
+| `4b15a68` (seed 1: `aec1220`) | 419, 442, 548 | none here, but [some on separate machines](#whether-to-keep-them) | 1.9, 1.7, 2.2 | 5.6, 5.5, 5.8 |
 
 The order was old, new, new, old, new, old. The new code also has [fewer copies](resends.md#late-is-not-lost). This test flatters braids, since each connection has a limit of its own; the probes gained only about twofold.
 On separate machines schedule E's gap fell from 4.5 s to 0.8, but on another set, whose single connection carried 159 MB/s. So that alone proves little.
@@ -42,3 +42,23 @@ With no fault we saw no cost, but could not have seen a small one. Run alternate
 And one lost SYN of eight cost half a second; the spares are now tried again sooner.
 
 **Left.** A replica that reads under about 2 MB/s has its link dialled again, and loses what was in flight. A spare that a firewall has dropped in silence is noticed only at the next burst.
+
+## Whether to keep them
+
+Braids were a candidate for removal, as something that might only cope with one set of machines. So we compared eight connections with one, at `a3509db`,
+on sixteen 8-core virtual machines. The load was 40,000 a second with faults, and each had three runs.
+
+| | eight connections | one connection |
+| --- | --- | --- |
+| gap in receipts when the leader dies 1 s after a paused follower resumes, ms | 1,435, 2,058, 1,655 | 2,889, 2,405, 2,369 |
+| a killed follower is ready after, s | 3.4, 3.2, 2.6 | 5.5, over 11, 9.4 |
+| a wiped follower is ready after, s | 4.1, 4.5, 4.7 | 6.3, 9.1, 9.7 |
+| requests refused in a run | 7,000 to 16,000 | 22,000 to 59,000 |
+| promises broken, all of them paid | 66, 110, 227 | 477, 141, 144 |
+
+**Braids stay.** In the first four rows every run with eight connections beat every run with one. The counts of broken promises overlap.
+
+This corrects the first table, whose "none" holds for one machine only: **on separate machines that schedule breaks promises, with braids too.**
+
+At a steady 100,000 a second braids gained nothing. Two of the four runs with braids had refusals, and one of those had an election.
+[Later runs](scale.md#remedies-at-40000) compare the two at a steady 40,000.

@@ -138,7 +138,7 @@ On a test network, `POST /fault` `{"delay":"sequencer","ms":N}` adds such a dela
 **Latency against load**, with `--rate N` and steady.json's traffic for 20 to 60 s; one run each, and the middle of three with eight gateways.
 These and the table below are from `2e09dcf` and before.
 
-![p99 against rate, for 1 to 16 gateways](../docs/scaling.svg)
+![p99 against rate, for 1 to 16 gateways](first-scaling.svg)
 
 The highest rate that held 15 ms was 20,000 with one gateway, 40,000 with two and 60,000 with four. Eight missed at 80,000 (15.3, 22.0 and 33.7 ms) and sixteen at
 120,000. At `71e02e2`, on machines with a longer round trip (1.3 to 2.2 ms), **no rate held**: 60,000 came nearest, at 16.6 ms with four
