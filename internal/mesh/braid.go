@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
+	"github.com/keelhaul/keelhaul/internal/trial"
 )
 
 // Many networks give one connection far less than they give two machines: for its window, or by a limit on each flow.
@@ -61,7 +62,7 @@ func (b *braid) waitingBytes() (bytes int) {
 
 func (m *Mesh) strandsTo(peer config.Node) int {
 	if peer.Role == m.self.Role {
-		return replicaStrands
+		return min(replicaStrands, trial.Strands)
 	}
 	return 1
 }
