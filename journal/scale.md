@@ -116,7 +116,7 @@ Keelhaul meets this wall before the floor, because its leader sends 2,230 bytes 
 
 ## Ordering digests again
 
-Commit `3eccf50`, which is not on the main branch, ports [the earlier design](bodies.md) to this version. Gateways send each frame to all sequencers, and the
+Commit `2871cb2`, which the next commit removes, ports [the earlier design](bodies.md) to this version. Gateways send each frame to all sequencers, and the
 leader sends its followers a SHA-256 in place of each frame. A follower that lacks a frame after 20 ms gets whole entries for 2 s. "Cut" is the share of the
 entries' bytes that digests replaced. It has no tests, and has not run with faults.
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/trial"
 )
 
 const (
@@ -171,7 +170,7 @@ func (c *Chain) tendFeed(now time.Time) {
 		return
 	}
 	next := f.best(func(r *replica) (rank uint64) {
-		for _, merit := range []bool{c.ahead(r), f.outruns(now, r), r != f.source, r.last.Leading != trial.LegsFromFollowers} { // weightiest first
+		for _, merit := range []bool{c.ahead(r), f.outruns(now, r), r != f.source, r.last.Leading} { // weightiest first
 			if rank *= 2; merit {
 				rank++
 			}

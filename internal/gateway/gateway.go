@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/bodies"
 	"github.com/keelhaul/keelhaul/internal/config"
 	"github.com/keelhaul/keelhaul/internal/fair"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
@@ -26,7 +25,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/refusal"
-	"github.com/keelhaul/keelhaul/internal/trial"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -54,12 +52,8 @@ type ticket struct {
 }
 
 func newGateway(n *node.Node) *gateway {
-	var sequencers protocol.Sender = n.Mesh
-	if trial.Digests {
-		sequencers = bodies.Spreader{Sender: n.Mesh, Sequencers: n.Net.Names(config.Sequencer)}
-	}
 	g := &gateway{
-		Forwarder: NewForwarder[ticket](sequencers, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
+		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 	}
 	g.line.pass = g.pass

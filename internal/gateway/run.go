@@ -6,7 +6,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/dashboard"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/poll"
-	"github.com/keelhaul/keelhaul/internal/trial"
 	"github.com/keelhaul/keelhaul/internal/wallet"
 )
 
@@ -15,7 +14,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
 	ctx = g.drained(ctx)
 	root := g.server()
-	root.Poller, err = poll.Start(ctx, trial.Duration("TURN_SPACING", turnSpacing), g.line.gather)
+	root.Poller, err = poll.Start(ctx, turnSpacing, g.line.gather)
 	if err != nil {
 		return err
 	}

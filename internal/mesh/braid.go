@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/trial"
 )
 
 // Many networks give one connection far less than they give two machines: for its window, or by a limit on each flow.
@@ -62,7 +61,7 @@ func (b *braid) waitingBytes() (bytes int) {
 
 func (m *Mesh) strandsTo(peer config.Node) int {
 	if peer.Role == m.self.Role {
-		return min(replicaStrands, trial.Strands)
+		return replicaStrands
 	}
 	return 1
 }

@@ -39,9 +39,6 @@ type link struct {
 
 // Send sends a message to a node, or drops it.
 func (m *Mesh) Send(to string, message any) {
-	if m.Rewrite != nil {
-		message = m.Rewrite(to, message)
-	}
 	l := m.openLink(to)
 	if l == nil || l.writeIfFree(message) {
 		return

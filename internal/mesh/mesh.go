@@ -33,9 +33,6 @@ const (
 
 // A Mesh is one node's connections to the others.
 type Mesh struct {
-	// Rewrite, if set before the first Send, replaces each message of Send.
-	Rewrite func(to string, message any) any
-
 	network   *config.Network
 	self      config.Node
 	identity  *config.Identity

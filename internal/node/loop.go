@@ -188,12 +188,6 @@ func (n *Node) receive(from string, messages []any) {
 		messages = n.Prepare(messages)
 	}
 	for _, message := range messages {
-		if n.Restore != nil {
-			message = n.Restore(from, message)
-			if message == nil {
-				continue
-			}
-		}
 		n.enqueue(event{from: from, message: message})
 	}
 	n.runEvents()

@@ -39,8 +39,6 @@ type Node struct {
 	// Prepare, if set, may change a peer's messages on their way to the loop. It is for work that needs no state, such as
 	// checking signatures, and runs on the goroutine that reads that peer.
 	Prepare func(messages []any) []any
-	// Restore, if set, replaces each message of a peer, or drops it by returning nil.
-	Restore func(from string, message any) any
 	// Leaving runs on the loop at each tick, once the node has been asked to stop. The node stops when it
 	// returns true, or after a few seconds.
 	Leaving func(now time.Time) (done bool)

@@ -53,9 +53,6 @@ var Routes = []Route{
 	{Relay{}, sequencer, sequencer},
 	{Decided{}, sequencer, sequencer},
 	{Resigned{}, sequencer, sequencer},
-	{Copy{}, gateway, sequencer},
-	{Abridged{}, sequencer, sequencer},
-	{Missed{}, sequencer, sequencer},
 }
 
 var (
@@ -103,32 +100,7 @@ type Decided struct{ Index, Term uint64 }
 // will. So the next leader may place the later ones anew.
 type Resigned struct{ Term, Decided uint64 }
 
-// Abridged is a Raft message whose entries lack the frames that the receiver should have had as a Copy.
-type Abridged struct {
-	Raft    Raft // without entries
-	Entries []AbridgedEntry
-}
-
-// An AbridgedEntry is an Entry in pieces.
-type AbridgedEntry struct {
-	Term   uint64
-	Pieces []Piece
-}
-
-// A Piece stands for its bytes, and then for the frame with that SHA-256, if it names one.
-type Piece struct {
-	Bytes, Then []byte
-}
-
-// Missed says that an Abridged message had to be dropped, and asks for whole ones.
-type Missed struct{}
-
 // Between gateways and sequencers.
-
-// Copy gives the followers the requests of a Submit.
-type Copy struct {
-	Requests []byte
-}
 
 // Standing is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
 type Standing struct {
@@ -367,8 +339,6 @@ func PayloadBytes(message any) (bytes int) {
 			bytes += len(entry.Data)
 		}
 	case *Submit:
-		bytes = len(m.Requests)
-	case *Copy:
 		bytes = len(m.Requests)
 	case *Statements:
 		for _, run := range m.Runs {

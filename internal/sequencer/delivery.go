@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/trial"
 )
 
 const (
@@ -107,10 +106,6 @@ func (s *Sequencer) streamBacklogs() {
 // streamSome sends a chain up to that many messages, and notes whether any legs are left.
 func (s *Sequencer) streamSome(chain, messages int) {
 	c := &s.chains[chain]
-	if trial.LegsFromFollowers && s.leadership != nil {
-		c.behind = false
-		return
-	}
 	// Until an override is in the book, its legs may contradict receipts that were lost with the other disks.
 	if !c.streaming || !s.Log.CaughtUp() || s.book.Mark(chain).Compare(c.streamed) <= 0 || s.overriding() {
 		c.behind = false

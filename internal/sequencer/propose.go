@@ -6,7 +6,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/trial"
 )
 
 const (
@@ -26,10 +25,6 @@ const (
 	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.
 	queueBytes = 64 << 20
 )
-
-var trialSpacing = trial.Duration("ENTRY_SPACING", entrySpacing)
-
-var trialWindow = trial.Number("WINDOW", 1)
 
 // take queues a gateway's frame, or drops it.
 func (s *Sequencer) take(gateway string, m *protocol.Submit) {
@@ -120,8 +115,8 @@ func (s *Sequencer) hasRoom() bool {
 		return false
 	}
 	pending := s.Log.Pending()
-	pipelineFull := pending >= entriesInFlight*trialWindow || r.proposedBytes >= bytesInFlight*trialWindow
-	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= trialSpacing
+	pipelineFull := pending >= entriesInFlight || r.proposedBytes >= bytesInFlight
+	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing
 	return pending == 0 || gathered && !pipelineFull
 }
 

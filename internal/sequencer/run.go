@@ -11,12 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/bodies"
 	"github.com/keelhaul/keelhaul/internal/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/protocol"
 	"github.com/keelhaul/keelhaul/internal/replog"
-	"github.com/keelhaul/keelhaul/internal/trial"
 )
 
 // maxLateBatches bounds the old batches that wait to be signed again: under a second of work, for one goroutine.
@@ -58,15 +56,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
 		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's admission to its signed answer."),
-	}
-	if trial.Digests {
-		pool := bodies.NewPool(n.Mesh)
-		n.Restore, n.Mesh.Rewrite = pool.Incoming, pool.Outgoing
-		go func() {
-			for range time.Tick(5 * time.Second) {
-				n.Log.Info("digests", "bytes", pool.WholeBytes.Load(), "cut", pool.CutBytes.Load(), "misses", pool.Misses.Load())
-			}
-		}()
 	}
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
 	h.sequencer = s
