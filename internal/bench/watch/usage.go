@@ -114,11 +114,18 @@ func (w *Watcher) alone(node devnet.Node) bool {
 	return !slices.ContainsFunc(w.nodes, func(other devnet.Node) bool { return other.Name != node.Name && host(other) == host(node) })
 }
 
-// diskBytes returns the space that dir takes. It passes over whatever is pruned under its feet.
+// diskBytes returns the space that dir takes. A file with several hard links counts once, and a file that is pruned
+// during the walk is skipped.
 func diskBytes(dir string) (total uint64) {
+	counted := map[uint64]bool{} // by inode
 	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			total += uint64(info.Sys().(*syscall.Stat_t).Blocks) * 512
+		if err != nil {
+			return nil
+		}
+		stat := info.Sys().(*syscall.Stat_t)
+		if !counted[stat.Ino] {
+			counted[stat.Ino] = true
+			total += uint64(stat.Blocks) * 512
 		}
 		return nil
 	})
