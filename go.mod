@@ -11,7 +11,7 @@ require (
 	github.com/google/uuid v1.6.0
 	github.com/prometheus/client_golang v1.25.0
 	github.com/valyala/fastjson v1.6.10
-	go.etcd.io/raft/v3 v3.7.0 // Before an upgrade, read the departures from its contract in internal/replog/doc.go.
+	go.etcd.io/raft/v3 v3.7.0 // Before an upgrade, read the departures from its contract in internal/platform/raftlog/doc.go.
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.50.0
 	pgregory.net/rapid v1.3.0

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
-	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 func TestAnOperatorsOrders(t *testing.T) {
@@ -102,11 +102,11 @@ func testOrdersNeedCredentials(t *testing.T, s *scene) {
 
 	orders := []sequencer.Order{{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {OverrideAt: 1 << 31}}
 	for name, network := range map[string]*config.Network{"gateway-1": s.Config, followers[0]: s.Config, config.OperatorName: foreign} {
-		m, err := mesh.New(network, name, slog.New(slog.DiscardHandler))
+		m, err := transport.New(network, name, slog.New(slog.DiscardHandler))
 		check(t, err)
 		for _, order := range orders {
 			_, err := order.Send(t.Context(), m, leader)
-			check(t, expect(err != nil && (network == foreign || strings.Contains(err.Error(), mesh.ErrForbidden.Error())), "%s gave the order %+v: %v", name, order, err))
+			check(t, expect(err != nil && (network == foreign || strings.Contains(err.Error(), transport.ErrForbidden.Error())), "%s gave the order %+v: %v", name, order, err))
 		}
 	}
 	check(t, os.Remove(filepath.Join(foreign.Dir, "keys", config.OperatorName+".key")))

@@ -11,14 +11,14 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/audit"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
-	"github.com/keelhaul/keelhaul/internal/history"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
-	"github.com/keelhaul/keelhaul/internal/workload"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/audit"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
 	"github.com/keelhaul/keelhaul/promise"
 )
 

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/bench/report"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 func shortSlots(g *config.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 150 }

@@ -21,9 +21,9 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
-	"github.com/keelhaul/keelhaul/internal/workload"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 var measure = flag.Bool("measure", false, "measure honest clients beside hostile ones, which needs a large and idle machine")

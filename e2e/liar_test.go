@@ -11,17 +11,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/mesh"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A liar takes the place of a dead sequencer, with its port and certificate. It gives settlement the statements,
 // and Ferrow the transactions, that a test chooses.
 type liar struct {
-	*mesh.Mesh
+	*transport.Mesh
 
 	mu        sync.Mutex
 	published []*promise.Promise
@@ -33,7 +33,7 @@ func impersonate(t *testing.T, network *config.Network, name string) *liar {
 	listener, err := net.Listen("tcp", self.Peer)
 	check(t, err)
 	l := new(liar)
-	l.Mesh, err = mesh.New(network, name, slog.New(slog.DiscardHandler))
+	l.Mesh, err = transport.New(network, name, slog.New(slog.DiscardHandler))
 	check(t, err)
 	t.Cleanup(l.Close)
 	go l.Serve(listener, func(from string, messages []any) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 func TestAWebPageCannotReachTheTestingEndpoints(t *testing.T) {

@@ -4,7 +4,7 @@
 as fast as real time. That made a returning sequencer take 24 s, against a limit of 20, and once a failover 539 ms. A profile
 had a third of it in Go's maps, which wait for memory three or four times in a lookup, and a tenth in hashing request ids.
 
-`go test ./internal/admission -run - -bench Replay -benchtime 2000000x`, old and new side by side, one run each. The machine's
+`go test ./internal/sequencer/admission -run - -bench Replay -benchtime 2000000x`, old and new side by side, one run each. The machine's
 other work differed between the rows, so compare within a row only.
 
 | step | old, µs a request | new |
@@ -12,7 +12,7 @@ other work differed between the rows, so compare within a row only.
 | One flat table for each map, a prefetch instruction for each key, ids hashed in lanes | 8.2 | 8.5 |
 | The same with a hash of two multiplications in place of `maphash`, keys by pointer, and no lock around a prefetch | 10.6 | 6.0 |
 
-**Choice.** `internal/cold`: open addressing in 512 shards that grow one at a time. The book asks for every address that 32
+**Choice.** `internal/platform/flatmap`: open addressing in 512 shards that grow one at a time. The book asks for every address that 32
 requests will need before it decides the first, and looks eight legs ahead when it closes a block.
 
 **Wrong guesses.**

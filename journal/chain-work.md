@@ -6,7 +6,7 @@ the legs with their hashes and senders. The book took 5.0 µs a request on each 
 All runs are `steady.json` cut to 20 s, one of each, with five seconds of `perf record -a -g`. The later two also have the new event loop
 and the new log, which took away most of the chains' wake-ups, so the rows from the profile say more than the total does.
 
-| six chains | before | after | after, without `internal/heap` |
+| six chains | before | after | after, without `internal/platform/heap` |
 | --- | --- | --- | --- |
 | cores | 2.04 | 1.01 | 1.15 |
 | of which recovery and hashing, in the profile | 0.56 | 0.34 | |
@@ -15,7 +15,7 @@ and the new log, which took away most of the chains' wake-ups, so the rows from 
 | peak memory, MiB | 1,691 | 1,689 | 594 |
 | bytes written for each receipt | 830 | 721 | 724 |
 
-So a chain's memory was not its data, but the 256 MiB that `internal/heap` touches in each process. The busiest chain holds 67 MB
+So a chain's memory was not its data, but the 256 MiB that `internal/platform/heap` touches in each process. The busiest chain holds 67 MB
 after 30 s. That grows with its accounts and its index.
 
 ## The chain
@@ -34,7 +34,7 @@ for about 0.03 cores, but would add to the delay that closes blocks.
 
 ## The book
 
-| µs a request | before | after | after, without `internal/heap` |
+| µs a request | before | after | after, without `internal/platform/heap` |
 | --- | --- | --- | --- |
 | in the profile | 5.0 | 4.3 | 6.1 |
 | of which the answers wait for | 5.0 | 2.9 | 3.7 |
@@ -50,7 +50,7 @@ for about 0.03 cores, but would add to the delay that closes blocks.
   short RLP strings have a fast path (`Parse`: 100 ns for 170), gates are decoded without reflection, and reading an account takes no lock.
 - **A prefetch names its length.** It used to fetch two lines for an 8-byte slot.
 
-`go test ./internal/admission -run - -bench Replay -benchtime 1500000x`, with the variants side by side on a busy machine:
+`go test ./internal/sequencer/admission -run - -bench Replay -benchtime 1500000x`, with the variants side by side on a busy machine:
 
 | | µs a request |
 | --- | --- |

@@ -265,7 +265,7 @@ An independent review read the changes from 25cfd4f to 71e02e2. Every changed te
 way to take old bytes for a record. It did find that a crash while `Prune` overlaps a `Reset` or another `Prune` can leave a hole, at
 which the log is cut, and that a read-only spare makes `WriteFile` fail. Both were fixed in fe49e04.
 
-A second review planted 13 bugs in `internal/disk` and `internal/devnet`, and their tests caught 11. One of the others only shows to a user
+A second review planted 13 bugs in `internal/platform/disk` and `internal/testing/devnet`, and their tests caught 11. One of the others only shows to a user
 who is not root, and these runs were root's; the other, a reader that skips `stillNamed`, has no test. It also read fe49e04, and found no hole in safety.
 
 - The test of `Current` fails without its fix. No test failed when the leader gave no new marker after an offer, 140 simulated seeds included;

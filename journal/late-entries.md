@@ -6,7 +6,7 @@ The leader chose an entry's blocks before the fsync, and nobody read a clock aft
 than the cut-off, the entry committed, was signed, and its blocks had been sealed. An independent audit broke 56 of 4,840 promises with
 six stalls, and a soak with no fault at all broke 591.
 
-We extended the simulation first (`internal/sim/stalls.go`). On the old code it failed as follows.
+We extended the simulation first (`internal/testing/sim/stalls.go`). On the old code it failed as follows.
 
 | script | seeds that failed |
 | --- | --- |

@@ -65,7 +65,7 @@ The device falls from 300 MB/s for 8 s. The model's own sleeps cost about 1.5 ms
 | **150** | **327; 772 ms** | **4.2; 13 ms** | 0.5 s | 3.7 s |
 | 130 | 1,291; 3,033 ms | 28; 45 ms | 1.2 s | 4.7 s |
 
-    go test ./internal/disk -run XXX -bench SharedDevice -benchtime 1x
+    go test ./internal/platform/disk -run XXX -bench SharedDevice -benchtime 1x
 
 At 150 MB/s a patience of 1.5 s gave 14 and 38 ms. With 2.5 s, taking an eighth off gave 3.9 and 23 ms, and a quarter gave 4.2 and 16 ms.
 

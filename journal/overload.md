@@ -95,7 +95,7 @@ In that run the followers lost touch with the leader several times, from the ram
 
 Beside 200 heavy addresses, each has about 20 units waiting, and at times none. While a backlog is worked off, each is admitted
 about 30 times a second, which is hardly more than the light client asks. So what is waiting cannot tell them apart. What is refused can.
-An address's refusals beyond 100 a second now add up to about 900 units to its load, and fade within a second (`internal/limit/load.go`).
+An address's refusals beyond 100 a second now add up to about 900 units to its load, and fade within a second (`internal/platform/ratelimit/load.go`).
 An address that was never refused pays one atomic load for this.
 
 | of the light client's 200 requests, with the gateway short of cores | refused in each run |

@@ -22,7 +22,7 @@ away. It does not tear a page, fail an fsync, or run out of space.
 
 ## What the tests found
 
-The tests in `internal/disk/crash_test.go` draw appends, syncs, cuts, prunes, resets, kills and power cuts. After each
+The tests in `internal/platform/disk/crash_test.go` draw appends, syncs, cuts, prunes, resets, kills and power cuts. After each
 power cut, all that was synced must be there, and nothing that was durably cut or pruned.
 
 | bug | found by | mend |

@@ -25,7 +25,7 @@ Only the last was built and measured.
 
 ## The design
 
-- `internal/fair` gives out a few turns at once. Where the share is less than a whole number of cores, it rests between turns.
+- `internal/platform/fairqueue` gives out a few turns at once. Where the share is less than a whole number of cores, it rests between turns.
 - A turn ends at every read and write of the connection. That brings `net/http`'s parsing and TLS handshakes inside the turns
   without changing either library. `TestNoStalledClientHoldsTheTurn` stops a client at twelve points.
 - The queue is start-time fair queuing, by client and then by connection. A flow is charged for the time that it took.

@@ -14,7 +14,7 @@ disk, 40,000 records of 400 bytes a second, replication alone, three runs of 20 
 | NATS JetStream, sync always | 21.0, 30.2, 32.4 | 4.1 to 6.7 s |
 
 **Choice: etcd's raft, embedded.** It was fastest, and it does no I/O, so a simulation can drive it and we decide what
-waits for the disk. Three things are ours (`internal/replog`):
+waits for the disk. Three things are ours (`internal/platform/raftlog`):
 
 - *Storage.* Entries enter raft's view of the log at once, and only votes and acknowledgements wait for the fsync. As
   shipped, asynchronous writes apply an entry only after the local fsync, which makes the leader's disk a single point
@@ -23,7 +23,7 @@ waits for the disk. Three things are ours (`internal/replog`):
   it only on the leader; followers take turns. See [cutoff.md](cutoff.md).
 - *Suspect disks.* See [suspect-disks.md](suspect-disks.md).
 
-The log file is ours too (`internal/disk`). etcd's WAL cannot read an entry by its index, so it would need the whole
+The log file is ours too (`internal/platform/disk`). etcd's WAL cannot read an entry by its index, so it would need the whole
 log since the checkpoint in memory, which is 2 GB here.
 
 **Why this is no committee.** There is one operator, one escrow and one order. The leader alone chooses what enters the

@@ -3,7 +3,7 @@
 **Problem.** After [the disk](disk.md) had been paced, double.json still missed 15 ms, and worsened as it went on. In the steady state the nodes freed some 200 MB/s for
 half of the time. Each freed block is reported to the device, each new one makes an fsync write the inode too, and each new page of cache must be found and cleared.
 
-**Change** (`internal/disk/reuse.go`). A pruned segment is renamed, and later written over as the newest. A checkpoint is written over the one before last, and the two names
+**Change** (`internal/platform/disk/reuse.go`). A pruned segment is renamed, and later written over as the newest. A checkpoint is written over the one before last, and the two names
 are exchanged. A file that has a reader or a second name is never reused. A log makes a file only when it has no spare, so its peak size stays about the same.
 
 Old bytes now lie behind the last record, and clients chose most of them. The record's number in the checksum stops an accident, but not a forgery that is planted where a

@@ -4,7 +4,7 @@
 70 ms late. Every process believed that it had 32 cores, and woke that many threads for each collection. A gateway's
 small heap was collected about twenty times for every 15,000 requests, while a sequencer's could double to gigabytes.
 
-**Changes** (`internal/node/runtime.go`). `GOMAXPROCS` and `GOGC` still override them.
+**Changes** (`internal/platform/node/runtime.go`). `GOMAXPROCS` and `GOGC` still override them.
 
 - Each node takes a share of the cores by its role, among the nodes that `network.toml` puts on its host, with room to
   burst to twice that. A node alone on its machine keeps them all.
@@ -44,7 +44,7 @@ pages above had bought their median with the tail, for as long as the heap grew.
 Run alternately on another 32-core machine, 26 s each, the first row and the new book showed no gain above the noise: the worst window was
 115, 133 and 24 ms before, and **252**, 29 and 21 after. Both ranges follow the time for which the host withheld the cores.
 
-**Collections** now start from `internal/heap`, with the runtime's own goal twice as far off. Left to itself it starts late, and
+**Collections** now start from `internal/platform/heap`, with the runtime's own goal twice as far off. Left to itself it starts late, and
 makes whoever allocates help: 10 to 35 ms of that in each of a gateway's collections, and now 1 to 5. The load generator's 4,000
 goroutines still helped for 60 ms in all, every 18 s, which delayed some 1,000 requests and was charged to the network. [That is mended](slack.md).
 

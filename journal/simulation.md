@@ -3,11 +3,11 @@
 **Problem.** The failures that matter need several things to go wrong within milliseconds of each other. Real
 processes reach a few such moments in a minute, and never the same one twice.
 
-**Choice.** `internal/sim` drives the real cores in one goroutine, a millisecond at a time. Its package comment gives the
+**Choice.** `internal/testing/sim` drives the real cores in one goroutine, a millisecond at a time. Its package comment gives the
 three scripts and the bounds of each, and `judge.go` the rules. A seed takes about 0.11 s of one core, and 1 s under `-race`.
 
-    go test ./internal/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000   # a range, on all cores
-    go test ./internal/sim -run Seeds -v -first 42 -seeds 1                  # one seed's story
+    go test ./internal/testing/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000   # a range, on all cores
+    go test ./internal/testing/sim -run Seeds -v -first 42 -seeds 1                  # one seed's story
 
 - It has its own judge. `audit` sees only what clients see, and allows for strangers and for real clocks. The
   simulation sees every disk, and can be exact.

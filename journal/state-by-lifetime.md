@@ -35,7 +35,7 @@ What Pebble would have saved is the code for recovery. We pay for that with [tes
 - **The head** names ranges of the other files, and is written last. So there is one point of commit, and a start goes back to an earlier head if a part is missing.
 - **A transfer** sends those files from the disk, and captures nothing on the loop. It goes on to checkpoints that were saved meanwhile.
 
-The shortcut and the turns are deleted. Raft sees only the entries in memory; older ones are [sent beside it](../internal/replog/catchup.go).
+The shortcut and the turns are deleted. Raft sees only the entries in memory; older ones are [sent beside it](../internal/platform/raftlog/catchup.go).
 That also removes the disk reads from the leader's loop, which were the likely cause of [failure 32](final.md#every-failure-seen).
 
 ## What we got wrong

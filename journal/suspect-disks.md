@@ -16,7 +16,7 @@ leader tells it of a commit beyond its log.
 
 Each start has a random boot number. The leader ignores a new boot until the *other* replicas have committed an entry
 that holds it, and the replica does not vote until that entry is on its disk. When too few are trusted, the same filter
-holds back suspect votes until every replica has voted alike. The argument is in `internal/replog/trust.go`.
+holds back suspect votes until every replica has voted alike. The argument is in `internal/platform/raftlog/trust.go`.
 
 **Things that we got wrong at first, on paper or in the simulation.**
 

@@ -31,9 +31,9 @@ the legs and the signature.
 
 | change | what it removes |
 | --- | --- |
-| **One thread reads a gateway's WebSockets, in turns 250 µs apart** (`internal/poll`). It parses, recovers and forwards what it has read | A wake-up for each request, and the wait of 1 ms. While the thread sleeps, an arrival wakes nobody |
+| **One thread reads a gateway's WebSockets, in turns 250 µs apart** (`internal/platform/poll`). It parses, recovers and forwards what it has read | A wake-up for each request, and the wait of 1 ms. While the thread sleeps, an arrival wakes nobody |
 | **Whoever has a receipt writes it** | A wake-up for each receipt, and a goroutine for each connection |
-| **Whoever brings an event runs the event loop** (`internal/node/loop.go`) | The loop's wake-up, at each of six hops |
+| **Whoever brings an event runs the event loop** (`internal/platform/node/loop.go`) | The loop's wake-up, at each of six hops |
 | **Small messages between nodes are written at once**, in one system call that does not wake Go's monitor thread | The writer's wake-up, at each hop |
 | **The leader joins the waiting frames of a gateway** | The signatures and answers that four times as many frames would have cost |
 | **A chain lets its socket rest for 5 ms**, with `SO_RCVLOWAT` raised | Go's poller woke for each arrival even while the reader slept |

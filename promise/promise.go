@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/lanes/keccak"
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
 )
 
 // MaxLegs is the most transactions that one promise covers.

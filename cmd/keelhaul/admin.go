@@ -11,9 +11,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/keelhaul/keelhaul/internal/admin"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admin"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type adminCmd struct {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/keelhaul/keelhaul/internal/bench/report"
-	"github.com/keelhaul/keelhaul/internal/history"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
 
 type auditCmd struct {

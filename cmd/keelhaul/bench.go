@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/bench"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
-	"github.com/keelhaul/keelhaul/internal/workload"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/bench"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 type benchCmd struct {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/keelhaul/keelhaul/internal/demo"
-	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/demo"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type demoCmd struct {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type faultCmd struct {

@@ -7,9 +7,9 @@ import (
 	"math"
 	"os"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
 	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 // recordFlags find the settlement record of a network.

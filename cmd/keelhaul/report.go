@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/keelhaul/keelhaul/internal/bench/report"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 )
 
 // reportFiles are the flags that bench and audit share.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/bench/report"
-	"github.com/keelhaul/keelhaul/internal/workload"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
 // search publishes the report of the highest rate that held, or else of the lowest, even if it is cut short.

@@ -1,6 +1,6 @@
 package main
 
-import "github.com/keelhaul/keelhaul/internal/config"
+import "github.com/keelhaul/keelhaul/internal/platform/config"
 
 // targetsCmd prints the file that Prometheus' file_sd_configs reads.
 type targetsCmd struct {

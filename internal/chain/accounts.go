@@ -7,9 +7,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/mesh"
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
 // pieceRows keep the log entry that carries them to a few milliseconds of a sequencer's time.
@@ -27,7 +27,7 @@ func (s *State) AccountsAfter(block uint64) *accounts.Snapshot {
 func (a *api) sendAccounts(asker config.Node, argument []byte, w io.Writer) error {
 	var block uint64
 	if asker.Role != config.Sequencer || rlp.DecodeBytes(argument, &block) != nil {
-		return mesh.ErrForbidden
+		return transport.ErrForbidden
 	}
 	var snapshot *accounts.Snapshot
 	if err := a.read(context.Background(), func(s *State) { snapshot = s.AccountsAfter(block) }); err != nil {

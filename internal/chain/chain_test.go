@@ -14,10 +14,10 @@ import (
 	"github.com/holiman/uint256"
 	"pgregory.net/rapid"
 
-	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/fuzztest"
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
 func TestALegThatFailsLeavesItsPositionVoidAndChangesNothing(t *testing.T) {

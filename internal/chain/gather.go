@@ -3,7 +3,7 @@ package chain
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // The leader sends a few legs every millisecond, so that they leave before their receipts. Nobody waits for the chain to

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/cold"
+	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
 // A place is a position in a block, or the block itself.
@@ -60,7 +60,7 @@ func (x *index) addBlock(number uint64, hash common.Hash, positions []common.Has
 	x.add(hash, place{number, wholeBlock})
 	for i, hash := range positions {
 		if i+prefetchAhead < len(positions) {
-			cold.Prefetch(unsafe.Pointer(x.tables[len(x.tables)-1].slot(keyOf(positions[i+prefetchAhead]))), 1)
+			flatmap.Prefetch(unsafe.Pointer(x.tables[len(x.tables)-1].slot(keyOf(positions[i+prefetchAhead]))), 1)
 		}
 		x.add(hash, place{number, uint32(i)})
 	}

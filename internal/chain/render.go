@@ -13,11 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 // An object is one of Ethereum's JSON objects. Fields that mean nothing here are there for the parsers that
@@ -33,7 +33,7 @@ func (a *api) block(ctx context.Context, e *entry, full bool) (jsonrpc.Encoded, 
 	}
 	text = append(bytes.TrimSuffix(text, []byte("}")), `,"transactions":[`...)
 	if full {
-		err = fair.Long(ctx, func() (err error) {
+		err = fairqueue.Long(ctx, func() (err error) {
 			text, err = a.appendTransactions(ctx, text, e)
 			return err
 		})
@@ -60,7 +60,7 @@ func (a *api) appendHashes(text []byte, e *entry) ([]byte, error) {
 
 // appendTransactions appends a block's transactions, each followed by a comma. It lets other calls in between them.
 func (a *api) appendTransactions(ctx context.Context, text []byte, e *entry) ([]byte, error) {
-	task, list := fair.Of(ctx), bytes.NewBuffer(text)
+	task, list := fairqueue.Of(ctx), bytes.NewBuffer(text)
 	for tx, err := range a.transactions(e, 0, wholeBlock) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err

@@ -11,13 +11,13 @@ import (
 
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/limit"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
-	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // The kinds of request that a desk's leader knows.
@@ -48,7 +48,7 @@ func (d *desk) Send(_ string, message any) { d.frames = append(d.frames, message
 func (d *desk) offer(count int, kind uint64) (refused int) {
 	data := wire.AppendBytes(nil, binary.BigEndian.AppendUint64(nil, kind))
 	for range count {
-		if !d.door.reserve(limit.Load{Account: 1, Connection: 1}, 1) {
+		if !d.door.reserve(ratelimit.Load{Account: 1, Connection: 1}, 1) {
 			refused++
 			continue
 		}

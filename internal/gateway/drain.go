@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
 const (

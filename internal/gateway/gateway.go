@@ -18,13 +18,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/limit"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -38,7 +38,7 @@ type gateway struct {
 	metrics *metrics
 	door    door
 	line    line
-	senders *limit.Senders
+	senders *ratelimit.Senders
 	newest  uint64 // the highest promise that this gateway has seen; on the loop only
 }
 
@@ -54,7 +54,7 @@ type ticket struct {
 func newGateway(n *node.Node) *gateway {
 	g := &gateway{
 		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
-		senders: limit.NewSenders(n.Net.Tuning.Limits.SenderRate),
+		senders: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 	}
 	g.line.pass = g.pass
 	return g
@@ -122,7 +122,7 @@ func (g *gateway) Promise(r *protocol.Request, reply func(*promise.Receipt, erro
 
 // Nonce is part of wallet.Backend.
 func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error) {
-	task := fair.Of(ctx)
+	task := fairqueue.Of(ctx)
 	task.Pause()
 	defer task.Resume()
 	var nonce uint64

@@ -15,12 +15,12 @@ import (
 	"github.com/coder/websocket"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/limit"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 func promiseCall(nonce uint64) string {
@@ -163,7 +163,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 		"work": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
 	}}}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go limit.NewGate(config.LoadTestLimits(), nil).Serve(web, listener, nil)
+	go ratelimit.NewGate(config.LoadTestLimits(), nil).Serve(web, listener, nil)
 	defer web.Close()
 	s := &site{t: t, url: "http://" + listener.Addr().String()}
 	calls := func(count int, method string) string {

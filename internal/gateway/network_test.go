@@ -11,9 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 // listed stands in for a node whose newest settlement block was cut at that time.
@@ -32,7 +32,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	defer oracle.Close()
 	member := httptest.NewServer(jsonrpc.Handler(listed(now, rotated)))
 	defer member.Close()
-	l := lister{patience: time.Minute, sources: []relay{{reads: fair.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, oracle.URL)}, {reads: fair.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, member.URL)}}}
+	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, oracle.URL)}, {reads: fairqueue.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, member.URL)}}}
 	wantRotated := func(when string, after time.Duration) {
 		if got, err := l.list(t.Context(), now.Add(after)); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 			t.Fatalf("%s: got %+v, %v", when, got, err)
@@ -58,7 +58,7 @@ func TestAGatewayDoesNotFallBackOnTheGenesisSigners(t *testing.T) {
 func TestAListIsAsOldAsItsRecord(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	oracle := httptest.NewServer(jsonrpc.Handler(listed(now, common.Address{1})))
-	l := lister{patience: time.Minute, sources: []relay{{reads: fair.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, oracle.URL)}}}
+	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, oracle.URL)}}}
 	if _, err := l.list(t.Context(), now.Add(signersLife-time.Second)); err != nil {
 		t.Fatal(err)
 	}

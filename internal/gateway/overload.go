@@ -4,11 +4,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/limit"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// The backlog, the room and a client's load are all counted in the units of package limit.
+// The backlog, the room and a client's load are all counted in the units of package ratelimit.
 const (
 	// maxBacklog is the full room, and the bound on a gateway's memory for requests. One client may take at least half
 	// of it, which is some 60,000 ordinary requests: 3 s of a third of the design load, and some to spare.
@@ -28,7 +28,7 @@ const (
 
 // A door decides which requests a gateway takes on. It has one rule: a message must leave as much room free as its
 // client has waiting. So the heaviest client is refused first, and leaves room for every lighter one. A client's
-// recent refusals count as waiting too; see limit.Load.
+// recent refusals count as waiting too; see ratelimit.Load.
 //
 // The room is maxBacklog, except in overload: when the leader answers, and yet the backlog stays too long and does not
 // fall. A failover is no overload, because at first nothing is answered, and then the backlog falls.
@@ -48,18 +48,18 @@ type door struct {
 }
 
 // unitsOf returns what a request of that size adds to the backlog. Its client sent it in hex, at twice the size.
-func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/limit.UnitBytes)) }
+func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/ratelimit.UnitBytes)) }
 
 // weightOf returns between half and all of an address's load: the more of it is the connection's own, the more.
 // So of the clients that share an address, the heavy ones lose first too.
-func weightOf(load limit.Load) int64 {
+func weightOf(load ratelimit.Load) int64 {
 	const largePart = 32 // A connection with one part in this many weighs as much as its whole address.
 	return (load.Account + min(largePart*load.Connection, load.Account)) / 2
 }
 
 // reserve applies the rule to a message, which is counted in its client's load. An admitted message counts in the
 // backlog at once, or several large ones could each be given the same room while they are decoded.
-func (d *door) reserve(load limit.Load, units int64) bool {
+func (d *door) reserve(load ratelimit.Load, units int64) bool {
 	needed := weightOf(load) + units
 	for {
 		backlog := d.backlog.Load()
@@ -146,7 +146,7 @@ func (d *door) tighten(backlog int64) {
 }
 
 // Admit is part of jsonrpc.Door.
-func (g *gateway) Admit(load limit.Load, units int64, calls int) bool {
+func (g *gateway) Admit(load ratelimit.Load, units int64, calls int) bool {
 	if g.door.reserve(load, units) {
 		return true
 	}

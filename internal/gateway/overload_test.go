@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
-	"github.com/keelhaul/keelhaul/internal/limit"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // A crowd is clients before a door, and behind it a leader that answers in order. Time passes by the millisecond.
@@ -85,7 +85,7 @@ func (c *crowd) run(d time.Duration, groups ...[]*caller) tally {
 
 func (c *crowd) offer(from *caller) bool {
 	units := int64(from.calls) * from.units
-	if !c.door.reserve(limit.Load{Account: *from.address + units, Connection: from.load + units}, units) {
+	if !c.door.reserve(ratelimit.Load{Account: *from.address + units, Connection: from.load + units}, units) {
 		return false
 	}
 	defer c.Started(units)
@@ -278,7 +278,7 @@ func TestMessagesThatAreStillBeingDecodedLeaveRoomToo(t *testing.T) {
 	var d door
 	units, admitted := unitsOf(2<<20), int64(0)
 	for range 100 {
-		if d.reserve(limit.Load{Account: units, Connection: units}, units) {
+		if d.reserve(ratelimit.Load{Account: units, Connection: units}, units) {
 			admitted += units
 		}
 	}

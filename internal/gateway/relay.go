@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 const (
@@ -19,11 +19,11 @@ const (
 type relay struct {
 	role  config.Role
 	group *jsonrpc.Group
-	reads *fair.Queue
+	reads *fairqueue.Queue
 }
 
 func newRelay(net *config.Network, role config.Role) relay {
-	return relay{role, jsonrpc.NewMovingGroup(relayPatience, net.URLs(role)), fair.NewQueue(jsonrpc.MaxReads)}
+	return relay{role, jsonrpc.NewMovingGroup(relayPatience, net.URLs(role)), fairqueue.NewQueue(jsonrpc.MaxReads)}
 }
 
 // read calls a method that is answered at once. Clients take turns if there are many such calls.

@@ -14,12 +14,12 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
-	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
-	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 var (

@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/dashboard"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/poll"
-	"github.com/keelhaul/keelhaul/internal/wallet"
+	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
+	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
 
 // Run runs a gateway until ctx ends.
@@ -20,7 +20,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	n.Mux.Handle("/{$}", root)
 	for i, chain := range n.Net.Genesis.Chains {
-		server := wallet.Server(n.Net, i, g)
+		server := ethrpc.Server(n.Net, i, g)
 		server.Ordered["eth_sendBundle"] = g.bundleMethod
 		server.Door = g
 		for name, method := range server.Ordered {

@@ -10,11 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 const (
@@ -27,12 +27,12 @@ const (
 // A feed reads promises and verdicts from the record for subscribers. It keeps nothing for one but a cursor.
 type feed struct {
 	oracles *jsonrpc.Group
-	pulls   *fair.Queue
+	pulls   *fairqueue.Queue
 	waiters singleflight.Group
 }
 
 func newFeed(net *config.Network) *feed {
-	return &feed{oracles: jsonrpc.NewMovingGroup(relayPatience, net.URLs(config.Oracle)), pulls: fair.NewQueue(maxPulls)}
+	return &feed{oracles: jsonrpc.NewMovingGroup(relayPatience, net.URLs(config.Oracle)), pulls: fairqueue.NewQueue(maxPulls)}
 }
 
 func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -66,7 +66,7 @@ func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
 		for text == nil && ctx.Err() == nil {
 			if !page.More {
-				fair.Wait(ctx, func() { f.awaitBlockAfter(ctx, page.SettlementBlock) })
+				fairqueue.Wait(ctx, func() { f.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
 			text, err = f.pull(ctx, p[0], page.Next)
 			if errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited) {

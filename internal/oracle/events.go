@@ -10,10 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -83,7 +83,7 @@ func (e *Events) Decode(text jsonrpc.Encoded) error {
 type pager struct {
 	Events
 	store          *record.Store
-	task           *fair.Task
+	task           *fairqueue.Task
 	from           *quantity // Next's
 	bytes, scanned int
 }
@@ -98,7 +98,7 @@ func (f *Follower) getEvents(ctx context.Context, p jsonrpc.Params) (any, error)
 		return nil, errCatchingUp
 	}
 	head := f.Head()
-	page := &pager{store: f.store, task: fair.Of(ctx), Events: Events{SettlementBlock: quantity(head.Height)}}
+	page := &pager{store: f.store, task: fairqueue.Of(ctx), Events: Events{SettlementBlock: quantity(head.Height)}}
 	if cursor != nil {
 		page.Next = *cursor
 	}

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/limit"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 const (
@@ -33,7 +33,7 @@ func (f *Follower) ServeFeed(mux *http.ServeMux) {
 			return
 		}
 		if head := f.Head(); head.Height < from {
-			fair.Wait(r.Context(), func() {
+			fairqueue.Wait(r.Context(), func() {
 				select {
 				case <-head.Passed:
 				case <-time.After(pollWait(f.genesis)):
@@ -41,7 +41,7 @@ func (f *Follower) ServeFeed(mux *http.ServeMux) {
 				}
 			})
 		}
-		if !limit.Of(r.Context()).Hold(fair.Of(r.Context()), feedBytes) {
+		if !ratelimit.Of(r.Context()).Hold(fairqueue.Of(r.Context()), feedBytes) {
 			http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
 			return
 		}
@@ -69,7 +69,7 @@ func overHTTP(url string) Source {
 		if err != nil {
 			return err
 		}
-		limit.Introduce(request)
+		ratelimit.Introduce(request)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err

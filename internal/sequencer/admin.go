@@ -9,10 +9,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/mesh"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 const (
@@ -34,11 +34,11 @@ type Condition struct {
 	Name    string
 	Serving bool
 	Epoch   uint64
-	Last    replog.Point
+	Last    raftlog.Point
 }
 
 // Send gives the order to a replica. Only the operator's mesh may.
-func (o Order) Send(ctx context.Context, operator *mesh.Mesh, to string) (c Condition, err error) {
+func (o Order) Send(ctx context.Context, operator *transport.Mesh, to string) (c Condition, err error) {
 	argument, _ := rlp.EncodeToBytes(&o) // has no field that can fail
 	err = operator.Fetch(ctx, to, adminTransfer, argument, func(in *bufio.Reader) error { return rlp.Decode(in, &c) })
 	return c, err
@@ -46,7 +46,7 @@ func (o Order) Send(ctx context.Context, operator *mesh.Mesh, to string) (c Cond
 
 func (h *nodeHost) obey(asker config.Node, argument []byte, w io.Writer) error {
 	if asker.Name != config.OperatorName {
-		return mesh.ErrForbidden
+		return transport.ErrForbidden
 	}
 	var order Order
 	if err := rlp.DecodeBytes(argument, &order); err != nil {

@@ -7,11 +7,11 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
-	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -53,7 +53,7 @@ type output struct {
 
 // A replica is a sequencer with its host, which has only the methods that these tests make it call.
 type replica struct {
-	replog.Host
+	raftlog.Host
 	*Sequencer
 	cluster *cluster
 	name    string
@@ -77,13 +77,13 @@ func (r *replica) Reply(reply *Reply) {
 	r.work(r.cluster.replyTime)
 }
 
-func (r *replica) Write(replog.Write) { r.writes++ }
-func (*replica) Gateways() []string   { return []string{"gateway"} }
+func (r *replica) Write(raftlog.Write) { r.writes++ }
+func (*replica) Gateways() []string    { return []string{"gateway"} }
 
 func (*replica) FetchAccounts(int, uint64) {}
 func (*replica) Wake()                     {}
 
-func (r *replica) Decided(replog.Point) { r.work(r.cluster.decisionTime) }
+func (r *replica) Decided(raftlog.Point) { r.work(r.cluster.decisionTime) }
 
 // work lets time pass within a leader's call. Meanwhile the other replicas run, and get what the leader has sent.
 func (r *replica) work(d time.Duration) {
@@ -109,12 +109,12 @@ func newCluster(t *testing.T) *cluster {
 	for i, name := range names {
 		r := &replica{cluster: c, name: name}
 		r.Sequencer = New(c.network, name, uint64(i), r, quiet)
-		settings := replog.Config{
+		settings := raftlog.Config{
 			Members: names, Self: name, Election: c.network.Tuning.Election, Seed: uint64(i), Log: quiet,
 			CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
 		}
 		var err error
-		r.Log, err = replog.New(c.now, settings, replog.Stored{}, r, r.Sequencer)
+		r.Log, err = raftlog.New(c.now, settings, raftlog.Stored{}, r, r.Sequencer)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // An entry's gates say which blocks its requests may have. They are chosen before the fsync, and a disk may then stand
@@ -35,7 +35,7 @@ const (
 
 // A heldEntry is committed, and not yet decided.
 type heldEntry struct {
-	at replog.Point
+	at raftlog.Point
 	*admission.Entry
 	placedBy *heldEntry // whose gates count: itself, or the last entry that placed it anew
 	stamp    stamp      // zero unless this replica proposed it, in the term that it leads
@@ -64,8 +64,8 @@ type leadership struct {
 	commitLead time.Duration
 }
 
-// Apply is part of replog.Machine.
-func (s *Sequencer) Apply(at replog.Point, data []byte) {
+// Apply is part of raftlog.Machine.
+func (s *Sequencer) Apply(at raftlog.Point, data []byte) {
 	entry, err := admission.DecodeEntry(data)
 	if err != nil {
 		panic(err) // No later entry may be applied, let alone signed.

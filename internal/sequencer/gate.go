@@ -3,8 +3,8 @@ package sequencer
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // maxLead bounds how much earlier than usual a block may close. A chain that would need more gets no promises.

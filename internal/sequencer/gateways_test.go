@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 func TestOnlyTheSessionsOfGoneAndRestartedGatewaysAreForgotten(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // A chain that has not answered in this long since the start is not waited for as a witness.

@@ -10,11 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // maxLateBatches bounds the old batches that wait to be signed again: under a second of work, for one goroutine.
@@ -61,8 +61,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.sequencer = s
 	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
 	logBytes := n.Net.Tuning.LogMiB << 20
-	c := replog.Config{Election: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
-	if s.Log, err = replog.Open(n, c, replog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
+	c := raftlog.Config{Election: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
+	if s.Log, err = raftlog.Open(n, c, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
 		return err
 	}
 	h.replies.answer = h.answer
@@ -80,7 +80,7 @@ func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
 
 func (h *nodeHost) Gateways() []string { return h.Mesh.Gateways() }
 
-func (h *nodeHost) Decided(replog.Point) {}
+func (h *nodeHost) Decided(raftlog.Point) {}
 
 // SendLegs writes to the chain's socket before it returns, and so before any later reply is signed. The kernel sends
 // what it has been given even if this process dies. A chain whose socket is full or closed is not waited for.

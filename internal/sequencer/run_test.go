@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/mesh"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
 // hostWithChain returns a running host whose link to the only chain is up. That chain passes its legs to take.
@@ -31,8 +31,8 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 	if err != nil {
 		t.Fatal(err)
 	}
-	join := func(role config.Role) *mesh.Mesh {
-		m, err := mesh.New(network, string(role), slog.New(slog.DiscardHandler))
+	join := func(role config.Role) *transport.Mesh {
+		m, err := transport.New(network, string(role), slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -18,11 +18,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 const (
@@ -45,13 +45,13 @@ type Host interface {
 	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
 	FetchAccounts(chain int, block uint64)
 	// Decided is told of each entry that the book has applied, for a simulation to check.
-	Decided(at replog.Point)
+	Decided(at raftlog.Point)
 }
 
 // A Sequencer is one replica. Its methods must run on one goroutine.
 type Sequencer struct {
 	// Log must be set, to a replica with this Sequencer as its machine, before any other call.
-	Log *replog.Replica
+	Log *raftlog.Replica
 
 	network *config.Network
 	host    Host
@@ -73,8 +73,8 @@ type Sequencer struct {
 	readyAt  time.Time      // when this replica caught up
 
 	held                             []*heldEntry      // see decide.go
-	decided, checkpointed, announced replog.Point      // the last entry that the book, its checkpoint, and a protocol.Decided have had
-	claim                            replog.Point      // from the newest protocol.Decided
+	decided, checkpointed, announced raftlog.Point     // the last entry that the book, its checkpoint, and a protocol.Decided have had
+	claim                            raftlog.Point     // from the newest protocol.Decided
 	resignations                     map[uint64]uint64 // by term, from protocol.Resigned
 	resigned                         *resignation      // this replica's own
 
@@ -121,7 +121,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Pull:
 		s.takePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:
-		s.claim = replog.Point{Index: m.Index, Term: m.Term}
+		s.claim = raftlog.Point{Index: m.Index, Term: m.Term}
 	case *protocol.Resigned:
 		s.takeResignation(m)
 	case *protocol.Report:
@@ -221,8 +221,8 @@ func (s *Sequencer) noteEpoch(epoch uint64) {
 	s.appliedEpoch = epoch
 }
 
-// Checkpoint is part of replog.Machine. It leaves out the held entries, which a restart finds in the log.
-func (s *Sequencer) Checkpoint() (replog.Point, checkpoint.Saver) {
+// Checkpoint is part of raftlog.Machine. It leaves out the held entries, which a restart finds in the log.
+func (s *Sequencer) Checkpoint() (raftlog.Point, checkpoint.Saver) {
 	if s.decided == s.checkpointed {
 		return s.decided, nil
 	}
@@ -230,7 +230,7 @@ func (s *Sequencer) Checkpoint() (replog.Point, checkpoint.Saver) {
 	return s.decided, s.book.Checkpoint()
 }
 
-// Restore is part of replog.Machine.
+// Restore is part of raftlog.Machine.
 func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 	proposals := *in
 	proposals.Entry = func(index uint64) ([]byte, error) {
@@ -238,7 +238,7 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 		if err != nil {
 			return nil, err
 		}
-		return replog.ProposalOf(stored), nil
+		return raftlog.ProposalOf(stored), nil
 	}
 	book, err := admission.Restore(s.network.Genesis, &proposals)
 	return func() {

@@ -10,13 +10,13 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/ethtx"
-	"github.com/keelhaul/keelhaul/internal/ethtx/txtest"
-	"github.com/keelhaul/keelhaul/internal/fuzztest"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
 // A rig is a sequencer that leads a log of its own, and whose messages go nowhere. Whatever takes several replicas
@@ -29,7 +29,7 @@ type rig struct {
 
 // A deafHost has only the methods that such a sequencer calls.
 type deafHost struct {
-	replog.Host
+	raftlog.Host
 	writes   int
 	answered []*protocol.Submit
 	holding  map[string]protocol.Ticket
@@ -45,9 +45,9 @@ func (h *deafHost) Reply(r *Reply)                { h.answered = append(h.answer
 func (*deafHost) Gateways() []string              { return []string{"a", "b"} }
 func (*deafHost) FetchAccounts(int, uint64)       {}
 func (*deafHost) SendLegs(string, *protocol.Legs) {}
-func (*deafHost) Decided(replog.Point)            {}
+func (*deafHost) Decided(raftlog.Point)           {}
 func (*deafHost) Wake()                           {}
-func (h *deafHost) Write(replog.Write)            { h.writes++ }
+func (h *deafHost) Write(raftlog.Write)           { h.writes++ }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{host: &deafHost{holding: map[string]protocol.Ticket{}}, now: time.Unix(1e9, 0)}
@@ -55,9 +55,9 @@ func newRig(t *testing.T) *rig {
 	network.Tuning = config.DefaultTuning()
 	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
-	c := replog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
+	c := raftlog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
 	var err error
-	if r.Log, err = replog.New(r.now, c, replog.Stored{}, r.host, r.Sequencer); err != nil {
+	if r.Log, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
 	}
 	r.Receive(r.now, "settlement", &protocol.View{Escrow: new(uint256.Int), Chains: make([]protocol.ChainView, len(r.chains))})

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // sessionMemory is how long the session of a gateway that has gone or restarted is kept. It is far longer than a copy of

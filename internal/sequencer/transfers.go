@@ -11,11 +11,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/accounts"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/mesh"
-	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
 func (h *nodeHost) FetchAccounts(chain int, block uint64) {
@@ -55,7 +55,7 @@ func (h *nodeHost) readPieces(in *bufio.Reader) ([][]byte, error) {
 // sendFinalState is the transfer protocol.FinalState.
 func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) error {
 	if asker.Role != config.Rollup {
-		return mesh.ErrForbidden
+		return transport.ErrForbidden
 	}
 	var block uint64
 	var snapshot *accounts.Snapshot

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 func (s *Sequencer) askForView() {

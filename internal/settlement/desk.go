@@ -7,12 +7,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/keelhaul/keelhaul/internal/fair"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -87,7 +87,7 @@ func (d *desk) submit(ctx context.Context, action *record.Action) error {
 		if round%blocksPerOffer == firstOffer {
 			d.offer(ctx, &protocol.Offer{Action: action.Encode()})
 		}
-		fair.Wait(ctx, func() {
+		fairqueue.Wait(ctx, func() {
 			select {
 			case <-head.Passed:
 			case <-ctx.Done():

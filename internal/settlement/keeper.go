@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 type keeper struct {
 	*oracle.Follower
 	node  *node.Node
-	log   *replog.Files
+	log   *raftlog.Files
 	peers []string
 
 	cuts     chan *Cut
@@ -37,7 +37,7 @@ type keeper struct {
 	stopped  chan struct{}
 }
 
-func newKeeper(n *node.Node, follower *oracle.Follower, log *replog.Files, peers []string) *keeper {
+func newKeeper(n *node.Node, follower *oracle.Follower, log *raftlog.Files, peers []string) *keeper {
 	return &keeper{Follower: follower, node: n, log: log, peers: peers, cuts: make(chan *Cut, oracle.MaxLag), stopped: make(chan struct{})}
 }
 

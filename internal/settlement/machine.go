@@ -18,12 +18,12 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/replog"
-	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
 
 // formatVersion is the first field of entries and checkpoints.
@@ -65,7 +65,7 @@ type Cut struct {
 // Origins are no part of the replicated state. What came before a checkpoint that was restored has none, and is written again.
 type origin struct {
 	record.Copy // without its Place
-	entry       replog.Point
+	entry       raftlog.Point
 }
 
 // A Keeper turns cuts into the record, off the loop.
@@ -89,12 +89,12 @@ type Machine struct {
 	genesis *config.Genesis
 	keeper  Keeper
 	actions map[common.Hash]bool // of the open block
-	last    replog.Point         // the last entry that was applied
+	last    raftlog.Point        // the last entry that was applied
 	applied uint64               // entries, since this process started
 
 	// A checkpoint is of the moment after the last cut, when the open block was empty. So it holds no bytes of that block.
 	atCut    state
-	cutEntry replog.Point
+	cutEntry raftlog.Point
 
 	origins        []origin   // of the open block
 	partialOrigins [][]origin // of each chain's partial block
@@ -127,7 +127,7 @@ func NewMachine(g *config.Genesis, keeper Keeper) *Machine {
 }
 
 // Apply takes whatever of an entry still fits. The sender of the rest will offer it again.
-func (m *Machine) Apply(at replog.Point, data []byte) {
+func (m *Machine) Apply(at raftlog.Point, data []byte) {
 	var e entry
 	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
 		// To skip an entry that other members understand would fork the record.
@@ -246,8 +246,8 @@ func (m *Machine) markCut() {
 }
 
 // Checkpoint leaves out the record itself, so it is not complete until the keeper has made that durable.
-func (m *Machine) Checkpoint() (replog.Point, checkpoint.Saver) {
-	if m.cutEntry == (replog.Point{}) {
+func (m *Machine) Checkpoint() (raftlog.Point, checkpoint.Saver) {
+	if m.cutEntry == (raftlog.Point{}) {
 		return m.cutEntry, nil
 	}
 	s := m.atCut

@@ -11,12 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/replog"
-	"github.com/keelhaul/keelhaul/internal/wire"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -59,7 +59,7 @@ func (l rigLog) Flush(time.Time) {
 	for _, data := range l.pending {
 		if !l.lose() {
 			l.entries = append(l.entries, data)
-			l.machine.Apply(replog.Point{Index: uint64(len(l.entries)), Term: 1}, data)
+			l.machine.Apply(raftlog.Point{Index: uint64(len(l.entries)), Term: 1}, data)
 		}
 	}
 	l.pending = nil
@@ -206,7 +206,7 @@ func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 	r, _ := playLossy(1)
 	restarted := newRig()
 	for applied := range uint64(len(r.entries)) {
-		var at replog.Point
+		var at raftlog.Point
 		var saved []byte
 		if point, save := restarted.machine.Checkpoint(); save != nil {
 			data, _, err := save(nil)
@@ -221,7 +221,7 @@ func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 			t.Fatal("the checkpoint holds a part of the open block")
 		}
 		for index := at.Index + 1; index <= applied+1; index++ {
-			restarted.machine.Apply(replog.Point{Index: index, Term: 1}, r.entries[index-1])
+			restarted.machine.Apply(raftlog.Point{Index: index, Term: 1}, r.entries[index-1])
 		}
 	}
 	if !bytes.Equal(record.Encode(restarted.cuts), record.Encode(r.cuts)) {

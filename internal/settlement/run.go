@@ -10,15 +10,15 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/mesh"
-	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/replog"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 func Run(ctx context.Context, n *node.Node) error {
 	// The record borrows from the log's files, and opening the log may cut them. So the record is checked afterwards.
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
-	files, stored, err := replog.OpenFiles(disk.OS, n.DataDir, replog.Options{LogBytes: logBytes, Patience: logPatience})
+	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, raftlog.Options{LogBytes: logBytes, Patience: logPatience})
 	if err != nil {
 		return err
 	}
@@ -45,8 +45,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	keeper := newKeeper(n, follower, files, peers)
 	machine := NewMachine(n.Net.Genesis, keeper)
 	// A checkpoint waits for the record to be durable, so it is taken less often than a sequencer's.
-	c := replog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
-	log, err := replog.Start(n, c, files, stored, machine)
+	c := raftlog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
+	log, err := raftlog.Start(n, c, files, stored, machine)
 	if err != nil {
 		return errors.Join(err, follower.Close())
 	}
@@ -94,14 +94,14 @@ func offerTransfers(n *node.Node, follower *oracle.Follower) {
 	n.Mesh.Offer(feedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
 		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {
-			return mesh.ErrForbidden
+			return transport.ErrForbidden
 		}
 		return follower.Feed(w, from)
 	})
 	n.Mesh.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
 		var span struct{ From, To uint64 }
 		if asker.Role != config.Rollup || rlp.DecodeBytes(argument, &span) != nil {
-			return mesh.ErrForbidden
+			return transport.ErrForbidden
 		}
 		return follower.Rollups(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, func(r *record.Rollup) error {
 			return rlp.Encode(w, r.Block())

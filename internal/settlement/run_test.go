@@ -16,15 +16,15 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/keelhaul/keelhaul/internal/config"
-	"github.com/keelhaul/keelhaul/internal/devnet"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/mesh"
-	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
-	"github.com/keelhaul/keelhaul/internal/protocol"
-	"github.com/keelhaul/keelhaul/internal/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -149,7 +149,7 @@ func (c *cluster) publish() *atomic.Uint64 {
 	self, _ := c.Node("sequencer-1")
 	listener, err := net.Listen("tcp", self.Peer)
 	must(c.t, err)
-	m, err := mesh.New(c.Network, self.Name, slog.New(slog.DiscardHandler))
+	m, err := transport.New(c.Network, self.Name, slog.New(slog.DiscardHandler))
 	must(c.t, err)
 	c.t.Cleanup(func() { m.Close(); listener.Close() })
 	asked := new(atomic.Uint64)

@@ -1,0 +1,120 @@
+package accounts
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+)
+
+// loadBuffers is how many records may be read ahead of their decoding.
+const loadBuffers = 64
+
+// LoadSet reads the increments of a Set. Each table is decoded on a goroutine of its own, and so are the addresses.
+func LoadSet(in checkpoint.Records, initial *uint256.Int, tables int) (*Set, error) {
+	s := NewSet(initial, tables)
+	free := make(chan []byte, loadBuffers)
+	for range loadBuffers {
+		free <- nil
+	}
+	queues, errs := make([]chan []byte, tables+1), make([]error, tables+1)
+	// The stream holds every address, so its length bounds the rows, and with them what a bad record can allocate.
+	mostRows := min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
+	var decoders sync.WaitGroup
+	for i := range queues {
+		queues[i] = make(chan []byte, loadBuffers)
+		decoders.Go(func() {
+			for record := range queues[i] {
+				if i < tables {
+					errs[i] = errors.Join(errs[i], s.Tables[i].decode(record, mostRows))
+				} else {
+					errs[i] = errors.Join(errs[i], s.directory.decode(record, mostRows))
+				}
+				free <- record
+			}
+		})
+	}
+	err := s.distribute(in, free, queues)
+	for _, queue := range queues {
+		close(queue)
+	}
+	decoders.Wait()
+	if err == nil && s.directory.rows != s.savedRows {
+		err = fmt.Errorf("%d addresses are there, of %d", s.directory.rows, s.savedRows)
+	}
+	if err = errors.Join(append(errs, err)...); err != nil {
+		return nil, fmt.Errorf("load accounts: %w", err)
+	}
+	s.directory.indexAll()
+	return s, nil
+}
+
+// distribute passes each record to the queue of its table, or to the last queue if it holds addresses.
+func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan []byte) error {
+	incrementStart := in.First
+	for number := in.First; number < in.Next; number++ {
+		record, err := in.Read(number, <-free)
+		switch {
+		case err != nil:
+			return err
+		case len(record) < 2:
+			return wire.ErrMalformed
+		case record[0] == addressesRecord:
+			queues[len(s.Tables)] <- record
+		case record[0] == endRecord:
+			fields := wire.Reader{Rest: record[1:]}
+			end := position{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
+			s.savedRows = uint32(fields.UpTo(math.MaxUint32))
+			if fields.Err != nil || end.row > s.savedRows {
+				return wire.ErrMalformed
+			}
+			s.position = end.next(s.savedRows)
+			s.add(savedIncrement{incrementStart, end})
+			incrementStart = number + 1
+			free <- record
+		case record[0] < endRecord && int(record[1]) < len(s.Tables):
+			queues[record[1]] <- record
+		default:
+			return wire.ErrMalformed
+		}
+	}
+	return nil
+}
+
+func (d *directory) decode(record []byte, mostRows uint64) error {
+	in := wire.Reader{Rest: record[1:]}
+	row := uint32(in.UpTo(mostRows))
+	d.extend(row + uint32(len(in.Rest)/common.AddressLength))
+	for ; len(in.Rest) >= common.AddressLength; row++ {
+		*d.address(row) = in.Address()
+	}
+	return in.Err
+}
+
+func (t *Table) decode(record []byte, mostRows uint64) error {
+	if record[0] == clearRecord {
+		t.pages, t.wide, t.touched = nil, nil, 0
+		return nil
+	}
+	in := wire.Reader{Rest: record[2:]}
+	var row uint32
+	for in.More() {
+		distance := in.UpTo(math.MaxUint32)
+		row += uint32(distance >> 1)
+		if uint64(row) >= mostRows {
+			return wire.ErrMalformed
+		}
+		s := stateWithSmallGain(in.Uint(), in.Int())
+		if distance&1 != 0 {
+			s.gainHigh = uint64(in.Int())
+		}
+		t.set(row, s)
+	}
+	return in.Err
+}

@@ -1,0 +1,228 @@
+// Package accounts holds one chain's nonces and balances. A chain and the sequencers each keep a Table, and
+// because both change it only through Transfer, they agree at every final block.
+//
+// A table holds millions of accounts beside a 15 ms budget. So it has no pointers for the collector to follow,
+// it grows in small steps, and a Snapshot is written in the background while the table goes on changing. A
+// sequencer keeps the tables of all chains in a Set, and saves only what has changed.
+package accounts
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"unsafe"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
+)
+
+// An Account is the state of one address.
+type Account struct {
+	Nonce   uint64
+	Balance uint256.Int
+}
+
+// A state is an account as it differs from an untouched one, whose state is zero. The gain is the balance less the
+// initial balance, as a signed number of 128 bits. That is enough: initial balances are below 2^96, and there are
+// fewer than 2^32 rows.
+type state struct{ nonce, gainLow, gainHigh uint64 }
+
+func (s state) isTouched() bool { return s != state{} }
+
+// smallGain reports whether the gain fits in 64 bits, which is 9 ether either way.
+func (s state) smallGain() bool { return s.gainHigh == uint64(int64(s.gainLow)>>63) }
+
+func stateWithSmallGain(nonce uint64, gain int64) state {
+	return state{nonce, uint64(gain), uint64(gain >> 63)}
+}
+
+// A cell is a state in 12 bytes. The few states that do not fit have the nonce wideNonce, and lie in Table.wide.
+type cell struct{ nonce, gainLow, gainHigh uint32 }
+
+const wideNonce = math.MaxUint32
+
+// A Table has one writer. Other goroutines may call Rows, and write its snapshots.
+type Table struct {
+	initial   uint256.Int
+	directory *directory
+	pages     []*[pageRows]cell // by the directory's rows; nil where no account has been touched
+	wide      map[uint32]state
+	touched   int          // how many states are not zero
+	digest    *uint256.Int // nil until someone asks for it
+	snapshots []*Snapshot
+	unsaved   *changes // nil unless the table belongs to a Set
+}
+
+// New returns a table in which every address has that balance.
+func New(initial *uint256.Int) *Table { return &Table{initial: *initial, directory: new(directory)} }
+
+func (t *Table) lock()   { t.directory.mu.Lock() }
+func (t *Table) unlock() { t.directory.mu.Unlock() }
+
+// Rows returns how many addresses have ever sent a transaction or received value. No row is ever removed.
+func (t *Table) Rows() int {
+	t.lock()
+	defer t.unlock()
+	return t.touched
+}
+
+// Get returns the state of an address. It takes no lock, so only the writer may call it.
+func (t *Table) Get(address common.Address) Account {
+	if row, found := t.directory.find(&address); found {
+		return t.account(t.get(row))
+	}
+	return Account{Balance: t.initial}
+}
+
+// PrefetchSlot starts to bring an address's place in the index into the processor's cache. It takes no lock, which
+// would wait for the earlier ones, so only the writer may call it.
+func (t *Table) PrefetchSlot(address *common.Address) { t.directory.prefetchSlot(address) }
+
+// PrefetchRow does the same for its row. It should follow PrefetchSlot, once that has had time.
+func (t *Table) PrefetchRow(address *common.Address) {
+	row, found := t.directory.likelyRow(address)
+	if !found {
+		return
+	}
+	flatmap.Prefetch(unsafe.Pointer(t.directory.address(row)), common.AddressLength)
+	if c := t.cell(row); c != nil {
+		flatmap.Prefetch(unsafe.Pointer(c), unsafe.Sizeof(*c))
+	}
+}
+
+// Transfer spends from's next nonce and debit, which the caller has checked, and credits value. The rest of the
+// debit is the fee, which is burned.
+func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
+	t.lock()
+	defer t.unlock()
+	var carry uint64
+	row := t.directory.open(&from)
+	sender := t.get(row)
+	sender.nonce++
+	sender.gainLow, carry = bits.Sub64(sender.gainLow, debit[0], 0)
+	sender.gainHigh -= debit[1] + carry
+	t.change(row, sender)
+	if value.IsZero() {
+		return
+	}
+	row = t.directory.open(&to)
+	recipient := t.get(row)
+	recipient.gainLow, carry = bits.Add64(recipient.gainLow, value[0], 0)
+	recipient.gainHigh += value[1] + carry
+	t.change(row, recipient)
+}
+
+// Clear puts every account back to its initial state.
+func (t *Table) Clear() {
+	t.lock()
+	defer t.unlock()
+	// Open snapshots go on reading the old accounts, from a table that nothing changes any more.
+	old := &Table{initial: t.initial, directory: t.directory, pages: t.pages, wide: t.wide}
+	for _, snapshot := range t.snapshots {
+		snapshot.table = old
+	}
+	// Readers use t.directory before they hold the lock, so the table is not assigned as a whole.
+	t.pages, t.wide, t.touched, t.digest, t.snapshots = nil, nil, 0, nil, nil
+	if t.unsaved != nil {
+		t.unsaved.cleared = true
+		t.unsaved.list = t.unsaved.list[:0]
+	}
+}
+
+// Digest returns the sum of the hashes of all accounts that differ from their initial state. It shows accidents,
+// not attacks: a sum is cheap to keep up, and can be forged. The first call reads the whole table.
+func (t *Table) Digest() common.Hash {
+	t.lock()
+	defer t.unlock()
+	if t.digest == nil {
+		t.digest = new(uint256.Int)
+		for row := range t.directory.rows {
+			t.digest.Add(t.digest, new(t.hash(row, t.get(row))))
+		}
+	}
+	return t.digest.Bytes32()
+}
+
+func (t *Table) hash(row uint32, s state) (hash uint256.Int) {
+	if !s.isTouched() {
+		return hash
+	}
+	balance := t.account(s).Balance
+	b := append(make([]byte, 0, 44), t.directory.address(row)[:]...)
+	for _, word := range [...]uint64{s.nonce, balance[1], balance[0]} {
+		b = binary.BigEndian.AppendUint64(b, word)
+	}
+	sum := sha256.Sum256(b)
+	hash.SetBytes32(sum[:])
+	return hash
+}
+
+func (t *Table) account(s state) Account {
+	low, carry := bits.Add64(t.initial[0], s.gainLow, 0)
+	return Account{s.nonce, uint256.Int{low, t.initial[1] + s.gainHigh + carry}}
+}
+
+// cell returns nil if no account of the row's page has been touched.
+func (t *Table) cell(row uint32) *cell {
+	if page := int(row / pageRows); page < len(t.pages) && t.pages[page] != nil {
+		return &t.pages[page][row%pageRows]
+	}
+	return nil
+}
+
+func (t *Table) get(row uint32) state {
+	switch c := t.cell(row); {
+	case c == nil:
+		return state{}
+	case c.nonce == wideNonce:
+		return t.wide[row]
+	default:
+		return stateWithSmallGain(uint64(c.nonce), int64(c.gainHigh)<<32|int64(c.gainLow))
+	}
+}
+
+// change sets a state, and tells the snapshots, the digest and the list of unsaved changes.
+func (t *Table) change(row uint32, s state) {
+	for _, snapshot := range t.snapshots {
+		snapshot.preserve(row)
+	}
+	if t.digest != nil {
+		t.digest.Sub(t.digest, new(t.hash(row, t.get(row))))
+		t.digest.Add(t.digest, new(t.hash(row, s)))
+	}
+	if t.unsaved != nil {
+		t.unsaved.list = append(t.unsaved.list, rowState{row, s})
+	}
+	t.set(row, s)
+}
+
+func (t *Table) set(row uint32, s state) {
+	c := t.cell(row)
+	if c == nil {
+		for len(t.pages) <= int(row/pageRows) {
+			t.pages = append(t.pages, nil)
+		}
+		t.pages[row/pageRows] = new([pageRows]cell)
+		c = t.cell(row)
+	}
+	if *c != (cell{}) {
+		t.touched--
+	}
+	if s.isTouched() {
+		t.touched++
+	}
+	if s.nonce < wideNonce && s.smallGain() {
+		if c.nonce == wideNonce {
+			delete(t.wide, row)
+		}
+		*c = cell{uint32(s.nonce), uint32(s.gainLow), uint32(s.gainLow >> 32)}
+		return
+	}
+	if t.wide == nil {
+		t.wide = map[uint32]state{}
+	}
+	*c, t.wide[row] = cell{nonce: wideNonce}, s
+}

@@ -1,0 +1,353 @@
+// Package protocol lists every message that one node sends another. Any message may be lost, repeated or late;
+// each exchange says how it copes. The types here are plain data, so that the same state machines run over TLS
+// and in a simulation.
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A Sender sends a pointer to one of this package's messages to a node, by name. It never blocks. Nobody changes
+// a message once it is sent.
+type Sender interface {
+	Send(to string, message any)
+}
+
+// A Route says which roles may send a message and to whom. The message's place in Routes is its tag on the wire.
+type Route struct {
+	Message  any
+	From, To []config.Role
+}
+
+// Allows reports whether one role may send the message to another. Raft stays within a role, which has its own log.
+func (r *Route) Allows(from, to config.Role) bool {
+	_, raft := r.Message.(Raft)
+	return slices.Contains(r.From, from) && slices.Contains(r.To, to) && (!raft || from == to)
+}
+
+// Routes grows only at its end.
+var Routes = []Route{
+	{Raft{}, replicated, replicated},
+	{Standing{}, sequencer, gateway},
+	{Submit{}, gateway, sequencer},
+	{Answer{}, sequencer, gateway},
+	{Ping{}, sequencer, chain},
+	{Pong{}, chain, sequencer},
+	{Pull{}, chain, sequencer},
+	{Legs{}, sequencer, chain},
+	{Report{}, sequencer, sequencer},
+	{WantStatements{}, settlement, sequencer},
+	{Statements{}, sequencer, settlement},
+	{Post{}, chain, settlement},
+	{WantView{}, []config.Role{config.Sequencer, config.Rollup}, settlement},
+	{View{}, settlement, []config.Role{config.Sequencer, config.Rollup}},
+	{Offer{}, settlement, settlement},
+	{Relay{}, sequencer, sequencer},
+	{Decided{}, sequencer, sequencer},
+	{Resigned{}, sequencer, sequencer},
+}
+
+var (
+	gateway    = []config.Role{config.Gateway}
+	sequencer  = []config.Role{config.Sequencer}
+	chain      = []config.Role{config.Rollup}
+	settlement = []config.Role{config.Settlement}
+	replicated = []config.Role{config.Sequencer, config.Settlement}
+)
+
+// Hangup is never sent. The transport delivers it when a peer's connection ends, which usually means that the
+// peer's process has died. It is a hint for acting sooner than a timeout would.
+type Hangup struct{}
+
+// Between the replicas of one log.
+
+// Raft wraps a message of etcd's raft with what is needed to distrust a restarted disk. See package raftlog.
+type Raft struct {
+	Boot    uint64 // random for each start of the sender
+	ToBoot  uint64 // the start of the receiver that the sender has in mind
+	Suspect bool   // the sender has not caught up since it started
+	Vouched bool   // an operator has said that it counts all the same
+	Fit     bool   // the sender could lead at once
+	Leading bool   // Raft tells nobody when a leader steps down
+
+	Term, Commit              uint64 // the sender's
+	DurableIndex, DurableTerm uint64 // the last entry on its disk
+	Installed                 uint64 // the index of the last checkpoint that it has taken from a peer
+
+	Message []byte  // empty for a greeting
+	Entries []Entry // of Message, kept apart so that the sender's loop need not copy them
+}
+
+// An Entry is one step of a replicated log.
+type Entry struct {
+	Term uint64
+	Data []byte
+}
+
+// Decided tells the other sequencers that the leader has decided the log up to an entry, so that they may too. Each
+// entry says the same of earlier ones, so this matters only for the last few.
+type Decided struct{ Index, Term uint64 }
+
+// Resigned comes from a sequencer that led in Term, and no longer does. It decided no entry after Decided, and never
+// will. So the next leader may place the later ones anew.
+type Resigned struct{ Term, Decided uint64 }
+
+// Between gateways and sequencers.
+
+// Standing is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
+type Standing struct {
+	Epoch   uint64
+	Beat    uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
+	Leading bool
+	Slots   []Slot // by chain; from a leader only
+	Holding Ticket // this gateway's oldest frame that waits for the log, if any. It is late, not lost.
+}
+
+// A Ticket names a Submit.
+type Ticket struct{ Boot, Session, Frame uint64 }
+
+// A Slot is a chain's open block, as keelhaul_slots shows it.
+type Slot struct {
+	OpenBlock, GasLeft uint64
+	Accepting          bool
+	MinGasPrice        uint64      // admits a plain transfer to a recipient that is not in demand
+	SuggestedGasPrice  uint64      // admits a transfer to any recipient, with room for the price to rise
+	MaxPenalty         uint256.Int // the largest on sale
+}
+
+// Submit carries requests. Within a session the leader takes frames 0, 1, 2… in that order only, and a higher
+// session of the same gateway ends the lower ones. So after any doubt, a gateway starts a session and sends all
+// its unanswered requests again, and neither their order nor a refusal can be overtaken by an older copy.
+type Submit struct {
+	Boot, Session, Frame uint64
+	Epoch                uint64
+	Requests             []byte // a run of AppendRequest
+}
+
+// Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the next
+// frames of the session to it. Their outcomes then follow in the same Answer.
+//
+// A request that already has an old promise needs that promise's batch to be signed again, which is costly. Its
+// outcome is Deferred, so that it holds up no other. A second Answer, which is Late, has only those outcomes.
+type Answer struct {
+	Boot, Session, Frame uint64
+	Late                 bool
+	Outcomes             []Outcome
+	Batches              []SignedBatch
+}
+
+// An Outcome is a refusal, a receipt, or the answer to a query.
+type Outcome struct {
+	Deferred  bool
+	Refusal   refusal.Reason
+	Chain     uint8         // with a refusal that concerns one chain
+	Number    uint64        // the sequence number of a promise, the next nonce, or the minimum gas price
+	Batch     uint16        // index in Answer.Batches, with a promise
+	Statement []byte        // wire.AppendStatement; empty if there is no promise
+	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
+}
+
+// A SignedBatch is all that the receipts of a batch share.
+type SignedBatch struct {
+	Batch     promise.Batch
+	Tree      []byte // promise.Tree, flat; empty for the batch of an earlier frame
+	Signature promise.Signature
+}
+
+// Between sequencers and chains.
+
+// A Cursor is a place in a chain's stream of legs: Count legs of Block, and everything before them.
+type Cursor struct {
+	Block uint64
+	Count uint32
+}
+
+// Compare orders cursors along the stream.
+func (c Cursor) Compare(d Cursor) int {
+	return cmp.Or(cmp.Compare(c.Block, d.Block), cmp.Compare(c.Count, d.Count))
+}
+
+// Ping goes from every caught-up sequencer to every chain, many times a second. The chain answers once its own
+// cursor has reached Mark, so a round trip measures the whole way of a leg, backlog included. A chain's cursor is
+// the later of the last leg that it holds and {sealed + 1, 0}.
+type Ping struct {
+	ID      uint64 // opaque to the chain
+	SentMs  uint64 // the sequencer's clock
+	Mark    Cursor // the end of what this replica knows to be committed
+	Final   uint64 // the chain's last block that is final in this replica's book
+	Leading bool
+	// SuggestedGasPrice is Slot.SuggestedGasPrice, for the chain to tell wallets.
+	SuggestedGasPrice uint64
+}
+
+// Pong answers a Ping, and every earlier one of that sequencer.
+type Pong struct {
+	ID       uint64
+	ChainMs  uint64   // the chain's clock
+	Held     []Cursor // how many legs each block after Ping.Final holds or was sealed with; empty ones are left out
+	Sealed   uint64
+	Sequence uint64 // the highest promise that the chain has heard of
+}
+
+// Pull makes a sequencer stream legs after From, until a Pull with Stop. The leader streams without being asked, and never
+// stops; a Pull only moves its place. A chain pulls from another replica when Pings show that it is being left behind.
+type Pull struct {
+	From Cursor
+	Stop bool
+}
+
+// Legs carries the transactions for positions First, First+1… of Block. A chain takes them only if its cursor
+// has reached After, where the stream stood before this message; otherwise something was lost, and it pulls again.
+type Legs struct {
+	After    Cursor
+	Block    uint64
+	First    uint32
+	Sequence uint64 // the promise of the last transaction
+	Leading  bool   // the sender is the leader
+	Txs      [][]byte
+}
+
+// Report tells the other sequencers what one has heard from the chains, so that an acknowledgement to any counts.
+type Report struct {
+	Next   uint64 // the sequence number that the sender's book has reached
+	Chains []Sighting
+}
+
+// A Sighting is what one sequencer knows of one chain.
+type Sighting struct {
+	Known     bool
+	DelayMs   uint64 // the round trip of a leg, or the wait so far if that is longer
+	SilentMs  uint64 // the age of the newest Ping that the chain has answered
+	ArrivalMs uint64 // the chain's clock when a leg sent now would arrive
+	Final     uint64 // Held starts after this block
+	Held      []Cursor
+	Sealed    uint64
+	Sequence  uint64
+}
+
+// FinalState names the transfer in which a sequencer gives a chain its final accounts: the number of the final
+// block as 8 big-endian bytes, then an accounts.Snapshot. The chain is the one that asks.
+const FinalState = "final-state"
+
+// ChainAccounts names the transfer in which a chain gives a sequencer its accounts, after an operator's override.
+// The argument is the RLP of a block that must be final, and after which nothing has been promised. The reply is the
+// RLP of accounts.Snapshot.Pieces.
+const ChainAccounts = "chain-accounts"
+
+// Between settlement and the others.
+
+// WantStatements is settlement's leader asking the sequencers, each in turn, for the promise log from a sequence
+// number on. Sequence numbers start at 1.
+type WantStatements struct {
+	From uint64
+}
+
+// Statements is a run of committed promises, at most about a megabyte. First is the number that was asked for,
+// except across an operator's override: then it is higher, and Jump says that nothing lies between.
+type Statements struct {
+	First uint64
+	Jump  bool
+	Runs  [][]byte // consecutive runs of wire.AppendStatement, kept apart so that the sender's loop need not copy them
+}
+
+// A Header describes a sealed rollup block.
+type Header struct {
+	ChainID, Number uint64
+	ParentHash      common.Hash // Genesis.Hash for block 0
+	TxRoot          common.Hash // Keccak of the block's hashes, in order
+	StateDigest     common.Hash // accounts.Table.Digest after the block
+	GasUsed         uint64
+}
+
+// A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
+type RollupBlock struct {
+	Header Header
+	Hashes []common.Hash
+}
+
+// Post offers consecutive sealed blocks to settlement's leader. The chain posts them again until a View has them.
+type Post struct {
+	Blocks []RollupBlock
+}
+
+// WantView asks for a View. Only settlement's leader answers.
+type WantView struct {
+	Final []uint64 // by chain, the last block that the asker knows to be final; empty to ask for no Landings
+}
+
+// A View is the state of the game after one settlement block. Each one stands alone, so any may be skipped.
+type View struct {
+	Height   uint64
+	Escrow   *uint256.Int // that may back promises: reserved or not, less debt and announced withdrawals
+	Recorded uint64       // the highest sequence number of the promise log in the record
+	Accepted uint64       // the highest that settlement holds, perhaps for its next block
+	Chains   []ChainView
+	Signers  []common.Address `rlp:"optional"` // those that are not retired
+}
+
+// Relay passes each new View on to the other sequencers, so that a leader need not reach settlement itself.
+type Relay struct {
+	View *View
+}
+
+// MaxLandings is how many of a chain's newest non-empty blocks settlement can describe in a View. Sequencers never
+// have promises in more blocks that are not final.
+const MaxLandings = 64
+
+// A ChainView is settlement's knowledge of one chain.
+type ChainView struct {
+	Final     uint64
+	FinalHash common.Hash
+	Accepted  uint64    // the last block that settlement holds, perhaps for its next block
+	Landings  []Landing // the non-empty final blocks after After, in order
+	After     uint64    // from WantView.Final
+}
+
+// A Landing says which positions of a final block hold a transaction: the first Count, less the Voids.
+type Landing struct {
+	Block uint64
+	Count uint32
+	Voids []uint32
+}
+
+// RollupBlocks names the transfer in which a settlement member gives a chain its final blocks. The argument is the
+// RLP of [from, to], and the reply the RLP of each RollupBlock between them that is retained. The newest always is.
+const RollupBlocks = "rollup-blocks"
+
+// Offer passes a claim, proof or move from the settlement member that took it to the leader. The member offers it
+// again until it is in the record.
+type Offer struct {
+	Action []byte // record.Action.Encode
+}
+
+// End returns where a chain's stream stands after these legs.
+func (l *Legs) End() Cursor { return Cursor{Block: l.Block, Count: l.First + uint32(len(l.Txs))} }
+
+// PayloadBytes returns about how large a message is, for those that can be large. For the others it returns 0.
+func PayloadBytes(message any) (bytes int) {
+	switch m := message.(type) {
+	case *Raft:
+		for _, entry := range m.Entries {
+			bytes += len(entry.Data)
+		}
+	case *Submit:
+		bytes = len(m.Requests)
+	case *Statements:
+		for _, run := range m.Runs {
+			bytes += len(run)
+		}
+	case *Post:
+		for _, block := range m.Blocks {
+			bytes += len(block.Hashes) * common.HashLength
+		}
+	}
+	return bytes
+}

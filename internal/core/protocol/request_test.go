@@ -1,0 +1,72 @@
+package protocol_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func samples(t testing.TB) []protocol.Request {
+	bundle := protocol.Request{Salt: common.Hash{1: 9}, MaxBlocksAhead: config.MaxBlocksAhead, MinPenalty: *uint256.NewInt(5)}
+	var hashes []common.Hash
+	for chain := range uint64(2) {
+		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(chain+1, 4)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		bundle.Txs, hashes = append(bundle.Txs, tx), append(hashes, tx.Hash)
+	}
+	bundle.ID = promise.RequestID(hashes, bundle.Salt)
+	return []protocol.Request{bundle, {Ask: protocol.AskReceipt, ID: common.Hash{7}}, {Ask: protocol.AskNonce, Chain: 5, Sender: txtest.Sender}}
+}
+
+func read(data []byte) (r protocol.Request, ok bool) {
+	in := wire.Reader{Rest: data}
+	room := make([]protocol.Request, 1)
+	count := len(protocol.ReadRequests(&in, room))
+	return room[0], count == 1 && in.Err == nil && !in.More()
+}
+
+func TestARequestIsReadBackOnlyWhole(t *testing.T) {
+	for _, want := range samples(t) {
+		data := protocol.AppendRequest(nil, &want)
+		if got, ok := read(data); !ok || !reflect.DeepEqual(got, want) {
+			t.Errorf("read %+v, want %+v", got, want)
+		}
+		for size := range data {
+			if _, ok := read(data[:size]); ok {
+				t.Errorf("%d bytes of %d are read", size, len(data))
+			}
+		}
+	}
+}
+
+func FuzzReadRequest(f *testing.F) {
+	for _, r := range samples(f) {
+		f.Add(protocol.AppendRequest(nil, &r))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first protocol.Request
+		var ok bool
+		if fuzztest.Frugal(t, data, func() { first, ok = read(data) }); !ok {
+			return
+		}
+		bounded := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs && first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= config.MaxBlocksAhead
+		if first.Ask == protocol.AskPromise && !bounded || first.Chain >= config.MaxChains {
+			t.Fatalf("out of bounds: %+v", first)
+		}
+		if second, ok := read(protocol.AppendRequest(nil, &first)); !ok || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v became %+v", first, second)
+		}
+	})
+}

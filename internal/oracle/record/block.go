@@ -1,0 +1,250 @@
+// Package record defines the settlement record, and stores it. docs/record.md is the specification.
+//
+// Invariants:
+//   - A block's hash covers all its bytes and, through its parent's, the whole record back to the genesis.
+//   - A Block that Seal or Decode returned is well formed, and nobody changes it.
+//   - A Store holds consecutive blocks, each with the verdicts that were reached at its end.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Version is the first byte of a block. It names the encoding and the rules by which the block is judged.
+const Version = 1
+
+// A block takes no more of a kind once it has reached that kind's limit.
+const (
+	MaxStatementBytes = 32 << 20 // seven seconds of 40,000 promises a second
+	MaxHashes         = 1 << 20  // of all its rollup blocks; twenty seconds of 52,000 legs a second
+	MaxRollups        = 4096
+	MaxActions        = 4096 // each costs every oracle up to two signature recoveries
+
+	// MaxSequence keeps sums of sequence numbers and counts from overflowing.
+	MaxSequence = 1 << 63
+)
+
+const (
+	headerSize = 1 + 8 + 8 + common.HashLength + sha256.Size
+	markEvery  = 64 // statements: about 7 kB are read to find one
+)
+
+// ErrDamaged is wrapped by every error about bytes that are not what was written.
+var ErrDamaged = errors.New("damaged record")
+
+// A Rollup is a final block of one chain.
+type Rollup struct {
+	Header protocol.Header
+	Hashes []byte // 32 bytes for each position; zeros for a void one
+}
+
+// Count returns how many positions the block has.
+func (r *Rollup) Count() uint32 { return uint32(len(r.Hashes) / common.HashLength) }
+
+// At returns the hash at a position, which is zero if the position is void or past the end.
+func (r *Rollup) At(position uint32) common.Hash {
+	if position >= r.Count() {
+		return common.Hash{}
+	}
+	return common.Hash(r.Hashes[int(position)*common.HashLength:])
+}
+
+// Block returns r as chains know it.
+func (r *Rollup) Block() protocol.RollupBlock {
+	hashes := make([]common.Hash, r.Count())
+	for i := range hashes {
+		hashes[i] = r.At(uint32(i))
+	}
+	return protocol.RollupBlock{Header: r.Header, Hashes: hashes}
+}
+
+// Flatten returns hashes as Rollup.Hashes holds them.
+func Flatten(hashes []common.Hash) []byte {
+	flat := make([]byte, 0, len(hashes)*common.HashLength)
+	for i := range hashes {
+		flat = append(flat, hashes[i][:]...)
+	}
+	return flat
+}
+
+// A Body is what settlement took in between two cuts.
+type Body struct {
+	First      uint64 // the sequence number of the first statement, or of the next one to come if there is none
+	Count      uint64
+	Statements []byte   // a run of wire.AppendStatement
+	Rollups    []Rollup // each chain's in order
+	Actions    [][]byte // Action.Encode; the oracle ignores any that is not valid
+}
+
+// Promises yields the statements. The promise is reused, so callers copy what they keep.
+func (b *Body) Promises(yield func(p *promise.Promise, encoded []byte) bool) {
+	var p promise.Promise
+	for in, sequence := (wire.Reader{Rest: b.Statements}), b.First; in.More(); sequence++ {
+		before := in.Rest
+		if in.Statement(&p, sequence); in.Err != nil || !yield(&p, before[:len(before)-len(in.Rest)]) {
+			return
+		}
+	}
+}
+
+// A Block is one step of the game's clock.
+type Block struct {
+	Number, TimeMs   uint64
+	Hash, ParentHash common.Hash
+	Body
+	Bytes []byte // the encoding, into which Body points
+
+	marks    []uint32 // where in Bytes every markEvery-th statement starts, and then where the last one ends
+	hashesAt []uint32 // where in Bytes each rollup's hashes start
+}
+
+// Statement returns the block's promise with that sequence number, or nil.
+func (b *Block) Statement(sequence uint64) *promise.Promise {
+	if sequence < b.First || sequence-b.First >= b.Count {
+		return nil
+	}
+	i := sequence - b.First
+	return statementAfter(b.Bytes[b.marks[i/markEvery]:], i%markEvery, sequence)
+}
+
+// statementAfter skips some statements of a run and decodes the next. It returns nil if the run is malformed.
+func statementAfter(run []byte, skip, sequence uint64) *promise.Promise {
+	in, p := wire.Reader{Rest: run}, new(promise.Promise)
+	for range skip + 1 {
+		in.Statement(p, sequence)
+	}
+	if in.Err != nil {
+		return nil
+	}
+	return p
+}
+
+// A Copy says that some of a block's statements, or of one rollup's hashes, are on the disk already.
+type Copy struct {
+	Rollup         int // its index in the block, or OfStatements
+	Offset, Length int // within those hashes or statements
+	Place          disk.Place
+}
+
+// OfStatements is the Rollup of a Copy of statements.
+const OfStatements = -1
+
+// Stretch returns the bytes that a Copy is about.
+func (b *Block) Stretch(c Copy) []byte { return b.Bytes[b.startOf(c):][:c.Length] }
+
+func (b *Block) startOf(c Copy) int {
+	if c.Rollup == OfStatements {
+		return int(b.marks[0]) + c.Offset
+	}
+	return int(b.hashesAt[c.Rollup]) + c.Offset
+}
+
+// parts splits the block's bytes at its copies, which do not overlap.
+func (b *Block) parts(copies []Copy) (parts []disk.Part) {
+	inOrder := func(x, y Copy) int { return b.startOf(x) - b.startOf(y) }
+	at := 0
+	for _, c := range slices.SortedFunc(slices.Values(copies), inOrder) {
+		parts = append(parts, disk.Part{Bytes: b.Bytes[at:b.startOf(c)]}, disk.Part{Bytes: b.Stretch(c), Place: c.Place})
+		at = b.startOf(c) + c.Length
+	}
+	return append(parts, disk.Part{Bytes: b.Bytes[at:]})
+}
+
+// Genesis returns block 0, which is empty and has no encoding.
+func Genesis(g *config.Genesis) *Block {
+	return &Block{TimeMs: uint64(g.TimeMs), Hash: g.Hash(), Body: Body{First: 1}}
+}
+
+// Seal encodes a block.
+func Seal(number, timeMs uint64, parent common.Hash, body *Body) (*Block, error) {
+	size := headerSize + len(body.Statements) + 64
+	for i := range body.Rollups {
+		size += len(body.Rollups[i].Hashes) + 160
+	}
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, size), Version), number)
+	b = append(append(binary.BigEndian.AppendUint64(b, timeMs), parent[:]...), make([]byte, sha256.Size)...)
+
+	b = append(wire.AppendUint(wire.AppendUint(b, body.First), body.Count), body.Statements...)
+	b = wire.AppendUint(b, uint64(len(body.Rollups)))
+	for i := range body.Rollups {
+		b = wire.AppendBytes(wire.AppendBytes(b, Encode(&body.Rollups[i].Header)), body.Rollups[i].Hashes)
+	}
+	b = wire.AppendUint(b, uint64(len(body.Actions)))
+	for _, action := range body.Actions {
+		b = wire.AppendBytes(b, action)
+	}
+	sum := sha256.Sum256(b[headerSize:])
+	copy(b[headerSize-sha256.Size:], sum[:])
+	return parse(b)
+}
+
+// Decode checks and decodes a block, which keeps pointing into encoded.
+func Decode(encoded []byte) (*Block, error) {
+	switch {
+	case len(encoded) < headerSize:
+		return nil, fmt.Errorf("%w: a block is cut short", ErrDamaged)
+	case encoded[0] != Version:
+		return nil, fmt.Errorf("%w: a block has version %d, not %d; if it is newer, upgrade keelhaul", ErrDamaged, encoded[0], Version)
+	case sha256.Sum256(encoded[headerSize:]) != [sha256.Size]byte(encoded[headerSize-sha256.Size:]):
+		return nil, fmt.Errorf("%w: a block's body does not match its checksum", ErrDamaged)
+	}
+	return parse(encoded)
+}
+
+func parse(encoded []byte) (*Block, error) {
+	b := &Block{
+		Number: binary.BigEndian.Uint64(encoded[1:]), TimeMs: binary.BigEndian.Uint64(encoded[9:]),
+		ParentHash: common.Hash(encoded[17:]), Hash: crypto.Keccak256Hash(encoded[:headerSize]), Bytes: encoded,
+	}
+	in := wire.Reader{Rest: encoded[headerSize:]}
+	offset := func() uint32 { return uint32(len(encoded) - len(in.Rest)) }
+
+	b.First, b.Count = in.UpTo(MaxSequence), in.UpTo(MaxStatementBytes)
+	for i := uint64(0); i < b.Count && in.Err == nil; i++ {
+		if i%markEvery == 0 {
+			b.marks = append(b.marks, offset())
+		}
+		in.SkipStatement()
+	}
+	b.marks = append(b.marks, offset())
+	b.Statements = encoded[b.marks[0]:offset()]
+
+	for range in.UpTo(MaxRollups) {
+		var r Rollup
+		err := rlp.DecodeBytes(in.Bytes(), &r.Header)
+		if r.Hashes = in.Bytes(); err != nil || len(r.Hashes)%common.HashLength != 0 {
+			in.Fail()
+		}
+		b.Rollups, b.hashesAt = append(b.Rollups, r), append(b.hashesAt, offset()-uint32(len(r.Hashes)))
+	}
+	for range in.UpTo(MaxActions) {
+		b.Actions = append(b.Actions, in.Bytes())
+	}
+	if in.Err != nil || in.More() {
+		return nil, fmt.Errorf("%w: block %d is malformed", ErrDamaged, b.Number)
+	}
+	return b, nil
+}
+
+// Encode returns the RLP of plain data, whose encoding fails only through a bug.
+func Encode(value any) []byte {
+	encoded, err := rlp.EncodeToBytes(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

@@ -1,0 +1,83 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+)
+
+func smallNetwork(t testing.TB) *Network {
+	g, topology := DefaultGenesis(time.Now()), Topology{Tuning: DefaultTuning(), APIKeys: []APIKey{{"bridge", common.Hash{1}, 5}}}
+	g.Chains = g.Chains[:1]
+	g.Chains[0].Name = string(Rollup)
+	for _, role := range Roles {
+		topology.Nodes = append(topology.Nodes, Node{Name: string(role), Role: role, HTTP: "host:1", Peer: "host:2"})
+	}
+	n, err := Create(t.TempDir(), g, topology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+func TestAKeyIsEncryptedOnceThereIsAPassword(t *testing.T) {
+	n, file := smallNetwork(t), filepath.Join(t.TempDir(), "password")
+	must(0, os.WriteFile(file, []byte("open sesame\n"), 0o600))
+	t.Setenv(PasswordFileVariable, file)
+	address := must(n.ReplaceSigningKey("sequencer"))
+	stored := must(os.ReadFile(filepath.Join(n.Dir, keyFile("sequencer", "signer"))))
+
+	t.Setenv(PasswordFileVariable, "")
+	if _, err := n.ReplaceSigningKey("sequencer"); err == nil {
+		t.Error("a plain key replaced an encrypted one")
+	}
+	t.Setenv(PasswordVariable, "wrong")
+	if _, err := n.SigningKey("sequencer"); err == nil || !strings.Contains(err.Error(), PasswordFileVariable) {
+		t.Errorf("a wrong password gives %v", err)
+	}
+	t.Setenv(PasswordVariable, "open sesame")
+	key := must(n.SigningKey("sequencer"))
+	if crypto.PubkeyToAddress(key.PublicKey) != address || bytes.Contains(stored, fmt.Appendf(nil, "%x", crypto.FromECDSA(key))) {
+		t.Errorf("the file is not %s, encrypted", address)
+	}
+	if _, err := n.ReplaceSigningKey(OperatorName); err == nil {
+		t.Error("the operator's key, which the genesis fixes, was replaced")
+	}
+}
+
+func FuzzSigningKey(f *testing.F) {
+	_, plain := newSigner("")
+	f.Add(plain)
+	f.Add(must(keystore.EncryptKey(&keystore.Key{PrivateKey: must(crypto.GenerateKey())}, "password", 2, 1)))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if _, err := decodeSigner(text, "password"); err != nil && !errors.Is(err, errNotAKey) && !strings.HasPrefix(err.Error(), "the key is encrypted") {
+			t.Fatalf("an error that may quote the key: %v", err)
+		}
+	})
+}
+
+func FuzzLoad(f *testing.F) {
+	dir := smallNetwork(f).Dir
+	genesisPath, topologyPath := filepath.Join(dir, GenesisFile), filepath.Join(dir, TopologyFile)
+	f.Add(must(os.ReadFile(genesisPath)), must(os.ReadFile(topologyPath)))
+	f.Fuzz(func(t *testing.T, genesis, topology []byte) {
+		must(0, errors.Join(os.WriteFile(genesisPath, genesis, 0o644), os.WriteFile(topologyPath, topology, 0o644)))
+		fuzztest.Frugal(t, append(genesis, topology...), func() {
+			if n, err := Load(dir); err == nil {
+				n.Genesis.Domain()
+				n.Genesis.BlockAt(0, 0)
+			}
+		})
+	})
+}

@@ -1,0 +1,48 @@
+package jsonrpc_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+// The server's queue of connections holds one and is never read, so the kernel ignores further attempts.
+func TestAnAbandonedCallStopsDialling(t *testing.T) {
+	server, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Close(server)
+	syscall.Bind(server, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	syscall.Listen(server, 0)
+	address, err := syscall.Getsockname(server)
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := address.(*syscall.SockaddrInet4).Port
+	for range 5 {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		jsonrpc.Call(ctx, fmt.Sprintf("http://127.0.0.1:%d", port), nil, "any")
+		cancel()
+	}
+	const synSent = "02"
+	dialling := fmt.Appendf(nil, "0100007F:%04X %s ", port, synSent)
+	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		sockets, err := os.ReadFile("/proc/net/tcp")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Contains(sockets, dialling) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the dials outlive their calls")
+		}
+	}
+}

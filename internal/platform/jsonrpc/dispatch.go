@@ -1,0 +1,259 @@
+package jsonrpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+// Limits on one client: an HTTP request or a WebSocket.
+const (
+	maxUnwritten   = 16 * MaxBatch // calls; about a second of all that one connection can send
+	maxRunning     = 128           // Methods
+	maxResultBytes = 64 << 20      // of Methods' results that wait to be written
+	maxParamBytes  = 1 << 20       // of one call of a Method; the largest transaction takes about a quarter of it
+	writeTimeout   = 10 * time.Second
+)
+
+const (
+	callsPerWorker = 8         // fewer are not worth a goroutine
+	maxPooledBytes = 256 << 10 // one large message must not keep its buffers alive
+)
+
+var parsers fastjson.ParserPool
+
+// A dispatcher starts the calls of one client.
+type dispatcher struct {
+	server    *Server
+	ctx       context.Context
+	client    *ratelimit.Client
+	task      *fairqueue.Task // of the goroutine that dispatches; nil at a gateway
+	done      func(*message)
+	unwritten atomic.Int64  // calls that have started, and whose answers are not written
+	roomMade  chan struct{} // wakes makeRoom
+	running   chan struct{}
+	held      atomic.Int64 // the sum of its messages' held
+	unread    atomic.Int64 // calls of a WebSocket that are answered and not yet written
+}
+
+// newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
+func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
+	return &dispatcher{server: s, ctx: ctx, client: ratelimit.Of(ctx), task: fairqueue.Of(ctx),
+		done: done, roomMade: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
+}
+
+// dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
+func (d *dispatcher) dispatch(text []byte) error {
+	if d.task != nil && d.ctx.Err() != nil { // The client left while its message waited for a turn.
+		return d.ctx.Err()
+	}
+	parser := parsers.Get()
+	if len(text) <= maxPooledBytes {
+		defer parsers.Put(parser)
+	}
+	m, parsed := d.parse(parser, text)
+	defer d.client.Release(parsed)
+	return d.start(m, text)
+}
+
+// dispatchAtOnce is dispatch for a light message, which takes little work and no waiting to start.
+// For any other it does nothing, and returns errNeedsGoroutine.
+func (d *dispatcher) dispatchAtOnce(text []byte) error {
+	values, modest := countValues(text)
+	if !modest || values > freeValues {
+		return errNeedsGoroutine
+	}
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	m := parse(parser, text)
+	if len(m.calls) > fewCalls || d.unwritten.Load()+int64(len(m.calls)) > freeAnswers {
+		return errNeedsGoroutine
+	}
+	for i := range m.calls {
+		if d.server.Ordered[string(m.calls[i].method)] == nil {
+			return errNeedsGoroutine
+		}
+	}
+	m.isLight = true
+	return d.start(m, text)
+}
+
+// start charges for a message that was parsed from text, and starts its calls.
+func (d *dispatcher) start(m *message, text []byte) error {
+	units := max(len(m.calls), len(text)/ratelimit.UnitBytes)
+	d.charge(m, units)
+	if err := d.makeRoom(m); err != nil {
+		return err
+	}
+	if err := d.holdAnswers(m); err != nil {
+		return err
+	}
+	d.shed(m, int64(units))
+	if m.load > 0 {
+		defer d.server.Door.Started(m.load)
+	}
+	if m.needsValidation {
+		m.validateSingleCall(text)
+	}
+	m.done = d.done
+	m.waiting.Store(int32(len(m.calls)))
+	d.prepareAll(m.calls)
+	for i := range m.calls {
+		c := &m.calls[i]
+		start := c.start
+		c.message, c.method, c.params, c.start = m, nil, nil, nil
+		if c.err != nil {
+			c.reply(nil, c.err)
+		} else {
+			start(c.reply)
+		}
+	}
+	return nil
+}
+
+// makeRoom waits until the client has read enough answers for a message to start.
+func (d *dispatcher) makeRoom(m *message) error {
+	d.unwritten.Add(int64(len(m.calls)))
+	for d.unwritten.Load() > maxUnwritten {
+		d.task.Wait(func() {
+			select {
+			case <-d.roomMade:
+			case <-d.ctx.Done():
+			}
+		})
+		if d.ctx.Err() != nil {
+			return d.ctx.Err()
+		}
+	}
+	return nil
+}
+
+// written frees the room that a message took.
+func (d *dispatcher) written(m *message) {
+	calls := int64(len(m.calls))
+	wasFull := d.unwritten.Add(-calls)+calls > maxUnwritten
+	if wasFull {
+		select {
+		case d.roomMade <- struct{}{}:
+		default:
+		}
+	}
+	d.held.Add(-m.held.Load())
+	d.client.Release(m.held.Load() + m.forAnswers)
+	if d.server.Written != nil {
+		d.server.Written(time.Since(m.answered))
+	}
+}
+
+func (d *dispatcher) prepareAll(calls []call) {
+	onlyCopiesParams := len(d.server.Ordered) == 0
+	if onlyCopiesParams || len(calls) < 2*callsPerWorker {
+		for i := range calls {
+			d.prepare(&calls[i])
+		}
+		return
+	}
+	var taken atomic.Int32
+	var workers sync.WaitGroup
+	for range min(len(calls)/callsPerWorker, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for n := int(taken.Add(1)); n <= len(calls); n = int(taken.Add(1)) {
+				d.prepare(&calls[n-1])
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// prepare gives a call its start, or an error.
+func (d *dispatcher) prepare(c *call) {
+	if c.err != nil {
+		return
+	}
+	if ordered, ok := d.server.Ordered[string(c.method)]; ok {
+		c.start, c.err = ordered(d.ctx, c.params)
+		return
+	}
+	method, ok := d.server.Methods[string(c.method)]
+	if !ok {
+		c.err = &Error{Code: CodeNoMethod, Message: fmt.Sprintf("the method %.64s does not exist here; check its name and the URL", c.method)}
+		return
+	}
+	params := make(Params, len(c.params))
+	paramBytes := 0
+	for i, v := range c.params {
+		params[i] = v.MarshalTo(nil)
+		paramBytes += len(params[i])
+	}
+	if paramBytes > maxParamBytes {
+		c.err = tooLarge("the parameters of this method take at most %d MiB", maxParamBytes>>20)
+		return
+	}
+	c.start = func(reply Reply) {
+		select {
+		case d.running <- struct{}{}:
+		default:
+			d.task.Wait(func() { d.running <- struct{}{} })
+		}
+		go func() {
+			reply(d.run(c.message, method, params))
+			<-d.running
+		}()
+	}
+}
+
+// run calls a Method, and encodes its result at once to learn its size.
+func (d *dispatcher) run(m *message, method Method, params Params) (result any, err error) {
+	defer func() { // As net/http would: no stranger's input may end the node.
+		if cause := recover(); cause != nil {
+			slog.Error("a method panicked", "cause", cause, "stack", string(debug.Stack()))
+			result, err = nil, &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
+		}
+	}()
+	running := int64(methodBytes)
+	for _, param := range params {
+		running += int64(len(param))
+	}
+	if !d.client.Hold(nil, running) {
+		return nil, errCrowded
+	}
+	defer d.client.Release(running)
+	task := d.client.NewTask()
+	task.Resume()
+	defer task.End()
+	if d.ctx.Err() != nil { // The client left while the call waited for its turn.
+		return nil, refusal.Unavailable
+	}
+	ctx := fairqueue.With(d.ctx, task)
+	if result, err = method(ctx, params); err != nil {
+		return nil, err
+	}
+	if stream, ok := result.(*Stream); ok {
+		return subscribe(ctx, m, stream)
+	}
+	text, ok := result.(Encoded)
+	if !ok {
+		if text, err = json.Marshal(result); err != nil {
+			return nil, err
+		}
+	}
+	size := int64(len(text))
+	if d.held.Add(size) > maxResultBytes || !d.client.Hold(task, size) {
+		d.held.Add(-size)
+		return nil, refusal.Overloaded.Because("too many results wait for this client, which should ask for less at once")
+	}
+	m.held.Add(size)
+	return text, nil
+}

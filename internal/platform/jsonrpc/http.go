@@ -1,0 +1,96 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func release(b *bytes.Buffer) {
+	if b.Cap() <= maxPooledBytes {
+		b.Reset()
+		buffers.Put(b)
+	}
+}
+
+// ServeHTTP answers pages of any origin, because no method trusts a cookie or the caller's address.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header.Set("Access-Control-Allow-Origin", "*")
+	switch {
+	case r.Method == http.MethodPost:
+		s.servePost(w, r)
+	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		s.serveSocket(w, r)
+	case r.Method == http.MethodOptions:
+		header.Set("Access-Control-Allow-Methods", "POST")
+		header.Set("Access-Control-Allow-Headers", "*, Authorization")
+		header.Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		header.Set("Allow", "POST, OPTIONS")
+		err := newError(CodeInvalidRequest, refusal.Malformed, "this is JSON-RPC; POST a call, or open a WebSocket")
+		respond(w, http.StatusMethodNotAllowed, failure(err))
+	}
+}
+
+func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
+	body := buffers.Get().(*bytes.Buffer)
+	defer release(body)
+	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: ratelimit.Of(r.Context()), task: fairqueue.Of(r.Context())}
+	if _, err := body.ReadFrom(&in); err != nil {
+		in.client.Admit(int(in.size / ratelimit.UnitBytes))
+		// To keep the connection, net/http would wait for the rest of the body, and the client would hold its memory meanwhile.
+		w.Header().Set("Connection", "close")
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // fails only if the client is gone
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			respond(w, http.StatusRequestEntityTooLarge, failure(tooLarge("send at most %d MiB at once", MaxMessageBytes>>20)))
+		} else if errors.Is(err, errCrowded) {
+			respond(w, http.StatusServiceUnavailable, failure(err))
+		} else {
+			respond(w, http.StatusBadRequest, failure(newError(CodeParse, refusal.Malformed, "the body was cut short; send it again")))
+		}
+		return
+	}
+	answered := make(chan *message, 1)
+	d := s.newDispatcher(r.Context(), func(m *message) { answered <- m })
+	if d.dispatch(body.Bytes()) == nil {
+		d.task.Pause()
+		select {
+		case m := <-answered:
+			d.task.Resume()
+			respond(w, http.StatusOK, m)
+			d.written(m)
+			return
+		case <-r.Context().Done():
+		}
+	}
+	// The client has left or has no memory for answers, or the node is stopping. Returning would send an empty 200.
+	panic(http.ErrAbortHandler)
+}
+
+func respond(w http.ResponseWriter, status int, m *message) {
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer release(buffer)
+	answer := m.appendAnswer(buffer.AvailableBuffer())
+	if len(answer) == 0 {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
+	w.WriteHeader(status)
+	// These fail only when the client is gone, and then there is nobody to tell.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, _ = w.Write(answer)
+}

@@ -1,0 +1,183 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
+)
+
+const (
+	// flushBytes is how many bytes of answers share one write, at most, if more are waiting.
+	flushBytes = 64 << 10
+	// pieceBytes is the most that a connection is given at once. What the kernel does not take of it is copied to the
+	// backlog, for which no client is charged.
+	pieceBytes = poll.MaxBacklog / 2
+	// With more than fewCalls under way, a socket's answers are left to a goroutine, which writes several at once.
+	fewCalls = 8
+	// maxFrameHeader is the size of the longest header that appendFrameHeader appends.
+	maxFrameHeader = 10
+)
+
+// answer writes a message's answer, or leaves it to the socket's writing goroutine. It never waits.
+func (k *socket) answer(m *message) {
+	if m.isLight && k.unwritten.Load() <= fewCalls && k.writeAtOnce(m) {
+		k.written(m)
+		if k.tcp.Backlog() > 0 {
+			k.leaveToWriter()
+		}
+		return
+	}
+	k.unread.Add(int64(len(m.calls)))
+	k.leaveToWriter(m)
+}
+
+// writeAtOnce writes an answer on the caller's goroutine. It reports false if the answer is large, or if earlier
+// ones are still being written.
+func (k *socket) writeAtOnce(m *message) bool {
+	if !k.writing.TryLock() {
+		return false
+	}
+	defer k.writing.Unlock()
+	if k.tcp.Backlog() > 0 {
+		return false
+	}
+	frame := buffers.Get().(*bytes.Buffer)
+	defer release(frame)
+	appendAnswerFrame(frame, m)
+	if frame.Len() > pieceBytes {
+		return false
+	}
+	if frame.Len() == 0 || k.ctx.Err() != nil {
+		return true
+	}
+	_, err := k.conn.Write(frame.Bytes())
+	if err != nil {
+		k.hangUp()
+	}
+	return true
+}
+
+// appendAnswerFrame adds a message's answer as one frame, unless the message held only notifications.
+func appendAnswerFrame(frames *bytes.Buffer, m *message) {
+	const largestReceipt = 4 << 10 // nearly
+	frames.Grow(largestReceipt)
+	frame := m.appendAnswer(frames.AvailableBuffer()[:maxFrameHeader])
+	text := frame[maxFrameHeader:]
+	if len(text) > 0 {
+		frames.Write(append(appendFrameHeader(frame[:0], len(text)), text...))
+	}
+}
+
+// leaveToWriter queues answers, and sees to it that a goroutine writes them and the connection's backlog.
+func (k *socket) leaveToWriter(messages ...*message) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.answered = append(k.answered, messages...)
+	k.hasWork = true
+	if !k.hasWriter {
+		k.hasWriter = true
+		go k.writeAnswers()
+	}
+}
+
+// takeAnswers empties the queue. If there is no work, it marks the end of writeAnswers.
+func (k *socket) takeAnswers() (messages []*message, hasWork bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	messages, hasWork = k.answered, k.hasWork
+	k.answered = nil
+	k.hasWork = false
+	k.hasWriter = hasWork
+	return messages, hasWork
+}
+
+func (k *socket) writeAnswers() {
+	task := k.task.Fork()
+	for {
+		messages, hasWork := k.takeAnswers()
+		if !hasWork {
+			return
+		}
+		if k.writeTogether(task, messages) != nil {
+			k.hangUp()
+			return
+		}
+		for _, m := range messages {
+			k.unread.Add(-int64(len(m.calls)))
+			k.written(m)
+			if m.subscribed.Load() {
+				k.startStreams(m)
+			}
+		}
+	}
+}
+
+// writeTogether writes answers with few system calls.
+func (k *socket) writeTogether(task *fairqueue.Task, messages []*message) error {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	frames := buffers.Get().(*bytes.Buffer)
+	defer release(frames)
+	for {
+		task.Resume()
+		for len(messages) > 0 && frames.Len() < flushBytes {
+			appendAnswerFrame(frames, messages[0])
+			messages = messages[1:]
+		}
+		task.Pause()
+		err := k.writeAndWait(frames.Bytes())
+		if err != nil || len(messages) == 0 {
+			return err
+		}
+		frames.Reset()
+	}
+}
+
+// writeControl writes a pong or a close, on the goroutine that reads.
+func (k *socket) writeControl(frame ws.Frame) error {
+	k.task.Pause()
+	defer k.task.Resume()
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	if frame.Header.OpCode == ws.OpClose {
+		defer k.hangUp() // before the lock is released, since no frame may follow a close
+	}
+	return k.writeAndWait(ws.MustCompileFrame(frame))
+}
+
+// writeAndWait returns when the kernel has the connection's backlog and these frames. The caller holds k.writing.
+func (k *socket) writeAndWait(frames []byte) error {
+	if k.ctx.Err() != nil {
+		return k.ctx.Err()
+	}
+	deadline := time.Now().Add(writeTimeout)
+	for {
+		err := k.tcp.Drain(k.ctx, deadline)
+		if err != nil || len(frames) == 0 {
+			return err
+		}
+		written, err := k.conn.Write(frames[:min(len(frames), pieceBytes)])
+		if err != nil {
+			return err
+		}
+		frames = frames[written:]
+	}
+}
+
+// appendFrameHeader appends the header of a final, unmasked text frame (RFC 6455, section 5.2).
+func appendFrameHeader(b []byte, size int) []byte {
+	const finalText = 0x81
+	switch {
+	case size < 126:
+		return append(b, finalText, byte(size))
+	case size <= math.MaxUint16:
+		return binary.BigEndian.AppendUint16(append(b, finalText, 126), uint16(size))
+	}
+	return binary.BigEndian.AppendUint64(append(b, finalText, 127), uint64(size))
+}

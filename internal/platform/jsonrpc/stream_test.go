@@ -1,0 +1,74 @@
+package jsonrpc_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+// counting serves streams that count up to their parameter, in results of 32 kB, and then find that they are pruned.
+func counting(t *testing.T, pulled *atomic.Int64) string {
+	return serve(t, jsonrpc.Handler(jsonrpc.Methods{"unsubscribe": jsonrpc.Unsubscribe, "subscribe": func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var n, last int
+		return &jsonrpc.Stream{Notification: "count", Next: func(context.Context) ([]json.RawMessage, error) {
+			if n++; n > last {
+				return nil, refusal.Pruned
+			}
+			pulled.Add(1)
+			return []json.RawMessage{fmt.Appendf(nil, `[%d,"%s"]`, n, strings.Repeat("x", 32<<10))}, nil
+		}}, p.Bind(&last)
+	}}))
+}
+
+func TestAStreamFollowsItsIDAndEndsWithItsError(t *testing.T) {
+	url := counting(t, new(atomic.Int64))
+	if err := jsonrpc.Call(t.Context(), url, nil, "subscribe", 1); !errors.Is(err, refusal.Malformed) {
+		t.Errorf("over HTTP: %v", err)
+	}
+	ws := dial(t, url)
+	send(t, ws, call(1, "subscribe", "[3]"))
+	id := fastjson.GetString(receive(t, ws), "result")
+	for n := 1; n <= 3; n++ {
+		if text := receive(t, ws); fastjson.GetInt(text, "params", "result", "0") != n || fastjson.GetString(text, "params", "subscription") != id {
+			t.Fatalf("notification %d of %q is %.200s", n, id, text)
+		}
+	}
+	if text := receive(t, ws); fastjson.GetString(text, "params", "error", "data", "reason") != "pruned" {
+		t.Fatalf("the last notification is %.200s", text)
+	}
+}
+
+func TestAStreamWaitsForItsReaderAndStopsWhenTold(t *testing.T) {
+	var pulled atomic.Int64
+	url := counting(t, &pulled)
+	slow, other := dial(t, url), dial(t, url)
+	send(t, slow, call(1, "subscribe", "[1000000]"))
+	id := fmt.Sprintf("[%q]", fastjson.GetString(receive(t, slow), "result"))
+	for before := int64(-1); before != pulled.Load(); time.Sleep(200 * time.Millisecond) {
+		if before = pulled.Load(); before > 2000 {
+			t.Fatal("64 MB were pulled for a client that does not read")
+		}
+	}
+	if send(t, other, call(1, "unsubscribe", id)); fastjson.GetBool(receive(t, other), "result") {
+		t.Fatal("a stranger ended the subscription")
+	}
+	send(t, slow, call(2, "unsubscribe", id))
+	for n, text := 1, receive(t, slow); !fastjson.GetBool(text, "result"); n, text = n+1, receive(t, slow) {
+		if fastjson.GetInt(text, "params", "result", "0") != n {
+			t.Fatalf("notification %d is %.200s", n, text)
+		}
+	}
+	if send(t, slow, call(3, "unsubscribe", id)); string(receive(t, slow)) != `{"jsonrpc":"2.0","id":3,"result":false}` {
+		t.Fatal("the subscription went on")
+	}
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/heap"
+)
+
+// A resourceProfile says what a role asks of its machine. journal/runtime-settings.md has the comparisons behind it.
+type resourceProfile struct {
+	coreWeight int // the role's share of the cores, among the nodes of one host
+	heap       heap.Settings
+}
+
+var resourceProfiles = map[config.Role]resourceProfile{
+	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 192 << 20, HugePageBytes: 1 << 30}},
+	config.Sequencer:  {coreWeight: 4, heap: heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 2 << 30}},
+	config.Rollup:     {coreWeight: 3, heap: backgroundHeap},
+	config.Settlement: {coreWeight: 2, heap: backgroundHeap},
+	config.Oracle:     {coreWeight: 2, heap: backgroundHeap},
+}
+
+// backgroundHeap is for the roles that no receipt waits for.
+var backgroundHeap = heap.Settings{GarbageBytes: 48 << 20, HugePageBytes: 256 << 20}
+
+// publicCores returns how much processor time the work for a role's public port may take.
+func publicCores(role config.Role) float64 {
+	cores := float64(runtime.GOMAXPROCS(0))
+	switch role {
+	case config.Sequencer: // It serves only its operator's monitoring.
+		return 0.1
+	case config.Oracle: // It exists to answer, and no promise waits for it.
+		return cores / 2
+	}
+	return cores / 4
+}
+
+// TuneProcess fits the Go runtime to the node's role, where GOMAXPROCS and GOGC do not say otherwise. It is for
+// a process that runs this node and nothing else.
+func (n *Node) TuneProcess() {
+	profile := resourceProfiles[n.Role]
+	if os.Getenv("GOMAXPROCS") == "" {
+		// Sixteen runtimes that each believe in all the cores spend them on spinning, and on bursts of collection.
+		// So a node takes twice its share of its host's cores, and a node that is alone takes them all.
+		cores := runtime.GOMAXPROCS(0)
+		twiceTheShare := 2*cores*profile.coreWeight/n.weightOfHost() + 1
+		runtime.GOMAXPROCS(max(2, min(cores, twiceTheShare)))
+	}
+	heap.Configure(profile.heap)
+}
+
+func (n *Node) weightOfHost() (weight int) {
+	own, _, _ := net.SplitHostPort(n.HTTP)
+	for _, other := range n.Net.Nodes {
+		if host, _, _ := net.SplitHostPort(other.HTTP); host == own {
+			weight += resourceProfiles[other.Role].coreWeight
+		}
+	}
+	return weight
+}

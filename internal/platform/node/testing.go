@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
+)
+
+// routeTesting adds the endpoints that only a test network has.
+func (n *Node) routeTesting() {
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"POST /fault":              n.injectFault,
+		"GET /debug/pprof/":        withoutTurns(pprof.Index),
+		"GET /debug/pprof/profile": withoutTurns(pprof.Profile),
+		"GET /debug/pprof/trace":   withoutTurns(pprof.Trace),
+	} {
+		n.Mux.Handle(pattern, n.refuseWebPages(handler))
+	}
+}
+
+// refuseWebPages keeps a page in a developer's browser away from next. Tools on any machine get through.
+// http.CrossOriginProtection would not do: it lets every GET through, and a GET starts a profile.
+func (n *Node) refuseWebPages(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		site := r.Header.Get("Sec-Fetch-Site")
+		sentByPage := r.Header.Get("Origin") != "" || site == "cross-site" || site == "same-site"
+		if sentByPage || !n.isOwnHost(r.Host) {
+			const advice = "use a tool such as curl, and address this node by IP address or as network.toml does"
+			http.Error(w, "web pages may not use the testing endpoints; "+advice, http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// isOwnHost reports whether a request's Host header is free of DNS rebinding, in which a site points its own name
+// at this node. A browser then sees one origin, and only the name in that header gives the site away.
+func (n *Node) isOwnHost(header string) bool {
+	host := (&url.URL{Host: header}).Hostname()
+	configured, _, _ := net.SplitHostPort(n.HTTP)
+	return net.ParseIP(host) != nil || host == "localhost" || strings.EqualFold(host, configured)
+}
+
+// A Fault is the body of a post to /fault, which replaces the one in force. The zero value is none.
+type Fault struct {
+	transport.Fault
+	Stall bool `json:"stall"` // no write or fsync returns
+}
+
+// A stallFault starts and ends the stalls of this process's disk.
+type stallFault struct {
+	within context.Context // no stall outlasts it
+
+	mu  sync.Mutex
+	end context.CancelFunc // nil between stalls
+}
+
+func (s *stallFault) set(stalled bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case stalled && s.end == nil:
+		var stall context.Context
+		stall, s.end = context.WithCancel(s.within)
+		disk.Stall(stall)
+	case !stalled && s.end != nil:
+		s.end()
+		s.end = nil
+	}
+}
+
+func (s *stallFault) inForce() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.end != nil
+}
+
+func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
+	var fault Fault
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall)
+	n.stall.set(fault.Stall)
+	if n.Mesh != nil { // An oracle has no peers to be cut off from.
+		n.Mesh.Inject(fault.Fault)
+	}
+}
+
+// withoutTurns is for the profiler's handlers, which sleep while they record.
+func withoutTurns(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		fairqueue.Of(r.Context()).End()
+		handler(w, r)
+	}
+}

@@ -1,0 +1,304 @@
+package raftlog
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+)
+
+// A replica's directory holds:
+//
+//	hardstate          the term and the vote
+//	log/               the entries; each record is a term of 8 bytes, and the entry's data
+//	state-N/           the checkpoints, as package checkpoint keeps them: heads/, copies/, and a log for each stream
+//	state-N/adopted    an empty file; see below
+//
+// A checkpoint that is fetched from a peer goes to the next N. It counts only once the file adopted is there, so the
+// replica never gives up its own state before it has another. state-0 needs no such file.
+const (
+	hardStateFile = "hardstate"
+	stateDirName  = "state-%d"
+	adoptedFile   = "adopted"
+	termBytes     = 8
+)
+
+// Options describe the files of a replica.
+type Options struct {
+	Streams []string // names the streams of the machine's checkpoints
+	// LogBytes of the newest entries stay on the disk, for followers that are behind. Twice as much stays while
+	// a checkpoint is being sent.
+	LogBytes int64
+	// Patience makes the log a background writer, as in disk.Options. It is 0 for a log that receipts wait for.
+	Patience time.Duration
+}
+
+// Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
+// Discard on another. Anyone may read.
+type Files struct {
+	fs      disk.FS
+	dir     string
+	options Options
+	log     *disk.Log
+	own     atomic.Pointer[stateDir]
+	fetched atomic.Pointer[stateDir]
+	senders atomic.Int32 // calls of Send that are running
+}
+
+type stateDir struct {
+	number int
+	logs   []*disk.Log
+	*checkpoint.Store
+}
+
+// OpenFiles takes what it can from a directory. Whatever is missing or damaged will come from the other replicas.
+func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stored, err error) {
+	f = &Files{fs: fsys, dir: dir, options: options}
+	if old, err := disk.ListOn(fsys, dir, "ballot"); err != nil || len(old) > 0 {
+		return nil, stored, errors.Join(err, fmt.Errorf("%s is in the format of an earlier version; run that version, or start a new network", dir))
+	}
+	own := new(stateDir)
+	if own.number, err = f.keepNewestState(); err != nil {
+		return nil, stored, err
+	}
+	var logs checkpoint.Logs
+	var opening errgroup.Group
+	opening.Go(func() (err error) {
+		logOptions := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(32 << 20), Urgent: options.Patience == 0, Patience: options.Patience}
+		f.log, err = disk.Open(filepath.Join(dir, "log"), logOptions)
+		return err
+	})
+	opening.Go(func() (err error) {
+		logs, err = f.openLogs(own)
+		return err
+	})
+	if err := opening.Wait(); err != nil {
+		return nil, stored, err
+	}
+	if own.Store, err = checkpoint.Open(logs, f.entry, f.log.First()); err != nil {
+		return nil, stored, err
+	}
+	f.own.Store(own)
+
+	stored = Stored{Checkpoint: own.Reader().At, First: f.log.First(), Next: f.log.Next(), Read: f.Read}
+	err = disk.ReadFileOn(fsys, filepath.Join(dir, hardStateFile), func(in *bufio.Reader) error {
+		return binary.Read(in, binary.BigEndian, &stored.HardState)
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		err = nil
+	}
+	return f, stored, err
+}
+
+func (f *Files) segmentBytes(most int64) int64 { return min(f.options.LogBytes/4, most) }
+
+func (f *Files) statePath(number int, names ...string) string {
+	return filepath.Join(append([]string{f.dir, fmt.Sprintf(stateDirName, number)}, names...)...)
+}
+
+// keepNewestState returns the number of the newest state that was adopted, and removes all others.
+func (f *Files) keepNewestState() (newest int, err error) {
+	dirs, err := disk.ListDirs(f.fs, f.dir)
+	if err != nil {
+		return 0, err
+	}
+	var numbers []int
+	for _, dir := range dirs {
+		var number int
+		if _, err := fmt.Sscanf(filepath.Base(dir), stateDirName, &number); err != nil {
+			continue
+		}
+		numbers = append(numbers, number)
+		if err := disk.MakeDir(f.fs, dir); err != nil { // A process that died may have left the mark unsynced.
+			return 0, err
+		}
+		marks, err := disk.ListOn(f.fs, dir, adoptedFile)
+		if err != nil {
+			return 0, err
+		}
+		if len(marks) > 0 {
+			newest = max(newest, number)
+		}
+	}
+	for _, number := range numbers {
+		if number != newest {
+			err = errors.Join(err, disk.RemoveTree(f.fs, f.statePath(number)))
+		}
+	}
+	return newest, err
+}
+
+func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
+	if err := disk.MakeDir(f.fs, f.statePath(state.number)); err != nil {
+		return logs, err
+	}
+	names := append([]string{"heads", "copies"}, f.options.Streams...)
+	state.logs = make([]*disk.Log, len(names))
+	var opening errgroup.Group
+	for i, name := range names {
+		opening.Go(func() (err error) {
+			options := disk.Options{FS: f.fs, SegmentBytes: f.segmentBytes(16 << 20), KeepCached: true}
+			state.logs[i], err = disk.Open(f.statePath(state.number, name), options)
+			return err
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		return logs, err
+	}
+	logs = checkpoint.Logs{Heads: state.logs[0], Copies: state.logs[1]}
+	for _, stream := range state.logs[2:] {
+		logs.Streams = append(logs.Streams, stream)
+	}
+	return logs, nil
+}
+
+func (f *Files) remove(state *stateDir) error {
+	var err error
+	for _, log := range state.logs {
+		if log != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	return errors.Join(err, disk.RemoveTree(f.fs, f.statePath(state.number)))
+}
+
+// Checkpoint returns the replica's newest checkpoint.
+func (f *Files) Checkpoint() *checkpoint.Reader { return f.own.Load().Reader() }
+
+// Read returns an entry that has been written.
+func (f *Files) Read(index uint64) (*pb.Entry, error) {
+	term, data, err := f.entry(index)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Entry{Index: &index, Term: &term, Data: data}, nil
+}
+
+func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
+	record, err := f.log.Read(index)
+	if err != nil {
+		return 0, nil, err
+	}
+	return binary.BigEndian.Uint64(record), record[termBytes:], nil
+}
+
+// Locate returns where the log holds some bytes of a committed entry, for another log to borrow. It returns the zero
+// Place if that entry is not in the log yet, or no longer.
+func (f *Files) Locate(at Point, bytes []byte) disk.Place {
+	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
+}
+
+// Write carries out writes, and makes them durable.
+func (f *Files) Write(writes []Write) error {
+	for _, w := range writes {
+		if err := f.write(w); err != nil {
+			return err
+		}
+	}
+	return f.log.Sync()
+}
+
+func (f *Files) write(w Write) (err error) {
+	if w.HardState != nil {
+		err = disk.WriteFileOn(f.fs, filepath.Join(f.dir, hardStateFile), func(out io.Writer) error {
+			return binary.Write(out, binary.BigEndian, w.HardState)
+		})
+	}
+	if err == nil && w.Adopt {
+		err = f.adopt()
+	}
+	if err == nil && w.Reset > 0 {
+		err = f.reset(w.Reset)
+	}
+	if err == nil && len(w.Entries) > 0 && w.Entries[0].GetIndex() < f.log.Next() {
+		err = f.log.Cut(w.Entries[0].GetIndex())
+	}
+	for _, entry := range w.Entries {
+		if err == nil {
+			err = f.log.Append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), entry.Data)
+		}
+	}
+	return err
+}
+
+// reset empties the log. A crash in Log.Reset may leave any run of the old entries, and one that began at next would seem
+// to continue the checkpoint. So the entries from there on go first.
+func (f *Files) reset(next uint64) error {
+	if f.log.First() < next && next < f.log.Next() {
+		if err := f.log.Cut(next); err != nil {
+			return err
+		}
+	}
+	return f.log.Reset(next)
+}
+
+// adopt makes the fetched checkpoint the replica's own. A crash before the log has been reset leaves a log that does not
+// continue the checkpoint, which the next start drops.
+func (f *Files) adopt() error {
+	fetched := f.fetched.Load()
+	if err := disk.WriteFileOn(f.fs, f.statePath(fetched.number, adoptedFile), func(io.Writer) error { return nil }); err != nil {
+		return err
+	}
+	old := f.own.Swap(fetched)
+	f.fetched.Store(nil)
+	return f.remove(old)
+}
+
+// Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to be left.
+func (f *Files) Save(at Point, save checkpoint.Saver) (logFirst uint64, err error) {
+	logFirst = f.firstToKeep(at, f.options.LogBytes)
+	if err := f.own.Load().Save(at, logFirst, save); err != nil {
+		return 0, err
+	}
+	// A transfer of an earlier checkpoint may need entries that this one has not copied. If the log outgrows even this
+	// margin, the peer could not go on from that checkpoint anyway.
+	if f.senders.Load() > 0 {
+		return logFirst, f.log.Prune(min(logFirst, f.firstToKeep(at, 2*f.options.LogBytes)))
+	}
+	return logFirst, f.log.Prune(logFirst)
+}
+
+// firstToKeep returns where the log must begin to take no more than maxBytes, but never an entry after at.
+func (f *Files) firstToKeep(at Point, maxBytes int64) uint64 {
+	first := f.log.First()
+	for surplus := f.log.Size() - maxBytes; surplus > 0 && first < at.Index; first++ {
+		surplus -= int64(f.log.Len(first))
+	}
+	return first
+}
+
+// Send writes the newest checkpoint for a peer's Receive.
+func (f *Files) Send(w io.Writer) error {
+	f.senders.Add(1)
+	defer f.senders.Add(-1)
+	return f.own.Load().Send(w)
+}
+
+// Receive stores a peer's checkpoint beside the replica's own, as checkpoint.Receive does. A Write must then adopt it,
+// or Discard remove it.
+func (f *Files) Receive(in *bufio.Reader, load func(*checkpoint.Reader) error) error {
+	state := &stateDir{number: f.own.Load().number + 1}
+	logs, err := f.openLogs(state)
+	if err == nil {
+		state.Store, err = checkpoint.Receive(in, logs, f.entry, load)
+	}
+	if err != nil {
+		return errors.Join(err, f.remove(state))
+	}
+	f.fetched.Store(state)
+	return nil
+}
+
+// Discard removes the checkpoint that Receive stored.
+func (f *Files) Discard() error { return f.remove(f.fetched.Swap(nil)) }

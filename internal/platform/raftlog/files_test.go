@@ -1,0 +1,542 @@
+package raftlog
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+)
+
+const dataDir = "/node"
+
+// smallFiles have three entries in a segment, and about twelve in the log, so that a few entries exercise every step.
+var smallFiles = Options{Streams: []string{"short", "long"}, LogBytes: 20 << 10}
+
+// A history is the term of each entry of a log, from index 1. An entry's Point decides its data.
+type history []uint64
+
+func (h history) point(index uint64) Point {
+	if index == 0 || index > uint64(len(h)) {
+		return Point{Index: index}
+	}
+	return Point{Index: index, Term: h[index-1]}
+}
+
+// replace returns a history in which the entries from first to last have a new term, and none follows them.
+func (h history) replace(first, last, term uint64) history {
+	return slices.Concat(h[:first-1], slices.Repeat(history{term}, int(last+1-first)))
+}
+
+// shared returns how many entries two histories have in common.
+func (h history) shared(other history) (count uint64) {
+	for int(count) < min(len(h), len(other)) && h[count] == other[count] {
+		count++
+	}
+	return count
+}
+
+func (h history) entriesFrom(first uint64) (entries []*pb.Entry) {
+	for index := first; index <= uint64(len(h)); index++ {
+		entries = append(entries, &pb.Entry{Index: new(index), Term: new(h[index-1]), Data: dataAt(h.point(index))})
+	}
+	return entries
+}
+
+func dataAt(p Point) []byte {
+	return bytes.Repeat(fmt.Appendf(nil, "%04d/%04d ", p.Index, p.Term), 200)
+}
+
+// The machine of these tests adds a record to each stream for each entry. It needs the newest few of those records, the
+// newest few entries, and some entries that the log has long dropped.
+var keptRecords = []uint64{2, 9}
+
+func neededEntries(at Point) (indexes []uint64) {
+	for index := uint64(1); index <= at.Index; index++ {
+		age := at.Index - index
+		if age < 2 || age < 25 && index%4 == 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func neededRecords(at Point, stream int) checkpoint.Span {
+	return checkpoint.Span{First: at.Index - min(at.Index, keptRecords[stream]), Next: at.Index}
+}
+
+func (h history) saver(at Point) checkpoint.Saver {
+	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
+		for i, stream := range streams {
+			for number := stream.Next(); number < at.Index; number++ {
+				stream.Append(dataAt(h.point(number + 1)))
+			}
+			stream.KeepFrom(neededRecords(at, i).First)
+		}
+		return dataAt(at), neededEntries(at), nil
+	}
+}
+
+// checkCheckpoint reads all of a checkpoint, as a machine's Restore would.
+func (h history) checkCheckpoint(r *checkpoint.Reader) error {
+	if r.At != h.point(r.At.Index) || r.At.Index > 0 && !bytes.Equal(r.Data, dataAt(r.At)) {
+		return fmt.Errorf("the head at %v belongs to another history", r.At)
+	}
+	for i, stream := range r.Streams {
+		for span := neededRecords(r.At, i); span.First < span.Next; span.First++ {
+			record, err := stream.Read(span.First, nil)
+			if err != nil || !bytes.Equal(record, dataAt(h.point(span.First+1))) {
+				return errors.Join(fmt.Errorf("record %d of stream %d is wrong", span.First, i), err)
+			}
+		}
+	}
+	for _, index := range neededEntries(r.At) {
+		data, err := r.Entry(index)
+		if err != nil || !bytes.Equal(data, dataAt(h.point(index))) {
+			return errors.Join(fmt.Errorf("the checkpoint's entry %d is wrong", index), err)
+		}
+	}
+	return nil
+}
+
+// contents are what a replica's files should hold.
+type contents struct {
+	hardState  HardState
+	log        history
+	logFirst   uint64 // the entries before it may be gone
+	checkpoint Point
+}
+
+// A started is what a replica makes of its files when it starts.
+type started struct {
+	*Files
+	stored Stored
+	store  *store
+	fits   bool
+}
+
+func start(fsys *memfs.FS, options Options) (s started, err error) {
+	if s.Files, s.stored, err = OpenFiles(fsys, dataDir, options); err != nil {
+		return s, err
+	}
+	s.store, s.fits, err = openStore(3, s.stored)
+	return s, err
+}
+
+// close ends the goroutines of the logs.
+func (s started) close() {
+	s.log.Close()
+	for _, log := range s.own.Load().logs {
+		log.Close()
+	}
+}
+
+// follows checks that the checkpoint and the log are both parts of one history.
+func (s started) follows(h history) error {
+	if err := h.checkCheckpoint(s.Checkpoint()); err != nil {
+		return err
+	}
+	for index := s.store.diskFirst; index <= s.store.last(); index++ {
+		entry, err := s.Read(index)
+		want := h.point(index)
+		if err != nil || s.store.point(index) != want || !bytes.Equal(entry.Data, dataAt(want)) {
+			return errors.Join(fmt.Errorf("the log has %v beside the checkpoint at %v, want %v", s.store.point(index), s.stored.Checkpoint, want), err)
+		}
+	}
+	return nil
+}
+
+// liesBetween checks files that lost power during a step from one content to another.
+func (s started) liesBetween(before, after contents) error {
+	switch got := s.stored; {
+	case got.HardState != before.hardState && got.HardState != after.hardState:
+		return fmt.Errorf("the hard state is %v, want %v or %v", got.HardState, before.hardState, after.hardState)
+	case got.Checkpoint != before.checkpoint && got.Checkpoint != after.checkpoint:
+		return fmt.Errorf("the checkpoint is at %v, want %v or %v", got.Checkpoint, before.checkpoint, after.checkpoint)
+	case s.store.last() < before.log.shared(after.log):
+		return fmt.Errorf("the log ends at %d, and %d entries were durable", s.store.last(), before.log.shared(after.log))
+	case s.fits && got.First > max(before.logFirst, after.logFirst):
+		return fmt.Errorf("the log begins at %d, want at most %d", got.First, max(before.logFirst, after.logFirst))
+	}
+	if got := s.stored.Checkpoint; got == before.checkpoint && s.follows(before.log) == nil {
+		return nil
+	}
+	return s.follows(after.log)
+}
+
+// isDurable checks that a power cut takes back nothing that a start has found. The replica acts on it at once.
+func (s started) isDurable(fsys *memfs.FS) error {
+	again, err := start(fsys.PowerCut(0, 0), smallFiles)
+	if err != nil {
+		return err
+	}
+	defer again.close()
+	describe := func(s started) string {
+		return fmt.Sprintf("hard state %v, checkpoint %v and last entry %d", s.stored.HardState, s.stored.Checkpoint, s.store.last())
+	}
+	if describe(again) != describe(s) {
+		return fmt.Errorf("a start found %s, and a power cut then left %s", describe(s), describe(again))
+	}
+	return nil
+}
+
+// carryOn checks that files which have lost power are fit for another write, checkpoint and power cut.
+func (s started) carryOn(fsys *memfs.FS, h history) error {
+	const laterTerm = 99
+	last := s.store.last()
+	h = h.replace(last+1, last+2, laterTerm)
+	at := h.point(last + 1)
+	w := Write{HardState: &HardState{Term: laterTerm}, Entries: h.entriesFrom(last + 1)}
+	if !s.fits {
+		w.Reset = last + 1
+	}
+	if err := s.Write([]Write{w}); err != nil {
+		return err
+	}
+	logFirst, err := s.Save(at, h.saver(at))
+	if err != nil {
+		return err
+	}
+	again, err := start(fsys.PowerCut(0, 0), smallFiles)
+	if err != nil {
+		return err
+	}
+	defer again.close()
+	want := contents{*w.HardState, h, logFirst, at}
+	return again.liesBetween(want, want)
+}
+
+func checkRecovery(fsys *memfs.FS, before, after contents) error {
+	s, err := start(fsys, smallFiles)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	if err := s.liesBetween(before, after); err != nil {
+		return err
+	}
+	if err := s.isDurable(fsys); err != nil {
+		return err
+	}
+	if s.follows(after.log) == nil {
+		return s.carryOn(fsys, after.log)
+	}
+	return s.carryOn(fsys, before.log)
+}
+
+// A story drives one replica's files, and knows what they should hold.
+type story struct {
+	t     *testing.T
+	fsys  *memfs.FS
+	files started
+
+	mu            sync.Mutex // for the fields below, since files are also removed in the background
+	name          string     // of the step
+	before, after contents
+	survivals     []float64 // there is one cut for each, in which that share of the unsynced changes survives
+	cuts          uint64
+	failure       error
+}
+
+func newStory(t *testing.T) *story {
+	s := &story{t: t, fsys: memfs.New(), survivals: []float64{0, 0.5}}
+	s.step("open", contents{logFirst: 1}, func() (err error) {
+		if s.files, err = start(s.fsys, smallFiles); err != nil {
+			return err
+		}
+		return s.files.Write([]Write{{Reset: 1}})
+	})
+	t.Cleanup(func() {
+		s.fsys.Observe(nil)
+		s.files.close()
+	})
+	return s
+}
+
+// cutPowerEverywhere makes the story check, before every change to the file system, what a power cut would leave.
+func (s *story) cutPowerEverywhere() { s.fsys.Observe(s.cutPower) }
+
+func (s *story) cutPower() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, survival := range s.survivals {
+		if s.failure != nil {
+			return
+		}
+		s.cuts++
+		if err := checkRecovery(s.fsys.PowerCut(survival, s.cuts), s.before, s.after); err != nil {
+			s.failure = fmt.Errorf("power cut %d, in %q, which %v of the unsynced changes survive: %w", s.cuts, s.name, survival, err)
+		}
+	}
+	// If only the process dies, the next one finds every change, and may lose power itself.
+	if err := checkRecovery(s.fsys.Restart(), s.before, s.after); err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("a kill in %q: %w", s.name, err)
+	}
+}
+
+func (s *story) expect(name string, before, after contents) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.name, s.before, s.after = name, before, after
+}
+
+func (s *story) step(name string, after contents, do func() error) {
+	s.t.Helper()
+	s.expect(name, s.after, after)
+	if err := do(); err != nil {
+		s.t.Fatalf("%s: %v", name, err)
+	}
+	s.expect("the moment after "+name, s.after, s.after)
+	s.cutPower()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		s.t.Fatal(s.failure)
+	}
+}
+
+// write stores the entries from first to last, in place of any that are there.
+func (s *story) write(first, last, term uint64) {
+	s.t.Helper()
+	after := s.after
+	after.log = after.log.replace(first, last, term)
+	w := Write{Entries: after.log.entriesFrom(first)}
+	if term > after.hardState.Term {
+		after.hardState = HardState{Term: term, Vote: term%3 + 1}
+		w.HardState = &after.hardState
+	}
+	s.step(fmt.Sprintf("write %d to %d", first, last), after, func() error { return s.files.Write([]Write{w}) })
+}
+
+func (s *story) save(index uint64) {
+	s.t.Helper()
+	after := s.after
+	after.checkpoint, after.logFirst = after.log.point(index), index
+	s.step(fmt.Sprintf("save at %d", index), after, func() (err error) {
+		after.logFirst, err = s.files.Save(after.checkpoint, after.log.saver(after.checkpoint))
+		s.expect(s.name, after, after)
+		return err
+	})
+}
+
+func (s *story) transfer() []byte {
+	var out bytes.Buffer
+	if err := s.files.Send(&out); err != nil {
+		s.t.Fatal(err)
+	}
+	return out.Bytes()
+}
+
+func (s *story) receive(peer *story) {
+	s.t.Helper()
+	in := bufio.NewReader(bytes.NewReader(peer.transfer()))
+	s.step("receive", s.after, func() error { return s.files.Receive(in, peer.after.log.checkCheckpoint) })
+}
+
+// adopt takes the checkpoint that was received from peer, and the entries that follow it there.
+func (s *story) adopt(peer *story) {
+	s.t.Helper()
+	after := peer.after
+	after.logFirst = after.checkpoint.Index + 1
+	w := Write{HardState: &after.hardState, Adopt: true, Reset: after.logFirst, Entries: after.log.entriesFrom(after.logFirst)}
+	s.step("adopt", after, func() error { return s.files.Write([]Write{w}) })
+}
+
+func TestAPowerCutLosesNothingThatWasWrittenOrSaved(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	s.cutPowerEverywhere()
+	s.write(1, 5, 1)
+	s.save(3)
+	s.write(6, 11, 1)
+	s.write(5, 7, 2) // A new leader replaces entries of several segments.
+	s.save(7)
+	for last := uint64(7); last < 37; last += 10 { // Entries are copied, and then logs, copies and streams are pruned.
+		s.write(last+1, last+10, 2)
+		s.save(last + 9)
+	}
+	if s.after.logFirst < 20 {
+		t.Fatalf("the log still begins at %d, so the story has not tested pruning", s.after.logFirst)
+	}
+}
+
+func TestAPowerCutLeavesTheOwnCheckpointOrThePeersWithALogThatFits(t *testing.T) {
+	// The replica has entries of term 1 up to 6. The peer shares two of them.
+	for name, peersCheckpoint := range map[string]uint64{"beyond the log": 20, "within the log": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peer := newStory(t)
+			peer.write(1, 2, 1)
+			peer.write(3, peersCheckpoint+1, 2)
+			peer.save(peersCheckpoint)
+
+			s := newStory(t)
+			s.write(1, 6, 1)
+			s.save(2)
+			s.cutPowerEverywhere()
+			s.receive(peer)
+			s.adopt(peer)
+			s.save(peersCheckpoint + 1)
+		})
+	}
+}
+
+// A log that is being reset may keep any of its segments. One that begins just after the peer's checkpoint would seem to
+// continue it.
+func TestAPowerCutLeavesNoEntryOfAnotherHistoryBehindAnAdoptedCheckpoint(t *testing.T) {
+	t.Parallel()
+	peer, s := newStory(t), newStory(t)
+	peer.write(1, 3, 2)
+	peer.save(3)
+	s.write(1, 6, 1)
+	s.receive(peer)
+	s.survivals = slices.Repeat([]float64{0.5}, 12)
+	s.cutPowerEverywhere()
+	s.adopt(peer)
+}
+
+// A start removes the state that was replaced, perhaps on the word of a mark that its killed predecessor never synced.
+func TestAPowerCutWhileAStartFinishesAnAdoptionLeavesACheckpoint(t *testing.T) {
+	t.Parallel()
+	peer, s := newStory(t), newStory(t)
+	peer.write(1, 3, 1)
+	peer.save(3)
+	s.write(1, 1, 1)
+	s.save(1)
+	s.receive(peer)
+	after := peer.after
+	after.logFirst = 4
+	kills := copiesBeforeChanges(s.fsys, s.fsys.Restart, func() {
+		if err := s.files.Write([]Write{{Adopt: true, Reset: after.logFirst}}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	const changesOfTheMark = 8 // at most; they come first
+	for _, killed := range kills[:changesOfTheMark] {
+		cuts := copiesBeforeChanges(killed, func() *memfs.FS { return killed.PowerCut(0, 0) }, func() {
+			restarted, err := start(killed, smallFiles)
+			if err != nil {
+				t.Fatal(err)
+			}
+			restarted.close()
+		})
+		for _, cut := range cuts {
+			if err := checkRecovery(cut, s.after, after); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// copiesBeforeChanges returns a copy of the file system from before each change that run makes to it.
+func copiesBeforeChanges(fsys *memfs.FS, takeCopy func() *memfs.FS, run func()) []*memfs.FS {
+	var mu sync.Mutex
+	var copies []*memfs.FS
+	fsys.Observe(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		copies = append(copies, takeCopy())
+	})
+	run()
+	fsys.Observe(nil)
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Clone(copies)
+}
+
+func TestAFetchThatFailsOrIsDiscardedLeavesTheOwnStateAndTheNextFetchAlone(t *testing.T) {
+	t.Parallel()
+	peer, s := newStory(t), newStory(t)
+	peer.write(1, 4, 1)
+	peer.save(3)
+	s.receive(peer)
+	s.adopt(peer)
+	peer.write(5, 7, 1)
+	peer.save(6)
+
+	s.cutPowerEverywhere()
+	s.step("receive half", s.after, func() error {
+		transfer := peer.transfer()
+		half := bufio.NewReader(bytes.NewReader(transfer[:len(transfer)/2]))
+		if s.files.Receive(half, peer.after.log.checkCheckpoint) == nil {
+			return errors.New("half a checkpoint was accepted")
+		}
+		return nil
+	})
+	s.receive(peer)
+	s.step("discard", s.after, s.files.Discard)
+	s.receive(peer)
+	s.adopt(peer)
+}
+
+// A slowLink lets something else happen when it is given certain data.
+type slowLink struct {
+	bytes.Buffer
+	at        []byte
+	meanwhile func()
+}
+
+func (l *slowLink) Write(p []byte) (int, error) {
+	if bytes.Equal(p, l.at) {
+		l.meanwhile()
+	}
+	return l.Buffer.Write(p)
+}
+
+func TestTheLogKeepsTheEntriesThatATransferHasYetToSend(t *testing.T) {
+	t.Parallel()
+	sender, receiver := newStory(t), newStory(t)
+	sender.write(1, 19, 1)
+	sender.save(14) // It names the entries 4, 8, 12, 13 and 14.
+	link := &slowLink{at: dataAt(sender.after.log.point(4)), meanwhile: func() {
+		sender.write(20, 27, 1)
+		sender.save(27)
+	}}
+	if err := sender.files.Send(link); err != nil {
+		t.Fatal(err)
+	}
+	if sender.after.logFirst <= 15 {
+		t.Fatalf("the log may begin at %d, so the transfer was in no danger", sender.after.logFirst)
+	}
+	if err := receiver.files.Receive(bufio.NewReader(link), sender.after.log.checkCheckpoint); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWriteSaveSendAndReceiveRunBesideEachOther(t *testing.T) {
+	t.Parallel()
+	const last, step = 300, 3
+	h := history{}.replace(1, last, 1)
+	sender, receiver := newStory(t), newStory(t)
+	for durable := uint64(0); durable < last; durable += step {
+		var work errgroup.Group
+		work.Go(func() error { return sender.files.Write([]Write{{Entries: h[:durable+step].entriesFrom(durable + 1)}}) })
+		work.Go(func() (err error) {
+			for index := max(durable, step) - step + 1; index <= durable && err == nil; index++ {
+				_, err = sender.files.Save(h.point(index), h.saver(h.point(index)))
+			}
+			return err
+		})
+		work.Go(func() error {
+			var out bytes.Buffer
+			if err := sender.files.Send(&out); err != nil {
+				return err
+			}
+			if err := receiver.files.Receive(bufio.NewReader(&out), h.checkCheckpoint); err != nil {
+				return err
+			}
+			return receiver.files.Discard()
+		})
+		if err := work.Wait(); err != nil {
+			t.Fatalf("with %d entries: %v", durable, err)
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package raftlog
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
+)
+
+const (
+	checkpointTransfer = "checkpoint"
+	fetchBackoff       = 100 * time.Millisecond
+	// stalledDisk is the length of an fsync that is worth a line in the log.
+	stalledDisk = 250 * time.Millisecond
+)
+
+// A nodeHost gives a replica the files in a node's data directory, and the node's links to its peers.
+type nodeHost struct {
+	*node.Node
+	replica *Replica
+	machine Machine
+	files   *Files
+
+	fsyncs, saves prometheus.Observer
+
+	mu     sync.Mutex
+	queue  []Write // bounded by the entries in flight
+	queued chan struct{}
+
+	// checkpointJobs run one after the other. There is at most a removal, and a save or a fetch behind it.
+	checkpointJobs chan func()
+}
+
+// Open restores machine from n's disk, and returns a replica among the nodes of n's role. It fills in the members, the
+// seed and the logger of c. The caller passes the loop's Receive, Tick and Flush on to the replica.
+func Open(n *node.Node, c Config, options Options, machine Machine) (*Replica, error) {
+	began := time.Now()
+	files, stored, err := OpenFiles(disk.OS, n.DataDir, options)
+	if err != nil {
+		return nil, err
+	}
+	n.Log.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
+	return Start(n, c, files, stored, machine)
+}
+
+// Start is Open for a caller that has opened the files itself.
+func Start(n *node.Node, c Config, files *Files, stored Stored, machine Machine) (*Replica, error) {
+	opened := time.Now()
+	install, err := machine.Restore(files.Checkpoint())
+	if err != nil {
+		return nil, fmt.Errorf("restore the checkpoint in %s: %w", n.DataDir, err)
+	}
+	install()
+
+	h := &nodeHost{
+		Node: n, machine: machine, files: files, queued: make(chan struct{}, 1), checkpointJobs: make(chan func(), 2),
+		fsyncs: n.Latency("keelhaul_log_fsync_seconds", "Time to write and fsync one group of log entries."),
+		saves:  n.Latency("keelhaul_log_checkpoint_seconds", "Time to save one checkpoint."),
+	}
+	c.Members, c.Self, c.Seed, c.Log = n.Net.Names(n.Role), n.Name, rand.Uint64(), n.Log
+	if h.replica, err = New(time.Now(), c, stored, h, machine); err != nil {
+		return nil, err
+	}
+	n.Log.Info("log loaded, and suspect until caught up", "checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
+		"restoring", time.Since(opened).Round(time.Millisecond))
+	n.Mesh.Offer(checkpointTransfer, func(asker config.Node, _ []byte, w io.Writer) error {
+		if asker.Role != n.Role {
+			return transport.ErrForbidden
+		}
+		return files.Send(w)
+	})
+	go h.writeLoop()
+	go func() {
+		for job := range h.checkpointJobs {
+			job()
+		}
+	}()
+	return h.replica, nil
+}
+
+func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
+
+func (h *nodeHost) Write(w Write) {
+	h.mu.Lock()
+	h.queue = append(h.queue, w)
+	h.mu.Unlock()
+	select {
+	case h.queued <- struct{}{}:
+		// A follower goes on to apply earlier entries, for which nobody waits. So this thread starts the write, and
+		// the applying moves to the thread that has yet to wake up.
+		if h.replica != nil && h.replica.Leader() != h.Name {
+			runtime.Gosched()
+		}
+	default:
+	}
+}
+
+// writeLoop gives all that queued up during one fsync to the next.
+func (h *nodeHost) writeLoop() {
+	for range h.queued {
+		h.mu.Lock()
+		writes := h.queue
+		h.queue = nil
+		h.mu.Unlock()
+		if len(writes) == 0 {
+			continue
+		}
+		start := time.Now()
+		if err := h.files.Write(writes); err != nil {
+			h.failDisk(err)
+			return
+		}
+		took := time.Since(start)
+		h.fsyncs.Observe(took.Seconds())
+		if took > stalledDisk {
+			h.Log.Warn("the log's disk stood still", "for", took)
+		}
+		h.Do(func(now time.Time) { h.replica.Synced(now, len(writes)) })
+	}
+}
+
+func (h *nodeHost) failDisk(err error) {
+	h.Fail(fmt.Errorf("the log cannot be written, so this replica stops; free or replace the disk and start it again: %w", err))
+}
+
+func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
+	go func() {
+		var entries []*pb.Entry
+		for index := first; index <= last && maxBytes > 0; index++ {
+			entry, err := h.files.Read(index)
+			if errors.Is(err, disk.ErrCorrupt) {
+				h.Fail(err) // The next start cuts the log at the damage.
+			}
+			if err != nil {
+				break
+			}
+			entries = append(entries, entry)
+			maxBytes -= sizeOf(entry)
+		}
+		h.Post(func(time.Time) { done(entries) })
+	}()
+}
+
+func (h *nodeHost) SaveCheckpoint(at Point, save checkpoint.Saver) {
+	h.checkpointJobs <- func() {
+		start := time.Now()
+		logFirst, err := h.files.Save(at, save)
+		if err != nil {
+			h.failDisk(err)
+			return
+		}
+		h.saves.Observe(time.Since(start).Seconds())
+		h.Post(func(time.Time) { h.replica.Saved(logFirst) })
+	}
+}
+
+func (h *nodeHost) FetchCheckpoint(from string) {
+	h.checkpointJobs <- func() {
+		h.Log.Info("fetching a checkpoint", "from", from)
+		began := time.Now()
+		var at Point
+		var install func()
+		var received, restored time.Time
+		err := h.Mesh.Fetch(context.Background(), from, checkpointTransfer, nil, func(in *bufio.Reader) error {
+			return h.files.Receive(in, func(r *checkpoint.Reader) (err error) {
+				at, received = r.At, time.Now()
+				install, err = h.machine.Restore(r)
+				restored = time.Now()
+				return err
+			})
+		})
+		if err != nil {
+			h.Log.Warn("could not fetch a checkpoint", "error", err)
+			install = nil
+			time.Sleep(fetchBackoff)
+		} else {
+			h.Log.Info("fetched a checkpoint", "index", at.Index, "receiving", received.Sub(began).Round(time.Millisecond),
+				"restoring", restored.Sub(received).Round(time.Millisecond), "syncing", time.Since(restored).Round(time.Millisecond))
+		}
+		h.Post(func(now time.Time) { h.replica.Fetched(now, at, install) })
+	}
+}
+
+func (h *nodeHost) DiscardFetched() {
+	h.checkpointJobs <- func() {
+		if err := h.files.Discard(); err != nil {
+			h.failDisk(err)
+		}
+	}
+}

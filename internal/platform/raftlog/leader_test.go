@@ -1,0 +1,268 @@
+package raftlog
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+const storedBytes = 8 << 10 // of each old entry
+
+var storedData = make([]byte, storedBytes)
+
+// An elected is replica 1 of three or more. It has just restarted and won term 2. Its old entries are on the disk alone.
+type elected struct {
+	*Replica
+	t    *testing.T
+	host *recorder
+}
+
+// A recorder is a host with a log of term 1. It notes what the replica reads and sends.
+type recorder struct {
+	sink
+	readBytes   int                 // by ReadEntries
+	reads       []func()            // that have yet to finish
+	invitations int                 // to fetch a checkpoint
+	ends        map[string][]uint64 // by peer, the last index of each message with entries
+}
+
+func (h *recorder) Read(index uint64) (*pb.Entry, error) {
+	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: storedData}, nil
+}
+
+func (h *recorder) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
+	var entries []*pb.Entry
+	for index := first; index <= last && len(entries)*storedBytes < maxBytes; index++ {
+		entry, _ := h.Read(index)
+		entries = append(entries, entry)
+	}
+	h.readBytes += len(entries) * storedBytes
+	h.reads = append(h.reads, func() { done(entries) })
+}
+
+func (h *recorder) Send(to string, message any) {
+	m := new(pb.Message)
+	if err := proto.Unmarshal(message.(*protocol.Raft).Message, m); err != nil {
+		panic(err)
+	}
+	if m.GetType() == pb.MsgSnap {
+		h.invitations++
+	}
+	if entries := message.(*protocol.Raft).Entries; len(entries) > 0 {
+		h.ends[to] = append(h.ends[to], m.GetIndex()+uint64(len(entries)))
+	}
+}
+
+func elect(t *testing.T, next uint64, more ...string) elected {
+	host := &recorder{ends: map[string][]uint64{}}
+	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
+	stored := Stored{Checkpoint: Point{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
+	r, err := New(time.Unix(0, 0), c, stored, host, host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := elected{r, t, host}
+	for i, name := range c.Members[1:] {
+		r.Receive(r.now, name, &protocol.Raft{Boot: uint64(i + 2)})
+	}
+	if err := r.raft.Campaign(); err != nil {
+		t.Fatal(err)
+	}
+	e.flush()
+	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
+		for i := range c.Members[1:] {
+			e.hear(uint64(i+2), 0, &pb.Message{Type: &kind})
+		}
+	}
+	return e
+}
+
+// flush finishes all reads and writes.
+func (e elected) flush() {
+	reads := e.host.reads
+	e.host.reads = nil
+	for _, finish := range reads {
+		finish()
+	}
+	for e.Flush(e.now); e.host.writes > 0; e.Flush(e.now) {
+		writes := e.host.writes
+		e.host.writes = 0
+		e.Synced(e.now, writes)
+	}
+}
+
+// hear gives the leader a message from a follower whose disk holds the old entries up to durable.
+func (e elected) hear(from, durable uint64, m *pb.Message) {
+	m.From, m.To, m.Term = &from, &e.id, new(uint64(2))
+	message, err := proto.Marshal(m)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	e.Receive(e.now, e.Members[from-1], &protocol.Raft{Boot: from, ToBoot: e.boot, DurableIndex: durable, DurableTerm: 1, Message: message})
+	e.flush()
+}
+
+func (e elected) acknowledge(from, index uint64) {
+	e.hear(from, index, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &index})
+}
+
+// rejectProbe tells the leader that a follower's log ends at an old entry.
+func (e elected) rejectProbe(from, last uint64) {
+	probed := e.progressOf(from).Next - 1
+	e.hear(from, last, &pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: &probed, RejectHint: &last})
+	e.host.ends[e.Members[from-1]] = nil
+}
+
+const tick = 5 * time.Millisecond
+
+func (e elected) tick() {
+	e.Tick(e.now.Add(tick))
+	e.flush()
+}
+
+// sent returns the last entry that a follower has been sent, or 0.
+func (e elected) sent(to uint64) uint64 {
+	ends := e.host.ends[e.Members[to-1]]
+	if len(ends) == 0 {
+		return 0
+	}
+	return ends[len(ends)-1]
+}
+
+func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
+	const next, roundTrip, designLoad = 20_000, 100 * time.Millisecond, 27 << 20
+	e := elect(t, next)
+	e.acknowledge(2, e.Last().Index)
+	e.rejectProbe(3, 1)
+	var acked uint64
+	for range time.Second / roundTrip {
+		ends, before := e.host.ends["third"], e.host.readBytes
+		e.host.ends["third"] = nil
+		for _, acked = range ends {
+			e.acknowledge(3, acked)
+		}
+		if e.host.readBytes > before {
+			t.Fatalf("acknowledgements made the leader read %d bytes, unpaced", e.host.readBytes-before)
+		}
+		for range roundTrip / tick {
+			before := e.host.readBytes
+			e.tick()
+			if read := e.host.readBytes - before; read > 1<<20 {
+				t.Fatalf("the leader read %d bytes in one tick", read)
+			}
+		}
+		if unacked := (e.sent(3) - max(acked, 1)) * storedBytes; unacked > inflightBytes {
+			t.Fatalf("%d bytes are on their way to the follower", unacked)
+		}
+	}
+	if got := acked * storedBytes; got < 2*designLoad {
+		t.Fatalf("the follower got %d bytes in a second, in which the log grows by %d", got, designLoad)
+	}
+}
+
+func TestProposalsDoNotHurryAFollowerThatIsBehind(t *testing.T) {
+	e := elect(t, 2000)
+	e.acknowledge(2, e.Last().Index)
+	e.rejectProbe(3, 1)
+	e.tick()
+	for range 100 {
+		if !e.Propose(make([]byte, storedBytes)) {
+			t.Fatal("the leader takes no proposal")
+		}
+		e.flush()
+	}
+	if got := (e.sent(3) - 1) * storedBytes; got != catchUpBytes {
+		t.Fatalf("the follower got %d bytes in one tick", got)
+	}
+	if e.sent(2) != e.Last().Index {
+		t.Fatalf("the other follower got %d entries of %d", e.sent(2), e.Last().Index)
+	}
+}
+
+func TestAFollowerThatTheQuorumNeedsGoesFromOldEntriesToNewOnes(t *testing.T) {
+	const next = 2000
+	e := elect(t, next)
+	e.rejectProbe(3, 1)
+	for range 2 * next * storedBytes / catchUpBytes {
+		e.tick()
+		e.acknowledge(3, e.sent(3))
+	}
+	if !e.Leading() || e.Pending() > 0 {
+		t.Fatalf("the follower got %d entries of %d, and the leader has applied %d", e.sent(3), e.Last().Index, e.Applied().Index)
+	}
+}
+
+func TestFollowersThatAreBehindDoNotShareABudget(t *testing.T) {
+	const next, ticks = 20_000, 5
+	e := elect(t, next, "fourth", "fifth")
+	e.acknowledge(2, e.Last().Index)
+	e.acknowledge(3, e.Last().Index)
+	starts := map[uint64]uint64{4: 1, 5: next / 2}
+	for from, start := range starts {
+		e.rejectProbe(from, start)
+	}
+	for range ticks {
+		e.tick()
+	}
+	for from, start := range starts {
+		if got := (e.sent(from) - start) * storedBytes; got != ticks*catchUpBytes {
+			t.Errorf("follower %d got %d bytes, want %d", from, got, ticks*catchUpBytes)
+		}
+	}
+}
+
+func TestOldEntriesThatAreLostAreSentAgain(t *testing.T) {
+	e := elect(t, 20_000)
+	e.rejectProbe(3, 1)
+	e.tick()
+	acked := e.sent(3)
+	e.acknowledge(3, acked)
+	for range e.catchUpTimeout()/tick + 2 {
+		e.host.ends["third"] = nil
+		e.tick()
+		e.hear(3, acked, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	}
+	e.tick()
+	if want := acked + catchUpBytes/storedBytes; e.sent(3) != want {
+		t.Fatalf("after the timeout the follower got the entries up to %d, want %d", e.sent(3), want)
+	}
+}
+
+func TestALeaderInvitesAFollowerToFetchOnlyIfItsDiskLacksTheEntries(t *testing.T) {
+	const logFirst = 1000
+	for last, wantInvitation := range map[uint64]bool{logFirst - 2: true, logFirst - 1: false} {
+		e := elect(t, 2000)
+		e.Saved(logFirst)
+		e.rejectProbe(3, last)
+		e.tick()
+		invited, fed := e.host.invitations > 0, e.sent(3) > 0
+		if invited != wantInvitation || fed == wantInvitation {
+			t.Errorf("a follower with %d entries: invited is %v, and sent entries is %v", last, invited, fed)
+		}
+	}
+}
+
+func TestASlowReadOfOldEntriesIsAwaitedAndNotRepeated(t *testing.T) {
+	e := elect(t, 20_000)
+	e.rejectProbe(3, 1)
+	e.Tick(e.now.Add(tick))
+	slowRead := e.host.reads[0]
+	e.host.reads = nil
+	for range 2 * e.catchUpTimeout() / tick {
+		e.tick()
+		e.hear(3, 1, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	}
+	if e.host.readBytes > catchUpBytes {
+		t.Fatalf("the leader asked for %d bytes from a disk that has not finished its first read", e.host.readBytes)
+	}
+	slowRead()
+	e.tick()
+	if got := (e.sent(3) - 1) * storedBytes; got != 2*catchUpBytes {
+		t.Fatalf("the follower got %d bytes, want the slow read and the next", got)
+	}
+}

@@ -1,0 +1,105 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+)
+
+// A sink is a host and a machine that keep nothing. Replicas together are tested in internal/testing/sim.
+type sink struct {
+	Host
+	Machine
+	writes int
+}
+
+func (s *sink) Write(Write)       { s.writes++ }
+func (*sink) Send(string, any)    {}
+func (*sink) Wake()               {}
+func (*sink) Apply(Point, []byte) {}
+
+func (*sink) Checkpoint() (Point, checkpoint.Saver) { return Point{}, nil }
+
+func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
+	const commit = 4 * fitBacklog
+	now, host := time.Unix(0, 0), new(sink)
+	c := Config{Members: []string{"leader", "follower", "other"}, Self: "follower", Election: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	entry := protocol.Entry{Term: 1, Data: append(binary.BigEndian.AppendUint64(nil, r.boot), markerEntry)}
+	for last := range uint64(commit) {
+		message, err := proto.Marshal(&pb.Message{
+			Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: &r.id, Term: &entry.Term, Index: &last, LogTerm: new(min(last, 1)), Commit: new(uint64(commit)),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Receive(now, "leader", &protocol.Raft{Boot: 1, ToBoot: r.boot, Leading: true, Message: message, Entries: []protocol.Entry{entry}})
+		r.Flush(now)
+		r.Synced(now, host.writes)
+		r.Flush(now)
+		host.writes, entry.Data = 0, []byte{proposalEntry}
+		if near := last+1+fitBacklog >= commit; !r.CaughtUp() || r.Current() != near {
+			t.Fatalf("with %d of %d entries, caught up is %v and current is %v", last+1, commit, r.CaughtUp(), r.Current())
+		}
+	}
+}
+
+// A peer that installs a checkpoint never sees the marker inside it, and would stay suspect for ever.
+func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
+	now, host := time.Unix(0, 0), new(sink)
+	c := Config{Members: []string{"leader", "suspect", "other"}, Self: "leader", Election: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	settle := func() {
+		for r.Flush(now); host.writes > 0; r.Flush(now) {
+			writes := host.writes
+			host.writes = 0
+			r.Synced(now, writes)
+		}
+	}
+	answer := func(from uint64, kind pb.MessageType) {
+		message, err := proto.Marshal(&pb.Message{Type: &kind, From: &from, To: &r.id, Term: new(uint64(1)), Index: new(r.Last().Index)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Receive(now, c.Members[from-1], &protocol.Raft{Boot: from, ToBoot: r.boot, Suspect: from == 2, Message: message})
+		settle()
+	}
+	r.Receive(now, "suspect", &protocol.Raft{Boot: 2, Suspect: true})
+	r.Receive(now, "other", &protocol.Raft{Boot: 3})
+	if err := r.raft.Campaign(); err != nil {
+		t.Fatal(err)
+	}
+	settle()
+	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
+		answer(2, kind)
+		answer(3, kind)
+	}
+	answer(3, pb.MsgAppResp)
+	if !r.Leading() || r.Pending() != 0 {
+		t.Fatalf("leading is %v with %d entries pending, want the first markers applied", r.Leading(), r.Pending())
+	}
+
+	at := r.Applied()
+	r.Receive(now, "suspect", &protocol.Raft{Boot: 2, Suspect: true, Installed: at.Index})
+	settle()
+	after, err := r.store.Entries(at.Index+1, r.Last().Index+1, messageBytes)
+	if err != nil || len(after) != 1 {
+		t.Fatalf("%d entries follow the checkpoint, want one marker; error: %v", len(after), err)
+	}
+	if boot, _ := markerOf(after[0]); boot != 2 {
+		t.Fatalf("the marker is for boot %d, want the suspect peer's", boot)
+	}
+}

@@ -1,0 +1,50 @@
+package ratelimit
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// passesOfALoneGateway returns the passes of a gateway whose address is gateway:1.
+func passesOfALoneGateway(t *testing.T) *config.Passes {
+	genesis, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	genesis.Chains = genesis.Chains[:1]
+	genesis.Chains[0].Name = string(config.Rollup)
+	for _, role := range config.Roles {
+		name := string(role)
+		topology.Nodes = append(topology.Nodes, config.Node{Name: name, Role: role, HTTP: name + ":1", Peer: name + ":2"})
+	}
+	network, err := config.Create(t.TempDir(), genesis, topology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	own, err := network.Passes(string(config.Gateway))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return own
+}
+
+// The gateway might be removed while the WebSocket is open.
+func TestAPassEarnsAWebSocketNoAllowance(t *testing.T) {
+	UsePasses(passesOfALoneGateway(t))
+	defer UsePasses(nil)
+	gate := NewGate(config.DefaultTuning().Limits, nil)
+	hasAllowance := func(r *http.Request) bool {
+		Introduce(r)
+		return gate.nodeClient(r, &conn{place: holding{pool: gate.connections, account: new(account)}}) != nil
+	}
+
+	if !hasAllowance(httptest.NewRequest(http.MethodPost, "http://gateway:1/", nil)) {
+		t.Error("a call with a pass has no allowance")
+	}
+	upgrade := httptest.NewRequest(http.MethodGet, "http://gateway:1/", nil)
+	upgrade.Header.Set("Upgrade", "websocket")
+	if hasAllowance(upgrade) {
+		t.Error("a WebSocket with a pass has a node's allowance")
+	}
+}

@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/rand"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// serveReplica returns the sequencer that listens, and another that can dial it.
+func serveReplica(t *testing.T) (server, replica *Mesh, inbox <-chan received) {
+	network, server, inbox := serveSequencer(t)
+	return server, join(t, network, "replica"), inbox
+}
+
+// Nobody reads until more has been written than one connection can hold, so the writer has to use others.
+func TestABraidSpillsOverAndKeepsItsOrder(t *testing.T) {
+	server, replica, _ := serveReplica(t)
+	content := make([]byte, 64<<20)
+	rand.Read(content)
+	server.Offer("file", func(_ config.Node, _ []byte, w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+	conn, err := replica.dial(t.Context(), server.self, hello{Transfer: "file"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.close()
+	conn.setDeadline(time.Now().Add(time.Minute))
+	if _, err := conn.strands[1].in.Peek(1); err != nil {
+		t.Fatalf("nothing came on the second connection: %v", err)
+	}
+	if got, err := io.ReadAll(&chunkReader{frames: newFrameReader(conn)}); err != nil || !bytes.Equal(got, content) {
+		t.Fatalf("got %d bytes, not those that were sent: %v", len(got), err)
+	}
+}
+
+// A connection that has been idle starts slowly, so traffic that one can carry should stay on it.
+func TestABraidKeepsToOneConnectionWhileThatKeepsUp(t *testing.T) {
+	server, replica, inbox := serveReplica(t)
+	conn, err := replica.dial(t.Context(), server.self, hello{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.close()
+	for range 100 {
+		if _, err := conn.Write(appendMessage(nil, &protocol.Raft{Message: make([]byte, 30<<10)})); err != nil || conn.writing != 0 {
+			t.Fatalf("went to connection %d: %v", conn.writing, err)
+		}
+		<-inbox
+	}
+}
+
+// The reader may be waiting on just that one, while the writer goes on with another.
+func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
+	server, replica, inbox := serveReplica(t)
+	replica.Send("sequencer", new(protocol.Raft))
+	<-inbox
+	server.mu.Lock()
+	first := server.inbound["replica"]
+	server.mu.Unlock()
+	first.strands[replicaStrands/2].conn.NetConn().Close()
+	for now, began := first, time.Now(); now == first; time.Sleep(redialRest) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the link was not dialled again")
+		}
+		server.mu.Lock()
+		now = server.inbound["replica"]
+		server.mu.Unlock()
+	}
+	replica.Send("sequencer", new(protocol.Raft))
+	got := <-inbox
+	if _, ok := got.message.(*protocol.Hangup); ok { // unless the new braid came before the old one ended
+		got = <-inbox
+	}
+	if _, ok := got.message.(*protocol.Raft); !ok {
+		t.Fatalf("the new link brought %T", got.message)
+	}
+}
+
+func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
+	server, replica, inbox := serveReplica(t)
+	var all []strand
+	dial := func(from *Mesh, h hello) {
+		s, err := from.dialStrand(t.Context(), server.self, h, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { s.conn.Close() })
+		all = append(all, s)
+	}
+	for i := range uint8(replicaStrands - 1) {
+		dial(replica, hello{Strand: i})
+	}
+	// None of these is the one that is missing.
+	dial(replica, hello{Strand: 3})
+	dial(replica, hello{Strand: replicaStrands})
+	dial(replica, hello{Strand: replicaStrands - 1, Braid: 1})
+	dial(join(t, server.network, "third"), hello{Strand: replicaStrands - 1})
+	dial(join(t, server.network, "gateway"), hello{Strand: 1})
+	for i, s := range all {
+		s.conn.SetDeadline(time.Now().Add(time.Minute))
+		if _, err := s.in.ReadByte(); err != io.EOF {
+			t.Fatalf("connection %d was not closed: %v", i, err)
+		}
+	}
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	if len(server.loose) > 0 || len(server.inbound) > 0 || len(inbox) > 0 {
+		t.Errorf("%d braids are still waiting, and %d were served", len(server.loose), len(server.inbound))
+	}
+}
+
+func TestAPieceCannotNameAConnectionThatIsNotThere(t *testing.T) {
+	b := &braid{strands: []strand{{in: bufio.NewReader(bytes.NewReader([]byte{1, 1, 0, 0, 'a', 0, 1, 0, 0, 'b'}))}}}
+	if got, err := io.ReadAll(b); err == nil {
+		t.Fatalf("read %q", got)
+	}
+}

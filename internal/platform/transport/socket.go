@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
+)
+
+// backlogBytes is how much may wait behind a full socket before SendNow drops messages.
+const backlogBytes = 4 << 20
+
+// A tcpConn is a *net.TCPConn, or one that a limit.Gate has accepted.
+type tcpConn interface {
+	net.Conn
+	syscall.Conn
+	SetWriteBuffer(bytes int) error
+}
+
+// A socket is the TCP connection beneath TLS.
+//
+// After stopBlocking its Write only collects bytes, and flush gives them to the kernel in one call, without waiting.
+// What the kernel does not take is the backlog, which a goroutine drains. The backlog lies beneath TLS because TLS
+// cannot resume a write that was cut short.
+type socket struct {
+	tcpConn
+	raw      syscall.RawConn
+	receiver systemCall
+	// beforeWaiting, if set, is called by Read when all that had arrived has been read.
+	beforeWaiting func()
+	emptied       bool // the last read did not fill its buffer
+
+	mu          sync.Mutex // is never held while waiting for the peer
+	nonBlocking bool
+	sender      systemCall
+	unsent      []byte
+	waiting     int           // counts the bytes in unsent, and those that drain has taken but not yet written
+	drained     chan struct{} // is closed when drain ends, and nil while it does not run
+}
+
+// A systemCall holds the arguments and results of a system call, since a closure over them would be allocated each time.
+type systemCall struct {
+	data  []byte
+	count int
+	err   error
+	once  func(fd uintptr)
+	retry func(fd uintptr) (done bool)
+}
+
+func (t *systemCall) bind(call func(fd uintptr, p []byte) (int, error)) {
+	t.once = func(fd uintptr) { t.count, t.err = call(fd, t.data) }
+	t.retry = func(fd uintptr) bool {
+		t.once(fd)
+		return t.err != poll.ErrWouldBlock
+	}
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{tcpConn: conn.(tcpConn)}
+	s.raw, _ = s.SyscallConn() // fails only for a nil connection
+	s.receiver.bind(poll.Receive)
+	s.sender.bind(poll.Send)
+	return s
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.beforeWaiting == nil {
+		return s.tcpConn.Read(p)
+	}
+	r := &s.receiver
+	r.data = p
+	r.err = poll.ErrWouldBlock
+	var err error
+	if !s.emptied {
+		err = s.raw.Control(r.once)
+	}
+	if err == nil && r.err == poll.ErrWouldBlock {
+		s.beforeWaiting()
+		err = s.raw.Read(r.retry)
+	}
+	if err != nil {
+		return 0, err
+	}
+	s.emptied = r.count < len(p)
+	return r.count, r.err
+}
+
+// rest sleeps, and meanwhile keeps the data that arrives from waking this process.
+func (s *socket) rest(d time.Duration) {
+	setLowWater(s.raw, writeBytes)
+	time.Sleep(d)
+	setLowWater(s.raw, 1)
+}
+
+func (s *socket) stopBlocking() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.nonBlocking = true
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	if !s.nonBlocking {
+		s.mu.Unlock()
+		return s.tcpConn.Write(p)
+	}
+	defer s.mu.Unlock()
+	s.unsent = append(s.unsent, p...)
+	s.waiting += len(p)
+	return len(p), nil
+}
+
+// flush gives the kernel what Write has collected.
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.drained != nil || len(s.unsent) == 0 {
+		return nil
+	}
+	s.sender.data = s.unsent
+	err := s.raw.Control(s.sender.once)
+	if err != nil || s.sender.err != nil {
+		return cmp.Or(err, s.sender.err)
+	}
+	s.waiting -= s.sender.count
+	s.unsent = append(s.unsent[:0], s.unsent[s.sender.count:]...)
+	if s.waiting > 0 {
+		s.drained = make(chan struct{})
+		go s.drain()
+	}
+	return nil
+}
+
+// waitingBytes returns how much of what Write has accepted is not yet in the kernel.
+func (s *socket) waitingBytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.waiting
+}
+
+// drain writes the backlog, and waits for the peer as long as that takes. It closes a connection that fails.
+func (s *socket) drain() {
+	for backlog := s.takeBacklog(); len(backlog) > 0; backlog = s.takeBacklog() {
+		for piece := range slices.Chunk(backlog, writeBytes) {
+			_, err := s.tcpConn.Write(piece)
+			if err != nil {
+				s.Close()
+				break
+			}
+			s.mu.Lock()
+			s.waiting -= len(piece)
+			s.mu.Unlock()
+		}
+	}
+}
+
+// takeBacklog empties unsent. If that was empty already, it marks the end of drain.
+func (s *socket) takeBacklog() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	backlog := s.unsent
+	s.unsent = nil
+	if len(backlog) == 0 {
+		close(s.drained)
+		s.drained = nil
+	}
+	return backlog
+}
+
+// awaitDrained returns when the backlog has gone, or the connection has failed.
+func (s *socket) awaitDrained() {
+	s.mu.Lock()
+	drained := s.drained
+	s.mu.Unlock()
+	if drained != nil {
+		<-drained
+	}
+}

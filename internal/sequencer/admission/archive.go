@@ -1,0 +1,316 @@
+package admission
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
+)
+
+const (
+	// inMemoryMs is how long a batch stays in memory. Most requests that come again do so sooner.
+	inMemoryMs = 3000
+	// archiveMs exceeds rememberMs by the time that an answer may wait for the disk.
+	archiveMs = rememberMs + 2000
+	// runBytes is about the size of a stored run of batches, which is read whole to find one.
+	runBytes = 64 << 10
+)
+
+// The kinds of record in the stream of statements. Each record starts with its kind.
+const (
+	batchesRecord = iota // batches, as appendBatch writes them
+	brokenRecord         // the RLP of brokenRequests
+)
+
+// ErrForgotten is the error for a promise that has left the archive.
+var ErrForgotten = errors.New("the promise is no longer stored")
+
+// An Archive holds the promises of the last minute or so, for requests that come again. Statements never change, so each
+// is written once, by the next checkpoint. Memory has only the newest, and an index of 11 bytes for each of the others.
+//
+// An Archive is no part of what replicas must agree on. It is safe on any goroutine, and the book never waits for it.
+type Archive struct {
+	addedMu sync.Mutex
+	added   []*Batch // not yet indexed
+
+	mu     sync.Mutex
+	recent []*Batch // in memory, by sequence number
+	stored []storedRun
+	index  requestIndex
+	read   func(number uint64, buffer []byte) ([]byte, error) // of the stream
+}
+
+// A storedRun is a record with consecutive batches.
+type storedRun struct {
+	record  uint64
+	next    uint64 // the sequence number after its last
+	clockMs uint64 // of its last batch
+}
+
+func (a *Archive) add(batch *Batch) {
+	a.addedMu.Lock()
+	defer a.addedMu.Unlock()
+	a.added = append(a.added, batch)
+}
+
+// lock takes mu, and indexes what the book has added. So that work falls to the signer, or else to the next checkpoint.
+func (a *Archive) lock() {
+	a.mu.Lock()
+	a.addedMu.Lock()
+	added := a.added
+	a.added = nil
+	a.addedMu.Unlock()
+	for _, batch := range added {
+		a.index.addBatch(batch)
+	}
+	a.recent = append(a.recent, added...)
+}
+
+func (a *Archive) find(id *common.Hash, first, next uint64) (sequence uint64, found bool) {
+	a.lock()
+	defer a.mu.Unlock()
+	return a.index.find(id, first, next)
+}
+
+// Recent returns the batch of a promise if that is in memory, and otherwise nil.
+func (a *Archive) Recent(sequence uint64) *Batch {
+	a.lock()
+	defer a.mu.Unlock()
+	return batchOf(a.recent, sequence)
+}
+
+// Batch returns the batch of a promise, from the disk if need be.
+func (a *Archive) Batch(sequence uint64) (*Batch, error) {
+	a.lock()
+	batch, runs := batchOf(a.recent, sequence), a.stored
+	a.mu.Unlock()
+	if batch != nil {
+		return batch, nil
+	}
+	i := sort.Search(len(runs), func(i int) bool { return runs[i].next > sequence })
+	if i == len(runs) {
+		return nil, ErrForgotten
+	}
+	record, err := a.read(runs[i].record, nil)
+	if err != nil {
+		return nil, err
+	}
+	for in := (wire.Reader{Rest: record[1:]}); in.More(); {
+		batch, count := readBatch(&in)
+		if in.Err == nil && batch.First <= sequence && sequence < batch.First+count {
+			return &batch, batch.findStatements(count)
+		}
+	}
+	return nil, ErrForgotten
+}
+
+// An archiveSave is what one checkpoint asks of the archive.
+type archiveSave struct {
+	next         uint64 // the promises before this sequence number must be stored
+	oldestNeeded uint64 // the book would need the promises from this one on at a restart, however old they are
+	clockMs      uint64
+	broken       []brokenRequest
+}
+
+func (a *Archive) save(out *checkpoint.Appender, s archiveSave) {
+	a.lock()
+	unsaved := a.recent
+	if n := len(a.stored); n > 0 {
+		unsaved = batchesFrom(unsaved, a.stored[n-1].next)
+	}
+	unsaved = slices.Clone(unsaved[:len(unsaved)-len(batchesFrom(unsaved, s.next))])
+	a.mu.Unlock()
+
+	var runs []storedRun
+	record := []byte{batchesRecord}
+	for i, batch := range unsaved {
+		record = appendBatch(record, batch)
+		if len(record) >= runBytes || i == len(unsaved)-1 {
+			runs = append(runs, storedRun{record: out.Next(), next: batch.next(), clockMs: batch.clockMs})
+			out.Append(record)
+			record = record[:1]
+		}
+	}
+	// These follow the batches that they speak of, and so are kept at least as long.
+	for chunk := range slices.Chunk(s.broken, runBytes/common.HashLength) {
+		list, _ := rlp.EncodeToBytes(chunk) // has no field that can fail
+		out.Append(append([]byte{brokenRecord}, list...))
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stored = append(a.stored, runs...)
+	a.expire(s)
+	if len(a.stored) > 0 {
+		out.KeepFrom(a.stored[0].record)
+	} else {
+		out.KeepFrom(out.Next())
+	}
+}
+
+func (a *Archive) expire(s archiveSave) {
+	for len(a.recent) > 0 && a.recent[0].next() <= s.next && a.recent[0].clockMs+inMemoryMs <= s.clockMs {
+		a.recent[0] = nil
+		a.recent = a.recent[1:]
+	}
+	for len(a.stored) > 0 && a.stored[0].next <= s.oldestNeeded && a.stored[0].clockMs+archiveMs <= s.clockMs {
+		a.index.forgetBefore(a.stored[0].next)
+		a.stored = a.stored[1:]
+	}
+}
+
+// load indexes the stored promises. It returns the batches from a sequence number on, and the broken requests.
+func (a *Archive) load(in checkpoint.Records, from uint64) (batches []*Batch, broken []brokenRequest, err error) {
+	a.read = in.Read
+	var record []byte
+	var starts []uint32
+	for number := in.First; number < in.Next; number++ {
+		if record, err = in.Read(number, record); err != nil {
+			return nil, nil, err
+		}
+		if len(record) > 0 && record[0] == brokenRecord {
+			var list []brokenRequest
+			if err := rlp.DecodeBytes(record[1:], &list); err != nil {
+				return nil, nil, err
+			}
+			broken = append(broken, list...)
+			continue
+		}
+		run, fields := storedRun{record: number}, wire.Reader{Rest: record}
+		for fields.UpTo(batchesRecord); fields.More(); {
+			batch, count := readBatch(&fields)
+			batch.starts = starts[:0]
+			if err := errors.Join(fields.Err, batch.findStatements(count)); err != nil {
+				return nil, nil, err
+			}
+			a.index.addBatch(&batch)
+			starts, run.next, run.clockMs = batch.starts, batch.next(), batch.clockMs
+			if batch.next() > from {
+				kept := batch
+				kept.statements, kept.starts = slices.Clone(batch.statements), slices.Clone(batch.starts)
+				batches = append(batches, &kept)
+			}
+		}
+		if fields.Err != nil {
+			return nil, nil, fields.Err
+		}
+		a.stored = append(a.stored, run)
+	}
+	return batches, broken, nil
+}
+
+func appendBatch(b []byte, batch *Batch) []byte {
+	for _, field := range [...]uint64{batch.Epoch, batch.First, batch.clockMs, uint64(batch.Count())} {
+		b = wire.AppendUint(b, field)
+	}
+	return wire.AppendBytes(b, batch.statements)
+}
+
+// readBatch returns a batch whose statements point into the input. It is of no use until findStatements has run.
+func readBatch(in *wire.Reader) (batch Batch, count uint64) {
+	batch.Epoch, batch.First, batch.clockMs, count = in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	batch.statements = in.Bytes()
+	return batch, count
+}
+
+func (b *Batch) findStatements(count uint64) error {
+	in := wire.Reader{Rest: b.statements}
+	for in.More() {
+		b.starts = append(b.starts, uint32(len(b.statements)-len(in.Rest)))
+		in.SkipStatement()
+	}
+	if count == 0 || uint64(len(b.starts)) != count {
+		in.Fail()
+	}
+	return in.Err
+}
+
+// A requestIndex finds the sequence number of a request. It is a list of hash tables, each for a run of sequence
+// numbers, and forgets by dropping a whole table.
+type requestIndex struct {
+	tables []*indexTable // oldest first
+	oldest uint64        // the first sequence number that is not forgotten
+}
+
+// An indexTable has open addressing. A slot holds the upper bits of a request's hash, and below them the distance of its
+// sequence number from first, plus one.
+type indexTable struct {
+	first, last uint64
+	slots       []uint64
+	used        int
+}
+
+const (
+	distanceBits = 24
+	distanceMask = 1<<distanceBits - 1
+	// A table has twice the slots of a full one before it, within these bounds. The largest holds 5 s of the design load.
+	leastSlots, mostSlots = 1 << 6, 1 << 18
+)
+
+// hashOf is keyed afresh in each process, since users can choose their requests.
+func hashOf(id *common.Hash) uint64 {
+	return flatmap.Hash((*[16]byte)(id[:16])) ^ bits.RotateLeft64(flatmap.Hash((*[16]byte)(id[16:])), 32)
+}
+
+func (x *requestIndex) addBatch(batch *Batch) {
+	for i := range batch.Count() {
+		sequence, hash := batch.First+uint64(i), hashOf(new(batch.RequestID(i)))
+		t := x.tableFor(sequence)
+		probe := hash
+		for *t.slot(probe) != 0 {
+			probe++
+		}
+		*t.slot(probe) = hash&^distanceMask | (sequence - t.first + 1)
+		t.last = sequence
+		t.used++
+	}
+}
+
+func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(len(t.slots)-1)] }
+
+func (x *requestIndex) tableFor(sequence uint64) *indexTable {
+	slots := leastSlots
+	if n := len(x.tables); n > 0 {
+		t := x.tables[n-1]
+		full := 4*t.used >= 3*len(t.slots)
+		if !full && sequence-t.first < distanceMask {
+			return t
+		}
+		if full {
+			slots = min(2*len(t.slots), mostSlots)
+		}
+	}
+	x.tables = append(x.tables, &indexTable{first: sequence, slots: make([]uint64, slots)})
+	return x.tables[len(x.tables)-1]
+}
+
+// find returns the highest sequence number from first up to next whose request has the same hash.
+func (x *requestIndex) find(id *common.Hash, first, next uint64) (newest uint64, found bool) {
+	hash := hashOf(id)
+	for _, t := range slices.Backward(x.tables) {
+		for probe := hash; *t.slot(probe) != 0; probe++ {
+			slot := *t.slot(probe)
+			sequence := t.first + slot&distanceMask - 1
+			if slot&^distanceMask == hash&^distanceMask && max(first, x.oldest, newest) <= sequence && sequence < next {
+				newest, found = sequence, true
+			}
+		}
+		if found {
+			break
+		}
+	}
+	return newest, found
+}
+
+func (x *requestIndex) forgetBefore(sequence uint64) {
+	x.oldest = sequence
+	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool { return t.last < sequence })
+}

@@ -1,0 +1,105 @@
+package admission
+
+import (
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A Batch is the promises that one frame of a committed entry gave rise to. Only a Book makes one, so whoever
+// holds a Batch may sign it. Its exported fields and methods are safe on any goroutine.
+type Batch struct {
+	Epoch, First uint64
+
+	clockMs    uint64
+	statements []byte
+	starts     []uint32
+
+	// Only the book uses these two.
+	firstCount uint64 // the number of its first promise in Book.openLegs
+	sweptCount int
+}
+
+// Count returns the number of promises.
+func (b *Batch) Count() int { return len(b.starts) }
+
+// Statement returns promise i in the form of wire.AppendStatement.
+func (b *Batch) Statement(i int) []byte {
+	if i+1 < len(b.starts) {
+		return b.statements[b.starts[i]:b.starts[i+1]]
+	}
+	return b.statements[b.starts[i]:]
+}
+
+// Promise reads promise i into p, reusing p.Legs.
+func (b *Batch) Promise(i int, p *promise.Promise) {
+	in := wire.Reader{Rest: b.Statement(i)}
+	in.Statement(p, b.First+uint64(i))
+}
+
+// reservation returns the beneficiary and the penalty of promise i, without reading its legs.
+func (b *Batch) reservation(i int) (beneficiary common.Address, penalty uint256.Int) {
+	in := wire.Reader{Rest: b.statements[b.starts[i]+common.HashLength:]}
+	return in.Address(), in.Amount()
+}
+
+// RequestID returns the request of promise i, with which its statement starts.
+func (b *Batch) RequestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
+
+// Holds reports whether the batch has the promise with that sequence number.
+func (b *Batch) Holds(sequence uint64) bool { return b.First <= sequence && sequence < b.next() }
+
+func (b *Batch) next() uint64 { return b.First + uint64(b.Count()) }
+
+func (b *Batch) add(p *promise.Promise) {
+	b.starts = append(b.starts, uint32(len(b.statements)))
+	b.statements = wire.AppendStatement(b.statements, p)
+}
+
+// legCounts hold a byte for each promise of Book.batches: how many of its legs are not final, or released. They lie
+// together, so that a checkpoint copies them without visiting thousands of batches.
+type legCounts struct {
+	counts  []byte
+	dropped uint64 // how many came before counts[0]
+}
+
+// released marks a promise whose penalty is no longer reserved.
+const released = 0xff
+
+// next returns the number that the next count will have.
+func (c *legCounts) next() uint64 { return c.dropped + uint64(len(c.counts)) }
+
+// of returns the count of promise i of a batch, or nil if its penalty is no longer reserved.
+func (c *legCounts) of(batch *Batch, i int) *byte {
+	if batch.firstCount < c.dropped {
+		return nil
+	}
+	count := &c.counts[batch.firstCount-c.dropped+uint64(i)]
+	if *count == released {
+		return nil
+	}
+	return count
+}
+
+// drop forgets the counts of the oldest batch, all of whose penalties have been released.
+func (c *legCounts) drop(oldest *Batch) {
+	c.counts = c.counts[oldest.Count():]
+	c.dropped += uint64(oldest.Count())
+}
+
+// batchesFrom returns the batches that have this sequence number or a later one.
+func batchesFrom(batches []*Batch, sequence uint64) []*Batch {
+	return batches[sort.Search(len(batches), func(i int) bool { return batches[i].next() > sequence }):]
+}
+
+// batchOf returns the batch that has a sequence number, or nil.
+func batchOf(batches []*Batch, sequence uint64) *Batch {
+	if later := batchesFrom(batches, sequence); len(later) > 0 && later[0].Holds(sequence) {
+		return later[0]
+	}
+	return nil
+}

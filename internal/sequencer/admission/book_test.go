@@ -1,0 +1,468 @@
+package admission
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+	"pgregory.net/rapid"
+
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	ferrow, quay = 0, 1
+	gwei         = 1e9
+	plainPenalty = 10 * 21_000 * gwei
+)
+
+// A rig is a book of two chains, whose blocks hold four plain transfers, and the leader's view of the world.
+type rig struct {
+	rapid.TB
+	*Book
+	g     *config.Genesis
+	gates []Gate
+	view  protocol.View
+
+	log      [][]byte // by index; the first entry has index 1
+	logFirst uint64   // the entries before this one have been dropped
+	disk     memlog.Disk
+	store    *checkpoint.Store
+}
+
+func newRig(t rapid.TB, changes ...func(*config.Genesis)) *rig {
+	g := config.DefaultGenesis(time.Unix(1000, 0))
+	g.Chains, g.AccountGasShareBps, g.InitialBalance = g.Chains[:2], 10_000, config.Ether(1)
+	g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 90_000, 90_000
+	g.BacklogSurcharge, g.RecipientSurcharge = 0, 0 // Prices have tests of their own.
+	for _, change := range changes {
+		change(g)
+	}
+	r := &rig{TB: t, g: g, gates: []Gate{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
+	r.log, r.logFirst, r.disk = make([][]byte, 1), 1, memlog.NewDisk(len(Streams))
+	r.restart()
+	r.view = protocol.View{Escrow: g.Escrow, Chains: make([]protocol.ChainView, 2)}
+	r.settleView()
+	return r
+}
+
+// A spend is a transaction. The book trusts the gateway for its sender, so it needs no real signature.
+type spend struct {
+	chain      int
+	from, to   byte
+	nonce, gas uint64
+	value      *uint256.Int
+	data       int
+	price      uint64 // 1 gwei if zero
+	feeCap     uint64 // the price if zero
+}
+
+func (r *rig) request(spends ...spend) *protocol.Request {
+	request := &protocol.Request{MaxBlocksAhead: 3}
+	for _, s := range spends {
+		price := cmp.Or(s.price, gwei)
+		raw, _ := types.NewTx(&types.DynamicFeeTx{
+			ChainID: new(big.Int).SetUint64(r.g.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000), To: &common.Address{s.to},
+			GasFeeCap: new(big.Int).SetUint64(cmp.Or(s.feeCap, price)), GasTipCap: new(big.Int).SetUint64(price - r.g.Chains[s.chain].BaseFee),
+			Value: s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
+		}).MarshalBinary()
+		request.Txs = append(request.Txs, ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{s.from}})
+	}
+	return request
+}
+
+// apply logs an entry and decides it. It returns the answers that a signer would give.
+func (r *rig) apply(e Entry) (decisions []Decision) {
+	e.Gates = r.gates
+	r.log = append(r.log, e.Encode())
+	r.Apply(r.last(), r.decode(r.last().Index), func(frame *Decisions) {
+		for _, d := range frame.List {
+			decisions = append(decisions, r.answer(frame, d))
+		}
+	})
+	return decisions
+}
+
+func (r *rig) last() checkpoint.Point {
+	return checkpoint.Point{Index: uint64(len(r.log) - 1), Term: 1}
+}
+
+func (r *rig) decode(index uint64) *Entry {
+	e, err := DecodeEntry(r.log[index])
+	if err != nil {
+		r.Fatal(err)
+	}
+	return e
+}
+
+// answer replaces a decision with the request's earlier promise, if the archive has one.
+func (r *rig) answer(frame *Decisions, d Decision) Decision {
+	if d.Earlier == nil {
+		return d
+	}
+	sequence, found := frame.FindEarlier(d.Earlier)
+	if !found {
+		return d
+	}
+	batch, err := frame.Archive.Batch(sequence)
+	if err != nil {
+		r.Fatalf("promise %d is indexed, and cannot be read: %v", sequence, err)
+	}
+	if batch.RequestID(int(sequence-batch.First)) != *d.Earlier {
+		r.Fatalf("promise %d is another request's", sequence)
+	}
+	return Decision{Number: sequence, Batch: batch}
+}
+
+func (r *rig) ask(request *protocol.Request) Decision {
+	return r.apply(Entry{Frames: [][]byte{protocol.AppendRequest(nil, request)}})[0]
+}
+
+func (r *rig) settleView() {
+	r.view.Height++
+	r.view.Recorded = r.NextSequence - 1
+	for r.apply(Entry{View: &r.view}); r.Busy(); {
+		r.apply(Entry{})
+	}
+}
+
+func (r *rig) finalize(chain int, landing protocol.Landing) {
+	c := &r.view.Chains[chain]
+	c.Final, c.Landings = landing.Block, append(c.Landings, landing)
+	r.settleView()
+}
+
+func size[K flatmap.Key, V any](m *flatmap.Map[K, V]) int { return len(maps.Collect(m.All())) }
+
+func promiseOf(d Decision) (p promise.Promise) {
+	d.Batch.Promise(int(d.Number-d.Batch.First), &p)
+	return p
+}
+
+func (r *rig) promised(spends ...spend) promise.Promise {
+	r.Helper()
+	d := r.ask(r.request(spends...))
+	if d.Batch == nil {
+		r.Fatalf("refused: %v", d.Refusal)
+	}
+	return promiseOf(d)
+}
+
+func (r *rig) refused(want refusal.Reason, request *protocol.Request) Decision {
+	r.Helper()
+	r.apply(Entry{})
+	before := r.Fingerprint()
+	d := r.ask(request)
+	if d.Refusal != want || before != r.Fingerprint() {
+		r.Fatalf("got %s; want %s, and no trace", d.Refusal.String(), want.String())
+	}
+	return d
+}
+
+// entry is the rig's checkpoint.EntrySource.
+func (r *rig) entry(index uint64) (term uint64, data []byte, err error) {
+	if index < r.logFirst || index >= uint64(len(r.log)) {
+		return 0, nil, errors.New("the log has no such entry")
+	}
+	return 1, r.log[index], nil
+}
+
+// save takes a checkpoint, and then drops all but that many of the earlier entries.
+func (r *rig) save(keptEntries uint64) {
+	at := r.last()
+	logFirst := max(r.logFirst, at.Index-min(at.Index, keptEntries))
+	if err := r.store.Save(at, logFirst, r.Checkpoint()); err != nil {
+		r.Fatal(err)
+	}
+	r.logFirst = logFirst
+}
+
+// restart replaces the book with that of the newest checkpoint, and replays the entries after it.
+func (r *rig) restart() {
+	var err error
+	if r.store, err = checkpoint.Open(r.disk.Logs(), r.entry, r.logFirst); err != nil {
+		r.Fatal(err)
+	}
+	in := r.store.Reader()
+	if r.Book, err = Restore(r.g, in); err != nil {
+		r.Fatal(err)
+	}
+	if in.At.Index+1 < r.logFirst {
+		r.Fatalf("the checkpoint is at entry %d, and the log starts at %d", in.At.Index, r.logFirst)
+	}
+	for index := in.At.Index + 1; index <= r.last().Index; index++ {
+		r.Apply(checkpoint.Point{Index: index, Term: 1}, r.decode(index), func(*Decisions) {})
+	}
+}
+
+func (r *rig) at(leg promise.Leg, block uint64, position uint32) {
+	r.Helper()
+	if leg.BlockNumber != block || leg.Position != position {
+		r.Fatalf("promised block %d position %d; want %d and %d", leg.BlockNumber, leg.Position, block, position)
+	}
+}
+
+func TestASpillClosesTheBlockBehindIt(t *testing.T) {
+	r := newRig(t)
+	r.at(r.promised(spend{from: 1, gas: 60_000}).Legs[0], 5, 0)
+	spilled := r.promised(spend{from: 2}, spend{chain: quay, from: 2}, spend{from: 2, nonce: 1})
+	r.at(spilled.Legs[0], 6, 0)
+	r.at(spilled.Legs[1], 5, 0)
+	r.at(spilled.Legs[2], 6, 1)
+	if spilled.Deadline != 10+2+30 || spilled.Penalty.Uint64() != 3*plainPenalty {
+		t.Fatalf("deadline %d, penalty %s", spilled.Deadline, spilled.Penalty.Dec())
+	}
+	hurried := r.request(spend{from: 3})
+	hurried.MaxBlocksAhead = 1
+	r.refused(refusal.BlockFull, hurried) // Block 5 has room for it.
+	r.at(r.promised(spend{from: 3, gas: 90_000}).Legs[0], 7, 0)
+	r.refused(refusal.BlockFull, r.request(spend{chain: quay, from: 4}, spend{from: 4}))
+	r.refused(refusal.BlockFull, r.request(spend{chain: quay, from: 4, data: 900}))
+}
+
+func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
+	r := newRig(t)
+	most := uint256.NewInt(0.6e18)
+	r.promised(spend{from: 1, to: 2, value: most})
+	if d := r.refused(refusal.NonceTooLow, r.request(spend{from: 1})); d.Number != 1 {
+		t.Fatalf("expected nonce %d", d.Number)
+	}
+	r.refused(refusal.NonceTooHigh, r.request(spend{from: 1, nonce: 2}))
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 1, nonce: 1, value: most}))
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: most}, spend{from: 3, nonce: 1, value: most}))
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: new(uint256.Int).SetAllOne()}))
+
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, feeCap: 1e18 / 20_000})) // It would pay only 1 gwei a gas.
+
+	onCredit := spend{from: 2, value: config.Ether(1)}
+	r.refused(refusal.InsufficientFunds, r.request(onCredit))
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
+	r.at(r.promised(onCredit).Legs[0], 6, 0)
+}
+
+func TestABusyRecipientIsRefusedAndNeverSpilled(t *testing.T) {
+	r := newRig(t, func(g *config.Genesis) { g.AccountGasShareBps = 5000 })
+	r.promised(spend{from: 1, to: 9}, spend{from: 2, to: 9})
+	r.refused(refusal.AccountBusy, r.request(spend{from: 3, to: 9}))
+	r.at(r.promised(spend{from: 3, to: 8}).Legs[0], 5, 2)
+}
+
+func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
+	r := newRig(t, func(g *config.Genesis) {
+		g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(4*plainPenalty), 5000
+	})
+	greedy := r.request(spend{from: 1})
+	greedy.MinPenalty.SetUint64(plainPenalty + 1)
+	r.refused(refusal.PenaltyTooLow, greedy)
+	r.promised(spend{from: 1}, spend{from: 1, nonce: 1})
+	r.refused(refusal.ExposureLimit, r.request(spend{chain: quay, from: 1}))
+	r.promised(spend{from: 2})
+	halted := r.promised(spend{chain: quay, from: 3})
+	r.refused(refusal.CollateralExhausted, r.request(spend{chain: quay, from: 4}))
+
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 3})
+	for r.Height < halted.Deadline {
+		if reserved := r.Reserved(); reserved.Uint64() != plainPenalty {
+			t.Fatalf("%s reserved at height %d", reserved.Dec(), r.Height)
+		}
+		r.settleView()
+	}
+	if reserved := r.Reserved(); !reserved.IsZero() {
+		t.Fatalf("%s reserved after the deadline", reserved.Dec())
+	}
+	r.refused(refusal.NonceTooLow, r.request(spend{chain: quay, from: 3, to: 1})) // It can still land.
+}
+
+func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1})
+	r.promised(spend{from: 2})
+	r.gates[ferrow].First = 6
+	r.promised(spend{from: 2, nonce: 1})
+	r.gates[ferrow] = Gate{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Count: 1}}}
+	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, nonce: 2}))
+	r.promised(spend{from: 1, nonce: 1}, spend{chain: quay, from: 2})
+
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
+	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, to: 1}))
+	r.finalize(ferrow, protocol.Landing{Block: 6, Count: 2, Voids: []uint32{0}})
+	r.promised(spend{from: 2, to: 1}, spend{from: 1, nonce: 2})
+
+	r.gates[ferrow].First = 0
+	r.refused(refusal.ChainLagging, r.request(spend{chain: quay, from: 5}, spend{from: 5}))
+}
+
+func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
+	r := newRig(t)
+	first := r.promised(spend{from: 1})
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
+	r.apply(Entry{ElapsedMs: 60_000})
+	r.save(0)
+	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: first.RequestID}))
+	if again.Hash() != first.Hash() || found.Hash() != first.Hash() {
+		t.Fatal("the same request got another promise")
+	}
+	halfID := first.RequestID
+	halfID[31]++
+	if r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: halfID}).Batch != nil {
+		t.Fatal("another id found the promise")
+	}
+	r.apply(Entry{ElapsedMs: rememberMs})
+	r.save(0)
+	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
+	if len(r.archive.index.tables)+len(r.archive.recent)+len(r.archive.stored)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
+		t.Fatal("the promise was never forgotten")
+	}
+}
+
+// The book's own promise was a deposed leader's: the lost log gave its position to another transaction.
+func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1})
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{7, 0}}})
+	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
+	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
+
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 3, Voids: []uint32{1}})
+	r.adopt(3, 2) // too soon: block 7 may yet hold a lost promise
+	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
+	r.view.Chains[ferrow].Final = 7
+	r.apply(Entry{View: &r.view})
+	r.adopt(3, 2)
+	r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
+	r.refused(refusal.NonceTooLow, r.request(spend{from: 3}))
+	r.at(r.promised(spend{from: 2, nonce: 1}).Legs[0], 8, 0)
+	r.at(r.promised(spend{from: 1}).Legs[0], 8, 1)
+	if s := r.Book.Statements(1000, 1000); s == nil || s.First != 1000 || s.Jump {
+		t.Fatalf("statements after the jump: %+v", s)
+	}
+}
+
+// adopt gives the book Ferrow's accounts, in which each of the senders has spent a nonce for each time it is named.
+func (r *rig) adopt(senders ...byte) {
+	table := accounts.New(r.g.InitialBalance)
+	for _, sender := range senders {
+		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
+	}
+	pieces := table.Snapshot().Pieces(1)
+	for i, piece := range pieces {
+		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
+		r.refused(refusal.Unavailable, &protocol.Request{Ask: protocol.AskNonce, Chain: ferrow})
+		r.apply(Entry{Adopted: &Adoption{ferrow, i == 0, i == len(pieces)-1, piece}})
+	}
+}
+
+func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
+	const first, last = 3, 2 * protocol.MaxLandings // each holds one leg
+	r := newRig(t)
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{last, 0}}})
+	c := &r.view.Chains[ferrow]
+	for c.Final = last; len(c.Landings) < protocol.MaxLandings; {
+		c.Landings = append(c.Landings, protocol.Landing{Block: last - protocol.MaxLandings + 1 + uint64(len(c.Landings)), Count: 1})
+	}
+	r.apply(Entry{View: &r.view})
+	r.adopt(bytes.Repeat([]byte{1}, last-first+1)...)
+	r.at(r.promised(spend{from: 1, nonce: last - first + 1}).Legs[0], last+1, 0)
+}
+
+// Whatever is asked and whatever lands, the invariants of the package hold, and a book that is restored from a
+// checkpoint at any point is the same book.
+func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t, func(g *config.Genesis) {
+			g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(60*plainPenalty), 3000
+			g.LargePenalty, g.BacklogSurcharge = uint256.NewInt(4*plainPenalty), 2
+		})
+		twin := newRig(t, func(g *config.Genesis) { *g = *r.g })
+		both := func(e Entry) []Decision {
+			twin.gates = r.gates
+			twin.apply(e)
+			return r.apply(e)
+		}
+		type place struct {
+			chain int
+			block uint64
+		}
+		gas, counts, last := map[place]uint64{}, map[place]uint32{}, [2]uint64{}
+		chains := rapid.IntRange(ferrow, quay)
+		finalize := func(chain int, missed func(uint32) uint32) {
+			c := &r.view.Chains[chain]
+			c.Final = max(c.Final+1, 5)
+			r.gates[chain].First = max(r.gates[chain].First, c.Final+1)
+			if count := counts[place{chain, c.Final}]; count > 0 {
+				c.Landings = append(c.Landings, protocol.Landing{Block: c.Final, Count: count - missed(count)})
+			}
+			r.view.Height, r.view.Recorded = r.view.Height+1, r.NextSequence-1
+			both(Entry{View: &r.view, ElapsedMs: 9000})
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"request": func(t *rapid.T) {
+				var spends []spend
+				for range rapid.IntRange(1, 3).Draw(t, "legs") {
+					s := spend{chain: chains.Draw(t, "chain"), from: rapid.ByteRange(1, 4).Draw(t, "from"), to: rapid.ByteRange(1, 4).Draw(t, "to")}
+					s.nonce, s.gas = r.chains[s.chain].nextNonce(common.Address{s.from}), rapid.Uint64Range(21_000, 50_000).Draw(t, "gas")
+					s.value = uint256.NewInt(rapid.Uint64Range(0, 0.5e18).Draw(t, "value"))
+					spends = append(spends, s)
+				}
+				next := r.NextSequence
+				if d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]; d.Batch != nil && d.Number == next {
+					for i, leg := range promiseOf(d).Legs {
+						at := place{spends[i].chain, leg.BlockNumber}
+						if gas[at] += spends[i].gas; gas[at] > 90_000 || leg.Position != counts[at] || at.block < last[at.chain] {
+							t.Fatalf("leg %+v is overbooked or out of order", leg)
+						}
+						counts[at], last[at.chain] = counts[at]+1, at.block
+					}
+				}
+			},
+			"finalize": func(t *rapid.T) {
+				finalize(chains.Draw(t, "chain"), func(count uint32) uint32 { return rapid.Uint32Range(0, count).Draw(t, "missed") })
+			},
+			"restore": func(t *rapid.T) {
+				twin.save(0)
+				twin.restart()
+			},
+			"": func(t *rapid.T) {
+				if reserved := r.Reserved(); r.Fingerprint() != twin.Fingerprint() || reserved != twin.Reserved() || reserved.Gt(r.g.Escrow) {
+					t.Fatal("the restored book differs, or more than the escrow is reserved")
+				}
+				for _, c := range r.chains {
+					for address, s := range c.senders.All() {
+						if balance := c.accounts.Get(address).Balance; s.debit.Gt(&balance) {
+							t.Fatalf("%s has promised more than it has", address)
+						}
+					}
+				}
+			},
+		})
+		for chain := range r.chains {
+			for r.Final(chain) <= last[chain] {
+				finalize(chain, func(uint32) uint32 { return 0 })
+			}
+		}
+		for _, c := range r.chains {
+			if c.Budget.Open != (exposure{}) {
+				t.Fatalf("%s still counts open penalties: %+v", c.Name, c.Budget.Open)
+			}
+		}
+		if reserved := r.Reserved(); !reserved.IsZero() || size(&r.collateral.beneficiaries)+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {
+			t.Fatal("something is still open when every block is final")
+		}
+	})
+}

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// A budgetRig has a budget of 100 of the largest penalties: 25 for large ones, and 300 at the threshold.
+type budgetRig struct {
+	*rig
+}
+
+const (
+	ordinaryPrice = 100 * gwei
+	largePrice    = 4 * ordinaryPrice
+	topOrdinary   = 10 * 21_000 * ordinaryPrice
+	topLarge      = 4 * topOrdinary
+)
+
+func newBudgetRig(t *testing.T) *budgetRig {
+	return &budgetRig{rig: newRig(t, func(g *config.Genesis) {
+		g.Escrow, g.InitialBalance, g.BeneficiaryExposureBps = config.Ether(100), config.Ether(1000), 10_000
+		g.LargePenalty, g.MaxPenalty, g.LossMemoryBlocks = uint256.NewInt(topOrdinary), uint256.NewInt(topLarge), 10
+		g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 2e9, 2e9
+	})}
+}
+
+// buyAll buys promises that name the chains until one is refused, and returns how many it got.
+func (r *budgetRig) buyAll(price uint64, chains ...int) (count uint32) {
+	for {
+		var spends []spend
+		for _, chain := range chains {
+			nonce := r.chains[chain].nextNonce(common.Address{1})
+			spends = append(spends, spend{chain: chain, from: 1, nonce: nonce, price: price / uint64(len(chains))})
+		}
+		request := r.request(spends...)
+		binary.BigEndian.PutUint64(request.Salt[:], r.NextSequence)
+		if d := r.ask(request); d.Refusal == refusal.ExposureLimit {
+			return count
+		} else if d.Refusal != refusal.None {
+			r.Fatal(d.Refusal)
+		}
+		count++
+	}
+}
+
+func (r *budgetRig) sells(what string, got, want uint32) {
+	r.Helper()
+	if got != want {
+		r.Fatalf("sold %d %s, want %d", got, what, want)
+	}
+}
+
+func (r *budgetRig) offers(chain int, want uint64) {
+	r.Helper()
+	if got := r.Slot(chain, &r.gates[chain]).MaxPenalty; !got.Eq(uint256.NewInt(want)) {
+		r.Fatalf("the largest penalty on offer is %s, want %d", got.Dec(), want)
+	}
+}
+
+func TestLargePenaltiesHaveAQuarterOfTheBudgetAndNeedAHealthyChain(t *testing.T) {
+	r := newBudgetRig(t)
+	r.gates[ferrow].Healthy = false
+	r.offers(ferrow, topOrdinary)
+	r.sells("large penalties on a troubled chain", r.buyAll(largePrice, quay, ferrow), 0)
+	r.gates[ferrow].Healthy = true
+	r.offers(ferrow, topLarge)
+	r.sells("large penalties", r.buyAll(largePrice, ferrow), 25)
+	r.offers(ferrow, topOrdinary)
+	r.sells("ordinary penalties", r.buyAll(ordinaryPrice, ferrow), 300)
+	r.offers(ferrow, 0)
+	r.offers(quay, topLarge)
+
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 325})
+	r.apply(Entry{ElapsedMs: largeTurnoverMs})
+	r.sells("large penalties after those were honored", r.buyAll(largePrice, ferrow), 25)
+}
+
+func TestALossCountsAgainstOnlyItsChainUntilThatHasBeenHealthyForLong(t *testing.T) {
+	r := newBudgetRig(t)
+	r.sells("bundles", r.buyAll(ordinaryPrice, ferrow, quay), 300)
+	r.gates[ferrow].Healthy = false
+	r.finalize(quay, protocol.Landing{Block: 5, Count: 300})
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 110, Voids: []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
+	for range 20 {
+		r.settleView()
+	}
+	r.sells("penalties on the chain that kept its legs", r.buyAll(ordinaryPrice, quay), 300)
+	r.offers(quay, topLarge)
+	r.sells("penalties on the chain that lost 200", r.buyAll(ordinaryPrice, ferrow), 100)
+
+	r.gates[ferrow].Healthy = true
+	r.settleView()
+	r.sells("penalties after one healthy block", r.buyAll(ordinaryPrice, ferrow), 30)
+	for range 8 {
+		r.settleView()
+	}
+	r.offers(ferrow, topOrdinary)
+	r.settleView()
+	r.offers(ferrow, topLarge)
+}
+
+func TestOneLostLargePenaltyEndsTheirSale(t *testing.T) {
+	r := newBudgetRig(t)
+	r.promised(spend{from: 2, price: ordinaryPrice / 2}, spend{from: 2, nonce: 1, price: ordinaryPrice / 2})
+	r.finalize(ferrow, protocol.Landing{Block: 5})
+	if lost := r.chains[ferrow].Budget.Lost; lost.Uint64() != topOrdinary {
+		t.Fatalf("a promise with two missed legs counts as %s", lost.Dec())
+	}
+	r.offers(ferrow, topLarge)
+	r.promised(spend{from: 3, price: ordinaryPrice + 1})
+	r.finalize(ferrow, protocol.Landing{Block: 6})
+	r.offers(ferrow, topOrdinary)
+}
+
+func TestPenaltiesPaidAtTheDeadlineStayInTheBudget(t *testing.T) {
+	r := newBudgetRig(t)
+	r.sells("penalties", r.buyAll(ordinaryPrice, ferrow), 300)
+	r.gates[ferrow].Healthy = false
+	for r.Height <= r.chains[ferrow].blocks[0].Deadline {
+		r.settleView()
+	}
+	r.sells("penalties while the block is not final", r.buyAll(ordinaryPrice, ferrow), 0)
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 300})
+	r.sells("penalties once it has become final too late", r.buyAll(ordinaryPrice, ferrow), 0)
+}
+
+func TestLargePenaltiesSellAtALimitedPace(t *testing.T) {
+	r := newBudgetRig(t)
+	r.view.Escrow = new(uint256.Int).Mul(uint256.NewInt(topLarge), uint256.NewInt(1_200_000)) // a quarter holds 600
+	r.settleView()
+	r.sells("large penalties at once", r.buyAll(largePrice, ferrow), 25)
+	r.apply(Entry{ElapsedMs: 80})
+	r.sells("large penalties in the next 80 ms", r.buyAll(largePrice, ferrow), 16)
+	r.apply(Entry{ElapsedMs: 60_000})
+	r.sells("large penalties after a quiet minute", r.buyAll(largePrice, ferrow), 25)
+}

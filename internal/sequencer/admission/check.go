@@ -1,0 +1,157 @@
+package admission
+
+import (
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A plan is what check finds out about a request. The book itself changes only after every check has passed.
+type plan struct {
+	legs       [promise.MaxLegs]plannedLeg
+	promise    promise.Promise // its beneficiary, penalty and deadline
+	exposure   exposure        // of that penalty
+	statements []byte          // these two are the room in which a batch grows
+	starts     []uint32
+}
+
+type plannedLeg struct {
+	chain int
+	block uint64
+	debit uint256.Int
+}
+
+func (b *Book) check(e *Entry, r *protocol.Request) Decision {
+	g, p := b.genesis, &b.plan.promise
+	p.Beneficiary, p.Penalty, p.Deadline = r.Txs[0].From, uint256.Int{}, 0
+	for i := range r.Txs {
+		index := g.ChainByID(r.Txs[i].ChainID)
+		if index < 0 {
+			return Decision{Refusal: refusal.UnknownChain}
+		}
+		if !b.chains[index].accepts(&e.Gates[index]) {
+			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
+		}
+		fee, debit := r.Txs[i].Cost(g.Chains[index].BaseFee)
+		b.plan.legs[i] = plannedLeg{chain: index, debit: debit}
+		p.Penalty.Add(&p.Penalty, &fee)
+	}
+	for i := range r.Txs {
+		if refused := b.checkSender(r.Txs, i); refused.Refusal != refusal.None {
+			return refused
+		}
+	}
+	if p.Penalty.Mul(&p.Penalty, uint256.NewInt(g.PenaltyMultiple)).Gt(g.MaxPenalty) {
+		p.Penalty = *g.MaxPenalty
+	}
+	if p.Penalty.Lt(&r.MinPenalty) {
+		return Decision{Refusal: refusal.PenaltyTooLow}
+	}
+	for i := range r.Txs {
+		planned := &b.plan.legs[i]
+		if refused := b.findBlock(r, i); refused.Refusal != refusal.None {
+			return refused
+		}
+		gate := &e.Gates[planned.chain]
+		laterMs := int64(planned.block-gate.First) * g.SlotMs
+		p.Deadline = max(p.Deadline, gate.SealHeight+uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)+g.GraceBlocks)
+	}
+	return b.checkPenalty(e, len(r.Txs))
+}
+
+// checkPenalty checks the planned penalty against the escrow, and against the budget of each chain.
+func (b *Book) checkPenalty(e *Entry, legs int) Decision {
+	if reason := b.collateral.check(&b.limits, &b.plan.promise); reason != refusal.None {
+		return Decision{Refusal: reason}
+	}
+	b.plan.exposure = exposureOf(b.genesis, &b.plan.promise.Penalty)
+	for i := range legs {
+		chain := b.plan.legs[i].chain
+		if !b.chains[chain].Budget.admits(&b.limits, e.Gates[chain].Healthy, &b.plan.exposure) {
+			return Decision{Refusal: refusal.ExposureLimit}
+		}
+	}
+	return Decision{}
+}
+
+// checkSender checks leg i against its sender's open promises, and the earlier legs of the same request.
+func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
+	tx, planned := &txs[i], &b.plan.legs[i]
+	c := b.chains[planned.chain]
+	account := c.accounts.Get(tx.From)
+	s, open := c.senders.Get(&tx.From)
+	if !open {
+		s.nonce = account.Nonce
+	}
+	for j := range i {
+		if txs[j].ChainID == tx.ChainID && txs[j].From == tx.From {
+			s.nonce++
+			s.debit.Add(&s.debit, &b.plan.legs[j].debit)
+		}
+	}
+	needed := tx.MaxCost()
+	needed.Add(&needed, &s.debit)
+	refused := Decision{Chain: uint8(planned.chain), Number: s.nonce}
+	switch {
+	case s.recovering:
+		refused.Refusal = refusal.SenderRecovering
+	case tx.Nonce < s.nonce:
+		refused.Refusal = refusal.NonceTooLow
+	case tx.Nonce > s.nonce:
+		refused.Refusal = refusal.NonceTooHigh
+	case needed.Gt(&account.Balance):
+		refused.Refusal = refusal.InsufficientFunds
+	}
+	return refused
+}
+
+// findBlock plans the block of leg i, and checks that the leg pays the price of its space there. All of a request's
+// legs on one chain share a block, so they get one answer.
+func (b *Book) findBlock(r *protocol.Request, i int) Decision {
+	g, tx, planned := b.genesis, &r.Txs[i], &b.plan.legs[i]
+	c := b.chains[planned.chain]
+	var space usage
+	var recipientGas, recipientGasBefore uint64 // of all the request's legs to this recipient, and of those before leg i
+	for j := range r.Txs {
+		if other := &r.Txs[j]; other.ChainID == tx.ChainID {
+			space = space.plus(usageOf(other))
+			if other.To == tx.To {
+				recipientGas += other.Gas
+			}
+			if other.To == tx.To && j < i {
+				recipientGasBefore += other.Gas
+			}
+		}
+	}
+	block, used := c.fit(space)
+	planned.block = block
+	var recipientUsed uint64
+	if used.bytes > 0 {
+		recipientUsed, _ = c.busy.Get(&tx.To)
+	}
+
+	minPrice := c.BaseFee
+	if block > c.First {
+		minPrice = c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
+	}
+	share := c.recipientShare(g)
+	// A bundle's earlier legs count as used. Otherwise one bundle could take most of a share at the base fee.
+	if 2*(recipientUsed+recipientGasBefore) >= share {
+		minPrice = max(minPrice, c.recipientPrice(g, c.recipientLoad(g, recipientUsed+recipientGas)))
+	}
+
+	offered := tx.GasPrice(c.BaseFee)
+	chain := uint8(planned.chain)
+	switch {
+	case !c.holds(space) || block >= c.First+r.MaxBlocksAhead:
+		return Decision{Refusal: refusal.BlockFull, Chain: chain}
+	case recipientUsed+recipientGas > share:
+		return Decision{Refusal: refusal.AccountBusy, Chain: chain}
+	case offered.LtUint64(minPrice):
+		return Decision{Refusal: refusal.Underpriced, Chain: chain, Number: minPrice}
+	}
+	return Decision{}
+}

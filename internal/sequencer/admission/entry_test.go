@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+func FuzzGatesDecodeAsByReflection(f *testing.F) {
+	held := []protocol.Cursor{{Block: 7, Count: math.MaxUint32}, {Block: 300}}
+	for _, gates := range [][]Gate{nil, {{}}, {{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}}} {
+		encoded, _ := rlp.EncodeToBytes(gates)
+		f.Add(encoded)
+		for i := range encoded {
+			changed := slices.Clone(encoded)
+			changed[i]++
+			f.Add(changed)
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var got Gates
+		var want []Gate
+		err := rlp.DecodeBytes(data, &got)
+		wellFormed := rlp.DecodeBytes(data, &want) == nil && len(want) <= config.MaxChains
+		if (err == nil) != wellFormed {
+			t.Fatalf("%x: got the error %v; well formed: %t", data, err, wellFormed)
+		}
+		for i := range want {
+			if len(want[i].Held) == 0 {
+				want[i].Held = nil
+			}
+		}
+		if wellFormed && !reflect.DeepEqual([]Gate(got), want) {
+			t.Fatalf("%x: got %v, want %v", data, got, want)
+		}
+	})
+}

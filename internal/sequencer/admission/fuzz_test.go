@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+)
+
+func busyRig(t testing.TB) *rig {
+	r := newRig(t)
+	r.promised(spend{chain: ferrow, from: 1}, spend{chain: quay, from: 1})
+	r.promised(spend{chain: ferrow, from: 2})
+	return r
+}
+
+// FuzzEntry lets a gateway choose the frame, and a chain its gate. A panic would be in the log of every replica.
+func FuzzEntry(f *testing.F) {
+	r := busyRig(f)
+	f.Add(protocol.AppendRequest(nil, r.request(spend{chain: ferrow, from: 3})), uint64(6), uint64(4), uint64(5), uint32(1), uint32(3))
+	f.Add((&Entry{Gates: r.gates, View: &r.view}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1), uint32(1<<32-1), uint32(0))
+	f.Fuzz(func(t *testing.T, frame []byte, first, known, due uint64, held, landed uint32) {
+		r := busyRig(t)
+		fuzztest.Frugal(t, frame, func() {
+			_, _ = DecodeEntry(frame)
+			r.gates[ferrow] = Gate{First: first, SealHeight: first, Known: known, Due: due, Held: []protocol.Cursor{{Block: 5, Count: held}}}
+			r.apply(Entry{Frames: [][]byte{frame}})
+			r.finalize(ferrow, protocol.Landing{Block: 5, Count: landed})
+		})
+		before := r.Fingerprint()
+		r.save(0)
+		r.restart()
+		if r.Fingerprint() != before {
+			t.Fatal("the restored book differs")
+		}
+	})
+}
+
+// FuzzCheckpoint chooses the head, the records of both streams, and the entry that the open legs lie in.
+func FuzzCheckpoint(f *testing.F) {
+	r := busyRig(f)
+	addSeed := func() {
+		r.save(0)
+		in := r.store.Reader()
+		f.Add(in.Data, r.join(in.Streams[accountsStream]), r.join(in.Streams[statementsStream]), r.log[2])
+	}
+	addSeed()
+	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 2, Voids: []uint32{0}})
+	addSeed()
+	r.promised(spend{from: 3})
+	head := r.captureHead()
+	head.Chains[ferrow].Blocks[0].Totals.Closed = 1 << 22 // Each closed leg takes room in the restored block.
+	claim, _ := head.encode()
+	f.Add(claim, []byte{}, []byte{}, r.log[2])
+	f.Fuzz(func(t *testing.T, head, accounts, statements, entry []byte) {
+		in := &checkpoint.Reader{
+			Data: head, Streams: []checkpoint.Records{split(accounts), split(statements)},
+			Entries: []uint64{2, 3}, Entry: func(uint64) ([]byte, error) { return entry, nil },
+		}
+		fuzztest.Frugal(t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) })
+	})
+}
+
+// join puts the records of a stream into one string of bytes.
+func (r *rig) join(in checkpoint.Records) (joined []byte) {
+	for number := in.First; number < in.Next; number++ {
+		record, err := in.Read(number, nil)
+		if err != nil {
+			r.Fatal(err)
+		}
+		joined = wire.AppendBytes(joined, record)
+	}
+	return joined
+}
+
+// split is the reverse of join.
+func split(joined []byte) checkpoint.Records {
+	var records [][]byte
+	for in := (wire.Reader{Rest: joined}); in.More(); {
+		records = append(records, in.Bytes())
+	}
+	return checkpoint.Records{
+		Span: checkpoint.Span{Next: uint64(len(records))},
+		Read: func(number uint64, buffer []byte) ([]byte, error) { return append(buffer[:0], records[number]...), nil },
+	}
+}

@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"math"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// Block space costs the base fee until it is in demand. Demand is measured as a load, where 1 is all that the base
+// fee buys. Beyond that,
+//
+//	minimum price = baseFee * (1 + surcharge * (load - 1)^3)
+//
+// A chain's load is 1 at the end of its first open block, 2 at the end of the next, and so on. A recipient's load is 1
+// at half its share of a block, and 2 from 70% of that share on.
+//
+// The cube keeps a small excess nearly free, and makes whoever fills the space pay for it. A recipient's price stops
+// rising because all wallets are told to pay it. journal/prices.md has the arithmetic behind the default surcharges.
+
+// A load is counted in ten-thousandths.
+type load uint64
+
+const (
+	fullLoad load = 10_000
+	// headroom is the load that is added when a price is suggested.
+	headroom = fullLoad / 2
+)
+
+// A usage is an amount of block space.
+type usage struct{ gas, bytes uint64 }
+
+func (u usage) plus(v usage) usage { return usage{u.gas + v.gas, u.bytes + v.bytes} }
+
+// weight returns the space in gas, by whichever of a block's two limits it takes more of.
+func (u usage) weight() uint64 { return max(u.gas, u.bytes*config.GasPerByte) }
+
+func (c *chain) holds(u usage) bool { return u.gas <= c.GasLimit && u.bytes <= c.ByteLimit() }
+
+// backlogLoad returns the chain's load if its last open block has that number and usage. The blocks before it are
+// closed, so they count as full.
+func (c *chain) backlogLoad(block uint64, used usage) load {
+	return load(block-c.First)*fullLoad + load(used.weight())*fullLoad/load(c.GasLimit)
+}
+
+// recipientShare returns how much of a block's gas one recipient may take.
+func (c *chain) recipientShare(g *config.Genesis) uint64 {
+	return c.GasLimit * g.AccountGasShareBps / 10_000
+}
+
+func (c *chain) recipientLoad(g *config.Genesis, gas uint64) load {
+	part := load(gas) * fullLoad / load(max(c.recipientShare(g), 1))
+	const start, span = fullLoad * 30 / 100, fullLoad * 20 / 100 // so that 50% gives a load of 1, and 70% one of 2
+	return (max(part, start) - start) * fullLoad / span
+}
+
+// recipientPrice returns the minimum gas price for a recipient with that load.
+func (c *chain) recipientPrice(g *config.Genesis, at load) uint64 {
+	return c.price(g.RecipientSurcharge, min(at, 2*fullLoad), plainTransfer)
+}
+
+// price returns the minimum gas price at a load, for transactions that take that space. Those that are heavy in bytes
+// pay the surcharge on their weight, or else a block could be filled with zeros at a tenth of the price.
+func (c *chain) price(surcharge uint64, at load, space usage) uint64 {
+	if at <= fullLoad {
+		return c.BaseFee
+	}
+	excess := uint64(at - fullLoad)
+	price := uint256.NewInt(excess * excess * excess)
+	price.Mul(price, uint256.NewInt(surcharge))
+	price.Mul(price, uint256.NewInt(c.BaseFee))
+	price.Mul(price, uint256.NewInt(space.weight()))
+	price.Div(price, uint256.NewInt(uint64(fullLoad*fullLoad*fullLoad)))
+	price.Div(price, uint256.NewInt(max(space.gas, 1)))
+	price.AddUint64(price, c.BaseFee)
+	if !price.IsUint64() {
+		return math.MaxUint64
+	}
+	return price.Uint64()
+}
+
+// plainTransfer is the space of the transaction for which prices are quoted.
+var plainTransfer = usage{gas: params.TxGas}
+
+// minGasPrice returns what a plain transfer must offer now, if its recipient is not in demand.
+func (c *chain) minGasPrice(g *config.Genesis) uint64 {
+	block, used := c.fit(plainTransfer)
+	return c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(plainTransfer)), plainTransfer)
+}
+
+// suggestedGasPrice returns a price that would still admit a plain transfer to any recipient, if demand rose somewhat.
+// A wallet asks for a price before it names the recipient, so the dearest recipient counts.
+func (c *chain) suggestedGasPrice(g *config.Genesis) uint64 {
+	block, used := c.fit(plainTransfer)
+	suggested := c.BaseFee
+	backlog := c.backlogLoad(block, used.plus(plainTransfer))
+	if backlog >= fullLoad*9/10 {
+		suggested = c.price(g.BacklogSurcharge, backlog+headroom, plainTransfer)
+	}
+	busiest := c.recipientLoad(g, c.busiest)
+	if used.gas > 0 && busiest >= fullLoad*3/4 { // 45% of the share
+		suggested = max(suggested, c.recipientPrice(g, busiest+headroom))
+	}
+	return suggested
+}

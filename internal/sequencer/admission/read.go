@@ -1,0 +1,152 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// Nothing in this file changes the book.
+
+// Busy reports whether there are chores to do, which only entries make happen.
+func (b *Book) Busy() bool {
+	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable()
+}
+
+// Final returns a chain's last final block.
+func (b *Book) Final(chain int) uint64 { return b.chains[chain].Final }
+
+// Paused reports whether the operator has paused a chain.
+func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
+
+// Reserved returns the sum of the open penalties.
+func (b *Book) Reserved() uint256.Int { return b.collateral.reserved }
+
+// Outstanding counts the promises whose blocks have not all sealed at that time.
+func (b *Book) Outstanding(unixMs int64) (count uint64) {
+	for i, c := range b.chains {
+		for _, block := range c.blocks {
+			if b.genesis.SealMs(i, block.Number) > unixMs {
+				count += block.Completes
+			}
+		}
+	}
+	return count
+}
+
+// Slot returns what a chain's next leg would meet, if it passed that gate.
+func (b *Book) Slot(chain int, gate *Gate) protocol.Slot {
+	c := *b.chains[chain]
+	c.First = max(c.First, gate.First, gate.Due+1)
+	tail, used := c.tail()
+	return protocol.Slot{
+		OpenBlock:         tail,
+		GasLeft:           c.GasLimit - min(used.gas, c.GasLimit),
+		Accepting:         c.accepts(gate),
+		MinGasPrice:       c.minGasPrice(b.genesis),
+		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
+		MaxPenalty:        least(c.Budget.maxPenalty(b.genesis, &b.limits, gate.Healthy), minus(b.Escrow, &b.collateral.reserved)),
+	}
+}
+
+// BudgetUse is how a chain's budget for penalties stands, in wei.
+type BudgetUse struct {
+	Ordinary, OrdinaryLimit uint256.Int // Ordinary includes recent losses
+	Large, LargeLimit       uint256.Int
+	CoolingDown             bool // large penalties are off sale after a large loss
+}
+
+// BudgetUse returns how a chain's budget stands.
+func (b *Book) BudgetUse(chain int) BudgetUse {
+	budget := &b.chains[chain].Budget
+	use := BudgetUse{OrdinaryLimit: b.limits.ordinary, Large: budget.Open.Large, LargeLimit: b.limits.large, CoolingDown: budget.Cooldown > 0}
+	use.Ordinary.Add(&budget.Open.Ordinary, &budget.Lost)
+	return use
+}
+
+// Backlog measures the legs of a chain that come after a cursor.
+func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
+	c := b.chains[chain]
+	for _, block := range c.blocks {
+		var first uint32
+		if block.Number == after.Block {
+			first = after.Count
+		}
+		if block.Number >= after.Block && block.Number > c.Final && first < block.legs.count {
+			legs += uint64(block.legs.count - first)
+			bytes += block.used.bytes - block.legs.at(first).offset
+		}
+	}
+	return legs, bytes
+}
+
+// Mark returns the end of a chain's stream of legs.
+func (b *Book) Mark(chain int) protocol.Cursor {
+	blocks := b.chains[chain].blocks
+	if len(blocks) == 0 {
+		return protocol.Cursor{}
+	}
+	last := blocks[len(blocks)-1]
+	return protocol.Cursor{Block: last.Number, Count: last.legs.count}
+}
+
+// Legs returns about maxBytes of a chain's legs after a cursor, all of one block, or nil if there are none.
+func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Legs {
+	c := b.chains[chain]
+	for _, block := range c.blocks {
+		m := protocol.Legs{After: after, Block: block.Number}
+		if block.Number == after.Block {
+			m.First = after.Count
+		}
+		if block.Number < after.Block || block.Number <= c.Final || m.First >= block.legs.count {
+			continue
+		}
+		m.Txs = make([][]byte, 0, min(block.legs.count-m.First, 1024))
+		for position := m.First; position < block.legs.count && maxBytes > 0; position++ {
+			l := block.legs.at(position)
+			m.Txs, m.Sequence = append(m.Txs, l.raw), l.sequence
+			maxBytes -= len(l.raw)
+		}
+		return &m
+	}
+	return nil
+}
+
+// Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
+func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
+	batches := batchesFrom(b.batches, max(from, b.Fence)) // What an override has disowned may contradict a lost receipt.
+	if len(batches) == 0 || from <= b.Recorded {          // What is recorded may be forgotten, and must not pass for a jump.
+		return nil
+	}
+	m := &protocol.Statements{First: max(from, batches[0].First), Jump: from < batches[0].First}
+	next := m.First
+	for _, batch := range batches {
+		if batch.First > next || maxBytes <= 0 {
+			break
+		}
+		run := batch.statements[batch.starts[next-batch.First]:]
+		m.Runs, next = append(m.Runs, run), batch.next()
+		maxBytes -= len(run)
+	}
+	return m
+}
+
+// FinalAccounts captures a chain's accounts as of its last final block. It returns nil while that block is being
+// closed, which is soon over, and while Adopting.
+func (b *Book) FinalAccounts(chain int) (block uint64, snapshot *accounts.Snapshot) {
+	if c := b.chains[chain]; !c.closing() && !c.Adopting {
+		return c.Final, c.accounts.Snapshot()
+	}
+	return 0, nil
+}
+
+// Adopting reports whether the book has given up a chain's accounts, and waits for the chain's own.
+func (b *Book) Adopting(chain int) bool { return b.chains[chain].Adopting }
+
+// Wanted reports whether it is time for an Adoption, and returns the block that must be final in it.
+func (b *Book) Wanted(chain int) (block uint64, wanted bool) {
+	return b.chains[chain].Closed, b.chains[chain].readyToAdopt()
+}

@@ -1,0 +1,188 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// entryReaders is how many goroutines read the entries of the open legs.
+const entryReaders = 4
+
+// Restore reads a checkpoint. The accounts, the statements and the open legs are read side by side.
+func Restore(g *config.Genesis, in *checkpoint.Reader) (*Book, error) {
+	b := New(g)
+	head := savedHead{Version: rulesVersion, Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
+	if len(in.Data) > 0 {
+		err := rlp.DecodeBytes(in.Data, &head)
+		if err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
+			return nil, errors.Join(fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err)
+		}
+	}
+	b.totals = head.Totals
+	b.limits = newBudgetLimits(g, &b.Escrow)
+
+	var set *accounts.Set
+	var parts errgroup.Group
+	parts.Go(func() (err error) {
+		set, err = accounts.LoadSet(in.Streams[accountsStream], g.InitialBalance, len(g.Chains))
+		return err
+	})
+	parts.Go(func() error { return b.restorePromises(in.Streams[statementsStream], &head) })
+	parts.Go(func() error { return b.restoreLegs(in, &head) })
+	if err := parts.Wait(); err != nil {
+		return nil, err
+	}
+	b.useAccounts(set)
+	b.linkLegs()
+	return b, nil
+}
+
+func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
+	batches, broken, err := b.archive.load(in, head.FirstOpen)
+	if err != nil {
+		return fmt.Errorf("load statements: %w", err)
+	}
+	for _, r := range broken {
+		if r.Sequence >= b.Fence && r.ExpiresMs > b.ClockMs {
+			b.broken.add(r)
+		}
+	}
+	b.broken.takeUnsaved()
+
+	open := wire.Reader{Rest: head.Open}
+	for _, batch := range batches {
+		counts := open.Take(uint64(batch.Count()))
+		batch.firstCount = b.openLegs.next()
+		b.openLegs.counts = append(b.openLegs.counts, counts...)
+		for i, openLegs := range counts {
+			if openLegs != released {
+				beneficiary, penalty := batch.reservation(i)
+				b.collateral.reserve(&beneficiary, &penalty)
+			}
+		}
+	}
+	if open.Err != nil || open.More() || len(batches) > 0 && head.SweptCount >= uint64(batches[0].Count()) {
+		return errors.New("the stored statements are not those of the checkpoint")
+	}
+	if len(batches) > 0 {
+		batches[0].sweptCount = int(head.SweptCount)
+	}
+	b.batches = batches
+	return nil
+}
+
+// A loggedTx is a transaction as an entry has it.
+type loggedTx struct {
+	from common.Address
+	raw  []byte
+}
+
+func (b *Book) restoreLegs(in *checkpoint.Reader, head *savedHead) error {
+	txs := make([][]loggedTx, len(in.Entries))
+	var readers errgroup.Group
+	for reader := range min(entryReaders, len(txs)) {
+		readers.Go(func() (err error) {
+			for i := reader; i < len(txs) && err == nil; i += entryReaders {
+				txs[i], err = transactionsOf(in, in.Entries[i])
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return fmt.Errorf("load open legs: %w", err)
+	}
+	find := func(ref txRef) *loggedTx {
+		if i, found := slices.BinarySearch(in.Entries, ref.entry); found && int(ref.number) < len(txs[i]) {
+			return &txs[i][ref.number]
+		}
+		return nil
+	}
+	var chains errgroup.Group
+	for i, c := range b.chains {
+		chains.Go(func() error { return c.restore(&head.Chains[i], find) })
+	}
+	return chains.Wait()
+}
+
+// transactionsOf lists an entry's transactions, in the order in which Apply numbers them.
+func transactionsOf(in *checkpoint.Reader, index uint64) (txs []loggedTx, err error) {
+	data, err := in.Entry(index)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := DecodeEntry(data)
+	if err != nil {
+		return nil, err
+	}
+	var request protocol.Request
+	for _, frame := range entry.Frames {
+		for requests := (wire.Reader{Rest: frame}); requests.More(); {
+			protocol.ReadRequest(&requests, &request)
+			for i := 0; i < len(request.Txs) && requests.Err == nil; i++ {
+				txs = append(txs, loggedTx{request.Txs[i].From, request.Txs[i].Raw})
+			}
+		}
+	}
+	return txs, nil
+}
+
+func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
+	c.chainTotals = saved.Totals
+	for _, savedBlock := range saved.Blocks {
+		block := c.open(savedBlock.Totals.Number)
+		block.blockTotals = savedBlock.Totals
+		if uint64(block.Closed) > c.GasLimit/params.TxGas {
+			return fmt.Errorf("block %d of %s has closed more legs than it holds", block.Number, c.Name)
+		}
+		for range block.Closed {
+			block.legs.add(leg{})
+		}
+		var l leg
+		for in := (wire.Reader{Rest: savedBlock.Legs}); in.More(); {
+			l.sequence += in.Uint()
+			l.ref = txRef{entry: l.ref.entry + in.Uint(), number: uint32(in.UpTo(math.MaxUint32))}
+			var tx ethtx.Tx
+			logged := find(l.ref)
+			if in.Err != nil || logged == nil || tx.Parse(logged.raw) != nil {
+				return fmt.Errorf("a leg of block %d of %s is not in the log", block.Number, c.Name)
+			}
+			tx.From = logged.from
+			_, debit := tx.Cost(c.BaseFee)
+			c.place(block, l, &tx, &debit)
+		}
+	}
+	for _, address := range saved.Recovering {
+		c.doubt(address)
+	}
+	return nil
+}
+
+// linkLegs gives each open leg its batch.
+func (b *Book) linkLegs() {
+	var batch *Batch
+	for _, c := range b.chains {
+		for _, block := range c.blocks {
+			for position := block.Closed; position < block.legs.count; position++ {
+				l := block.legs.at(position)
+				if batch == nil || !batch.Holds(l.sequence) {
+					batch = batchOf(b.batches, l.sequence)
+				}
+				l.batch = batch
+			}
+		}
+	}
+}

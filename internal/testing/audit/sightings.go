@@ -1,0 +1,36 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+)
+
+// checkSightings holds what single nodes said, and the chains' blocks, against the settlement record.
+func (a *auditor) checkSightings(sightings []*history.Sighting) {
+	checkFinal := func(chain int, number uint64, hash common.Hash) {
+		if final := a.record.finals[rollupBlock{chain, number}]; final.hash != hash {
+			a.violate(Finality, "%s gave %s for its final block %d, and settlement has %s", a.Genesis.Chains[chain].Name, hash, number, final.hash)
+		}
+	}
+	for _, c := range a.chains {
+		for _, number := range slices.Sorted(maps.Keys(c.hashes)) {
+			checkFinal(c.index, number, c.hashes[number])
+		}
+	}
+	for _, s := range sightings {
+		switch s.Subject {
+		case history.FinalBlock:
+			checkFinal(int(s.Chain), s.Number, s.Hash)
+		case history.OracleDigest:
+			if block := a.record.summary(s.Number); block != nil && block.digest != s.Hash {
+				a.violate(OraclesAgree, "after settlement block %d, %s had digest %s and the verdicts came with %s", s.Number, s.Node, s.Hash, block.digest)
+			}
+		case history.Leader:
+			a.Epochs[s.Number] = true
+		}
+	}
+}

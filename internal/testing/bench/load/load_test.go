@@ -1,0 +1,163 @@
+package load
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func newRun(t *testing.T, seconds float64) *history.Run {
+	w, err := workload.Load("../../../../workloads/smoke.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Accounts, w.Connections, w.Senders, w.Recipients = 10, 4, nil, nil
+	w.Noise = &workload.Noise{Duplicate: 0.1, Conflict: 0.1, Overspend: 0.1, Invalid: 0.1}
+	w.Phases = []workload.Phase{{Seconds: seconds, Rate: 150}}
+	return &history.Run{Genesis: config.DefaultGenesis(time.Now()), Workload: w, Shares: 1}
+}
+
+func play(t *testing.T, run *history.Run, gateways ...string) []*history.Request {
+	return playFrom(t, time.Now, run, gateways...)
+}
+
+func playFrom(t *testing.T, start func() time.Time, run *history.Run, gateways ...string) (ended []*history.Request) {
+	g := New(run, gateways, "test")
+	if err := g.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	run.StartMs = start().UnixMilli()
+	go g.Run(t.Context())
+	for r := range g.Ended() {
+		ended = append(ended, r)
+	}
+	return ended
+}
+
+func countValid(run *history.Run) (count int) {
+	for a := range run.Workload.Arrivals(run.Genesis) {
+		if a.Kind == workload.Valid {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEveryValidRequestIsPromisedOnceThroughNoiseAndMishaps(t *testing.T) {
+	endings := map[workload.Kind][]refusal.Reason{
+		workload.Valid: {refusal.None}, workload.Duplicate: {refusal.None}, workload.Conflict: {refusal.NonceTooLow},
+		workload.Overspend: {refusal.InsufficientFunds, refusal.NonceTooLow}, // the second if it is sent again
+		workload.Invalid:   {refusal.Malformed, refusal.BadSignature, refusal.NonceTooLow},
+	}
+	for name, m := range map[string]mishap{"none": none, "hang up": hangUp, "fall silent": fallSilent, "lose track": loseTrack} {
+		t.Run(name, func(t *testing.T) {
+			run := newRun(t, 1.5)
+			o := newOperator(run.Genesis)
+			kinds, resent := map[workload.Kind]int{}, false
+			for _, r := range play(t, run, o.gateway(t, m), o.gateway(t, none)) {
+				if !slices.Contains(endings[r.Kind], r.Refusal) || r.Outcome != history.Promised && r.Outcome != history.Refused {
+					t.Fatalf("a %s request ended as %+v", r.Kind, r)
+				}
+				kinds[r.Kind]++
+				resent = resent || r.Attempts > 1
+			}
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			if want := countValid(run); kinds[workload.Valid] != want || len(o.receipts) != want || len(kinds) != len(endings) || m != none && !resent {
+				t.Errorf("%d valid requests gave %d promises; ended: %v; resent: %v", want, len(o.receipts), kinds, resent)
+			}
+		})
+	}
+}
+
+// Everything that is scheduled during a stall must be charged the rest of it, whoever stalls.
+func TestNoDelayIsHidden(t *testing.T) {
+	const stall = 600 * time.Millisecond
+	for culprit, begin := range map[string]func(*operator) time.Time{
+		"gateway": func(o *operator) time.Time {
+			o.mu.Lock()
+			defer time.AfterFunc(stall, o.mu.Unlock)
+			return time.Now()
+		},
+		"generator": func(*operator) time.Time { return time.Now().Add(-stall) },
+	} {
+		t.Run(culprit, func(t *testing.T) {
+			run := newRun(t, 1)
+			run.Workload.Noise = nil
+			o := newOperator(run.Genesis)
+			var latency report.Histogram
+			ended := playFrom(t, func() time.Time { return begin(o) }, run, o.gateway(t, none))
+			for _, r := range ended {
+				latency.Add(r.Latency)
+				if r.Done().Duration() < stall || culprit == "generator" && (r.Scheduled+r.Lateness).Duration() < stall {
+					t.Fatalf("a request escaped the stall: %+v", r)
+				}
+			}
+			if want := countValid(run); len(ended) != want || latency.Ms(0.99) < 500 {
+				t.Errorf("%d of %d requests were made, with a p99 of %v ms", len(ended), want, latency.Ms(0.99))
+			}
+		})
+	}
+}
+
+func TestSharesSplitTheSenders(t *testing.T) {
+	run := newRun(t, 0.5)
+	gateway, valid := newOperator(run.Genesis).gateway(t, none), 0
+	for run.Shares = 3; run.Share < run.Shares; run.Share++ {
+		for _, r := range play(t, run, gateway) {
+			if r.Kind == workload.Valid && r.Outcome == history.Promised {
+				valid++
+			}
+		}
+	}
+	if want := countValid(run); valid != want {
+		t.Errorf("the shares got %d promises for %d requests", valid, want)
+	}
+}
+
+func TestFalseReceiptsAreNotAccepted(t *testing.T) {
+	tamper := func(change func(*promise.Promise)) func(*operator) { return func(o *operator) { o.tamper = change } }
+	for name, spoil := range map[string]func(*operator){
+		"request":     tamper(func(p *promise.Promise) { p.RequestID[0]++ }),
+		"transaction": tamper(func(p *promise.Promise) { p.Legs[0].TxHash[0]++ }),
+		"chain":       tamper(func(p *promise.Promise) { p.Legs[0].ChainID++ }),
+		"beneficiary": tamper(func(p *promise.Promise) { p.Beneficiary[0]++ }),
+		"penalty":     tamper(func(p *promise.Promise) { p.Penalty[0]-- }),
+		"signer":      func(o *operator) { o.key, _ = crypto.GenerateKey() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := newRun(t, 0.1)
+			o, garbled := newOperator(run.Genesis), 0
+			spoil(o)
+			for _, r := range play(t, run, o.gateway(t, none)) {
+				if r.Outcome == history.Garbled {
+					garbled++
+				}
+			}
+			if want := countValid(run); garbled != want {
+				t.Errorf("%d of %d false receipts were noticed", garbled, want)
+			}
+		})
+	}
+}
+
+func TestAddressesBelongToTheirKeys(t *testing.T) {
+	keys := newKeyring("test", deriveRun+2)
+	for _, account := range []uint32{0, 1, deriveRun - 1, deriveRun, deriveRun + 1} {
+		scalar := keys.key(account)
+		secret := scalar.Bytes()
+		key, err := crypto.ToECDSA(secret[:])
+		if err != nil || crypto.PubkeyToAddress(key.PublicKey) != keys.addresses[account] {
+			t.Errorf("account %d has another address than its key (%v)", account, err)
+		}
+	}
+}

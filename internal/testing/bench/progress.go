@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
+)
+
+const (
+	progressEvery = 2 * time.Second
+	// Resting when the queue is empty spares each reader from waking this goroutine.
+	recordRest = 5 * time.Millisecond
+)
+
+// progress covers the valid requests that ended since the last line.
+type progress struct {
+	outcomes          [history.Garbled + 1]int
+	latency, lateness report.Histogram
+}
+
+// record takes every request into the history, and shows how the run goes.
+func (s *session) record(ended <-chan *history.Request) {
+	start := s.run.Start()
+	next := start.Add(progressEvery)
+	var p progress
+	for {
+		select {
+		case r, ok := <-ended:
+			if !ok {
+				return
+			}
+			s.out.Requests.Add(r)
+			if s.watcher != nil && r.Outcome == history.Promised {
+				s.watcher.Expect(r)
+			}
+			p.add(r)
+		default:
+			time.Sleep(recordRest)
+		}
+		if time.Until(next) <= 0 {
+			s.show(next.Sub(start), &p)
+			p, next = progress{}, next.Add(progressEvery)
+		}
+	}
+}
+
+func (p *progress) add(r *history.Request) {
+	if r.Kind == workload.Valid {
+		p.outcomes[r.Outcome]++
+		p.latency.Add(r.Latency)
+		p.lateness.Add(r.Lateness)
+	}
+}
+
+func (s *session) show(at time.Duration, p *progress) {
+	line := fmt.Sprintf("%6.1f s  %6.0f receipts/s  %5d refused  %d unanswered  p50 %6.2f  p99 %7.2f ms (sent late %.2f)",
+		at.Seconds(), float64(p.outcomes[history.Promised])/progressEvery.Seconds(), p.outcomes[history.Refused],
+		p.outcomes[history.Unanswered]+p.outcomes[history.Garbled], p.latency.Ms(0.5), p.latency.Ms(0.99), p.lateness.Ms(0.99))
+	if s.watcher != nil {
+		seen := s.watcher.Progress()
+		line += fmt.Sprintf("  %s, epoch %d  %d honored  %d broken", seen.Leader, seen.Epoch, seen.Honored, seen.Broken)
+	}
+	s.say("%s", line)
+}

@@ -1,0 +1,132 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
+)
+
+func TestPercentilesAreCloseAndNeverFlatter(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		spans := rapid.SliceOfN(rapid.Uint64Range(0, 1e8), 1, 300).Draw(t, "spans")
+		fraction := rapid.Float64Range(0.01, 1).Draw(t, "fraction")
+		var h Histogram
+		for _, span := range spans {
+			h.Add(history.Time(span))
+		}
+		slices.Sort(spans)
+		exact := ms(history.Time(spans[int(math.Ceil(fraction*float64(len(spans))))-1]))
+		if got := h.Ms(fraction); got < exact || got > exact*1.004 {
+			t.Fatalf("got %v, want %v", got, exact)
+		}
+	})
+}
+
+// A hundred requests a second are answered in 2 ms. After 2 s of warm-up, one is refused and one is lost. A fault
+// at 15.5 s holds the answers until 16.7 s.
+func stalledRun() (*history.Run, []*history.Request) {
+	g := config.DefaultGenesis(time.UnixMilli(1e12))
+	run := &history.Run{
+		Genesis: g, StartMs: g.TimeMs, Faults: []history.Fault{{Fault: workload.Fault{At: 15.5}}},
+		Workload: &workload.Workload{Phases: []workload.Phase{{Seconds: 2, Measure: new(false)}, {Seconds: 20}}},
+	}
+	var requests []*history.Request
+	for at := history.Time(0); at < 22*second; at += second / 100 {
+		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Legs: []history.Leg{{Block: uint64(at/(2*second)) + 1}}}
+		if at >= 155*second/10 {
+			r.Latency = max(r.Latency, (167 * second / 10).Since(at))
+		}
+		requests = append(requests, r)
+	}
+	requests[0].Latency = 9 * second
+	requests[300].Outcome, requests[300].Refusal = history.Refused, refusal.BlockFull
+	requests[400].Outcome, requests[400].Latency = history.Unanswered, 10*second
+	requests = append(requests, &history.Request{Kind: workload.Duplicate, Scheduled: 16 * second, Outcome: history.Promised})
+	slices.SortStableFunc(requests, func(a, b *history.Request) int { return cmp.Compare(a.Done(), b.Done()) })
+	return run, requests
+}
+
+func TestTheFiguresOfAKnownRun(t *testing.T) {
+	run, requests := stalledRun()
+	r := new(Report)
+	tally := newTally(run, r)
+	for _, request := range requests {
+		tally.add(request)
+	}
+	tally.finish()
+	if r.Offered != 2000 || r.Receipts != 1998 || r.Unanswered != 1 || !maps.Equal(r.Refused, map[string]uint64{"block_full": 1}) {
+		t.Errorf("counts are %+v", r.Counts)
+	}
+	fault := r.Faults[0]
+	for what, c := range map[string][2]float64{
+		"rate":           {r.ReceiptsPerSecond, 99.9},
+		"p50":            {r.LatencyMs["p50"], 2},
+		"p99":            {r.LatencyMs["p99"], 1010},
+		"max":            {r.LatencyMs["max"], 10_000},
+		"worst window":   {r.LatencyMs["worstWindowP99"], 1100},
+		"to the seal":    {r.ToSealMs["p50"], 1000},
+		"longest gap":    {r.LongestGapMs, 1208},
+		"fault's gap":    {fault.GapMs, 1208},
+		"outstanding":    {float64(fault.Outstanding), 150},
+		"recovery":       {*fault.RecoveryMs, 1500},
+		"stalled second": {r.Seconds[16].LatencyMs["p50"], 200},
+		"its receipts":   {float64(r.Seconds[16].Arrived), 150},
+		"duplicates":     {float64(r.Noise["duplicate"].Receipts), 1},
+	} {
+		if got, want := c[0], c[1]; got < want || got > want*1.004 {
+			t.Errorf("%s is %v, want %v", what, got, want)
+		}
+	}
+}
+
+func TestCoresSurviveARestart(t *testing.T) {
+	run, _ := stalledRun()
+	var samples []*history.Usage
+	for at := range history.Time(30) {
+		cpu := at * second / 2
+		if at > 10 {
+			cpu -= 5 * second
+		}
+		samples = append(samples, &history.Usage{At: at * second, Node: "a", Role: "oracle", CPU: cpu, MemoryBytes: uint64(at) << 20, Stolen: at / 15 * 3 * second})
+	}
+	r := new(Report)
+	r.addUsage(&history.History{Run: *run, Usage: slices.Values(samples)})
+	if math.Abs(r.Cores["oracle"]-0.5) > 1e-9 || r.PeakMemoryMiB["oracle"] != 29 || r.StolenCores != 3 {
+		t.Errorf("cores %v, memory %v, stolen %v", r.Cores, r.PeakMemoryMiB, r.StolenCores)
+	}
+}
+
+// A gateway decodes 1,000 requests a second: slowly in the warm-up, and then 98% within 1 ms and the rest within 2.
+// It restarts after 10 s, too soon for its CPU time to show that. Its host's counters run on.
+func TestStagesAndBytesLeaveOutTheWarmUpAndSurviveARestart(t *testing.T) {
+	run, _ := stalledRun()
+	var samples []*history.Usage
+	for at := range uint64(30) {
+		age, good := at, at-min(at, 2)
+		if at > 10 {
+			age, good = at-10, at-10
+		}
+		samples = append(samples, &history.Usage{
+			At: history.Time(at) * second, Node: "a", Role: "gateway", SentBytes: (at + 1) * 3e6,
+			Buckets: []history.Bucket{{Within: 1000, Count: 980 * good}, {Within: 2000, Count: 1000 * good}, {Within: 9000, Count: 1000 * age}, {Count: 1000 * age}},
+		}, &history.Usage{At: history.Time(at) * second, Node: "b", Role: "oracle", WrittenBytes: age * 2e6})
+	}
+	r := new(Report)
+	r.addUsage(&history.History{Run: *run, Usage: slices.Values(samples)})
+	if want := []Stage{{"gateway", "decode", 20_000, 0.51, 1.5, 1.95}}; !slices.Equal(r.Stages, want) {
+		t.Errorf("the stages are %v, want %v", r.Stages, want)
+	}
+	if math.Abs(r.SentMBps["gateway"]-3) > 1e-9 || len(r.SentMBps) != 1 || math.Abs(r.WrittenMBps["oracle"]-2) > 1e-9 {
+		t.Errorf("sent %v, written %v", r.SentMBps, r.WrittenMBps)
+	}
+}

@@ -1,0 +1,190 @@
+package report
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
+)
+
+const (
+	second       = history.Time(time.Second / time.Microsecond)
+	windowLength = 10 * second
+	recoveredMs  = 15
+)
+
+// A tally fills in the part of a report that comes from the requests alone.
+type tally struct {
+	run    *history.Run
+	report *Report
+
+	latency, refusals, lateness, toSeal Histogram
+	phases                              []Histogram
+	seconds, windows                    []Histogram // by scheduled time; windows count from the first measured phase
+	measured                            []span
+	faults                              []span // each until the next
+	lastReceipt                         history.Time
+}
+
+type span struct{ from, to history.Time }
+
+func (s span) overlap(other span) history.Time {
+	return min(s.to, other.to).Since(max(s.from, other.from))
+}
+
+func newTally(run *history.Run, r *Report) *tally {
+	w := run.Workload
+	end := history.TimeOf(w.Duration())
+	t := &tally{run: run, report: r, phases: make([]Histogram, len(w.Phases)), measured: measuredSpans(w)}
+	t.seconds, t.windows = make([]Histogram, end/second+1), make([]Histogram, end/windowLength+1)
+	r.Counts, r.Noise, r.Faults = newCounts(), map[string]*Counts{}, []Fault{}
+	for range t.seconds {
+		r.Seconds = append(r.Seconds, Second{Counts: newCounts()})
+	}
+	for i := range w.Phases {
+		phase := Phase{Measured: w.Phases[i].Measured(), From: w.Begins(i).Seconds(), To: w.Begins(i + 1).Seconds(), Counts: newCounts()}
+		for _, chain := range run.Genesis.Chains {
+			phase.Chains = append(phase.Chains, Chain{Name: chain.Name})
+		}
+		r.Phases = append(r.Phases, phase)
+	}
+	for _, fault := range run.Faults {
+		felt := span{history.TimeOf(workload.Seconds(fault.At)), end}
+		for _, other := range run.Faults {
+			if other.At > fault.At {
+				felt.to = min(felt.to, history.TimeOf(workload.Seconds(other.At)))
+			}
+		}
+		t.faults, r.Faults = append(t.faults, felt), append(r.Faults, Fault{Fault: fault})
+	}
+	return t
+}
+
+// measuredSpans returns the measured phases, with neighbours joined.
+func measuredSpans(w *workload.Workload) (spans []span) {
+	for i := range w.Phases {
+		if !w.Phases[i].Measured() {
+			continue
+		}
+		if i == 0 || !w.Phases[i-1].Measured() {
+			spans = append(spans, span{from: history.TimeOf(w.Begins(i))})
+		}
+		spans[len(spans)-1].to = history.TimeOf(w.Begins(i + 1))
+	}
+	return spans
+}
+
+func newCounts() Counts { return Counts{Refused: map[string]uint64{}} }
+
+func (c *Counts) add(r *history.Request) {
+	c.Offered++
+	switch r.Outcome {
+	case history.Promised:
+		c.Receipts++
+	case history.Refused:
+		c.Refused[r.Refusal.String()]++
+	default:
+		c.Unanswered++
+	}
+}
+
+func (t *tally) add(r *history.Request) {
+	if r.Kind != workload.Valid {
+		if t.report.Noise[r.Kind.String()] == nil {
+			t.report.Noise[r.Kind.String()] = new(newCounts())
+		}
+		t.report.Noise[r.Kind.String()].add(r)
+		return
+	}
+	index := t.run.Workload.PhaseAt(r.Scheduled.Duration())
+	phase := &t.report.Phases[index]
+	phase.add(r)
+	t.phases[index].Add(r.Latency)
+	t.seconds[r.Scheduled/second].Add(r.Latency)
+	t.report.Seconds[r.Scheduled/second].add(r)
+	if phase.Measured {
+		t.report.add(r)
+		t.latency.Add(r.Latency)
+		t.lateness.Add(r.Lateness)
+		t.windows[r.Scheduled.Since(t.measured[0].from)/windowLength].Add(r.Latency)
+	}
+	switch r.Outcome {
+	case history.Promised:
+		t.addReceipt(r, phase)
+	case history.Refused:
+		if phase.Measured {
+			t.refusals.Add(r.Latency)
+		}
+		for i := range r.Legs {
+			phase.Chains[r.Legs[i].Chain].LegsRefused++
+		}
+	}
+}
+
+func (t *tally) addReceipt(r *history.Request, phase *Phase) {
+	var lastSeal history.Time
+	for i := range r.Legs {
+		phase.Chains[r.Legs[i].Chain].LegsPromised++
+		lastSeal = max(lastSeal, t.run.Seal(&r.Legs[i]))
+	}
+	if phase.Measured {
+		t.toSeal.Add(lastSeal.Since(r.Scheduled))
+	}
+	for i, fault := range t.faults {
+		if r.Done() <= fault.from && fault.from < lastSeal {
+			t.report.Faults[i].Outstanding++
+		}
+	}
+	t.report.Seconds[min(int(r.Done()/second), len(t.seconds)-1)].Arrived++
+	t.endGap(r.Done())
+}
+
+func (t *tally) endGap(at history.Time) {
+	gap := span{t.lastReceipt, max(t.lastReceipt, at)}
+	t.lastReceipt = gap.to
+	for _, measured := range t.measured {
+		t.report.LongestGapMs = max(t.report.LongestGapMs, ms(gap.overlap(measured)))
+	}
+	for i, felt := range t.faults {
+		if fault := &t.report.Faults[i]; gap.overlap(felt) > 0 {
+			fault.GapMs = max(fault.GapMs, ms(gap.to-gap.from))
+		}
+	}
+}
+
+func (t *tally) finish() {
+	r := t.report
+	t.endGap(history.TimeOf(t.run.Workload.Duration()))
+	var measured history.Time
+	for _, s := range t.measured {
+		measured += s.to - s.from
+	}
+	if measured > 0 {
+		r.ReceiptsPerSecond = float64(r.Receipts) / measured.Duration().Seconds()
+	}
+	r.LatencyMs, r.LatenessMs = t.latency.percentiles(), t.lateness.percentiles()
+	r.RefusalLatencyMs = t.refusals.percentiles()
+	r.ToSealMs = map[string]float64{"p50": t.toSeal.Ms(0.5), "p99": t.toSeal.Ms(0.99)}
+	for i := range t.windows {
+		r.LatencyMs["worstWindowP99"] = max(r.LatencyMs["worstWindowP99"], t.windows[i].Ms(0.99))
+	}
+	for i := range t.phases {
+		r.Phases[i].LatencyMs = t.phases[i].percentiles()
+	}
+	r.Seconds = r.Seconds[:len(r.Seconds)-1] // The last is not whole.
+	for i := range r.Seconds {
+		r.Seconds[i].LatencyMs = t.seconds[i].percentiles()
+	}
+	for i, felt := range t.faults {
+		r.Faults[i].RecoveryMs = t.recovery(felt.from)
+	}
+}
+
+func (t *tally) recovery(from history.Time) *float64 {
+	for i := (from + second - 1) / second; int(i) < len(t.seconds); i++ {
+		if h := &t.seconds[i]; h.count > 0 && h.Ms(0.99) < recoveredMs {
+			return new(ms(i*second - from))
+		}
+	}
+	return nil
+}

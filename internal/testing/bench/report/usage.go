@@ -1,0 +1,100 @@
+package report
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+)
+
+// Usage is one process's means in the measured phases, and its peaks over the whole run.
+type Usage struct {
+	Role          string  `json:"role"`
+	Cores         float64 `json:"cores"`
+	PeakMemoryMiB float64 `json:"peakMemoryMiB"`
+	DiskMiB       float64 `json:"diskMiB"`
+	WrittenMBps   float64 `json:"writtenMBps"`
+	SentMBps      float64 `json:"sentMBps,omitempty"`
+	ReceivedMBps  float64 `json:"receivedMBps,omitempty"`
+
+	last *history.Usage
+}
+
+func (r *Report) addUsage(h *history.History) {
+	measured, length := measuredSpans(h.Workload), 0.0
+	for _, s := range measured {
+		length += float64(s.to - s.from)
+	}
+	r.Nodes = map[string]*Usage{}
+	stages := make([]distribution, len(history.Stages))
+	for sample := range h.Usage {
+		node := r.Nodes[sample.Node]
+		if node == nil {
+			node = &Usage{Role: sample.Role, last: sample}
+			r.Nodes[sample.Node] = node
+		}
+		between, grown := span{node.last.At, sample.At}, growth(node.last, sample)
+		for _, s := range measured {
+			if overlap := between.overlap(s); overlap > 0 {
+				share := float64(overlap) / float64(between.to-between.from)
+				node.add(grown, share/length)
+				r.StolenCores = max(r.StolenCores, float64(sample.Stolen.Since(node.last.Stolen))/float64(between.to-between.from))
+				for _, b := range grown.Buckets {
+					stages[b.Stage].add(b, share)
+				}
+			}
+		}
+		node.PeakMemoryMiB, node.DiskMiB = max(node.PeakMemoryMiB, float64(sample.MemoryBytes)/(1<<20)), max(node.DiskMiB, float64(sample.DiskBytes)/(1<<20))
+		node.last = sample
+	}
+	r.addStages(stages)
+	r.addRoles()
+}
+
+// growth returns what the counters gained between two samples. If one of the process's fell, it has restarted.
+func growth(before, after *history.Usage) history.Usage {
+	grown := history.Usage{
+		CPU: after.CPU - before.CPU, WrittenBytes: after.WrittenBytes - before.WrittenBytes,
+		SentBytes: after.SentBytes - min(after.SentBytes, before.SentBytes), ReceivedBytes: after.ReceivedBytes - min(after.ReceivedBytes, before.ReceivedBytes),
+	}
+	restarted := after.CPU < before.CPU || after.WrittenBytes < before.WrittenBytes || len(after.Buckets) != len(before.Buckets)
+	for i := 0; !restarted && i < len(after.Buckets); i++ {
+		b := after.Buckets[i]
+		restarted, b.Count = b.Count < before.Buckets[i].Count, b.Count-before.Buckets[i].Count
+		grown.Buckets = append(grown.Buckets, b)
+	}
+	if restarted {
+		grown.CPU, grown.WrittenBytes, grown.Buckets = after.CPU, after.WrittenBytes, after.Buckets
+	}
+	return grown
+}
+
+// add takes a weight per microsecond, and a byte a microsecond is a megabyte a second.
+func (u *Usage) add(grown history.Usage, weight float64) {
+	u.Cores += weight * float64(grown.CPU)
+	u.WrittenMBps += weight * float64(grown.WrittenBytes)
+	u.SentMBps += weight * float64(grown.SentBytes)
+	u.ReceivedMBps += weight * float64(grown.ReceivedBytes)
+}
+
+func (r *Report) addRoles() {
+	byRole := func(figure func(*Usage) float64) map[string]float64 {
+		sums := map[string]float64{}
+		for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
+			sums[r.Nodes[name].Role] += figure(r.Nodes[name])
+		}
+		return sums
+	}
+	r.Cores = byRole(func(u *Usage) float64 { return u.Cores })
+	r.PeakMemoryMiB = byRole(func(u *Usage) float64 { return u.PeakMemoryMiB })
+	r.DiskMiB = byRole(func(u *Usage) float64 { return u.DiskMiB })
+	r.WrittenMBps = byRole(func(u *Usage) float64 { return u.WrittenMBps })
+	r.SentMBps = byRole(func(u *Usage) float64 { return u.SentMBps })
+	r.ReceivedMBps = byRole(func(u *Usage) float64 { return u.ReceivedMBps })
+	for _, node := range r.Nodes {
+		if node.last.SentBytes == 0 {
+			delete(r.SentMBps, node.Role)
+			delete(r.ReceivedMBps, node.Role)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package devnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// configure makes the configuration in dir, or brings the one that is there in line with o.
+func configure(dir string, o Options) (*config.Network, error) {
+	if _, err := os.Stat(filepath.Join(dir, config.GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
+		return reconfigure(dir, o)
+	}
+	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
+	g.Testing = true
+	t := config.Topology{Tuning: config.DefaultTuning()}
+	t.Tuning.Limits = config.LoadTestLimits()
+	t.Tuning.ListGateways = true
+	o.apply(g, &t.Tuning)
+	counts := map[config.Role]int{
+		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),
+		config.Rollup: len(g.Chains), config.Settlement: 3, config.Oracle: 2,
+	}
+	var err error
+	if t.Nodes, err = placeLocally(g, counts, cmp.Or(o.Port, DefaultPort)); err != nil {
+		return nil, err
+	}
+	if err := checkPorts(t.Nodes); err != nil {
+		return nil, err
+	}
+	return config.Create(dir, g, t)
+}
+
+// reconfigure changes the ports and the tuning of an existing network. Nothing else about it can change.
+func reconfigure(dir string, o Options) (*config.Network, error) {
+	c, err := config.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	rules, before := c.Genesis.Hash(), c.Topology
+	o.apply(c.Genesis, &c.Tuning)
+	counts := map[config.Role]int{}
+	for _, node := range c.Nodes {
+		counts[node.Role]++
+	}
+	differs := func(wanted int, role config.Role) bool { return wanted != 0 && wanted != counts[role] }
+	if c.Genesis.Hash() != rules || differs(o.Gateways, config.Gateway) || differs(o.Sequencers, config.Sequencer) {
+		return nil, fmt.Errorf("%s describes a network with other rules or nodes; choose an empty --dir", dir)
+	}
+	if o.Port != 0 {
+		if c.Nodes, err = placeLocally(c.Genesis, counts, o.Port); err != nil {
+			return nil, err
+		}
+		for i, name := range before.Names(config.Gateway) { // They come first, and a removal leaves a gap in their numbers.
+			c.Nodes[i].Name = name
+		}
+	}
+	if err := cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes)); err != nil {
+		return nil, err
+	}
+	if c.Tuning == before.Tuning && slices.Equal(c.Nodes, before.Nodes) {
+		return c, nil
+	}
+	return c, c.SaveTopology()
+}
+
+func (o Options) apply(g *config.Genesis, t *config.Tuning) {
+	if o.Genesis != nil {
+		o.Genesis(g)
+	}
+	if o.Tuning != nil {
+		o.Tuning(t)
+	}
+}
+
+func placeLocally(g *config.Genesis, counts map[config.Role]int, port int) ([]config.Node, error) {
+	hosts := map[config.Role][]string{}
+	for role, count := range counts {
+		hosts[role] = slices.Repeat([]string{loopback}, max(count, 0))
+	}
+	return Place(g, hosts, port)
+}

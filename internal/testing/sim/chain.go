@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"bufio"
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	shell "github.com/keelhaul/keelhaul/internal/platform/node"
+)
+
+// A chainNode is the chain.Store of one chain.
+type chainNode struct {
+	*node
+	chain int
+	core  *chain.Chain
+	disk  chainDisk
+}
+
+// A chainDisk is chain.Records, with a checkpoint.
+type chainDisk struct {
+	first, synced uint64
+	records       [][]byte
+	checkpoint    []byte
+}
+
+func (d *chainDisk) First() uint64 { return d.first }
+func (d *chainDisk) Next() uint64  { return d.first + uint64(len(d.records)) }
+
+func (d *chainDisk) Read(number uint64) ([]byte, error) { return d.records[number-d.first], nil }
+
+func (d *chainDisk) cut(next uint64) {
+	d.records, d.synced = slices.Clip(d.records[:next-d.first]), next
+}
+
+func (d *chainDisk) erase() { *d = chainDisk{first: d.Next(), synced: d.Next()} }
+
+func (c *chainNode) boot() shell.Actor {
+	var checkpoint *bufio.Reader
+	if c.disk.checkpoint != nil {
+		checkpoint = reader(c.disk.checkpoint)
+	}
+	state, err := chain.Restore(c.Genesis, c.chain, checkpoint, &c.disk)
+	if err != nil {
+		if !c.harmed {
+			c.violate(NoCrash, "%s cannot read its own disk: %v", c.Name, err)
+		}
+		c.disk.erase()
+		state = chain.NewState(c.Genesis, c.chain)
+	}
+	c.core = chain.New(&c.Topology, state, c, c)
+	c.saveCheckpoints()
+	return c.core
+}
+
+func (c *chainNode) ready() bool { return c.core.Ready() }
+
+func (c *chainNode) Append(record []byte) uint64 {
+	c.disk.records = append(c.disk.records, slices.Clone(record))
+	return c.disk.Next() - 1
+}
+
+func (c *chainNode) Sync(done func()) {
+	next := c.disk.Next()
+	c.after(c.diskDelay(), func() {
+		c.disk.synced = max(c.disk.synced, next)
+		done()
+	})
+}
+
+// saveCheckpoints prunes the log as far as each checkpoint allows.
+func (c *chainNode) saveCheckpoints() {
+	c.after(between(c.random, 200, 3000), func() {
+		if state, d := c.core.State(), &c.disk; state != nil {
+			checkpoint := state.Checkpoint(d.Next())
+			keep := max(d.first, checkpoint.Resume)
+			*d = chainDisk{keep, d.Next(), d.records[keep-d.first:], written(checkpoint.Write)}
+		}
+		c.saveCheckpoints()
+	})
+}
+
+func (c *chainNode) Rebuild(target chain.Target, done func(*chain.State)) {
+	member := c.byName[target.Member].program.(*memberNode)
+	c.fetch(member.node, member.ready, func(ok bool) {
+		final := c.judge.final[c.chain][target.Number].Header
+		switch {
+		case ok && final.StateDigest == (common.Hash{}):
+			done(c.adopt(final, target.Sequence, nil))
+		case ok && target.Sequencer != "":
+			c.fetchAccounts(c.byName[target.Sequencer].program.(*sequencerNode), final, target.Sequence, done)
+		default:
+			done(nil)
+		}
+	})
+}
+
+func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, sequence uint64, done func(*chain.State)) {
+	var accounts []byte
+	c.fetch(from.node, func() bool {
+		if !from.ready() {
+			return false
+		}
+		block, snapshot := from.core.Book().FinalAccounts(c.chain)
+		if snapshot != nil {
+			accounts = append(binary.BigEndian.AppendUint64(nil, block), written(snapshot.Write)...)
+		}
+		return snapshot != nil
+	}, func(ok bool) {
+		if ok {
+			done(c.adopt(final, sequence, reader(accounts)))
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// adopt returns nil if the accounts are those of another block.
+func (c *chainNode) adopt(final protocol.Header, sequence uint64, accounts *bufio.Reader) *chain.State {
+	state, err := chain.Adopt(c.Genesis, c.chain, final, sequence, accounts)
+	if err != nil {
+		return nil
+	}
+	c.note("chain rebuilt", "node", c.Name, "block", final.Number)
+	c.disk.erase()
+	c.disk.checkpoint = written(state.Checkpoint(c.disk.Next()).Write)
+	return state
+}
+
+func (c *chainNode) crash() {
+	c.disk.cut(c.disk.synced + c.random.Uint64N(c.disk.Next()-c.disk.synced+1))
+}
+
+func (c *chainNode) copyDisk() func() {
+	d := c.disk
+	d.cut(d.Next())
+	return func() { c.disk = d }
+}
+
+func (c *chainNode) damage() {
+	if d := &c.disk; chance(c.random, 50) {
+		d.checkpoint = nil
+	} else {
+		d.cut(d.first + c.random.Uint64N(d.Next()-d.first+1))
+	}
+}

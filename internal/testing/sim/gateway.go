@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway"
+	shell "github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A gatewayNode is a Forwarder. It has no disk.
+type gatewayNode struct {
+	*node
+	*gateway.Forwarder[attempt]
+}
+
+func (g *gatewayNode) boot() shell.Actor {
+	g.Forwarder = gateway.NewForwarder[attempt](g.node, g.random.Uint64())
+	return g
+}
+
+func (g *gatewayNode) ready() bool {
+	leader, _ := g.Leader()
+	return leader != ""
+}
+
+func (g *gatewayNode) crash()           {}
+func (g *gatewayNode) damage()          {}
+func (g *gatewayNode) copyDisk() func() { return func() {} }
+
+func (g *gatewayNode) Flush(now time.Time) {
+	for _, result := range g.Forwarder.Flush(now) {
+		g.clients.answered(result.Ticket, &result.Outcome, receiptOf(&result))
+	}
+}
+
+func receiptOf(result *gateway.Result[attempt]) *promise.Receipt {
+	o := &result.Outcome
+	if len(o.Statement) == 0 {
+		return nil
+	}
+	signed := &result.Batches[o.Batch]
+	var tree promise.Tree
+	for hash := range slices.Chunk(signed.Tree, common.HashLength) {
+		tree = append(tree, common.Hash(hash))
+	}
+	r := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature, Proof: o.Proof}
+	if len(tree) > 0 {
+		r.Proof = tree.Proof(int(o.Number-r.Batch.FirstSequence), int(r.Batch.Count))
+	}
+	(&wire.Reader{Rest: o.Statement}).Statement(&r.Promise, o.Number)
+	return r
+}

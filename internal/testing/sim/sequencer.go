@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	shell "github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+)
+
+// A sequencerNode is the sequencer.Host of one sequencer, and the raftlog.Machine around it.
+type sequencerNode struct {
+	*replica
+	core       *sequencer.Sequencer
+	signer     sequencer.Signer
+	overriding bool // the operator stands by to override it as it starts
+
+	// These let a test plant a bug. censor replaces a message that the core sends, or drops it by returning nil.
+	legsDelay millis
+	censor    func(message any) any
+}
+
+func newSequencerNode(n *node) *sequencerNode {
+	return &sequencerNode{replica: newReplica(n, len(admission.Streams)), signer: sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)}}
+}
+
+func (s *sequencerNode) boot() shell.Actor {
+	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
+	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
+	s.open(s.Tuning.Election, s)
+	if s.core.Log = s.log; s.overriding {
+		s.overriding = false
+		s.override()
+	}
+	return s.core
+}
+
+func (s *sequencerNode) override() {
+	if err := s.core.Override(genesisTime.Add(s.judge.disasterAt.duration())); err != nil {
+		panic(err)
+	}
+}
+
+func (s *sequencerNode) ready() bool { return s.log.Current() }
+
+func (s *sequencerNode) Apply(at raftlog.Point, data []byte) { s.core.Apply(at, data) }
+
+func (s *sequencerNode) Decided(at raftlog.Point) { s.judge.compareBook(s, at) }
+
+func (s *sequencerNode) Checkpoint() (raftlog.Point, checkpoint.Saver) {
+	at, save := s.core.Checkpoint()
+	if save != nil {
+		s.judge.compareWholeBook(s, at)
+	}
+	return at, save
+}
+
+// Restore also checks that a restored book is one that was saved.
+func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
+	install, err := s.core.Restore(in)
+	return func() {
+		install()
+		if len(in.Data) > 0 && !s.judge.knownBooks[s.core.Book().Fingerprint()] {
+			s.violate(SameBook, "%s restored a book at %v that differs from the one that was saved", s.Name, in.At)
+		}
+	}, err
+}
+
+func (s *sequencerNode) Send(to string, message any) {
+	if s.censor != nil {
+		message = s.censor(message)
+	}
+	if message != nil {
+		s.replica.Send(to, message)
+	}
+}
+
+func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
+	if s.legsDelay > 0 {
+		s.after(s.legsDelay, func() { s.Send(chain, legs) })
+		return
+	}
+	s.Send(chain, legs)
+}
+
+func (s *sequencerNode) Reply(reply *sequencer.Reply) {
+	s.judge.durable(s.replica, "signs")
+	s.after(1, func() {
+		answer, repeats, err := s.signer.Answer(reply)
+		s.Send(reply.Gateway, must(answer, err))
+		if repeats != nil {
+			s.counts["late answer"]++
+			s.after(between(s.random, 1, 20), func() { s.Send(reply.Gateway, must(s.signer.AnswerLate(repeats))) })
+		}
+	})
+}
+
+func (s *sequencerNode) FetchAccounts(chain int, block uint64) {
+	var pieces [][]byte
+	s.fetch(s.chains[chain].node, func() bool {
+		state := s.chains[chain].core.State()
+		if state == nil {
+			return false
+		}
+		snapshot := state.AccountsAfter(block)
+		if snapshot != nil {
+			pieces = snapshot.Pieces(uint32(1 + s.random.IntN(16)))
+			s.note("accounts adopted")
+		}
+		return snapshot != nil
+	}, func(bool) { s.core.Adopt(chain, block, pieces) })
+}
+
+func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }

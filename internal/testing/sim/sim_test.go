@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds and TestStalls play")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds TestSeeds and TestStalls play, on all cores; with 1, they tell the story")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // A seed keeps a few megabytes, and makes much garbage.
+	os.Exit(m.Run())
+}
+
+// eachSeed plays seeds on all cores, and passes the results to take, one at a time, while it returns true.
+func eachSeed(first, count uint64, play func(seed uint64) Result, take func(seed uint64, r Result) bool) {
+	var taken atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count; n = taken.Add(1) {
+				result := play(first + n - 1)
+				mu.Lock()
+				if !take(first+n-1, result) {
+					taken.Store(count)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func report(t *testing.T, seed uint64, r Result) {
+	t.Helper()
+	for _, v := range r.Violations {
+		t.Errorf("seed %d violates %q: %s", seed, v.Rule, v.Detail)
+	}
+}
+
+// To play a range:   go test ./internal/testing/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000
+// To follow one:     go test ./internal/testing/sim -run Seeds -v -first 42 -seeds 1
+func TestSeeds(t *testing.T) {
+	count, totals := playSeeds(t, Run)
+	if count >= 200 {
+		checkReach(t, totals)
+	}
+}
+
+// playSeeds plays the seeds that the flags ask for, reports their violations, and sums up their counts.
+func playSeeds(t *testing.T, run func(seed uint64, story io.Writer) Result) (count uint64, totals map[string]int) {
+	count, story := *seedCount, io.Writer(nil)
+	switch {
+	case count == 1:
+		story = t.Output()
+	case count == 0 && testing.Short():
+		count = 20
+	case count == 0:
+		count = min(400, 35*uint64(runtime.GOMAXPROCS(0)))
+	}
+	totals, failed := map[string]int{}, 0
+	eachSeed(*firstSeed, count, func(seed uint64) Result { return run(seed, story) }, func(seed uint64, r Result) bool {
+		report(t, seed, r)
+		failed += min(1, len(r.Violations))
+		for what, n := range r.Counts {
+			totals[what] += n
+		}
+		return true
+	})
+	var table strings.Builder
+	for _, what := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(&table, "\n%12d  %s", totals[what], what)
+	}
+	t.Logf("%d seeds from %d, of which %d failed:%s", count, *firstSeed, failed, &table)
+	return count, totals
+}
+
+// checkReach keeps the simulation from going blind: it must still get the system into each of these situations.
+func checkReach(t *testing.T, totals map[string]int) {
+	wanted := []string{
+		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts adopted", "disaster: witnessed", "disaster: abrupt",
+		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering", "refused: chain_lagging",
+		"refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high", "refused: unavailable",
+		"refused: underpriced", "late answer",
+		"checkpoint installed", "fetched checkpoint discarded", "power cut during a checkpoint", "entries read for a follower",
+	}
+	for _, f := range allFaults {
+		wanted = append(wanted, "fault: "+f.name)
+	}
+	for _, what := range wanted {
+		if totals[what] == 0 {
+			t.Errorf("no seed came to %q", what)
+		}
+	}
+}
+
+// With one entry applied in a millisecond, a restart's replay lasts long enough for faults and transfers to overtake it.
+func TestSlowReplays(t *testing.T) {
+	count, installed := cmp.Or(*seedCount, 150), 0
+	eachSeed(*firstSeed, count, runSlowly, func(seed uint64, r Result) bool {
+		report(t, seed, r)
+		installed += r.Counts["checkpoint installed"]
+		return true
+	})
+	if t.Logf("%d seeds installed %d checkpoints", count, installed); installed < 6 {
+		t.Error("too few replays were cut short")
+	}
+}
+
+func runSlowly(seed uint64) Result {
+	w := newWorld(seed, nil)
+	for _, r := range slices.Concat(w.replicas(config.Sequencer), w.replicas(config.Settlement)) {
+		r.applyBytes = 1
+	}
+	return w.play()
+}
+
+// These seeds found the bugs of journal/simulation.md and journal/state-by-lifetime.md.
+func TestRegressions(t *testing.T) {
+	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632, 1220989, 2021427, 2034782, 2036211, 2044348} {
+		report(t, seed, Run(seed, nil))
+	}
+	report(t, 1760673, runSlowly(1760673))
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	traces := map[uint64]bool{}
+	eachSeed(0, 10, func(seed uint64) Result {
+		var once, again strings.Builder
+		first, second := Run(seed, &once), Run(seed, &again)
+		if !reflect.DeepEqual(first, second) || once.String() != again.String() {
+			t.Errorf("seed %d went two ways:\n%v\n%v", seed, first, second)
+		}
+		return first
+	}, func(_ uint64, r Result) bool {
+		traces[r.Trace] = true
+		return true
+	})
+	if len(traces) != 10 {
+		t.Errorf("10 seeds left %d different traces", len(traces))
+	}
+}

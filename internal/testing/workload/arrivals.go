@@ -1,0 +1,158 @@
+package workload
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// A Kind says whether a request is valid, or which noise it is.
+type Kind uint8
+
+// The kinds of request. Histories hold their values.
+const (
+	Valid Kind = iota
+	Duplicate
+	Conflict
+	Overspend
+	Invalid
+)
+
+func (k Kind) String() string {
+	return [...]string{"valid", "duplicate", "conflict", "overspend", "invalid"}[k]
+}
+
+// An Arrival is one scheduled request. Accounts are numbers below Workload.Accounts.
+type Arrival struct {
+	Serial        uint64 // counts all arrivals, from 1
+	At            time.Duration
+	Kind          Kind
+	Sender        uint32
+	NextBlockOnly bool
+	Legs          []Leg
+}
+
+// A Leg is one transaction of an arrival. Chain is an index in the genesis.
+type Leg struct {
+	Chain       uint8
+	Recipient   uint32
+	Transaction *Transaction
+}
+
+// Arrivals yields the whole run's requests in order of time, for a network that has the workload's chains.
+func (w *Workload) Arrivals(g *config.Genesis) iter.Seq[Arrival] {
+	return func(yield func(Arrival) bool) {
+		random, serial := rand.New(rand.NewPCG(uint64(w.Seed), 0)), uint64(0)
+		for i, phase := range w.Phases {
+			t, begins := w.traffic(i, g), w.Begins(i)
+			for seconds := range phase.moments(random, t.kinds.total()) {
+				a := t.draw(random)
+				serial++
+				a.Serial, a.At = serial, begins+Seconds(seconds)
+				if !yield(a) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// moments yields a Poisson process at scale times the phase's rate. A ramp is drawn at its peak, and thinned.
+func (p *Phase) moments(random *rand.Rand, scale float64) iter.Seq[float64] {
+	peak := max(p.Rate, p.lastRate())
+	return func(yield func(float64) bool) {
+		for at := 0.0; peak > 0; {
+			if at += random.ExpFloat64() / (peak * scale); at >= p.Seconds {
+				return
+			}
+			if random.Float64()*peak < p.rateAt(at) && !yield(at) {
+				return
+			}
+		}
+	}
+}
+
+// traffic is one phase's mix, ready to draw from.
+type traffic struct {
+	workload                          *Workload
+	kinds, legs, chains, transactions shares
+	senders, recipients               crowd
+	nextBlockOnly                     float64
+}
+
+func (w *Workload) traffic(phase int, g *config.Genesis) *traffic {
+	m := w.mix(phase)
+	t := &traffic{
+		workload: w, nextBlockOnly: *m.NextBlockOnly,
+		senders: newCrowd(w.Accounts, *m.Senders), recipients: newCrowd(w.Accounts, *m.Recipients),
+	}
+	for _, share := range []float64{1, m.Noise.Duplicate, m.Noise.Conflict, m.Noise.Overspend, m.Noise.Invalid} {
+		t.kinds.add(share)
+	}
+	for i, chain := range g.Chains {
+		t.chains.add(w.Weight(phase, chain.Name))
+		t.legs.add(m.Legs[i+1])
+	}
+	for _, transaction := range w.Transactions {
+		t.transactions.add(transaction.Share)
+	}
+	return t
+}
+
+func (t *traffic) draw(random *rand.Rand) Arrival {
+	a := Arrival{Kind: Kind(t.kinds.draw(random)), Sender: t.senders.draw(random), NextBlockOnly: random.Float64() < t.nextBlockOnly}
+	for count := 1 + t.legs.draw(random); len(a.Legs) < count; {
+		chain := uint8(t.chains.draw(random))
+		if slices.ContainsFunc(a.Legs, func(l Leg) bool { return l.Chain == chain }) {
+			continue
+		}
+		// Recipients count down from the last account, so that the hot pools are not also the hot senders.
+		recipient := uint32(t.workload.Accounts) - 1 - t.recipients.draw(random)
+		a.Legs = append(a.Legs, Leg{chain, recipient, &t.workload.Transactions[t.transactions.draw(random)]})
+	}
+	return a
+}
+
+// shares holds running sums of weights, to draw an index in proportion to its weight.
+type shares []float64
+
+func (s *shares) add(weight float64) { *s = append(*s, s.total()+weight) }
+
+func (s *shares) total() float64 {
+	if len(*s) == 0 {
+		return 0
+	}
+	return (*s)[len(*s)-1]
+}
+
+func (s *shares) draw(random *rand.Rand) int {
+	point := random.Float64() * s.total()
+	return sort.Search(len(*s)-1, func(i int) bool { return (*s)[i] > point })
+}
+
+// A crowd draws accounts. It has a table of its own because math/rand's Zipf needs an exponent above 1.
+type crowd struct {
+	Skew
+	accounts int
+	ranks    shares
+}
+
+func newCrowd(accounts int, skew Skew) crowd {
+	c := crowd{Skew: skew, accounts: accounts}
+	for rank := range skew.Hot {
+		c.ranks.add(math.Pow(float64(rank+1), -skew.Zipf))
+	}
+	return c
+}
+
+func (c *crowd) draw(random *rand.Rand) uint32 {
+	if c.Hot == c.accounts || random.Float64() < c.HotShare {
+		return uint32(c.ranks.draw(random))
+	}
+	return uint32(c.Hot + random.IntN(c.accounts-c.Hot))
+}

@@ -1,0 +1,160 @@
+// Package workload reads the files that docs/workloads.md describes, and draws their traffic. It has no clock and
+// no I/O beyond Load: the same file and seed give the same arrivals on every machine.
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// A Workload is a network, its traffic and its faults.
+type Workload struct {
+	Name         string           `json:"name"`
+	About        string           `json:"about"`
+	Seed         int64            `json:"seed"`
+	Accounts     int              `json:"accounts"`
+	Connections  int              `json:"connections"`
+	Addresses    int              `json:"addresses,omitempty"` // of loopback, that the connections come from
+	Chains       map[string]Chain `json:"chains"`
+	Transactions []Transaction    `json:"transactions"`
+	Mix
+	Phases  []Phase `json:"phases"`
+	Network Network `json:"network"`
+	Faults  []Fault `json:"faults"`
+}
+
+// A Chain is a rollup's capacity, and its share of the legs.
+type Chain struct {
+	Weight   float64 `json:"weight"`
+	GasLimit uint64  `json:"gasLimit"` // zero keeps the default
+	OffsetMs int64   `json:"offsetMs"`
+}
+
+// A Transaction is one kind of leg.
+type Transaction struct {
+	Share     float64 `json:"share"`
+	Gas       uint64  `json:"gas"`
+	DataBytes int     `json:"dataBytes"`
+}
+
+// A Mix holds what a phase may replace. Nil is a field that the file leaves out.
+type Mix struct {
+	Senders       *Skew           `json:"senders,omitempty"`
+	Recipients    *Skew           `json:"recipients,omitempty"`
+	Legs          map[int]float64 `json:"legs,omitempty"`
+	NextBlockOnly *float64        `json:"nextBlockOnly,omitempty"`
+	Noise         *Noise          `json:"noise,omitempty"`
+}
+
+// A Skew gives HotShare of all draws to Hot accounts, by Zipf's law, and the rest evenly to the others.
+type Skew struct {
+	Hot      int     `json:"hot"`
+	HotShare float64 `json:"hotShare"`
+	Zipf     float64 `json:"zipf"`
+}
+
+// Noise holds the shares of extra requests, on top of the rate.
+type Noise struct {
+	Duplicate float64 `json:"duplicate"`
+	Conflict  float64 `json:"conflict"`
+	Overspend float64 `json:"overspend"`
+	Invalid   float64 `json:"invalid"`
+}
+
+// A Phase is a stretch of traffic.
+type Phase struct {
+	Seconds float64            `json:"seconds"`
+	Rate    float64            `json:"rate"`
+	RampTo  *float64           `json:"rampTo,omitempty"`
+	Measure *bool              `json:"measure,omitempty"`
+	Weights map[string]float64 `json:"weights,omitempty"`
+	Mix
+}
+
+// Measured reports whether the phase counts in the report.
+func (p *Phase) Measured() bool { return p.Measure == nil || *p.Measure }
+
+// lastRate returns the rate at the phase's end.
+func (p *Phase) lastRate() float64 { return *cmp.Or(p.RampTo, &p.Rate) }
+
+// rateAt returns the rate that many seconds into the phase.
+func (p *Phase) rateAt(seconds float64) float64 {
+	return p.Rate + (p.lastRate()-p.Rate)*seconds/p.Seconds
+}
+
+// Network holds changes to the defaults of a local network.
+type Network struct {
+	Gateways        *int     `json:"gateways,omitempty"`
+	EscrowEther     *float64 `json:"escrowEther,omitempty"`
+	AccountGasShare *float64 `json:"accountGasShare,omitempty"`
+}
+
+// A Fault is done At seconds into the run, and undone For seconds later, or never.
+type Fault struct {
+	At     float64  `json:"at"`
+	Do     string   `json:"do"`
+	Target string   `json:"target"`
+	For    *float64 `json:"for,omitempty"`
+	Ms     int      `json:"ms,omitempty"`
+}
+
+// FaultKinds lists what a Fault can do.
+var FaultKinds = []string{"kill", "wipe", "rewind", "corrupt", "pause", "stall", "isolate", "cut", "lag"}
+
+// Load reads and checks a workload file.
+func Load(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; name a workload file, such as workloads/smoke.json", err)
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w\ndocs/workloads.md describes every field", path, err)
+	}
+	return w, nil
+}
+
+// Parse reads and checks the text of a workload file.
+func Parse(text []byte) (*Workload, error) {
+	w := new(Workload)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(w)
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		err = fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntax.Offset], []byte("\n")), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if decoder.More() {
+		return nil, errors.New("remove the text after the workload's closing brace")
+	}
+	return w, w.validate()
+}
+
+// Shape changes g into the genesis of the workload's network.
+func (w *Workload) Shape(g *config.Genesis) {
+	for i := range g.Chains {
+		if chain, ok := w.Chains[g.Chains[i].Name]; ok {
+			g.Chains[i].GasLimit, g.Chains[i].OffsetMs = cmp.Or(chain.GasLimit, g.Chains[i].GasLimit), chain.OffsetMs
+		}
+	}
+	if ether := w.Network.EscrowEther; ether != nil {
+		g.Escrow = new(uint256.Int).Mul(uint256.NewInt(uint64(math.Round(*ether*1e6))), uint256.NewInt(1e12))
+	}
+	if share := w.Network.AccountGasShare; share != nil {
+		g.AccountGasShareBps = uint64(math.Round(*share * 10_000))
+	}
+}
+
+// Gateways returns how many gateways the workload's network has.
+func (w *Workload) Gateways() int { return *cmp.Or(w.Network.Gateways, new(2)) }
