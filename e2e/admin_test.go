@@ -100,7 +100,7 @@ func testOrdersNeedCredentials(t *testing.T, s *scene) {
 	ours, err := os.ReadFile(filepath.Join(s.Config.Dir, "ca.crt"))
 	check(t, errors.Join(err, os.WriteFile(filepath.Join(foreign.Dir, "ca.crt"), ours, 0o600)))
 
-	orders := []sequencer.Order{{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {OverrideAt: 1 << 31}}
+	orders := []sequencer.AdminRequest{{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {OverrideAt: 1 << 31}}
 	for name, network := range map[string]*config.Network{"gateway-1": s.Config, followers[0]: s.Config, config.OperatorName: foreign} {
 		m, err := transport.New(network, name, slog.New(slog.DiscardHandler))
 		check(t, err)

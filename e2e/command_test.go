@@ -24,10 +24,10 @@ import (
 
 // command prepares a program that is asked to end when its test does, or when the tests are killed.
 func command(t *testing.T, argv ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*harness.Timeout)
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = harness.Patience
+	cmd.WaitDelay = harness.Timeout
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	t.Cleanup(func() {
 		cancel()

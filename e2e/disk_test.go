@@ -54,7 +54,7 @@ func hasPruned(t *testing.T, node devnet.Node) error {
 	case config.Sequencer:
 		segments, _ := filepath.Glob(filepath.Join(node.DataDir, "log", "*.log"))
 		return expect(len(segments) > 0 && !strings.HasPrefix(strings.TrimLeft(filepath.Base(segments[0]), "0"), "1."), "its log is %v", segments)
-	case config.Rollup:
+	case config.ChainRole:
 		err = jsonrpc.Call(t.Context(), node.URL, nil, "eth_getBlockByNumber", first, false)
 	case config.Settlement:
 		err = jsonrpc.Call(t.Context(), node.URL, nil, "keelhaul_getSettlementBlock", first)
@@ -124,7 +124,7 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	// Every disk goes back, by more blocks than settlement's view describes.
 	check(t, s.KeepDisks())
 	var lost *promise.Receipt
-	for range protocol.MaxLandings + 8 {
+	for range protocol.MaxInclusions + 8 {
 		lost = s.g.promise(t, bundle(s.a.next(ferrow)))
 		time.Sleep(time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond)
 	}

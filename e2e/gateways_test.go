@@ -81,7 +81,7 @@ func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *scene) {
 	check(t, errors.Join(err, os.WriteFile(filepath.Join(s.Config.Dir, config.TopologyFile), shipped, 0o644)))
 	s.awaitRejection(log)
 	check(t, expect(node.Ready(t.Context()) != nil, "the removed gateway follows a leader"))
-	succeeds(t, "status", "--config", operators, "--wait", harness.Patience.String())
+	succeeds(t, "status", "--config", operators, "--wait", harness.Timeout.String())
 }
 
 func copyConfig(t *testing.T, dir string) string {
@@ -135,7 +135,7 @@ func (s *scene) awaitGatewayLists(names ...string) {
 		return expect(slices.Equal(shown, names), "%s shows %v", what, shown)
 	}
 	var status monitor.Overview
-	check(s.t, json.Unmarshal([]byte(succeeds(s.t, "status", "--dir", s.Dir, "--json", "--wait", harness.Patience.String())), &status))
+	check(s.t, json.Unmarshal([]byte(succeeds(s.t, "status", "--dir", s.Dir, "--json", "--wait", harness.Timeout.String())), &status))
 	check(s.t, shows("keelhaul status", status))
 
 	harness.Eventually(s.t, "a gateway lists the others", func() error {

@@ -21,7 +21,7 @@ import (
 // A liar takes the place of a dead sequencer, with its port and certificate. It gives settlement the statements,
 // and Ferrow the transactions, that a test chooses.
 type liar struct {
-	*transport.Mesh
+	*transport.Transport
 
 	mu        sync.Mutex
 	published []*promise.Promise
@@ -33,7 +33,7 @@ func impersonate(t *testing.T, network *config.Network, name string) *liar {
 	listener, err := net.Listen("tcp", self.Peer)
 	check(t, err)
 	l := new(liar)
-	l.Mesh, err = transport.New(network, name, slog.New(slog.DiscardHandler))
+	l.Transport, err = transport.New(network, name, slog.New(slog.DiscardHandler))
 	check(t, err)
 	t.Cleanup(l.Close)
 	go l.Serve(listener, func(from string, messages []any) {

@@ -120,7 +120,7 @@ func withHighS(t *testing.T, tx *types.Transaction) *types.Transaction {
 
 // stream is post over one WebSocket, with each request in a message of its own.
 func (g *gateway) stream(requests ...request) ([]answer, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), harness.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), harness.Timeout)
 	defer cancel()
 	conn, _, err := websocket.Dial(ctx, g.url, nil)
 	if err != nil {

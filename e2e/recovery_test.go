@@ -50,7 +50,7 @@ func landFullBundle(t *testing.T, g *gateway, chain int) {
 
 func TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly(t *testing.T) {
 	t.Parallel()
-	processorHasLanes := secp256k1.ThisPace().Pass > 1
+	processorHasLanes := secp256k1.BackendBatchSizes().Pass > 1
 	for _, useLibrary := range []bool{false, true} {
 		t.Run(fmt.Sprint("use_libsecp256k1=", useLibrary), func(t *testing.T) {
 			t.Parallel()

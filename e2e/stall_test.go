@@ -97,7 +97,7 @@ func (s *scene) killAllAmidReceipts() (held []*promise.Receipt, restart func()) 
 	}
 	select {
 	case <-enough:
-	case <-time.After(harness.Patience):
+	case <-time.After(harness.Timeout):
 		s.t.Fatalf("gave up waiting for %d receipts", receiptsBeforeKill)
 	}
 	_, restart = s.inject("kill", "sequencers")

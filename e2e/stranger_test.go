@@ -123,7 +123,7 @@ func testPeerPort(t *testing.T, node config.Node, foreign *config.Network) {
 				return err
 			}
 			defer conn.Close()
-			conn.SetDeadline(time.Now().Add(harness.Patience))
+			conn.SetDeadline(time.Now().Add(harness.Timeout))
 			_, err = conn.Read(make([]byte, 1))
 			alert, _ := errors.AsType[*net.OpError](err)
 			return expect(alert != nil && alert.Op == "remote error", "it answers %v", err)

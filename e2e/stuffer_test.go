@@ -117,7 +117,7 @@ func sendBeside(t *testing.T, g *gateway, s *stuffer) {
 // the reason for refusing it.
 func mostGetIn(t *testing.T, s *stuffer, send func(*testing.T) []string) {
 	sent, refusals := 0, map[string]int{}
-	deadline := time.Now().Add(harness.Patience)
+	deadline := time.Now().Add(harness.Timeout)
 	for sent < honestTransfers || s.stuffed.Load() < stuffedBlocks {
 		check(t, expect(time.Now().Before(deadline), "only %d blocks were stuffed, and %d transfers sent", s.stuffed.Load(), sent))
 		for _, reason := range send(t) {

@@ -177,7 +177,7 @@ func FuzzReceipt(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r := new(promise.Receipt)
 		var err error
-		if fuzztest.Frugal(t, text, func() { err = r.UnmarshalJSON(text) }); err != nil {
+		if fuzztest.LimitAllocations(t, text, func() { err = r.UnmarshalJSON(text) }); err != nil {
 			return
 		}
 		if again := decode(t, r.AppendJSON(nil)); !reflect.DeepEqual(again, r) {

@@ -40,7 +40,7 @@ type depositCmd struct {
 }
 
 func (c *depositCmd) Run(ctx context.Context) error {
-	move := &record.Move{Kind: record.DepositEscrow, Amount: c.Ether.wei}
+	move := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
 	if c.Bond {
 		move.Kind = record.DepositBond
 	}
@@ -53,7 +53,7 @@ type withdrawCmd struct {
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
-	return c.send(ctx, &record.Move{Kind: record.Withdraw, Amount: c.Ether.wei})
+	return c.send(ctx, &record.OperatorTx{Kind: record.Withdraw, Amount: c.Ether.wei})
 }
 
 type addSignerCmd struct {
@@ -62,13 +62,13 @@ type addSignerCmd struct {
 }
 
 func (c *addSignerCmd) Run(ctx context.Context) error {
-	return c.send(ctx, &record.Move{Kind: record.AddSigner, Signer: c.Address})
+	return c.send(ctx, &record.OperatorTx{Kind: record.AddSigner, Signer: c.Address})
 }
 
 type retireSignerCmd addSignerCmd
 
 func (c *retireSignerCmd) Run(ctx context.Context) error {
-	return c.send(ctx, &record.Move{Kind: record.RetireSigner, Signer: c.Address})
+	return c.send(ctx, &record.OperatorTx{Kind: record.RetireSigner, Signer: c.Address})
 }
 
 type settlementFlags struct {
@@ -81,7 +81,7 @@ type moveFlags struct {
 }
 
 // send signs a move with the operator's key, and waits until it is in the record.
-func (f *moveFlags) send(ctx context.Context, move *record.Move) error {
+func (f *moveFlags) send(ctx context.Context, move *record.OperatorTx) error {
 	s, err := f.connect()
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func (f *moveFlags) send(ctx context.Context, move *record.Move) error {
 	if err := move.Sign(s.Genesis.Hash(), key); err != nil {
 		return err
 	}
-	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{Move: move}).Encode()))
+	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: move}).Encode()))
 	if err != nil && jsonrpc.Inconclusive(err) {
 		return fmt.Errorf("%w\nThe move may still take effect. To be sure that it does so once, repeat this command with --nonce %d", err, move.Nonce)
 	}
@@ -110,9 +110,9 @@ func (f *moveFlags) send(ctx context.Context, move *record.Move) error {
 	fmt.Printf("Move %d is in the record.\n", move.Nonce)
 	switch move.Kind {
 	case record.Withdraw:
-		fmt.Printf("The amount stays liable for %d settlement blocks.\n", oracle.Horizon(s.Genesis))
+		fmt.Printf("The amount stays liable for %d settlement blocks.\n", oracle.LookbackBlocks(s.Genesis))
 	case record.RetireSigner:
-		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n", oracle.Horizon(s.Genesis))
+		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n", oracle.LookbackBlocks(s.Genesis))
 	}
 	return s.show(ctx)
 }

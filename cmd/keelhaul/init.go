@@ -41,7 +41,7 @@ func (c *initCmd) Run(context.Context) error {
 		return errors.New("--rate scales a workload, so name one with --workload")
 	}
 	hosts := map[config.Role][]string{
-		config.Gateway: c.Gateways, config.Sequencer: c.Sequencers, config.Rollup: c.Chains,
+		config.Gateway: c.Gateways, config.Sequencer: c.Sequencers, config.ChainRole: c.Chains,
 		config.Settlement: c.Settlement, config.Oracle: c.Oracles,
 	}
 	for _, role := range config.Roles {
@@ -50,7 +50,7 @@ func (c *initCmd) Run(context.Context) error {
 		}
 	}
 	if len(c.Chains) < len(g.Chains) {
-		hosts[config.Rollup] = slices.Repeat(c.Chains, len(g.Chains))[:len(g.Chains)]
+		hosts[config.ChainRole] = slices.Repeat(c.Chains, len(g.Chains))[:len(g.Chains)]
 	}
 	nodes, err := devnet.Place(g, hosts, c.Port)
 	if err != nil {

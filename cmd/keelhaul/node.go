@@ -18,7 +18,7 @@ import (
 var roles = map[config.Role]func(context.Context, *node.Node) error{
 	config.Gateway:    gateway.Run,
 	config.Sequencer:  sequencer.Run,
-	config.Rollup:     chain.Run,
+	config.ChainRole:  chain.Run,
 	config.Settlement: settlement.Run,
 	config.Oracle:     oracle.Run,
 }
@@ -37,7 +37,7 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	slog.SetDefault(n.Log) // so that packages without a logger of their own name the node too
+	slog.SetDefault(n.Logger) // so that packages without a logger of their own name the node too
 	n.TuneProcess()
 	n.ConfigureRecovery()
 	return roles[n.Role](ctx, n)

@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// Patience is how long Eventually waits. It is no claim about speed, only the point at which a test gives up.
-	Patience = 90 * time.Second
+	// Timeout is how long Eventually waits. It is no claim about speed, only the point at which a test gives up.
+	Timeout = 90 * time.Second
 	// coresPerNetwork is what sixteen nodes and a light load need under the race detector. See journal/idle.md.
 	coresPerNetwork = 4
 	// With no core to spare for bursts and for the test itself, nodes under the detector miss their deadlines.
@@ -137,7 +137,7 @@ func checkLogs(t *testing.T, dir string) {
 // Eventually calls check until it returns nil, and fails the test with its last error if that takes too long.
 func Eventually(t *testing.T, what string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
+	deadline := time.Now().Add(Timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s: %v", what, err)

@@ -52,13 +52,13 @@ func TestDashboardInABrowser(t *testing.T) {
 	}
 	run(t, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
 	network := harness.Start(t, devnet.Options{})
-	run(t, "node", "dashboard.js", chromium, network.Gateway(0), fmt.Sprint(harness.Patience.Milliseconds()))
+	run(t, "node", "dashboard.js", chromium, network.Gateway(0), fmt.Sprint(harness.Timeout.Milliseconds()))
 }
 
 func TestStatusAndMetrics(t *testing.T) {
 	network := harness.Start(t, devnet.Options{})
 	testDeployedMetricsExist(t, network)
-	if text := run(t, harness.Binary, "status", "--dir", network.Dir, "--wait", harness.Patience.String()); !strings.Contains(text, "All 16 nodes are ready") {
+	if text := run(t, harness.Binary, "status", "--dir", network.Dir, "--wait", harness.Timeout.String()); !strings.Contains(text, "All 16 nodes are ready") {
 		t.Fatalf("a sound network's status:\n%s", text)
 	}
 

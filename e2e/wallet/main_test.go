@@ -97,7 +97,7 @@ func run(t *testing.T, name string, args ...string) string {
 
 // tryRun runs a program at the repository's root. It returns its output, and if it fails its errors too.
 func tryRun(t *testing.T, input, name string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)
 	defer cancel()
 	var stderr bytes.Buffer
 	command := exec.CommandContext(ctx, name, args...)

@@ -111,7 +111,7 @@ func startTypeScriptTrader(ctx context.Context, t *testing.T, gateways ...string
 // tradeThroughFailures kills an oracle, the leader, and the gateway that both clients and a subscriber use. Every
 // receipt must then appear once in each feed, and nothing may have landed that has no receipt.
 func tradeThroughFailures(t *testing.T, network *harness.Network) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
 	defer cancel()
 	c, u := dial(t, network), newUser(t, network)
 	mine := map[string]any{"beneficiary": u.address}

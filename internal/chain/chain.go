@@ -99,7 +99,7 @@ func (c *Chain) trusted() bool { return c.phase >= catchingUp }
 
 // Receive handles a message. Legs may come as they are, or Verified.
 func (c *Chain) Receive(now time.Time, from string, message any) {
-	if view, ok := message.(*protocol.View); ok {
+	if view, ok := message.(*protocol.SettlementStatus); ok {
 		c.onView(now, from, view)
 		return
 	}
@@ -115,7 +115,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	case *Verified:
 		c.onLegs(now, sender, m)
 		m.release()
-	case *protocol.Hangup:
+	case *protocol.Disconnected:
 		c.onHangup(now, sender)
 	}
 }

@@ -97,7 +97,7 @@ func TestTheChainChangesItsSource(t *testing.T) {
 		"not at once":       {func(r *rig) { r.pingAll(ahead); r.run(patience - tick) }, ""},
 		"when left behind":  {func(r *rig) { r.pingAll(ahead); r.run(patience + tick) }, "stop b, pull a"},
 		"to whoever has it": {func(r *rig) { r.ping("c", ahead); r.run(patience + tick) }, "stop b, pull c"},
-		"on a hangup":       {func(r *rig) { r.deliver("b", &protocol.Hangup{}); r.run(tick) }, "pull a"},
+		"on a hangup":       {func(r *rig) { r.deliver("b", &protocol.Disconnected{}); r.run(tick) }, "pull a"},
 		"on a gap":          {func(r *rig) { r.run(patience); r.deliver("b", &protocol.Legs{After: ahead}) }, "pull b"},
 		"not for a stray":   {func(r *rig) { r.deliver("c", &protocol.Legs{}); r.deliver("c", &protocol.Legs{}) }, "stop c"},
 	} {
@@ -233,12 +233,12 @@ func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) 
 	want(t, "sealed before any View", r.sealed(), 0)
 	r.view(0, 0)
 	r.run(catchUpLimit + tick)
-	_, posts := drain[protocol.Post](r)
+	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts before the sync", len(posts), 0)
 	r.synced()
 	for next := uint64(1); next <= overdue; {
 		r.run(tick)
-		_, posts := drain[protocol.Post](r)
+		_, posts := drain[protocol.PostBlocks](r)
 		want(t, "posts", len(posts), 1)
 		want(t, "first block", posts[0].Blocks[0].Header.Number, next)
 		next += uint64(len(posts[0].Blocks))
@@ -250,15 +250,15 @@ func TestABlockIsPostedUntilSettlementHasIt(t *testing.T) {
 	r := newReadyRig(t)
 	r.seal()
 	r.run(repostAfter + 2*tick)
-	_, posts := drain[protocol.Post](r)
+	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts", len(posts), 2)
 	r.view(0, 1)
 	r.run(repostAfter + tick)
-	_, posts = drain[protocol.Post](r)
+	_, posts = drain[protocol.PostBlocks](r)
 	want(t, "posts once accepted", len(posts), 0)
 	r.view(0, 0) // settlement's new leader never had it
 	r.run(tick)
-	_, posts = drain[protocol.Post](r)
+	_, posts = drain[protocol.PostBlocks](r)
 	want(t, "posts once lost", len(posts), 1)
 }
 
@@ -367,6 +367,6 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newRig(t)
 		r.records = [][]byte{first, second}
-		fuzztest.Frugal(t, slices.Concat(first, second), func() { r.restore(nil) })
+		fuzztest.LimitAllocations(t, slices.Concat(first, second), func() { r.restore(nil) })
 	})
 }

@@ -97,7 +97,7 @@ func (f *feed) caughtUp(since time.Time) bool {
 	return 2*satisfied > len(f.replicas)
 }
 
-func (c *Chain) ahead(r *replica) bool { return r.last.Mark.Compare(c.state.Cursor()) > 0 }
+func (c *Chain) ahead(r *replica) bool { return r.last.CommitCursor.Compare(c.state.Cursor()) > 0 }
 
 func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	r.heard, r.last = now, *ping
@@ -131,7 +131,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 			c.pull(now, r)
 		case r != f.source && legs.Leading && now.Sub(r.rewound) >= rewindEvery:
 			r.rewound = now
-			c.net.Send(r.name, &protocol.Pull{From: before})
+			c.net.Send(r.name, &protocol.PullLegs{From: before})
 		}
 		return
 	}
@@ -139,7 +139,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 		f.fruitless = 0
 	}
 	// No honest promise is this far ahead, and taking one would close every block before it.
-	if legs.Block > s.genesis.BlockAt(s.chain, now.UnixMilli())+protocol.MaxLandings {
+	if legs.Block > s.genesis.BlockAt(s.chain, now.UnixMilli())+protocol.MaxInclusions {
 		c.Counts.Rejected += uint64(len(legs.Txs))
 		return
 	}
@@ -184,7 +184,7 @@ func (c *Chain) tendFeed(now time.Time) {
 
 // outruns reports whether r has had, for a while, legs that the source lacks.
 func (f *feed) outruns(now time.Time, r *replica) bool {
-	return f.source != nil && f.live(r) && len(r.waiting) > 0 && now.Sub(r.waiting[0].since) >= trickle && f.source.last.Mark.Compare(r.waiting[0].Mark) < 0
+	return f.source != nil && f.live(r) && len(r.waiting) > 0 && now.Sub(r.waiting[0].since) >= trickle && f.source.last.CommitCursor.Compare(r.waiting[0].CommitCursor) < 0
 }
 
 // trickling reports whether it is time to give up on a source that is outrun.
@@ -206,18 +206,18 @@ func (c *Chain) pull(now time.Time, r *replica) {
 	f.source, f.pulled, f.behind = r, now, time.Time{}
 	f.fruitless++
 	c.Counts.Pulls++
-	c.net.Send(r.name, &protocol.Pull{From: c.state.Cursor()})
+	c.net.Send(r.name, &protocol.PullLegs{From: c.state.Cursor()})
 }
 
 func (c *Chain) stop(now time.Time, r *replica) {
 	r.stopped = now
-	c.net.Send(r.name, &protocol.Pull{Stop: true})
+	c.net.Send(r.name, &protocol.PullLegs{Stop: true})
 }
 
 // pong answers the last of r's Pings that the cursor has reached.
 func (c *Chain) pong(now time.Time, r *replica) {
 	s, reached := c.state, 0
-	for reached < len(r.waiting) && r.waiting[reached].Mark.Compare(s.Cursor()) <= 0 {
+	for reached < len(r.waiting) && r.waiting[reached].CommitCursor.Compare(s.Cursor()) <= 0 {
 		reached++
 	}
 	if reached == 0 {

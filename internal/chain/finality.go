@@ -39,14 +39,14 @@ func (c *Chain) askView(now time.Time) {
 	if f := &c.finality; now.Sub(f.asked).Abs() >= viewEvery {
 		f.asked = now
 		for _, member := range f.members {
-			c.net.Send(member, &protocol.WantView{})
+			c.net.Send(member, &protocol.WantSettlementStatus{})
 		}
 	}
 }
 
 // onView holds the chain's history against settlement's, at a start and ever after: a block that an earlier life
 // of this chain posted may arrive there at any time.
-func (c *Chain) onView(now time.Time, from string, view *protocol.View) {
+func (c *Chain) onView(now time.Time, from string, view *protocol.SettlementStatus) {
 	f, s := &c.finality, c.state
 	if c.phase == rebuilding || view.Height < f.height || s.chain >= len(view.Chains) || view.Chains[s.chain].Final < s.final {
 		return
@@ -106,7 +106,7 @@ func (c *Chain) post(now time.Time) {
 	if f.accepted >= s.durable || f.posted > f.accepted && now.Sub(f.postedAt) < repostAfter {
 		return
 	}
-	post, hashes := new(protocol.Post), 0
+	post, hashes := new(protocol.PostBlocks), 0
 	f.posted, f.postedAt = f.accepted, now
 	for f.posted < s.durable && len(post.Blocks) < maxPostBlocks && hashes < maxPostHashes {
 		f.posted++

@@ -24,12 +24,12 @@ func (d *diskStore) Rebuild(target Target, done func(*State)) {
 		started := time.Now()
 		state, err := d.rebuild(ctx, target)
 		if err != nil {
-			d.node.Log.Warn("cannot rebuild yet", "block", target.Number, "error", err)
+			d.node.Logger.Warn("cannot rebuild yet", "block", target.Number, "error", err)
 			time.Sleep(rebuildRest)
 			d.node.Post(func(time.Time) { done(nil) })
 			return nil
 		}
-		d.node.Log.Info("rebuilt", "block", target.Number, "took", time.Since(started))
+		d.node.Logger.Info("rebuilt", "block", target.Number, "took", time.Since(started))
 		d.node.Post(func(time.Time) {
 			d.grown = 0
 			d.noteCheckpoint(target.Number)
@@ -73,7 +73,7 @@ func (d *diskStore) fetchState(ctx context.Context, target Target, final protoco
 	if target.Sequencer == "" {
 		return nil, errors.New("no sequencer has been heard from")
 	}
-	err = d.node.Mesh.Fetch(ctx, target.Sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
+	err = d.node.Transport.Fetch(ctx, target.Sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
 		state, err = Adopt(g, d.chain, final, target.Sequence, in)
 		return err
 	})
@@ -84,7 +84,7 @@ func (d *diskStore) fetchState(ctx context.Context, target Target, final protoco
 // if it succeeds, since the last one's hash vouches for the others.
 func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first uint64, visit func(*protocol.RollupBlock) error) error {
 	argument, _ := rlp.EncodeToBytes([]uint64{first, target.Number}) // cannot fail
-	return d.node.Mesh.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
+	return d.node.Transport.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
 		var last common.Hash
 		for last != target.Hash {
 			var b protocol.RollupBlock

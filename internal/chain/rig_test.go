@@ -121,7 +121,7 @@ func (r *rig) deliver(from string, message any) {
 }
 
 func (r *rig) ping(from string, mark protocol.Cursor) {
-	r.deliver(from, &protocol.Ping{ID: uint64(r.now.UnixMilli()), SentMs: uint64(r.now.UnixMilli()), Mark: mark, Leading: from == "a"})
+	r.deliver(from, &protocol.Ping{ID: uint64(r.now.UnixMilli()), SentMs: uint64(r.now.UnixMilli()), CommitCursor: mark, Leading: from == "a"})
 }
 
 func (r *rig) pingAll(mark protocol.Cursor) {
@@ -140,7 +140,7 @@ func (r *rig) view(final, accepted uint64) {
 }
 
 func (r *rig) foreignView(final uint64, hash common.Hash, accepted uint64) {
-	r.deliver("l1", &protocol.View{Chains: []protocol.ChainView{{Final: final, FinalHash: hash, Accepted: accepted}}})
+	r.deliver("l1", &protocol.SettlementStatus{Chains: []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted}}})
 }
 
 func (r *rig) run(d time.Duration) {
@@ -182,7 +182,7 @@ func drain[M any](r *rig) (to []string, messages []*M) {
 
 // pulls describes the Pulls since the last drain, such as "stop b, pull c".
 func (r *rig) pulls() (story string) {
-	to, pulls := drain[protocol.Pull](r)
+	to, pulls := drain[protocol.PullLegs](r)
 	for i, pull := range pulls {
 		story += map[bool]string{true: ", stop ", false: ", pull "}[pull.Stop] + to[i]
 	}

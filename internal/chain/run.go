@@ -21,15 +21,15 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Chain: New(&n.Net.Topology, state, n.Mesh, store), disk: store, rules: state.rules()}
+	p := &process{Chain: New(&n.Net.Topology, state, n.Transport, store), disk: store, rules: state.rules()}
 	p.publish()
 	p.register(n)
 	n.Status = p.status
 	n.Prepare = p.prepare
-	n.Mesh.Gather(gatherFor)
+	n.Transport.Gather(gatherFor)
 	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Visit, published: p.published.Load}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
-	n.Mesh.Offer(protocol.ChainAccounts, reads.sendAccounts)
+	n.Transport.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()
 	return errors.Join(n.Run(ctx, p), stop())
 }

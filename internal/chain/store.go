@@ -66,7 +66,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		state, err = Restore(n.Net.Genesis, chain, nil, log)
 	}
 	if err != nil {
-		n.Log.Warn("the disk is of no use, and will be rebuilt", "error", err)
+		n.Logger.Warn("the disk is of no use, and will be rebuilt", "error", err)
 		if err := d.erase(); err != nil {
 			return nil, nil, errors.Join(err, log.Close())
 		}

@@ -53,7 +53,7 @@ func (d *desk) offer(count int, kind uint64) (refused int) {
 			continue
 		}
 		d.door.enter(1)
-		d.Submit(d.now, data, ticket{ask: protocol.AskNonce, units: 1, reply: func(any, error) {}})
+		d.Submit(d.now, data, ticket{ask: protocol.KindNonce, units: 1, reply: func(any, error) {}})
 		d.Started(1)
 	}
 	return refused

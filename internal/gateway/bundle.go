@@ -44,7 +44,7 @@ func readBundle(genesis *config.Genesis, params []*fastjson.Value, now time.Time
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
 	}
-	bundle, r := params[0], &protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
+	bundle, r := params[0], &protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
 	if r.Txs, err = readTransactions(genesis, bundle.GetArray("txs")); err != nil {
 		return nil, err
 	}
@@ -97,5 +97,5 @@ func lookupOf(r *protocol.Request) *protocol.Request {
 	for i := range r.Txs {
 		hashes[i] = crypto.Keccak256Hash(r.Txs[i].Raw)
 	}
-	return &protocol.Request{Ask: protocol.AskReceipt, ID: promise.RequestID(hashes, r.Salt)}
+	return &protocol.Request{Kind: protocol.KindReceipt, ID: promise.RequestID(hashes, r.Salt)}
 }

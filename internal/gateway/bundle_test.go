@@ -33,9 +33,9 @@ func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 		r, err := readBundle(genesis, []*fastjson.Value{param}, now, 500*time.Millisecond)
 		ok := errors.Is(err, refusal.Malformed)
 		if want == lookup {
-			ok = err == nil && r.Ask == protocol.AskReceipt && r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
+			ok = err == nil && r.Kind == protocol.KindReceipt && r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
 		} else if want > 0 {
-			ok = err == nil && r.Ask == protocol.AskPromise && r.MaxBlocksAhead == uint64(want)
+			ok = err == nil && r.Kind == protocol.KindPromise && r.MaxBlocksAhead == uint64(want)
 		}
 		if !ok {
 			t.Errorf("%s: got %+v, %v", members, r, err)

@@ -44,7 +44,7 @@ type Forwarder[T any] struct {
 	epoch  uint64 // the highest in which any was seen to lead
 	heard  time.Time
 	beat   uint64 // of the Standing heard then
-	slots  []protocol.Slot
+	slots  []protocol.OpenSlot
 
 	session, frame uint64
 	awaited        time.Time     // since when flights[0] has been first, with no word of it
@@ -91,7 +91,7 @@ func NewForwarder[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
 func (f *Forwarder[T]) Leader() (name string, epoch uint64) { return f.leader, f.epoch }
 
 // Slots returns the leader's last word on the open blocks, or nil if there is no leader.
-func (f *Forwarder[T]) Slots() []protocol.Slot { return f.slots }
+func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
 // Backlog returns how many requests have no Result yet.
 func (f *Forwarder[T]) Backlog() int { return f.count }
@@ -106,30 +106,30 @@ func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, ticket T) {
 // Receive takes a message from a sequencer.
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
-	case *protocol.Standing:
+	case *protocol.Heartbeat:
 		f.receiveStanding(now, from, m)
 	case *protocol.Answer:
 		f.receiveAnswer(now, m)
-	case *protocol.Hangup:
+	case *protocol.Disconnected:
 		if from == f.leader {
 			f.loseLeader()
 		}
 	}
 }
 
-func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.Standing) {
+func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.Heartbeat) {
 	switch {
 	case m.Epoch < f.epoch && now.Sub(f.heard) < unknownAfter: // Any longer, and every disk may have gone back.
 	case m.Leading:
 		if m.Epoch != f.epoch {
 			f.window = maxFrames
 		}
-		if m.Epoch != f.epoch || m.Beat > f.beat+1 {
+		if m.Epoch != f.epoch || m.Counter > f.beat+1 {
 			f.patience = firstPatience
 			f.newSession()
 		}
-		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Beat, m.Slots
-		if len(f.flights) > 0 && m.Holding == (protocol.Ticket{Boot: f.boot, Session: f.session, Frame: f.flights[0].frame}) {
+		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Counter, m.Slots
+		if len(f.flights) > 0 && m.OldestWaiting == (protocol.FrameID{Incarnation: f.boot, Session: f.session, Frame: f.flights[0].frame}) {
 			f.awaited = now
 		}
 	case from == f.leader:
@@ -138,7 +138,7 @@ func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.S
 }
 
 func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
-	if m.Boot != f.boot || m.Session != f.session {
+	if m.Incarnation != f.boot || m.Session != f.session {
 		return
 	}
 	if m.Late {
@@ -324,7 +324,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
 		f.awaited = now
 	}
 	f.flights = append(f.flights, flight[T]{f.frame, now, count, requests})
-	f.sender.Send(f.leader, &protocol.Submit{Boot: f.boot, Session: f.session, Frame: f.frame, Epoch: f.epoch, Requests: data})
+	f.sender.Send(f.leader, &protocol.Submit{Incarnation: f.boot, Session: f.session, Frame: f.frame, Epoch: f.epoch, Requests: data})
 	f.frame++
 }
 

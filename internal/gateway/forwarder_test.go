@@ -80,7 +80,9 @@ func (r *rig) take() (frames []*protocol.Submit) {
 	return frames
 }
 
-func leading(epoch uint64) *protocol.Standing { return &protocol.Standing{Epoch: epoch, Leading: true} }
+func leading(epoch uint64) *protocol.Heartbeat {
+	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
+}
 
 func numbers(s *protocol.Submit) (all []uint64) {
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
@@ -92,7 +94,7 @@ func numbers(s *protocol.Submit) (all []uint64) {
 
 // answer gives each request its own number as the outcome.
 func answer(s *protocol.Submit) *protocol.Answer {
-	a := &protocol.Answer{Boot: s.Boot, Session: s.Session, Frame: s.Frame}
+	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
 	for _, n := range numbers(s) {
 		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
 	}
@@ -132,8 +134,8 @@ func TestDoubtStartsASessionWithAllThatIsUnanswered(t *testing.T) {
 		"new leader":   func(r *rig) { r.receive("b", leading(3)) },
 		"new epoch":    func(r *rig) { r.receive("a", leading(3)) },
 		"no answer":    func(r *rig) { r.wait(firstPatience) },
-		"hangup":       func(r *rig) { r.receive("a", &protocol.Hangup{}); r.receive("a", leading(2)) },
-		"stepped down": func(r *rig) { r.receive("a", &protocol.Standing{Epoch: 2}); r.receive("a", leading(2)) },
+		"hangup":       func(r *rig) { r.receive("a", &protocol.Disconnected{}); r.receive("a", leading(2)) },
+		"stepped down": func(r *rig) { r.receive("a", &protocol.Heartbeat{Epoch: 2}); r.receive("a", leading(2)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig()
@@ -145,7 +147,7 @@ func TestDoubtStartsASessionWithAllThatIsUnanswered(t *testing.T) {
 			r.submit(1, 0)
 			r.submit(1, 0)
 			r.receive("c", leading(1))
-			r.receive("c", &protocol.Hangup{})
+			r.receive("c", &protocol.Disconnected{})
 			expectSizes(t, r.take(), 1)
 
 			doubt(r)
@@ -154,7 +156,7 @@ func TestDoubtStartsASessionWithAllThatIsUnanswered(t *testing.T) {
 				t.Fatalf("sent %+v", again)
 			}
 			stale, foreign := answer(again), answer(again)
-			stale.Session, foreign.Boot = old[0].Session, 1
+			stale.Session, foreign.Incarnation = old[0].Session, 1
 			r.receive("a", stale)
 			if r.receive("a", foreign); len(r.results) != 1 {
 				t.Fatalf("took an answer that is not for this session: %v", r.results)
@@ -168,7 +170,7 @@ func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
 		r := newRig()
 		r.receive("a", leading(1))
 		if r.submit(1, 0); hangup {
-			r.receive("a", &protocol.Hangup{})
+			r.receive("a", &protocol.Disconnected{})
 			r.submit(1, 0)
 		}
 		if r.wait(unavailableAfter - tick); len(r.results) > 0 {
@@ -188,7 +190,7 @@ func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
 
 func TestASilentLeaderIsForgotten(t *testing.T) {
 	r := newRig()
-	r.receive("a", &protocol.Standing{Epoch: 1, Leading: true, Slots: []protocol.Slot{{Accepting: true}}})
+	r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, Slots: []protocol.OpenSlot{{Accepting: true}}})
 	r.Tick(r.now.Add(leaderSilence))
 	if leader, _ := r.Leader(); leader != "" || r.Slots() != nil {
 		t.Fatalf("still follows %q, with slots %v", leader, r.Slots())
@@ -216,19 +218,19 @@ func TestALeaderThatStallsAtEveryFrameIsHeardInTheEnd(t *testing.T) {
 }
 
 func TestOnlyAFrameThatTheLeaderHoldsIsAwaitedForLong(t *testing.T) {
-	for name, change := range map[string]func(*protocol.Ticket){
+	for name, change := range map[string]func(*protocol.FrameID){
 		"held":             nil,
-		"an earlier start": func(h *protocol.Ticket) { h.Boot++ },
-		"an old session":   func(h *protocol.Ticket) { h.Session-- },
-		"answer lost":      func(h *protocol.Ticket) { h.Frame++ },
+		"an earlier start": func(h *protocol.FrameID) { h.Incarnation++ },
+		"an old session":   func(h *protocol.FrameID) { h.Session-- },
+		"answer lost":      func(h *protocol.FrameID) { h.Frame++ },
 	} {
 		r := newRig()
 		r.receive("a", leading(1))
 		r.submit(1, 0)
 		r.submit(1, 0)
 		first, standing := r.take()[0], leading(1)
-		if standing.Holding = (protocol.Ticket{Boot: first.Boot, Session: first.Session, Frame: first.Frame}); change != nil {
-			change(&standing.Holding)
+		if standing.OldestWaiting = (protocol.FrameID{Incarnation: first.Incarnation, Session: first.Session, Frame: first.Frame}); change != nil {
+			change(&standing.OldestWaiting)
 		}
 		for range 2 * lastPatience / tick {
 			r.receive("a", standing)
@@ -254,7 +256,7 @@ func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 			for range each / tick {
 				r.submit(maxFrameRequests/8, 0)
 				queue = append(queue, r.take()...)
-				r.receive("a", &protocol.Standing{Epoch: 1, Leading: true, Holding: protocol.Ticket{Boot: 77, Session: queue[0].Session, Frame: queue[0].Frame}})
+				r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, OldestWaiting: protocol.FrameID{Incarnation: 77, Session: queue[0].Session, Frame: queue[0].Frame}})
 				r.wait(tick)
 			}
 			clear(r.results)
@@ -307,7 +309,7 @@ func TestTheWindowComesBackAfterAHiccupAndAtANewEpochButNotAtALostHeartbeat(t *t
 		t.Fatalf("only %d frames are in flight, long after the hiccup", len(r.flights))
 	}
 	round(2 * slowTrip)
-	if r.receive("a", &protocol.Standing{Epoch: 1, Leading: true, Beat: 2}); len(r.flights) != minFrames {
+	if r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, Counter: 2}); len(r.flights) != minFrames {
 		t.Errorf("%d frames are in flight after a lost heartbeat", len(r.flights))
 	}
 	if r.receive("b", leading(2)); len(r.flights) != maxFrames {
@@ -387,7 +389,7 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 					w.loss = []float64{0.01, 0.1, 0.5, 1}[w.random.IntN(4)]
 				}
 				if w.random.IntN(400) == 0 {
-					w.transit = append(w.transit, packet{w.leader(), &protocol.Hangup{}})
+					w.transit = append(w.transit, packet{w.leader(), &protocol.Disconnected{}})
 					w.epoch, w.session, w.frame = w.epoch+w.random.Uint64N(3)+1, 0, 0
 				}
 				w.submit(w.random.IntN(3), 0)
@@ -397,7 +399,7 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 				w.step(t)
 			}
 			// Then no leader is known for so long that a request is never sent, and the next must not wait for it.
-			w.receive(w.leader(), &protocol.Hangup{})
+			w.receive(w.leader(), &protocol.Disconnected{})
 			w.submit(1, 0)
 			w.wait(unavailableAfter)
 			for w.submit(1, 0); w.Backlog() > 0; {
@@ -422,7 +424,7 @@ func TestADeferredOutcomeHoldsUpNeitherItsFrameNorTheWindow(t *testing.T) {
 	r.submit(3, 0)
 	frame := expectSizes(t, r.take(), 3)[0]
 	first := answer(frame)
-	late := &protocol.Answer{Boot: frame.Boot, Session: frame.Session, Frame: frame.Frame, Late: true, Outcomes: []protocol.Outcome{first.Outcomes[1]}}
+	late := &protocol.Answer{Incarnation: frame.Incarnation, Session: frame.Session, Frame: frame.Frame, Late: true, Outcomes: []protocol.Outcome{first.Outcomes[1]}}
 	first.Outcomes[1] = protocol.Outcome{Deferred: true}
 
 	r.receive("a", first)

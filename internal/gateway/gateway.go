@@ -44,7 +44,7 @@ type gateway struct {
 
 // A ticket is who waits for a request. The reply is a *promise.Receipt, nil for none, or a uint64 for a nonce.
 type ticket struct {
-	ask     protocol.Ask
+	ask     protocol.RequestKind
 	sender  common.Address // of the first leg
 	units   int64          // in the door's backlog
 	decoded time.Time
@@ -53,7 +53,7 @@ type ticket struct {
 
 func newGateway(n *node.Node) *gateway {
 	g := &gateway{
-		Forwarder: NewForwarder[ticket](n.Mesh, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
+		Forwarder: NewForwarder[ticket](n.Transport, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		senders: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 	}
 	g.line.pass = g.pass
@@ -81,7 +81,7 @@ func (g *gateway) Flush(now time.Time) {
 func (g *gateway) chargeSenders(now time.Time, results []Result[ticket]) {
 	for i := range results {
 		r := &results[i]
-		if r.Ticket.ask == protocol.AskPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
+		if r.Ticket.ask == protocol.KindPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
 			g.newest = r.Outcome.Number
 			g.senders.Charge(now, r.Ticket.sender)
 		}
@@ -93,7 +93,7 @@ func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
 	for i := range results {
 		t := &results[i].Ticket
 		result, err := reader.read(t.ask, &results[i].Outcome, results[i].Batches)
-		if t.ask == protocol.AskPromise {
+		if t.ask == protocol.KindPromise {
 			g.metrics.count(err)
 			g.metrics.forward.Observe(answered.Sub(t.decoded).Seconds())
 		}
@@ -127,7 +127,7 @@ func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (
 	defer task.Resume()
 	var nonce uint64
 	answered := make(chan error, 1)
-	g.forward(&protocol.Request{Ask: protocol.AskNonce, Chain: uint8(chain), Sender: sender})(func(result any, err error) {
+	g.forward(&protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})(func(result any, err error) {
 		nonce, _ = result.(uint64)
 		answered <- err
 	})

@@ -55,7 +55,7 @@ func newSite(t *testing.T, changes ...func(*config.Topology)) *site {
 	}
 	t.Cleanup(release)
 	genesis, hosts := config.DefaultGenesis(time.Now()), map[config.Role][]string{}
-	for role, count := range map[config.Role]int{config.Gateway: 1, config.Sequencer: 3, config.Rollup: 6, config.Settlement: 3, config.Oracle: 2} {
+	for role, count := range map[config.Role]int{config.Gateway: 1, config.Sequencer: 3, config.ChainRole: 6, config.Settlement: 3, config.Oracle: 2} {
 		hosts[role] = slices.Repeat([]string{"127.0.0.1"}, count)
 	}
 	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: must(devnet.Place(genesis, hosts, port))}
@@ -125,8 +125,8 @@ type leader struct {
 func (l *leader) Flush(time.Time) {}
 
 func (l *leader) Tick(time.Time) {
-	slots := slices.Repeat([]protocol.Slot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
-	l.node.Mesh.Send("gateway-1", &protocol.Standing{Epoch: l.epoch, Leading: true, Slots: slots})
+	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
+	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots})
 }
 
 func (l *leader) Receive(_ time.Time, from string, message any) {
@@ -138,21 +138,21 @@ func (l *leader) Receive(_ time.Time, from string, message any) {
 		}
 		return
 	}
-	a := &protocol.Answer{Boot: s.Boot, Session: s.Session, Frame: s.Frame}
+	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
 		r := protocol.ReadRequests(&in, make([]protocol.Request, 1))[0]
 		a.Outcomes = append(a.Outcomes, l.decide(&r, a))
 	}
-	l.node.Mesh.Send(from, a)
+	l.node.Transport.Send(from, a)
 }
 
 func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcome {
 	genesis := l.node.Net.Genesis
 	p, known := l.promised[r.ID]
 	switch {
-	case r.Ask == protocol.AskNonce:
+	case r.Kind == protocol.KindNonce:
 		return protocol.Outcome{Number: l.nonces[genesis.Chains[r.Chain].ChainID]}
-	case r.Ask == protocol.AskReceipt && !known:
+	case r.Kind == protocol.KindReceipt && !known:
 		return protocol.Outcome{}
 	case !known:
 		p = promise.Promise{Sequence: uint64(len(l.promised) + 1), RequestID: r.ID, Beneficiary: r.Txs[0].From}

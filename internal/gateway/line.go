@@ -50,7 +50,7 @@ type errand struct {
 
 func newErrand(r *protocol.Request) *errand {
 	const overhead = 72 // more than is added to a request, or to one of its transactions
-	e := &errand{ticket: ticket{ask: r.Ask}, request: r, size: overhead}
+	e := &errand{ticket: ticket{ask: r.Kind}, request: r, size: overhead}
 	for i := range r.Txs {
 		e.size += overhead + len(r.Txs[i].Raw)
 	}
@@ -171,7 +171,7 @@ var errSenderLimited = refusal.RateLimited.Because("this sender has had its shar
 func (g *gateway) pass(turn []*errand) {
 	now := time.Now()
 	for _, e := range turn {
-		if e.ask == protocol.AskPromise {
+		if e.ask == protocol.KindPromise {
 			g.checkPromiseRequest(now, e)
 		}
 		if e.err != nil {

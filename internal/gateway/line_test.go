@@ -11,7 +11,7 @@ import (
 )
 
 func nonceErrand(arrived time.Time) *errand {
-	e := newErrand(&protocol.Request{Ask: protocol.AskNonce})
+	e := newErrand(&protocol.Request{Kind: protocol.KindNonce})
 	e.arrived = arrived
 	return e
 }
@@ -22,7 +22,7 @@ func TestOneTurnRefusesAllThatWaitedTooLongWithoutRecoveringIt(t *testing.T) {
 	const overdue = 3 * maxTurn
 	for range overdue {
 		// Recovery would fail on this transaction, with another reason.
-		e := newErrand(&protocol.Request{Ask: protocol.AskPromise, Txs: make([]ethtx.Tx, 1)})
+		e := newErrand(&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
 		e.arrived = time.Now().Add(-maxLineWait)
 		l.waiting = append(l.waiting, e)
 	}

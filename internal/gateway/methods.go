@@ -51,7 +51,7 @@ func (g *gateway) promiseMethod(_ context.Context, params []*fastjson.Value) (js
 func (g *gateway) receiptMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	if len(params) == 1 {
 		if id, ok := readHash(params[0]); ok {
-			return g.forward(&protocol.Request{Ask: protocol.AskReceipt, ID: id}), nil
+			return g.forward(&protocol.Request{Kind: protocol.KindReceipt, ID: id}), nil
 		}
 	}
 	return nil, refusal.Malformed.Because("the method takes a request id: 32 bytes of 0x-hex")
@@ -61,13 +61,13 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	var known []protocol.Slot
+	var known []protocol.OpenSlot
 	if g.node.Visit(ctx, func() { known = g.Slots() }) != nil {
 		return nil, refusal.Unavailable
 	}
 	slots := make([]map[string]any, len(g.genesis.Chains))
 	for i, chain := range g.genesis.Chains {
-		slot := protocol.Slot{ // with no leader, not accepting
+		slot := protocol.OpenSlot{ // with no leader, not accepting
 			OpenBlock: g.genesis.BlockAt(i, time.Now().UnixMilli()) + 1, MinGasPrice: chain.BaseFee, SuggestedGasPrice: chain.BaseFee,
 		}
 		if i < len(known) {

@@ -24,15 +24,15 @@ type outcomeReader struct {
 }
 
 // read returns the reply for a ticket.
-func (r *outcomeReader) read(ask protocol.Ask, o *protocol.Outcome, batches []protocol.SignedBatch) (any, error) {
+func (r *outcomeReader) read(ask protocol.RequestKind, o *protocol.Outcome, batches []protocol.SignedBatch) (any, error) {
 	switch {
-	case o.Refusal == refusal.OutcomeUnknown && ask != protocol.AskPromise:
+	case o.Refusal == refusal.OutcomeUnknown && ask != protocol.KindPromise:
 		return nil, refusal.Unavailable // A query changes nothing, so it has no outcome to be unsure of.
 	case o.Refusal != refusal.None:
 		return nil, r.refusal(o)
-	case ask == protocol.AskNonce:
+	case ask == protocol.KindNonce:
 		return o.Number, nil
-	case ask == protocol.AskReceipt && len(o.Statement) == 0:
+	case ask == protocol.KindReceipt && len(o.Statement) == 0:
 		return nil, nil
 	case int(o.Batch) >= len(batches):
 		return nil, errGarbled

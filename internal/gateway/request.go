@@ -19,7 +19,7 @@ func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *pr
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
 	}
-	*r = protocol.Request{Ask: protocol.AskPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
+	*r = protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
 	params[0].GetObject().Visit(func(name []byte, v *fastjson.Value) {
 		if err == nil && string(name) != "txs" {
 			err = readOption(name, v, r)

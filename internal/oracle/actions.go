@@ -37,7 +37,7 @@ func (c *court) check(a *record.Action) (done bool, err error) {
 	case a.Conflict != nil:
 		return c.checkConflict(a.Conflict)
 	default:
-		return c.checkMove(a.Move)
+		return c.checkMove(a.OperatorTx)
 	}
 }
 
@@ -94,7 +94,7 @@ func (s *State) pair(proof *record.Conflict) common.Hash {
 	return crypto.Keccak256Hash(digests...)
 }
 
-func (s *State) checkMove(m *record.Move) (done bool, err error) {
+func (s *State) checkMove(m *record.OperatorTx) (done bool, err error) {
 	switch {
 	case !m.SignedBy(s.Genesis, s.genesis.Operator):
 		return false, refusal.BadSignature.Because("a move is signed by the operator, %s", s.genesis.Operator)
@@ -150,7 +150,7 @@ func (f *fold) takeAction(encoded []byte) {
 	case a.Conflict != nil:
 		f.takeConflict(a.Conflict)
 	default:
-		f.takeMove(a.Move)
+		f.takeMove(a.OperatorTx)
 	}
 }
 
@@ -166,7 +166,7 @@ func (f *fold) takeConflict(proof *record.Conflict) {
 	f.Slashes, f.slashed[f.pair(proof)] = append(f.Slashes, s), struct{}{}
 }
 
-func (f *fold) takeMove(m *record.Move) {
+func (f *fold) takeMove(m *record.OperatorTx) {
 	f.Nonce, f.LastMove = f.Nonce+1, m.Digest(f.Genesis)
 	switch m.Kind {
 	case record.DepositEscrow:

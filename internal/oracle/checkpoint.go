@@ -21,7 +21,7 @@ const checkpointEvery = 30
 
 // tidy starts to write a checkpoint when one is due, and to prune behind it. Both go on beside the fold, because they
 // wait when the disk is slow, and verdicts should not.
-func (f *Follower) tidy() error {
+func (f *Store) tidy() error {
 	isDue := f.state.Height >= f.turn && (f.taken == nil || f.state.Height >= f.takenAt+checkpointEvery)
 	saveHasEnded := len(f.saving) > 0
 	if !isDue && !saveHasEnded {
@@ -43,7 +43,7 @@ func (f *Follower) tidy() error {
 }
 
 // awaitSave waits for what tidy has started, if anything, and returns its error.
-func (f *Follower) awaitSave() error {
+func (f *Store) awaitSave() error {
 	if f.saving == nil {
 		return nil
 	}
@@ -53,7 +53,7 @@ func (f *Follower) awaitSave() error {
 }
 
 // saveAndPrune writes a checkpoint, unless it is nil, and then prunes the blocks before keep that are not to be retained.
-func (f *Follower) saveAndPrune(checkpoint []byte, keep uint64) error {
+func (f *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
 	if checkpoint != nil {
 		if err := f.save(checkpoint); err != nil {
 			return err
@@ -62,7 +62,7 @@ func (f *Follower) saveAndPrune(checkpoint []byte, keep uint64) error {
 	return f.store.Prune(keep, f.tuning.RetainMiB<<20, uint64(f.tuning.RetainFor.Milliseconds()))
 }
 
-func (f *Follower) save(checkpoint []byte) error {
+func (f *Store) save(checkpoint []byte) error {
 	if err := f.store.Sync(); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (f *Follower) save(checkpoint []byte) error {
 }
 
 // reset empties the disk. The checkpoint goes first, so that a crash never leaves one beside other blocks.
-func (f *Follower) reset(first uint64) error {
+func (f *Store) reset(first uint64) error {
 	if err := f.awaitSave(); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (f *Follower) reset(first uint64) error {
 }
 
 // recover folds the stored blocks, and on the way takes again the checkpoint that was still to be written.
-func (f *Follower) recover(ctx context.Context) (err error) {
+func (f *Store) recover(ctx context.Context) (err error) {
 	if f.state, err = resume(f.genesis, f.dir, f.store); err != nil {
 		return err
 	}
@@ -126,10 +126,10 @@ func refold(ctx context.Context, state *State, store *record.Store, last uint64)
 		if err != nil {
 			return err
 		}
-		if _, err := state.Fold(b, store); err != nil {
+		if _, err := state.ApplyBlock(b, store); err != nil {
 			return fmt.Errorf("%w: %w", record.ErrDamaged, err)
 		}
-		if stored, _, err := store.Ruling(b.Number); err != nil || stored.Digest != state.Digest {
+		if stored, _, err := store.BlockVerdicts(b.Number); err != nil || stored.Digest != state.Digest {
 			return errors.Join(fmt.Errorf("%w: block %d is now judged differently than when it was stored", record.ErrDamaged, b.Number), err)
 		}
 	}

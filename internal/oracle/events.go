@@ -88,7 +88,7 @@ type pager struct {
 	bytes, scanned int
 }
 
-func (f *Follower) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var topic string
 	var cursor *Cursor
 	if err := p.Bind(&topic, &cursor); err != nil {
@@ -177,7 +177,7 @@ func (p *pager) scan(body *record.Body, bytesEach, bytesPerLeg int) (wanted []pr
 
 // addVerdicts goes through one block: the promise log's honored promises, then the other honored, then the broken.
 func (p *pager) addVerdicts() error {
-	ruling, _, err := p.store.Ruling(uint64(*p.from))
+	ruling, _, err := p.store.BlockVerdicts(uint64(*p.from))
 	if err != nil {
 		return err
 	}
@@ -216,12 +216,12 @@ func (p *pager) addHonored(first, count uint64) error {
 	wanted, hashes, passed := p.scan(body, verdictBytes, 0)
 	p.Next.Skip += quantity(passed)
 	for i, s := range wanted {
-		p.addVerdict(&record.Breach{Sequence: s.Sequence, PromiseHash: hashes[i], Beneficiary: s.Beneficiary})
+		p.addVerdict(&record.PromiseOutcome{Sequence: s.Sequence, PromiseHash: hashes[i], Beneficiary: s.Beneficiary})
 	}
 	return nil
 }
 
-func (p *pager) addVerdict(v *record.Breach) {
+func (p *pager) addVerdict(v *record.PromiseOutcome) {
 	status, missed := "honored", []byte("[]")
 	if v.Missed != 0 {
 		status = "broken"

@@ -16,7 +16,7 @@ import (
 )
 
 // readEvents follows a cursor to the end of the record, and sums each event up in a line.
-func readEvents(t *testing.T, f *Follower, topic string, cursor Cursor) (lines []string, pages int, err error) {
+func readEvents(t *testing.T, f *Store, topic string, cursor Cursor) (lines []string, pages int, err error) {
 	for more := true; more; pages++ {
 		result, err := f.getEvents(t.Context(), jsonrpc.Params{mustJSON(t, topic), mustJSON(t, cursor)})
 		if err != nil {
@@ -44,7 +44,7 @@ func mustJSON(t *testing.T, value any) json.RawMessage {
 	return text
 }
 
-func followerOf(t *testing.T, g *game, retainMiB int64) *Follower {
+func followerOf(t *testing.T, g *game, retainMiB int64) *Store {
 	dir := t.TempDir()
 	fill(t, g, dir, retainMiB, g.Height)
 	f := openFollower(t, g, dir, retainMiB)

@@ -26,7 +26,7 @@ type Greeting struct {
 type Source func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error
 
 // Feed writes the record from a block on. Even a follower that is not ready may feed: its blocks are final.
-func (f *Follower) Feed(w io.Writer, from uint64) error {
+func (f *Store) Feed(w io.Writer, from uint64) error {
 	greeting, checkpoint := Greeting{Ready: f.Ready()}, []byte(nil)
 	from = max(from, 1)
 	err := f.inspect(func(s *State) error {
@@ -48,7 +48,7 @@ func (f *Follower) Feed(w io.Writer, from uint64) error {
 	return err
 }
 
-func (f *Follower) feedBlock(w io.Writer, number uint64, withRuling bool) error {
+func (f *Store) feedBlock(w io.Writer, number uint64, withRuling bool) error {
 	encoded, err := f.store.Encoded(number)
 	if err == nil {
 		err = record.WriteFrame(w, encoded)
@@ -56,7 +56,7 @@ func (f *Follower) feedBlock(w io.Writer, number uint64, withRuling bool) error 
 	if err != nil || !withRuling {
 		return err
 	}
-	ruling, _, err := f.store.Ruling(number)
+	ruling, _, err := f.store.BlockVerdicts(number)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (f *Follower) feedBlock(w io.Writer, number uint64, withRuling bool) error 
 // Pull takes what a source has beyond the follower's head, and gives up when the source is silent for patience.
 // A follower that turns out to be more than MaxLag behind stops being ready. Unless the error wraps ErrDisk, it is
 // the source's fault, and another may be tried.
-func (f *Follower) Pull(ctx context.Context, source Source, patience time.Duration) (greeting Greeting, err error) {
+func (f *Store) Pull(ctx context.Context, source Source, patience time.Duration) (greeting Greeting, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(patience, cancel)
@@ -97,7 +97,7 @@ func (f *Follower) Pull(ctx context.Context, source Source, patience time.Durati
 }
 
 // rebuild replaces everything with a checkpoint and the blocks behind it. After a failure the follower is empty.
-func (f *Follower) rebuild(in feed, greeting Greeting) error {
+func (f *Store) rebuild(in feed, greeting Greeting) error {
 	checkpoint, err := in.frame()
 	if err != nil {
 		return err
@@ -118,15 +118,15 @@ func (f *Follower) rebuild(in feed, greeting Greeting) error {
 	return err
 }
 
-func (f *Follower) refill(in feed, state *State, checkpoint []byte) error {
+func (f *Store) refill(in feed, state *State, checkpoint []byte) error {
 	if err := f.reset(state.oldestNeeded()); err != nil {
 		return onDisk(err)
 	}
 	var last *record.Block
-	var ruling record.Ruling
+	var ruling record.BlockVerdicts
 	for number := state.oldestNeeded(); number <= state.Height; number++ {
 		b, err := in.block()
-		if ruling = (record.Ruling{}); err == nil {
+		if ruling = (record.BlockVerdicts{}); err == nil {
 			err = in.decode(&ruling)
 		}
 		if err != nil {
@@ -147,7 +147,7 @@ func (f *Follower) refill(in feed, state *State, checkpoint []byte) error {
 	return onDisk(f.save(checkpoint))
 }
 
-func (f *Follower) replace(state *State) {
+func (f *Store) replace(state *State) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.state = state

@@ -37,9 +37,9 @@ func (s *State) Accepts(b *record.Block) error {
 	return nil
 }
 
-// Fold advances the state by b. The history holds the blocks before b, at least to the horizon, and is not asked
+// ApplyBlock advances the state by b. The history holds the blocks before b, at least to the horizon, and is not asked
 // about later ones. If it fails to answer, the state is spoilt and must be restored from a checkpoint.
-func (s *State) Fold(b *record.Block, history History) (*record.Ruling, error) {
+func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdicts, error) {
 	if err := s.Accepts(b); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (s *State) Fold(b *record.Block, history History) (*record.Ruling, error) {
 // A fold is the work on one block.
 type fold struct {
 	court
-	ruling record.Ruling
+	ruling record.BlockVerdicts
 }
 
 func (f *fold) takeRollups(b *record.Block) {
@@ -75,13 +75,13 @@ func (f *fold) takeRollups(b *record.Block) {
 		if t.Final = r; r.Count() == 0 {
 			continue
 		}
-		landing := protocol.Landing{Block: r.Header.Number, Count: r.Count()}
+		landing := protocol.Inclusion{Block: r.Header.Number, Count: r.Count()}
 		for position := range landing.Count {
 			if r.At(position) == (common.Hash{}) {
 				landing.Voids = append(landing.Voids, position)
 			}
 		}
-		t.Landings = append(t.Landings[max(0, len(t.Landings)+1-protocol.MaxLandings):], landing)
+		t.Landings = append(t.Landings[max(0, len(t.Landings)+1-protocol.MaxInclusions):], landing)
 	}
 }
 
@@ -151,7 +151,7 @@ func (f *fold) judgeTracked() {
 		if t.Verdict.JudgedAt == 0 && f.due(p.Deadline, p.Legs) {
 			t.Verdict.JudgedAt, t.Verdict.Missed = f.Height, f.judge(p, t.Reserved)
 			if t.Verdict.Missed == 0 {
-				f.ruling.Tracked = append(f.ruling.Tracked, record.Breach{Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary})
+				f.ruling.Tracked = append(f.ruling.Tracked, record.PromiseOutcome{Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary})
 			}
 		}
 		if f.Height < f.expiry(p.Deadline) || f.Recorded < p.Sequence {
@@ -175,7 +175,7 @@ func (f *fold) judge(p *promise.Promise, reserved bool) (missed uint16) {
 	paid := f.Ledger.Pay(hash, p.Beneficiary, liability(p))
 	f.Broken++
 	f.Paid.Add(&f.Paid, &paid)
-	f.ruling.Broken = append(f.ruling.Broken, record.Breach{Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed})
+	f.ruling.Broken = append(f.ruling.Broken, record.PromiseOutcome{Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed})
 	return missed
 }
 

@@ -42,7 +42,7 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.wantVerdict(moved, 2, 0b11)
 	g.cutUntil(8)
 	g.wantBooks(books{escrow: 940, bond: 2000, alice: 60})
-	if got, want := g.View().Chains[quay].Landings, []protocol.Landing{{Block: 1, Count: 2, Voids: []uint32{1}}}; !reflect.DeepEqual(got, want) {
+	if got, want := g.View().Chains[quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []uint32{1}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("Quay's landings are %v, want %v", got, want)
 	}
 }
@@ -182,7 +182,7 @@ func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
 func TestOnlyTheOperatorMovesAndOnlyOnce(t *testing.T) {
 	g := smallGame(t)
 	deposit, stolen := g.moveOf(record.DepositEscrow, 5, common.Address{}), g.moveOf(record.Withdraw, 5, common.Address{})
-	must(t, stolen.Move.Sign(g.Genesis, signerKey))
+	must(t, stolen.OperatorTx.Sign(g.Genesis, signerKey))
 	g.wantCheck(stolen, false, refusal.BadSignature)
 	g.cut(stolen, deposit)
 	g.wantCheck(deposit, true, nil)

@@ -33,11 +33,11 @@ const MaxLag = 8
 // ErrDisk is wrapped by every error after which a Follower cannot go on. A restart recovers or rebuilds it.
 var ErrDisk = errors.New("the record cannot be kept on this disk")
 
-// A Follower is a store with the fold of its blocks. Oracles and settlement members each have one.
+// A Store is a store with the fold of its blocks. Oracles and settlement members each have one.
 // One goroutine calls Add and Pull; any may call the rest.
 //
 // Its store always reaches a horizon back from its checkpoint, or to block 1.
-type Follower struct {
+type Store struct {
 	genesis *config.Genesis
 	tuning  config.Tuning
 	dir     string
@@ -59,7 +59,7 @@ type Follower struct {
 
 // A Head describes the follower after one block. It never changes, and reading it waits for nothing.
 type Head struct {
-	*protocol.View
+	*protocol.SettlementStatus
 	Hash, Digest common.Hash
 	Tally
 	Collateral ledger.Totals
@@ -67,7 +67,7 @@ type Head struct {
 }
 
 // Open opens a node's follower in dir. If what it finds there does not add up, it starts again from nothing.
-func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Follower, error) {
+func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Store, error) {
 	store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{
 		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
 		Spread:       time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
@@ -75,7 +75,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	if err != nil {
 		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)
 	}
-	f := &Follower{genesis: network.Genesis, tuning: network.Tuning, dir: dir, store: store}
+	f := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, store: store}
 	followers := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(followers, name); i >= 0 {
 		f.turn = uint64(i * checkpointEvery / len(followers))
@@ -92,35 +92,35 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 }
 
 // Close syncs and releases the store.
-func (f *Follower) Close() error { return errors.Join(f.awaitSave(), f.store.Sync(), f.store.Close()) }
+func (f *Store) Close() error { return errors.Join(f.awaitSave(), f.store.Sync(), f.store.Close()) }
 
 // Sync makes every block up to the current Head durable.
-func (f *Follower) Sync() error { return f.store.Sync() }
+func (f *Store) Sync() error { return f.store.Sync() }
 
 // Head returns the newest Head.
-func (f *Follower) Head() *Head { return f.head.Load() }
+func (f *Store) Head() *Head { return f.head.Load() }
 
 // Ready reports whether the follower answers questions.
-func (f *Follower) Ready() bool { return f.ready.Load() }
+func (f *Store) Ready() bool { return f.ready.Load() }
 
 // SetReady is for the follower's owner, who knows how long the record is.
-func (f *Follower) SetReady(ready bool) { f.ready.Store(ready) }
+func (f *Store) SetReady(ready bool) { f.ready.Store(ready) }
 
 // stale reports whether an oracle has had no news for so long that the record may have gone on without it. It
 // cannot tell whether it is cut off or settlement has stopped. So it still gives the answers that can never change,
 // and refuses the others with errStale, which sends a gateway on to the next oracle.
-func (f *Follower) stale() bool {
+func (f *Store) stale() bool {
 	staleAt := f.staleAt.Load()
 	return staleAt != nil && time.Now().After(*staleAt)
 }
 
 // confirmHead notes that the head was near the record's end at the given time. That holds for MaxLag more blocks.
-func (f *Follower) confirmHead(at time.Time) {
+func (f *Store) confirmHead(at time.Time) {
 	staleAt := at.Add(MaxLag * time.Duration(f.genesis.SettlementBlockMs) * time.Millisecond)
 	f.staleAt.Store(&staleAt)
 }
 
-func (f *Follower) publish() {
+func (f *Store) publish() {
 	s := f.state
 	head := &Head{s.View(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{})}
 	if old := f.head.Swap(head); old != nil {
@@ -129,7 +129,7 @@ func (f *Follower) publish() {
 }
 
 // Add folds and stores the next block, as record.Store.Append does.
-func (f *Follower) Add(b *record.Block, copies ...record.Copy) error {
+func (f *Store) Add(b *record.Block, copies ...record.Copy) error {
 	if err := f.state.Accepts(b); err != nil {
 		return err
 	}
@@ -148,10 +148,10 @@ func onDisk(err error) error {
 	return nil
 }
 
-func (f *Follower) fold(b *record.Block, copies []record.Copy) error {
+func (f *Store) fold(b *record.Block, copies []record.Copy) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	ruling, err := f.state.Fold(b, f.store)
+	ruling, err := f.state.ApplyBlock(b, f.store)
 	if err == nil {
 		err = f.store.Append(b, ruling, copies...)
 	}
@@ -162,7 +162,7 @@ func (f *Follower) fold(b *record.Block, copies []record.Copy) error {
 }
 
 // inspect runs look on the state, which matches the store meanwhile.
-func (f *Follower) inspect(look func(*State) error) error {
+func (f *Store) inspect(look func(*State) error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.state == nil {
@@ -172,7 +172,7 @@ func (f *Follower) inspect(look func(*State) error) error {
 }
 
 // answer is inspect for a question from outside, which only a node that has caught up may answer.
-func (f *Follower) answer(look func(*State) (any, error)) (result any, err error) {
+func (f *Store) answer(look func(*State) (any, error)) (result any, err error) {
 	if !f.Ready() {
 		return nil, errCatchingUp
 	}
@@ -184,7 +184,7 @@ func (f *Follower) answer(look func(*State) (any, error)) (result any, err error
 }
 
 // answerIfFresh is answer for a question whose answer a later block may change.
-func (f *Follower) answerIfFresh(look func(*State) (any, error)) (any, error) {
+func (f *Store) answerIfFresh(look func(*State) (any, error)) (any, error) {
 	if f.stale() {
 		return nil, errStale
 	}
@@ -192,7 +192,7 @@ func (f *Follower) answerIfFresh(look func(*State) (any, error)) (any, error) {
 }
 
 // Check is State.Check on the newest state.
-func (f *Follower) Check(a *record.Action) (done bool, err error) {
+func (f *Store) Check(a *record.Action) (done bool, err error) {
 	_, err = f.answer(func(s *State) (_ any, err error) {
 		done, err = s.Check(a, f.store)
 		return nil, err
@@ -202,7 +202,7 @@ func (f *Follower) Check(a *record.Action) (done bool, err error) {
 
 // Rollups yields a chain's blocks from one number to another, as far as they are final and retained.
 // The newest final block is always retained.
-func (f *Follower) Rollups(chain int, from, to uint64, yield func(*record.Rollup) error) error {
+func (f *Store) Rollups(chain int, from, to uint64, yield func(*record.Rollup) error) error {
 	var newest record.Rollup
 	if _, err := f.answer(func(s *State) (any, error) { newest = s.Chains[chain].Final; return nil, nil }); err != nil {
 		return err

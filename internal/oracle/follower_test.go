@@ -32,7 +32,7 @@ func bulkyGame(t *testing.T) *game {
 	return g
 }
 
-func openFollower(t *testing.T, g *game, dir string, retainMiB int64) *Follower {
+func openFollower(t *testing.T, g *game, dir string, retainMiB int64) *Store {
 	t.Helper()
 	network := &config.Network{Genesis: g.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Tuning.RetainMiB = retainMiB
@@ -51,7 +51,7 @@ func fill(t *testing.T, g *game, dir string, retainMiB int64, height uint64) {
 }
 
 // feedOf is a follower's feed, after spoil has had its way with it.
-func feedOf(f *Follower, spoil func([]byte) []byte) Source {
+func feedOf(f *Store, spoil func([]byte) []byte) Source {
 	return func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
 		var feed bytes.Buffer
 		if err := f.Feed(&feed, from); err != nil {

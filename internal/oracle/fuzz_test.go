@@ -35,12 +35,12 @@ func FuzzCheckpoint(f *testing.F) {
 	g, _ := shortGame(f)
 	f.Add(g.Checkpoint())
 	f.Fuzz(func(t *testing.T, image []byte) {
-		fuzztest.Frugal(t, image, func() {
+		fuzztest.LimitAllocations(t, image, func() {
 			s, err := Restore(g.genesis, image)
 			for i := 0; err == nil && i < 4; i++ {
 				var b *record.Block
 				if b, err = record.Seal(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
-					_, err = s.Fold(b, g.store)
+					_, err = s.ApplyBlock(b, g.store)
 					s.View()
 				}
 			}
@@ -61,7 +61,7 @@ func FuzzFeed(f *testing.F) {
 	f.Fuzz(func(t *testing.T, feed []byte) {
 		follower := openFollower(t, g, t.TempDir(), 1)
 		defer follower.Close()
-		fuzztest.Frugal(t, feed, func() {
+		fuzztest.LimitAllocations(t, feed, func() {
 			_, _ = follower.Pull(t.Context(), func(_ context.Context, _ uint64, read func(*bufio.Reader) error) error {
 				return read(bufio.NewReader(bytes.NewReader(feed)))
 			}, time.Minute)
@@ -79,7 +79,7 @@ func FuzzArchive(f *testing.F) {
 			_, err := w.Write(content)
 			return err
 		}))
-		fuzztest.Frugal(t, content, func() {
+		fuzztest.LimitAllocations(t, content, func() {
 			state, _, err := Replay{Genesis: g.genesis, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
 			if bytes.Equal(content, frames) && (err != nil || state.Digest != g.Digest) {
 				t.Fatalf("the intact archive gives %v", err)

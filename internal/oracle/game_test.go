@@ -60,7 +60,7 @@ type game struct {
 	body    record.Body
 	headers []protocol.Header // each chain's last
 	blocks  []*record.Block
-	rulings []*record.Ruling
+	rulings []*record.BlockVerdicts
 }
 
 func newGame(t tester, g *config.Genesis, dir string) *game {
@@ -122,21 +122,21 @@ func (g *game) conflictOf(a, b *promise.Promise) *record.Action {
 	return &record.Action{Conflict: &record.Conflict{A: *g.receipt(a, signerKey), B: *g.receipt(b, standbyKey), Reporter: reporter}}
 }
 
-func (g *game) moveOf(kind record.MoveKind, amount uint64, signer common.Address) *record.Action {
-	m := &record.Move{Kind: kind, Nonce: g.Nonce, Amount: *uint256.NewInt(amount), Signer: signer}
+func (g *game) moveOf(kind record.OperatorTxKind, amount uint64, signer common.Address) *record.Action {
+	m := &record.OperatorTx{Kind: kind, Nonce: g.Nonce, Amount: *uint256.NewInt(amount), Signer: signer}
 	must(g.t, m.Sign(g.Genesis, operatorKey))
-	return &record.Action{Move: m}
+	return &record.Action{OperatorTx: m}
 }
 
 // cut ends the block, with these actions.
-func (g *game) cut(actions ...*record.Action) *record.Ruling {
+func (g *game) cut(actions ...*record.Action) *record.BlockVerdicts {
 	g.t.Helper()
 	for _, a := range actions {
 		g.body.Actions = append(g.body.Actions, a.Encode())
 	}
 	b, err := record.Seal(g.Height+1, (g.Height+1)*1000, g.Hash, &g.body)
 	must(g.t, err)
-	ruling, err := g.Fold(b, g.store)
+	ruling, err := g.ApplyBlock(b, g.store)
 	must(g.t, err)
 	must(g.t, g.store.Append(b, ruling))
 	g.body, g.blocks, g.rulings = record.Body{First: b.First + b.Count}, append(g.blocks, b), append(g.rulings, ruling)

@@ -50,7 +50,7 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 
 	state, store := NewState(&g), newStore(t, t.TempDir())
 	must(t, goldenRecord.read(func(b *record.Block) error {
-		ruling, err := state.Fold(b, store)
+		ruling, err := state.ApplyBlock(b, store)
 		must(t, err)
 		if got := goldenLine(b, ruling); got != want[b.Number-1] {
 			t.Fatalf("the rules or formats have changed, which needs a new record.Version:\n got %s\nwant %s", got, want[b.Number-1])
@@ -62,7 +62,7 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 	}
 }
 
-func goldenLine(b *record.Block, ruling *record.Ruling) string {
+func goldenLine(b *record.Block, ruling *record.BlockVerdicts) string {
 	return fmt.Sprintf("%d %s", b.Number, ruling.Digest)
 }
 
@@ -94,7 +94,7 @@ func FuzzFold(f *testing.F) {
 	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
 		state := NewState(smallGenesis())
 		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.Accepts(b) == nil {
-			_, err = state.Fold(b, store)
+			_, err = state.ApplyBlock(b, store)
 			must(t, err)
 		}
 	})

@@ -25,7 +25,7 @@ func pollWait(g *config.Genesis) time.Duration {
 }
 
 // ServeFeed offers the record to anyone, at GET /record/v1?from=N.
-func (f *Follower) ServeFeed(mux *http.ServeMux) {
+func (f *Store) ServeFeed(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+feedPath, func(w http.ResponseWriter, r *http.Request) {
 		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
 		if err != nil {

@@ -26,7 +26,7 @@ type page struct {
 	Offset quantity `json:"offset"`
 }
 
-func (f *Follower) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	var asked *page
 	if err := p.Bind(&tag, &asked); err != nil {
@@ -99,7 +99,7 @@ func describeAction(encoded []byte) object {
 	case a.Conflict != nil:
 		described["conflict"] = object{"receipts": []promise.Receipt{a.Conflict.A, a.Conflict.B}, "reporter": a.Conflict.Reporter}
 	default:
-		m := a.Move
+		m := a.OperatorTx
 		described["move"] = object{"kind": quantity(m.Kind), "nonce": quantity(m.Nonce), "amount": wei(m.Amount), "signer": m.Signer, "signature": hexutil.Bytes(m.Signature[:])}
 	}
 	return described

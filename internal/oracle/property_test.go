@@ -40,9 +40,9 @@ func (l *liar) oldPromise() *promise.Promise {
 }
 
 // playBlock makes and cuts one block.
-func (l *liar) playBlock() *record.Ruling {
+func (l *liar) playBlock() *record.BlockVerdicts {
 	var actions []*record.Action
-	var move *record.Move
+	var move *record.OperatorTx
 	for range l.draw(6) {
 		switch l.draw(9) {
 		case 0, 1:
@@ -60,11 +60,11 @@ func (l *liar) playBlock() *record.Ruling {
 		case 7:
 			actions = append(actions, l.conflictOf(l.oldPromise(), l.newPromise()))
 		case 8:
-			move = l.moveOf(record.MoveKind(l.draw(3)), uint64(1+l.draw(900)), common.Address{}).Move
+			move = l.moveOf(record.OperatorTxKind(l.draw(3)), uint64(1+l.draw(900)), common.Address{}).OperatorTx
 		}
 	}
 	if move != nil {
-		if actions = append(actions, &record.Action{Move: move}); move.Kind != record.Withdraw {
+		if actions = append(actions, &record.Action{OperatorTx: move}); move.Kind != record.Withdraw {
 			l.deposited += move.Amount.Uint64()
 		}
 	}
@@ -142,7 +142,7 @@ func (l *liar) wantEveryPenaltyPaidOrOwedOnce() {
 	}
 }
 
-func announces(ruling *record.Ruling, v *record.Verdict) bool {
+func announces(ruling *record.BlockVerdicts, v *record.Verdict) bool {
 	for _, span := range ruling.Honored {
 		if v.Missed == 0 && v.Sequence-span.First < span.Count {
 			return true
@@ -164,7 +164,7 @@ func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
 			l.playBlock()
 			b, err := record.Decode(l.blocks[l.Height-1].Bytes)
 			must(t, err)
-			ruling, err := frugal.Fold(b, store)
+			ruling, err := frugal.ApplyBlock(b, store)
 			must(t, err)
 			must(t, store.Append(b, ruling))
 			must(t, store.Prune(frugal.oldestNeeded(), 0, 0))

@@ -77,7 +77,7 @@ func (r Replay) fromArchive(ctx context.Context, rest *record.Store) (*State, er
 		if state.Height == r.To {
 			return errEnough
 		}
-		ruling, err := state.Fold(b, window)
+		ruling, err := state.ApplyBlock(b, window)
 		if err != nil {
 			return err
 		}

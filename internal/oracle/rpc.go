@@ -20,7 +20,7 @@ type (
 )
 
 // Methods returns the JSON-RPC methods that read the record and its fold.
-func (f *Follower) Methods() jsonrpc.Methods {
+func (f *Store) Methods() jsonrpc.Methods {
 	return jsonrpc.Methods{
 		"keelhaul_getVerdict":         f.getVerdict,
 		"keelhaul_getVerdicts":        f.getVerdicts,
@@ -32,7 +32,7 @@ func (f *Follower) Methods() jsonrpc.Methods {
 	}
 }
 
-func (f *Follower) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	var sequence quantity
 	var hash common.Hash
 	if err := p.Bind(&sequence, &hash); err != nil {
@@ -61,7 +61,7 @@ func (f *Follower) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) 
 	})
 }
 
-func (f *Follower) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	if err := p.Bind(&tag); err != nil {
 		return nil, err
@@ -73,22 +73,22 @@ func (f *Follower) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error)
 	if !found {
 		return nil, err
 	}
-	ruling, timeMs := &record.Ruling{Digest: f.genesis.Hash()}, uint64(f.genesis.TimeMs)
+	ruling, timeMs := &record.BlockVerdicts{Digest: f.genesis.Hash()}, uint64(f.genesis.TimeMs)
 	if number > 0 {
-		if ruling, timeMs, err = f.store.Ruling(number); err != nil {
+		if ruling, timeMs, err = f.store.BlockVerdicts(number); err != nil {
 			return nil, err
 		}
 	}
 	return object{
 		"settlementBlock": quantity(number), "digest": ruling.Digest, "timeMs": quantity(timeMs),
 		"honored": each(ruling.Honored, func(s *record.Span) [2]quantity { return [2]quantity{quantity(s.First), quantity(s.Count)} }),
-		"broken": each(ruling.Broken, func(b *record.Breach) object {
+		"broken": each(ruling.Broken, func(b *record.PromiseOutcome) object {
 			return object{"sequence": quantity(b.Sequence), "promiseHash": b.PromiseHash, "beneficiary": b.Beneficiary, "paid": wei(b.Paid), "missedLegs": legsOf(b.Missed)}
 		}),
 	}, nil
 }
 
-func (f *Follower) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
 	var account common.Address
 	if err := p.Bind(&account); err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (f *Follower) getBalance(_ context.Context, p jsonrpc.Params) (any, error) 
 	return f.answerIfFresh(func(s *State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
 }
 
-func (f *Follower) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (f *Follower) collateral(_ context.Context, p jsonrpc.Params) (any, error) 
 
 // getSigners answers even in a stale oracle, as getSettlementBlock does for "latest". A gateway reads the two together
 // and judges the list's age by the block's time, so that clients can still connect while settlement is down.
-func (f *Follower) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
+func (f *Store) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func (t *blockTag) UnmarshalJSON(text []byte) error {
 }
 
 // resolve returns the number of a block, and whether it has been cut.
-func (f *Follower) resolve(tag blockTag) (number uint64, found bool, err error) {
+func (f *Store) resolve(tag blockTag) (number uint64, found bool, err error) {
 	if !f.Ready() {
 		return 0, false, errCatchingUp
 	}

@@ -16,19 +16,19 @@ const retryAfter = 50 * time.Millisecond
 
 // Run is an oracle node. It needs nothing but the public HTTP port of one settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	f, err := Open(ctx, n.Net, n.Name, n.DataDir, n.Log)
+	f, err := Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
 	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.stale(), f.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(f.Methods()))
 	f.Measure(n.Metrics)
-	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return f.follow(ctx, n.Net, n.Log) })
+	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return f.follow(ctx, n.Net, n.Logger) })
 }
 
 // Beside runs the node while work keeps the follower up to date. When either ends it ends the other, and closes
 // the follower.
-func (f *Follower) Beside(ctx context.Context, n *node.Node, actor node.Actor, work func(context.Context) error) error {
+func (f *Store) Beside(ctx context.Context, n *node.Node, actor node.Actor, work func(context.Context) error) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan struct{})
 	go func() {
@@ -42,7 +42,7 @@ func (f *Follower) Beside(ctx context.Context, n *node.Node, actor node.Actor, w
 }
 
 // follow stays with one member for as long as it has news.
-func (f *Follower) follow(ctx context.Context, network *config.Network, log *slog.Logger) error {
+func (f *Store) follow(ctx context.Context, network *config.Network, log *slog.Logger) error {
 	patience := pollWait(f.genesis) + time.Second
 	members := network.Names(config.Settlement)
 	var warned time.Time

@@ -35,8 +35,8 @@ func reach(g *config.Genesis) uint64 {
 	return 2*g.GraceBlocks + uint64((slots*g.SlotMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
 }
 
-// Horizon returns how many blocks the fold may look back.
-func Horizon(g *config.Genesis) uint64 { return g.ClaimWindow + reach(g) }
+// LookbackBlocks returns how many blocks the fold may look back.
+func LookbackBlocks(g *config.Genesis) uint64 { return g.ClaimWindow + reach(g) }
 
 // A State is the game after one settlement block. It is not safe for concurrent use.
 type State struct {
@@ -79,7 +79,7 @@ type Tally struct {
 // A tip is the end of one chain.
 type tip struct {
 	Final    record.Rollup // whole, so that it outlives pruning
-	Landings []protocol.Landing
+	Landings []protocol.Inclusion
 }
 
 // A tracked promise is one that is remembered by its hash, because a search of the promise log within the horizon
@@ -124,7 +124,7 @@ func NewState(g *config.Genesis) *State {
 
 func newState(g *config.Genesis, from saved, slashed []common.Hash) *State {
 	s := &State{
-		saved: from, genesis: g, domain: g.Domain(), horizon: Horizon(g),
+		saved: from, genesis: g, domain: g.Domain(), horizon: LookbackBlocks(g),
 		tracked: map[common.Hash]*tracked{}, slashed: map[common.Hash]struct{}{},
 	}
 	for _, t := range s.Tracked {
@@ -165,12 +165,12 @@ func Restore(g *config.Genesis, encoded []byte) (*State, error) {
 }
 
 // View returns what sequencers and chains need to know, with all the landings. It shares nothing that changes.
-func (s *State) View() *protocol.View {
+func (s *State) View() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
-	view := &protocol.View{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
+	view := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header
-		view.Chains = append(view.Chains, protocol.ChainView{Final: header.Number, FinalHash: header.Hash(), Landings: slices.Clone(s.Chains[i].Landings)})
+		view.Chains = append(view.Chains, protocol.ChainFinality{Final: header.Number, FinalHash: header.Hash(), Inclusions: slices.Clone(s.Chains[i].Landings)})
 	}
 	for _, signer := range s.Signers {
 		if signer.LastDeadline == active {

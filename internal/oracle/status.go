@@ -8,7 +8,7 @@ import (
 )
 
 // Status returns what the follower adds to /status.
-func (f *Follower) Status() map[string]any {
+func (f *Store) Status() map[string]any {
 	head, ether := f.Head(), config.InEther
 	c := &head.Collateral
 	return map[string]any{
@@ -22,7 +22,7 @@ func (f *Follower) Status() map[string]any {
 }
 
 // Measure registers the follower's metrics.
-func (f *Follower) Measure(metrics promauto.Factory) {
+func (f *Store) Measure(metrics promauto.Factory) {
 	gauge := func(name, help string, value func(*Head) float64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_" + name, Help: help}, func() float64 { return value(f.Head()) })
 	}

@@ -21,24 +21,24 @@ const (
 	orderTimeout  = 3 * time.Second
 )
 
-// An Order is what the operator asks of one replica. The zero Order asks only for its Condition.
-type Order struct {
+// An AdminRequest is what the operator asks of one replica. The zero Order asks only for its Condition.
+type AdminRequest struct {
 	Pause      *admission.Pause `rlp:"nil"`
 	HandOver   bool
 	To         string // with HandOver; empty for the best replica
 	OverrideAt uint64 // the time of the decision, in Unix seconds
 }
 
-// A Condition is a replica's state as it took an Order.
-type Condition struct {
+// A AdminStatus is a replica's state as it took an Order.
+type AdminStatus struct {
 	Name    string
 	Serving bool
 	Epoch   uint64
-	Last    raftlog.Point
+	Last    raftlog.EntryID
 }
 
 // Send gives the order to a replica. Only the operator's mesh may.
-func (o Order) Send(ctx context.Context, operator *transport.Mesh, to string) (c Condition, err error) {
+func (o AdminRequest) Send(ctx context.Context, operator *transport.Transport, to string) (c AdminStatus, err error) {
 	argument, _ := rlp.EncodeToBytes(&o) // has no field that can fail
 	err = operator.Fetch(ctx, to, adminTransfer, argument, func(in *bufio.Reader) error { return rlp.Decode(in, &c) })
 	return c, err
@@ -48,15 +48,15 @@ func (h *nodeHost) obey(asker config.Node, argument []byte, w io.Writer) error {
 	if asker.Name != config.OperatorName {
 		return transport.ErrForbidden
 	}
-	var order Order
+	var order AdminRequest
 	if err := rlp.DecodeBytes(argument, &order); err != nil {
 		return err
 	}
-	var condition Condition
+	var condition AdminStatus
 	done := make(chan error, 1)
 	h.Post(func(time.Time) {
 		s := h.sequencer
-		condition = Condition{h.Name, s.Serving(), s.Log.Term(), s.Log.Last()}
+		condition = AdminStatus{h.Name, s.Serving(), s.Replica.Term(), s.Replica.Last()}
 		s.carryOut(&order, done)
 	})
 	select {
@@ -70,14 +70,14 @@ func (h *nodeHost) obey(asker config.Node, argument []byte, w io.Writer) error {
 	}
 }
 
-func (s *Sequencer) carryOut(o *Order, done chan<- error) {
+func (s *Sequencer) carryOut(o *AdminRequest, done chan<- error) {
 	switch {
 	case o.Pause != nil:
 		if err := s.Pause(*o.Pause, func() { done <- nil }); err != nil {
 			done <- err
 		}
 	case o.HandOver:
-		done <- s.Log.HandOver(o.To)
+		done <- s.Replica.HandOver(o.To)
 	case o.OverrideAt > 0:
 		done <- s.Override(time.Unix(int64(o.OverrideAt), 0))
 	default:

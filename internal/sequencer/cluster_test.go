@@ -83,7 +83,7 @@ func (*replica) Gateways() []string    { return []string{"gateway"} }
 func (*replica) FetchAccounts(int, uint64) {}
 func (*replica) Wake()                     {}
 
-func (r *replica) Decided(raftlog.Point) { r.work(r.cluster.decisionTime) }
+func (r *replica) Decided(raftlog.EntryID) { r.work(r.cluster.decisionTime) }
 
 // work lets time pass within a leader's call. Meanwhile the other replicas run, and get what the leader has sent.
 func (r *replica) work(d time.Duration) {
@@ -114,7 +114,7 @@ func newCluster(t *testing.T) *cluster {
 			CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
 		}
 		var err error
-		r.Log, err = raftlog.New(c.now, settings, raftlog.Stored{}, r, r.Sequencer)
+		r.Replica, err = raftlog.New(c.now, settings, raftlog.Stored{}, r, r.Sequencer)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -162,11 +162,11 @@ func (c *cluster) step() {
 		if !c.stalled {
 			writes := r.writes
 			r.writes = 0
-			r.Log.Synced(c.now, writes)
+			r.Replica.Synced(c.now, writes)
 		}
 		r.Tick(c.now)
 		if c.pullsAfterEachTick {
-			r.takePull(0, &protocol.Pull{})
+			r.takePull(0, &protocol.PullLegs{})
 		}
 		r.Flush(c.now)
 	}
@@ -192,8 +192,8 @@ func (c *cluster) deliver(l letter) {
 			c.resignationsToLose--
 			return
 		}
-	case *protocol.WantView:
-		answer(&protocol.View{Height: 1, Escrow: config.Ether(100), Chains: make([]protocol.ChainView, len(g.Chains))})
+	case *protocol.WantSettlementStatus:
+		answer(&protocol.SettlementStatus{Height: 1, Escrow: config.Ether(100), Chains: make([]protocol.ChainFinality, len(g.Chains))})
 	}
 	for _, r := range c.replicas {
 		if r.name == l.to && r.busy {
@@ -229,10 +229,10 @@ func (c *cluster) propose() (open uint64) {
 	}
 	leader := c.leader()
 	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
-	leader.Receive(c.now, "gateway", &protocol.Submit{Boot: 1, Session: 1, Frame: c.frames, Epoch: leader.Log.Term(), Requests: frame})
+	leader.Receive(c.now, "gateway", &protocol.Submit{Incarnation: 1, Session: 1, Frame: c.frames, Epoch: leader.Replica.Term(), Requests: frame})
 	c.frames++
 	leader.Flush(c.now)
-	if len(leader.reign.queue) > 0 {
+	if len(leader.serving.queue) > 0 {
 		c.t.Fatal("the leader has not proposed the frame")
 	}
 	return leader.gate(0, 0).First
@@ -262,7 +262,7 @@ func (c *cluster) expectLegsIn(block uint64) {
 	c.t.Helper()
 	want := protocol.Cursor{Block: block, Count: uint32(c.frames)}
 	for _, r := range c.replicas {
-		if mark := r.book.Mark(0); !r.gone && mark != want {
+		if mark := r.book.CommitCursor(0); !r.gone && mark != want {
 			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, mark, want)
 		}
 	}

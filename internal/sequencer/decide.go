@@ -35,7 +35,7 @@ const (
 
 // A heldEntry is committed, and not yet decided.
 type heldEntry struct {
-	at raftlog.Point
+	at raftlog.EntryID
 	*admission.Entry
 	placedBy *heldEntry // whose gates count: itself, or the last entry that placed it anew
 	stamp    stamp      // zero unless this replica proposed it, in the term that it leads
@@ -65,7 +65,7 @@ type leadership struct {
 }
 
 // Apply is part of raftlog.Machine.
-func (s *Sequencer) Apply(at raftlog.Point, data []byte) {
+func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	entry, err := admission.DecodeEntry(data)
 	if err != nil {
 		panic(err) // No later entry may be applied, let alone signed.
@@ -97,16 +97,16 @@ func (s *Sequencer) Apply(at raftlog.Point, data []byte) {
 func (s *Sequencer) decideThrough(index uint64) {
 	for count := 0; len(s.held) > 0 && s.held[0].at.Index <= index; count++ {
 		if count > 0 {
-			s.Log.SendHeartbeats()
+			s.Replica.SendHeartbeats()
 		}
 		held := s.held[0]
 		s.held[0] = nil
 		s.held = s.held[1:]
-		held.Gates, held.Stale = held.placedBy.Gates, held.placedBy.Stale
+		held.Windows, held.Stale = held.placedBy.Windows, held.placedBy.Stale
 		s.decided = held.at
 		s.noteEpoch(held.at.Term)
 
-		r := s.reign
+		r := s.serving
 		own := r != nil && r.epoch == held.at.Term
 		s.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
 			if own {
@@ -158,7 +158,7 @@ func (s *Sequencer) isLate(placing *heldEntry) bool {
 	if !placesRequests || elapsed(placing.stamp.at, s.now) <= commitAllowance+placing.stamp.lead {
 		return false
 	}
-	for chain, was := range placing.Gates {
+	for chain, was := range placing.Windows {
 		is := s.gate(chain, 0)
 		changed := is.First == 0 || is.First > was.First || was.Healthy && !is.Healthy
 		if was.First > 0 && changed {
@@ -234,7 +234,7 @@ func (s *Sequencer) settleInherited() {
 // holdsLostBlocks reports whether a held entry has requests for a block that its legs could no longer reach.
 func (s *Sequencer) holdsLostBlocks() bool {
 	for _, held := range s.held {
-		for chain, gate := range held.placedBy.Gates {
+		for chain, gate := range held.placedBy.Windows {
 			sighting := s.chains[chain].best(s.now)
 			lost := s.network.Genesis.BlockAt(chain, int64(sighting.ArrivalMs)+leastReach.Milliseconds())
 			if len(held.Frames) > 0 && sighting.Known && gate.First > 0 && gate.First <= lost {
@@ -247,15 +247,15 @@ func (s *Sequencer) holdsLostBlocks() bool {
 
 // checkLeadership notices that this replica has begun or ceased to lead.
 func (s *Sequencer) checkLeadership() {
-	if l := s.leadership; l != nil && !s.Log.LeadsIn(l.term) {
+	if l := s.leadership; l != nil && !s.Replica.LeadsIn(l.term) {
 		s.leadership = nil
 		s.resigned = &resignation{protocol.Resigned{Term: l.term, Decided: max(s.decided.Index, l.declared)}, l.lastProposed}
 		s.takeResignation(&s.resigned.Resigned)
 		s.stopStreaming()
 		s.announceDecisions()
 	}
-	if s.leadership == nil && s.Log.Leading() {
-		s.leadership = &leadership{term: s.Log.Term(), clock: s.now}
+	if s.leadership == nil && s.Replica.Leading() {
+		s.leadership = &leadership{term: s.Replica.Term(), clock: s.now}
 		s.startStreaming()
 	}
 }
@@ -294,13 +294,13 @@ func (s *Sequencer) announceDecisions() {
 }
 
 // undecided returns how many entries the log holds that the book has not seen.
-func (s *Sequencer) undecided() int { return s.Log.Pending() + len(s.held) }
+func (s *Sequencer) undecided() int { return s.Replica.Pending() + len(s.held) }
 
 // Retire is for a replica that is about to stop. It takes no more requests and hands over. It reports whether the replica
 // can now go, which a leader cannot while one of its entries may still have to be placed anew.
 func (s *Sequencer) Retire() bool {
 	s.retiring = true
-	mayGo := s.Log.Retire()
+	mayGo := s.Replica.Retire()
 	switch {
 	case s.leadership != nil:
 		return mayGo && s.leadership.lastProposed <= s.decided.Index

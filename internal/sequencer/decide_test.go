@@ -49,7 +49,7 @@ func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
 
 func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	c := newCluster(t)
-	term := c.leader().Log.Term()
+	term := c.leader().Replica.Term()
 	c.stalled = true
 	var open uint64
 	const entries = entriesInFlight / 2
@@ -65,8 +65,8 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	c.replyTime = c.network.Tuning.Election / 2 / entries
 	c.run(settleTime)
 	for _, r := range c.replicas {
-		if r.Log.Term() != term {
-			t.Errorf("%s has gone from term %d to %d", r.name, term, r.Log.Term())
+		if r.Replica.Term() != term {
+			t.Errorf("%s has gone from term %d to %d", r.name, term, r.Replica.Term())
 		}
 	}
 	c.expectPromises(slices.Repeat([]uint64{open + 1}, entries)...)

@@ -48,7 +48,7 @@ type ping struct {
 }
 
 type report struct {
-	protocol.Sighting
+	protocol.ChainStatus
 	at time.Time
 }
 
@@ -68,7 +68,7 @@ func (s *Sequencer) stopStreaming() {
 	}
 }
 
-func (s *Sequencer) takePull(chain int, m *protocol.Pull) {
+func (s *Sequencer) takePull(chain int, m *protocol.PullLegs) {
 	c := &s.chains[chain]
 	if m.Stop {
 		c.streaming = s.leadership != nil
@@ -107,7 +107,7 @@ func (s *Sequencer) streamBacklogs() {
 func (s *Sequencer) streamSome(chain, messages int) {
 	c := &s.chains[chain]
 	// Until an override is in the book, its legs may contradict receipts that were lost with the other disks.
-	if !c.streaming || !s.Log.CaughtUp() || s.book.Mark(chain).Compare(c.streamed) <= 0 || s.overriding() {
+	if !c.streaming || !s.Replica.CaughtUp() || s.book.CommitCursor(chain).Compare(c.streamed) <= 0 || s.overriding() {
 		c.behind = false
 		return
 	}
@@ -121,13 +121,13 @@ func (s *Sequencer) streamSome(chain, messages int) {
 		c.streamed = legs.End()
 		s.host.SendLegs(c.name, legs)
 	}
-	c.behind = s.book.Mark(chain).Compare(c.streamed) > 0
+	c.behind = s.book.CommitCursor(chain).Compare(c.streamed) > 0
 }
 
 func (s *Sequencer) ping() {
 	for i := range s.chains {
 		c := &s.chains[i]
-		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), Mark: s.book.Mark(i), Final: s.book.Final(i), Leading: s.leadership != nil}
+		m := &protocol.Ping{ID: c.nextPing, SentMs: uint64(s.now.UnixMilli()), CommitCursor: s.book.CommitCursor(i), Final: s.book.Final(i), Leading: s.leadership != nil}
 		m.SuggestedGasPrice = s.slot(i).SuggestedGasPrice
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-maxPings):], ping{s.now, m.Final})
@@ -139,14 +139,14 @@ func (s *Sequencer) ping() {
 func (s *Sequencer) report(toAll bool) {
 	s.progress = append(s.progress[max(0, len(s.progress)-maxPings):], progress{s.book.NextSequence, s.now})
 	// The pings of a replica that is behind ask too little of a chain to say anything about its delay.
-	if !s.Log.Current() {
+	if !s.Replica.Current() {
 		return
 	}
-	report := &protocol.Report{Next: s.book.NextSequence}
+	report := &protocol.ChainStatusReport{Next: s.book.NextSequence}
 	for i := range s.chains {
 		report.Chains = append(report.Chains, s.chains[i].own(s.now))
 	}
-	leader := s.Log.Leader()
+	leader := s.Replica.Leader()
 	for _, peer := range s.peers {
 		if toAll || leader == "" || leader == peer {
 			s.host.Send(peer, report)
@@ -162,7 +162,7 @@ type progress struct {
 
 // takeReport adds to a peer's delays the time by which its book trails this one. A replica whose log arrives late
 // cannot know that, and a chain that pulls from it answers its pings at once, however late the legs are.
-func (s *Sequencer) takeReport(from string, m *protocol.Report) {
+func (s *Sequencer) takeReport(from string, m *protocol.ChainStatusReport) {
 	var lag time.Duration
 	if i := sort.Search(len(s.progress), func(i int) bool { return s.progress[i].next > m.Next }); i < len(s.progress) {
 		lag = s.now.Sub(s.progress[i].at)
@@ -185,16 +185,16 @@ func (c *chainLink) pong(now time.Time, m *protocol.Pong) {
 }
 
 // own works on the chain's clock and on elapsed time, so it does not matter what this replica's clock reads.
-func (c *chainLink) own(now time.Time) protocol.Sighting {
+func (c *chainLink) own(now time.Time) protocol.ChainStatus {
 	if c.last == nil {
-		return protocol.Sighting{}
+		return protocol.ChainStatus{}
 	}
 	// A replica that has stood still has sent no pings, and knows as little as one whose pings went unanswered.
 	delay := max(c.roundTrip, elapsed(c.answered.sent, now)-2*beatEvery)
 	if len(c.unanswered) > 0 {
 		delay = max(delay, elapsed(c.unanswered[0].sent, now))
 	}
-	return protocol.Sighting{
+	return protocol.ChainStatus{
 		Known: true, DelayMs: millis(delay), ArrivalMs: c.last.ChainMs + millis(elapsed(c.answered.sent, now)+delay-c.roundTrip),
 		SilentMs: millis(elapsed(c.answered.sent, now)),
 		Final:    c.answered.final, Held: c.last.Held, Sealed: c.last.Sealed, Sequence: c.last.Sequence,
@@ -203,11 +203,11 @@ func (c *chainLink) own(now time.Time) protocol.Sighting {
 
 // best returns the sighting of the replica that reaches the chain fastest. A report counts as that much slower
 // as it is old.
-func (c *chainLink) best(now time.Time) protocol.Sighting {
+func (c *chainLink) best(now time.Time) protocol.ChainStatus {
 	best := c.own(now)
 	for _, r := range c.reports {
 		if age := c.ageMs(&r, now); r.Known && (!best.Known || r.DelayMs+age < best.DelayMs) {
-			best = r.Sighting
+			best = r.ChainStatus
 			best.DelayMs, best.ArrivalMs = r.DelayMs+age, r.ArrivalMs+2*age
 		}
 	}

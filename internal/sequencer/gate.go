@@ -12,15 +12,15 @@ import (
 const maxLead = 2 * time.Second
 
 // gate decides which of a chain's blocks may be promised by an entry whose commit takes commitLead longer than usual.
-func (s *Sequencer) gate(chain int, commitLead time.Duration) admission.Gate {
+func (s *Sequencer) gate(chain int, commitLead time.Duration) admission.BlockWindow {
 	g, tuning := s.network.Genesis, s.network.Tuning
 	link := &s.chains[chain]
 	sighting := link.best(s.now)
 	if !sighting.Known || s.view == nil {
-		return admission.Gate{}
+		return admission.BlockWindow{}
 	}
 	chainMs := int64(sighting.ArrivalMs - sighting.DelayMs)
-	gate := admission.Gate{Known: sighting.Final, Due: max(g.BlockAt(chain, chainMs), sighting.Sealed)}
+	gate := admission.BlockWindow{Known: sighting.Final, Due: max(g.BlockAt(chain, chainMs), sighting.Sealed)}
 	for _, held := range sighting.Held {
 		if held.Block <= gate.Due {
 			gate.Held = append(gate.Held, held)
@@ -48,7 +48,7 @@ func (s *Sequencer) gate(chain int, commitLead time.Duration) admission.Gate {
 }
 
 // backlogTime returns how long a chain may need for the legs that it has not acknowledged.
-func (s *Sequencer) backlogTime(chain int, sighting *protocol.Sighting) time.Duration {
+func (s *Sequencer) backlogTime(chain int, sighting *protocol.ChainStatus) time.Duration {
 	legs, bytes := s.book.Backlog(chain, acknowledged(sighting))
 	tuning := &s.network.Tuning
 	forLegs := time.Duration(legs) * time.Second / time.Duration(tuning.ChainLegsPerSecond)
@@ -57,7 +57,7 @@ func (s *Sequencer) backlogTime(chain int, sighting *protocol.Sighting) time.Dur
 }
 
 // acknowledged returns how far a chain is known to have come in its stream of legs.
-func acknowledged(sighting *protocol.Sighting) protocol.Cursor {
+func acknowledged(sighting *protocol.ChainStatus) protocol.Cursor {
 	cursor := protocol.Cursor{Block: sighting.Sealed + 1}
 	for _, held := range sighting.Held {
 		if held.Compare(cursor) > 0 {
@@ -68,7 +68,7 @@ func acknowledged(sighting *protocol.Sighting) protocol.Cursor {
 }
 
 // slot is what a request would meet on a chain now.
-func (s *Sequencer) slot(chain int) protocol.Slot {
+func (s *Sequencer) slot(chain int) protocol.OpenSlot {
 	var commitLead time.Duration
 	if s.leadership != nil {
 		commitLead = s.leadership.commitLead

@@ -33,8 +33,8 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 	for i := range chains {
 		chains[i] = s.chainHealth(i)
 	}
-	return s.Log.Current(), map[string]any{
-		"leader": s.Serving(), "epoch": s.Log.Term(), "sequence": s.book.NextSequence - 1,
+	return s.Replica.Current(), map[string]any{
+		"leader": s.Serving(), "epoch": s.Replica.Term(), "sequence": s.book.NextSequence - 1,
 		"outstanding": s.book.Outstanding(time.Now().UnixMilli()), "chains": chains,
 		"signer": *s.signer, "registered": s.view != nil && !s.unregistered(),
 	}
@@ -47,7 +47,7 @@ func (h *nodeHost) measure() {
 	h.Gauge("keelhaul_sequencer_signer_unknown", "1 if settlement does not list this replica's key, so that it cannot lead.", nil,
 		node.OneIf(s.unregistered))
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
-		func() float64 { return float64(s.Log.Term()) })
+		func() float64 { return float64(s.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,
 		func() float64 { return float64(s.book.NextSequence - 1) })
 	h.Gauge("keelhaul_sequencer_outstanding", "Promises whose blocks have not all sealed.", nil,

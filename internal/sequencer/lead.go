@@ -10,8 +10,8 @@ import (
 // A chain that has not answered in this long since the start is not waited for as a witness.
 const witnessWait = time.Second
 
-// A reign is the state of a leader that serves, for one epoch.
-type reign struct {
+// A leaderState is the state of a leader that serves, for one epoch.
+type leaderState struct {
 	epoch         uint64
 	queue         []*Reply // frames to propose
 	queued        int      // bytes
@@ -29,14 +29,14 @@ type reign struct {
 // checkReign starts or ends this replica's service. A reign that ends never resumes in the same epoch with frames
 // missing: its sessions end with it, so the gateways start new ones.
 func (s *Sequencer) checkReign() {
-	leading := s.Log.Leading() && !s.unregistered() && !s.retiring
-	switch r := s.reign; {
-	case r != nil && (r.epoch != s.Log.Term() || !leading && s.undecided() == 0 || s.lacksPromises()):
-		s.reign = nil
+	leading := s.Replica.Leading() && !s.unregistered() && !s.retiring
+	switch r := s.serving; {
+	case r != nil && (r.epoch != s.Replica.Term() || !leading && s.undecided() == 0 || s.lacksPromises()):
+		s.serving = nil
 	case r == nil && leading && s.undecided() == 0 && s.heardWitnesses() && !s.lacksPromises():
-		s.reign = &reign{epoch: s.Log.Term()}
-		s.sessions.restart(s.reign.epoch)
-		s.logger.Info("serving", "epoch", s.reign.epoch, "nextSequence", s.book.NextSequence)
+		s.serving = &leaderState{epoch: s.Replica.Term()}
+		s.sessions.restart(s.serving.epoch)
+		s.logger.Info("serving", "epoch", s.serving.epoch, "nextSequence", s.book.NextSequence)
 	default:
 		return
 	}
@@ -65,28 +65,28 @@ func (s *Sequencer) lacksPromises() bool {
 // stand tells the gateways whether to come here.
 func (s *Sequencer) stand() {
 	s.standings++
-	standing := protocol.Standing{Epoch: s.Log.Term(), Beat: s.standings, Leading: s.Serving()}
+	standing := protocol.Heartbeat{Epoch: s.Replica.Term(), Counter: s.standings, Leading: s.Serving()}
 	for i := range s.chains {
 		if standing.Leading {
 			standing.Slots = append(standing.Slots, s.slot(i))
 		}
 	}
-	holding := map[string]protocol.Ticket{}
+	holding := map[string]protocol.FrameID{}
 	if standing.Leading {
-		s.reign.findOldest(holding)
+		s.serving.findOldest(holding)
 	}
 	for _, gateway := range s.host.Gateways() {
-		standing.Holding = holding[gateway]
+		standing.OldestWaiting = holding[gateway]
 		s.host.Send(gateway, new(standing))
 	}
 }
 
 // findOldest notes, for each gateway, the first undecided frame of its last session.
-func (r *reign) findOldest(oldest map[string]protocol.Ticket) {
+func (r *leaderState) findOldest(oldest map[string]protocol.FrameID) {
 	for _, replies := range [][]*Reply{r.proposed, r.queue} {
 		for _, reply := range replies {
-			if m, known := reply.Submit, oldest[reply.Gateway]; m.Boot != known.Boot || m.Session != known.Session {
-				oldest[reply.Gateway] = protocol.Ticket{Boot: m.Boot, Session: m.Session, Frame: m.Frame}
+			if m, known := reply.Submit, oldest[reply.Gateway]; m.Incarnation != known.Incarnation || m.Session != known.Session {
+				oldest[reply.Gateway] = protocol.FrameID{Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame}
 			}
 		}
 	}

@@ -11,11 +11,11 @@ import (
 
 // orders is what the operator has set in motion, as far as it concerns one reign.
 type orders struct {
-	pauses      []admission.Pause        // to propose
-	unconfirmed []func()                 // one for each pause, proposed or not
-	overridden  bool                     // the override has been proposed
-	fetched     [config.MaxChains]uint64 // the block for which the accounts have been asked
-	adoptions   []admission.Adoption     // to propose
+	pauses      []admission.Pause         // to propose
+	unconfirmed []func()                  // one for each pause, proposed or not
+	overridden  bool                      // the override has been proposed
+	fetched     [config.MaxChains]uint64  // the block for which the accounts have been asked
+	adoptions   []admission.AccountsChunk // to propose
 }
 
 // Pause stops new promises on a chain, or lets them resume. Open ones are delivered as ever. It calls done once
@@ -27,7 +27,7 @@ func (s *Sequencer) Pause(p admission.Pause, done func()) error {
 	if int(p.Chain) >= len(s.chains) {
 		return fmt.Errorf("there is no chain %d; use this network's genesis", p.Chain)
 	}
-	r := s.reign
+	r := s.serving
 	r.pauses, r.unconfirmed = append(r.pauses, p), append(r.unconfirmed, done)
 	return nil
 }
@@ -52,20 +52,22 @@ const eraShift = 20
 // alone makes it begin with an admission.Override, whether or not the operator reached it.
 func (s *Sequencer) Override(decided time.Time) error {
 	era := uint64(decided.Unix())
-	if era < s.Log.Term()>>eraShift {
+	if era < s.Replica.Term()>>eraShift {
 		return errors.New("the last override was dated later than this one; set the clock right")
 	}
 	s.logger.Warn("an operator has overridden the wait for lost disks")
-	s.Log.Override(era << eraShift)
+	s.Replica.Override(era << eraShift)
 	return nil
 }
 
 // overriding reports whether an override has been decided that the book has yet to see.
-func (s *Sequencer) overriding() bool { return s.Log.Term()>>eraShift > s.book.OverriddenIn>>eraShift }
+func (s *Sequencer) overriding() bool {
+	return s.Replica.Term()>>eraShift > s.book.OverriddenIn>>eraShift
+}
 
-func (s *Sequencer) planOverride(gates []admission.Gate) *admission.Override {
+func (s *Sequencer) planOverride(gates []admission.BlockWindow) *admission.Override {
 	g, tuning := s.network.Genesis, s.network.Tuning
-	o := &admission.Override{NextSequence: max(s.Log.Term(), max(s.witness, s.book.NextSequence)+1<<32)}
+	o := &admission.Override{NextSequence: max(s.Replica.Term(), max(s.witness, s.book.NextSequence)+1<<32)}
 	for i, gate := range gates {
 		due := max(gate.Due, g.BlockAt(i, s.now.UnixMilli()))
 		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+config.MaxBlocksAhead)
@@ -75,8 +77,8 @@ func (s *Sequencer) planOverride(gates []admission.Gate) *admission.Override {
 
 func (s *Sequencer) fetchAccounts() {
 	for chain := range s.chains {
-		if block, wanted := s.book.Wanted(chain); wanted && s.reign.fetched[chain] != block {
-			s.reign.fetched[chain] = block
+		if block, wanted := s.book.Wanted(chain); wanted && s.serving.fetched[chain] != block {
+			s.serving.fetched[chain] = block
 			s.host.FetchAccounts(chain, block)
 		}
 	}
@@ -84,7 +86,7 @@ func (s *Sequencer) fetchAccounts() {
 
 // Adopt takes the result of Host.FetchAccounts. With no pieces, the fetch failed and is tried again.
 func (s *Sequencer) Adopt(chain int, block uint64, pieces [][]byte) {
-	r := s.reign
+	r := s.serving
 	if r == nil || r.fetched[chain] != block {
 		return
 	}
@@ -92,6 +94,6 @@ func (s *Sequencer) Adopt(chain int, block uint64, pieces [][]byte) {
 		r.fetched[chain] = 0
 	}
 	for i, piece := range pieces {
-		r.adoptions = append(r.adoptions, admission.Adoption{Chain: uint8(chain), First: i == 0, Last: i == len(pieces)-1, Accounts: piece})
+		r.adoptions = append(r.adoptions, admission.AccountsChunk{Chain: uint8(chain), First: i == 0, Last: i == len(pieces)-1, Accounts: piece})
 	}
 }

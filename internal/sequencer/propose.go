@@ -28,11 +28,11 @@ const (
 
 // take queues a gateway's frame, or drops it.
 func (s *Sequencer) take(gateway string, m *protocol.Submit) {
-	r := s.reign
+	r := s.serving
 	if r == nil || !s.sessions.advance(s.now, gateway, m) {
 		return
 	}
-	from := caller{gateway, m.Boot}
+	from := caller{gateway, m.Incarnation}
 	if m.Frame == 0 {
 		r.abandon(from)
 	}
@@ -48,10 +48,10 @@ func (s *Sequencer) take(gateway string, m *protocol.Submit) {
 
 // joinLast adds a frame to the one before it, if that is still in the queue and both are small. It reports whether it
 // did. The two then share a signature and an answer, so a gateway can send often at little cost.
-func (r *reign) joinLast(gateway string, m *protocol.Submit) bool {
+func (r *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
 	for _, reply := range slices.Backward(r.queue) {
 		last := reply.Submit
-		if reply.Gateway != gateway || last.Boot != m.Boot {
+		if reply.Gateway != gateway || last.Incarnation != m.Incarnation {
 			continue
 		}
 		if last.Session != m.Session || len(last.Requests)+len(m.Requests) > joinedFrameBytes {
@@ -70,9 +70,9 @@ func (r *reign) joinLast(gateway string, m *protocol.Submit) bool {
 
 // abandon drops what is queued of a gateway's earlier sessions, as if the link had lost it. Nobody would read those
 // answers, and on a slow disk the frames would hold up their own copies until the gateway gave up on them too.
-func (r *reign) abandon(c caller) {
+func (r *leaderState) abandon(c caller) {
 	r.queue = slices.DeleteFunc(r.queue, func(reply *Reply) bool {
-		stale := c == caller{reply.Gateway, reply.Submit.Boot}
+		stale := c == caller{reply.Gateway, reply.Submit.Incarnation}
 		if stale {
 			r.queued -= len(reply.Submit.Requests)
 		}
@@ -85,7 +85,7 @@ func (s *Sequencer) propose() bool {
 	if !s.mayPropose() || !s.hasRoom() || s.unregistered() || s.retiring {
 		return false
 	}
-	r := s.reign
+	r := s.serving
 	override := !r.overridden && s.overriding()
 	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
 	chores := r.mayIdle && s.undecided() == 0 && s.book.Busy()
@@ -95,7 +95,7 @@ func (s *Sequencer) propose() bool {
 	entry := s.newEntry()
 	s.addOrders(entry, override)
 	if news {
-		entry.View, r.viewHeight = s.view, s.view.Height+1
+		entry.Settlement, r.viewHeight = s.view, s.view.Height+1
 	}
 	entry.Frames = r.dequeue(s.now)
 	s.chargeLog(entry.Frames)
@@ -105,16 +105,16 @@ func (s *Sequencer) propose() bool {
 }
 
 // mayPropose reports whether this leader can put an entry in the log, and knows the chains well enough to choose its gates.
-func (s *Sequencer) mayPropose() bool { return s.Log.Leading() && !s.now.Before(s.resumeAt) }
+func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Before(s.resumeAt) }
 
 // hasRoom reports whether the log should take another entry of requests now.
 func (s *Sequencer) hasRoom() bool {
-	r := s.reign
+	r := s.serving
 	// An entry that is held has been found late. Whatever followed it now would have to wait with it.
 	if len(s.held) > 0 || r.logPaidUntil.Sub(s.now) > logBurst {
 		return false
 	}
-	pending := s.Log.Pending()
+	pending := s.Replica.Pending()
 	pipelineFull := pending >= entriesInFlight || r.proposedBytes >= bytesInFlight
 	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing
 	return pending == 0 || gathered && !pipelineFull
@@ -123,17 +123,17 @@ func (s *Sequencer) hasRoom() bool {
 // proposeEntry appends an entry to the log. The caller has checked mayPropose.
 func (s *Sequencer) proposeEntry(entry *admission.Entry) {
 	s.encoded = entry.Append(s.encoded[:0])
-	if !s.Log.Propose(s.encoded) {
+	if !s.Replica.Propose(s.encoded) {
 		panic("a leader could not propose") // The replies would fall out of step.
 	}
 	l := s.leadership
 	l.stamps = append(l.stamps, stamp{at: s.now, lead: l.commitLead})
-	l.declared, l.lastProposed = entry.Decided, s.Log.Last().Index
+	l.declared, l.lastProposed = entry.Decided, s.Replica.Last().Index
 }
 
 // chargeLog counts frames against the rate at which the log takes requests.
 func (s *Sequencer) chargeLog(frames [][]byte) {
-	g, r := s.network.Genesis, s.reign
+	g, r := s.network.Genesis, s.serving
 	var bytesPerSlot uint64
 	for i := range g.Chains {
 		bytesPerSlot += g.Chains[i].ByteLimit()
@@ -154,25 +154,25 @@ func (s *Sequencer) newEntry() *admission.Entry {
 	l.clock = l.clock.Add(passed)
 	entry := &admission.Entry{ElapsedMs: millis(passed), Stale: s.stale(), Decided: max(s.decided.Index, l.declared)}
 	for chain := range s.chains {
-		entry.Gates = append(entry.Gates, s.gate(chain, l.commitLead))
+		entry.Windows = append(entry.Windows, s.gate(chain, l.commitLead))
 	}
 	return entry
 }
 
 // addOrders adds what the operator has set in motion.
 func (s *Sequencer) addOrders(entry *admission.Entry, override bool) {
-	r := s.reign
+	r := s.serving
 	entry.Pauses, r.pauses = r.pauses, nil
 	if len(r.adoptions) > 0 {
-		entry.Adopted, r.adoptions = &r.adoptions[0], r.adoptions[1:]
+		entry.AccountsChunk, r.adoptions = &r.adoptions[0], r.adoptions[1:]
 	}
 	if override {
-		entry.Override, r.overridden = s.planOverride(entry.Gates), true
+		entry.Override, r.overridden = s.planOverride(entry.Windows), true
 	}
 }
 
 // dequeue returns the frames for one entry. Their replies wait in proposed, until the entry is decided.
-func (r *reign) dequeue(now time.Time) (frames [][]byte) {
+func (r *leaderState) dequeue(now time.Time) (frames [][]byte) {
 	for bytes := 0; len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
 		reply := r.queue[0]
 		reply.Proposed, r.proposed = now, append(r.proposed, reply)
@@ -184,7 +184,7 @@ func (r *reign) dequeue(now time.Time) (frames [][]byte) {
 }
 
 // takeProposed returns the reply of the oldest frame that is in the log and not yet decided.
-func (r *reign) takeProposed() *Reply {
+func (r *leaderState) takeProposed() *Reply {
 	reply := r.proposed[0]
 	r.proposed[0] = nil
 	r.proposed = r.proposed[1:]

@@ -18,13 +18,13 @@ func (s *Sequencer) unregistered() bool {
 // stepAside passes leadership round the ring, so that it reaches a replica with a registered key if there is one.
 // The pause keeps replicas that all lack one from holding elections without rest.
 func (s *Sequencer) stepAside() {
-	if !s.Log.Leading() || !s.unregistered() || s.now.Sub(s.lastStepped) < time.Second {
+	if !s.Replica.Leading() || !s.unregistered() || s.now.Sub(s.lastStepped) < time.Second {
 		return
 	}
 	s.lastStepped = s.now
 	s.logger.Warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it", "signer", *s.signer)
-	members := s.Log.Members
-	self := slices.Index(members, s.Log.Self)
-	for i := 1; i < len(members) && s.Log.HandOver(members[(self+i)%len(members)]) != nil; i++ {
+	members := s.Replica.Members
+	self := slices.Index(members, s.Replica.Self)
+	for i := 1; i < len(members) && s.Replica.HandOver(members[(self+i)%len(members)]) != nil; i++ {
 	}
 }

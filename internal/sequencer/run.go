@@ -57,12 +57,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
 		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's admission to its signed answer."),
 	}
-	s := New(n.Net, n.Name, rand.Uint64(), h, n.Log)
+	s := New(n.Net, n.Name, rand.Uint64(), h, n.Logger)
 	h.sequencer = s
 	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
 	logBytes := n.Net.Tuning.LogMiB << 20
 	c := raftlog.Config{Election: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
-	if s.Log, err = raftlog.Open(n, c, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
+	if s.Replica, err = raftlog.Open(n, c, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
 		return err
 	}
 	h.replies.answer = h.answer
@@ -71,20 +71,20 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.measure()
 	n.Leaving = func(time.Time) bool { return s.Retire() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
-	n.Mesh.Offer(protocol.FinalState, h.sendFinalState)
-	n.Mesh.Offer(adminTransfer, h.obey)
+	n.Transport.Offer(protocol.FinalState, h.sendFinalState)
+	n.Transport.Offer(adminTransfer, h.obey)
 	return n.Run(ctx, s)
 }
 
-func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
+func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) }
 
-func (h *nodeHost) Gateways() []string { return h.Mesh.Gateways() }
+func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
-func (h *nodeHost) Decided(raftlog.Point) {}
+func (h *nodeHost) Decided(raftlog.EntryID) {}
 
 // SendLegs writes to the chain's socket before it returns, and so before any later reply is signed. The kernel sends
 // what it has been given even if this process dies. A chain whose socket is full or closed is not waited for.
-func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) { h.Mesh.SendNow(chain, legs) }
+func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) { h.Transport.SendNow(chain, legs) }
 
 func (h *nodeHost) Reply(reply *Reply) { h.replies.add(decided{reply, time.Now()}) }
 
@@ -94,7 +94,7 @@ func (h *nodeHost) answer(reply decided) {
 		h.Fail(err)
 		return
 	}
-	h.Mesh.Send(reply.Gateway, answer)
+	h.Transport.Send(reply.Gateway, answer)
 	if repeats != nil {
 		h.queueLate(repeats)
 	}
@@ -108,7 +108,7 @@ func (h *nodeHost) queueLate(repeats *Repeats) {
 	if h.lateRoom.TryAcquire(repeats.batches()) {
 		h.late <- repeats
 	} else {
-		h.Mesh.Send(repeats.Gateway, repeats.decline())
+		h.Transport.Send(repeats.Gateway, repeats.decline())
 	}
 }
 
@@ -120,7 +120,7 @@ func (h *nodeHost) answerLate() {
 			h.Fail(err)
 			return
 		}
-		h.Mesh.Send(repeats.Gateway, answer)
+		h.Transport.Send(repeats.Gateway, answer)
 		h.lateRoom.Release(repeats.batches())
 	}
 }

@@ -22,7 +22,7 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 	}
 	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
-	g.Chains[0].Name = string(config.Rollup)
+	g.Chains[0].Name = string(config.ChainRole)
 	address := listener.Addr().String()
 	for _, role := range config.Roles {
 		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
@@ -31,7 +31,7 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 	if err != nil {
 		t.Fatal(err)
 	}
-	join := func(role config.Role) *transport.Mesh {
+	join := func(role config.Role) *transport.Transport {
 		m, err := transport.New(network, string(role), slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
@@ -39,7 +39,7 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 		t.Cleanup(m.Close)
 		return m
 	}
-	go join(config.Rollup).Serve(listener, func(_ string, messages []any) {
+	go join(config.ChainRole).Serve(listener, func(_ string, messages []any) {
 		for _, message := range messages {
 			if legs, isLegs := message.(*protocol.Legs); isLegs {
 				take(legs)
@@ -47,10 +47,10 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 		}
 	})
 
-	h := &nodeHost{Node: &node.Node{Mesh: join(config.Sequencer)}}
+	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}}
 	replied := make(chan struct{}, 1)
 	h.replies.answer = func(decided) { replied <- struct{}{} }
-	for !h.Mesh.SendNow(string(config.Rollup), &protocol.Ping{}) {
+	for !h.Transport.SendNow(string(config.ChainRole), &protocol.Ping{}) {
 		time.Sleep(time.Millisecond)
 	}
 	return h, replied
@@ -66,7 +66,7 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 	})
 	legs := &protocol.Legs{Txs: [][]byte{make([]byte, streamBytes)}}
 	for range messages {
-		h.SendLegs(string(config.Rollup), legs)
+		h.SendLegs(string(config.ChainRole), legs)
 	}
 	h.Reply(&Reply{Gateway: "gateway"})
 	<-replied
@@ -80,11 +80,11 @@ func TestLegsHaveLeftTheProcessWhenTheirReplyIsPassedOn(t *testing.T) {
 	arrived := make(chan *protocol.Legs, messages)
 	h, replied := hostWithChain(t, func(legs *protocol.Legs) { arrived <- legs })
 	for i := range uint32(messages) {
-		h.SendLegs(string(config.Rollup), &protocol.Legs{First: i})
+		h.SendLegs(string(config.ChainRole), &protocol.Legs{First: i})
 	}
 	h.Reply(&Reply{Gateway: "gateway"})
 	<-replied
-	h.Mesh.Close()
+	h.Transport.Close()
 	for i := range messages {
 		select {
 		case <-arrived:

@@ -45,13 +45,13 @@ type Host interface {
 	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
 	FetchAccounts(chain int, block uint64)
 	// Decided is told of each entry that the book has applied, for a simulation to check.
-	Decided(at raftlog.Point)
+	Decided(at raftlog.EntryID)
 }
 
 // A Sequencer is one replica. Its methods must run on one goroutine.
 type Sequencer struct {
-	// Log must be set, to a replica with this Sequencer as its machine, before any other call.
-	Log *raftlog.Replica
+	// Replica must be set, to a replica with this Sequencer as its machine, before any other call.
+	Replica *raftlog.Replica
 
 	network *config.Network
 	host    Host
@@ -67,21 +67,21 @@ type Sequencer struct {
 
 	chains   []chainLink
 	progress []progress
-	view     *protocol.View // the newest
-	viewAt   time.Time      // when its height was first seen
-	witness  uint64         // the highest promise that settlement or a chain has heard of
-	readyAt  time.Time      // when this replica caught up
+	view     *protocol.SettlementStatus // the newest
+	viewAt   time.Time                  // when its height was first seen
+	witness  uint64                     // the highest promise that settlement or a chain has heard of
+	readyAt  time.Time                  // when this replica caught up
 
 	held                             []*heldEntry      // see decide.go
-	decided, checkpointed, announced raftlog.Point     // the last entry that the book, its checkpoint, and a protocol.Decided have had
-	claim                            raftlog.Point     // from the newest protocol.Decided
+	decided, checkpointed, announced raftlog.EntryID   // the last entry that the book, its checkpoint, and a protocol.Decided have had
+	claim                            raftlog.EntryID   // from the newest protocol.Decided
 	resignations                     map[uint64]uint64 // by term, from protocol.Resigned
 	resigned                         *resignation      // this replica's own
 
-	leadership *leadership // nil unless this replica leads
-	reign      *reign      // nil unless it also serves requests
-	replies    []*Reply    // decided, and waiting for their legs to be sent
-	encoded    []byte      // the last proposal, whose memory the next one reuses
+	leadership *leadership  // nil unless this replica leads
+	serving    *leaderState // nil unless it also serves requests
+	replies    []*Reply     // decided, and waiting for their legs to be sent
+	encoded    []byte       // the last proposal, whose memory the next one reuses
 	retiring   bool
 	resumeAt   time.Time // before which a leader that has stood still takes no requests
 
@@ -107,7 +107,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 func (s *Sequencer) Book() *admission.Book { return s.book }
 
 // Serving reports whether this replica leads and takes requests.
-func (s *Sequencer) Serving() bool { return s.reign != nil && s.Log.Leading() }
+func (s *Sequencer) Serving() bool { return s.serving != nil && s.Replica.Leading() }
 
 // Receive takes a message from another node.
 func (s *Sequencer) Receive(now time.Time, from string, message any) {
@@ -118,37 +118,37 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].pong(now, m)
 		s.witness = max(s.witness, m.Sequence)
-	case *protocol.Pull:
+	case *protocol.PullLegs:
 		s.takePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:
-		s.claim = raftlog.Point{Index: m.Index, Term: m.Term}
+		s.claim = raftlog.EntryID{Index: m.Index, Term: m.Term}
 	case *protocol.Resigned:
 		s.takeResignation(m)
-	case *protocol.Report:
+	case *protocol.ChainStatusReport:
 		s.takeReport(from, m)
 	case *protocol.WantStatements:
 		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overriding() {
 			s.host.Send(from, statements)
 		}
-	case *protocol.View:
+	case *protocol.SettlementStatus:
 		s.takeView(m)
-	case *protocol.Relay:
-		s.see(m.View)
-	case *protocol.Hangup:
+	case *protocol.RelayedSettlementStatus:
+		s.see(m.Status)
+	case *protocol.Disconnected:
 		if chain := s.network.Genesis.ChainByName(from); chain >= 0 {
 			s.chains[chain].closedAt, s.chains[chain].clock = now, clockReading{} // Its clock may be set while it is down.
 		}
-		s.Log.Receive(now, from, message)
+		s.Replica.Receive(now, from, message)
 	default:
-		s.Log.Receive(now, from, message)
+		s.Replica.Receive(now, from, message)
 	}
 }
 
 // Tick does what is due. Call it every few milliseconds.
 func (s *Sequencer) Tick(now time.Time) {
 	s.now = now
-	s.Log.Tick(now)
-	if !s.Log.CaughtUp() {
+	s.Replica.Tick(now)
+	if !s.Replica.CaughtUp() {
 		return
 	}
 	if s.readyAt.IsZero() {
@@ -159,8 +159,8 @@ func (s *Sequencer) Tick(now time.Time) {
 		s.lastBeat = now
 		s.beat()
 	}
-	if s.reign != nil {
-		s.reign.mayIdle = true
+	if s.serving != nil {
+		s.serving.mayIdle = true
 		s.fetchAccounts()
 	}
 }
@@ -170,7 +170,7 @@ func (s *Sequencer) beat() {
 	s.announceDecisions()
 	s.report(slow)
 	s.ping()
-	if slow || s.reign != nil {
+	if slow || s.serving != nil {
 		s.stand()
 	}
 	s.stepAside()
@@ -191,12 +191,12 @@ func (s *Sequencer) Flush(now time.Time) {
 
 	decidedBefore := s.decided.Index
 	s.checkLeadership() // before a new leader's entries are applied
-	s.Log.Flush(now)
+	s.Replica.Flush(now)
 	s.checkLeadership()
 	s.decideHeld()
 	s.streamNewLegs()
 	if s.decided.Index >= decidedBefore+manyEntries {
-		s.Log.SendHeartbeats() // To send so many legs takes about as long as to decide them; see decideThrough.
+		s.Replica.SendHeartbeats() // To send so many legs takes about as long as to decide them; see decideThrough.
 	}
 	for _, reply := range s.replies {
 		s.host.Reply(reply)
@@ -205,7 +205,7 @@ func (s *Sequencer) Flush(now time.Time) {
 	s.replies = s.replies[:0]
 
 	s.checkReign()
-	for s.reign != nil && s.propose() {
+	for s.serving != nil && s.propose() {
 	}
 	if s.leadership != nil && s.undecided() == 0 && s.announced != s.decided {
 		s.announceDecisions() // No entry is on its way that would say it.
@@ -222,7 +222,7 @@ func (s *Sequencer) noteEpoch(epoch uint64) {
 }
 
 // Checkpoint is part of raftlog.Machine. It leaves out the held entries, which a restart finds in the log.
-func (s *Sequencer) Checkpoint() (raftlog.Point, checkpoint.Saver) {
+func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	if s.decided == s.checkpointed {
 		return s.decided, nil
 	}
@@ -242,7 +242,7 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 	}
 	book, err := admission.Restore(s.network.Genesis, &proposals)
 	return func() {
-		s.book, s.held, s.reign = book, nil, nil
+		s.book, s.held, s.serving = book, nil, nil
 		s.decided, s.checkpointed = in.At, in.At
 	}, err
 }

@@ -32,12 +32,12 @@ type deafHost struct {
 	raftlog.Host
 	writes   int
 	answered []*protocol.Submit
-	holding  map[string]protocol.Ticket
+	holding  map[string]protocol.FrameID
 }
 
 func (h *deafHost) Send(to string, message any) {
-	if m, ok := message.(*protocol.Standing); ok {
-		h.holding[to] = m.Holding
+	if m, ok := message.(*protocol.Heartbeat); ok {
+		h.holding[to] = m.OldestWaiting
 	}
 }
 
@@ -45,22 +45,22 @@ func (h *deafHost) Reply(r *Reply)                { h.answered = append(h.answer
 func (*deafHost) Gateways() []string              { return []string{"a", "b"} }
 func (*deafHost) FetchAccounts(int, uint64)       {}
 func (*deafHost) SendLegs(string, *protocol.Legs) {}
-func (*deafHost) Decided(raftlog.Point)           {}
+func (*deafHost) Decided(raftlog.EntryID)         {}
 func (*deafHost) Wake()                           {}
 func (h *deafHost) Write(raftlog.Write)           { h.writes++ }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{host: &deafHost{holding: map[string]protocol.Ticket{}}, now: time.Unix(1e9, 0)}
+	r := &rig{host: &deafHost{holding: map[string]protocol.FrameID{}}, now: time.Unix(1e9, 0)}
 	network, quiet := &config.Network{Genesis: config.DefaultGenesis(r.now)}, slog.New(slog.DiscardHandler)
 	network.Tuning = config.DefaultTuning()
 	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
 	c := raftlog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
 	var err error
-	if r.Log, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
+	if r.Replica, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
 	}
-	r.Receive(r.now, "settlement", &protocol.View{Escrow: new(uint256.Int), Chains: make([]protocol.ChainView, len(r.chains))})
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{Escrow: new(uint256.Int), Chains: make([]protocol.ChainFinality, len(r.chains))})
 	if r.run(2 * witnessWait); !r.Serving() {
 		t.Fatal("the sequencer does not serve")
 	}
@@ -80,7 +80,7 @@ func (r *rig) flush() {
 	r.Flush(r.now)
 	writes := r.host.writes
 	r.host.writes = 0
-	r.Log.Synced(r.now, writes)
+	r.Replica.Synced(r.now, writes)
 }
 
 // The chain pulls from the follower, and so answers its pings at once, however late the follower's log arrives.
@@ -98,7 +98,7 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 		}
 		r.now = r.now.Add(beatEvery) // The lag counts from the first beat that saw the book move on.
 		chainMs := uint64(r.now.UnixMilli())
-		r.Receive(r.now, "follower", &protocol.Report{Next: reached, Chains: []protocol.Sighting{{Known: true, DelayMs: delayMs, ArrivalMs: chainMs + delayMs}}})
+		r.Receive(r.now, "follower", &protocol.ChainStatusReport{Next: reached, Chains: []protocol.ChainStatus{{Known: true, DelayMs: delayMs, ArrivalMs: chainMs + delayMs}}})
 
 		want := delayMs + millis(c.trails)
 		if got := r.chains[0].best(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
@@ -112,7 +112,7 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 
 // submit sends a frame of that size, which the book will refuse as malformed.
 func (r *rig) submit(gateway string, boot, session, frame uint64, size int) *protocol.Submit {
-	m := &protocol.Submit{Boot: boot, Session: session, Frame: frame, Epoch: r.Log.Term(), Requests: bytes.Repeat([]byte{0xff}, size)}
+	m := &protocol.Submit{Incarnation: boot, Session: session, Frame: frame, Epoch: r.Replica.Term(), Requests: bytes.Repeat([]byte{0xff}, size)}
 	r.Receive(r.now, gateway, m)
 	return m
 }
@@ -126,8 +126,8 @@ func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	r.submit("a", 1, 1, 2, 1)
 	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, joinedFrameBytes))
 	r.submit("a", 1, 1, 0, 1) // A late copy starts no session.
-	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.reign.queued != 0 {
-		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.reign.queued, len(want))
+	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.serving.queued != 0 {
+		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.serving.queued, len(want))
 	}
 }
 
@@ -169,7 +169,7 @@ func TestAFullQueueStillMakesRoomForANewSessionAndLeavesNoHole(t *testing.T) {
 
 func TestEachGatewayHearsOfItsOldestFrameUntilThatIsDecided(t *testing.T) {
 	r := newRig(t)
-	expect := func(a, b protocol.Ticket) {
+	expect := func(a, b protocol.FrameID) {
 		t.Helper()
 		if r.stand(); r.host.holding["a"] != a || r.host.holding["b"] != b {
 			t.Fatalf("holds %v, want %v and %v", r.host.holding, a, b)
@@ -180,17 +180,17 @@ func TestEachGatewayHearsOfItsOldestFrameUntilThatIsDecided(t *testing.T) {
 	r.submit("a", 1, 1, 1, 1)
 	r.Flush(r.now) // That one is in the log, and waits for the disk.
 	r.submit("a", 1, 1, 2, 1)
-	expect(protocol.Ticket{Boot: 1, Session: 1, Frame: 1}, protocol.Ticket{})
+	expect(protocol.FrameID{Incarnation: 1, Session: 1, Frame: 1}, protocol.FrameID{})
 	r.submit("b", 1, 3, 0, 1)
 	r.submit("a", 1, 2, 0, 1)
-	expect(protocol.Ticket{Boot: 1, Session: 2}, protocol.Ticket{Boot: 1, Session: 3})
+	expect(protocol.FrameID{Incarnation: 1, Session: 2}, protocol.FrameID{Incarnation: 1, Session: 3})
 	r.run(time.Second)
-	expect(protocol.Ticket{}, protocol.Ticket{})
+	expect(protocol.FrameID{}, protocol.FrameID{})
 }
 
 // FuzzOrder lets the operator choose the order. One that a book cannot apply would be in the log of every replica.
 func FuzzOrder(f *testing.F) {
-	for _, order := range []Order{
+	for _, order := range []AdminRequest{
 		{}, {Pause: &admission.Pause{Chain: 1, Paused: true}}, {Pause: &admission.Pause{Chain: 6}},
 		{HandOver: true}, {HandOver: true, To: "nobody"}, {OverrideAt: 1e9}, {OverrideAt: 1<<64 - 1},
 	} {
@@ -198,9 +198,9 @@ func FuzzOrder(f *testing.F) {
 		f.Add(argument)
 	}
 	f.Fuzz(func(t *testing.T, argument []byte) {
-		var order Order
+		var order AdminRequest
 		var err error
-		if fuzztest.Frugal(t, argument, func() { err = rlp.DecodeBytes(argument, &order) }); err != nil {
+		if fuzztest.LimitAllocations(t, argument, func() { err = rlp.DecodeBytes(argument, &order) }); err != nil {
 			return
 		}
 		r, done := newRig(t), make(chan error, 2)
@@ -231,10 +231,10 @@ func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 	r.expectGate(t, "after 100 ms of silence", true, false)
 
 	r.answerPings()
-	r.Receive(r.now, "ferrow", &protocol.Hangup{})
+	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
 	r.expectGate(t, "once its connection has closed", false, false)
 	r.run(beatEvery)
-	r.Receive(r.now, "follower", &protocol.Report{Next: 1, Chains: []protocol.Sighting{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}}})
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{Next: 1, Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}}})
 	r.expectGate(t, "once a follower has heard from it since", true, true)
 
 	firstSeal := time.UnixMilli(r.network.Genesis.SealMs(0, 1))
@@ -249,7 +249,7 @@ func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	r := newRig(t)
 	r.network.Tuning.ChainLegsPerSecond = 1
-	r.Receive(r.now, "settlement", &protocol.View{Height: 1, Escrow: config.Ether(1), Chains: make([]protocol.ChainView, len(r.chains))})
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{Height: 1, Escrow: config.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains))})
 	r.answerPings()
 	open := r.gate(0, 0).First
 
@@ -261,7 +261,7 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 		}
 		frame = protocol.AppendRequest(frame, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
 	}
-	r.Receive(r.now, "a", &protocol.Submit{Boot: 1, Session: 1, Epoch: r.Log.Term(), Requests: frame})
+	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: r.Replica.Term(), Requests: frame})
 	r.run(2 * beatEvery)
 	if gate := r.gate(0, 0); gate.First != open+1 || gate.Healthy {
 		t.Fatalf("with a slot's work unacknowledged, the gate is %+v; block %d was open", gate, open)
@@ -286,12 +286,12 @@ func TestTheLogTakesRequestsNoFasterThanBlocksCould(t *testing.T) {
 	const frameBytes, blockBytesPerSecond = 1_000_000, 6 * 20_000_000 / 2
 	var frames uint64
 	for range 4 * time.Second / beatEvery {
-		for r.reign.queued < 8*frameBytes {
+		for r.serving.queued < 8*frameBytes {
 			r.submit("a", 1, 1, frames, frameBytes)
 			frames++
 		}
 		r.run(beatEvery)
-		for r.Log.Pending() > 0 {
+		for r.Replica.Pending() > 0 {
 			r.flush()
 		}
 	}

@@ -70,7 +70,7 @@ func (s *sessions) heardSince(gateway string, since time.Time) bool {
 
 // advance reports whether the frame is the next of its gateway, and if so counts it as taken.
 func (s *sessions) advance(now time.Time, gateway string, m *protocol.Submit) bool {
-	from := caller{gateway, m.Boot}
+	from := caller{gateway, m.Incarnation}
 	current := s.latest[from]
 	if m.Frame == 0 && m.Session > current.number {
 		current = session{number: m.Session}

@@ -149,7 +149,7 @@ type answerBuilder struct {
 
 func newAnswer(m *protocol.Submit, outcomes int) *answerBuilder {
 	return &answerBuilder{Answer: &protocol.Answer{
-		Boot: m.Boot, Session: m.Session, Frame: m.Frame, Outcomes: make([]protocol.Outcome, 0, outcomes),
+		Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame, Outcomes: make([]protocol.Outcome, 0, outcomes),
 	}}
 }
 

@@ -21,12 +21,12 @@ import (
 func (h *nodeHost) FetchAccounts(chain int, block uint64) {
 	go func() {
 		var pieces [][]byte
-		err := h.Mesh.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) (err error) {
+		err := h.Transport.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) (err error) {
 			pieces, err = h.readPieces(in)
 			return err
 		})
 		if err != nil {
-			h.Log.Warn("could not fetch a chain's accounts; will try again", "error", err)
+			h.Logger.Warn("could not fetch a chain's accounts; will try again", "error", err)
 			time.Sleep(time.Second)
 		}
 		h.Post(func(time.Time) { h.sequencer.Adopt(chain, block, pieces) })
@@ -54,7 +54,7 @@ func (h *nodeHost) readPieces(in *bufio.Reader) ([][]byte, error) {
 
 // sendFinalState is the transfer protocol.FinalState.
 func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) error {
-	if asker.Role != config.Rollup {
+	if asker.Role != config.ChainRole {
 		return transport.ErrForbidden
 	}
 	var block uint64
@@ -62,7 +62,7 @@ func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) erro
 	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
 		err := h.Call(context.Background(), func() {
 			chain := h.Net.Genesis.ChainByName(asker.Name)
-			if current = h.sequencer.Log.Current() && !h.sequencer.book.Adopting(chain); current {
+			if current = h.sequencer.Replica.Current() && !h.sequencer.book.Adopting(chain); current {
 				block, snapshot = h.sequencer.book.FinalAccounts(chain)
 			}
 		})

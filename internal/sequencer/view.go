@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Sequencer) askForView() {
-	want := new(protocol.WantView)
+	want := new(protocol.WantSettlementStatus)
 	for i := range s.chains {
 		want.Final = append(want.Final, s.book.Final(i))
 	}
@@ -17,16 +17,16 @@ func (s *Sequencer) askForView() {
 }
 
 // takeView passes what is new in settlement's answer on to the other replicas.
-func (s *Sequencer) takeView(view *protocol.View) {
+func (s *Sequencer) takeView(view *protocol.SettlementStatus) {
 	if s.see(view) {
 		for _, peer := range s.peers {
-			s.host.Send(peer, &protocol.Relay{View: view})
+			s.host.Send(peer, &protocol.RelayedSettlementStatus{Status: view})
 		}
 	}
 }
 
 // see keeps the view if this book can use it, and reports whether it is of a new height.
-func (s *Sequencer) see(view *protocol.View) (news bool) {
+func (s *Sequencer) see(view *protocol.SettlementStatus) (news bool) {
 	if len(view.Chains) != len(s.chains) || s.view != nil && view.Height < s.view.Height {
 		return false
 	}

@@ -24,8 +24,8 @@ const (
 
 // A desk takes claims, proofs and moves from anyone, on any member.
 type desk struct {
-	follower *oracle.Follower
-	offer    func(context.Context, *protocol.Offer) // passes it to the leader, or loses it
+	follower *oracle.Store
+	offer    func(context.Context, *protocol.ForwardedAction) // passes it to the leader, or loses it
 }
 
 func (d *desk) methods() jsonrpc.Methods {
@@ -60,7 +60,7 @@ func (d *desk) move(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if action.Move == nil {
+	if action.OperatorTx == nil {
 		return nil, refusal.Malformed.Because("this action is not a move")
 	}
 	return true, d.submit(ctx, action)
@@ -85,7 +85,7 @@ func (d *desk) submit(ctx context.Context, action *record.Action) error {
 			return err
 		}
 		if round%blocksPerOffer == firstOffer {
-			d.offer(ctx, &protocol.Offer{Action: action.Encode()})
+			d.offer(ctx, &protocol.ForwardedAction{Action: action.Encode()})
 		}
 		fairqueue.Wait(ctx, func() {
 			select {

@@ -20,7 +20,7 @@ func FuzzWhatPeersSend(f *testing.F) {
 	f.Add(uint64(record.MaxSequence/2), true, statementsFrom(g, 1, 2).Runs[0], []byte{})
 	f.Fuzz(func(t *testing.T, first uint64, jump bool, run, posted []byte) {
 		r := newRig()
-		fuzztest.Frugal(t, run, func() {
+		fuzztest.LimitAllocations(t, run, func() {
 			var b protocol.RollupBlock
 			if rlp.DecodeBytes(posted, &b) == nil {
 				r.post("ferrow", b)
@@ -41,6 +41,6 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(record.Encode(&m.state))
 	f.Add([]byte{0xfb, 0x70, 0, 0, 0, formatVersion, 1, 1, 0xfb, 0x50, 0, 0, 0, 1, 1, 0xbb, 0x40, 0, 0, 0}) // claims a gibibyte of statements
 	f.Fuzz(func(t *testing.T, image []byte) {
-		fuzztest.Frugal(t, image, func() { _, _ = m.Restore(&checkpoint.Reader{Data: image}) })
+		fuzztest.LimitAllocations(t, image, func() { _, _ = m.Restore(&checkpoint.Reader{Data: image}) })
 	})
 }

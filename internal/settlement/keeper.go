@@ -24,12 +24,12 @@ const (
 // A keeper seals, folds and stores cuts on its own goroutine. What its disk lacks and the log no longer gives it,
 // it fetches from the other members.
 type keeper struct {
-	*oracle.Follower
+	*oracle.Store
 	node  *node.Node
 	log   *raftlog.Files
 	peers []string
 
-	cuts     chan *Cut
+	cuts     chan *PendingBlock
 	height   atomic.Uint64 // the machine's; raised after the cut is queued
 	wanted   atomic.Uint64 // the height of a peer's checkpoint
 	running  atomic.Bool
@@ -37,13 +37,13 @@ type keeper struct {
 	stopped  chan struct{}
 }
 
-func newKeeper(n *node.Node, follower *oracle.Follower, log *raftlog.Files, peers []string) *keeper {
-	return &keeper{Follower: follower, node: n, log: log, peers: peers, cuts: make(chan *Cut, oracle.MaxLag), stopped: make(chan struct{})}
+func newKeeper(n *node.Node, follower *oracle.Store, log *raftlog.Files, peers []string) *keeper {
+	return &keeper{Store: follower, node: n, log: log, peers: peers, cuts: make(chan *PendingBlock, oracle.MaxLag), stopped: make(chan struct{})}
 }
 
 // Keep holds up the loop only when the queue is full, as while the log is replayed: after a power cut, the log
 // may be the only place that has those blocks. During a fetch, a cut that is dropped is fetched too.
-func (k *keeper) Keep(cut *Cut) {
+func (k *keeper) Keep(cut *PendingBlock) {
 	defer k.Skip(cut.Number)
 	if cut.Number <= k.Head().Height || k.fetching.Load() && len(k.cuts) == cap(k.cuts) {
 		return
@@ -56,7 +56,7 @@ func (k *keeper) Keep(cut *Cut) {
 
 func (k *keeper) Skip(height uint64) { k.height.Store(height) }
 
-func (k *keeper) View() *protocol.View { return k.Head().View }
+func (k *keeper) View() *protocol.SettlementStatus { return k.Head().SettlementStatus }
 
 func (k *keeper) Secure(height uint64) error {
 	for head := k.Head(); head.Height < height; head = k.Head() {
@@ -105,7 +105,7 @@ func (k *keeper) run(ctx context.Context) (err error) {
 	return err
 }
 
-func (k *keeper) add(cut *Cut) error {
+func (k *keeper) add(cut *PendingBlock) error {
 	head := k.Head()
 	if cut.Number != head.Height+1 {
 		return nil
@@ -130,13 +130,13 @@ func (k *keeper) fetch(ctx context.Context, peer string) error {
 		return nil
 	}
 	_, err := k.Pull(ctx, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
-		return k.node.Mesh.Fetch(ctx, peer, feedTransfer, record.Encode(from), read)
+		return k.node.Transport.Fetch(ctx, peer, feedTransfer, record.Encode(from), read)
 	}, fetchPatience)
 	if errors.Is(err, oracle.ErrDisk) {
 		return err
 	}
 	if err != nil && ctx.Err() == nil {
-		k.node.Log.Warn("could not fetch the record; will try again", "member", peer, "error", err)
+		k.node.Logger.Warn("could not fetch the record; will try again", "member", peer, "error", err)
 	}
 	return k.Sync() // The log cannot give these blocks again after a power cut, and the peer's disk may be the next to go.
 }

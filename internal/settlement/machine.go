@@ -54,8 +54,8 @@ type piece struct {
 	Last   bool
 }
 
-// A Cut is a finished block, but for its place in the hash chain.
-type Cut struct {
+// A PendingBlock is a finished block, but for its place in the hash chain.
+type PendingBlock struct {
 	Number, TimeMs uint64
 	Body           record.Body
 	origins        []origin
@@ -65,13 +65,13 @@ type Cut struct {
 // Origins are no part of the replicated state. What came before a checkpoint that was restored has none, and is written again.
 type origin struct {
 	record.Copy // without its Place
-	entry       raftlog.Point
+	entry       raftlog.EntryID
 }
 
 // A Keeper turns cuts into the record, off the loop.
 type Keeper interface {
 	// Keep takes each cut in order. After a restart, it may be given some again.
-	Keep(cut *Cut)
+	Keep(cut *PendingBlock)
 	// Skip says that the cuts up to height will not be given, and must come from other members.
 	Skip(height uint64)
 	// Secure waits until the record is durable up to height. It is called off the loop.
@@ -80,7 +80,7 @@ type Keeper interface {
 	// the checkpoint is the member's own, it does nothing.
 	Obtain(height uint64) error
 	// View returns the game after the last block that was kept, with all its landings.
-	View() *protocol.View
+	View() *protocol.SettlementStatus
 }
 
 // A Machine is the replicated state: the end of the record, and the block in the making.
@@ -89,12 +89,12 @@ type Machine struct {
 	genesis *config.Genesis
 	keeper  Keeper
 	actions map[common.Hash]bool // of the open block
-	last    raftlog.Point        // the last entry that was applied
+	last    raftlog.EntryID      // the last entry that was applied
 	applied uint64               // entries, since this process started
 
 	// A checkpoint is of the moment after the last cut, when the open block was empty. So it holds no bytes of that block.
 	atCut    state
-	cutEntry raftlog.Point
+	cutEntry raftlog.EntryID
 
 	origins        []origin   // of the open block
 	partialOrigins [][]origin // of each chain's partial block
@@ -127,7 +127,7 @@ func NewMachine(g *config.Genesis, keeper Keeper) *Machine {
 }
 
 // Apply takes whatever of an entry still fits. The sender of the rest will offer it again.
-func (m *Machine) Apply(at raftlog.Point, data []byte) {
+func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	var e entry
 	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
 		// To skip an entry that other members understand would fork the record.
@@ -230,7 +230,7 @@ func whole(r *record.Rollup) bool {
 
 func (m *Machine) cut(timeMs uint64) {
 	m.Height, m.TimeMs = m.Height+1, max(m.TimeMs+1, timeMs)
-	cut := &Cut{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
+	cut := &PendingBlock{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
 	m.origins = nil
 	size := len(m.Open.Statements)
 	m.Open, m.Hashes = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}, 0
@@ -246,8 +246,8 @@ func (m *Machine) markCut() {
 }
 
 // Checkpoint leaves out the record itself, so it is not complete until the keeper has made that durable.
-func (m *Machine) Checkpoint() (raftlog.Point, checkpoint.Saver) {
-	if m.cutEntry == (raftlog.Point{}) {
+func (m *Machine) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
+	if m.cutEntry == (raftlog.EntryID{}) {
 		return m.cutEntry, nil
 	}
 	s := m.atCut

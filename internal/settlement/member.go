@@ -79,13 +79,13 @@ func (m *Member) Receive(now time.Time, from string, message any) {
 		if m.statements == nil && len(message.Runs) > 0 {
 			m.statements = &statements{First: message.First, Jump: message.Jump, Data: slices.Concat(message.Runs...)}
 		}
-	case *protocol.Post:
+	case *protocol.PostBlocks:
 		m.takePost(from, message)
-	case *protocol.Offer:
+	case *protocol.ForwardedAction:
 		if len(m.actions) < record.MaxActions && len(message.Action) <= record.MaxActionBytes {
 			m.actions = append(m.actions, message.Action)
 		}
-	case *protocol.WantView:
+	case *protocol.WantSettlementStatus:
 		if m.ready {
 			m.net.Send(from, m.view(message.Final))
 		}
@@ -153,7 +153,7 @@ func (m *Member) propose(now time.Time, folded uint64) {
 }
 
 // takePost queues the blocks that continue the sender's chain, up to what one settlement block holds.
-func (m *Member) takePost(from string, post *protocol.Post) {
+func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 	chain := m.genesis.ChainByName(from)
 	if chain < 0 {
 		return
@@ -219,7 +219,7 @@ func (m *Member) draftPieces() (pieces []piece) {
 }
 
 // view adds what the machine holds to the fold's view, and leaves out the landings that the asker knows.
-func (m *Member) view(known []uint64) *protocol.View {
+func (m *Member) view(known []uint64) *protocol.SettlementStatus {
 	view := *m.machine.keeper.View()
 	view.Accepted, view.Chains = m.machine.next()-1, slices.Clone(view.Chains)
 	for chain := range view.Chains {
@@ -228,7 +228,7 @@ func (m *Member) view(known []uint64) *protocol.View {
 		if c.After = math.MaxUint64; chain < len(known) {
 			c.After = known[chain]
 		}
-		c.Landings = c.Landings[sort.Search(len(c.Landings), func(i int) bool { return c.Landings[i].Block > c.After }):]
+		c.Inclusions = c.Inclusions[sort.Search(len(c.Inclusions), func(i int) bool { return c.Inclusions[i].Block > c.After }):]
 	}
 	return &view
 }

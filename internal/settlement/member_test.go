@@ -35,8 +35,8 @@ type rig struct {
 	lose    func() bool // whether a proposal is lost
 	pending [][]byte
 	entries [][]byte // committed
-	cuts    []*Cut
-	view    protocol.View
+	cuts    []*PendingBlock
+	view    protocol.SettlementStatus
 	stuck   bool // the fold
 	sent    []any
 }
@@ -59,19 +59,19 @@ func (l rigLog) Flush(time.Time) {
 	for _, data := range l.pending {
 		if !l.lose() {
 			l.entries = append(l.entries, data)
-			l.machine.Apply(raftlog.Point{Index: uint64(len(l.entries)), Term: 1}, data)
+			l.machine.Apply(raftlog.EntryID{Index: uint64(len(l.entries)), Term: 1}, data)
 		}
 	}
 	l.pending = nil
 }
 
-func (r *rig) Send(_ string, message any) { r.sent = append(r.sent, message) }
-func (r *rig) Skip(uint64)                {}
-func (r *rig) Secure(uint64) error        { return nil }
-func (r *rig) Obtain(uint64) error        { return nil }
-func (r *rig) View() *protocol.View       { return &r.view }
+func (r *rig) Send(_ string, message any)       { r.sent = append(r.sent, message) }
+func (r *rig) Skip(uint64)                      {}
+func (r *rig) Secure(uint64) error              { return nil }
+func (r *rig) Obtain(uint64) error              { return nil }
+func (r *rig) View() *protocol.SettlementStatus { return &r.view }
 
-func (r *rig) Keep(cut *Cut) {
+func (r *rig) Keep(cut *PendingBlock) {
 	if r.cuts = append(r.cuts, cut); !r.stuck {
 		r.view.Height = cut.Number
 	}
@@ -80,7 +80,7 @@ func (r *rig) Keep(cut *Cut) {
 func newRig() *rig {
 	r := &rig{now: time.UnixMilli(1_800_000_000_000), leading: true, lose: func() bool { return false }}
 	g := config.DefaultGenesis(r.now)
-	r.view.Chains = make([]protocol.ChainView, len(g.Chains))
+	r.view.Chains = make([]protocol.ChainFinality, len(g.Chains))
 	r.Member = NewMember(g, []string{"sequencer-1", "sequencer-2"}, NewMachine(g, r), rigLog{r}, r)
 	return r
 }
@@ -117,7 +117,7 @@ func blockAfter(parent protocol.Header, positions int, tx byte) protocol.RollupB
 }
 
 func (r *rig) post(from string, blocks ...protocol.RollupBlock) {
-	r.Receive(r.now, from, &protocol.Post{Blocks: blocks})
+	r.Receive(r.now, from, &protocol.PostBlocks{Blocks: blocks})
 }
 
 func (r *rig) recorded(t *testing.T) (sequences []uint64, headers []protocol.Header) {
@@ -206,7 +206,7 @@ func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 	r, _ := playLossy(1)
 	restarted := newRig()
 	for applied := range uint64(len(r.entries)) {
-		var at raftlog.Point
+		var at raftlog.EntryID
 		var saved []byte
 		if point, save := restarted.machine.Checkpoint(); save != nil {
 			data, _, err := save(nil)
@@ -221,7 +221,7 @@ func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 			t.Fatal("the checkpoint holds a part of the open block")
 		}
 		for index := at.Index + 1; index <= applied+1; index++ {
-			restarted.machine.Apply(raftlog.Point{Index: index, Term: 1}, r.entries[index-1])
+			restarted.machine.Apply(raftlog.EntryID{Index: index, Term: 1}, r.entries[index-1])
 		}
 	}
 	if !bytes.Equal(record.Encode(restarted.cuts), record.Encode(r.cuts)) {
@@ -267,7 +267,7 @@ func TestHeightStandsStillThroughAnOutageAndWaitsForTheFold(t *testing.T) {
 
 func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
 	r := newRig()
-	r.view.Chains[0].Landings = []protocol.Landing{{Block: 4}, {Block: 6}}
+	r.view.Chains[0].Inclusions = []protocol.Inclusion{{Block: 4}, {Block: 6}}
 	r.pass(100*time.Millisecond, nil)
 	r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, 1, 8))
 	r.post("ferrow", blockAfter(protocol.GenesisHeader(r.genesis, 0), 1, 1))
@@ -276,8 +276,8 @@ func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
 		final    []uint64
 		landings int
 	}{{[]uint64{4}, 1}, {nil, 0}, {[]uint64{3}, 2}} {
-		r.Receive(r.now, "sequencer-1", &protocol.WantView{Final: c.final})
-		if view := r.sent[len(r.sent)-1].(*protocol.View); view.Accepted != 7 || view.Chains[0].Accepted != 1 || len(view.Chains[0].Landings) != c.landings {
+		r.Receive(r.now, "sequencer-1", &protocol.WantSettlementStatus{Final: c.final})
+		if view := r.sent[len(r.sent)-1].(*protocol.SettlementStatus); view.Accepted != 7 || view.Chains[0].Accepted != 1 || len(view.Chains[0].Inclusions) != c.landings {
 			t.Fatalf("after %v the view is %+v", c.final, view)
 		}
 	}
@@ -287,7 +287,7 @@ func TestActionsWaitForTheFoldAndBlocksDoNot(t *testing.T) {
 	r := newRig()
 	r.stuck = true
 	r.pass(100*time.Millisecond, nil) // Block 1 is cut, and not folded.
-	r.Receive(r.now, "settlement-2", &protocol.Offer{Action: []byte{1}})
+	r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: []byte{1}})
 	r.pass(time.Second, nil)
 	if len(r.cuts) != 2 || len(r.cuts[1].Body.Actions) != 0 {
 		t.Fatalf("behind a busy fold, the blocks are %+v", r.cuts)

@@ -33,11 +33,11 @@ const (
 func Run(ctx context.Context, n *node.Node) error {
 	// The record borrows from the log's files, and opening the log may cut them. So the record is checked afterwards.
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
-	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, raftlog.Options{LogBytes: logBytes, Patience: logPatience})
+	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, raftlog.Options{LogBytes: logBytes, MaxSyncDelay: logPatience})
 	if err != nil {
 		return err
 	}
-	follower, err := oracle.Open(ctx, n.Net, n.Name, n.DataDir, n.Log)
+	follower, err := oracle.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return errors.Join(err, follower.Close())
 	}
-	member := NewMember(n.Net.Genesis, n.Net.Names(config.Sequencer), machine, log, n.Mesh)
+	member := NewMember(n.Net.Genesis, n.Net.Names(config.Sequencer), machine, log, n.Transport)
 
 	n.Leaving = func(time.Time) bool { return log.Retire() }
 	n.Status = func() (bool, map[string]any) {
@@ -58,12 +58,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		status["leader"] = log.Leading()
 		return follower.Ready(), status
 	}
-	desk := &desk{follower: follower, offer: func(ctx context.Context, offer *protocol.Offer) {
+	desk := &desk{follower: follower, offer: func(ctx context.Context, offer *protocol.ForwardedAction) {
 		_ = n.Visit(ctx, func() { // The desk offers again what is lost.
 			if leader := log.Leader(); leader == n.Name {
 				member.Receive(time.Now(), n.Name, offer)
 			} else if leader != "" {
-				n.Mesh.Send(leader, offer)
+				n.Transport.Send(leader, offer)
 			}
 		})
 	}}
@@ -82,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 // A gate lets the follower answer exactly while the member is ready.
 type gate struct {
 	*Member
-	follower *oracle.Follower
+	follower *oracle.Store
 }
 
 func (g gate) Flush(now time.Time) {
@@ -90,17 +90,17 @@ func (g gate) Flush(now time.Time) {
 	g.follower.SetReady(g.Ready())
 }
 
-func offerTransfers(n *node.Node, follower *oracle.Follower) {
-	n.Mesh.Offer(feedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
+func offerTransfers(n *node.Node, follower *oracle.Store) {
+	n.Transport.Offer(feedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
 		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {
 			return transport.ErrForbidden
 		}
 		return follower.Feed(w, from)
 	})
-	n.Mesh.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
+	n.Transport.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
 		var span struct{ From, To uint64 }
-		if asker.Role != config.Rollup || rlp.DecodeBytes(argument, &span) != nil {
+		if asker.Role != config.ChainRole || rlp.DecodeBytes(argument, &span) != nil {
 			return transport.ErrForbidden
 		}
 		return follower.Rollups(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, func(r *record.Rollup) error {

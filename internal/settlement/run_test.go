@@ -48,7 +48,7 @@ func newCluster(t *testing.T) *cluster {
 	topology := config.Topology{Tuning: config.DefaultTuning()}
 	topology.Tuning.LogMiB, topology.Tuning.RetainMiB = 1, 1
 	topology.Nodes, err = devnet.Place(g, map[config.Role][]string{
-		config.Gateway: hosts[:1], config.Sequencer: hosts[:1], config.Rollup: hosts[:1], config.Settlement: hosts, config.Oracle: hosts[:1],
+		config.Gateway: hosts[:1], config.Sequencer: hosts[:1], config.ChainRole: hosts[:1], config.Settlement: hosts, config.Oracle: hosts[:1],
 	}, port)
 	must(t, err)
 	c := &cluster{t: t, data: t.TempDir(), stops: map[string]func(){}}

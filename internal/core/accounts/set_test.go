@@ -100,7 +100,7 @@ func (m *setModel) change() {
 }
 
 func (m *setModel) write(increment *Increment) {
-	err := m.store.Save(checkpoint.Point{}, 0, func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
+	err := m.store.Save(checkpoint.EntryID{}, 0, func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
 		increment.Write(streams[0])
 		return nil, nil, nil
 	})
@@ -236,7 +236,7 @@ func TestLoadSetRefusesRowsThatItsStreamCannotHold(t *testing.T) {
 		{endRecord + 1, 0},
 	} {
 		in := checkpoint.Records{Span: checkpoint.Span{Next: 1}, Read: func(uint64, []byte) ([]byte, error) { return record, nil }}
-		fuzztest.Frugal(t, record, func() {
+		fuzztest.LimitAllocations(t, record, func() {
 			if _, err := LoadSet(in, initial, 1); err == nil {
 				t.Errorf("the record %x was loaded", record)
 			}

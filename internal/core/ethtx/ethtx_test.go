@@ -135,7 +135,7 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		fuzztest.Frugal(t, raw, func() {
+		fuzztest.LimitAllocations(t, raw, func() {
 			if err := compare(raw); err != nil {
 				t.Fatal(err)
 			}

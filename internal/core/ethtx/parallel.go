@@ -9,7 +9,7 @@ import (
 
 // RecoverInParallel is RecoverAll on as many cores as get about a quarter of a millisecond of work, or more.
 func RecoverInParallel(txs []*Tx, errs []error) {
-	pace := secp256k1.ThisPace()
+	pace := secp256k1.BackendBatchSizes()
 	cores := max(1, min(len(txs)/pace.Share, runtime.GOMAXPROCS(0)))
 	share := (len(txs) + cores*pace.Pass - 1) / (cores * pace.Pass) * pace.Pass
 	var others sync.WaitGroup

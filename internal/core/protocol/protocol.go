@@ -36,21 +36,21 @@ func (r *Route) Allows(from, to config.Role) bool {
 // Routes grows only at its end.
 var Routes = []Route{
 	{Raft{}, replicated, replicated},
-	{Standing{}, sequencer, gateway},
+	{Heartbeat{}, sequencer, gateway},
 	{Submit{}, gateway, sequencer},
 	{Answer{}, sequencer, gateway},
 	{Ping{}, sequencer, chain},
 	{Pong{}, chain, sequencer},
-	{Pull{}, chain, sequencer},
+	{PullLegs{}, chain, sequencer},
 	{Legs{}, sequencer, chain},
-	{Report{}, sequencer, sequencer},
+	{ChainStatusReport{}, sequencer, sequencer},
 	{WantStatements{}, settlement, sequencer},
 	{Statements{}, sequencer, settlement},
-	{Post{}, chain, settlement},
-	{WantView{}, []config.Role{config.Sequencer, config.Rollup}, settlement},
-	{View{}, settlement, []config.Role{config.Sequencer, config.Rollup}},
-	{Offer{}, settlement, settlement},
-	{Relay{}, sequencer, sequencer},
+	{PostBlocks{}, chain, settlement},
+	{WantSettlementStatus{}, []config.Role{config.Sequencer, config.ChainRole}, settlement},
+	{SettlementStatus{}, settlement, []config.Role{config.Sequencer, config.ChainRole}},
+	{ForwardedAction{}, settlement, settlement},
+	{RelayedSettlementStatus{}, sequencer, sequencer},
 	{Decided{}, sequencer, sequencer},
 	{Resigned{}, sequencer, sequencer},
 }
@@ -58,25 +58,25 @@ var Routes = []Route{
 var (
 	gateway    = []config.Role{config.Gateway}
 	sequencer  = []config.Role{config.Sequencer}
-	chain      = []config.Role{config.Rollup}
+	chain      = []config.Role{config.ChainRole}
 	settlement = []config.Role{config.Settlement}
 	replicated = []config.Role{config.Sequencer, config.Settlement}
 )
 
-// Hangup is never sent. The transport delivers it when a peer's connection ends, which usually means that the
+// Disconnected is never sent. The transport delivers it when a peer's connection ends, which usually means that the
 // peer's process has died. It is a hint for acting sooner than a timeout would.
-type Hangup struct{}
+type Disconnected struct{}
 
 // Between the replicas of one log.
 
 // Raft wraps a message of etcd's raft with what is needed to distrust a restarted disk. See package raftlog.
 type Raft struct {
-	Boot    uint64 // random for each start of the sender
-	ToBoot  uint64 // the start of the receiver that the sender has in mind
-	Suspect bool   // the sender has not caught up since it started
-	Vouched bool   // an operator has said that it counts all the same
-	Fit     bool   // the sender could lead at once
-	Leading bool   // Raft tells nobody when a leader steps down
+	Incarnation   uint64 // random for each start of the sender
+	ToIncarnation uint64 // the start of the receiver that the sender has in mind
+	Suspect       bool   // the sender has not caught up since it started
+	ForceTrusted  bool   // an operator has said that it counts all the same
+	CanLead       bool   // the sender could lead at once
+	Leading       bool   // Raft tells nobody when a leader steps down
 
 	Term, Commit              uint64 // the sender's
 	DurableIndex, DurableTerm uint64 // the last entry on its disk
@@ -102,20 +102,20 @@ type Resigned struct{ Term, Decided uint64 }
 
 // Between gateways and sequencers.
 
-// Standing is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
-type Standing struct {
-	Epoch   uint64
-	Beat    uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
-	Leading bool
-	Slots   []Slot // by chain; from a leader only
-	Holding Ticket // this gateway's oldest frame that waits for the log, if any. It is late, not lost.
+// Heartbeat is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
+type Heartbeat struct {
+	Epoch         uint64
+	Counter       uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
+	Leading       bool
+	Slots         []OpenSlot // by chain; from a leader only
+	OldestWaiting FrameID    // this gateway's oldest frame that waits for the log, if any. It is late, not lost.
 }
 
-// A Ticket names a Submit.
-type Ticket struct{ Boot, Session, Frame uint64 }
+// A FrameID names a Submit.
+type FrameID struct{ Incarnation, Session, Frame uint64 }
 
-// A Slot is a chain's open block, as keelhaul_slots shows it.
-type Slot struct {
+// A OpenSlot is a chain's open block, as keelhaul_slots shows it.
+type OpenSlot struct {
 	OpenBlock, GasLeft uint64
 	Accepting          bool
 	MinGasPrice        uint64      // admits a plain transfer to a recipient that is not in demand
@@ -127,9 +127,9 @@ type Slot struct {
 // session of the same gateway ends the lower ones. So after any doubt, a gateway starts a session and sends all
 // its unanswered requests again, and neither their order nor a refusal can be overtaken by an older copy.
 type Submit struct {
-	Boot, Session, Frame uint64
-	Epoch                uint64
-	Requests             []byte // a run of AppendRequest
+	Incarnation, Session, Frame uint64
+	Epoch                       uint64
+	Requests                    []byte // a run of AppendRequest
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the next
@@ -138,10 +138,10 @@ type Submit struct {
 // A request that already has an old promise needs that promise's batch to be signed again, which is costly. Its
 // outcome is Deferred, so that it holds up no other. A second Answer, which is Late, has only those outcomes.
 type Answer struct {
-	Boot, Session, Frame uint64
-	Late                 bool
-	Outcomes             []Outcome
-	Batches              []SignedBatch
+	Incarnation, Session, Frame uint64
+	Late                        bool
+	Outcomes                    []Outcome
+	Batches                     []SignedBatch
 }
 
 // An Outcome is a refusal, a receipt, or the answer to a query.
@@ -179,11 +179,11 @@ func (c Cursor) Compare(d Cursor) int {
 // cursor has reached Mark, so a round trip measures the whole way of a leg, backlog included. A chain's cursor is
 // the later of the last leg that it holds and {sealed + 1, 0}.
 type Ping struct {
-	ID      uint64 // opaque to the chain
-	SentMs  uint64 // the sequencer's clock
-	Mark    Cursor // the end of what this replica knows to be committed
-	Final   uint64 // the chain's last block that is final in this replica's book
-	Leading bool
+	ID           uint64 // opaque to the chain
+	SentMs       uint64 // the sequencer's clock
+	CommitCursor Cursor // the end of what this replica knows to be committed
+	Final        uint64 // the chain's last block that is final in this replica's book
+	Leading      bool
 	// SuggestedGasPrice is Slot.SuggestedGasPrice, for the chain to tell wallets.
 	SuggestedGasPrice uint64
 }
@@ -197,9 +197,9 @@ type Pong struct {
 	Sequence uint64 // the highest promise that the chain has heard of
 }
 
-// Pull makes a sequencer stream legs after From, until a Pull with Stop. The leader streams without being asked, and never
+// PullLegs makes a sequencer stream legs after From, until a Pull with Stop. The leader streams without being asked, and never
 // stops; a Pull only moves its place. A chain pulls from another replica when Pings show that it is being left behind.
-type Pull struct {
+type PullLegs struct {
 	From Cursor
 	Stop bool
 }
@@ -215,14 +215,14 @@ type Legs struct {
 	Txs      [][]byte
 }
 
-// Report tells the other sequencers what one has heard from the chains, so that an acknowledgement to any counts.
-type Report struct {
+// ChainStatusReport tells the other sequencers what one has heard from the chains, so that an acknowledgement to any counts.
+type ChainStatusReport struct {
 	Next   uint64 // the sequence number that the sender's book has reached
-	Chains []Sighting
+	Chains []ChainStatus
 }
 
-// A Sighting is what one sequencer knows of one chain.
-type Sighting struct {
+// A ChainStatus is what one sequencer knows of one chain.
+type ChainStatus struct {
 	Known     bool
 	DelayMs   uint64 // the round trip of a leg, or the wait so far if that is longer
 	SilentMs  uint64 // the age of the newest Ping that the chain has answered
@@ -273,46 +273,46 @@ type RollupBlock struct {
 	Hashes []common.Hash
 }
 
-// Post offers consecutive sealed blocks to settlement's leader. The chain posts them again until a View has them.
-type Post struct {
+// PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts them again until a View has them.
+type PostBlocks struct {
 	Blocks []RollupBlock
 }
 
-// WantView asks for a View. Only settlement's leader answers.
-type WantView struct {
+// WantSettlementStatus asks for a View. Only settlement's leader answers.
+type WantSettlementStatus struct {
 	Final []uint64 // by chain, the last block that the asker knows to be final; empty to ask for no Landings
 }
 
-// A View is the state of the game after one settlement block. Each one stands alone, so any may be skipped.
-type View struct {
+// A SettlementStatus is the state of the game after one settlement block. Each one stands alone, so any may be skipped.
+type SettlementStatus struct {
 	Height   uint64
 	Escrow   *uint256.Int // that may back promises: reserved or not, less debt and announced withdrawals
 	Recorded uint64       // the highest sequence number of the promise log in the record
 	Accepted uint64       // the highest that settlement holds, perhaps for its next block
-	Chains   []ChainView
+	Chains   []ChainFinality
 	Signers  []common.Address `rlp:"optional"` // those that are not retired
 }
 
-// Relay passes each new View on to the other sequencers, so that a leader need not reach settlement itself.
-type Relay struct {
-	View *View
+// RelayedSettlementStatus passes each new View on to the other sequencers, so that a leader need not reach settlement itself.
+type RelayedSettlementStatus struct {
+	Status *SettlementStatus
 }
 
-// MaxLandings is how many of a chain's newest non-empty blocks settlement can describe in a View. Sequencers never
+// MaxInclusions is how many of a chain's newest non-empty blocks settlement can describe in a View. Sequencers never
 // have promises in more blocks that are not final.
-const MaxLandings = 64
+const MaxInclusions = 64
 
-// A ChainView is settlement's knowledge of one chain.
-type ChainView struct {
-	Final     uint64
-	FinalHash common.Hash
-	Accepted  uint64    // the last block that settlement holds, perhaps for its next block
-	Landings  []Landing // the non-empty final blocks after After, in order
-	After     uint64    // from WantView.Final
+// A ChainFinality is settlement's knowledge of one chain.
+type ChainFinality struct {
+	Final      uint64
+	FinalHash  common.Hash
+	Accepted   uint64      // the last block that settlement holds, perhaps for its next block
+	Inclusions []Inclusion // the non-empty final blocks after After, in order
+	After      uint64      // from WantView.Final
 }
 
-// A Landing says which positions of a final block hold a transaction: the first Count, less the Voids.
-type Landing struct {
+// A Inclusion says which positions of a final block hold a transaction: the first Count, less the Voids.
+type Inclusion struct {
 	Block uint64
 	Count uint32
 	Voids []uint32
@@ -322,9 +322,9 @@ type Landing struct {
 // RLP of [from, to], and the reply the RLP of each RollupBlock between them that is retained. The newest always is.
 const RollupBlocks = "rollup-blocks"
 
-// Offer passes a claim, proof or move from the settlement member that took it to the leader. The member offers it
+// ForwardedAction passes a claim, proof or move from the settlement member that took it to the leader. The member offers it
 // again until it is in the record.
-type Offer struct {
+type ForwardedAction struct {
 	Action []byte // record.Action.Encode
 }
 
@@ -344,7 +344,7 @@ func PayloadBytes(message any) (bytes int) {
 		for _, run := range m.Runs {
 			bytes += len(run)
 		}
-	case *Post:
+	case *PostBlocks:
 		for _, block := range m.Blocks {
 			bytes += len(block.Hashes) * common.HashLength
 		}

@@ -13,19 +13,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An Ask is what a Request wants. Queries go through the log like promises, so a deposed leader cannot answer them.
-type Ask uint8
+// An RequestKind is what a Request wants. Queries go through the log like promises, so a deposed leader cannot answer them.
+type RequestKind uint8
 
 // The kinds of request.
 const (
-	AskPromise Ask = iota // with Txs, Salt, MaxBlocksAhead and MinPenalty
-	AskReceipt            // with ID
-	AskNonce              // with Chain and Sender: the next nonce, counting open promises
+	KindPromise RequestKind = iota // with Txs, Salt, MaxBlocksAhead and MinPenalty
+	KindReceipt                    // with ID
+	KindNonce                      // with Chain and Sender: the next nonce, counting open promises
 )
 
 // A Request is what a gateway submits. Its bytes go into the log as they are.
 type Request struct {
-	Ask            Ask
+	Kind           RequestKind
 	Txs            []ethtx.Tx // checked and recovered
 	Salt           common.Hash
 	MaxBlocksAhead uint64 // 1 to config.MaxBlocksAhead
@@ -37,11 +37,11 @@ type Request struct {
 
 // AppendRequest appends r. Of each transaction it adds only what took cryptography to find: the hash and sender.
 func AppendRequest(b []byte, r *Request) []byte {
-	b = append(b, byte(r.Ask))
-	switch r.Ask {
-	case AskReceipt:
+	b = append(b, byte(r.Kind))
+	switch r.Kind {
+	case KindReceipt:
 		return append(b, r.ID[:]...)
-	case AskNonce:
+	case KindNonce:
 		return append(wire.AppendUint(b, uint64(r.Chain)), r.Sender[:]...)
 	}
 	b = wire.AppendAmount(b, new(uint256.Int).SetBytes32(r.Salt[:]))
@@ -70,7 +70,7 @@ func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 		return append(b, requests[i].Salt[:]...)
 	})
 	for i := range requests {
-		if requests[i].Ask == AskPromise {
+		if requests[i].Kind == KindPromise {
 			requests[i].ID = ids[i]
 		}
 	}
@@ -79,12 +79,12 @@ func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 
 // ReadRequest is ReadRequests for one request, whose ID it leaves out if that would have to be derived.
 func ReadRequest(in *wire.Reader, r *Request) {
-	*r = Request{Ask: Ask(in.UpTo(uint64(AskNonce))), Txs: r.Txs[:0]}
-	switch r.Ask {
-	case AskReceipt:
+	*r = Request{Kind: RequestKind(in.UpTo(uint64(KindNonce))), Txs: r.Txs[:0]}
+	switch r.Kind {
+	case KindReceipt:
 		r.ID = in.Hash()
 		return
-	case AskNonce:
+	case KindNonce:
 		r.Chain, r.Sender = uint8(in.UpTo(config.MaxChains-1)), in.Address()
 		return
 	}

@@ -27,7 +27,7 @@ func samples(t testing.TB) []protocol.Request {
 		bundle.Txs, hashes = append(bundle.Txs, tx), append(hashes, tx.Hash)
 	}
 	bundle.ID = promise.RequestID(hashes, bundle.Salt)
-	return []protocol.Request{bundle, {Ask: protocol.AskReceipt, ID: common.Hash{7}}, {Ask: protocol.AskNonce, Chain: 5, Sender: txtest.Sender}}
+	return []protocol.Request{bundle, {Kind: protocol.KindReceipt, ID: common.Hash{7}}, {Kind: protocol.KindNonce, Chain: 5, Sender: txtest.Sender}}
 }
 
 func read(data []byte) (r protocol.Request, ok bool) {
@@ -58,11 +58,11 @@ func FuzzReadRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first protocol.Request
 		var ok bool
-		if fuzztest.Frugal(t, data, func() { first, ok = read(data) }); !ok {
+		if fuzztest.LimitAllocations(t, data, func() { first, ok = read(data) }); !ok {
 			return
 		}
 		bounded := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs && first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= config.MaxBlocksAhead
-		if first.Ask == protocol.AskPromise && !bounded || first.Chain >= config.MaxChains {
+		if first.Kind == protocol.KindPromise && !bounded || first.Chain >= config.MaxChains {
 			t.Fatalf("out of bounds: %+v", first)
 		}
 		if second, ok := read(protocol.AppendRequest(nil, &first)); !ok || !reflect.DeepEqual(first, second) {

@@ -21,7 +21,7 @@ func FuzzReadRLPAgreesWithGoEthereum(f *testing.F) {
 		var got, want any
 		var err error
 		in, whole := bufio.NewReaderSize(bytes.NewReader(input), 64), bytes.NewReader(input)
-		fuzztest.Frugal(t, input, func() { err = ReadRLP(in, &got) })
+		fuzztest.LimitAllocations(t, input, func() { err = ReadRLP(in, &got) })
 		if wantErr := rlp.Decode(whole, &want); (err == nil) != (wantErr == nil) || (err == io.EOF) != (len(input) == 0) {
 			t.Fatalf("got %v, want %v", err, wantErr)
 		}

@@ -57,7 +57,7 @@ func FuzzStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second promise.Promise
 		in := wire.Reader{Rest: data}
-		if fuzztest.Frugal(t, data, func() { in.Statement(&first, 1) }); in.Err != nil {
+		if fuzztest.LimitAllocations(t, data, func() { in.Statement(&first, 1) }); in.Err != nil {
 			if in.More() {
 				t.Fatal("a loop over More would not end")
 			}

@@ -96,7 +96,7 @@ type answer struct {
 func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 	answered := make(chan answer, 1)
 	// A wallet cannot say how long it will wait. Each later block costs more, so its fee decides.
-	request := &protocol.Request{Ask: protocol.AskPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: config.MaxBlocksAhead}
+	request := &protocol.Request{Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: config.MaxBlocksAhead}
 	e.backend.Promise(request, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
 	return answered
 }

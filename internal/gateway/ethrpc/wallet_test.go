@@ -46,7 +46,7 @@ func newWorld(t *testing.T) *world {
 	oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": w.verdict}))
 	t.Cleanup(oracle.Close)
 	gateway := httptest.NewServer(Server(&config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
-		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()}, {Name: "ferrow", Role: config.Rollup, HTTP: "127.0.0.1:1"},
+		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()}, {Name: "ferrow", Role: config.ChainRole, HTTP: "127.0.0.1:1"},
 	}}}, 0, w))
 	t.Cleanup(gateway.Close)
 	w.url = gateway.URL

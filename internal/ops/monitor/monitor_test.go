@@ -15,7 +15,7 @@ func TestProblems(t *testing.T) {
 	network := &config.Network{
 		Genesis: &config.Genesis{Chains: []config.Chain{{Name: "quay"}}},
 		Topology: config.Topology{Tuning: config.DefaultTuning(), Nodes: []config.Node{
-			{Name: "first", Role: config.Sequencer}, {Name: "second", Role: config.Sequencer}, {Name: "quay", Role: config.Rollup},
+			{Name: "first", Role: config.Sequencer}, {Name: "second", Role: config.Sequencer}, {Name: "quay", Role: config.ChainRole},
 			{Name: "member", Role: config.Settlement}, {Name: "oracle", Role: config.Oracle},
 		}},
 	}

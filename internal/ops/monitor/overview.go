@@ -97,7 +97,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	for _, chain := range network.Genesis.Chains {
 		o.Chains = append(o.Chains, Chain{ChainGate: ChainGate{Name: chain.Name}})
 	}
-	for _, s := range of[config.Rollup] {
+	for _, s := range of[config.ChainRole] {
 		o.Chains[network.Genesis.ChainByName(s.Name)].ChainBlocks = s.ChainBlocks
 	}
 	o.readSequencers(of[config.Sequencer])
@@ -198,7 +198,7 @@ func (s *status) detail(role config.Role) string {
 		return fmt.Sprintf("epoch %d", s.Epoch)
 	case config.Sequencer:
 		return fmt.Sprintf("epoch %d, at promise %d", s.Epoch, s.Sequence)
-	case config.Rollup:
+	case config.ChainRole:
 		return fmt.Sprintf("%s, at block %d", s.Phase, s.Sealed)
 	}
 	return fmt.Sprintf("at settlement block %d", s.SettlementBlock)

@@ -18,9 +18,9 @@ const MaxActionBytes = 8 << 10
 
 // An Action is what anyone may put in the record. Exactly one field is set.
 type Action struct {
-	Claim    *promise.Receipt `rlp:"nil"`
-	Conflict *Conflict        `rlp:"nil"`
-	Move     *Move            `rlp:"nil"`
+	Claim      *promise.Receipt `rlp:"nil"`
+	Conflict   *Conflict        `rlp:"nil"`
+	OperatorTx *OperatorTx      `rlp:"nil"`
 }
 
 // A Conflict offers two receipts as proof of a lie.
@@ -29,21 +29,21 @@ type Conflict struct {
 	Reporter common.Address
 }
 
-// A MoveKind is something that only the operator may do.
-type MoveKind uint8
+// A OperatorTxKind is something that only the operator may do.
+type OperatorTxKind uint8
 
 // The kinds of move. The first three take an amount, and the others a signer.
 const (
-	DepositEscrow MoveKind = iota
+	DepositEscrow OperatorTxKind = iota
 	DepositBond
 	Withdraw
 	AddSigner
 	RetireSigner
 )
 
-// A Move is an order of the operator. Nonces count the moves that took effect, from 0, so none can be replayed.
-type Move struct {
-	Kind      MoveKind
+// A OperatorTx is an order of the operator. Nonces count the moves that took effect, from 0, so none can be replayed.
+type OperatorTx struct {
+	Kind      OperatorTxKind
 	Nonce     uint64
 	Amount    uint256.Int
 	Signer    common.Address
@@ -63,7 +63,7 @@ func DecodeAction(encoded []byte) (*Action, error) {
 		return nil, refusal.Malformed.Because("not an action: %v", err)
 	}
 	set := 0
-	for _, present := range []bool{a.Claim != nil, a.Conflict != nil, a.Move != nil} {
+	for _, present := range []bool{a.Claim != nil, a.Conflict != nil, a.OperatorTx != nil} {
 		if present {
 			set++
 		}
@@ -75,19 +75,19 @@ func DecodeAction(encoded []byte) (*Action, error) {
 }
 
 // Digest returns what the operator signs for m on the network with that genesis hash.
-func (m *Move) Digest(genesis common.Hash) common.Hash {
+func (m *OperatorTx) Digest(genesis common.Hash) common.Hash {
 	return crypto.Keccak256Hash(Encode([]any{"Keelhaul move", genesis, m.Kind, m.Nonce, &m.Amount, m.Signer}))
 }
 
 // Sign sets m's signature.
-func (m *Move) Sign(genesis common.Hash, key *ecdsa.PrivateKey) error {
+func (m *OperatorTx) Sign(genesis common.Hash, key *ecdsa.PrivateKey) error {
 	signature, err := crypto.Sign(m.Digest(genesis).Bytes(), key)
 	copy(m.Signature[:], signature)
 	return err
 }
 
 // SignedBy reports whether operator signed m.
-func (m *Move) SignedBy(genesis common.Hash, operator common.Address) bool {
+func (m *OperatorTx) SignedBy(genesis common.Hash, operator common.Address) bool {
 	sig := m.Signature[:]
 	if !crypto.ValidateSignatureValues(sig[64], new(big.Int).SetBytes(sig[:32]), new(big.Int).SetBytes(sig[32:64]), true) {
 		return false

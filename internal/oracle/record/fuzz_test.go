@@ -9,11 +9,11 @@ import (
 
 func FuzzAction(f *testing.F) {
 	receipt := promise.Receipt{Promise: promise.Promise{Legs: make([]promise.Leg, 2)}}
-	for _, a := range []Action{{Claim: &receipt}, {Conflict: &Conflict{A: receipt, B: receipt}}, {Move: new(Move)}} {
+	for _, a := range []Action{{Claim: &receipt}, {Conflict: &Conflict{A: receipt, B: receipt}}, {OperatorTx: new(OperatorTx)}} {
 		f.Add(a.Encode())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		fuzztest.Frugal(t, encoded, func() {
+		fuzztest.LimitAllocations(t, encoded, func() {
 			a, err := DecodeAction(encoded)
 			if err == nil && string(a.Encode()) != string(encoded) {
 				t.Fatal("an action has two encodings")

@@ -41,8 +41,8 @@ func (s *Store) Encoded(number uint64) ([]byte, error) {
 	return s.read(number, 0, x.Size)
 }
 
-// Ruling returns what was decided at the end of a block, and the block's time.
-func (s *Store) Ruling(number uint64) (ruling *Ruling, timeMs uint64, err error) {
+// BlockVerdicts returns what was decided at the end of a block, and the block's time.
+func (s *Store) BlockVerdicts(number uint64) (ruling *BlockVerdicts, timeMs uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	x, err := s.index(number)
@@ -53,7 +53,7 @@ func (s *Store) Ruling(number uint64) (ruling *Ruling, timeMs uint64, err error)
 	if err := s.readAt(number, encoded, x.start+x.Size); err != nil {
 		return nil, 0, err
 	}
-	ruling = new(Ruling)
+	ruling = new(BlockVerdicts)
 	return ruling, x.TimeMs, rlp.DecodeBytes(encoded, ruling)
 }
 

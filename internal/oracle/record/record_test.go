@@ -31,7 +31,7 @@ func promiseAt(sequence uint64) *promise.Promise {
 
 // blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *Block {
-	body := Body{First: 1000 * number, Count: count, Actions: [][]byte{(&Action{Move: new(Move)}).Encode()}, Rollups: []Rollup{
+	body := Body{First: 1000 * number, Count: count, Actions: [][]byte{(&Action{OperatorTx: new(OperatorTx)}).Encode()}, Rollups: []Rollup{
 		{Header: protocol.Header{ChainID: 7, Number: 2*number - 1}},
 		{Header: protocol.Header{ChainID: 7, Number: 2 * number}, Hashes: Flatten([]common.Hash{{}, {byte(number)}})},
 	}}
@@ -59,7 +59,7 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 	s, err := OpenStore(dir, disk.Options{SegmentBytes: 1})
 	must(t, err)
 	for i, count := range counts {
-		must(t, s.Append(blockAt(t, uint64(i+1), count), &Ruling{Digest: common.Hash{byte(i + 1)}}))
+		must(t, s.Append(blockAt(t, uint64(i+1), count), &BlockVerdicts{Digest: common.Hash{byte(i + 1)}}))
 	}
 	must(t, s.Prune(12, 1<<30, 10_000)) // by age
 	must(t, s.Prune(3, 0, 1<<40))       // by size, but never from block 3 on
@@ -79,7 +79,7 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 	hash, finalAt, positionErr := s.Position(7, 2*number, 1)
 	rollup, rollupErr := s.Rollup(7, 2*number)
-	ruling, _, rulingErr := s.Ruling(number)
+	ruling, _, rulingErr := s.BlockVerdicts(number)
 	after, _, statementErr := s.Statement(1000*number + count)
 	for _, err := range []error{positionErr, rollupErr, rulingErr, statementErr} {
 		if errors.Is(err, refusal.Pruned) != pruned || !pruned && err != nil {

@@ -7,18 +7,18 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// A Ruling is what the oracle decided at the end of one block. It follows from the record and is no part of it.
-type Ruling struct {
+// A BlockVerdicts is what the oracle decided at the end of one block. It follows from the record and is no part of it.
+type BlockVerdicts struct {
 	Digest  common.Hash
 	Honored []Span
-	Broken  []Breach
+	Broken  []PromiseOutcome
 	Retired []Verdict // of the promises whose hashes the oracle stopped remembering
 	// Tracked describes the last promises of Honored, which the promise log may lack. None of them missed a leg.
-	Tracked []Breach `rlp:"optional"`
+	Tracked []PromiseOutcome `rlp:"optional"`
 }
 
 // HonoredInLog returns Honored without Tracked, so that each sequence number stands for the promise log's entry.
-func (r *Ruling) HonoredInLog() []Span {
+func (r *BlockVerdicts) HonoredInLog() []Span {
 	spans := slices.Clone(r.Honored)
 	for range r.Tracked {
 		last := len(spans) - 1
@@ -34,8 +34,8 @@ type Span struct {
 	First, Count uint64
 }
 
-// A Breach is a broken promise. Ruling.Tracked borrows it for honored ones, with Paid and Missed zero.
-type Breach struct {
+// A PromiseOutcome is a broken promise. Ruling.Tracked borrows it for honored ones, with Paid and Missed zero.
+type PromiseOutcome struct {
 	Sequence    uint64
 	PromiseHash common.Hash
 	Beneficiary common.Address
@@ -53,7 +53,7 @@ type Verdict struct {
 }
 
 // Honor adds a sequence number to Honored.
-func (r *Ruling) Honor(sequence uint64) {
+func (r *BlockVerdicts) Honor(sequence uint64) {
 	if n := len(r.Honored) - 1; n >= 0 && sequence > 0 && r.Honored[n].First+r.Honored[n].Count == sequence {
 		r.Honored[n].Count++
 		return

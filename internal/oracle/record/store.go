@@ -107,7 +107,7 @@ func (s *Store) Range() (first, last uint64) {
 
 // Append adds the next block. It survives the process at once, and the machine after the next Sync.
 // The bytes of the copies are borrowed, and not written again.
-func (s *Store) Append(b *Block, ruling *Ruling, copies ...Copy) error {
+func (s *Store) Append(b *Block, ruling *BlockVerdicts, copies ...Copy) error {
 	if b.Number != s.log.Next() {
 		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
 	}

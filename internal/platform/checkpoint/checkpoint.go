@@ -35,8 +35,8 @@ const formatVersion = 1
 // keptHeads is how many heads stay on disk, so that damage to the newest data need not cost the whole state.
 const keptHeads = 8
 
-// A Point names an entry of the replicated log.
-type Point struct{ Index, Term uint64 }
+// A EntryID names an entry of the replicated log.
+type EntryID struct{ Index, Term uint64 }
 
 // A Log is a run of numbered records, as disk.Log offers it. One goroutine changes it while others read.
 type Log interface {
@@ -67,7 +67,7 @@ func (s Span) within(log Log) bool {
 }
 
 type head struct {
-	At      Point
+	At      EntryID
 	Streams []Span
 	Copies  Span
 	Entries []uint64 // the indexes of those that the machine refers to, in order
@@ -215,7 +215,7 @@ func (a *Appender) KeepFrom(number uint64) { a.span.First = number }
 
 // Save makes a checkpoint durable. The replicated log must be durable up to at. Afterwards it may drop its entries before
 // logFirst. After an error the store must not be used again.
-func (s *Store) Save(at Point, logFirst uint64, save Saver) error {
+func (s *Store) Save(at EntryID, logFirst uint64, save Saver) error {
 	appenders := make([]*Appender, len(s.logs.Streams))
 	for i, log := range s.logs.Streams {
 		appenders[i] = &Appender{log: log, span: s.current().Streams[i]}
@@ -346,7 +346,7 @@ func (s *Store) entry(index uint64) ([]byte, error) {
 
 // A Reader gives a machine one checkpoint. Its methods may run on several goroutines.
 type Reader struct {
-	At Point
+	At EntryID
 	// Data is what the Saver returned. It is empty if there is no checkpoint, and the machine starts afresh.
 	Data    []byte
 	Streams []Records

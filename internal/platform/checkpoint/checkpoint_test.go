@@ -18,7 +18,7 @@ const streams = 2
 
 // A state is all that one checkpoint must give back.
 type state struct {
-	at      checkpoint.Point
+	at      checkpoint.EntryID
 	spans   [streams]checkpoint.Span
 	records [streams][]string // those of the spans
 	entries []uint64
@@ -83,7 +83,7 @@ func (m *machine) newest() state { return m.saved[len(m.saved)-1] }
 func (m *machine) save() error {
 	s, firstNew := m.newest(), m.logNext
 	m.setLog(m.logFirst, m.logNext+1+m.random.Uint64N(4))
-	s.at = checkpoint.Point{Index: m.logNext - 1, Term: m.term}
+	s.at = checkpoint.EntryID{Index: m.logNext - 1, Term: m.term}
 	s.entries = slices.DeleteFunc(slices.Clone(s.entries), func(uint64) bool { return m.random.IntN(4) == 0 })
 	for index := firstNew; index < m.logNext; index += 1 + m.random.Uint64N(2) {
 		s.entries = append(s.entries, index)

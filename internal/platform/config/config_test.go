@@ -20,7 +20,7 @@ import (
 func smallNetwork(t testing.TB) *Network {
 	g, topology := DefaultGenesis(time.Now()), Topology{Tuning: DefaultTuning(), APIKeys: []APIKey{{"bridge", common.Hash{1}, 5}}}
 	g.Chains = g.Chains[:1]
-	g.Chains[0].Name = string(Rollup)
+	g.Chains[0].Name = string(ChainRole)
 	for _, role := range Roles {
 		topology.Nodes = append(topology.Nodes, Node{Name: string(role), Role: role, HTTP: "host:1", Peer: "host:2"})
 	}
@@ -73,7 +73,7 @@ func FuzzLoad(f *testing.F) {
 	f.Add(must(os.ReadFile(genesisPath)), must(os.ReadFile(topologyPath)))
 	f.Fuzz(func(t *testing.T, genesis, topology []byte) {
 		must(0, errors.Join(os.WriteFile(genesisPath, genesis, 0o644), os.WriteFile(topologyPath, topology, 0o644)))
-		fuzztest.Frugal(t, append(genesis, topology...), func() {
+		fuzztest.LimitAllocations(t, append(genesis, topology...), func() {
 			if n, err := Load(dir); err == nil {
 				n.Genesis.Domain()
 				n.Genesis.BlockAt(0, 0)

@@ -15,13 +15,13 @@ type Role string
 const (
 	Gateway    Role = "gateway"
 	Sequencer  Role = "sequencer"
-	Rollup     Role = "chain"
+	ChainRole  Role = "chain"
 	Settlement Role = "settlement"
 	Oracle     Role = "oracle"
 )
 
 // Roles lists them in the order in which a request meets them.
-var Roles = []Role{Gateway, Sequencer, Rollup, Settlement, Oracle}
+var Roles = []Role{Gateway, Sequencer, ChainRole, Settlement, Oracle}
 
 // HasPeerPort reports whether other nodes dial the nodes of this role. Gateways dial the sequencers, and oracles use HTTP.
 func (r Role) HasPeerPort() bool { return r != Gateway && r != Oracle }
@@ -140,7 +140,7 @@ func (t *Topology) Validate(g *Genesis) error {
 	if len(t.Of(Sequencer))%2 == 0 || len(t.Of(Settlement))%2 == 0 {
 		return errors.New("use an odd number of sequencers, and of settlement members")
 	}
-	if len(t.Of(Rollup)) != len(g.Chains) {
+	if len(t.Of(ChainRole)) != len(g.Chains) {
 		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))
 	}
 	if err := t.Tuning.validate(); err != nil {
@@ -162,7 +162,7 @@ func (n Node) validate(g *Genesis) error {
 	if n.HTTPS && n.Role != Gateway {
 		return fmt.Errorf("remove https from %s; only gateways serve it", n.Name)
 	}
-	if n.Role == Rollup && g.ChainByName(n.Name) < 0 {
+	if n.Role == ChainRole && g.ChainByName(n.Name) < 0 {
 		return fmt.Errorf("%s is no chain of the genesis; name a chain's node after the chain", n.Name)
 	}
 	return nil

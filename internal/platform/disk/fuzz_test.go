@@ -28,7 +28,7 @@ func FuzzSegmentsAndFiles(f *testing.F) {
 		if err := os.WriteFile(path, content, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		fuzztest.Frugal(t, content, func() {
+		fuzztest.LimitAllocations(t, content, func() {
 			_ = ReadFile(path, func(*bufio.Reader) error { return nil })
 			l, err := Open(dir, Options{ReadOnly: true})
 			if err != nil {

@@ -49,8 +49,8 @@ type Options struct {
 	// Spread slows the writeback of all that is waiting so that it takes about this long. It is for logs that
 	// several nodes append to at the same moment.
 	Spread time.Duration
-	// Patience is the most that one round of writeback is put off while the device is slow; 2.5 s by default.
-	Patience time.Duration
+	// MaxSyncDelay is the most that one round of writeback is put off while the device is slow; 2.5 s by default.
+	MaxSyncDelay time.Duration
 }
 
 // A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
@@ -89,7 +89,7 @@ func Open(dir string, options Options) (*Log, error) {
 	if options.SegmentBytes == 0 {
 		options.SegmentBytes = 64 << 20
 	}
-	options.Patience = cmp.Or(options.Patience, defaultPatience)
+	options.MaxSyncDelay = cmp.Or(options.MaxSyncDelay, defaultPatience)
 	fsys := cmp.Or(options.FS, OS)
 	l := &Log{fsys: fsys, dir: dir, options: options, spares: spares{fsys: fsys, dir: dir}, dirty: make(chan struct{}, 1), pacer: pacer{fsys: fsys}}
 	if !options.ReadOnly {
@@ -343,7 +343,7 @@ func (l *Log) trickle(spread time.Duration) {
 	for _, u := range list {
 		pieces += time.Duration((u.upTo - u.written) / paceBytes)
 	}
-	interval, patience := max(paceRest, spread/pieces), l.options.Patience/pieces
+	interval, patience := max(paceRest, spread/pieces), l.options.MaxSyncDelay/pieces
 	backlogStart := l.appended.Load() - int64(pieces)*paceBytes
 	for _, u := range list {
 		for ; l.writeBackErr == nil && u.written+paceBytes <= u.upTo; u.written += paceBytes {

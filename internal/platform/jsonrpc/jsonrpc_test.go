@@ -300,7 +300,7 @@ func FuzzServer(f *testing.F) {
 	handler := jsonrpc.Handler(jsonrpc.Methods{"nothing": methods["nothing"], "claim": methods["claim"], "full": methods["full"]})
 	f.Fuzz(func(t *testing.T, text string) {
 		var answer []byte
-		fuzztest.Frugal(t, []byte(text), func() { answer, _ = io.ReadAll(post(handler, text).Body) })
+		fuzztest.LimitAllocations(t, []byte(text), func() { answer, _ = io.ReadAll(post(handler, text).Body) })
 		if len(answer) > 0 && !json.Valid(answer) || strings.Contains(string(answer), "through a bug") {
 			t.Fatalf("answered %s", answer)
 		}

@@ -22,7 +22,7 @@ import (
 func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 
 // gate gives API keys and the gateways' rate to gateways only.
-func (n *Node) gate() *ratelimit.Gate {
+func (n *Node) gate() *ratelimit.PortGuard {
 	limits := n.Net.Tuning.Limits
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
@@ -40,7 +40,7 @@ func (n *Node) gate() *ratelimit.Gate {
 func (n *Node) usePasses() {
 	passes, err := n.Net.Passes(n.Name)
 	if err != nil {
-		n.Log.Warn("without its certificate this node has a stranger's limits at other nodes, and gateways have them here", "error", err)
+		n.Logger.Warn("without its certificate this node has a stranger's limits at other nodes, and gateways have them here", "error", err)
 	}
 	ratelimit.UsePasses(passes)
 }

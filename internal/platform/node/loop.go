@@ -13,9 +13,9 @@ import (
 // TickEvery is how often an Actor ticks while events keep its loop awake.
 const TickEvery = 5 * time.Millisecond
 
-// Rest is how long a role's loop goes without a tick when nothing happens. Waking a process costs far more than
+// IdleTickInterval is how long a role's loop goes without a tick when nothing happens. Waking a process costs far more than
 // the tick, so only the roles that a receipt waits for keep fine timers. See journal/idle.md.
-func Rest(role config.Role) time.Duration {
+func IdleTickInterval(role config.Role) time.Duration {
 	switch role {
 	case config.Gateway, config.Sequencer:
 		return TickEvery
@@ -65,12 +65,12 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	}()
 	go n.admitVisits()
 	if n.peer != nil {
-		go n.Mesh.Serve(n.peer, n.receive)
+		go n.Transport.Serve(n.peer, n.receive)
 	}
 	if n.Role == config.Gateway {
-		n.Mesh.DialSequencers(n.receive)
+		n.Transport.DialSequencers(n.receive)
 	}
-	n.Log.Info("started", "url", n.URL())
+	n.Logger.Info("started", "url", n.URL())
 	return n.loop(ctx, actor)
 }
 
@@ -158,11 +158,11 @@ func (n *Node) runBurst() {
 	if sinceTick < TickEvery {
 		return
 	}
-	if sinceTick > Rest(n.Role)+longStall && !n.tickedAt.IsZero() {
-		n.Log.Warn("this node stood still; look at its machine", "for", sinceTick.Round(time.Millisecond))
+	if sinceTick > IdleTickInterval(n.Role)+longStall && !n.tickedAt.IsZero() {
+		n.Logger.Warn("this node stood still; look at its machine", "for", sinceTick.Round(time.Millisecond))
 	}
 	n.tickedAt = now
-	n.rested.Reset(Rest(n.Role))
+	n.rested.Reset(IdleTickInterval(n.Role))
 	actor.Tick(now)
 	actor.Flush(time.Now())
 }

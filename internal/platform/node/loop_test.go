@@ -44,7 +44,7 @@ func (a *tally) Flush(time.Time) {
 // In a synctest bubble no tick comes by itself, so none can hide a lost wake-up.
 func runLoop(t *testing.T) (*Node, *tally, func() error) {
 	n := &Node{
-		Node: config.Node{Role: config.Gateway}, Log: slog.New(slog.DiscardHandler),
+		Node: config.Node{Role: config.Gateway}, Logger: slog.New(slog.DiscardHandler),
 		eventLoop: eventLoop{events: make(chan event, eventQueue), roused: make(chan struct{}, 1)},
 		failed:    make(chan error, 1), stopped: make(chan struct{}),
 	}

@@ -27,12 +27,12 @@ import (
 // A Node is one running process. A role sets its fields and adds its handlers before Run.
 type Node struct {
 	config.Node
-	Net     *config.Network
-	DataDir string
-	Log     *slog.Logger
-	Mux     *http.ServeMux
-	Metrics promauto.Factory
-	Mesh    *transport.Mesh // nil on an oracle
+	Net       *config.Network
+	DataDir   string
+	Logger    *slog.Logger
+	Mux       *http.ServeMux
+	Metrics   promauto.Factory
+	Transport *transport.Transport // nil on an oracle
 
 	// Status runs on the loop. It says whether the node has caught up, and what it adds to /status.
 	Status func() (ready bool, extra map[string]any)
@@ -77,12 +77,12 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	registry := prometheus.NewRegistry()
 	n := &Node{
 		Node: self, Net: network, DataDir: dataDir, Mux: http.NewServeMux(), Metrics: promauto.With(registry),
-		Log:       slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
+		Logger:    slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
 		eventLoop: eventLoop{events: make(chan event, eventQueue), roused: make(chan struct{}, 1)},
 		visits:    make(chan func(), visitsPerEvent),
 		failed:    make(chan error, 1), stopped: make(chan struct{}),
 	}
-	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Log.Handler()}, slog.LevelError)}
+	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Logger.Handler()}, slog.LevelError)}
 	defer func() {
 		if err != nil {
 			n.release()
@@ -113,7 +113,7 @@ func (n *Node) claimPorts() (err error) {
 			return err
 		}
 	}
-	n.Mesh, err = transport.New(n.Net, n.Name, n.Log)
+	n.Transport, err = transport.New(n.Net, n.Name, n.Logger)
 	return err
 }
 
@@ -155,8 +155,8 @@ func (n *Node) claimDataDir() (err error) {
 }
 
 func (n *Node) release() {
-	if n.Mesh != nil {
-		n.Mesh.Close()
+	if n.Transport != nil {
+		n.Transport.Close()
 	}
 	for _, listener := range []net.Listener{n.public, n.peer} {
 		if listener != nil {

@@ -18,7 +18,7 @@ type resourceProfile struct {
 var resourceProfiles = map[config.Role]resourceProfile{
 	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 192 << 20, HugePageBytes: 1 << 30}},
 	config.Sequencer:  {coreWeight: 4, heap: heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 2 << 30}},
-	config.Rollup:     {coreWeight: 3, heap: backgroundHeap},
+	config.ChainRole:  {coreWeight: 3, heap: backgroundHeap},
 	config.Settlement: {coreWeight: 2, heap: backgroundHeap},
 	config.Oracle:     {coreWeight: 2, heap: backgroundHeap},
 }

@@ -90,10 +90,10 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	n.Log.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall)
+	n.Logger.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall)
 	n.stall.set(fault.Stall)
-	if n.Mesh != nil { // An oracle has no peers to be cut off from.
-		n.Mesh.Inject(fault.Fault)
+	if n.Transport != nil { // An oracle has no peers to be cut off from.
+		n.Transport.Inject(fault.Fault)
 	}
 }
 

@@ -25,12 +25,12 @@ type checkpoints struct {
 }
 
 type captured struct {
-	at   Point
+	at   EntryID
 	save checkpoint.Saver
 }
 
 type fetched struct {
-	at      Point
+	at      EntryID
 	install func()
 	since   time.Time
 }
@@ -126,7 +126,7 @@ func (r *Replica) chooseSource(invitation *pb.Message) string {
 
 // Fetched tells the replica that a peer's checkpoint is durable beside its own, or, with a nil install, that the
 // transfer failed.
-func (r *Replica) Fetched(now time.Time, at Point, install func()) {
+func (r *Replica) Fetched(now time.Time, at EntryID, install func()) {
 	r.now, r.fetching = now, false
 	if install != nil {
 		r.fetched = &fetched{at, install, now}

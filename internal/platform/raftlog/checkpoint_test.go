@@ -19,7 +19,7 @@ type follower struct {
 	t              *testing.T
 	fetches, saves int
 	adoptions      int
-	state          Point // of the machine
+	state          EntryID // of the machine
 }
 
 func newFollower(t *testing.T) *follower {
@@ -32,8 +32,8 @@ func newFollower(t *testing.T) *follower {
 	return f
 }
 
-func (f *follower) FetchCheckpoint(string)                 { f.fetches++ }
-func (f *follower) SaveCheckpoint(Point, checkpoint.Saver) { f.saves++ }
+func (f *follower) FetchCheckpoint(string)                   { f.fetches++ }
+func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver) { f.saves++ }
 
 func (f *follower) Write(w Write) {
 	f.sink.writes++
@@ -42,8 +42,8 @@ func (f *follower) Write(w Write) {
 	}
 }
 
-func (f *follower) Checkpoint() (Point, checkpoint.Saver) {
-	if f.state == (Point{}) {
+func (f *follower) Checkpoint() (EntryID, checkpoint.Saver) {
+	if f.state == (EntryID{}) {
 		return f.state, nil
 	}
 	return f.state, func([]*checkpoint.Appender) ([]byte, []uint64, error) { return nil, nil, nil }
@@ -62,20 +62,20 @@ func (f *follower) hear(from, term uint64, m *pb.Message, entries ...protocol.En
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	f.Receive(f.now, f.Members[from-1], &protocol.Raft{Boot: from, ToBoot: f.boot, Leading: true, Message: message, Entries: entries})
+	f.Receive(f.now, f.Members[from-1], &protocol.Raft{Incarnation: from, ToIncarnation: f.boot, Leading: true, Message: message, Entries: entries})
 }
 
-func (f *follower) hearInvitation(from, term uint64, at Point) {
+func (f *follower) hearInvitation(from, term uint64, at EntryID) {
 	f.hear(from, term, &pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: f.store.snapshot(at)})
 }
 
 // hearEntry gives the follower one of raft's own entries, of the leader's term.
-func (f *follower) hearEntry(from, term uint64, previous Point, commit uint64) {
+func (f *follower) hearEntry(from, term uint64, previous EntryID, commit uint64) {
 	f.hear(from, term, &pb.Message{Type: pb.MsgApp.Enum(), Index: &previous.Index, LogTerm: &previous.Term, Commit: &commit}, protocol.Entry{Term: term})
 }
 
 // install leaves the follower with a peer's checkpoint in its machine, which its disk has yet to adopt.
-func (f *follower) install(at, invitedAt Point) {
+func (f *follower) install(at, invitedAt EntryID) {
 	f.hearInvitation(1, 1, invitedAt)
 	f.Fetched(f.now, at, func() { f.state = at })
 	f.hearInvitation(1, 1, invitedAt)
@@ -87,8 +87,8 @@ func (f *follower) install(at, invitedAt Point) {
 
 // Such a fetch would go to the directory that is about to be adopted.
 func TestNoFetchStartsUntilTheLastOneIsAdopted(t *testing.T) {
-	f, invitedAt := newFollower(t), Point{Index: 200, Term: 1}
-	f.install(Point{Index: 100, Term: 1}, invitedAt)
+	f, invitedAt := newFollower(t), EntryID{Index: 200, Term: 1}
+	f.install(EntryID{Index: 100, Term: 1}, invitedAt)
 	f.hearInvitation(1, 1, invitedAt)
 	if f.fetches != 1 {
 		t.Fatal("a second fetch started before the first was adopted")
@@ -102,7 +102,7 @@ func TestNoFetchStartsUntilTheLastOneIsAdopted(t *testing.T) {
 
 // Such a checkpoint would go to the directory that is about to be removed.
 func TestNoCheckpointIsSavedUntilAFetchedOneIsAdopted(t *testing.T) {
-	f, at := newFollower(t), Point{Index: 100, Term: 1}
+	f, at := newFollower(t), EntryID{Index: 100, Term: 1}
 	f.install(at, at)
 	f.hearEntry(1, 1, at, at.Index+1)
 	f.Flush(f.now)
@@ -119,10 +119,10 @@ func TestNoCheckpointIsSavedUntilAFetchedOneIsAdopted(t *testing.T) {
 func TestAnInvitationToAnEntryThatWasJustReplacedStartsAFetch(t *testing.T) {
 	f := newFollower(t)
 	f.hear(3, 1, &pb.Message{Type: pb.MsgHeartbeat.Enum()})
-	f.hearEntry(1, 1, Point{}, 0)
+	f.hearEntry(1, 1, EntryID{}, 0)
 	f.Flush(f.now)
-	f.hearEntry(3, 2, Point{}, 0)
-	f.hearInvitation(1, 3, Point{Index: 1, Term: 1})
+	f.hearEntry(3, 2, EntryID{}, 0)
+	f.hearInvitation(1, 3, EntryID{Index: 1, Term: 1})
 	f.Flush(f.now)
 	if f.fetches != 1 || f.adoptions > 0 {
 		t.Fatalf("there were %d fetches and %d adoptions, want one fetch and no adoption", f.fetches, f.adoptions)

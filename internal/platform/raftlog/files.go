@@ -40,8 +40,8 @@ type Options struct {
 	// LogBytes of the newest entries stay on the disk, for followers that are behind. Twice as much stays while
 	// a checkpoint is being sent.
 	LogBytes int64
-	// Patience makes the log a background writer, as in disk.Options. It is 0 for a log that receipts wait for.
-	Patience time.Duration
+	// MaxSyncDelay makes the log a background writer, as in disk.Options. It is 0 for a log that receipts wait for.
+	MaxSyncDelay time.Duration
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
@@ -75,7 +75,7 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	var logs checkpoint.Logs
 	var opening errgroup.Group
 	opening.Go(func() (err error) {
-		logOptions := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(32 << 20), Urgent: options.Patience == 0, Patience: options.Patience}
+		logOptions := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(32 << 20), Urgent: options.MaxSyncDelay == 0, MaxSyncDelay: options.MaxSyncDelay}
 		f.log, err = disk.Open(filepath.Join(dir, "log"), logOptions)
 		return err
 	})
@@ -195,7 +195,7 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 
 // Locate returns where the log holds some bytes of a committed entry, for another log to borrow. It returns the zero
 // Place if that entry is not in the log yet, or no longer.
-func (f *Files) Locate(at Point, bytes []byte) disk.Place {
+func (f *Files) Locate(at EntryID, bytes []byte) disk.Place {
 	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
 }
 
@@ -256,7 +256,7 @@ func (f *Files) adopt() error {
 }
 
 // Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to be left.
-func (f *Files) Save(at Point, save checkpoint.Saver) (logFirst uint64, err error) {
+func (f *Files) Save(at EntryID, save checkpoint.Saver) (logFirst uint64, err error) {
 	logFirst = f.firstToKeep(at, f.options.LogBytes)
 	if err := f.own.Load().Save(at, logFirst, save); err != nil {
 		return 0, err
@@ -270,7 +270,7 @@ func (f *Files) Save(at Point, save checkpoint.Saver) (logFirst uint64, err erro
 }
 
 // firstToKeep returns where the log must begin to take no more than maxBytes, but never an entry after at.
-func (f *Files) firstToKeep(at Point, maxBytes int64) uint64 {
+func (f *Files) firstToKeep(at EntryID, maxBytes int64) uint64 {
 	first := f.log.First()
 	for surplus := f.log.Size() - maxBytes; surplus > 0 && first < at.Index; first++ {
 		surplus -= int64(f.log.Len(first))

@@ -42,13 +42,13 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 	}
 	l.fingerprints = append(l.fingerprints, book.Fingerprint())
 	for index := uint64(1); index <= last; index++ {
-		view := &protocol.View{Height: index, Recorded: book.NextSequence - 1, Escrow: l.genesis.Escrow, Chains: make([]protocol.ChainView, 2)}
+		view := &protocol.SettlementStatus{Height: index, Recorded: book.NextSequence - 1, Escrow: l.genesis.Escrow, Chains: make([]protocol.ChainFinality, 2)}
 		if index > 1 {
-			view.Chains[0] = protocol.ChainView{Final: index - 1, After: index - 2, Landings: []protocol.Landing{{Block: index - 1, Count: 1}}}
+			view.Chains[0] = protocol.ChainFinality{Final: index - 1, After: index - 2, Inclusions: []protocol.Inclusion{{Block: index - 1, Count: 1}}}
 		}
-		entry := admission.Entry{ElapsedMs: 8000, View: view}
+		entry := admission.Entry{ElapsedMs: 8000, Settlement: view}
 		for chain, first := range []uint64{index, 1} {
-			entry.Gates = append(entry.Gates, admission.Gate{First: first, SealHeight: 1000, Healthy: true})
+			entry.Windows = append(entry.Windows, admission.BlockWindow{First: first, SealHeight: 1000, Healthy: true})
 			entry.Frames = append(entry.Frames, transferRequest(&l.genesis.Chains[chain], byte(index)))
 		}
 		l.entries = append(l.entries, &pb.Entry{Index: new(index), Term: new(uint64(1)), Data: entry.Encode()})
@@ -77,7 +77,7 @@ func transferRequest(chain *config.Chain, sender byte) []byte {
 func applyToBook(book *admission.Book, stored *pb.Entry) error {
 	entry, err := admission.DecodeEntry(stored.Data)
 	if err == nil {
-		book.Apply(Point{Index: stored.GetIndex(), Term: stored.GetTerm()}, entry, func(*admission.Decisions) {})
+		book.Apply(EntryID{Index: stored.GetIndex(), Term: stored.GetTerm()}, entry, func(*admission.Decisions) {})
 	}
 	return err
 }
@@ -172,7 +172,7 @@ func (r *bookReplica) advance(last uint64) (logFirst uint64) {
 	for _, entry := range entries {
 		r.must(applyToBook(r.book, entry))
 	}
-	logFirst, err := r.files.Save(Point{Index: last, Term: 1}, r.book.Checkpoint())
+	logFirst, err := r.files.Save(EntryID{Index: last, Term: 1}, r.book.Checkpoint())
 	r.must(err)
 	r.noteDurable(last, last)
 	return logFirst

@@ -24,11 +24,11 @@ var smallFiles = Options{Streams: []string{"short", "long"}, LogBytes: 20 << 10}
 // A history is the term of each entry of a log, from index 1. An entry's Point decides its data.
 type history []uint64
 
-func (h history) point(index uint64) Point {
+func (h history) point(index uint64) EntryID {
 	if index == 0 || index > uint64(len(h)) {
-		return Point{Index: index}
+		return EntryID{Index: index}
 	}
-	return Point{Index: index, Term: h[index-1]}
+	return EntryID{Index: index, Term: h[index-1]}
 }
 
 // replace returns a history in which the entries from first to last have a new term, and none follows them.
@@ -51,7 +51,7 @@ func (h history) entriesFrom(first uint64) (entries []*pb.Entry) {
 	return entries
 }
 
-func dataAt(p Point) []byte {
+func dataAt(p EntryID) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "%04d/%04d ", p.Index, p.Term), 200)
 }
 
@@ -59,7 +59,7 @@ func dataAt(p Point) []byte {
 // newest few entries, and some entries that the log has long dropped.
 var keptRecords = []uint64{2, 9}
 
-func neededEntries(at Point) (indexes []uint64) {
+func neededEntries(at EntryID) (indexes []uint64) {
 	for index := uint64(1); index <= at.Index; index++ {
 		age := at.Index - index
 		if age < 2 || age < 25 && index%4 == 0 {
@@ -69,11 +69,11 @@ func neededEntries(at Point) (indexes []uint64) {
 	return indexes
 }
 
-func neededRecords(at Point, stream int) checkpoint.Span {
+func neededRecords(at EntryID, stream int) checkpoint.Span {
 	return checkpoint.Span{First: at.Index - min(at.Index, keptRecords[stream]), Next: at.Index}
 }
 
-func (h history) saver(at Point) checkpoint.Saver {
+func (h history) saver(at EntryID) checkpoint.Saver {
 	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
 		for i, stream := range streams {
 			for number := stream.Next(); number < at.Index; number++ {
@@ -112,7 +112,7 @@ type contents struct {
 	hardState  HardState
 	log        history
 	logFirst   uint64 // the entries before it may be gone
-	checkpoint Point
+	checkpoint EntryID
 }
 
 // A started is what a replica makes of its files when it starts.

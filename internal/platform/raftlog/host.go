@@ -32,7 +32,7 @@ const (
 type nodeHost struct {
 	*node.Node
 	replica *Replica
-	machine Machine
+	machine StateMachine
 	files   *Files
 
 	fsyncs, saves prometheus.Observer
@@ -47,18 +47,18 @@ type nodeHost struct {
 
 // Open restores machine from n's disk, and returns a replica among the nodes of n's role. It fills in the members, the
 // seed and the logger of c. The caller passes the loop's Receive, Tick and Flush on to the replica.
-func Open(n *node.Node, c Config, options Options, machine Machine) (*Replica, error) {
+func Open(n *node.Node, c Config, options Options, machine StateMachine) (*Replica, error) {
 	began := time.Now()
 	files, stored, err := OpenFiles(disk.OS, n.DataDir, options)
 	if err != nil {
 		return nil, err
 	}
-	n.Log.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
+	n.Logger.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
 	return Start(n, c, files, stored, machine)
 }
 
 // Start is Open for a caller that has opened the files itself.
-func Start(n *node.Node, c Config, files *Files, stored Stored, machine Machine) (*Replica, error) {
+func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMachine) (*Replica, error) {
 	opened := time.Now()
 	install, err := machine.Restore(files.Checkpoint())
 	if err != nil {
@@ -71,13 +71,13 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine Machine)
 		fsyncs: n.Latency("keelhaul_log_fsync_seconds", "Time to write and fsync one group of log entries."),
 		saves:  n.Latency("keelhaul_log_checkpoint_seconds", "Time to save one checkpoint."),
 	}
-	c.Members, c.Self, c.Seed, c.Log = n.Net.Names(n.Role), n.Name, rand.Uint64(), n.Log
+	c.Members, c.Self, c.Seed, c.Log = n.Net.Names(n.Role), n.Name, rand.Uint64(), n.Logger
 	if h.replica, err = New(time.Now(), c, stored, h, machine); err != nil {
 		return nil, err
 	}
-	n.Log.Info("log loaded, and suspect until caught up", "checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
+	n.Logger.Info("log loaded, and suspect until caught up", "checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
 		"restoring", time.Since(opened).Round(time.Millisecond))
-	n.Mesh.Offer(checkpointTransfer, func(asker config.Node, _ []byte, w io.Writer) error {
+	n.Transport.Offer(checkpointTransfer, func(asker config.Node, _ []byte, w io.Writer) error {
 		if asker.Role != n.Role {
 			return transport.ErrForbidden
 		}
@@ -92,7 +92,7 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine Machine)
 	return h.replica, nil
 }
 
-func (h *nodeHost) Send(to string, message any) { h.Mesh.Send(to, message) }
+func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) }
 
 func (h *nodeHost) Write(w Write) {
 	h.mu.Lock()
@@ -127,7 +127,7 @@ func (h *nodeHost) writeLoop() {
 		took := time.Since(start)
 		h.fsyncs.Observe(took.Seconds())
 		if took > stalledDisk {
-			h.Log.Warn("the log's disk stood still", "for", took)
+			h.Logger.Warn("the log's disk stood still", "for", took)
 		}
 		h.Do(func(now time.Time) { h.replica.Synced(now, len(writes)) })
 	}
@@ -155,7 +155,7 @@ func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb
 	}()
 }
 
-func (h *nodeHost) SaveCheckpoint(at Point, save checkpoint.Saver) {
+func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver) {
 	h.checkpointJobs <- func() {
 		start := time.Now()
 		logFirst, err := h.files.Save(at, save)
@@ -170,12 +170,12 @@ func (h *nodeHost) SaveCheckpoint(at Point, save checkpoint.Saver) {
 
 func (h *nodeHost) FetchCheckpoint(from string) {
 	h.checkpointJobs <- func() {
-		h.Log.Info("fetching a checkpoint", "from", from)
+		h.Logger.Info("fetching a checkpoint", "from", from)
 		began := time.Now()
-		var at Point
+		var at EntryID
 		var install func()
 		var received, restored time.Time
-		err := h.Mesh.Fetch(context.Background(), from, checkpointTransfer, nil, func(in *bufio.Reader) error {
+		err := h.Transport.Fetch(context.Background(), from, checkpointTransfer, nil, func(in *bufio.Reader) error {
 			return h.files.Receive(in, func(r *checkpoint.Reader) (err error) {
 				at, received = r.At, time.Now()
 				install, err = h.machine.Restore(r)
@@ -184,11 +184,11 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 			})
 		})
 		if err != nil {
-			h.Log.Warn("could not fetch a checkpoint", "error", err)
+			h.Logger.Warn("could not fetch a checkpoint", "error", err)
 			install = nil
 			time.Sleep(fetchBackoff)
 		} else {
-			h.Log.Info("fetched a checkpoint", "index", at.Index, "receiving", received.Sub(began).Round(time.Millisecond),
+			h.Logger.Info("fetched a checkpoint", "index", at.Index, "receiving", received.Sub(began).Round(time.Millisecond),
 				"restoring", restored.Sub(received).Round(time.Millisecond), "syncing", time.Since(restored).Round(time.Millisecond))
 		}
 		h.Post(func(now time.Time) { h.replica.Fetched(now, at, install) })

@@ -61,14 +61,14 @@ func (h *recorder) Send(to string, message any) {
 func elect(t *testing.T, next uint64, more ...string) elected {
 	host := &recorder{ends: map[string][]uint64{}}
 	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
-	stored := Stored{Checkpoint: Point{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
+	stored := Stored{Checkpoint: EntryID{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
 	r, err := New(time.Unix(0, 0), c, stored, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
 	e := elected{r, t, host}
 	for i, name := range c.Members[1:] {
-		r.Receive(r.now, name, &protocol.Raft{Boot: uint64(i + 2)})
+		r.Receive(r.now, name, &protocol.Raft{Incarnation: uint64(i + 2)})
 	}
 	if err := r.raft.Campaign(); err != nil {
 		t.Fatal(err)
@@ -103,7 +103,7 @@ func (e elected) hear(from, durable uint64, m *pb.Message) {
 	if err != nil {
 		e.t.Fatal(err)
 	}
-	e.Receive(e.now, e.Members[from-1], &protocol.Raft{Boot: from, ToBoot: e.boot, DurableIndex: durable, DurableTerm: 1, Message: message})
+	e.Receive(e.now, e.Members[from-1], &protocol.Raft{Incarnation: from, ToIncarnation: e.boot, DurableIndex: durable, DurableTerm: 1, Message: message})
 	e.flush()
 }
 

@@ -20,17 +20,17 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	}
 	r.now = now
 	switch message := message.(type) {
-	case *protocol.Hangup:
+	case *protocol.Disconnected:
 		r.peer(id).fit = false
 		r.leaderGone(id)
 	case *protocol.Raft:
 		r.meet(id, message)
 		m := new(pb.Message)
-		if len(message.Message) > 0 && message.ToBoot == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
+		if len(message.Message) > 0 && message.ToIncarnation == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
 			for i, e := range message.Entries {
 				m.Entries = append(m.Entries, &pb.Entry{Index: new(m.GetIndex() + 1 + uint64(i)), Term: new(e.Term), Data: e.Data})
 			}
-			r.step(m, message.Suspect && !message.Vouched)
+			r.step(m, message.Suspect && !message.ForceTrusted)
 		}
 		if !message.Leading {
 			r.leaderGone(id)
@@ -103,8 +103,8 @@ func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte, entries ...pro
 	s := r.raft.BasicStatus()
 	durable := r.store.point(r.durable())
 	r.host.Send(r.Members[to-1], &protocol.Raft{
-		Boot: r.boot, ToBoot: toBoot, Suspect: !r.trusted, Vouched: r.vouched,
-		Fit: r.fit(), Leading: s.RaftState == raft.StateLeader,
+		Incarnation: r.boot, ToIncarnation: toBoot, Suspect: !r.trusted, ForceTrusted: r.vouched,
+		CanLead: r.fit(), Leading: s.RaftState == raft.StateLeader,
 		Term: s.GetTerm(), Commit: s.GetCommit(), DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed,
 		Message: message, Entries: entries,
 	})

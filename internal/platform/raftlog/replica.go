@@ -14,14 +14,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// A Machine is the state that a log replicates.
-type Machine interface {
+// A StateMachine is the state that a log replicates.
+type StateMachine interface {
 	// Apply takes each committed proposal once, in order. It may keep data, but not change it.
-	Apply(at Point, data []byte)
+	Apply(at EntryID, data []byte)
 	// Checkpoint captures the state at once. A machine that holds entries back names the last one that its state includes;
 	// after a restart it gets the later ones again. save is nil if there is nothing new. Otherwise it is called once, on
 	// another goroutine, while Apply goes on.
-	Checkpoint() (at Point, save checkpoint.Saver)
+	Checkpoint() (at EntryID, save checkpoint.Saver)
 	// Restore decodes a checkpoint, on another goroutine and without touching the state. If install is then
 	// called, it replaces the state, between two calls of Apply.
 	Restore(*checkpoint.Reader) (install func(), err error)
@@ -36,7 +36,7 @@ type Host interface {
 	// replica's goroutine. It passes none if the first has been pruned.
 	ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry))
 	// SaveCheckpoint stores a checkpoint, prunes the log behind it, and calls Saved.
-	SaveCheckpoint(at Point, save checkpoint.Saver)
+	SaveCheckpoint(at EntryID, save checkpoint.Saver)
 	// FetchCheckpoint stores a member's checkpoint beside the replica's own, passes it to Machine.Restore, and calls Fetched.
 	FetchCheckpoint(from string)
 	// DiscardFetched removes that checkpoint. Otherwise a Write adopts it.
@@ -74,7 +74,7 @@ type Replica struct {
 	Config
 	id      uint64
 	host    Host
-	machine Machine
+	machine StateMachine
 	raft    *raft.RawNode
 	store   *store
 	random  *rand.Rand
@@ -86,11 +86,11 @@ type Replica struct {
 
 	writes  []pendingWrite
 	toApply []*pb.Message
-	applied Point
+	applied EntryID
 }
 
 // New starts a replica on what its disk holds. The machine is already at stored.Checkpoint.
-func New(now time.Time, c Config, stored Stored, host Host, machine Machine) (*Replica, error) {
+func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine) (*Replica, error) {
 	r := &Replica{Config: c, id: uint64(slices.Index(c.Members, c.Self) + 1), host: host, machine: machine, now: now, applied: stored.Checkpoint}
 	r.random = rand.New(rand.NewPCG(c.Seed, r.id))
 	r.trust = trust{boot: r.random.Uint64() | 1, peers: make([]peer, len(c.Members))}
@@ -153,10 +153,10 @@ func (r *Replica) Leader() string {
 func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.marker }
 
 // Applied returns the last entry that was applied or, within Machine.Apply, the one that is being applied.
-func (r *Replica) Applied() Point { return r.applied }
+func (r *Replica) Applied() EntryID { return r.applied }
 
 // Last returns the end of the log. Of two logs, the one that ends in the later term, or else further on, is better.
-func (r *Replica) Last() Point { return r.store.point(r.store.last()) }
+func (r *Replica) Last() EntryID { return r.store.point(r.store.last()) }
 
 // Pending returns how many entries the log holds that the machine has not seen.
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
@@ -213,7 +213,7 @@ func (r *Replica) apply(entry *pb.Entry) {
 	if entry.GetIndex() <= r.applied.Index { // overtaken by a fetched checkpoint
 		return
 	}
-	r.applied = Point{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	r.applied = EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	r.grown += int64(sizeOf(entry))
 	if boot, ok := markerOf(entry); ok {
 		r.markerCommitted(boot, entry.GetTerm())

@@ -16,16 +16,16 @@ import (
 // A sink is a host and a machine that keep nothing. Replicas together are tested in internal/testing/sim.
 type sink struct {
 	Host
-	Machine
+	StateMachine
 	writes int
 }
 
-func (s *sink) Write(Write)       { s.writes++ }
-func (*sink) Send(string, any)    {}
-func (*sink) Wake()               {}
-func (*sink) Apply(Point, []byte) {}
+func (s *sink) Write(Write)         { s.writes++ }
+func (*sink) Send(string, any)      {}
+func (*sink) Wake()                 {}
+func (*sink) Apply(EntryID, []byte) {}
 
-func (*sink) Checkpoint() (Point, checkpoint.Saver) { return Point{}, nil }
+func (*sink) Checkpoint() (EntryID, checkpoint.Saver) { return EntryID{}, nil }
 
 func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 	const commit = 4 * fitBacklog
@@ -43,7 +43,7 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.Receive(now, "leader", &protocol.Raft{Boot: 1, ToBoot: r.boot, Leading: true, Message: message, Entries: []protocol.Entry{entry}})
+		r.Receive(now, "leader", &protocol.Raft{Incarnation: 1, ToIncarnation: r.boot, Leading: true, Message: message, Entries: []protocol.Entry{entry}})
 		r.Flush(now)
 		r.Synced(now, host.writes)
 		r.Flush(now)
@@ -74,11 +74,11 @@ func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.Receive(now, c.Members[from-1], &protocol.Raft{Boot: from, ToBoot: r.boot, Suspect: from == 2, Message: message})
+		r.Receive(now, c.Members[from-1], &protocol.Raft{Incarnation: from, ToIncarnation: r.boot, Suspect: from == 2, Message: message})
 		settle()
 	}
-	r.Receive(now, "suspect", &protocol.Raft{Boot: 2, Suspect: true})
-	r.Receive(now, "other", &protocol.Raft{Boot: 3})
+	r.Receive(now, "suspect", &protocol.Raft{Incarnation: 2, Suspect: true})
+	r.Receive(now, "other", &protocol.Raft{Incarnation: 3})
 	if err := r.raft.Campaign(); err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +93,7 @@ func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 	}
 
 	at := r.Applied()
-	r.Receive(now, "suspect", &protocol.Raft{Boot: 2, Suspect: true, Installed: at.Index})
+	r.Receive(now, "suspect", &protocol.Raft{Incarnation: 2, Suspect: true, Installed: at.Index})
 	settle()
 	after, err := r.store.Entries(at.Index+1, r.Last().Index+1, messageBytes)
 	if err != nil || len(after) != 1 {

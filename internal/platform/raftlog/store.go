@@ -10,8 +10,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// A Point names an entry of the log.
-type Point = checkpoint.Point
+// A EntryID names an entry of the log.
+type EntryID = checkpoint.EntryID
 
 // A HardState is the replica's term, and whom it voted for in it.
 type HardState struct{ Term, Vote uint64 }
@@ -19,7 +19,7 @@ type HardState struct{ Term, Vote uint64 }
 // Stored is what a disk holds at a start. The parts need not fit each other.
 type Stored struct {
 	HardState   HardState
-	Checkpoint  Point
+	Checkpoint  EntryID
 	First, Next uint64 // the entries First to Next-1
 	// Read returns one of those entries. New calls it, and does not keep it.
 	Read func(index uint64) (*pb.Entry, error)
@@ -48,8 +48,8 @@ type store struct {
 	entries []*pb.Entry
 	bytes   int
 
-	diskFirst uint64  // the oldest entry on the disk that can be sent to a follower
-	terms     []Point // the first known entry of each term; it reaches back to before first and diskFirst
+	diskFirst uint64    // the oldest entry on the disk that can be sent to a follower
+	terms     []EntryID // the first known entry of each term; it reaches back to before first and diskFirst
 }
 
 // openStore also reports whether the stored entries continue the stored checkpoint. If not, they are left out.
@@ -73,7 +73,7 @@ func openStore(members int, stored Stored) (s *store, fits bool, err error) {
 		fits, s.diskFirst, s.terms = true, stored.First+1, nil
 		for index := stored.First; index <= c.Index && err == nil; {
 			term := read(index).GetTerm()
-			s.terms = append(s.terms, Point{Index: index, Term: term})
+			s.terms = append(s.terms, EntryID{Index: index, Term: term})
 			index += uint64(sort.Search(int(c.Index+1-index), func(i int) bool { return read(index+uint64(i)).GetTerm() != term }))
 		}
 	}
@@ -91,20 +91,20 @@ func openStore(members int, stored Stored) (s *store, fits bool, err error) {
 func (s *store) last() uint64 { return s.first + uint64(len(s.entries)) - 1 }
 
 // point returns an entry's Point, whose term is zero if it is not known.
-func (s *store) point(index uint64) Point {
+func (s *store) point(index uint64) EntryID {
 	after := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index > index })
 	if after == 0 || index > s.last() {
-		return Point{Index: index}
+		return EntryID{Index: index}
 	}
-	return Point{Index: index, Term: s.terms[after-1].Term}
+	return EntryID{Index: index, Term: s.terms[after-1].Term}
 }
 
 // holds reports whether the log has that very entry, and so all before it.
-func (s *store) holds(p Point) bool { return p.Term > 0 && s.point(p.Index) == p }
+func (s *store) holds(p EntryID) bool { return p.Term > 0 && s.point(p.Index) == p }
 
-func (s *store) reset(at Point) {
+func (s *store) reset(at EntryID) {
 	s.first, s.entries, s.bytes = at.Index+1, nil, 0
-	s.diskFirst, s.terms = at.Index+1, []Point{at}
+	s.diskFirst, s.terms = at.Index+1, []EntryID{at}
 }
 
 func (s *store) append(entries []*pb.Entry) {
@@ -116,11 +116,11 @@ func (s *store) append(entries []*pb.Entry) {
 			s.bytes -= sizeOf(replaced)
 		}
 		s.entries = s.entries[:from-s.first]
-		s.terms = slices.DeleteFunc(s.terms, func(p Point) bool { return p.Index >= from })
+		s.terms = slices.DeleteFunc(s.terms, func(p EntryID) bool { return p.Index >= from })
 	}
 	for _, entry := range entries {
 		if s.terms[len(s.terms)-1].Term != entry.GetTerm() {
-			s.terms = append(s.terms, Point{Index: entry.GetIndex(), Term: entry.GetTerm()})
+			s.terms = append(s.terms, EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()})
 		}
 		s.entries = append(s.entries, entry)
 		s.bytes += sizeOf(entry)
@@ -137,12 +137,12 @@ func (s *store) evict(index uint64, maxBytes int) {
 	}
 }
 
-func (s *store) snapshot(at Point) *pb.Snapshot {
+func (s *store) snapshot(at EntryID) *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: s.members, Index: &at.Index, Term: &at.Term}}
 }
 
-func pointOf(snapshot *pb.Snapshot) Point {
-	return Point{Index: snapshot.GetMetadata().GetIndex(), Term: snapshot.GetMetadata().GetTerm()}
+func pointOf(snapshot *pb.Snapshot) EntryID {
+	return EntryID{Index: snapshot.GetMetadata().GetIndex(), Term: snapshot.GetMetadata().GetTerm()}
 }
 
 // InitialState takes nothing after the checkpoint as committed: a leader will say what is.

@@ -39,13 +39,13 @@ type peer struct {
 	boot         uint64
 	suspect, fit bool
 	term, commit uint64 // these four are as its last message had them
-	durable      Point
+	durable      EntryID
 	installed    uint64
 	catchUp      *catchUp
 	fedAt        time.Time // when it was last sent entries
 	vouched      bool
-	marked       Point  // the peer's marker, as this replica proposed it while leading, or an entry before it
-	clearedIn    uint64 // the term in which that marker was committed, or that every replica voted for
+	marked       EntryID // the peer's marker, as this replica proposed it while leading, or an entry before it
+	clearedIn    uint64  // the term in which that marker was committed, or that every replica voted for
 }
 
 // cleared reports whether the leader of term may replicate to the peer.
@@ -67,9 +67,9 @@ func (r *Replica) votes() bool { return r.trusted || r.vouched }
 // meet notes what an envelope says of its sender.
 func (r *Replica) meet(id uint64, envelope *protocol.Raft) {
 	p := r.peer(id)
-	if p.boot != envelope.Boot {
+	if p.boot != envelope.Incarnation {
 		r.drain() // What was made for the old boot must not reach the new one.
-		*p = peer{boot: envelope.Boot, suspect: true}
+		*p = peer{boot: envelope.Incarnation, suspect: true}
 		r.election = election{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
 			// Raft can forget a follower's progress only by removing and adding it. Doing so here, outside the
@@ -79,9 +79,9 @@ func (r *Replica) meet(id uint64, envelope *protocol.Raft) {
 			r.drain()
 		}
 	}
-	p.suspect, p.vouched, p.fit = p.suspect && envelope.Suspect, p.vouched || envelope.Vouched, envelope.Fit
+	p.suspect, p.vouched, p.fit = p.suspect && envelope.Suspect, p.vouched || envelope.ForceTrusted, envelope.CanLead
 	p.term, p.commit = envelope.Term, envelope.Commit
-	p.durable = Point{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
+	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
 }
 
@@ -153,7 +153,7 @@ func (r *Replica) proposeMarkers() {
 		p := &r.peers[i]
 		marked := p.marked.Term == s.GetTerm() && p.marked.Index > p.installed
 		if p.boot != 0 && p.suspect && !marked && r.raft.Propose(append(binary.BigEndian.AppendUint64(nil, p.boot), markerEntry)) == nil {
-			p.marked = Point{Index: r.store.last() + 1, Term: s.GetTerm()}
+			p.marked = EntryID{Index: r.store.last() + 1, Term: s.GetTerm()}
 		}
 	}
 }

@@ -24,8 +24,8 @@ import (
 // maxRelays bounds the calls that a gateway has under way at other nodes for its clients. Each takes a connection.
 const maxRelays = 2048
 
-// A Gate stands before one port.
-type Gate struct {
+// A PortGuard stands before one port.
+type PortGuard struct {
 	limits      config.Limits
 	addresses   table[[16]byte, account]
 	behindNodes table[string, account] // other nodes, and the users for whom they relay
@@ -52,9 +52,9 @@ type keyAccount struct {
 }
 
 // NewGate returns a gate that knows these API keys.
-func NewGate(limits config.Limits, keys []config.APIKey) *Gate {
+func NewGate(limits config.Limits, keys []config.APIKey) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
-	g := &Gate{
+	g := &PortGuard{
 		limits:      limits,
 		addresses:   newTable[[16]byte, account](1 << 16),
 		behindNodes: newTable[string, account](1 << 16),
@@ -81,13 +81,13 @@ func spareDescriptors() int64 {
 
 // Listen wraps the TCP listener of a port that speaks TLS. Beyond the limits on connections, each new one evicts
 // another. An address that asks for handshakes too often is refused.
-func (g *Gate) Listen(l net.Listener) net.Listener {
+func (g *PortGuard) Listen(l net.Listener) net.Listener {
 	return listener{Listener: l, gate: g, limitDials: true}
 }
 
 type listener struct {
 	net.Listener
-	gate       *Gate
+	gate       *PortGuard
 	limitDials bool
 }
 
@@ -174,7 +174,7 @@ func (c *conn) abort() {
 type connKey struct{}
 
 // Serve runs server on a TCP listener, with TLS unless settings is nil, and gives each request its Client.
-func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
+func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
 	if settings != nil {
 		l = tls.NewListener(g.Listen(l), settings)
 	} else {
@@ -197,7 +197,7 @@ func (g *Gate) Serve(server *http.Server, l net.Listener, settings *tls.Config) 
 	return server.Serve(l)
 }
 
-func (g *Gate) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
+func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	conn := r.Context().Value(connKey{}).(*conn)
 	c := g.nodeClient(r, conn)
 	if g.schedulesConnections {
@@ -223,7 +223,7 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, next http.Handler) 
 }
 
 // publicClient returns the client of a request that has no pass. It reports false for an API key that is not known.
-func (g *Gate) publicClient(r *http.Request, conn *conn) (c *Client, ok bool) {
+func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok bool) {
 	text := presented(r)
 	hasKey := text != "" && len(g.keys) > 0
 	if hasKey {

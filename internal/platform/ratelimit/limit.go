@@ -31,7 +31,7 @@ const (
 
 // A Client is one HTTP request or WebSocket. The nil Client has no limits.
 type Client struct {
-	gate    *Gate
+	gate    *PortGuard
 	conn    *conn
 	account *account    // of its API key, or else its address
 	key     *keyAccount // nil without an API key
@@ -48,7 +48,7 @@ type Client struct {
 	closed bool
 }
 
-func (g *Gate) newClient(conn *conn, account *account, memory *pool) *Client {
+func (g *PortGuard) newClient(conn *conn, account *account, memory *pool) *Client {
 	return &Client{
 		gate: g, conn: conn, account: account,
 		memory: holding{pool: memory, account: account, conn: conn},

@@ -51,7 +51,7 @@ func (c *Client) name() string {
 //
 // A node has no limit on its rate or its connections, because a gateway has applied both to its users already. A
 // relayed call takes memory as its user would. A node's own calls take it from a pool that no client can touch.
-func (g *Gate) nodeClient(r *http.Request, conn *conn) *Client {
+func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	pass, own := r.Header.Get(passHeader), passes.Load()
 	// No node opens a WebSocket. A pass is checked only as one opens, so its allowance would outlast a gateway's removal.
 	isUpgrade := r.Header.Get("Upgrade") != ""

@@ -13,7 +13,7 @@ import (
 func passesOfALoneGateway(t *testing.T) *config.Passes {
 	genesis, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	genesis.Chains = genesis.Chains[:1]
-	genesis.Chains[0].Name = string(config.Rollup)
+	genesis.Chains[0].Name = string(config.ChainRole)
 	for _, role := range config.Roles {
 		name := string(role)
 		topology.Nodes = append(topology.Nodes, config.Node{Name: name, Role: role, HTTP: name + ":1", Peer: name + ":2"})

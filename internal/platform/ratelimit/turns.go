@@ -11,13 +11,13 @@ import (
 var flowSeed = maphash.MakeSeed()
 
 // Schedule makes all work for the gate's connections take turns, from their first byte. Call it before serving.
-func (g *Gate) Schedule(s *fairqueue.Scheduler) {
+func (g *PortGuard) Schedule(s *fairqueue.Scheduler) {
 	g.scheduler = s
 	g.schedulesConnections = true
 }
 
 // ScheduleTasks is Schedule for a port that is itself on the way of a promise. There only NewTask's tasks take turns.
-func (g *Gate) ScheduleTasks(s *fairqueue.Scheduler) { g.scheduler = s }
+func (g *PortGuard) ScheduleTasks(s *fairqueue.Scheduler) { g.scheduler = s }
 
 // NewTask returns a paused task that works for the client.
 func (c *Client) NewTask() *fairqueue.Task {
@@ -68,7 +68,7 @@ func (c *conn) handOver() (takeBack func()) {
 }
 
 // serveInTurns runs a handler as a task of the request's client.
-func (g *Gate) serveInTurns(next http.Handler) http.Handler {
+func (g *PortGuard) serveInTurns(next http.Handler) http.Handler {
 	if !g.schedulesConnections {
 		return next
 	}

@@ -11,7 +11,7 @@ import (
 
 // serveBatches returns a gateway that is connected to a sequencer, and the batches that the sequencer is given.
 // The sequencer stops reading whenever the test does.
-func serveBatches(t *testing.T, gatherFor time.Duration) (*Mesh, <-chan []any) {
+func serveBatches(t *testing.T, gatherFor time.Duration) (*Transport, <-chan []any) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -21,10 +21,10 @@ const (
 	pieceBytes  = 128 << 10
 )
 
-// A braid is one ordered stream each way, over one or more connections. It uses the first that can keep up, which is
+// A stripedConn is one ordered stream each way, over one or more connections. It uses the first that can keep up, which is
 // the very first except in a burst. One goroutine may read while another writes.
-type braid struct {
-	strands []strand
+type stripedConn struct {
+	strands []stripe
 
 	reading, readNext int
 	unread            int // of this piece
@@ -36,14 +36,14 @@ type braid struct {
 	perhapsUnsent int
 }
 
-type strand struct {
+type stripe struct {
 	conn *tls.Conn
 	in   *bufio.Reader
 }
 
-func (s strand) socket() *socket { return s.conn.NetConn().(*socket) }
+func (s stripe) socket() *socket { return s.conn.NetConn().(*socket) }
 
-func (s strand) write(p []byte) error {
+func (s stripe) write(p []byte) error {
 	_, err := s.conn.Write(p)
 	if err != nil {
 		return err
@@ -52,21 +52,21 @@ func (s strand) write(p []byte) error {
 }
 
 // waitingBytes returns how much of what was written to the braid is not yet in the kernel.
-func (b *braid) waitingBytes() (bytes int) {
+func (b *stripedConn) waitingBytes() (bytes int) {
 	for _, s := range b.strands {
 		bytes += s.socket().waitingBytes()
 	}
 	return bytes
 }
 
-func (m *Mesh) strandsTo(peer config.Node) int {
+func (m *Transport) strandsTo(peer config.Node) int {
 	if peer.Role == m.self.Role {
 		return replicaStrands
 	}
 	return 1
 }
 
-func (b *braid) Write(p []byte) (n int, err error) {
+func (b *stripedConn) Write(p []byte) (n int, err error) {
 	for n < len(p) {
 		size, next := min(len(p)-n, pieceBytes), b.choose()
 		b.piece = append(append(b.piece[:0], byte(next), byte(size), byte(size>>8), byte(size>>16)), p[n:n+size]...)
@@ -80,7 +80,7 @@ func (b *braid) Write(p []byte) (n int, err error) {
 }
 
 // choose returns the first strand that has less than a piece waiting to be sent, or else the one with the least.
-func (b *braid) choose() (best int) {
+func (b *stripedConn) choose() (best int) {
 	if len(b.strands) == 1 || b.perhapsUnsent < pieceBytes {
 		return 0
 	}
@@ -100,7 +100,7 @@ func (b *braid) choose() (best int) {
 	return best
 }
 
-func (b *braid) Read(p []byte) (int, error) {
+func (b *stripedConn) Read(p []byte) (int, error) {
 	for h := b.header[:]; b.unread == 0; {
 		b.reading = b.readNext
 		if _, err := io.ReadFull(b.strands[b.reading].in, h); err != nil {
@@ -116,14 +116,14 @@ func (b *braid) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *braid) setDeadline(t time.Time) {
+func (b *stripedConn) setDeadline(t time.Time) {
 	for _, s := range b.strands {
 		s.conn.SetDeadline(t)
 	}
 }
 
 // close does not wait to say goodbye, as TLS would.
-func (b *braid) close() {
+func (b *stripedConn) close() {
 	for _, s := range b.strands {
 		if s.conn != nil {
 			s.conn.NetConn().Close()

@@ -13,7 +13,7 @@ import (
 )
 
 // serveReplica returns the sequencer that listens, and another that can dial it.
-func serveReplica(t *testing.T) (server, replica *Mesh, inbox <-chan received) {
+func serveReplica(t *testing.T) (server, replica *Transport, inbox <-chan received) {
 	network, server, inbox := serveSequencer(t)
 	return server, join(t, network, "replica"), inbox
 }
@@ -76,7 +76,7 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 	}
 	replica.Send("sequencer", new(protocol.Raft))
 	got := <-inbox
-	if _, ok := got.message.(*protocol.Hangup); ok { // unless the new braid came before the old one ended
+	if _, ok := got.message.(*protocol.Disconnected); ok { // unless the new braid came before the old one ended
 		got = <-inbox
 	}
 	if _, ok := got.message.(*protocol.Raft); !ok {
@@ -86,8 +86,8 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 
 func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
 	server, replica, inbox := serveReplica(t)
-	var all []strand
-	dial := func(from *Mesh, h hello) {
+	var all []stripe
+	dial := func(from *Transport, h hello) {
 		s, err := from.dialStrand(t.Context(), server.self, h, time.Minute)
 		if err != nil {
 			t.Fatal(err)
@@ -118,7 +118,7 @@ func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
 }
 
 func TestAPieceCannotNameAConnectionThatIsNotThere(t *testing.T) {
-	b := &braid{strands: []strand{{in: bufio.NewReader(bytes.NewReader([]byte{1, 1, 0, 0, 'a', 0, 1, 0, 0, 'b'}))}}}
+	b := &stripedConn{strands: []stripe{{in: bufio.NewReader(bytes.NewReader([]byte{1, 1, 0, 0, 'a', 0, 1, 0, 0, 'b'}))}}}
 	if got, err := io.ReadAll(b); err == nil {
 		t.Fatalf("read %q", got)
 	}

@@ -16,7 +16,7 @@ type Fault struct {
 }
 
 // Inject replaces the fault in force.
-func (m *Mesh) Inject(f Fault) { m.faults.Store(&f) }
+func (m *Transport) Inject(f Fault) { m.faults.Store(&f) }
 
 type faults struct{ atomic.Pointer[Fault] }
 

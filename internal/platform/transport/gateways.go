@@ -27,7 +27,7 @@ type gatewayLink struct {
 
 // DialSequencers keeps a gateway connected to every sequencer until Close, and calls deliver with what they send, as
 // Serve does. It must come before the first Send.
-func (m *Mesh) DialSequencers(deliver Deliver) {
+func (m *Transport) DialSequencers(deliver Deliver) {
 	for _, name := range m.network.Names(config.Sequencer) {
 		l := m.links[name]
 		l.deliver = deliver
@@ -36,7 +36,7 @@ func (m *Mesh) DialSequencers(deliver Deliver) {
 }
 
 // Gateways returns the names of the gateways that are connected to this node, in no order.
-func (m *Mesh) Gateways() (names []string) {
+func (m *Transport) Gateways() (names []string) {
 	for name := range m.gateways.Range {
 		names = append(names, name.(string))
 	}
@@ -44,7 +44,7 @@ func (m *Mesh) Gateways() (names []string) {
 }
 
 // linkTo returns nil for a gateway that is not connected.
-func (m *Mesh) linkTo(name string) *link {
+func (m *Transport) linkTo(name string) *link {
 	if l := m.links[name]; l != nil {
 		return l
 	}
@@ -55,7 +55,7 @@ func (m *Mesh) linkTo(name string) *link {
 }
 
 // serveGateway carries messages both ways until the connection ends, the gateway dials anew, or it is removed.
-func (m *Mesh) serveGateway(conn *braid, gateway config.Node, deliver Deliver) error {
+func (m *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver Deliver) error {
 	if m.self.Role != config.Sequencer {
 		return fmt.Errorf("%s is a gateway, and may speak only to sequencers", gateway.Name)
 	}

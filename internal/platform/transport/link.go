@@ -22,7 +22,7 @@ const (
 
 // A link is the way out to one peer. It is dialled at the first Send or SendNow, unless the peer is a gateway.
 type link struct {
-	mesh  *Mesh
+	mesh  *Transport
 	peer  config.Node
 	start sync.Once
 	queue chan any
@@ -33,12 +33,12 @@ type link struct {
 
 	// mu keeps the bytes of different messages apart. It is never held while waiting for the peer.
 	mu    sync.Mutex
-	conn  *braid       // is nil while the link is down
+	conn  *stripedConn // is nil while the link is down
 	frame bytes.Buffer // is where write encodes
 }
 
 // Send sends a message to a node, or drops it.
-func (m *Mesh) Send(to string, message any) {
+func (m *Transport) Send(to string, message any) {
 	l := m.openLink(to)
 	if l == nil || l.writeIfFree(message) {
 		return
@@ -58,7 +58,7 @@ func (m *Mesh) Send(to string, message any) {
 // full, if a fault cuts the link, or if the link is down, as it is until the first Send or SendNow has had it dialled.
 //
 // SendNow keeps no reference to the message.
-func (m *Mesh) SendNow(to string, message any) bool {
+func (m *Transport) SendNow(to string, message any) bool {
 	l := m.openLink(to)
 	if l == nil {
 		return false
@@ -73,7 +73,7 @@ func (m *Mesh) SendNow(to string, message any) bool {
 }
 
 // openLink returns the link to a node, and has it dialled. It returns nil if there is none, or a fault cuts it.
-func (m *Mesh) openLink(to string) *link {
+func (m *Transport) openLink(to string) *link {
 	l := m.linkTo(to)
 	if l == nil || m.faults.blocks(l.peer.Role) {
 		return nil
@@ -134,7 +134,7 @@ func (l *link) run() {
 }
 
 // pump writes the queue until the connection fails.
-func (l *link) pump(ctx context.Context, conn *braid) error {
+func (l *link) pump(ctx context.Context, conn *stripedConn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, conn.close)
@@ -165,7 +165,7 @@ func (l *link) pump(ctx context.Context, conn *braid) error {
 }
 
 // read returns when the connection is gone.
-func (l *link) read(conn *braid, s strand) error {
+func (l *link) read(conn *stripedConn, s stripe) error {
 	if l.deliver != nil {
 		return l.mesh.receive(conn, l.peer, l.deliver)
 	}
@@ -173,7 +173,7 @@ func (l *link) read(conn *braid, s strand) error {
 	return err
 }
 
-func (l *link) setConnection(conn *braid) {
+func (l *link) setConnection(conn *stripedConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conn = conn

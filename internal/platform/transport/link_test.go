@@ -48,7 +48,7 @@ func (in inbox) next(t *testing.T) uint64 {
 }
 
 // serveInbox runs a node at an address of its own, and tells the network of that address.
-func serveInbox(t *testing.T, network *config.Network, name string) (*Mesh, inbox) {
+func serveInbox(t *testing.T, network *config.Network, name string) (*Transport, inbox) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -69,7 +69,7 @@ func serveInbox(t *testing.T, network *config.Network, name string) (*Mesh, inbo
 
 // awaitLink has a link dialled, and returns its socket once that is another than the old one. It takes away the limit
 // on a peer's silence, since a test that stops a reader cannot say how soon a busy machine lets it go on.
-func awaitLink(m *Mesh, to string, old *socket) *socket {
+func awaitLink(m *Transport, to string, old *socket) *socket {
 	l := m.links[to]
 	l.start.Do(l.open)
 	for {
@@ -90,7 +90,7 @@ func awaitLink(m *Mesh, to string, old *socket) *socket {
 }
 
 // fillBacklog sends messages from number 0 until the backlog is full, and returns how many it sent.
-func fillBacklog(t *testing.T, m *Mesh, to string, s *socket) (sent uint64) {
+func fillBacklog(t *testing.T, m *Transport, to string, s *socket) (sent uint64) {
 	for s.waitingBytes() < backlogBytes {
 		inKernel := m.SendNow(to, numbered(sent))
 		if inKernel && s.waitingBytes() > 0 {

@@ -31,8 +31,8 @@ const (
 	connectTimeout   = 500 * time.Millisecond // A lost SYN is repeated only after a second; a fresh attempt is sooner.
 )
 
-// A Mesh is one node's connections to the others.
-type Mesh struct {
+// A Transport is one node's connections to the others.
+type Transport struct {
 	network   *config.Network
 	self      config.Node
 	identity  *config.Identity
@@ -47,12 +47,12 @@ type Mesh struct {
 
 	mu      sync.Mutex
 	offers  map[string]Transfer
-	inbound map[string]*braid
+	inbound map[string]*stripedConn
 	loose   map[looseKey]*looseBraid
 }
 
 // New returns a mesh that can send and fetch as name, which is a node or config.OperatorName.
-func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) {
+func New(network *config.Network, name string, log *slog.Logger) (*Transport, error) {
 	identity, err := network.Identity(name)
 	if err != nil {
 		return nil, err
@@ -60,9 +60,9 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 	settings := identity.TLS()
 	settings.NextProtos = []string{version}
 	settings.DynamicRecordSizingDisabled = true // Small records help a browser to begin, and a message is of use only whole.
-	m := &Mesh{
+	m := &Transport{
 		network: network, identity: identity, tls: settings, log: log,
-		links: map[string]*link{}, offers: map[string]Transfer{}, inbound: map[string]*braid{}, loose: map[looseKey]*looseBraid{},
+		links: map[string]*link{}, offers: map[string]Transfer{}, inbound: map[string]*stripedConn{}, loose: map[looseKey]*looseBraid{},
 	}
 	m.self, _ = network.Node(name)
 	m.ctx, m.close = context.WithCancel(context.Background())
@@ -76,10 +76,10 @@ func New(network *config.Network, name string, log *slog.Logger) (*Mesh, error) 
 
 // Gather makes a busy connection rest for that long after each read, so that its messages are delivered in batches,
 // and cost few wake-ups. It is for a node for whose reading nobody waits. Call it before Serve.
-func (m *Mesh) Gather(period time.Duration) { m.gatherFor = period }
+func (m *Transport) Gather(period time.Duration) { m.gatherFor = period }
 
 // Close ends every connection.
-func (m *Mesh) Close() { m.close() }
+func (m *Transport) Close() { m.close() }
 
 // A hello opens each connection. It says what the braid is for: a transfer, or messages if it names none.
 type hello struct {
@@ -90,10 +90,10 @@ type hello struct {
 }
 
 // dial tries one connection before the others, since a peer that is down is dialled many times a second.
-func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*braid, error) {
+func (m *Transport) dial(ctx context.Context, peer config.Node, h hello) (*stripedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	b := &braid{strands: make([]strand, m.strandsTo(peer))}
+	b := &stripedConn{strands: make([]stripe, m.strandsTo(peer))}
 	errs := make([]error, len(b.strands))
 	h.Braid = rand.Uint64()
 	began := time.Now()
@@ -117,7 +117,7 @@ func (m *Mesh) dial(ctx context.Context, peer config.Node, h hello) (*braid, err
 	return b, nil
 }
 
-func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patience time.Duration) (strand, error) {
+func (m *Transport) dialStrand(ctx context.Context, peer config.Node, h hello, patience time.Duration) (stripe, error) {
 	dialer := net.Dialer{Timeout: patience, Control: giveUpOnSilence}
 	if m.strandsTo(peer) > 1 {
 		dialer.KeepAlive = -1 // One lost probe would count as silence, and end the braid. The peer still sends its own.
@@ -127,7 +127,7 @@ func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patien
 	}
 	raw, err := dialer.DialContext(ctx, "tcp", m.network.Locate(peer.Name).Peer)
 	if err != nil {
-		return strand{}, err
+		return stripe{}, err
 	}
 	settings := m.tls.Clone()
 	settings.ServerName = peer.Name
@@ -137,7 +137,7 @@ func (m *Mesh) dialStrand(ctx context.Context, peer config.Node, h hello, patien
 	}
 	if err != nil {
 		raw.Close()
-		return strand{}, err
+		return stripe{}, err
 	}
-	return strand{conn, bufio.NewReader(conn)}, nil
+	return stripe{conn, bufio.NewReader(conn)}, nil
 }

@@ -23,7 +23,7 @@ type received struct {
 }
 
 // serveSequencer returns a network in which only the sequencer listens, and what it receives.
-func serveSequencer(t *testing.T) (*config.Network, *Mesh, <-chan received) {
+func serveSequencer(t *testing.T) (*config.Network, *Transport, <-chan received) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -42,7 +42,7 @@ func serveSequencer(t *testing.T) (*config.Network, *Mesh, <-chan received) {
 func create(t testing.TB, address string) *config.Network {
 	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
-	g.Chains[0].Name = string(config.Rollup)
+	g.Chains[0].Name = string(config.ChainRole)
 	for _, role := range config.Roles {
 		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
 	}
@@ -55,7 +55,7 @@ func create(t testing.TB, address string) *config.Network {
 	return network
 }
 
-func join(t testing.TB, network *config.Network, name string) *Mesh {
+func join(t testing.TB, network *config.Network, name string) *Transport {
 	m, err := New(network, name, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -82,16 +82,16 @@ func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
 		}
 	}
 	gateway.Close()
-	if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+	if _, ok := (<-inbox).message.(*protocol.Disconnected); !ok {
 		t.Fatal("no hangup")
 	}
 }
 
 func TestARoleCannotSendAnothersMessages(t *testing.T) {
-	for name, message := range map[string]any{"chain": &protocol.Submit{}, "gateway": &protocol.Pong{}, "settlement": &protocol.Raft{}, "oracle": &protocol.View{}} {
+	for name, message := range map[string]any{"chain": &protocol.Submit{}, "gateway": &protocol.Pong{}, "settlement": &protocol.Raft{}, "oracle": &protocol.SettlementStatus{}} {
 		network, _, inbox := serveSequencer(t)
 		join(t, network, name).Send("sequencer", message)
-		if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+		if _, ok := (<-inbox).message.(*protocol.Disconnected); !ok {
 			t.Errorf("a %s got %T through", name, message)
 		}
 	}
@@ -100,7 +100,7 @@ func TestARoleCannotSendAnothersMessages(t *testing.T) {
 func TestAGatewayCannotFillTheLogWithOneFrame(t *testing.T) {
 	network, _, inbox := serveSequencer(t)
 	join(t, network, "gateway").Send("sequencer", &protocol.Submit{Requests: make([]byte, smallFrameBytes)})
-	if _, ok := (<-inbox).message.(*protocol.Hangup); !ok {
+	if _, ok := (<-inbox).message.(*protocol.Disconnected); !ok {
 		t.Fatal("the frame got through")
 	}
 }
@@ -176,7 +176,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var message any
 		var err error
-		fuzztest.Frugal(t, frame, func() {
+		fuzztest.LimitAllocations(t, frame, func() {
 			message, err = newFrameReader(bytes.NewReader(frame)).message(func(*protocol.Route) bool { return true })
 		})
 		if err == nil && !bytes.HasPrefix(frame, appendMessage(nil, message)) {

@@ -33,7 +33,7 @@ const (
 )
 
 // Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
-func (m *Mesh) Serve(listener net.Listener, deliver Deliver) {
+func (m *Transport) Serve(listener net.Listener, deliver Deliver) {
 	gate := ratelimit.NewGate(peerLimits, nil)
 	gate.Schedule(fairqueue.NewScheduler(handshakeCores))
 	listener = gate.Listen(listener)
@@ -54,7 +54,7 @@ func (m *Mesh) Serve(listener net.Listener, deliver Deliver) {
 	}
 }
 
-func (m *Mesh) welcome(conn *tls.Conn, deliver Deliver) error {
+func (m *Transport) welcome(conn *tls.Conn, deliver Deliver) error {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := conn.Handshake(); err != nil {
 		return err
@@ -71,23 +71,23 @@ func (m *Mesh) welcome(conn *tls.Conn, deliver Deliver) error {
 	if err != nil {
 		return err
 	}
-	var serve func(*braid) error
+	var serve func(*stripedConn) error
 	switch {
 	case h.Transfer != "":
-		serve = func(b *braid) error { return m.serveTransfer(b, peer, h) }
+		serve = func(b *stripedConn) error { return m.serveTransfer(b, peer, h) }
 	case peer.Name == config.OperatorName || peer.Name == m.self.Name:
 		return fmt.Errorf("%q is not a peer of this node", peer.Name)
 	case peer.Role == config.Gateway:
-		serve = func(b *braid) error { return m.serveGateway(b, peer, deliver) }
+		serve = func(b *stripedConn) error { return m.serveGateway(b, peer, deliver) }
 	default:
-		serve = func(b *braid) error { return m.receive(b, peer, deliver) }
+		serve = func(b *stripedConn) error { return m.receive(b, peer, deliver) }
 	}
-	return m.gather(peer, h, strand{conn, in.in}, serve)
+	return m.gather(peer, h, stripe{conn, in.in}, serve)
 }
 
 // A looseBraid waits for the rest of its strands.
 type looseBraid struct {
-	braid
+	stripedConn
 	missing int
 	over    chan struct{} // closed when it has been served, or given up
 }
@@ -98,7 +98,7 @@ type looseKey struct {
 }
 
 // gather adds a strand to its braid, and returns when that is over. The last strand to come serves it.
-func (m *Mesh) gather(peer config.Node, h hello, s strand, serve func(*braid) error) error {
+func (m *Transport) gather(peer config.Node, h hello, s stripe, serve func(*stripedConn) error) error {
 	key, count := looseKey{peer.Name, h.Braid}, m.strandsTo(peer)
 	m.mu.Lock()
 	b := m.loose[key]
@@ -107,7 +107,7 @@ func (m *Mesh) gather(peer config.Node, h hello, s strand, serve func(*braid) er
 		return fmt.Errorf("%s has one connection too many", peer.Name)
 	}
 	if b == nil {
-		b = &looseBraid{braid{strands: make([]strand, count)}, count, make(chan struct{})}
+		b = &looseBraid{stripedConn{strands: make([]stripe, count)}, count, make(chan struct{})}
 		m.loose[key] = b
 		defer time.AfterFunc(handshakeTimeout, func() { m.giveUp(key, b) }).Stop()
 	}
@@ -120,10 +120,10 @@ func (m *Mesh) gather(peer config.Node, h hello, s strand, serve func(*braid) er
 	delete(m.loose, key)
 	m.mu.Unlock()
 	defer close(b.over)
-	return serve(&b.braid)
+	return serve(&b.stripedConn)
 }
 
-func (m *Mesh) giveUp(key looseKey, b *looseBraid) {
+func (m *Transport) giveUp(key looseKey, b *looseBraid) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.loose[key] == b {
@@ -133,7 +133,7 @@ func (m *Mesh) giveUp(key looseKey, b *looseBraid) {
 }
 
 // receive delivers a peer's messages until the connection ends, or a newer one of that peer replaces it.
-func (m *Mesh) receive(conn *braid, peer config.Node, deliver Deliver) error {
+func (m *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver) error {
 	m.mu.Lock()
 	older := m.inbound[peer.Name]
 	m.inbound[peer.Name] = conn
@@ -163,12 +163,12 @@ func (m *Mesh) receive(conn *braid, peer config.Node, deliver Deliver) error {
 		}
 		m.mu.Unlock()
 		if current {
-			line.pass([]any{&protocol.Hangup{}})
+			line.pass([]any{&protocol.Disconnected{}})
 		}
 		line.close()
 	}()
 	in := newFrameReader(conn)
-	if m.self.Role == config.Sequencer && (peer.Role == config.Gateway || peer.Role == config.Rollup) {
+	if m.self.Role == config.Sequencer && (peer.Role == config.Gateway || peer.Role == config.ChainRole) {
 		in.limit = smallFrameBytes
 	}
 	allowed := func(route *protocol.Route) bool { return route.Allows(peer.Role, m.self.Role) }
@@ -186,7 +186,7 @@ func (m *Mesh) receive(conn *braid, peer config.Node, deliver Deliver) error {
 }
 
 // beforeWaiting returns what a socket does when it has been read to the end.
-func (m *Mesh) beforeWaiting(s *socket, deliverBatch func()) func() {
+func (m *Transport) beforeWaiting(s *socket, deliverBatch func()) func() {
 	if m.gatherFor == 0 {
 		return deliverBatch
 	}

@@ -12,7 +12,7 @@ func TestStrangersEvictNoPeer(t *testing.T) {
 	defer func(before int64) { peerLimits.Connections = before }(peerLimits.Connections)
 	peerLimits.Connections = 20
 	network, _, inbox := serveSequencer(t)
-	sendFrom := func(m *Mesh) {
+	sendFrom := func(m *Transport) {
 		t.Helper()
 		m.Send("sequencer", &protocol.Submit{})
 		if got := <-inbox; got.from != "gateway" || !isSubmit(got.message) {

@@ -24,7 +24,7 @@ type Transfer func(asker config.Node, argument []byte, w io.Writer) error
 var ErrForbidden = errors.New("not allowed for this role")
 
 // Offer lets peers Fetch name.
-func (m *Mesh) Offer(name string, transfer Transfer) {
+func (m *Transport) Offer(name string, transfer Transfer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.offers[name] = transfer
@@ -32,7 +32,7 @@ func (m *Mesh) Offer(name string, transfer Transfer) {
 
 // Fetch asks a peer for a transfer, on connections of its own, and gives it to read. The reader returns io.EOF
 // only if the peer's Transfer succeeded; otherwise it returns the peer's error.
-func (m *Mesh) Fetch(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+func (m *Transport) Fetch(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
 	peer := m.links[from].peer
 	conn, err := m.dial(ctx, peer, hello{Transfer: name, Argument: argument})
 	if err == nil {
@@ -46,7 +46,7 @@ func (m *Mesh) Fetch(ctx context.Context, from, name string, argument []byte, re
 	return nil
 }
 
-func (m *Mesh) serveTransfer(conn *braid, peer config.Node, h hello) error {
+func (m *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) error {
 	m.mu.Lock()
 	transfer := m.offers[h.Transfer]
 	m.mu.Unlock()
@@ -114,8 +114,8 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 
 // watched fails a transfer that has fallen silent or that a fault cuts.
 type watched struct {
-	conn *braid
-	mesh *Mesh
+	conn *stripedConn
+	mesh *Transport
 	role config.Role
 }
 

@@ -35,7 +35,7 @@ func BenchmarkReplay(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		book.Apply(checkpoint.Point{Index: uint64(i + 1), Term: 1}, entry, func(decisions *Decisions) {
+		book.Apply(checkpoint.EntryID{Index: uint64(i + 1), Term: 1}, entry, func(decisions *Decisions) {
 			if reason := decisions.List[0].Refusal; reason != refusal.None {
 				b.Fatal(reason)
 			}
@@ -56,16 +56,16 @@ func steadyLog(g *config.Genesis, requests int) (log [][]byte) {
 	data, signature := make([]byte, 340), common.MaxHash
 	for ms := range uint64(requests+perMs-1) / perMs {
 		open := ms/2000 + 2
-		entry := Entry{ElapsedMs: 1, Gates: make([]Gate, len(g.Chains)), Frames: make([][]byte, 2)}
+		entry := Entry{ElapsedMs: 1, Windows: make([]BlockWindow, len(g.Chains)), Frames: make([][]byte, 2)}
 		if ms%1000 == 0 {
-			entry.View = &protocol.View{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: ms * perMs, Chains: make([]protocol.ChainView, len(g.Chains))}
+			entry.Settlement = &protocol.SettlementStatus{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: ms * perMs, Chains: make([]protocol.ChainFinality, len(g.Chains))}
 		}
 		for i := range g.Chains {
-			if entry.Gates[i] = (Gate{First: open, SealHeight: open * 2}); entry.View != nil {
+			if entry.Windows[i] = (BlockWindow{First: open, SealHeight: open * 2}); entry.Settlement != nil {
 				final := (ms+3000-uint64(i%2)*1000)/2000 - 1
-				entry.View.Chains[i].Final = final
+				entry.Settlement.Chains[i].Final = final
 				if count := counts[[2]uint64{uint64(i), final}]; count > 0 {
-					entry.View.Chains[i].Landings = []protocol.Landing{{Block: final, Count: count}}
+					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: final, Count: count}}
 				}
 			}
 		}

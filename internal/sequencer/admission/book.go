@@ -44,7 +44,7 @@ type Book struct {
 	broken   brokenRequests
 	archive  *Archive
 
-	choresLeft int // the steps that the last entry still owes
+	cleanupBudget int // the steps that the last entry still owes
 
 	group  [warmGroup]protocol.Request // this and the next two are scratch
 	plan   plan
@@ -108,13 +108,13 @@ func (b *Book) useAccounts(set *accounts.Set) {
 }
 
 // Apply is Decide and then FinishEntry.
-func (b *Book) Apply(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
+func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.Decide(at, e, decided)
 	b.FinishEntry()
 }
 
 // Decide decides the entry at that place of the log, and calls decided once for each frame, in order.
-func (b *Book) Decide(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
+func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.FinishEntry()
 	epoch := at.Term
 	b.nextTx = txRef{entry: at.Index}
@@ -125,14 +125,14 @@ func (b *Book) Decide(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
 	for _, p := range e.Pauses {
 		b.chains[p.Chain].Paused = p.Paused
 	}
-	if e.Adopted != nil {
-		b.chains[e.Adopted.Chain].adopt(e.Adopted)
+	if e.AccountsChunk != nil {
+		b.chains[e.AccountsChunk.Chain].adopt(e.AccountsChunk)
 	}
-	if e.View != nil {
-		b.settle(e.View, e.Gates)
+	if e.Settlement != nil {
+		b.settle(e.Settlement, e.Windows)
 	}
-	for i := range e.Gates {
-		b.chains[i].pass(&e.Gates[i])
+	for i := range e.Windows {
+		b.chains[i].pass(&e.Windows[i])
 		b.chains[i].Budget.passTime(&b.limits, e.ElapsedMs)
 	}
 	var legs int
@@ -142,13 +142,13 @@ func (b *Book) Decide(at checkpoint.Point, e *Entry, decided func(*Decisions)) {
 		decided(&Decisions{List: decisions, Archive: b.archive, first: b.Fence, next: b.NextSequence})
 	}
 	if len(e.Frames) == 0 {
-		b.choresLeft = choresWhenIdle
+		b.cleanupBudget = choresWhenIdle
 	} else {
-		b.choresLeft = choresPerEntry + legs*3/2
+		b.cleanupBudget = choresPerEntry + legs*3/2
 	}
 }
 
-func (b *Book) settle(view *protocol.View, gates []Gate) {
+func (b *Book) settle(view *protocol.SettlementStatus, gates []BlockWindow) {
 	if view.Height < b.Height {
 		return
 	}
@@ -190,7 +190,7 @@ func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []De
 }
 
 func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
-	if r.Ask == protocol.AskNonce {
+	if r.Kind == protocol.KindNonce {
 		if int(r.Chain) >= len(b.chains) {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
@@ -201,7 +201,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 	}
 	var refused Decision
 	switch {
-	case r.Ask == protocol.AskReceipt:
+	case r.Kind == protocol.KindReceipt:
 	case e.Stale || b.broken.has(&r.ID, b.ClockMs):
 		refused.Refusal = refusal.Unavailable
 	default:
@@ -250,7 +250,7 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 // override also disowns the end of the surviving log. That may be a deposed leader's, with the numbers and positions
 // that the lost log gave to others. So nothing from before is signed again, and the chains say what has landed.
 func (b *Book) override(epoch uint64, o *Override) {
-	b.doChores(math.MaxInt)
+	b.cleanUp(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	for i, c := range b.chains {

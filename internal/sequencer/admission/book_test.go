@@ -37,8 +37,8 @@ type rig struct {
 	rapid.TB
 	*Book
 	g     *config.Genesis
-	gates []Gate
-	view  protocol.View
+	gates []BlockWindow
+	view  protocol.SettlementStatus
 
 	log      [][]byte // by index; the first entry has index 1
 	logFirst uint64   // the entries before this one have been dropped
@@ -54,10 +54,10 @@ func newRig(t rapid.TB, changes ...func(*config.Genesis)) *rig {
 	for _, change := range changes {
 		change(g)
 	}
-	r := &rig{TB: t, g: g, gates: []Gate{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
+	r := &rig{TB: t, g: g, gates: []BlockWindow{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
 	r.log, r.logFirst, r.disk = make([][]byte, 1), 1, memlog.NewDisk(len(Streams))
 	r.restart()
-	r.view = protocol.View{Escrow: g.Escrow, Chains: make([]protocol.ChainView, 2)}
+	r.view = protocol.SettlementStatus{Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 2)}
 	r.settleView()
 	return r
 }
@@ -89,7 +89,7 @@ func (r *rig) request(spends ...spend) *protocol.Request {
 
 // apply logs an entry and decides it. It returns the answers that a signer would give.
 func (r *rig) apply(e Entry) (decisions []Decision) {
-	e.Gates = r.gates
+	e.Windows = r.gates
 	r.log = append(r.log, e.Encode())
 	r.Apply(r.last(), r.decode(r.last().Index), func(frame *Decisions) {
 		for _, d := range frame.List {
@@ -99,8 +99,8 @@ func (r *rig) apply(e Entry) (decisions []Decision) {
 	return decisions
 }
 
-func (r *rig) last() checkpoint.Point {
-	return checkpoint.Point{Index: uint64(len(r.log) - 1), Term: 1}
+func (r *rig) last() checkpoint.EntryID {
+	return checkpoint.EntryID{Index: uint64(len(r.log) - 1), Term: 1}
 }
 
 func (r *rig) decode(index uint64) *Entry {
@@ -137,14 +137,14 @@ func (r *rig) ask(request *protocol.Request) Decision {
 func (r *rig) settleView() {
 	r.view.Height++
 	r.view.Recorded = r.NextSequence - 1
-	for r.apply(Entry{View: &r.view}); r.Busy(); {
+	for r.apply(Entry{Settlement: &r.view}); r.Busy(); {
 		r.apply(Entry{})
 	}
 }
 
-func (r *rig) finalize(chain int, landing protocol.Landing) {
+func (r *rig) finalize(chain int, landing protocol.Inclusion) {
 	c := &r.view.Chains[chain]
-	c.Final, c.Landings = landing.Block, append(c.Landings, landing)
+	c.Final, c.Inclusions = landing.Block, append(c.Inclusions, landing)
 	r.settleView()
 }
 
@@ -207,7 +207,7 @@ func (r *rig) restart() {
 		r.Fatalf("the checkpoint is at entry %d, and the log starts at %d", in.At.Index, r.logFirst)
 	}
 	for index := in.At.Index + 1; index <= r.last().Index; index++ {
-		r.Apply(checkpoint.Point{Index: index, Term: 1}, r.decode(index), func(*Decisions) {})
+		r.Apply(checkpoint.EntryID{Index: index, Term: 1}, r.decode(index), func(*Decisions) {})
 	}
 }
 
@@ -252,7 +252,7 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 
 	onCredit := spend{from: 2, value: config.Ether(1)}
 	r.refused(refusal.InsufficientFunds, r.request(onCredit))
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
 	r.at(r.promised(onCredit).Legs[0], 6, 0)
 }
 
@@ -276,7 +276,7 @@ func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 	halted := r.promised(spend{chain: quay, from: 3})
 	r.refused(refusal.CollateralExhausted, r.request(spend{chain: quay, from: 4}))
 
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 3})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 3})
 	for r.Height < halted.Deadline {
 		if reserved := r.Reserved(); reserved.Uint64() != plainPenalty {
 			t.Fatalf("%s reserved at height %d", reserved.Dec(), r.Height)
@@ -295,13 +295,13 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r.promised(spend{from: 2})
 	r.gates[ferrow].First = 6
 	r.promised(spend{from: 2, nonce: 1})
-	r.gates[ferrow] = Gate{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Count: 1}}}
+	r.gates[ferrow] = BlockWindow{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Count: 1}}}
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, nonce: 2}))
 	r.promised(spend{from: 1, nonce: 1}, spend{chain: quay, from: 2})
 
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, to: 1}))
-	r.finalize(ferrow, protocol.Landing{Block: 6, Count: 2, Voids: []uint32{0}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 6, Count: 2, Voids: []uint32{0}})
 	r.promised(spend{from: 2, to: 1}, spend{from: 1, nonce: 2})
 
 	r.gates[ferrow].First = 0
@@ -311,16 +311,16 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	r := newRig(t)
 	first := r.promised(spend{from: 1})
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
 	r.apply(Entry{ElapsedMs: 60_000})
 	r.save(0)
-	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: first.RequestID}))
+	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: first.RequestID}))
 	if again.Hash() != first.Hash() || found.Hash() != first.Hash() {
 		t.Fatal("the same request got another promise")
 	}
 	halfID := first.RequestID
 	halfID[31]++
-	if r.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: halfID}).Batch != nil {
+	if r.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: halfID}).Batch != nil {
 		t.Fatal("another id found the promise")
 	}
 	r.apply(Entry{ElapsedMs: rememberMs})
@@ -339,11 +339,11 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 3, Voids: []uint32{1}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 3, Voids: []uint32{1}})
 	r.adopt(3, 2) // too soon: block 7 may yet hold a lost promise
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.view.Chains[ferrow].Final = 7
-	r.apply(Entry{View: &r.view})
+	r.apply(Entry{Settlement: &r.view})
 	r.adopt(3, 2)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 3}))
@@ -363,20 +363,20 @@ func (r *rig) adopt(senders ...byte) {
 	pieces := table.Snapshot().Pieces(1)
 	for i, piece := range pieces {
 		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
-		r.refused(refusal.Unavailable, &protocol.Request{Ask: protocol.AskNonce, Chain: ferrow})
-		r.apply(Entry{Adopted: &Adoption{ferrow, i == 0, i == len(pieces)-1, piece}})
+		r.refused(refusal.Unavailable, &protocol.Request{Kind: protocol.KindNonce, Chain: ferrow})
+		r.apply(Entry{AccountsChunk: &AccountsChunk{ferrow, i == 0, i == len(pieces)-1, piece}})
 	}
 }
 
 func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
-	const first, last = 3, 2 * protocol.MaxLandings // each holds one leg
+	const first, last = 3, 2 * protocol.MaxInclusions // each holds one leg
 	r := newRig(t)
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{last, 0}}})
 	c := &r.view.Chains[ferrow]
-	for c.Final = last; len(c.Landings) < protocol.MaxLandings; {
-		c.Landings = append(c.Landings, protocol.Landing{Block: last - protocol.MaxLandings + 1 + uint64(len(c.Landings)), Count: 1})
+	for c.Final = last; len(c.Inclusions) < protocol.MaxInclusions; {
+		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions)), Count: 1})
 	}
-	r.apply(Entry{View: &r.view})
+	r.apply(Entry{Settlement: &r.view})
 	r.adopt(bytes.Repeat([]byte{1}, last-first+1)...)
 	r.at(r.promised(spend{from: 1, nonce: last - first + 1}).Legs[0], last+1, 0)
 }
@@ -406,10 +406,10 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			c.Final = max(c.Final+1, 5)
 			r.gates[chain].First = max(r.gates[chain].First, c.Final+1)
 			if count := counts[place{chain, c.Final}]; count > 0 {
-				c.Landings = append(c.Landings, protocol.Landing{Block: c.Final, Count: count - missed(count)})
+				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, Count: count - missed(count)})
 			}
 			r.view.Height, r.view.Recorded = r.view.Height+1, r.NextSequence-1
-			both(Entry{View: &r.view, ElapsedMs: 9000})
+			both(Entry{Settlement: &r.view, ElapsedMs: 9000})
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"request": func(t *rapid.T) {

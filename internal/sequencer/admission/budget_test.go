@@ -78,7 +78,7 @@ func TestLargePenaltiesHaveAQuarterOfTheBudgetAndNeedAHealthyChain(t *testing.T)
 	r.offers(ferrow, 0)
 	r.offers(quay, topLarge)
 
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 325})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 325})
 	r.apply(Entry{ElapsedMs: largeTurnoverMs})
 	r.sells("large penalties after those were honored", r.buyAll(largePrice, ferrow), 25)
 }
@@ -87,8 +87,8 @@ func TestALossCountsAgainstOnlyItsChainUntilThatHasBeenHealthyForLong(t *testing
 	r := newBudgetRig(t)
 	r.sells("bundles", r.buyAll(ordinaryPrice, ferrow, quay), 300)
 	r.gates[ferrow].Healthy = false
-	r.finalize(quay, protocol.Landing{Block: 5, Count: 300})
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 110, Voids: []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
+	r.finalize(quay, protocol.Inclusion{Block: 5, Count: 300})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 110, Voids: []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
 	for range 20 {
 		r.settleView()
 	}
@@ -110,13 +110,13 @@ func TestALossCountsAgainstOnlyItsChainUntilThatHasBeenHealthyForLong(t *testing
 func TestOneLostLargePenaltyEndsTheirSale(t *testing.T) {
 	r := newBudgetRig(t)
 	r.promised(spend{from: 2, price: ordinaryPrice / 2}, spend{from: 2, nonce: 1, price: ordinaryPrice / 2})
-	r.finalize(ferrow, protocol.Landing{Block: 5})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5})
 	if lost := r.chains[ferrow].Budget.Lost; lost.Uint64() != topOrdinary {
 		t.Fatalf("a promise with two missed legs counts as %s", lost.Dec())
 	}
 	r.offers(ferrow, topLarge)
 	r.promised(spend{from: 3, price: ordinaryPrice + 1})
-	r.finalize(ferrow, protocol.Landing{Block: 6})
+	r.finalize(ferrow, protocol.Inclusion{Block: 6})
 	r.offers(ferrow, topOrdinary)
 }
 
@@ -128,7 +128,7 @@ func TestPenaltiesPaidAtTheDeadlineStayInTheBudget(t *testing.T) {
 		r.settleView()
 	}
 	r.sells("penalties while the block is not final", r.buyAll(ordinaryPrice, ferrow), 0)
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 300})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 300})
 	r.sells("penalties once it has become final too late", r.buyAll(ordinaryPrice, ferrow), 0)
 }
 

@@ -64,8 +64,8 @@ type blockTotals struct {
 	LastLost uint64 // the last promise that was counted as lost for a missed leg
 }
 
-func (c *chain) accepts(gate *Gate) bool {
-	return gate.First > 0 && !c.Paused && !c.Adopting && len(c.blocks) < protocol.MaxLandings
+func (c *chain) accepts(gate *BlockWindow) bool {
+	return gate.First > 0 && !c.Paused && !c.Adopting && len(c.blocks) < protocol.MaxInclusions
 }
 
 func (c *chain) nextNonce(address common.Address) uint64 {
@@ -137,7 +137,7 @@ func (b *block) landed(position uint32) bool {
 
 // pass takes the leader's word on the chain. A leg that is unacknowledged at its seal stops its sender at once:
 // whoever saw the miss before the book did could otherwise buy promises that are sure to break.
-func (c *chain) pass(gate *Gate) {
+func (c *chain) pass(gate *BlockWindow) {
 	c.First = max(c.First, gate.First, gate.Due+1, c.Final+1)
 	for _, b := range c.blocks {
 		if b.Number > max(gate.Known, c.Final) && b.Number <= gate.Due {
@@ -164,8 +164,8 @@ func (c *chain) doubt(address common.Address) {
 }
 
 // settle notes which legs of the newly final blocks landed. Closing them is left to the chores.
-func (c *chain) settle(view *protocol.ChainView, height uint64) {
-	for _, landing := range view.Landings {
+func (c *chain) settle(view *protocol.ChainFinality, height uint64) {
+	for _, landing := range view.Inclusions {
 		if landing.Block <= c.Final {
 			continue
 		}
@@ -198,7 +198,7 @@ func (c *chain) block(number uint64) *block {
 
 func (c *chain) readyToAdopt() bool { return c.Adopting && c.Final >= c.Closed && len(c.blocks) == 0 }
 
-func (c *chain) adopt(a *Adoption) {
+func (c *chain) adopt(a *AccountsChunk) {
 	if !c.readyToAdopt() {
 		return
 	}

@@ -32,7 +32,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if index < 0 {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
-		if !b.chains[index].accepts(&e.Gates[index]) {
+		if !b.chains[index].accepts(&e.Windows[index]) {
 			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
 		}
 		fee, debit := r.Txs[i].Cost(g.Chains[index].BaseFee)
@@ -55,7 +55,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if refused := b.findBlock(r, i); refused.Refusal != refusal.None {
 			return refused
 		}
-		gate := &e.Gates[planned.chain]
+		gate := &e.Windows[planned.chain]
 		laterMs := int64(planned.block-gate.First) * g.SlotMs
 		p.Deadline = max(p.Deadline, gate.SealHeight+uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)+g.GraceBlocks)
 	}
@@ -70,7 +70,7 @@ func (b *Book) checkPenalty(e *Entry, legs int) Decision {
 	b.plan.exposure = exposureOf(b.genesis, &b.plan.promise.Penalty)
 	for i := range legs {
 		chain := b.plan.legs[i].chain
-		if !b.chains[chain].Budget.admits(&b.limits, e.Gates[chain].Healthy, &b.plan.exposure) {
+		if !b.chains[chain].Budget.admits(&b.limits, e.Windows[chain].Healthy, &b.plan.exposure) {
 			return Decision{Refusal: refusal.ExposureLimit}
 		}
 	}

@@ -53,13 +53,13 @@ func (h *history) oneIn(n int) bool { return h.random.IntN(n) == 0 }
 func (h *history) step() {
 	for chain := range h.chains {
 		if _, wanted := h.Wanted(chain); wanted {
-			h.apply(Entry{Adopted: &Adoption{Chain: uint8(chain), First: true, Last: true, Accounts: []byte{0}}})
+			h.apply(Entry{AccountsChunk: &AccountsChunk{Chain: uint8(chain), First: true, Last: true, Accounts: []byte{0}}})
 			h.nonces[chain] = nil
 		}
 	}
 	e := Entry{ElapsedMs: h.random.Uint64N(1500), Stale: h.oneIn(30)}
 	if h.oneIn(3) {
-		e.View = h.nextView()
+		e.Settlement = h.nextView()
 	}
 	if h.oneIn(400) {
 		e.Override = &Override{NextSequence: h.NextSequence + 1<<32, Closed: []uint64{h.gates[ferrow].First + 3, h.gates[quay].First + 3}}
@@ -91,7 +91,7 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 	if len(h.sent) > 0 && h.oneIn(3) {
 		earlier := h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(11)))]
 		if h.oneIn(3) {
-			return &protocol.Request{Ask: protocol.AskReceipt, ID: earlier.ID}
+			return &protocol.Request{Kind: protocol.KindReceipt, ID: earlier.ID}
 		}
 		return earlier
 	}
@@ -111,7 +111,7 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 }
 
 // nextView makes a block final on some chains, and moves their gates.
-func (h *history) nextView() *protocol.View {
+func (h *history) nextView() *protocol.SettlementStatus {
 	h.view.Height++
 	if h.oneIn(2) {
 		h.view.Recorded = max(h.view.Recorded, h.NextSequence-1-h.random.Uint64N(min(h.NextSequence, 10)))
@@ -122,24 +122,24 @@ func (h *history) nextView() *protocol.View {
 		if h.halted[i] || h.oneIn(3) {
 			continue
 		}
-		*gate = Gate{First: gate.First + 1, SealHeight: h.view.Height + 1, Healthy: true, Known: gate.First - 3, Due: gate.First - 3}
+		*gate = BlockWindow{First: gate.First + 1, SealHeight: h.view.Height + 1, Healthy: true, Known: gate.First - 3, Due: gate.First - 3}
 		if h.oneIn(10) { // The chain has acknowledged nothing of a block that is due.
 			gate.Due++
 		}
-		view.Final, view.Landings = gate.Known, nil
+		view.Final, view.Inclusions = gate.Known, nil
 		if block := c.block(view.Final); block != nil {
-			view.Landings = []protocol.Landing{h.land(i, block)}
+			view.Inclusions = []protocol.Inclusion{h.land(i, block)}
 		}
 	}
 	return &h.view
 }
 
 // land executes a block as a chain does. Some legs may miss, and then so do the later ones of their senders.
-func (h *history) land(chain int, b *block) protocol.Landing {
+func (h *history) land(chain int, b *block) protocol.Inclusion {
 	if h.nonces[chain] == nil {
 		h.nonces[chain] = map[common.Address]uint64{}
 	}
-	landing, faulty := protocol.Landing{Block: b.Number, Count: b.legs.count}, h.oneIn(4)
+	landing, faulty := protocol.Inclusion{Block: b.Number, Count: b.legs.count}, h.oneIn(4)
 	if faulty {
 		landing.Count = 1 + h.random.Uint32N(landing.Count)
 	}
@@ -202,7 +202,7 @@ func (r *rig) expectSame(other *rig) {
 	read := func(r *rig, maxBytes int) (all []any) {
 		for chain := range r.chains {
 			legs, size := r.Backlog(chain, protocol.Cursor{})
-			all = append(all, r.allLegs(chain, maxBytes), legs, size, r.Mark(chain), r.Slot(chain, &r.gates[chain]), r.BudgetUse(chain))
+			all = append(all, r.allLegs(chain, maxBytes), legs, size, r.CommitCursor(chain), r.Slot(chain, &r.gates[chain]), r.BudgetUse(chain))
 		}
 		return append(all, r.Statements(r.Recorded+1, 1<<30), r.Outstanding(0), r.Busy())
 	}
@@ -281,7 +281,7 @@ func (h *history) expectToForget() {
 	h.save(0)
 	for range 2 {
 		for id := range h.given {
-			if h.ask(&protocol.Request{Ask: protocol.AskReceipt, ID: id}).Batch != nil {
+			if h.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: id}).Batch != nil {
 				h.Fatalf("request %s is still known", id)
 			}
 		}
@@ -357,15 +357,15 @@ func TestARequestWhoseLegMissedGetsNoSecondPromiseWithinTheWindow(t *testing.T) 
 func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 	r := newRig(t)
 	request := r.request(spend{from: 1}, spend{chain: quay, from: 1})
-	late := Entry{Gates: r.gates, Frames: [][]byte{protocol.AppendRequest(nil, request)}}
-	placing := Entry{Gates: []Gate{{First: 9, SealHeight: 18}, {First: 8, SealHeight: 17}}, Decided: r.last().Index, PlacesAnew: true}
+	late := Entry{Windows: r.gates, Frames: [][]byte{protocol.AppendRequest(nil, request)}}
+	placing := Entry{Windows: []BlockWindow{{First: 9, SealHeight: 18}, {First: 8, SealHeight: 17}}, Decided: r.last().Index, PlacesAnew: true}
 	for _, e := range []Entry{late, placing} {
 		r.log = append(r.log, e.Encode())
 		held := r.decode(r.last().Index)
 		if held.Decided != e.Decided || held.PlacesAnew != e.PlacesAnew {
 			t.Fatalf("the log has %+v; want %+v", held, e)
 		}
-		held.Gates = placing.Gates
+		held.Windows = placing.Windows
 		r.Apply(r.last(), held, func(*Decisions) {})
 	}
 	before := r.Fingerprint()
@@ -386,7 +386,7 @@ func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 
 func TestTheIndexStaysSmallWhenSequenceNumbersJump(t *testing.T) {
 	var index requestIndex
-	fuzztest.Frugal(t, nil, func() {
+	fuzztest.LimitAllocations(t, nil, func() {
 		for jump := range uint64(100) {
 			batch := &Batch{First: jump << 32}
 			batch.add(&promise.Promise{})

@@ -14,12 +14,12 @@ const rememberMs = 70_000
 // legs and receipts first. The next Decide, Checkpoint or Fingerprint calls it anyway, so replicas stay identical whenever
 // they call it. Until then the book reads as if it had closed fewer of its final legs.
 func (b *Book) FinishEntry() {
-	b.doChores(b.choresLeft)
-	b.choresLeft = 0
+	b.cleanUp(b.cleanupBudget)
+	b.cleanupBudget = 0
 }
 
-// doChores does up to that many steps of each chore.
-func (b *Book) doChores(steps int) {
+// cleanUp does up to that many steps of each chore.
+func (b *Book) cleanUp(steps int) {
 	b.closeLegs(steps)
 	b.sweep(steps)
 	b.broken.forgetExpired(b.ClockMs, steps)

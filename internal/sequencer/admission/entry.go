@@ -21,23 +21,23 @@ const rulesVersion = 4
 type Entry struct {
 	ElapsedMs uint64 // on the leader's monotonic clock since its last entry
 	Stale     bool   // the view of settlement is too old to set deadlines by
-	Gates     Gates  // by chain; empty in an entry that only says what is Decided
+	Windows   Gates  // by chain; empty in an entry that only says what is Decided
 
 	// Decided is the index up to which earlier entries are decided as the log stands.
 	Decided uint64
 	// PlacesAnew says that the entries after Decided were committed too late for their own gates, and get this one's.
 	PlacesAnew bool
 
-	View     *protocol.View `rlp:"nil"`
-	Override *Override      `rlp:"nil"`
-	Adopted  *Adoption      `rlp:"nil"`
-	Pauses   []Pause
+	Settlement    *protocol.SettlementStatus `rlp:"nil"`
+	Override      *Override                  `rlp:"nil"`
+	AccountsChunk *AccountsChunk             `rlp:"nil"`
+	Pauses        []Pause
 
 	Frames [][]byte `rlp:"-"` // each a run of protocol.AppendRequest, and the source of one batch
 }
 
-// A Gate is the leader's judgement of one chain.
-type Gate struct {
+// A BlockWindow is the leader's judgement of one chain.
+type BlockWindow struct {
 	First      uint64 // the first block whose cut-off has not passed; 0 if the chain gets no promises
 	SealHeight uint64 // the settlement height expected when First seals
 	Healthy    bool   // nothing shows the chain to be in trouble, so it may sell large penalties
@@ -49,7 +49,7 @@ type Gate struct {
 }
 
 // Gates are most of an entry's header, so they are decoded without reflection.
-type Gates []Gate
+type Gates []BlockWindow
 
 // DecodeRLP reads what RLP makes of a list of Gate.
 func (g *Gates) DecodeRLP(in *rlp.Stream) error {
@@ -79,7 +79,7 @@ func (g *Gates) DecodeRLP(in *rlp.Stream) error {
 	return nil
 }
 
-func (g *Gate) decode(fields []byte) (err error) {
+func (g *BlockWindow) decode(fields []byte) (err error) {
 	var healthy uint64
 	for _, number := range [...]*uint64{&g.First, &g.SealHeight, &healthy, &g.Known, &g.Due} {
 		*number, fields, err = rlp.SplitUint64(fields)
@@ -127,9 +127,9 @@ type Pause struct {
 	Paused bool
 }
 
-// An Adoption is a piece of a chain's own accounts. Lost promises may have landed, so the book takes those in place
+// An AccountsChunk is a piece of a chain's own accounts. Lost promises may have landed, so the book takes those in place
 // of its own, once nothing is open there.
-type Adoption struct {
+type AccountsChunk struct {
 	Chain       uint8
 	First, Last bool
 	Accounts    []byte // one of accounts.Snapshot.Pieces

@@ -14,7 +14,7 @@ import (
 
 func FuzzGatesDecodeAsByReflection(f *testing.F) {
 	held := []protocol.Cursor{{Block: 7, Count: math.MaxUint32}, {Block: 300}}
-	for _, gates := range [][]Gate{nil, {{}}, {{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}}} {
+	for _, gates := range [][]BlockWindow{nil, {{}}, {{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}}} {
 		encoded, _ := rlp.EncodeToBytes(gates)
 		f.Add(encoded)
 		for i := range encoded {
@@ -25,7 +25,7 @@ func FuzzGatesDecodeAsByReflection(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got Gates
-		var want []Gate
+		var want []BlockWindow
 		err := rlp.DecodeBytes(data, &got)
 		wellFormed := rlp.DecodeBytes(data, &want) == nil && len(want) <= config.MaxChains
 		if (err == nil) != wellFormed {
@@ -36,7 +36,7 @@ func FuzzGatesDecodeAsByReflection(f *testing.F) {
 				want[i].Held = nil
 			}
 		}
-		if wellFormed && !reflect.DeepEqual([]Gate(got), want) {
+		if wellFormed && !reflect.DeepEqual([]BlockWindow(got), want) {
 			t.Fatalf("%x: got %v, want %v", data, got, want)
 		}
 	})

@@ -21,14 +21,14 @@ func busyRig(t testing.TB) *rig {
 func FuzzEntry(f *testing.F) {
 	r := busyRig(f)
 	f.Add(protocol.AppendRequest(nil, r.request(spend{chain: ferrow, from: 3})), uint64(6), uint64(4), uint64(5), uint32(1), uint32(3))
-	f.Add((&Entry{Gates: r.gates, View: &r.view}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1), uint32(1<<32-1), uint32(0))
+	f.Add((&Entry{Windows: r.gates, Settlement: &r.view}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1), uint32(1<<32-1), uint32(0))
 	f.Fuzz(func(t *testing.T, frame []byte, first, known, due uint64, held, landed uint32) {
 		r := busyRig(t)
-		fuzztest.Frugal(t, frame, func() {
+		fuzztest.LimitAllocations(t, frame, func() {
 			_, _ = DecodeEntry(frame)
-			r.gates[ferrow] = Gate{First: first, SealHeight: first, Known: known, Due: due, Held: []protocol.Cursor{{Block: 5, Count: held}}}
+			r.gates[ferrow] = BlockWindow{First: first, SealHeight: first, Known: known, Due: due, Held: []protocol.Cursor{{Block: 5, Count: held}}}
 			r.apply(Entry{Frames: [][]byte{frame}})
-			r.finalize(ferrow, protocol.Landing{Block: 5, Count: landed})
+			r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: landed})
 		})
 		before := r.Fingerprint()
 		r.save(0)
@@ -48,7 +48,7 @@ func FuzzCheckpoint(f *testing.F) {
 		f.Add(in.Data, r.join(in.Streams[accountsStream]), r.join(in.Streams[statementsStream]), r.log[2])
 	}
 	addSeed()
-	r.finalize(ferrow, protocol.Landing{Block: 5, Count: 2, Voids: []uint32{0}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 2, Voids: []uint32{0}})
 	addSeed()
 	r.promised(spend{from: 3})
 	head := r.captureHead()
@@ -60,7 +60,7 @@ func FuzzCheckpoint(f *testing.F) {
 			Data: head, Streams: []checkpoint.Records{split(accounts), split(statements)},
 			Entries: []uint64{2, 3}, Entry: func(uint64) ([]byte, error) { return entry, nil },
 		}
-		fuzztest.Frugal(t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) })
+		fuzztest.LimitAllocations(t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) })
 	})
 }
 

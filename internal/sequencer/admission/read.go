@@ -38,11 +38,11 @@ func (b *Book) Outstanding(unixMs int64) (count uint64) {
 }
 
 // Slot returns what a chain's next leg would meet, if it passed that gate.
-func (b *Book) Slot(chain int, gate *Gate) protocol.Slot {
+func (b *Book) Slot(chain int, gate *BlockWindow) protocol.OpenSlot {
 	c := *b.chains[chain]
 	c.First = max(c.First, gate.First, gate.Due+1)
 	tail, used := c.tail()
-	return protocol.Slot{
+	return protocol.OpenSlot{
 		OpenBlock:         tail,
 		GasLeft:           c.GasLimit - min(used.gas, c.GasLimit),
 		Accepting:         c.accepts(gate),
@@ -83,8 +83,8 @@ func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
 	return legs, bytes
 }
 
-// Mark returns the end of a chain's stream of legs.
-func (b *Book) Mark(chain int) protocol.Cursor {
+// CommitCursor returns the end of a chain's stream of legs.
+func (b *Book) CommitCursor(chain int) protocol.Cursor {
 	blocks := b.chains[chain].blocks
 	if len(blocks) == 0 {
 		return protocol.Cursor{}

@@ -180,7 +180,7 @@ var recordPlants = []plant{
 func outage(w *world, from, to history.Time) {
 	w.stall(700, 8*second)
 	for ; from <= to; from++ {
-		w.sightings = append(w.sightings, &history.Sighting{Subject: history.Outage, At: from * second})
+		w.sightings = append(w.sightings, &history.Observation{Subject: history.Outage, At: from * second})
 	}
 }
 

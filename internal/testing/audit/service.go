@@ -19,7 +19,7 @@ type service struct {
 	latest  history.Time
 }
 
-func newService(a *auditor, sightings []*history.Sighting) service {
+func newService(a *auditor, sightings []*history.Observation) service {
 	s := service{auditor: a, wanted: ^history.Time(0)}
 	for _, sighting := range sightings {
 		if sighting.Subject == history.Outage {

@@ -10,7 +10,7 @@ import (
 )
 
 // checkSightings holds what single nodes said, and the chains' blocks, against the settlement record.
-func (a *auditor) checkSightings(sightings []*history.Sighting) {
+func (a *auditor) checkSightings(sightings []*history.Observation) {
 	checkFinal := func(chain int, number uint64, hash common.Hash) {
 		if final := a.record.finals[rollupBlock{chain, number}]; final.hash != hash {
 			a.violate(Finality, "%s gave %s for its final block %d, and settlement has %s", a.Genesis.Chains[chain].Name, hash, number, final.hash)

@@ -40,7 +40,7 @@ type world struct {
 
 	blocks     [2][]*history.Block // by number
 	settlement []*history.Settlement
-	sightings  []*history.Sighting
+	sightings  []*history.Observation
 	collateral []*history.Collateral
 	balances   []*history.Balance
 }
@@ -129,8 +129,8 @@ func (w *world) settle() {
 	}
 	w.collateral = append(w.collateral, &history.Collateral{Height: 2*lastBlock + 1, Escrow: uint256.Int{escrow}})
 	w.sightings = append(w.sightings,
-		&history.Sighting{Subject: history.OracleDigest, Number: 9, Hash: w.settlement[9].Digest},
-		&history.Sighting{Subject: history.FinalBlock, Number: 9, Hash: w.blocks[0][9].Hash})
+		&history.Observation{Subject: history.OracleDigest, Number: 9, Hash: w.settlement[9].Digest},
+		&history.Observation{Subject: history.FinalBlock, Number: 9, Hash: w.blocks[0][9].Hash})
 }
 
 func (w *world) rule(r *history.Request, paid []uint64) {

@@ -86,7 +86,7 @@ func (s *story) connect(ctx context.Context) (err error) {
 	}
 	count := func(role config.Role) int { return len(nodes.Of(role)) }
 	s.say("%d gateways, %d sequencers, %d chains, %d settlement members and %d oracles are up, at %s.",
-		count(config.Gateway), count(config.Sequencer), count(config.Rollup), count(config.Settlement), count(config.Oracle), s.gateway)
+		count(config.Gateway), count(config.Sequencer), count(config.ChainRole), count(config.Settlement), count(config.Oracle), s.gateway)
 	s.say("Watch it in a browser: %s", s.gateway+dashboard.Path)
 	return nil
 }

@@ -26,7 +26,7 @@ func configure(dir string, o Options) (*config.Network, error) {
 	o.apply(g, &t.Tuning)
 	counts := map[config.Role]int{
 		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),
-		config.Rollup: len(g.Chains), config.Settlement: 3, config.Oracle: 2,
+		config.ChainRole: len(g.Chains), config.Settlement: 3, config.Oracle: 2,
 	}
 	var err error
 	if t.Nodes, err = placeLocally(g, counts, cmp.Or(o.Port, DefaultPort)); err != nil {

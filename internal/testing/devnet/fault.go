@@ -103,7 +103,7 @@ func (n *Network) aim(f Fault) ([]*member, error) {
 	case f.Do == lag && f.Ms <= 0:
 		return nil, errors.New("say how long the lag is, with ms above zero")
 	case f.Do == lag && n.Config.Genesis.ChainByName(f.Target) < 0:
-		return nil, fmt.Errorf("only a chain can lag; name one of %s", strings.Join(n.Config.Names(config.Rollup), ", "))
+		return nil, fmt.Errorf("only a chain can lag; name one of %s", strings.Join(n.Config.Names(config.ChainRole), ", "))
 	}
 	hit, err := n.resolve(f)
 	if err != nil {

@@ -28,7 +28,7 @@ func Place(g *config.Genesis, hosts map[config.Role][]string, port int) ([]confi
 	if port < 1 || port > 1<<16-portSpan {
 		return nil, fmt.Errorf("set --port to between 1 and %d", 1<<16-portSpan)
 	}
-	if len(hosts[config.Rollup]) != len(g.Chains) {
+	if len(hosts[config.ChainRole]) != len(g.Chains) {
 		return nil, fmt.Errorf("list %d hosts for the chains, one for each; a host may be repeated", len(g.Chains))
 	}
 	var nodes []config.Node
@@ -40,7 +40,7 @@ func Place(g *config.Genesis, hosts map[config.Role][]string, port int) ([]confi
 			}
 			address := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+placed[host]+offset)) }
 			node := config.Node{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, HTTP: address(0)}
-			if role == config.Rollup {
+			if role == config.ChainRole {
 				node.Name = g.Chains[i].Name
 			}
 			if role.HasPeerPort() {

@@ -44,7 +44,7 @@ func (n *Network) stop() error {
 		n.drain()
 	}
 	// Settlement goes last, so that its record reaches at least as far as any oracle has judged.
-	n.end(n.processesOf(config.Sequencer, config.Rollup, config.Oracle))
+	n.end(n.processesOf(config.Sequencer, config.ChainRole, config.Oracle))
 	n.end(n.processesOf(config.Settlement))
 	n.endStrays()
 	n.children.Wait()

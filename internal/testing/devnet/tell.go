@@ -24,7 +24,7 @@ func (m *member) wantedFault() (want node.Fault) {
 		case isolate:
 			want.Block = append(want.Block, m.Role)
 		case cut:
-			want.Block = append(want.Block, config.Rollup)
+			want.Block = append(want.Block, config.ChainRole)
 		case lag:
 			want.Delay, want.Ms = config.Sequencer, max(want.Ms, f.Ms)
 		case stall:

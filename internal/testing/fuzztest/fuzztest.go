@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// Frugal fails the test if decode allocates more than a fixed 64 MiB, and a thousand times the input.
-func Frugal(t *testing.T, input []byte, decode func()) {
+// LimitAllocations fails the test if decode allocates more than a fixed 64 MiB, and a thousand times the input.
+func LimitAllocations(t *testing.T, input []byte, decode func()) {
 	t.Helper()
 	before := allocated()
 	decode()

@@ -22,10 +22,10 @@ const (
 // A History is one run. Open fills it from disk.
 type History struct {
 	Run
-	Requests   iter.Seq[*Request]    // of all clients, by Done
-	Blocks     []iter.Seq[*Block]    // by chain; each by number
-	Settlement iter.Seq[*Settlement] // by height
-	Sightings  iter.Seq[*Sighting]   // by time
+	Requests   iter.Seq[*Request]     // of all clients, by Done
+	Blocks     []iter.Seq[*Block]     // by chain; each by number
+	Settlement iter.Seq[*Settlement]  // by height
+	Sightings  iter.Seq[*Observation] // by time
 	Collateral iter.Seq[*Collateral]
 	Balances   iter.Seq[*Balance]
 	Usage      iter.Seq[*Usage]

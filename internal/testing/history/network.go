@@ -64,8 +64,8 @@ const (
 	Outage                      // so many nodes were down that nobody is owed a promise
 )
 
-// A Sighting is one thing that a node said when it was polled.
-type Sighting struct {
+// A Observation is one thing that a node said when it was polled.
+type Observation struct {
 	At      Time
 	Subject Subject
 	Node    string

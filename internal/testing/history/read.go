@@ -55,7 +55,7 @@ func Open(dirs ...string) (*Reader, error) {
 		Requests:   merged(r, requestsStream, (*Request).Done),
 		Usage:      merged(r, usageStream, func(u *Usage) Time { return u.At }),
 		Settlement: stream[Settlement](r, first, settlementStream),
-		Sightings:  stream[Sighting](r, first, sightingsStream),
+		Sightings:  stream[Observation](r, first, sightingsStream),
 		Collateral: stream[Collateral](r, first, collateralStream),
 		Balances:   stream[Balance](r, first, balancesStream),
 	}

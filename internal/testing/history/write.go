@@ -43,7 +43,7 @@ type Writer struct {
 	Requests   Stream[Request]
 	Blocks     []Stream[Block]
 	Settlement Stream[Settlement]
-	Sightings  Stream[Sighting]
+	Sightings  Stream[Observation]
 	Collateral Stream[Collateral]
 	Balances   Stream[Balance]
 	Usage      Stream[Usage]

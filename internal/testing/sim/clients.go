@@ -42,7 +42,7 @@ type request struct {
 // An attempt is one call to a gateway.
 type attempt struct {
 	*request
-	ask  protocol.Ask
+	ask  protocol.RequestKind
 	sent millis
 	held *promise.Receipt // when it was sent
 }
@@ -64,11 +64,11 @@ func (c *clients) step() {
 	}
 	g := oneOf(c.random, c.gateways)
 	if recent := c.requests[max(0, len(c.requests)-recentRequests):]; len(recent) > 0 && chance(c.random, 12) {
-		c.send(g, oneOf(c.random, recent), pick(c.random, 60, protocol.AskPromise, protocol.AskReceipt))
+		c.send(g, oneOf(c.random, recent), pick(c.random, 60, protocol.KindPromise, protocol.KindReceipt))
 		return
 	}
 	for range pick(c.random, 90, 1, 6) {
-		c.send(g, c.compose(c.drawLegs()), protocol.AskPromise)
+		c.send(g, c.compose(c.drawLegs()), protocol.KindPromise)
 	}
 }
 
@@ -99,12 +99,12 @@ func (c *clients) compose(keys []txKey) *request {
 	return r
 }
 
-func (c *clients) send(g *gatewayNode, r *request, ask protocol.Ask) {
+func (c *clients) send(g *gatewayNode, r *request, ask protocol.RequestKind) {
 	if g.actor == nil {
 		return
 	}
 	a, call := attempt{r, ask, c.now, r.receipt}, r.Request
-	if call.Ask = ask; ask == protocol.AskPromise {
+	if call.Kind = ask; ask == protocol.KindPromise {
 		r.attempts++
 	}
 	g.after(1, func() { g.Submit(g.clock(), protocol.AppendRequest(nil, &call), a) })
@@ -118,7 +118,7 @@ func (c *clients) answered(a attempt, o *protocol.Outcome, receipt *promise.Rece
 		if chance(c.random, 1) { // perhaps ahead of its statement
 			c.claim(receipt)
 		}
-	case a.ask != protocol.AskPromise:
+	case a.ask != protocol.KindPromise:
 	case o.Refusal == refusal.OutcomeUnknown:
 		if a.attempts < maxAttempts {
 			c.send(oneOf(c.random, c.gateways), a.request, a.ask)
@@ -160,6 +160,6 @@ func (c *clients) unserved() string {
 		keys = append(keys, txKey{chain: chain, user: prober, kind: probe})
 	}
 	c.probe = c.compose(keys)
-	c.send(oneOf(c.random, c.gateways), c.probe, protocol.AskPromise)
+	c.send(oneOf(c.random, c.gateways), c.probe, protocol.KindPromise)
 	return lacking
 }

@@ -17,9 +17,9 @@ type fault struct {
 }
 
 var (
-	anyRole    = []config.Role{config.Sequencer, config.Sequencer, config.Sequencer, config.Rollup, config.Settlement, config.Gateway, config.Oracle}
+	anyRole    = []config.Role{config.Sequencer, config.Sequencer, config.Sequencer, config.ChainRole, config.Settlement, config.Gateway, config.Oracle}
 	replicated = []config.Role{config.Sequencer, config.Sequencer, config.Settlement}
-	rollups    = []config.Role{config.Rollup}
+	rollups    = []config.Role{config.ChainRole}
 )
 
 // singleFaults are those that must break no promise when they strike one sequencer.
@@ -28,7 +28,7 @@ var singleFaults = []fault{
 	{"power loss", anyRole, false, func(w *world, n *node, lasts millis) { w.outage(n, false, lasts) }},
 	{"pause", anyRole, false, (*world).pause},
 	{"isolate", anyRole, false, (*world).isolate},
-	{"cut from the chains", replicated, false, func(w *world, n *node, lasts millis) { w.part([]*node{n}, w.of(config.Rollup), lasts) }},
+	{"cut from the chains", replicated, false, func(w *world, n *node, lasts millis) { w.part([]*node{n}, w.of(config.ChainRole), lasts) }},
 	{"slow disk", anyRole, false, (*world).slowDisk},
 	{"lose a disk", anyRole, true, (*world).loseDisk},
 	{"hand over", replicated, false, (*world).handOver},

@@ -22,7 +22,7 @@ type follower struct {
 	owner   *node
 	store   recordDisk
 	state   *oracle.State
-	view    *protocol.View
+	view    *protocol.SettlementStatus
 	pulling bool
 }
 
@@ -34,7 +34,7 @@ type recordDisk struct {
 
 type ruled struct {
 	*record.Block
-	ruling *record.Ruling
+	ruling *record.BlockVerdicts
 }
 
 func (d *recordDisk) cut(height int) { d.blocks, d.synced = slices.Clip(d.blocks[:height]), height }
@@ -55,7 +55,7 @@ func (f *follower) resume() {
 }
 
 func (f *follower) fold(b *record.Block) ruled {
-	judged := ruled{b, must(f.state.Fold(b, f))}
+	judged := ruled{b, must(f.state.ApplyBlock(b, f))}
 	f.owner.judge.folded(f, judged)
 	return judged
 }

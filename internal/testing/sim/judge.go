@@ -79,7 +79,7 @@ type judge struct {
 
 type logPoint struct {
 	role config.Role
-	raftlog.Point
+	raftlog.EntryID
 }
 
 // An override gives up the end of the log, and may put a deposed leader's in its place. So what replicas apply in
@@ -93,7 +93,7 @@ type logIndex struct {
 // A later entry may place an earlier one anew, so books too are compared apart once an override has changed the log's end.
 type bookPoint struct {
 	overridden bool
-	raftlog.Point
+	raftlog.EntryID
 }
 
 // A bookSummary is cheap enough to compare at every entry. Whole books are compared at every bookEvery-th.
@@ -130,7 +130,7 @@ func agree[K, V comparable](seen map[K]V, key K, value V) bool {
 	return !ok || first == value
 }
 
-func (j *judge) stored(r *replica, p raftlog.Point) { j.holders[logPoint{r.Role, p}] |= 1 << r.index }
+func (j *judge) stored(r *replica, p raftlog.EntryID) { j.holders[logPoint{r.Role, p}] |= 1 << r.index }
 
 func (j *judge) durable(r *replica, does string) {
 	p := r.log.Applied()
@@ -165,11 +165,11 @@ func (j *judge) applied(r *replica) {
 	}
 }
 
-func (j *judge) compareBook(s *sequencerNode, at raftlog.Point) {
+func (j *judge) compareBook(s *sequencerNode, at raftlog.EntryID) {
 	p, book := bookPoint{s.overridden, at}, s.core.Book()
 	summary := bookSummary{next: book.NextSequence, reserved: book.Reserved()}
 	for chain := range j.chains {
-		summary.marks[chain] = book.Mark(chain)
+		summary.marks[chain] = book.CommitCursor(chain)
 	}
 	if !agree(j.books, p, summary) {
 		j.violate(SameBook, "after entry %v, %s has %v, and another replica had %v", p, s.Name, summary, j.books[p])
@@ -179,7 +179,7 @@ func (j *judge) compareBook(s *sequencerNode, at raftlog.Point) {
 	}
 }
 
-func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.Point) {
+func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.EntryID) {
 	fingerprint := s.core.Book().Fingerprint()
 	j.knownBooks[fingerprint] = true
 	if !agree(j.fingerprints, bookPoint{s.overridden, at}, fingerprint) {

@@ -85,7 +85,7 @@ func (n *node) kill(hangUp bool) {
 	n.program.crash()
 	for _, peer := range n.nodes {
 		if hangUp && peer != n && n.talksTo(peer) {
-			n.Send(peer.Name, &protocol.Hangup{})
+			n.Send(peer.Name, &protocol.Disconnected{})
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (n *node) step() {
 	if !n.running() {
 		return
 	}
-	if since := n.now - n.tickedAt; n.dirty && since >= tickEvery || since.duration() >= shell.Rest(n.Role) {
+	if since := n.now - n.tickedAt; n.dirty && since >= tickEvery || since.duration() >= shell.IdleTickInterval(n.Role) {
 		n.actor.Tick(n.clock())
 		n.tickedAt, n.dirty, n.harmed = n.now, true, n.harmed && !n.program.ready()
 	}

@@ -86,14 +86,14 @@ func (b brazen) Send(to string, message any) {
 
 // forgetful leaves out the requests that an earlier leader ordered, if it learns of their commit only as the leader.
 type forgetful struct {
-	raftlog.Machine
+	raftlog.StateMachine
 	*replica
 }
 
-func (f forgetful) Apply(at raftlog.Point, data []byte) {
+func (f forgetful) Apply(at raftlog.EntryID, data []byte) {
 	if entry := must(admission.DecodeEntry(data)); f.log.Leader() == f.Name && at.Term < f.log.Term() {
 		entry.Frames = nil
 		data = entry.Encode()
 	}
-	f.Machine.Apply(at, data)
+	f.StateMachine.Apply(at, data)
 }

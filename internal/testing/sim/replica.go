@@ -32,8 +32,8 @@ type replica struct {
 	saving      func() error // the checkpoint that is being written, or nil
 	keptEntries uint64       // behind the log's end, for followers that are behind
 	wiring
-	judged raftlog.Point  // the last applied entry that the judge saw
-	tamper func(*replica) // lets a test plant a bug in the wiring, at every start
+	judged raftlog.EntryID // the last applied entry that the judge saw
+	tamper func(*replica)  // lets a test plant a bug in the wiring, at every start
 
 	overridden bool   // the last leader that it knew had a term of the override
 	applyBytes uint64 // in a millisecond; by default any backlog here is applied at once
@@ -42,7 +42,7 @@ type replica struct {
 // wiring is what connects a raftlog.Replica to the world.
 type wiring struct {
 	host    raftlog.Host
-	machine raftlog.Machine
+	machine raftlog.StateMachine
 	synced  func(count int)
 }
 
@@ -65,7 +65,7 @@ func newReplica(n *node, streams int) *replica {
 
 func (d *logDisk) next() uint64 { return d.first + uint64(len(d.entries)) }
 
-func (r *replica) open(election time.Duration, machine raftlog.Machine) {
+func (r *replica) open(election time.Duration, machine raftlog.StateMachine) {
 	r.wiring = wiring{r, witnessed{machine, r}, func(count int) { r.log.Synced(r.clock(), count) }}
 	if r.tamper != nil {
 		r.tamper(r)
@@ -89,13 +89,13 @@ func (r *replica) inOverridesTerm() bool { return r.log.Term() > 1<<30 }
 
 // witnessed shows the judge every entry that a machine is given.
 type witnessed struct {
-	raftlog.Machine
+	raftlog.StateMachine
 	replica *replica
 }
 
-func (m witnessed) Apply(at raftlog.Point, data []byte) {
+func (m witnessed) Apply(at raftlog.EntryID, data []byte) {
 	m.replica.judge.applied(m.replica)
-	m.Machine.Apply(at, data)
+	m.StateMachine.Apply(at, data)
 }
 
 func (r *replica) Write(w raftlog.Write) {
@@ -143,7 +143,7 @@ func (r *replica) persist(writes []raftlog.Write, steps int) {
 				panic(fmt.Sprintf("%s writes entry %d as record %d", r.Name, entry.GetIndex(), d.next()))
 			}
 			d.entries = append(d.entries, entry)
-			r.judge.stored(r, raftlog.Point{Index: entry.GetIndex(), Term: entry.GetTerm()})
+			r.judge.stored(r, raftlog.EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()})
 		}
 	}
 }
@@ -179,7 +179,7 @@ func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.
 	})
 }
 
-func (r *replica) SaveCheckpoint(at raftlog.Point, save checkpoint.Saver) {
+func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver) {
 	d := &r.disk
 	r.saving = func() error {
 		logFirst := max(d.first, min(at.Index, d.next()-min(d.next(), r.keptEntries)))
@@ -209,7 +209,7 @@ func (r *replica) FetchCheckpoint(from string) {
 		sent = written(peer.checkpoints.Send)
 		return true
 	}, func(ok bool) {
-		var at raftlog.Point
+		var at raftlog.EntryID
 		var install func()
 		if ok {
 			at, install = r.receive(sent)
@@ -219,7 +219,7 @@ func (r *replica) FetchCheckpoint(from string) {
 }
 
 // receive stores a peer's checkpoint. install is nil if the machine cannot take it yet.
-func (r *replica) receive(sent []byte) (at raftlog.Point, install func()) {
+func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
 	state := memlog.NewDisk(r.streams)
 	var replaceState func()
 	store, err := checkpoint.Receive(reader(sent), state.Logs(), r.entry, func(in *checkpoint.Reader) (err error) {

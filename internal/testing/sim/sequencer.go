@@ -32,7 +32,7 @@ func (s *sequencerNode) boot() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
 	s.open(s.Tuning.Election, s)
-	if s.core.Log = s.log; s.overriding {
+	if s.core.Replica = s.log; s.overriding {
 		s.overriding = false
 		s.override()
 	}
@@ -47,11 +47,11 @@ func (s *sequencerNode) override() {
 
 func (s *sequencerNode) ready() bool { return s.log.Current() }
 
-func (s *sequencerNode) Apply(at raftlog.Point, data []byte) { s.core.Apply(at, data) }
+func (s *sequencerNode) Apply(at raftlog.EntryID, data []byte) { s.core.Apply(at, data) }
 
-func (s *sequencerNode) Decided(at raftlog.Point) { s.judge.compareBook(s, at) }
+func (s *sequencerNode) Decided(at raftlog.EntryID) { s.judge.compareBook(s, at) }
 
-func (s *sequencerNode) Checkpoint() (raftlog.Point, checkpoint.Saver) {
+func (s *sequencerNode) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	at, save := s.core.Checkpoint()
 	if save != nil {
 		s.judge.compareWholeBook(s, at)

@@ -21,9 +21,9 @@ type memberNode struct {
 	*replica
 	follower
 	core   *settlement.Member
-	cuts   []*settlement.Cut // that wait to be folded
-	height uint64            // the machine's
-	wanted uint64            // that of a peer's checkpoint
+	cuts   []*settlement.PendingBlock // that wait to be folded
+	height uint64                     // the machine's
+	wanted uint64                     // that of a peer's checkpoint
 }
 
 func (m *memberNode) boot() shell.Actor {
@@ -38,7 +38,7 @@ func (m *memberNode) boot() shell.Actor {
 
 func (m *memberNode) ready() bool { return m.core.Ready() }
 
-func (m *memberNode) Keep(cut *settlement.Cut) {
+func (m *memberNode) Keep(cut *settlement.PendingBlock) {
 	m.cuts, m.height = append(m.cuts, cut), cut.Number
 	m.after(m.diskDelay(), func() {
 		cut := m.cuts[0]
@@ -50,7 +50,7 @@ func (m *memberNode) Keep(cut *settlement.Cut) {
 
 func (m *memberNode) Skip(height uint64) { m.height = height }
 
-func (m *memberNode) View() *protocol.View { return m.view }
+func (m *memberNode) View() *protocol.SettlementStatus { return m.view }
 
 func (m *memberNode) Secure(height uint64) error {
 	if m.state.Height < height {

@@ -134,7 +134,7 @@ func drawNetwork(r *rand.Rand, s script) *config.Network {
 		if s.isStandstill() {
 			c.GasLimit *= roomForRushes
 		}
-		n.Nodes = append(n.Nodes, config.Node{Name: c.Name, Role: config.Rollup})
+		n.Nodes = append(n.Nodes, config.Node{Name: c.Name, Role: config.ChainRole})
 	}
 	add := func(role config.Role, count int) {
 		for i := range count {

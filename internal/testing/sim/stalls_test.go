@@ -135,25 +135,25 @@ func TestPlantedBugsOfLateEntriesAreCaught(t *testing.T) {
 
 // An entryEditor changes each entry before a sequencer sees it.
 type entryEditor struct {
-	raftlog.Machine
-	edit func(raftlog.Point, *admission.Entry)
+	raftlog.StateMachine
+	edit func(raftlog.EntryID, *admission.Entry)
 }
 
-func (e entryEditor) Apply(at raftlog.Point, data []byte) {
+func (e entryEditor) Apply(at raftlog.EntryID, data []byte) {
 	entry := must(admission.DecodeEntry(data))
 	e.edit(at, entry)
-	e.Machine.Apply(at, entry.Encode())
+	e.StateMachine.Apply(at, entry.Encode())
 }
 
-func plantOnMachine(newEdit func(*replica) func(raftlog.Point, *admission.Entry)) func(*sequencerNode) {
+func plantOnMachine(newEdit func(*replica) func(raftlog.EntryID, *admission.Entry)) func(*sequencerNode) {
 	return func(s *sequencerNode) {
 		s.tamper = func(r *replica) { r.machine = entryEditor{r.machine, newEdit(r)} }
 	}
 }
 
 // keepsBlocks makes an entry that should place the held ones anew have them decided as they stand.
-func keepsBlocks(*replica) func(raftlog.Point, *admission.Entry) {
-	return func(at raftlog.Point, entry *admission.Entry) {
+func keepsBlocks(*replica) func(raftlog.EntryID, *admission.Entry) {
+	return func(at raftlog.EntryID, entry *admission.Entry) {
 		if entry.PlacesAnew {
 			entry.Decided = at.Index - 1
 		}
@@ -161,8 +161,8 @@ func keepsBlocks(*replica) func(raftlog.Point, *admission.Entry) {
 }
 
 // followerDecidesAlone is keepsBlocks on the followers only.
-func followerDecidesAlone(r *replica) func(raftlog.Point, *admission.Entry) {
-	return func(at raftlog.Point, entry *admission.Entry) {
+func followerDecidesAlone(r *replica) func(raftlog.EntryID, *admission.Entry) {
+	return func(at raftlog.EntryID, entry *admission.Entry) {
 		if !r.log.Leading() {
 			keepsBlocks(r)(at, entry)
 		}

@@ -74,7 +74,7 @@ func (j *judge) readRuling(b ruled) {
 func (w *world) claim(receipt *promise.Receipt) {
 	if leader := w.leader(config.Settlement); leader != nil {
 		w.counts["claim"]++
-		leader.Send(leader.Name, &protocol.Offer{Action: (&record.Action{Claim: receipt}).Encode()})
+		leader.Send(leader.Name, &protocol.ForwardedAction{Action: (&record.Action{Claim: receipt}).Encode()})
 	}
 }
 
@@ -109,7 +109,7 @@ func (w *world) unsettled() (lacking string) {
 			return fmt.Sprintf("%s still reserves %v wei", s.Name, &reserved)
 		}
 		for chain := range w.chains {
-			if book.Mark(chain) != (protocol.Cursor{}) || book.Final(chain) < w.judge.lastFilled(chain) {
+			if book.CommitCursor(chain) != (protocol.Cursor{}) || book.Final(chain) < w.judge.lastFilled(chain) {
 				return fmt.Sprintf("%s has not closed the legs of %s", s.Name, w.chains[chain].Name)
 			}
 		}

@@ -90,7 +90,7 @@ func newWorldOf(scripts []script, seed uint64, story io.Writer) *world {
 			w.gateways = enrol(w.gateways, n, &gatewayNode{node: n})
 		case config.Sequencer:
 			w.sequencers = enrol(w.sequencers, n, newSequencerNode(n))
-		case config.Rollup:
+		case config.ChainRole:
 			w.chains = enrol(w.chains, n, &chainNode{node: n, chain: len(w.chains)})
 		case config.Settlement:
 			w.members = enrol(w.members, n, &memberNode{replica: newReplica(n, 0), follower: follower{owner: n}})

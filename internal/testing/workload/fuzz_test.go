@@ -18,7 +18,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		fuzztest.Frugal(t, text, func() {
+		fuzztest.LimitAllocations(t, text, func() {
 			if w, err := Parse(text); err == nil {
 				w.Shape(config.DefaultGenesis(time.Now()))
 				w.PhaseAt(w.Duration())

@@ -15,8 +15,8 @@ var using = paths()[0]
 // UseLibraryOnly turns the assembly off for the whole process. Call it before anything recovers a signature.
 func UseLibraryOnly() { using = byLibrary }
 
-// A Pace says how a path is best fed.
-type Pace struct {
+// A BatchSizes says how a path is best fed.
+type BatchSizes struct {
 	Pass  int // signatures that are recovered together, at the same cost if there are fewer
 	Share int // signatures that take about a quarter of a millisecond, and so are worth a core
 
@@ -24,7 +24,7 @@ type Pace struct {
 }
 
 // The times are in journal/lanes.md.
-var paces = [...]Pace{
+var paces = [...]BatchSizes{
 	byLibrary: {Pass: 1, Share: 4},
 	byAVX2:    {Pass: Lanes / 2, Share: Lanes, fewest: 2},
 	byIFMA:    {Pass: Lanes, Share: 8 * Lanes, fewest: 1},
@@ -33,5 +33,5 @@ var paces = [...]Pace{
 // lanesInUse returns how many lanes the path in use has.
 func lanesInUse() int { return paces[using].Pass }
 
-// ThisPace returns the Pace of this processor.
-func ThisPace() Pace { return paces[using] }
+// BackendBatchSizes returns the Pace of this processor.
+func BackendBatchSizes() BatchSizes { return paces[using] }

@@ -89,7 +89,7 @@ func (w *Watcher) reread(ctx context.Context) {
 	for chain, numbers := range w.rereads {
 		for _, number := range append(numbers, w.final[chain]) {
 			if block, err := w.askChain(ctx, chain, number); err == nil && number > 0 {
-				w.out.Sightings.Add(&history.Sighting{At: w.now(), Subject: history.FinalBlock, Chain: uint8(chain), Number: number, Hash: block.Hash})
+				w.out.Sightings.Add(&history.Observation{At: w.now(), Subject: history.FinalBlock, Chain: uint8(chain), Number: number, Hash: block.Hash})
 			}
 		}
 	}

@@ -32,7 +32,7 @@ func (w *Watcher) Poll(ctx context.Context) {
 	}
 	every(ctx, statusEvery, func() {
 		if now := w.now(); w.outage(now) {
-			w.out.Sightings.Add(&history.Sighting{At: now, Subject: history.Outage})
+			w.out.Sightings.Add(&history.Observation{At: now, Subject: history.Outage})
 		}
 	})
 	pollers.Wait()
@@ -58,7 +58,7 @@ func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.
 	h.trusted = err == nil && (h.trusted && status.PID == last.PID || status.Ready)
 	h.stalled = status.StallInjected
 	w.health[node.Name] = h
-	switch sighting := (history.Sighting{At: w.now(), Node: node.Name}); {
+	switch sighting := (history.Observation{At: w.now(), Node: node.Name}); {
 	case node.Role == config.Oracle && status.Digest != "" && status != last:
 		sighting.Subject, sighting.Number, sighting.Hash = history.OracleDigest, status.SettlementBlock, common.HexToHash(status.Digest)
 		w.out.Sightings.Add(&sighting)
@@ -78,13 +78,13 @@ func (w *Watcher) outage(now history.Time) bool {
 	all, up := map[config.Role]int{}, map[config.Role]int{}
 	for _, node := range w.nodes {
 		all[node.Role]++
-		idle := node.Role == config.Rollup && w.run.Workload.Weight(phase, node.Name) == 0
+		idle := node.Role == config.ChainRole && w.run.Workload.Weight(phase, node.Name) == 0
 		if h := w.health[node.Name]; h.trusted && h.faults == 0 && !h.stalled && !idle {
 			up[node.Role]++
 		}
 	}
 	minority := func(role config.Role) bool { return 2*up[role] <= all[role] }
-	return minority(config.Sequencer) || minority(config.Settlement) || up[config.Gateway] == 0 || up[config.Rollup] == 0
+	return minority(config.Sequencer) || minority(config.Settlement) || up[config.Gateway] == 0 || up[config.ChainRole] == 0
 }
 
 func every(ctx context.Context, period time.Duration, do func()) {

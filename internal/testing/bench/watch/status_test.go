@@ -38,7 +38,7 @@ func TestAStallIsAnOutageOnlyIfItHitsMostSequencers(t *testing.T) {
 	w := &Watcher{run: &history.Run{Workload: stalls}, health: map[string]health{}}
 	for name, role := range map[string]config.Role{
 		"first": config.Sequencer, "second": config.Sequencer, "third": config.Sequencer,
-		"gateway": config.Gateway, "settlement": config.Settlement, "quay": config.Rollup,
+		"gateway": config.Gateway, "settlement": config.Settlement, "quay": config.ChainRole,
 	} {
 		w.nodes = append(w.nodes, devnet.Node{Name: name, Role: role})
 		w.health[name] = health{trusted: true}
