@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -68,7 +68,7 @@ func (n *Network) checkTimes(p *promise.Promise, request Request) error {
 	if request.Answered.IsZero() {
 		return nil
 	}
-	ahead := time.Duration(min(cmp.Or(request.MaxBlocksAhead, config.DefaultBlocksAhead), most)) * n.Slot
+	ahead := time.Duration(min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), most)) * n.Slot
 	if seal.Sub(request.Answered) > ahead+clockSlack {
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock", errUntimely, seal)
 	}

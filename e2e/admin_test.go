@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
@@ -95,7 +96,7 @@ func (s *scene) replace(name string) {
 
 func testOrdersNeedCredentials(t *testing.T, s *scene) {
 	leader, followers := s.leader(config.Sequencer)
-	foreign, err := config.Create(t.TempDir(), config.DefaultGenesis(time.Now()), s.Config.Topology)
+	foreign, err := config.Create(t.TempDir(), genesis.Default(time.Now()), s.Config.Topology)
 	check(t, err)
 	ours, err := os.ReadFile(filepath.Join(s.Config.Dir, "ca.crt"))
 	check(t, errors.Join(err, os.WriteFile(filepath.Join(foreign.Dir, "ca.crt"), ours, 0o600)))

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -24,7 +25,7 @@ import (
 
 func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	s := underLoad(t, devnet.Options{
-		Genesis: func(g *config.Genesis) { shortSlots(g); g.GraceBlocks, g.ClaimWindow = 40, 5 },
+		Genesis: func(g *genesis.Genesis) { shortSlots(g); g.GraceBlocks, g.ClaimWindow = 40, 5 },
 		Tuning:  func(u *config.Tuning) { u.LogMiB, u.RetainMiB, u.RetainFor = 1, 1, 5*time.Second },
 	})
 	harmEveryRole := func() {
@@ -118,7 +119,7 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 }
 
 func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: func(g *config.Genesis) { shortSlots(g); g.SlotMs = 200 }})
+	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { shortSlots(g); g.SlotMs = 200 }})
 	fails(t, "nothing to override", s.admin("override", "--accept-lost-promises")...)
 
 	// Every disk goes back, by more blocks than settlement's view describes.

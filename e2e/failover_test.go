@@ -12,12 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-func shortSlots(g *config.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 150 }
+func shortSlots(g *genesis.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 150 }
 
 // Each fault lasts until a promise made under it has been judged.
 func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
@@ -40,7 +41,7 @@ func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 // Promising stops once the view of settlement is half the grace period old, so the cut lasts longer than that.
 func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 	const grace = 24 * time.Second
-	s := underLoad(t, devnet.Options{Genesis: func(g *config.Genesis) { g.GraceBlocks = uint64(grace.Milliseconds() / g.SettlementBlockMs) }})
+	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = uint64(grace.Milliseconds() / g.SettlementBlockMs) }})
 	leader, _ := s.leader(config.Sequencer)
 	response, err := http.Post(s.node(leader).URL+"/fault", "application/json", strings.NewReader(`{"block":["settlement"]}`))
 	check(t, err)
@@ -68,7 +69,7 @@ func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 }
 
 func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: func(g *config.Genesis) { g.GraceBlocks = 12 }})
+	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
 	halted := s.g.promise(t, bundle(s.a.next(ferrow), s.a.next(tallis)))
 	_, resume := s.inject("pause", "tallis")
 	b := s.g.newAccount()

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -64,7 +64,7 @@ func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
 
 func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	t.Parallel()
-	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) { g.GraceBlocks = longGrace }})
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = longGrace }})
 	g := connect(t, network.Gateway(0))
 	a := g.newAccount()
 	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"}) // so that the miss is not final yet

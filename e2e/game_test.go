@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -104,8 +105,8 @@ func (g *game) awaitRecorded(r *promise.Receipt) {
 
 func TestALyingOperatorPaysForEveryLie(t *testing.T) {
 	t.Parallel()
-	g := startGame(t, devnet.Options{Genesis: func(g *config.Genesis) {
-		g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow, g.Escrow, g.Bond = 200, 150, 1500, config.Ether(100), config.Ether(2000)
+	g := startGame(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
+		g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow, g.Escrow, g.Bond = 200, 150, 1500, genesis.Ether(100), genesis.Ether(2000)
 	}})
 	front := connect(t, g.Gateway(0))
 	user := front.newAccount()
@@ -169,7 +170,7 @@ func TestALyingOperatorPaysForEveryLie(t *testing.T) {
 
 func testBadReceipts(g *game, f *forger, good *promise.Receipt) {
 	raised, stranger, foreign := *good, *f, *f
-	raised.Promise.Penalty = *config.Ether(70)
+	raised.Promise.Penalty = *genesis.Ether(70)
 	stranger.key, _ = crypto.GenerateKey()
 	foreign.gateway = &gateway{Domain: promise.Domain{ChainID: f.Domain.ChainID, Salt: common.Hash{1}}}
 	for _, r := range []*promise.Receipt{&raised, stranger.sign(raised.Promise), foreign.sign(raised.Promise)} {
@@ -206,8 +207,8 @@ func testOraclesAgree(g *game) {
 func TestTheOperatorsCommands(t *testing.T) {
 	t.Parallel()
 	g := startGame(t, devnet.Options{
-		Genesis: func(g *config.Genesis) { // The horizon is 27 s.
-			g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow, g.Escrow, g.Bond = 600, 100, 80, 20, config.Ether(100), config.Ether(10)
+		Genesis: func(g *genesis.Genesis) { // The horizon is 27 s.
+			g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow, g.Escrow, g.Bond = 600, 100, 80, 20, genesis.Ether(100), genesis.Ether(10)
 		},
 		Tuning: func(u *config.Tuning) { u.RetainMiB, u.RetainFor = 1, time.Millisecond },
 	})

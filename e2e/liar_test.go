@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -110,7 +111,7 @@ func (f *forger) promise(position uint32, penaltyEther uint64) *lie {
 	f.next++
 	return &lie{tx: tx, Receipt: f.sign(promise.Promise{
 		Sequence: f.next - 1, RequestID: promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{}),
-		Beneficiary: user.address, Penalty: *config.Ether(penaltyEther), Deadline: f.deadline,
+		Beneficiary: user.address, Penalty: *genesis.Ether(penaltyEther), Deadline: f.deadline,
 		Legs: []promise.Leg{{ChainID: tx.ChainId().Uint64(), BlockNumber: f.block, Position: position, TxHash: tx.Hash()}},
 	})}
 }

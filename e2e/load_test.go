@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -39,10 +40,10 @@ func underLoad(t *testing.T, o devnet.Options) *scene {
 	t.Parallel()
 	w, err := workload.Load(backgroundWorkload)
 	check(t, err)
-	genesis, tuning := o.Genesis, o.Tuning
-	o.Genesis = func(g *config.Genesis) {
-		if w.Shape(g); genesis != nil {
-			genesis(g)
+	rules, tuning := o.Genesis, o.Tuning
+	o.Genesis = func(g *genesis.Genesis) {
+		if w.Shape(g); rules != nil {
+			rules(g)
 		}
 	}
 	o.Tuning = func(u *config.Tuning) {

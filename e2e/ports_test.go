@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -183,7 +184,7 @@ func landCostlyTransactions(t *testing.T, g *gateway) *promise.Receipt {
 // promiseAcrossASeal begins a flood 900 ms before one of Quay's seals, and asks for padding and then for transfers.
 // It returns their receipts when the chain can no longer be waiting for them. A chain may refuse to promise, but
 // not for ever, so there is always a receipt from the time of the flood.
-func promiseAcrossASeal(t *testing.T, g *gateway, genesis *config.Genesis, beginFlood func()) (receipts []*promise.Receipt) {
+func promiseAcrossASeal(t *testing.T, g *gateway, genesis *genesis.Genesis, beginFlood func()) (receipts []*promise.Receipt) {
 	const lead, catchUp = 900 * time.Millisecond, time.Second
 	padding := make([]request, 1+min(runtime.NumCPU(), 32)/2)
 	for i := range padding {

@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -25,7 +26,7 @@ import (
 // The steps share a network, one after the other, so each knows that no one else is being promised anything.
 func TestPromises(t *testing.T) {
 	t.Parallel()
-	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		g.Chains[tallis].GasLimit, g.Chains[otterby].GasLimit = 1_000_000, 1_000_000
 		g.ClaimWindow = 5
 	}})
@@ -228,8 +229,8 @@ func testClaims(t *testing.T, g *gateway, network *config.Network) {
 
 func TestPenaltiesStayWithinTheCollateral(t *testing.T) {
 	t.Parallel()
-	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
-		g.Escrow, g.BeneficiaryExposureBps = config.Ether(10), 1000
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
+		g.Escrow, g.BeneficiaryExposureBps = genesis.Ether(10), 1000
 		g.GraceBlocks = longGrace
 		g.LargePenalty = g.MaxPenalty // so that it stays on sale while settlement is paused
 	}})

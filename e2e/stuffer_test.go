@@ -16,7 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -55,7 +55,7 @@ func (g *gateway) quote(t *testing.T, chain int) quote {
 
 func TestAStufferCannotShutOthersOut(t *testing.T) {
 	t.Parallel()
-	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		// A block of Tallis costs what any other does, and is filled by a tenth of the bytes.
 		g.Chains[tallis].GasLimit /= 10
 		g.Chains[tallis].BaseFee *= 10
@@ -216,7 +216,7 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 			break
 		}
 		err := jsonrpc.Call(ctx, s.gateway.url, nil, "keelhaul_promise", map[string]any{
-			"txs": bundle(txs...).Txs, "maxBlocksAhead": hexutil.Uint64(config.MaxBlocksAhead),
+			"txs": bundle(txs...).Txs, "maxBlocksAhead": hexutil.Uint64(genesis.MaxBlocksAhead),
 		})
 		refused, _ := errors.AsType[*jsonrpc.Error](err)
 		switch {

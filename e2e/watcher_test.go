@@ -12,7 +12,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -34,8 +34,8 @@ const (
 )
 
 func startWatchedNetwork(t *testing.T) (*harness.Network, *gateway) {
-	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
-		g.Escrow, g.MaxPenalty = config.Ether(1000), uint256.NewInt(largePenalty*milliether)
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
+		g.Escrow, g.MaxPenalty = genesis.Ether(1000), uint256.NewInt(largePenalty*milliether)
 		g.GraceBlocks = 24
 	}})
 	return network, connect(t, network.Gateway(0))

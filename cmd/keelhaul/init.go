@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -29,7 +30,7 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run(context.Context) error {
-	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
+	g := genesis.Default(time.Now().Truncate(time.Second))
 	g.Testing = c.Testing
 	if c.Workload != "" {
 		w, err := loadWorkload(c.Workload, c.Rate)

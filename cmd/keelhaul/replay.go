@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -18,7 +19,7 @@ type recordFlags struct {
 	Data []string `type:"path" placeholder:"DIR" help:"Data directories of settlement members, if they are not D/data/NAME."`
 }
 
-func (f *recordFlags) locate() (g *config.Genesis, dataDirs []string, err error) {
+func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error) {
 	network, err := config.Load(devnet.ConfigDir(f.Dir))
 	if err != nil {
 		return nil, nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -30,7 +31,7 @@ func must(t *testing.T, err error) {
 // recordFaults plays clients until the leader has been killed and a halted chain has broken some of their promises.
 func recordFaults(t *testing.T) *Record {
 	network := harness.Start(t, devnet.Options{
-		Genesis: func(g *config.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 40 },
+		Genesis: func(g *genesis.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 40 },
 		Tuning:  func(u *config.Tuning) { u.Cutoff, u.LagLimit = 3*time.Second, 2500*time.Millisecond },
 	})
 	urls := func(role config.Role) (all []string) {

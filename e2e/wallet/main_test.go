@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -31,7 +32,7 @@ func TestUsers(t *testing.T) {
 	example := filepath.Join(t.TempDir(), "example")
 	run(t, "go", "build", "-o", example, "./client/example")
 
-	network := harness.Start(t, devnet.Options{Genesis: func(g *config.Genesis) {
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		// Twelve transfers to one recipient then take half of its share, and the next costs more than the base fee.
 		g.Chains[g.ChainByName("otterby")].GasLimit = 1_000_000
 	}})

@@ -15,8 +15,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
@@ -26,7 +26,7 @@ func TestALegThatFailsLeavesItsPositionVoidAndChangesNothing(t *testing.T) {
 	for name, bad := range map[string][]byte{
 		"nonce gap":   alice.pay(1),
 		"spent nonce": bob.pay(0, func(tx *types.DynamicFeeTx) { tx.Value.SetInt64(8) }),
-		"overspend":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Value = config.Ether(1000).ToBig() }),
+		"overspend":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Value = genesis.Ether(1000).ToBig() }),
 		"other chain": alice.pay(0, func(tx *types.DynamicFeeTx) { tx.ChainID.SetInt64(1) }),
 		"low fee":     alice.pay(0, func(tx *types.DynamicFeeTx) { tx.GasFeeCap, tx.GasTipCap = big.NewInt(1), big.NewInt(1) }),
 		"low gas":     alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- }),

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
@@ -22,7 +23,7 @@ import (
 // which blocks are durable: its callers do.
 type history struct {
 	log     *disk.Log
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	chain   int
 
 	mu     sync.Mutex
@@ -58,7 +59,7 @@ type piece struct {
 	head
 }
 
-func newHistory(log *disk.Log, g *config.Genesis, chain int) *history {
+func newHistory(log *disk.Log, g *genesis.Genesis, chain int) *history {
 	return &history{log: log, genesis: g, chain: chain, next: log.First()}
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -171,7 +171,7 @@ type transaction struct {
 	S           *hexutil.Big      `json:"s"`
 }
 
-func (tx *landed) transaction(rules *config.Chain) *transaction {
+func (tx *landed) transaction(rules *genesis.Chain) *transaction {
 	v, r, s := tx.decoded.RawSignatureValues()
 	price := tx.GasPrice(rules.BaseFee)
 	t := &transaction{
@@ -190,7 +190,7 @@ func (tx *landed) transaction(rules *config.Chain) *transaction {
 }
 
 // receipt renders an Ethereum receipt. What lands has succeeded, and has paid for its whole gas limit.
-func (tx *landed) receipt(rules *config.Chain) object {
+func (tx *landed) receipt(rules *genesis.Chain) object {
 	t := tx.transaction(rules)
 	return object{
 		"transactionHash": t.Hash, "transactionIndex": t.Position, "blockHash": t.BlockHash, "blockNumber": t.BlockNumber,

@@ -12,9 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // Records are what a Store has appended and not lost, as disk.Log offers them.
@@ -50,7 +50,7 @@ func (c *Checkpoint) Write(w io.Writer) error {
 
 // Restore returns the state that a checkpoint, which may be nil, and the records lead to. After an error the disk
 // is of no use: empty it, and start from NewState.
-func Restore(g *config.Genesis, chain int, checkpoint *bufio.Reader, records Records) (*State, error) {
+func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Records) (*State, error) {
 	c := Checkpoint{Final: protocol.GenesisHeader(g, chain), Resume: records.First(), Applied: records.First()}
 	table := accounts.New(g.InitialBalance)
 	if checkpoint != nil {
@@ -148,7 +148,7 @@ func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 // Adopt returns the state at a final block, from what a sequencer sends as protocol.FinalState, if that matches
 // the header. An untouched table needs no transfer, so finalState may then be nil. The Store must then hold the
 // state's Checkpoint, and no record of a later block.
-func Adopt(g *config.Genesis, chain int, final protocol.Header, sequence uint64, finalState *bufio.Reader) (s *State, err error) {
+func Adopt(g *genesis.Genesis, chain int, final protocol.Header, sequence uint64, finalState *bufio.Reader) (s *State, err error) {
 	table := accounts.New(g.InitialBalance)
 	if finalState != nil {
 		// The block number does not matter: after empty blocks, an earlier state is as good.

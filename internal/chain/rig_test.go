@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -42,7 +43,7 @@ func user(n byte) wallet {
 // pay returns a transfer of 7 wei to carol on the first chain, with any edits.
 func (w wallet) pay(nonce uint64, edits ...func(*types.DynamicFeeTx)) []byte {
 	tx := &types.DynamicFeeTx{
-		ChainID: new(big.Int).SetUint64(config.DefaultGenesis(genesisTime).Chains[0].ChainID), Nonce: nonce,
+		ChainID: new(big.Int).SetUint64(genesis.Default(genesisTime).Chains[0].ChainID), Nonce: nonce,
 		To: &carol, Value: big.NewInt(7), Gas: 21_000, GasFeeCap: big.NewInt(1e9), GasTipCap: big.NewInt(1e9),
 	}
 	for _, edit := range edits {
@@ -63,7 +64,7 @@ type sent struct {
 type rig struct {
 	*Chain
 	t       testing.TB
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	now     time.Time
 	outbox  []sent
 
@@ -89,7 +90,7 @@ func (r *rig) Rebuild(target Target, done func(*State)) { r.target, r.rebuilt = 
 
 // newRig returns a chain that has just started, on an empty disk, at the genesis.
 func newRig(t testing.TB) *rig {
-	r := &rig{t: t, genesis: config.DefaultGenesis(genesisTime), now: genesisTime}
+	r := &rig{t: t, genesis: genesis.Default(genesisTime), now: genesisTime}
 	topology := &config.Topology{Nodes: []config.Node{
 		{Name: "a", Role: config.Sequencer}, {Name: "b", Role: config.Sequencer}, {Name: "c", Role: config.Sequencer},
 		{Name: "l1", Role: config.Settlement},

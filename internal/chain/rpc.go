@@ -9,15 +9,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 // api answers Ethereum's JSON-RPC. It visits the event loop only for an account and for eth_syncing, and does the
 // rest beside it.
 type api struct {
-	rules     *config.Chain
+	rules     *genesis.Chain
 	history   *history
 	chain     *Chain
 	onLoop    func(context.Context, func()) error

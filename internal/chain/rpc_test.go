@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -94,7 +95,7 @@ func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 		want(t, tag, call[hashedBlock](s, "eth_getBlockByNumber", tag, false).Number, hexutil.Uint64(number))
 		want(t, tag, call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, tag), hexutil.Uint64(number))
 		for address, change := range map[common.Address]int64{carol: 7, alice.address: -fee - 7} {
-			balance := new(big.Int).Add(config.Ether(1000).ToBig(), big.NewInt(number*change))
+			balance := new(big.Int).Add(genesis.Ether(1000).ToBig(), big.NewInt(number*change))
 			want(t, tag, call[string](s, "eth_getBalance", address, tag), hexutil.EncodeBig(balance))
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
@@ -38,7 +38,7 @@ func Run(ctx context.Context, n *node.Node) error {
 type process struct {
 	*Chain
 	disk      *diskStore
-	rules     *config.Chain
+	rules     *genesis.Chain
 	published atomic.Pointer[progress]
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // keepFinal blocks stay in memory behind the final one, for sequencers and readers who have not yet heard of it.
@@ -23,7 +23,7 @@ const keepFinal = 8
 // block that it has left, and so a seal holds up no Pong. The accounts are therefore ahead of every block, and a
 // reader works back from them.
 type State struct {
-	genesis  *config.Genesis
+	genesis  *genesis.Genesis
 	chain    int
 	accounts *accounts.Table
 	sealed   []*block // consecutive, from the final block or a little before it
@@ -75,12 +75,12 @@ func (list *transferList) add(t transfer) *transfer {
 }
 
 // NewState returns a chain's state at its genesis.
-func NewState(g *config.Genesis, chain int) *State {
+func NewState(g *genesis.Genesis, chain int) *State {
 	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.InitialBalance), 0)
 }
 
 // stateAt returns the state whose only block is a final one.
-func stateAt(g *config.Genesis, chain int, final protocol.Header, table *accounts.Table, resume uint64) *State {
+func stateAt(g *genesis.Genesis, chain int, final protocol.Header, table *accounts.Table, resume uint64) *State {
 	base := &block{RollupBlock: protocol.RollupBlock{Header: final}, hash: final.Hash(), resume: resume}
 	return &State{genesis: g, chain: chain, accounts: table, sealed: []*block{base}, final: final.Number, durable: final.Number}
 }
@@ -97,7 +97,7 @@ func (b *block) end() protocol.Cursor {
 	return protocol.Cursor{Block: b.Header.Number, Count: uint32(len(b.Hashes))}
 }
 
-func (s *State) rules() *config.Chain { return &s.genesis.Chains[s.chain] }
+func (s *State) rules() *genesis.Chain { return &s.genesis.Chains[s.chain] }
 
 func (s *State) head() *block { return s.sealed[len(s.sealed)-1] }
 
@@ -211,7 +211,7 @@ func (s *State) executable(b *block, tx *ethtx.Tx) bool {
 		b.Header.GasUsed+tx.Gas <= rules.GasLimit && b.bytes+uint64(len(tx.Raw)) <= rules.ByteLimit()
 }
 
-func (b *block) add(tx *ethtx.Tx, rules *config.Chain) *transfer {
+func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 	_, debit := tx.Cost(rules.BaseFee)
 	b.Hashes = append(b.Hashes, tx.Hash)
 	b.Header.GasUsed += tx.Gas

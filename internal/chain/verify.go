@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // Verified is a Legs message with the costly part done, away from the event loop.
@@ -30,7 +30,7 @@ type verifiedTx struct {
 	valid bool // by every rule that needs no state
 }
 
-func verify(raws [][]byte, rules *config.Chain) *verification {
+func verify(raws [][]byte, rules *genesis.Chain) *verification {
 	v := verifications.Get().(*verification)
 	v.txs = slices.Grow(v.txs[:0], len(raws))[:len(raws)]
 	v.checked = v.checked[:0]
@@ -53,7 +53,7 @@ func verify(raws [][]byte, rules *config.Chain) *verification {
 }
 
 // from returns the legs from that index on, which it verifies if that is still to do.
-func (v *Verified) from(first int, rules *config.Chain) []verifiedTx {
+func (v *Verified) from(first int, rules *genesis.Chain) []verifiedTx {
 	if v.verification == nil {
 		return verify(v.Txs[first:], rules).txs
 	}

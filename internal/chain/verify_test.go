@@ -6,13 +6,13 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // Legs that fail before, at and after the check of the signature's range must not shift their neighbours' results.
 func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
-	p := &process{rules: &config.DefaultGenesis(genesisTime).Chains[0]}
+	p := &process{rules: &genesis.Default(genesisTime).Chains[0]}
 	p.published.Store(new(progress))
 	highS, noKey := alice.pay(0), alice.pay(0)
 	highS[len(highS)-32] = 0xf0

@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -40,15 +40,15 @@ func (g *gateway) bundleMethod(_ context.Context, params []*fastjson.Value) (jso
 
 // readBundle turns the bundle's last block, on its first transaction's chain, into maxBlocksAhead. If that block has
 // sealed, the request only looks for an earlier promise, so that sending it again stays safe.
-func readBundle(genesis *config.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration) (r *protocol.Request, err error) {
+func readBundle(rules *genesis.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration) (r *protocol.Request, err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
 	}
-	bundle, r := params[0], &protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
-	if r.Txs, err = readTransactions(genesis, bundle.GetArray("txs")); err != nil {
+	bundle, r := params[0], &protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: genesis.DefaultBlocksAhead}
+	if r.Txs, err = readTransactions(rules, bundle.GetArray("txs")); err != nil {
 		return nil, err
 	}
-	chain, last := genesis.ChainByID(r.Txs[0].ChainID), uint64(math.MaxUint64)
+	chain, last := rules.ChainByID(r.Txs[0].ChainID), uint64(math.MaxUint64)
 	bundle.GetObject().Visit(func(name []byte, v *fastjson.Value) {
 		if err != nil || v.Type() == fastjson.TypeNull {
 			return
@@ -65,7 +65,7 @@ func readBundle(genesis *config.Genesis, params []*fastjson.Value, now time.Time
 			}
 		case "maxTimestamp":
 			if limit, err = readLimit(name, v); limit > 0 {
-				last = min(last, genesis.BlockAt(chain, int64(limit)*1000+999))
+				last = min(last, rules.BlockAt(chain, int64(limit)*1000+999))
 			}
 		case "blockNumber":
 			if limit, err = readLimit(name, v); limit > 0 {
@@ -74,11 +74,11 @@ func readBundle(genesis *config.Genesis, params []*fastjson.Value, now time.Time
 		} // The rest is about reverts, refunds and builders, and there are none of those.
 	})
 	switch {
-	case last <= genesis.BlockAt(chain, now.UnixMilli()):
+	case last <= rules.BlockAt(chain, now.UnixMilli()):
 		r = lookupOf(r)
 	case last < math.MaxUint64:
-		closed := genesis.BlockAt(chain, now.Add(cutoff).UnixMilli())
-		r.MaxBlocksAhead = min(max(last, closed+1)-closed, config.MaxBlocksAhead)
+		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
+		r.MaxBlocksAhead = min(max(last, closed+1)-closed, genesis.MaxBlocksAhead)
 	}
 	return r, err
 }

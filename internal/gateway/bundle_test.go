@@ -10,14 +10,14 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
-	genesis := config.DefaultGenesis(time.Unix(1000, 0))
+	genesis := genesis.Default(time.Unix(1000, 0))
 	now := time.Unix(1021, 700e6) // Block 10 has sealed, and 11 has closed.
 	tx := txtest.Transfer(genesis.Chains[0].ChainID, 0)
 	const malformed, lookup = -1, 0

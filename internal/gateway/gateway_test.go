@@ -24,6 +24,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
@@ -54,7 +55,7 @@ func newSite(t *testing.T, changes ...func(*config.Topology)) *site {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	genesis, hosts := config.DefaultGenesis(time.Now()), map[config.Role][]string{}
+	genesis, hosts := genesis.Default(time.Now()), map[config.Role][]string{}
 	for role, count := range map[config.Role]int{config.Gateway: 1, config.Sequencer: 3, config.ChainRole: 6, config.Settlement: 3, config.Oracle: 2} {
 		hosts[role] = slices.Repeat([]string{"127.0.0.1"}, count)
 	}

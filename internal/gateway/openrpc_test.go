@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -23,7 +24,7 @@ func TestTheOpenRPCDocumentListsEveryMethodAndError(t *testing.T) {
 	if err := json.Unmarshal(openRPC, &document); err != nil {
 		t.Fatal(err)
 	}
-	genesis := config.DefaultGenesis(time.Now())
+	genesis := genesis.Default(time.Now())
 	server := (&gateway{genesis: genesis, node: &node.Node{Net: &config.Network{Genesis: genesis}}}).server()
 	served := slices.AppendSeq(slices.Collect(maps.Keys(server.Methods)), maps.Keys(server.Ordered))
 	var listed []string

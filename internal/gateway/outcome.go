@@ -6,10 +6,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -18,7 +18,7 @@ var errGarbled = refusal.OutcomeUnknown.Because("the sequencer's answer could no
 // An outcomeReader turns outcomes into what clients get. It keeps the last batch's tree, which the next outcome
 // nearly always shares.
 type outcomeReader struct {
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	batch   *protocol.SignedBatch
 	tree    promise.Tree
 }

@@ -6,20 +6,20 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // readPromiseRequest reads the parameter of keelhaul_promise and applies every rule that needs neither state nor
 // cryptography.
-func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
+func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
 	}
-	*r = protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: config.DefaultBlocksAhead}
+	*r = protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: genesis.DefaultBlocksAhead}
 	params[0].GetObject().Visit(func(name []byte, v *fastjson.Value) {
 		if err == nil && string(name) != "txs" {
 			err = readOption(name, v, r)
@@ -28,7 +28,7 @@ func readPromiseRequest(genesis *config.Genesis, params []*fastjson.Value, r *pr
 	if err != nil {
 		return err
 	}
-	r.Txs, err = readTransactions(genesis, params[0].GetArray("txs"))
+	r.Txs, err = readTransactions(rules, params[0].GetArray("txs"))
 	return err
 }
 
@@ -43,7 +43,7 @@ func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
 		if !ok || n.IsZero() {
 			return refusal.Malformed.Because("maxBlocksAhead is a hex quantity, of at least 0x1")
 		}
-		if r.MaxBlocksAhead = config.MaxBlocksAhead; n.LtUint64(config.MaxBlocksAhead) {
+		if r.MaxBlocksAhead = genesis.MaxBlocksAhead; n.LtUint64(genesis.MaxBlocksAhead) {
 			r.MaxBlocksAhead = n.Uint64()
 		}
 	case "minPenalty":
@@ -60,7 +60,7 @@ func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
 	return nil
 }
 
-func readTransactions(genesis *config.Genesis, values []*fastjson.Value) ([]ethtx.Tx, error) {
+func readTransactions(rules *genesis.Genesis, values []*fastjson.Value) ([]ethtx.Tx, error) {
 	if len(values) == 0 {
 		return nil, refusal.Malformed.Because("txs is a list of 1 to %d signed transactions", promise.MaxLegs)
 	}
@@ -77,11 +77,11 @@ func readTransactions(genesis *config.Genesis, values []*fastjson.Value) ([]etht
 		if err := tx.Parse(raw); err != nil {
 			return nil, err
 		}
-		chain := genesis.ChainByID(tx.ChainID)
+		chain := rules.ChainByID(tx.ChainID)
 		if chain < 0 {
 			return nil, refusal.UnknownChain.Because("txs[%d] is for chain %d", i, tx.ChainID)
 		}
-		if err := tx.Check(genesis.Chains[chain].BaseFee); err != nil {
+		if err := tx.Check(rules.Chains[chain].BaseFee); err != nil {
 			return nil, err
 		}
 	}

@@ -16,14 +16,14 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 var (
-	defaults     = config.DefaultGenesis(time.Now())
+	defaults     = genesis.Default(time.Now())
 	ferrow, quay = defaults.Chains[0].ChainID, defaults.Chains[3].ChainID
 )
 
@@ -91,7 +91,7 @@ func TestEveryDocumentedBadRequest(t *testing.T) {
 }
 
 func TestOptions(t *testing.T) {
-	for option, want := range map[string]uint64{`null`: 3, `"0x1"`: 1, `2`: 2, `"0x9"`: config.MaxBlocksAhead, `"0x10000000000000001"`: config.MaxBlocksAhead} {
+	for option, want := range map[string]uint64{`null`: 3, `"0x1"`: 1, `2`: 2, `"0x9"`: genesis.MaxBlocksAhead, `"0x10000000000000001"`: genesis.MaxBlocksAhead} {
 		if r, err := read(withOption(`"maxBlocksAhead":` + option)); err != nil || r.MaxBlocksAhead != want {
 			t.Errorf("maxBlocksAhead %s is read as %d: %v", option, r.MaxBlocksAhead, err)
 		}

@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -101,7 +101,7 @@ func (f *Store) recover(ctx context.Context) (err error) {
 }
 
 // resume returns the newest state from which the store's blocks can be folded.
-func resume(g *config.Genesis, dir string, store *record.Store) (state *State, err error) {
+func resume(g *genesis.Genesis, dir string, store *record.Store) (state *State, err error) {
 	err = disk.ReadFile(filepath.Join(dir, checkpointFile), func(r *bufio.Reader) error {
 		encoded, err := io.ReadAll(r)
 		if err == nil {

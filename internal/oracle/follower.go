@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
@@ -38,7 +39,7 @@ var ErrDisk = errors.New("the record cannot be kept on this disk")
 //
 // Its store always reaches a horizon back from its checkpoint, or to block 1.
 type Store struct {
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	tuning  config.Tuning
 	dir     string
 	store   *record.Store

@@ -8,10 +8,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -30,8 +30,8 @@ func keyOf(name string) *ecdsa.PrivateKey {
 func addressOf(key *ecdsa.PrivateKey) common.Address { return crypto.PubkeyToAddress(key.PublicKey) }
 
 // smallGenesis has a reach of 10 blocks, a horizon of 15, an escrow of 1,000 and a bond of 2,000.
-func smallGenesis() *config.Genesis {
-	g := config.DefaultGenesis(time.UnixMilli(1_800_000_000_000))
+func smallGenesis() *genesis.Genesis {
+	g := genesis.Default(time.UnixMilli(1_800_000_000_000))
 	g.Operator, g.Signers = addressOf(operatorKey), []common.Address{addressOf(signerKey), addressOf(standbyKey)}
 	g.Chains, g.SlotMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:2], 100, 4, 5
 	g.Escrow, g.Bond = uint256.NewInt(1000), uint256.NewInt(2000)
@@ -63,7 +63,7 @@ type game struct {
 	rulings []*record.BlockVerdicts
 }
 
-func newGame(t tester, g *config.Genesis, dir string) *game {
+func newGame(t tester, g *genesis.Genesis, dir string) *game {
 	game := &game{State: NewState(g), t: t, store: newStore(t, dir), body: record.Body{First: 1}}
 	for chain := range g.Chains {
 		game.headers = append(game.headers, protocol.GenesisHeader(g, chain))

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -42,7 +42,7 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 	}
 	text, err := os.ReadFile(goldenGenesis)
 	must(t, err)
-	var g config.Genesis
+	var g genesis.Genesis
 	must(t, json.Unmarshal(text, &g))
 	text, err = os.ReadFile(goldenDigests)
 	must(t, err)

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
@@ -20,7 +20,7 @@ const (
 )
 
 // pollWait is how long a request for the next block is held. An empty answer means that a block is overdue.
-func pollWait(g *config.Genesis) time.Duration {
+func pollWait(g *genesis.Genesis) time.Duration {
 	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
 }
 

@@ -7,14 +7,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // A Replay says where a record is to be judged afresh from. It changes none of it.
 type Replay struct {
-	Genesis  *config.Genesis
+	Genesis  *genesis.Genesis
 	DataDirs []string // of settlement members, who show an oracle no block that is not in theirs
 	Archive  string   // optional
 	To       uint64   // the block to stop at, if the record reaches it

@@ -18,10 +18,10 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -30,18 +30,18 @@ const checkpointVersion = 1
 
 // reach returns how far, in settlement blocks, an honest deadline can lie ahead of the record: the grace period,
 // as much again for a stale view, and the farthest block that is promised, with slack. It is 90 by default.
-func reach(g *config.Genesis) uint64 {
-	const slots = config.MaxBlocksAhead + 7
+func reach(g *genesis.Genesis) uint64 {
+	const slots = genesis.MaxBlocksAhead + 7
 	return 2*g.GraceBlocks + uint64((slots*g.SlotMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
 }
 
 // LookbackBlocks returns how many blocks the fold may look back.
-func LookbackBlocks(g *config.Genesis) uint64 { return g.ClaimWindow + reach(g) }
+func LookbackBlocks(g *genesis.Genesis) uint64 { return g.ClaimWindow + reach(g) }
 
 // A State is the game after one settlement block. It is not safe for concurrent use.
 type State struct {
 	saved
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	domain  promise.Domain
 	horizon uint64
 	tracked map[common.Hash]*tracked
@@ -111,7 +111,7 @@ type signer struct {
 const active = math.MaxUint64
 
 // NewState returns the state at block 0.
-func NewState(g *config.Genesis) *State {
+func NewState(g *genesis.Genesis) *State {
 	s := saved{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
 	for chain := range g.Chains {
 		s.Chains = append(s.Chains, tip{Final: record.Rollup{Header: protocol.GenesisHeader(g, chain)}})
@@ -122,7 +122,7 @@ func NewState(g *config.Genesis) *State {
 	return newState(g, s, nil)
 }
 
-func newState(g *config.Genesis, from saved, slashed []common.Hash) *State {
+func newState(g *genesis.Genesis, from saved, slashed []common.Hash) *State {
 	s := &State{
 		saved: from, genesis: g, domain: g.Domain(), horizon: LookbackBlocks(g),
 		tracked: map[common.Hash]*tracked{}, slashed: map[common.Hash]struct{}{},
@@ -149,7 +149,7 @@ func (s *State) Checkpoint() []byte {
 }
 
 // Restore decodes a checkpoint of the network g.
-func Restore(g *config.Genesis, encoded []byte) (*State, error) {
+func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 	if len(encoded) == 0 || encoded[0] != checkpointVersion {
 		return nil, fmt.Errorf("%w: not a checkpoint of version %d", record.ErrDamaged, checkpointVersion)
 	}

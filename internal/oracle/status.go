@@ -4,12 +4,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Status returns what the follower adds to /status.
 func (f *Store) Status() map[string]any {
-	head, ether := f.Head(), config.InEther
+	head, ether := f.Head(), genesis.InEther
 	c := &head.Collateral
 	return map[string]any{
 		"settlementBlock": head.Height, "digest": head.Digest, "recorded": head.Recorded,
@@ -26,7 +26,7 @@ func (f *Store) Measure(metrics promauto.Factory) {
 	gauge := func(name, help string, value func(*Head) float64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_" + name, Help: help}, func() float64 { return value(f.Head()) })
 	}
-	ether := config.InEther
+	ether := genesis.InEther
 	gauge("settlement_block", "The last settlement block that was judged.", func(h *Head) float64 { return float64(h.Height) })
 	gauge("recorded_sequence", "The last promise of the log that is in the record.", func(h *Head) float64 { return float64(h.Recorded) })
 	gauge("promises_pending", "Recorded promises that await a verdict.", func(h *Head) float64 { return float64(h.Pending) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -98,7 +99,7 @@ func (r *replica) work(d time.Duration) {
 func newCluster(t *testing.T) *cluster {
 	now := time.Now()
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
-	c.network = &config.Network{Genesis: config.DefaultGenesis(c.now)}
+	c.network = &config.Network{Genesis: genesis.Default(c.now)}
 	c.network.Tuning = config.DefaultTuning()
 	c.network.Nodes = []config.Node{{Name: "gateway", Role: config.Gateway}, {Name: "settlement", Role: config.Settlement}}
 	names := []string{"a", "b", "c"}
@@ -193,7 +194,7 @@ func (c *cluster) deliver(l letter) {
 			return
 		}
 	case *protocol.WantSettlementStatus:
-		answer(&protocol.SettlementStatus{Height: 1, Escrow: config.Ether(100), Chains: make([]protocol.ChainFinality, len(g.Chains))})
+		answer(&protocol.SettlementStatus{Height: 1, Escrow: genesis.Ether(100), Chains: make([]protocol.ChainFinality, len(g.Chains))})
 	}
 	for _, r := range c.replicas {
 		if r.name == l.to && r.busy {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
@@ -53,9 +53,9 @@ func (h *nodeHost) measure() {
 	h.Gauge("keelhaul_sequencer_outstanding", "Promises whose blocks have not all sealed.", nil,
 		func() float64 { return float64(s.book.Outstanding(time.Now().UnixMilli())) })
 	h.Gauge("keelhaul_sequencer_reserved_ether", "The penalties of all open promises, recorded or not.", nil,
-		func() float64 { return config.InEther(s.book.Reserved()) })
+		func() float64 { return genesis.InEther(s.book.Reserved()) })
 	h.Gauge("keelhaul_sequencer_escrow_ether", "The escrow that may back promises, reserved or not.", nil,
-		func() float64 { return config.InEther(s.book.Escrow) })
+		func() float64 { return genesis.InEther(s.book.Escrow) })
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_leader_changes_total", Help: "New leaders that this replica has seen since it caught up."},
 		h.Reading(func() float64 { return float64(s.leaderChanges) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_placed_anew_total", Help: "Times that this leader found entries late, and chose their blocks again."},
@@ -78,12 +78,12 @@ func (h *nodeHost) measureBudget(chain int) {
 	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio", "The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
 		func() float64 {
 			use := s.book.BudgetUse(chain)
-			return config.InEther(use.Ordinary) / config.InEther(use.OrdinaryLimit)
+			return genesis.InEther(use.Ordinary) / genesis.InEther(use.OrdinaryLimit)
 		})
 	h.Gauge("keelhaul_sequencer_large_budget_used_ratio", "The part of the chain's budget for large penalties that is open.", labels,
 		func() float64 {
 			use := s.book.BudgetUse(chain)
-			return config.InEther(use.Large) / config.InEther(use.LargeLimit)
+			return genesis.InEther(use.Large) / genesis.InEther(use.LargeLimit)
 		})
 	h.Gauge("keelhaul_sequencer_large_loss", "1 while large penalties are off sale because the chain has had a large loss.", labels,
 		node.OneIf(func() bool { return s.book.BudgetUse(chain).CoolingDown }))

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -14,7 +14,7 @@ type orders struct {
 	pauses      []admission.Pause         // to propose
 	unconfirmed []func()                  // one for each pause, proposed or not
 	overridden  bool                      // the override has been proposed
-	fetched     [config.MaxChains]uint64  // the block for which the accounts have been asked
+	fetched     [genesis.MaxChains]uint64 // the block for which the accounts have been asked
 	adoptions   []admission.AccountsChunk // to propose
 }
 
@@ -70,7 +70,7 @@ func (s *Sequencer) planOverride(gates []admission.BlockWindow) *admission.Overr
 	o := &admission.Override{NextSequence: max(s.Replica.Term(), max(s.witness, s.book.NextSequence)+1<<32)}
 	for i, gate := range gates {
 		due := max(gate.Due, g.BlockAt(i, s.now.UnixMilli()))
-		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+config.MaxBlocksAhead)
+		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+genesis.MaxBlocksAhead)
 	}
 	return o
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -20,7 +21,7 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 	if err != nil {
 		t.Fatal(err)
 	}
-	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	g, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(config.ChainRole)
 	address := listener.Addr().String()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -51,7 +52,7 @@ func (h *deafHost) Write(raftlog.Write)           { h.writes++ }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{host: &deafHost{holding: map[string]protocol.FrameID{}}, now: time.Unix(1e9, 0)}
-	network, quiet := &config.Network{Genesis: config.DefaultGenesis(r.now)}, slog.New(slog.DiscardHandler)
+	network, quiet := &config.Network{Genesis: genesis.Default(r.now)}, slog.New(slog.DiscardHandler)
 	network.Tuning = config.DefaultTuning()
 	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
@@ -249,7 +250,7 @@ func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	r := newRig(t)
 	r.network.Tuning.ChainLegsPerSecond = 1
-	r.Receive(r.now, "settlement", &protocol.SettlementStatus{Height: 1, Escrow: config.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains))})
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{Height: 1, Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains))})
 	r.answerPings()
 	open := r.gate(0, 0).First
 

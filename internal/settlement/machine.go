@@ -18,11 +18,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
 
@@ -86,7 +86,7 @@ type Keeper interface {
 // A Machine is the replicated state: the end of the record, and the block in the making.
 type Machine struct {
 	state
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	keeper  Keeper
 	actions map[common.Hash]bool // of the open block
 	last    raftlog.EntryID      // the last entry that was applied
@@ -116,7 +116,7 @@ type chainEnd struct {
 }
 
 // NewMachine returns the state at the genesis.
-func NewMachine(g *config.Genesis, keeper Keeper) *Machine {
+func NewMachine(g *genesis.Genesis, keeper Keeper) *Machine {
 	m := &Machine{genesis: g, keeper: keeper, actions: map[common.Hash]bool{}, partialOrigins: make([][]origin, len(g.Chains))}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {

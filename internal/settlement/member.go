@@ -8,10 +8,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 const (
@@ -41,7 +41,7 @@ type Log interface {
 // A Member is the actor of one settlement member. As leader it gathers statements, rollup blocks and actions, and
 // proposes one entry at a time. So each entry is drafted against committed state, and one that is lost costs nothing.
 type Member struct {
-	genesis    *config.Genesis
+	genesis    *genesis.Genesis
 	sequencers []string
 	machine    *Machine
 	log        Log
@@ -61,7 +61,7 @@ type Member struct {
 }
 
 // NewMember returns the member whose log drives machine.
-func NewMember(g *config.Genesis, sequencers []string, machine *Machine, log Log, net protocol.Sender) *Member {
+func NewMember(g *genesis.Genesis, sequencers []string, machine *Machine, log Log, net protocol.Sender) *Member {
 	return &Member{genesis: g, sequencers: sequencers, machine: machine, log: log, net: net, posted: make([][]record.Rollup, len(g.Chains))}
 }
 

@@ -11,11 +11,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -79,7 +79,7 @@ func (r *rig) Keep(cut *PendingBlock) {
 
 func newRig() *rig {
 	r := &rig{now: time.UnixMilli(1_800_000_000_000), leading: true, lose: func() bool { return false }}
-	g := config.DefaultGenesis(r.now)
+	g := genesis.Default(r.now)
 	r.view.Chains = make([]protocol.ChainFinality, len(g.Chains))
 	r.Member = NewMember(g, []string{"sequencer-1", "sequencer-2"}, NewMachine(g, r), rigLog{r}, r)
 	return r
@@ -96,12 +96,12 @@ func (r *rig) pass(d time.Duration, answer func(message any)) {
 	}
 }
 
-func promiseAt(g *config.Genesis, sequence uint64) *promise.Promise {
+func promiseAt(g *genesis.Genesis, sequence uint64) *promise.Promise {
 	leg := promise.Leg{ChainID: g.Chains[0].ChainID, BlockNumber: 1, Position: uint32(sequence), TxHash: common.Hash{1}}
 	return &promise.Promise{Sequence: sequence, Penalty: *uint256.NewInt(1), Deadline: 1, Legs: []promise.Leg{leg}}
 }
 
-func statementsFrom(g *config.Genesis, first, end uint64) *protocol.Statements {
+func statementsFrom(g *genesis.Genesis, first, end uint64) *protocol.Statements {
 	s := &protocol.Statements{First: first}
 	for sequence := first; sequence < end; sequence++ {
 		s.Runs = append(s.Runs, wire.AppendStatement(nil, promiseAt(g, sequence)))

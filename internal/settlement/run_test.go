@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
@@ -42,7 +43,7 @@ func newCluster(t *testing.T) *cluster {
 	port, release, err := devnet.ReservePorts()
 	must(t, err)
 	t.Cleanup(release)
-	g := config.DefaultGenesis(time.Now())
+	g := genesis.Default(time.Now())
 	g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:1], 100, 50, 4, 20
 	hosts := slices.Repeat([]string{"127.0.0.1"}, 3)
 	topology := config.Topology{Tuning: config.DefaultTuning()}
@@ -186,7 +187,7 @@ func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
 	must(t, c.call("oracle-1", &verdict, "keelhaul_getVerdict", "0x1", hidden.Hash()))
 	must(t, c.call("oracle-1", &balance, "keelhaul_getBalance", hidden.Beneficiary))
 	must(t, c.call("oracle-1", &collateral, "keelhaul_collateral"))
-	if got := fmt.Sprintln(verdict, uint64(balance), collateral.Bond.ToInt()); got != fmt.Sprintln("{broken 0x1} 2", config.Ether(99_000)) {
+	if got := fmt.Sprintln(verdict, uint64(balance), collateral.Bond.ToInt()); got != fmt.Sprintln("{broken 0x1} 2", genesis.Ether(99_000)) {
 		t.Fatalf("the verdict, balance and bond are %s", got)
 	}
 	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(promiseAt(c.Genesis, 2))); !errors.Is(err, refusal.ClaimExpired) {

@@ -5,7 +5,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Hash returns the block's hash: Keccak of the header's RLP.
@@ -25,6 +25,6 @@ func TxRoot(hashes []common.Hash) (root common.Hash) {
 }
 
 // GenesisHeader returns a chain's block 0, which is final from the start.
-func GenesisHeader(g *config.Genesis, chain int) Header {
+func GenesisHeader(g *genesis.Genesis, chain int) Header {
 	return Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Hash(), TxRoot: TxRoot(nil)}
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -28,7 +28,7 @@ type Request struct {
 	Kind           RequestKind
 	Txs            []ethtx.Tx // checked and recovered
 	Salt           common.Hash
-	MaxBlocksAhead uint64 // 1 to config.MaxBlocksAhead
+	MaxBlocksAhead uint64 // 1 to genesis.MaxBlocksAhead
 	MinPenalty     uint256.Int
 	ID             common.Hash // for AskPromise, ReadRequests derives it
 	Chain          uint8
@@ -85,11 +85,11 @@ func ReadRequest(in *wire.Reader, r *Request) {
 		r.ID = in.Hash()
 		return
 	case KindNonce:
-		r.Chain, r.Sender = uint8(in.UpTo(config.MaxChains-1)), in.Address()
+		r.Chain, r.Sender = uint8(in.UpTo(genesis.MaxChains-1)), in.Address()
 		return
 	}
 	salt := in.Amount()
-	r.Salt, r.MinPenalty, r.MaxBlocksAhead = salt.Bytes32(), in.Amount(), in.UpTo(config.MaxBlocksAhead)
+	r.Salt, r.MinPenalty, r.MaxBlocksAhead = salt.Bytes32(), in.Amount(), in.UpTo(genesis.MaxBlocksAhead)
 	for i := range in.UpTo(promise.MaxLegs) {
 		r.Txs = slices.Grow(r.Txs, 1)[:i+1]
 		tx, hash, from := &r.Txs[i], in.Hash(), in.Address()

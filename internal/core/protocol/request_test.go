@@ -9,15 +9,15 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 func samples(t testing.TB) []protocol.Request {
-	bundle := protocol.Request{Salt: common.Hash{1: 9}, MaxBlocksAhead: config.MaxBlocksAhead, MinPenalty: *uint256.NewInt(5)}
+	bundle := protocol.Request{Salt: common.Hash{1: 9}, MaxBlocksAhead: genesis.MaxBlocksAhead, MinPenalty: *uint256.NewInt(5)}
 	var hashes []common.Hash
 	for chain := range uint64(2) {
 		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(chain+1, 4)))
@@ -61,8 +61,8 @@ func FuzzReadRequest(f *testing.F) {
 		if fuzztest.LimitAllocations(t, data, func() { first, ok = read(data) }); !ok {
 			return
 		}
-		bounded := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs && first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= config.MaxBlocksAhead
-		if first.Kind == protocol.KindPromise && !bounded || first.Chain >= config.MaxChains {
+		bounded := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs && first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= genesis.MaxBlocksAhead
+		if first.Kind == protocol.KindPromise && !bounded || first.Chain >= genesis.MaxChains {
 			t.Fatalf("out of bounds: %+v", first)
 		}
 		if second, ok := read(protocol.AppendRequest(nil, &first)); !ok || !reflect.DeepEqual(first, second) {

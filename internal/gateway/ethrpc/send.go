@@ -11,9 +11,9 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -96,7 +96,7 @@ type answer struct {
 func (e *endpoint) ask(tx ethtx.Tx, salt common.Hash) <-chan answer {
 	answered := make(chan answer, 1)
 	// A wallet cannot say how long it will wait. Each later block costs more, so its fee decides.
-	request := &protocol.Request{Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: config.MaxBlocksAhead}
+	request := &protocol.Request{Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: genesis.MaxBlocksAhead}
 	e.backend.Promise(request, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
 	return answered
 }

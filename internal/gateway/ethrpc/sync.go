@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -26,7 +26,7 @@ const (
 
 // sendRawTransactionSync is EIP-7966's method. It always waits for the promise, so a timeout means that there is one.
 func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	timeout := time.Duration((config.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
+	timeout := time.Duration((genesis.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
 	if len(params) == 2 {
 		timeout, params = readTimeout(params[1], timeout), params[:1]
 	}

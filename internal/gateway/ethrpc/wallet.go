@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -45,7 +46,7 @@ type Backend interface {
 
 type endpoint struct {
 	backend  Backend
-	genesis  *config.Genesis
+	genesis  *genesis.Genesis
 	chain    int
 	node     func() config.Node // the chain's
 	relays   *fairqueue.Queue   // admits reads to the chain

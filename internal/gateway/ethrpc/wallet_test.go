@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -41,7 +42,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
-	g := config.DefaultGenesis(time.Now().Add(-time.Hour)) // so that every promised block is past
+	g := genesis.Default(time.Now().Add(-time.Hour)) // so that every promised block is past
 	w := &world{T: t, chainID: g.Chains[0].ChainID}
 	oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": w.verdict}))
 	t.Cleanup(oracle.Close)
@@ -167,7 +168,7 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 	oracle := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-released }))
 	defer oracle.Close()
 	defer close(released)
-	e := newEndpoint(&config.Network{Genesis: config.DefaultGenesis(time.Now().Add(-time.Hour)), Topology: config.Topology{Nodes: []config.Node{
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(-time.Hour)), Topology: config.Topology{Nodes: []config.Node{
 		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 	}}}, 0, answering{})
 	e.patience = time.Hour

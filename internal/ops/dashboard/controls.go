@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -21,7 +22,7 @@ const faultFor = 6 * time.Second
 
 // controls are the buttons of a network that keelhaul up, demo or bench runs on the viewer's own machine.
 type controls struct {
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	dir     string
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -39,7 +40,7 @@ func TestControlsAreOnlyForALocalTestNetwork(t *testing.T) {
 			}
 			defer owner.Close()
 		}
-		network, mux := &config.Network{Dir: filepath.Join(dir, "config"), Genesis: config.DefaultGenesis(time.Now())}, http.NewServeMux()
+		network, mux := &config.Network{Dir: filepath.Join(dir, "config"), Genesis: genesis.Default(time.Now())}, http.NewServeMux()
 		network.Genesis.Testing = s.testing
 		Mount(mux, network)
 		request, response := httptest.NewRequest(http.MethodPost, Path+"/controls/swap/quay", nil), httptest.NewRecorder()
@@ -59,7 +60,7 @@ func TestViewersShareALookAndSeeNoAddress(t *testing.T) {
 	}))
 	defer oracle.Close()
 	mux := http.NewServeMux()
-	Mount(mux, &config.Network{Genesis: config.DefaultGenesis(time.Now()), Topology: config.Topology{Nodes: []config.Node{
+	Mount(mux, &config.Network{Genesis: genesis.Default(time.Now()), Topology: config.Topology{Nodes: []config.Node{
 		{Name: "oracle-1", Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 		{Name: "oracle-2", Role: config.Oracle, HTTP: "127.0.0.1:1"},
 	}}})

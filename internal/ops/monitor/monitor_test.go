@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 func TestProblems(t *testing.T) {
 	const first, second, quay, member, oracle = 0, 1, 2, 3, 4
 	network := &config.Network{
-		Genesis: &config.Genesis{Chains: []config.Chain{{Name: "quay"}}},
+		Genesis: &genesis.Genesis{Chains: []genesis.Chain{{Name: "quay"}}},
 		Topology: config.Topology{Tuning: config.DefaultTuning(), Nodes: []config.Node{
 			{Name: "first", Role: config.Sequencer}, {Name: "second", Role: config.Sequencer}, {Name: "quay", Role: config.ChainRole},
 			{Name: "member", Role: config.Settlement}, {Name: "oracle", Role: config.Oracle},

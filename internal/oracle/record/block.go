@@ -17,9 +17,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -165,7 +165,7 @@ func (b *Block) parts(copies []Copy) (parts []disk.Part) {
 }
 
 // Genesis returns block 0, which is empty and has no encoding.
-func Genesis(g *config.Genesis) *Block {
+func Genesis(g *genesis.Genesis) *Block {
 	return &Block{TimeMs: uint64(g.TimeMs), Hash: g.Hash(), Body: Body{First: 1}}
 }
 

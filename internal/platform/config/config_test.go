@@ -14,11 +14,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
 func smallNetwork(t testing.TB) *Network {
-	g, topology := DefaultGenesis(time.Now()), Topology{Tuning: DefaultTuning(), APIKeys: []APIKey{{"bridge", common.Hash{1}, 5}}}
+	g, topology := genesis.Default(time.Now()), Topology{Tuning: DefaultTuning(), APIKeys: []APIKey{{"bridge", common.Hash{1}, 5}}}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(ChainRole)
 	for _, role := range Roles {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+
 	"github.com/BurntSushi/toml"
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -18,7 +20,7 @@ const OperatorName = "operator"
 
 // Create writes a new configuration directory. It makes the operator's and the sequencers' signing keys, which
 // it enters in g, and a certificate for every node.
-func Create(dir string, g *Genesis, t Topology) (*Network, error) {
+func Create(dir string, g *genesis.Genesis, t Topology) (*Network, error) {
 	if _, err := os.Stat(filepath.Join(dir, GenesisFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a network; choose another directory", dir)
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+
 	"github.com/BurntSushi/toml"
 )
 
@@ -20,7 +22,7 @@ const (
 // A Network is a loaded configuration directory.
 type Network struct {
 	Dir     string
-	Genesis *Genesis
+	Genesis *genesis.Genesis
 	Topology
 
 	moves *moves // nil unless it was loaded
@@ -28,7 +30,7 @@ type Network struct {
 
 // Load reads and checks the configuration directory dir.
 func Load(dir string) (*Network, error) {
-	n := &Network{Dir: dir, Genesis: new(Genesis), Topology: Topology{Tuning: DefaultTuning()}}
+	n := &Network{Dir: dir, Genesis: new(genesis.Genesis), Topology: Topology{Tuning: DefaultTuning()}}
 	path := filepath.Join(dir, GenesisFile)
 	text, err := os.ReadFile(path)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // A Role is what a node does.
@@ -118,7 +120,7 @@ func (t *Topology) Node(name string) (Node, bool) {
 }
 
 // Validate reports the first reason why these nodes could not run the network g.
-func (t *Topology) Validate(g *Genesis) error {
+func (t *Topology) Validate(g *genesis.Genesis) error {
 	seen := map[string]bool{OperatorName: true}
 	for _, n := range t.Nodes {
 		if n.Name == "" || seen[n.Name] {
@@ -149,7 +151,7 @@ func (t *Topology) Validate(g *Genesis) error {
 	return t.validateLimits()
 }
 
-func (n Node) validate(g *Genesis) error {
+func (n Node) validate(g *genesis.Genesis) error {
 	if !slices.Contains(Roles, n.Role) {
 		return fmt.Errorf("%s has role %q; use one of %v", n.Name, n.Role, Roles)
 	}

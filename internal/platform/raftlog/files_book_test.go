@@ -15,9 +15,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
@@ -26,7 +26,7 @@ var bookFiles = Options{Streams: admission.Streams, LogBytes: 4 << 10}
 
 // A bookLog is a sequencer's log, with the fingerprint that its book has after each entry.
 type bookLog struct {
-	genesis      *config.Genesis
+	genesis      *genesis.Genesis
 	entries      []*pb.Entry   // from index 1
 	fingerprints []common.Hash // from index 0
 }
@@ -34,7 +34,7 @@ type bookLog struct {
 // newBookLog makes a promise on each of two chains in every entry. The first chain lands them, and the second never
 // does, so its legs outlive their entries. The entries are far enough apart for statements to expire.
 func newBookLog(t *testing.T, last uint64) *bookLog {
-	l := &bookLog{genesis: config.DefaultGenesis(time.Unix(1000, 0))}
+	l := &bookLog{genesis: genesis.Default(time.Unix(1000, 0))}
 	l.genesis.Chains = l.genesis.Chains[:2]
 	book, err := admission.Restore(l.genesis, &checkpoint.Reader{Streams: make([]checkpoint.Records, len(admission.Streams))})
 	if err != nil {
@@ -64,7 +64,7 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 }
 
 // transferRequest needs no real signature, since the book trusts the gateway for the sender.
-func transferRequest(chain *config.Chain, sender byte) []byte {
+func transferRequest(chain *genesis.Chain, sender byte) []byte {
 	price := new(big.Int).SetUint64(2 * chain.BaseFee)
 	raw, _ := types.NewTx(&types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(chain.ChainID), Gas: 21_000, To: &common.Address{0, sender},

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // passesOfALoneGateway returns the passes of a gateway whose address is gateway:1.
 func passesOfALoneGateway(t *testing.T) *config.Passes {
-	genesis, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	genesis, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	genesis.Chains = genesis.Chains[:1]
 	genesis.Chains[0].Name = string(config.ChainRole)
 	for _, role := range config.Roles {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
@@ -40,7 +41,7 @@ func serveSequencer(t *testing.T) (*config.Network, *Transport, <-chan received)
 }
 
 func create(t testing.TB, address string) *config.Network {
-	g, topology := config.DefaultGenesis(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	g, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(config.ChainRole)
 	for _, role := range config.Roles {

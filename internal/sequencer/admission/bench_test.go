@@ -11,17 +11,17 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
 )
 
 // BenchmarkReplay applies b.N requests of 40,000 a second from 3 million accounts, as a restarted replica does.
 // The cost is in cache misses, so it needs a full book: -benchtime 3000000x.
 func BenchmarkReplay(b *testing.B) {
-	g := config.DefaultGenesis(time.Unix(1000, 0))
+	g := genesis.Default(time.Unix(1000, 0))
 	for i := range g.Chains {
 		g.Chains[i].GasLimit = 1e10
 	}
@@ -43,7 +43,7 @@ func BenchmarkReplay(b *testing.B) {
 	}
 }
 
-func steadyLog(g *config.Genesis, requests int) (log [][]byte) {
+func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 	const perMs, accounts = 40, 3_000_000
 	random, nonces, counts := rand.New(rand.NewPCG(1, 2)), make([]uint64, accounts*len(g.Chains)), map[[2]uint64]uint32{}
 	account := func(hot float64) (int, common.Address) {

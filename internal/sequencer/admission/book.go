@@ -22,17 +22,17 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Book holds the promises that are open. Its Archive has those of the last rememberMs.
 type Book struct {
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	totals
 	accounts   *accounts.Set
 	chains     []*chain
@@ -90,7 +90,7 @@ func (d *Decisions) FindEarlier(id *common.Hash) (sequence uint64, found bool) {
 
 // New returns the book of a network that has made no promises. Its archive cannot read back what checkpoints save: for
 // that, Restore it from an empty checkpoint.
-func New(g *config.Genesis) *Book {
+func New(g *genesis.Genesis) *Book {
 	b := &Book{genesis: g, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	for i := range g.Chains {
 		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], marked: map[common.Address]struct{}{}})

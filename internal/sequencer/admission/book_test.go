@@ -17,11 +17,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -36,7 +36,7 @@ const (
 type rig struct {
 	rapid.TB
 	*Book
-	g     *config.Genesis
+	g     *genesis.Genesis
 	gates []BlockWindow
 	view  protocol.SettlementStatus
 
@@ -46,9 +46,9 @@ type rig struct {
 	store    *checkpoint.Store
 }
 
-func newRig(t rapid.TB, changes ...func(*config.Genesis)) *rig {
-	g := config.DefaultGenesis(time.Unix(1000, 0))
-	g.Chains, g.AccountGasShareBps, g.InitialBalance = g.Chains[:2], 10_000, config.Ether(1)
+func newRig(t rapid.TB, changes ...func(*genesis.Genesis)) *rig {
+	g := genesis.Default(time.Unix(1000, 0))
+	g.Chains, g.AccountGasShareBps, g.InitialBalance = g.Chains[:2], 10_000, genesis.Ether(1)
 	g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 90_000, 90_000
 	g.BacklogSurcharge, g.RecipientSurcharge = 0, 0 // Prices have tests of their own.
 	for _, change := range changes {
@@ -250,21 +250,21 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, feeCap: 1e18 / 20_000})) // It would pay only 1 gwei a gas.
 
-	onCredit := spend{from: 2, value: config.Ether(1)}
+	onCredit := spend{from: 2, value: genesis.Ether(1)}
 	r.refused(refusal.InsufficientFunds, r.request(onCredit))
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
 	r.at(r.promised(onCredit).Legs[0], 6, 0)
 }
 
 func TestABusyRecipientIsRefusedAndNeverSpilled(t *testing.T) {
-	r := newRig(t, func(g *config.Genesis) { g.AccountGasShareBps = 5000 })
+	r := newRig(t, func(g *genesis.Genesis) { g.AccountGasShareBps = 5000 })
 	r.promised(spend{from: 1, to: 9}, spend{from: 2, to: 9})
 	r.refused(refusal.AccountBusy, r.request(spend{from: 3, to: 9}))
 	r.at(r.promised(spend{from: 3, to: 8}).Legs[0], 5, 2)
 }
 
 func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
-	r := newRig(t, func(g *config.Genesis) {
+	r := newRig(t, func(g *genesis.Genesis) {
 		g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(4*plainPenalty), 5000
 	})
 	greedy := r.request(spend{from: 1})
@@ -385,11 +385,11 @@ func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
 // checkpoint at any point is the same book.
 func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := newRig(t, func(g *config.Genesis) {
+		r := newRig(t, func(g *genesis.Genesis) {
 			g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(60*plainPenalty), 3000
 			g.LargePenalty, g.BacklogSurcharge = uint256.NewInt(4*plainPenalty), 2
 		})
-		twin := newRig(t, func(g *config.Genesis) { *g = *r.g })
+		twin := newRig(t, func(g *genesis.Genesis) { *g = *r.g })
 		both := func(e Entry) []Decision {
 			twin.gates = r.gates
 			twin.apply(e)

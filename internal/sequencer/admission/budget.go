@@ -3,7 +3,7 @@ package admission
 import (
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Each chain has a budget, which bounds what one incident on it can cost in penalties, whoever holds them.
@@ -31,7 +31,7 @@ type budgetLimits struct {
 	refill          uint256.Int // how much of a loss is forgotten in one settlement block of good health
 }
 
-func newBudgetLimits(g *config.Genesis, escrow *uint256.Int) (l budgetLimits) {
+func newBudgetLimits(g *genesis.Genesis, escrow *uint256.Int) (l budgetLimits) {
 	l.escrow = *escrow
 	l.beneficiary.Mul(escrow, uint256.NewInt(g.BeneficiaryExposureBps))
 	l.beneficiary.Div(&l.beneficiary, uint256.NewInt(10_000))
@@ -50,7 +50,7 @@ func newBudgetLimits(g *config.Genesis, escrow *uint256.Int) (l budgetLimits) {
 // An exposure is a sum of penalties, by class.
 type exposure struct{ Ordinary, Large uint256.Int }
 
-func exposureOf(g *config.Genesis, penalty *uint256.Int) exposure {
+func exposureOf(g *genesis.Genesis, penalty *uint256.Int) exposure {
 	if penalty.Gt(g.LargePenalty) {
 		return exposure{Large: *penalty}
 	}
@@ -92,7 +92,7 @@ func (b *budget) admits(limits *budgetLimits, healthy bool, penalty *exposure) b
 }
 
 // maxPenalty returns the largest penalty that admits would accept.
-func (b *budget) maxPenalty(g *config.Genesis, limits *budgetLimits, healthy bool) uint256.Int {
+func (b *budget) maxPenalty(g *genesis.Genesis, limits *budgetLimits, healthy bool) uint256.Int {
 	room := b.room(limits, healthy)
 	if room.Large.Gt(g.LargePenalty) && g.MaxPenalty.Gt(g.LargePenalty) {
 		return least(room.Large, *g.MaxPenalty)
@@ -110,7 +110,7 @@ func (b *budget) passTime(limits *budgetLimits, elapsedMs uint64) {
 }
 
 // lose counts penalties that the chain has made the operator pay.
-func (b *budget) lose(g *config.Genesis, limits *budgetLimits, lost *exposure) {
+func (b *budget) lose(g *genesis.Genesis, limits *budgetLimits, lost *exposure) {
 	b.Lost.Add(&b.Lost, &lost.Ordinary)
 	if !lost.Large.IsZero() || !b.Lost.Lt(&limits.largeLoss) {
 		b.Cooldown = g.LossMemoryBlocks

@@ -7,9 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // A budgetRig has a budget of 100 of the largest penalties: 25 for large ones, and 300 at the threshold.
@@ -25,8 +25,8 @@ const (
 )
 
 func newBudgetRig(t *testing.T) *budgetRig {
-	return &budgetRig{rig: newRig(t, func(g *config.Genesis) {
-		g.Escrow, g.InitialBalance, g.BeneficiaryExposureBps = config.Ether(100), config.Ether(1000), 10_000
+	return &budgetRig{rig: newRig(t, func(g *genesis.Genesis) {
+		g.Escrow, g.InitialBalance, g.BeneficiaryExposureBps = genesis.Ether(100), genesis.Ether(1000), 10_000
 		g.LargePenalty, g.MaxPenalty, g.LossMemoryBlocks = uint256.NewInt(topOrdinary), uint256.NewInt(topLarge), 10
 		g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 2e9, 2e9
 	})}

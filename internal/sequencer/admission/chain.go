@@ -10,14 +10,14 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
 // A chain is the book's part for one rollup: its final accounts, and the promised legs on top of them.
 type chain struct {
-	*config.Chain
+	*genesis.Chain
 	chainTotals
 	accounts *accounts.Table
 	senders  flatmap.Map[common.Address, sender] // those with open legs

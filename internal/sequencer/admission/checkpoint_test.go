@@ -13,12 +13,12 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -40,7 +40,7 @@ type givenPromise struct {
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
-	r := newRig(t, func(g *config.Genesis) {
+	r := newRig(t, func(g *genesis.Genesis) {
 		g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit, g.GraceBlocks = 4_000_000, 500_000, 8
 		g.AccountGasShareBps, g.RecipientSurcharge = 5000, 1
 	})
@@ -241,7 +241,7 @@ func TestARestoredBookIsTheSameBookAndKeepsItsPromises(t *testing.T) {
 	var broken, closing, disowned bool // which rare states were restored
 	for seed := range uint64(6) {
 		h := newHistory(t, seed)
-		steady := newRig(t, func(g *config.Genesis) { *g = *h.g })
+		steady := newRig(t, func(g *genesis.Genesis) { *g = *h.g })
 		for range 400 {
 			h.step()
 			steady.follow(h.rig)

@@ -7,9 +7,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
@@ -62,7 +62,7 @@ func (g *Gates) DecodeRLP(in *rlp.Stream) error {
 		return err
 	}
 	count, err := rlp.CountValues(list)
-	if err != nil || count > config.MaxChains {
+	if err != nil || count > genesis.MaxChains {
 		return wire.ErrMalformed
 	}
 	*g = make(Gates, count)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 func FuzzGatesDecodeAsByReflection(f *testing.F) {
@@ -27,7 +27,7 @@ func FuzzGatesDecodeAsByReflection(f *testing.F) {
 		var got Gates
 		var want []BlockWindow
 		err := rlp.DecodeBytes(data, &got)
-		wellFormed := rlp.DecodeBytes(data, &want) == nil && len(want) <= config.MaxChains
+		wellFormed := rlp.DecodeBytes(data, &want) == nil && len(want) <= genesis.MaxChains
 		if (err == nil) != wellFormed {
 			t.Fatalf("%x: got the error %v; well formed: %t", data, err, wellFormed)
 		}

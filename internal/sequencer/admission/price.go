@@ -6,7 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Block space costs the base fee until it is in demand. Demand is measured as a load, where 1 is all that the base
@@ -35,7 +35,7 @@ type usage struct{ gas, bytes uint64 }
 func (u usage) plus(v usage) usage { return usage{u.gas + v.gas, u.bytes + v.bytes} }
 
 // weight returns the space in gas, by whichever of a block's two limits it takes more of.
-func (u usage) weight() uint64 { return max(u.gas, u.bytes*config.GasPerByte) }
+func (u usage) weight() uint64 { return max(u.gas, u.bytes*genesis.GasPerByte) }
 
 func (c *chain) holds(u usage) bool { return u.gas <= c.GasLimit && u.bytes <= c.ByteLimit() }
 
@@ -46,18 +46,18 @@ func (c *chain) backlogLoad(block uint64, used usage) load {
 }
 
 // recipientShare returns how much of a block's gas one recipient may take.
-func (c *chain) recipientShare(g *config.Genesis) uint64 {
+func (c *chain) recipientShare(g *genesis.Genesis) uint64 {
 	return c.GasLimit * g.AccountGasShareBps / 10_000
 }
 
-func (c *chain) recipientLoad(g *config.Genesis, gas uint64) load {
+func (c *chain) recipientLoad(g *genesis.Genesis, gas uint64) load {
 	part := load(gas) * fullLoad / load(max(c.recipientShare(g), 1))
 	const start, span = fullLoad * 30 / 100, fullLoad * 20 / 100 // so that 50% gives a load of 1, and 70% one of 2
 	return (max(part, start) - start) * fullLoad / span
 }
 
 // recipientPrice returns the minimum gas price for a recipient with that load.
-func (c *chain) recipientPrice(g *config.Genesis, at load) uint64 {
+func (c *chain) recipientPrice(g *genesis.Genesis, at load) uint64 {
 	return c.price(g.RecipientSurcharge, min(at, 2*fullLoad), plainTransfer)
 }
 
@@ -85,14 +85,14 @@ func (c *chain) price(surcharge uint64, at load, space usage) uint64 {
 var plainTransfer = usage{gas: params.TxGas}
 
 // minGasPrice returns what a plain transfer must offer now, if its recipient is not in demand.
-func (c *chain) minGasPrice(g *config.Genesis) uint64 {
+func (c *chain) minGasPrice(g *genesis.Genesis) uint64 {
 	block, used := c.fit(plainTransfer)
 	return c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(plainTransfer)), plainTransfer)
 }
 
 // suggestedGasPrice returns a price that would still admit a plain transfer to any recipient, if demand rose somewhat.
 // A wallet asks for a price before it names the recipient, so the dearest recipient counts.
-func (c *chain) suggestedGasPrice(g *config.Genesis) uint64 {
+func (c *chain) suggestedGasPrice(g *genesis.Genesis) uint64 {
 	block, used := c.fit(plainTransfer)
 	suggested := c.BaseFee
 	backlog := c.backlogLoad(block, used.plus(plainTransfer))

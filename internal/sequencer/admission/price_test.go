@@ -4,16 +4,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 const bigGas = 1 << 24
 
 // newMarket returns a rig with the default block size and prices, and rich senders.
 func newMarket(t *testing.T) *rig {
-	return newRig(t, func(g *config.Genesis) {
-		defaults := config.DefaultGenesis(time.Unix(1000, 0))
+	return newRig(t, func(g *genesis.Genesis) {
+		defaults := genesis.Default(time.Unix(1000, 0))
 		g.Chains, g.InitialBalance = defaults.Chains[:2], defaults.InitialBalance
 		g.AccountGasShareBps, g.BacklogSurcharge, g.RecipientSurcharge = defaults.AccountGasShareBps, defaults.BacklogSurcharge, defaults.RecipientSurcharge
 	})
@@ -43,7 +43,7 @@ func (s *stuffer) buy(limit float64) (wei float64) {
 			spends = append(spends, leg)
 		}
 		request := s.request(spends...)
-		request.MaxBlocksAhead = config.MaxBlocksAhead
+		request.MaxBlocksAhead = genesis.MaxBlocksAhead
 		cost := float64(price) * float64(s.shape.gas) * float64(s.legs)
 		if cost > limit {
 			return 0

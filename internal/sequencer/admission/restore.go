@@ -13,17 +13,17 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // entryReaders is how many goroutines read the entries of the open legs.
 const entryReaders = 4
 
 // Restore reads a checkpoint. The accounts, the statements and the open legs are read side by side.
-func Restore(g *config.Genesis, in *checkpoint.Reader) (*Book, error) {
+func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b := New(g)
 	head := savedHead{Version: rulesVersion, Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
 	if len(in.Data) > 0 {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
 
@@ -31,7 +31,7 @@ const never = ^uint64(0)
 // A chain walks along one rollup's final blocks, and along the legs promised on it.
 type chain struct {
 	*auditor
-	config.Chain
+	genesis.Chain
 	index  int
 	pull   func() (*history.Block, bool)
 	ahead  *history.Block // read, but not yet reached

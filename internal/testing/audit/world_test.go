@@ -10,9 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
@@ -48,7 +48,7 @@ type world struct {
 func hashOf(parts ...any) common.Hash { return crypto.Keccak256Hash(fmt.Appendln(nil, parts...)) }
 
 func (w *world) promise() {
-	g := config.DefaultGenesis(time.UnixMilli(1e12))
+	g := genesis.Default(time.UnixMilli(1e12))
 	g.Chains = g.Chains[:2]
 	g.Chains[0].GasLimit, g.Chains[1].GasLimit = gasLimit, gasLimit
 	w.Run = history.Run{Genesis: g, StartMs: g.TimeMs, Workload: &workload.Workload{Accounts: senders}}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -18,7 +19,7 @@ func configure(dir string, o Options) (*config.Network, error) {
 	if _, err := os.Stat(filepath.Join(dir, config.GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
 		return reconfigure(dir, o)
 	}
-	g := config.DefaultGenesis(time.Now().Truncate(time.Second))
+	g := genesis.Default(time.Now().Truncate(time.Second))
 	g.Testing = true
 	t := config.Topology{Tuning: config.DefaultTuning()}
 	t.Tuning.Limits = config.LoadTestLimits()
@@ -71,7 +72,7 @@ func reconfigure(dir string, o Options) (*config.Network, error) {
 	return c, c.SaveTopology()
 }
 
-func (o Options) apply(g *config.Genesis, t *config.Tuning) {
+func (o Options) apply(g *genesis.Genesis, t *config.Tuning) {
 	if o.Genesis != nil {
 		o.Genesis(g)
 	}
@@ -80,7 +81,7 @@ func (o Options) apply(g *config.Genesis, t *config.Tuning) {
 	}
 }
 
-func placeLocally(g *config.Genesis, counts map[config.Role]int, port int) ([]config.Node, error) {
+func placeLocally(g *genesis.Genesis, counts map[config.Role]int, port int) ([]config.Node, error) {
 	hosts := map[config.Role][]string{}
 	for role, count := range counts {
 		hosts[role] = slices.Repeat([]string{loopback}, max(count, 0))

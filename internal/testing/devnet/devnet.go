@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -36,7 +37,7 @@ type Options struct {
 	// Binary is the keelhaul command; by default, the running program.
 	Binary string
 	// Genesis and Tuning change the defaults. A network is not resumed if Genesis would change its rules.
-	Genesis func(*config.Genesis)
+	Genesis func(*genesis.Genesis)
 	Tuning  func(*config.Tuning)
 	// Log is told of faults, and of nodes that die unasked.
 	Log *slog.Logger

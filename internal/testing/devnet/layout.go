@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // Place names one node for each host that is listed for a role, and gives it ports from port upward. A host may
 // be listed many times. The hosts of config.Rollup go with the chains of g, in order.
-func Place(g *config.Genesis, hosts map[config.Role][]string, port int) ([]config.Node, error) {
+func Place(g *genesis.Genesis, hosts map[config.Role][]string, port int) ([]config.Node, error) {
 	if port < 1 || port > 1<<16-portSpan {
 		return nil, fmt.Errorf("set --port to between 1 and %d", 1<<16-portSpan)
 	}

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
@@ -33,7 +33,7 @@ type History struct {
 
 // A Run describes the rest.
 type Run struct {
-	Genesis  *config.Genesis    `json:"genesis"`
+	Genesis  *genesis.Genesis   `json:"genesis"`
 	Workload *workload.Workload `json:"workload"`
 	StartMs  int64              `json:"startMs"` // of the first phase, in Unix milliseconds
 	Share    int                `json:"share"`   // from 0; share 0 also watches the network

@@ -11,7 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
@@ -28,7 +28,7 @@ func request(i int) *Request {
 // writeShare gives each of three shares every third request.
 func writeShare(t *testing.T, share int, startMs int64) string {
 	dir := filepath.Join(t.TempDir(), "history")
-	w, err := Create(dir, &Run{Genesis: config.DefaultGenesis(time.UnixMilli(1)), Workload: new(workload.Workload), StartMs: startMs, Share: share, Shares: 3})
+	w, err := Create(dir, &Run{Genesis: genesis.Default(time.UnixMilli(1)), Workload: new(workload.Workload), StartMs: startMs, Share: share, Shares: 3})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,8 +4,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -68,7 +68,7 @@ func (r *Request) ID() common.Hash {
 }
 
 // PromiseHash returns the hash of the promise that the request got.
-func (r *Request) PromiseHash(g *config.Genesis) common.Hash {
+func (r *Request) PromiseHash(g *genesis.Genesis) common.Hash {
 	p := promise.Promise{
 		Sequence: r.Receipt.Sequence, RequestID: r.ID(), Beneficiary: r.Receipt.Beneficiary,
 		Penalty: r.Receipt.Penalty, Deadline: r.Receipt.Deadline,

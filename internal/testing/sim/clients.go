@@ -6,9 +6,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -84,7 +84,7 @@ func (c *clients) drawLegs() (keys []txKey) {
 // compose gives the legs their nonces, and the request a salt of its own.
 func (c *clients) compose(keys []txKey) *request {
 	r := &request{keys: keys, began: c.now}
-	r.MaxBlocksAhead = oneOf(c.random, []uint64{1, 2, 3, 3, config.MaxBlocksAhead})
+	r.MaxBlocksAhead = oneOf(c.random, []uint64{1, 2, 3, 3, genesis.MaxBlocksAhead})
 	binary.BigEndian.PutUint64(r.Salt[:], uint64(len(c.requests)))
 	var hashes []common.Hash
 	for i := range keys {

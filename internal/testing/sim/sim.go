@@ -37,6 +37,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -119,9 +120,9 @@ const unit = 2e16
 
 // drawNetwork keeps everything small, so that blocks fill, funds run out and caps bind within seconds.
 func drawNetwork(r *rand.Rand, s script) *config.Network {
-	g := config.DefaultGenesis(genesisTime)
+	g := genesis.Default(genesisTime)
 	g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = pick[int64](r, 80, 500, 1000), 250, 20
-	g.InitialBalance, g.MaxPenalty, g.BeneficiaryExposureBps = config.Ether(4), uint256.NewInt(3*unit), 1500
+	g.InitialBalance, g.MaxPenalty, g.BeneficiaryExposureBps = genesis.Ether(4), uint256.NewInt(3*unit), 1500
 	if s != disaster && !s.isStandstill() && chance(r, 30) { // The half unit is never paid out, and backs the last request.
 		g.Escrow.Mul(uint256.NewInt(unit/2), uint256.NewInt(2*(40+r.Uint64N(100))+1))
 		g.ChainExposureBps = 7000

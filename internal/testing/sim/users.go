@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 const (
@@ -58,14 +58,14 @@ func memoize[K comparable, V any](compute func(K) V) func(K) V {
 func userKey(user int) *ecdsa.PrivateKey { return keyOf(fmt.Sprint("user ", user)) }
 
 func sign(k txKey) *ethtx.Tx {
-	rules := config.DefaultGenesis(genesisTime).Chains[k.chain]
+	rules := genesis.Default(genesisTime).Chains[k.chain]
 	to := crypto.PubkeyToAddress(userKey((k.user + 1 + int(k.nonce)) % users).PublicKey)
 	tx := &types.DynamicFeeTx{ChainID: new(big.Int).SetUint64(rules.ChainID), Nonce: k.nonce, To: &to, Value: big.NewInt(1), Gas: userGas, GasFeeCap: big.NewInt(userPrice)}
 	switch k.kind {
 	case hot:
 		tx.To, tx.Gas = &common.Address{0x40}, 2*userGas
 	case lavish:
-		tx.Value = config.Ether(1).ToBig()
+		tx.Value = genesis.Ether(1).ToBig()
 	case probe:
 		tx.GasFeeCap.SetUint64(rules.BaseFee)
 	}

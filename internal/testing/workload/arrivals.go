@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // A Kind says whether a request is valid, or which noise it is.
@@ -45,7 +45,7 @@ type Leg struct {
 }
 
 // Arrivals yields the whole run's requests in order of time, for a network that has the workload's chains.
-func (w *Workload) Arrivals(g *config.Genesis) iter.Seq[Arrival] {
+func (w *Workload) Arrivals(g *genesis.Genesis) iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
 		random, serial := rand.New(rand.NewPCG(uint64(w.Seed), 0)), uint64(0)
 		for i, phase := range w.Phases {
@@ -85,7 +85,7 @@ type traffic struct {
 	nextBlockOnly                     float64
 }
 
-func (w *Workload) traffic(phase int, g *config.Genesis) *traffic {
+func (w *Workload) traffic(phase int, g *genesis.Genesis) *traffic {
 	m := w.mix(phase)
 	t := &traffic{
 		workload: w, nextBlockOnly: *m.NextBlockOnly,

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
@@ -20,7 +20,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		fuzztest.LimitAllocations(t, text, func() {
 			if w, err := Parse(text); err == nil {
-				w.Shape(config.DefaultGenesis(time.Now()))
+				w.Shape(genesis.Default(time.Now()))
 				w.PhaseAt(w.Duration())
 			}
 		})

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Begins returns when a phase begins. The run ends when phase len(w.Phases) would.
@@ -58,7 +58,7 @@ func (w *Workload) Scale(peak float64) error {
 			p.RampTo = new(*p.RampTo * peak / before)
 		}
 	}
-	g := config.DefaultGenesis(time.Time{})
+	g := genesis.Default(time.Time{})
 	w.Shape(g)
 	for name, chain := range w.Chains {
 		chain.GasLimit = uint64(math.Ceil(float64(g.Chains[g.ChainByName(name)].GasLimit) * peak / before))

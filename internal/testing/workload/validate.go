@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 const (
@@ -57,7 +57,7 @@ func (w *Workload) validate() error {
 }
 
 func (w *Workload) validateNetwork(p *problems) {
-	g := config.DefaultGenesis(time.Time{})
+	g := genesis.Default(time.Time{})
 	var known []string
 	for _, chain := range g.Chains {
 		known = append(known, chain.Name)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // A Workload is a network, its traffic and its faults.
@@ -142,7 +142,7 @@ func Parse(text []byte) (*Workload, error) {
 }
 
 // Shape changes g into the genesis of the workload's network.
-func (w *Workload) Shape(g *config.Genesis) {
+func (w *Workload) Shape(g *genesis.Genesis) {
 	for i := range g.Chains {
 		if chain, ok := w.Chains[g.Chains[i].Name]; ok {
 			g.Chains[i].GasLimit, g.Chains[i].OffsetMs = cmp.Or(chain.GasLimit, g.Chains[i].GasLimit), chain.OffsetMs

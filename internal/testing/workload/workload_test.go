@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 const example = `{
@@ -28,12 +28,12 @@ const example = `{
   "faults": [{"at": 3, "do": "lag", "target": "quay", "ms": 250}]
 }`
 
-func parseExample(t *testing.T) (*Workload, *config.Genesis) {
+func parseExample(t *testing.T) (*Workload, *genesis.Genesis) {
 	w, err := Parse([]byte(example))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return w, config.DefaultGenesis(time.Now())
+	return w, genesis.Default(time.Now())
 }
 
 func TestTheShippedWorkloadsLoad(t *testing.T) {

@@ -15,15 +15,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An operator admits requests as Keelhaul would, reading them with go-ethereum alone.
 type operator struct {
-	genesis *config.Genesis
+	genesis *genesis.Genesis
 	key     *ecdsa.PrivateKey
 	tamper  func(*promise.Promise) // before signing
 
@@ -37,7 +37,7 @@ type lane struct {
 	chain  uint64
 }
 
-func newOperator(g *config.Genesis) *operator {
+func newOperator(g *genesis.Genesis) *operator {
 	key, _ := crypto.GenerateKey()
 	g.Signers = []common.Address{crypto.PubkeyToAddress(key.PublicKey)}
 	return &operator{genesis: g, key: key, tamper: func(*promise.Promise) {}, nonces: map[lane]uint64{}, receipts: map[common.Hash]*promise.Receipt{}}

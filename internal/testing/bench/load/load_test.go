@@ -7,8 +7,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
@@ -23,7 +23,7 @@ func newRun(t *testing.T, seconds float64) *history.Run {
 	w.Accounts, w.Connections, w.Senders, w.Recipients = 10, 4, nil, nil
 	w.Noise = &workload.Noise{Duplicate: 0.1, Conflict: 0.1, Overspend: 0.1, Invalid: 0.1}
 	w.Phases = []workload.Phase{{Seconds: seconds, Rate: 150}}
-	return &history.Run{Genesis: config.DefaultGenesis(time.Now()), Workload: w, Shares: 1}
+	return &history.Run{Genesis: genesis.Default(time.Now()), Workload: w, Shares: 1}
 }
 
 func play(t *testing.T, run *history.Run, gateways ...string) []*history.Request {

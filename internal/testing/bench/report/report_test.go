@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
@@ -35,7 +35,7 @@ func TestPercentilesAreCloseAndNeverFlatter(t *testing.T) {
 // A hundred requests a second are answered in 2 ms. After 2 s of warm-up, one is refused and one is lost. A fault
 // at 15.5 s holds the answers until 16.7 s.
 func stalledRun() (*history.Run, []*history.Request) {
-	g := config.DefaultGenesis(time.UnixMilli(1e12))
+	g := genesis.Default(time.UnixMilli(1e12))
 	run := &history.Run{
 		Genesis: g, StartMs: g.TimeMs, Faults: []history.Fault{{Fault: workload.Fault{At: 15.5}}},
 		Workload: &workload.Workload{Phases: []workload.Phase{{Seconds: 2, Measure: new(false)}, {Seconds: 20}}},

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
@@ -29,7 +29,7 @@ func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *r
 	number := uint64(header.Number)
 	block, err := w.askChain(ctx, chain, number)
 	if err != nil {
-		if rereads := w.rereads[chain]; len(rereads) == 0 || rereads[len(rereads)-1]+config.MaxBlocksAhead < number {
+		if rereads := w.rereads[chain]; len(rereads) == 0 || rereads[len(rereads)-1]+genesis.MaxBlocksAhead < number {
 			w.rereads[chain] = append(rereads, number)
 		}
 		err = w.members.insist(ctx, func(url string) (err error) {

@@ -1,8 +1,6 @@
-// Package config describes a network: its genesis, which is public and never changes, and its topology, which
-// says where each node runs. A configuration directory holds both, and the nodes' keys:
-//
-//	genesis.json   network.toml   ca.crt   keys/NAME.crt   keys/NAME.key   keys/NAME.signer
-package config
+// Package genesis holds the rules of a network that are public and never change: its chains, its timing, its
+// collateral and its first signers. Every node and every auditor must use the same Genesis.
+package genesis
 
 import (
 	"encoding/json"
@@ -106,8 +104,8 @@ func InEther(wei uint256.Int) float64 {
 	return ether
 }
 
-// DefaultGenesis returns the documented defaults, without keys, for a network whose blocks 0 stand at start.
-func DefaultGenesis(start time.Time) *Genesis {
+// Default returns the documented defaults, without keys, for a network whose blocks 0 stand at start.
+func Default(start time.Time) *Genesis {
 	const settlementChainID = 0x4273b8
 	g := &Genesis{
 		SettlementChainID: settlementChainID, TimeMs: start.UnixMilli(), SlotMs: 2000, SettlementBlockMs: 1000,
