@@ -1,6 +1,6 @@
 # One connection is too thin
 
-**Problem.** On one set of machines, [the check](final.md) of `5c51ec9` had no receipt for 4.5 s when the quorum needed a follower that was behind, and sequencers took up to 35 s to catch up.
+**Problem.** On one set of machines, [the check](runs/final.md) of `5c51ec9` had no receipt for 4.5 s when the quorum needed a follower that was behind, and sequencers took up to 35 s to catch up.
 We blamed slow cores. But three of its figures came to the same rate, 40 to 50 MB/s: a checkpoint's transfer, the log after it, and that follower's backlog. The log itself grows by 27.
 
 So we probed other machines of that kind, with no node on them:

@@ -23,7 +23,7 @@
 | Ten pauses and isolations of the leader in 30 s | 19 requests were refused with `sender_recovering`, though nothing had missed | A replica that woke reported its second-old acknowledgements as fresh, and so as the best | The age of a replica's last answer counts as delay |
 | `TestARollingRestartRefusesAndBreaksNothing`, while ticks were made lazier | A leader stopped without logging its successor | The loop could leave between a message and its `Flush` | It leaves only after a `Flush` |
 | `TestOnlyAFullCopyBringsServiceBack`, on two cores | `nonce_too_high` after the recovery | The test stopped all three sequencers, for longer than the cut-off, just after a promise, and took that promise's delivery for granted | The test: each such promise has its own sender, must be remembered exactly, and must be kept or paid |
-| [The independent check](checks.md#what-fell-short), on separate machines | No receipt for 537 ms, 1.5 s after a failover | Not proved. Later the same leader's event loop stood still for 521 ms while idle; its disk and network did not. That machine had 258 s of stolen CPU time, against 11 s on its peer | Open; probably the machine |
+| [The independent check](runs/checks.md#what-fell-short), on separate machines | No receipt for 537 ms, 1.5 s after a failover | Not proved. Later the same leader's event loop stood still for 521 ms while idle; its disk and network did not. That machine had 258 s of stolen CPU time, against 11 s on its peer | Open; probably the machine |
 | Three times the load that three sequencers with 24 MiB/s disks can serve | After 16 s of clean refusals, no receipt for 10 s, a hand-over, and 10,023 promises broken and paid | Checkpoints were paced by the clock alone. On a disk slower than that pace they queued in front of the log's fsync, on all three at once | Each piece of a checkpoint waits for the one before. The same run then broke nothing and held no election |
 | Independent review, by reading, of the change to `TestOnlyAFullCopyBringsServiceBack` | The test was changed, and then a real delay turned up behind its failure | The old test was wrong: when all three sequencers stop, a promise need only be remembered, and kept or paid. But lazier ticks had also made legs, which stream only on a tick, wait for one tick more; d345f66 fixed that order | The new test is stricter on what is promised (both receipts, their verdicts, the exact payment), but not as strict on delivery: it passes even if both always miss, so it would not have caught that delay. On the reviewer's advice it now demands, before the second fault, that the promise made before the first is kept. The loop loses no tick, but a chain now notices a silent source up to about 40 ms later. Open: [2 misses in 20 runs against none in 17](idle.md) neither shows nor rules out a remaining delay |
 | Review of the new adoption of accounts | After an override, a pending nonce could read 0; and a malformed piece could reopen a chain with accounts missing | The query ignored that the table was being replaced; pieces were not checked | It answers `unavailable`; the leader checks every piece before it proposes any |
@@ -41,13 +41,13 @@
 | A reading of the bench | A run that SIGUSR1 ended during a ramp reported the ramp's target as its `rate` | The phase was shortened, and kept its `rampTo` | It ends at the rate that it reached |
 | Two independent checks | After the loss of all sequencers, up to 0.8% of the load was refused for its nonce until the end | No wrong answer. Requests were admitted by way of a gateway that their client had left, while the copy was refused as `overloaded`. Each such sender is refused once, when it is next drawn | Documented in [outage.md](outage.md); no code changed |
 | The fourth independent check | Promises from the first 2 s of renewed service broke | They were made before the outage. The check dates a promise by its receipt, which came when the request was sent again | The guarantees are corrected; no code changed |
-| [The last check](final.md) | The leader's loss broke 18 promises, 20 s after a follower had restarted on an old disk | The follower said that it was ready, 17 s behind | See [catching-up.md](catching-up.md) |
+| [The last check](runs/final.md) | The leader's loss broke 18 promises, 20 s after a follower had restarted on an old disk | The follower said that it was ready, 17 s behind | See [catching-up.md](catching-up.md) |
 | The last check | An oracle took 114 s to catch up, with small segments | Each segment's writeback was spread over a whole block's time | All that waits is spread once |
 | Review of [reuse](reuse.md), by reading | A crash could have cost a replica its synced log | An older bug: a prune in the background could overlap a reset or another prune, and leave a hole, at which the log is cut | They take turns. `TestAResetLeavesNothingOfAPruneUnderWay` |
 | The same review | A read-only file could become a spare; a spare could be freed before its name was durable; a failed write freed one all at once | Oversights in the new code | Mended. The first one's test cannot fail as root |
 | Reading the code | A disk that garbled an old block under a running node made it answer wrongly: 282 times, when the check later tried it on the old code | Parts of a record were read unchecked, since its checksum covers the whole | A checksum for each 4 KiB is kept in memory. `TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt` |
 | Review of that fix, by reading | After one failed read, a chain denied landed transactions | The second try at a half-indexed block took it for a pruned one | The first failure stays. `TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied` |
-| [The last check](final.md) | A final block's `size` changed when its chain was rebuilt | It was the stored bytes, and a rebuild brings no bodies | It is the size of the list of hashes |
+| [The last check](runs/final.md) | A final block's `size` changed when its chain was rebuilt | It was the stored bytes, and a rebuild brings no bodies | It is the size of the list of hashes |
 | The last check, in G | A node with a garbled disk logged nothing, and a gateway passed on a member's errors although two others were sound | The error went only to the client, and counted as an answer | It is logged once. After an internal error the next server is asked, so the call waits for its deadline if that one is paused |
 | The last check, in H | With a quorum that needed a slow disk, a tenth of what that disk can carry was served | The leader's queue was full of frames that their gateways had given up | See [resends.md](resends.md) |
 | A reading of the whole tree | **A node whose data directory had a name such as `a[1]` started a new log at every start**, and so lost all since its checkpoint | The directory was part of a pattern for finding files | It is listed. `TestALogIsFoundAgainInADirectoryWithAnyName` |

@@ -1,6 +1,6 @@
 # Rebuilding a replica under load
 
-**Problem.** [The last check](final.md) wiped the leader 20 s after a follower had restarted on an old disk. There was no receipt for 742 ms, and 18 promises broke.
+**Problem.** [The last check](runs/final.md) wiped the leader 20 s after a follower had restarted on an old disk. There was no receipt for 742 ms, and 18 promises broke.
 The follower had fetched the leader's stored checkpoint, which was 36 s old. It then gained on the log at only twice real time, and called itself ready on reaching its
 [marker](suspect-disks.md), 17 s behind. So earlier figures for "ready" were too good, by the time that the rest of the log took.
 
@@ -46,7 +46,7 @@ It also found that the simulation applied any backlog at once, and so never came
 
 ## A window too small
 
-[The check](final.md) then found a follower that stayed some 5,000 entries behind for two minutes, until the load ended. It was mostly idle, and the leader's host took two cores.
+[The check](runs/final.md) then found a follower that stayed some 5,000 entries behind for two minutes, until the load ended. It was mostly idle, and the leader's host took two cores.
 A follower got at most 2 MiB in each round trip, its fsync and every queue included, so at 75 ms it could never gain. We paused one for 8 s at 40,000 a second, on separate machines, one run each:
 
 | window | delay added to what it sends | behind |
@@ -69,7 +69,7 @@ A new test failed on that, and we left the step out, which a reviewer found less
 | **A ration for each follower** (`839abcb`) | Chosen. Once it is spent, the store gives raft nothing to send, from memory or disk, until the next tick |
 
 The step is back in the test, which a reviewer found stricter than each earlier version. Another new test had to acknowledge and tick in the other order for the last design; a second reviewer accepted that.
-On A that second has since been under 15 ms in five runs of six, and 18 in the other. But no run on A compared the two commits, and on B, run alternately, [the host's noise was larger than any gain](first-figures.md#faults).
+On A that second has since been under 15 ms in five runs of six, and 18 in the other. But no run on A compared the two commits, and on B, run alternately, [the host's noise was larger than any gain](runs/first-figures.md#faults).
 
 **The cost.** The ration is lifted only after 50 ms in which nothing was applied, so a quorum that suddenly needs that follower waits so much longer.
 

@@ -52,7 +52,7 @@ steady.json whole, alternately, with the machine's memory as it came: partly war
 
 On seed 3 **the old code has the better window**. The new code's two misses are the machine's [own stall](soak.md#a-stall-every-two-minutes), which met the old code's seed 3 before its measured phase, and so may be its 90.
 
-**Left.** A backlog's burst can still [outrun the touching](final.md#every-failure-seen) on a leader (failure 32). The new measure of the heap leaves out its free gaps, which the old one counted, and a large buffer
+**Left.** A backlog's burst can still [outrun the touching](runs/final.md#every-failure-seen) on a leader (failure 32). The new measure of the heap leaves out its free gaps, which the old one counted, and a large buffer
 may fit none of them. That may be part of the cause; we have not played that fault on the old code.
 
 ## In the tests

@@ -51,5 +51,5 @@ cover only a commit of 50 ms, an election and delivery. A needless election now 
 8 cores. On a machine with a load average of 49, a follower once went 104 ms without hearing its leader, so there is little to gain below that.
 The limit on a chain's lag went from 400 to 300 ms, to stay below the cut-off.
 
-What the shorter cut-off costs: in [the check on separate machines](check-of-stalls.md), a leader fell silent just after a stall, while a follower was still behind.
+What the shorter cut-off costs: in [the check on separate machines](runs/check-of-stalls.md), a leader fell silent just after a stall, while a follower was still behind.
 Its successor served after 500 ms, and 367 unsigned promises broke. A cut-off of 500 ms might have saved some of them.

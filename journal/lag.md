@@ -37,4 +37,4 @@ know that, its pings ask for too little, and a chain that pulls from it answers 
 delivered something every 50 ms. At 200,000 requests a second, with the leader's link full, that broke 109,915 promises on two
 chains with no fault at all. Now the leader adds to a follower's delays the time by which its book trails, and a chain leaves a source that is
 150 ms behind another replica. Four runs at that rate since then broke none, but they also had rarer checkpoints, and one before the fix broke none either. It also fits the 3,636 that
-[a check](checks.md) saw break while a deposed leader was catching up, though a stall of that machine fits as well.
+[a check](runs/checks.md) saw break while a deposed leader was catching up, though a stall of that machine fits as well.

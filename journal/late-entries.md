@@ -56,4 +56,4 @@ their receipts, a resignation that lies, and one that is never sent.
 The simulation cannot stop a process within one turn of its loop. A leader that is paused between reading the clock and writing the legs to
 their sockets sends them late. We first took that for tens of microseconds. A review pointed out that it includes deciding the entry, so
 at full load it is a good share of the leader's time. If only the leader is paused, its successor delivers those legs in time. If all
-sequencers are, the promises of that entry break, unsigned, and are paid. [The measurements](recovery-figures.md) have such pauses.
+sequencers are, the promises of that entry break, unsigned, and are paid. [The measurements](runs/recovery-figures.md) have such pauses.

@@ -31,7 +31,7 @@ On separate machines it adds a fourth round trip to three; we did not measure th
 Waiting cannot meet the rule that a slow or dead chain delays nobody else's receipt: each time that any chain stumbles, all receipts wait 20 ms,
 which is more than the target for p99. And because of that timeout it is no complete protection either.
 
-What sending first leaves open is the loss of all sequencers' *machines* at once. [The independent check](check-of-stalls.md) met it twice, in
+What sending first leaves open is the loss of all sequencers' *machines* at once. [The independent check](runs/check-of-stalls.md) met it twice, in
 runs with 25 such losses each: 13 and 63 signed promises broke, and were paid. Waiting would probably have saved the 13. It would not have saved
 most of the 63, whose chain's socket had been stuck for 84 ms.
 

@@ -50,5 +50,5 @@ connection for two minutes. Go's HTTP client goes on dialling when its call is c
 paused chain kept a file descriptor. Now the dial ends with the call, and both symptoms are gone.
 
 **Open.** A flood of resent wallet transactions can still get new ones from the *same* address refused, as in failure 33 of
-[the last check](final.md). That is shedding, which weighs by address. The public `address_rate` keeps one address far
+[the last check](runs/final.md). That is shedding, which weighs by address. The public `address_rate` keeps one address far
 below overload, but the probe was not run again.

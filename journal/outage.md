@@ -1,6 +1,6 @@
 # After the loss of all sequencers
 
-**Problem.** [The checks](checks.md) saw two things that might have been wrong answers: up to 0.8% of the load was refused for
+**Problem.** [The checks](runs/checks.md) saw two things that might have been wrong answers: up to 0.8% of the load was refused for
 its nonce until the run's end, and promises from the first 2 s of renewed service broke.
 
 We ran the traffic of disks.json once, at 40,000 a second for 45 s, killed all three sequencers for 3 s at 10.3 s, and held

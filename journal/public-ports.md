@@ -5,7 +5,7 @@
 An independent audit stalled a chain across a seal with 288 KB of reads, and collected the penalties of its own broken
 promises. The reads ran as thousands of goroutines beside the one that verifies legs. Go's scheduler has no priorities, so that
 goroutine got its equal share. Only block rendering had a semaphore, and that was first come, first served: one batch kept
-others from whole blocks for 17 s ([the last check](final.md), failure 33).
+others from whole blocks for 17 s ([the last check](runs/final.md), failure 33).
 
 `e2e/ports_test.go` repeats the attack with seven kinds of flood. On the old code, in one run on a shared 32-core machine, the
 chain stood still for up to 889 ms. Promises broke in two floods: reads through a gateway, and `/status`, `/metrics` and garbage

@@ -1,6 +1,6 @@
 # Copies in the leader's queue
 
-**Problem.** In [the last check](final.md), one follower's disk was held to 16 MiB/s, about half of the load, and the other follower was paused. There was no receipt for 4.1 s.
+**Problem.** In [the last check](runs/final.md), one follower's disk was held to 16 MiB/s, about half of the load, and the other follower was paused. There was no receipt for 4.1 s.
 Worse, fewer than 2,000 a second came after that, where the disk should carry 20,000.
 
 **Cause.** A gateway that waits too long starts a new session, and sends all its unanswered requests again: after 0.2 s, 0.8 more, and then every 2. The leader kept the old sessions' frames in its queue, up to 5 MB each.
@@ -20,7 +20,7 @@ The same two faults, for 6 s at 40,000 a second, with no checkpoint under way. O
 | `b18effb` | 0 | 0 | 1,227 | 1,756 | 1,737 | 1,921 |
 | `5c51ec9` | 38 | 10,631 | 22,370 | 18,401 | 20,324 | 20,807 |
 
-In schedule H itself the gap there fell from 4.2 s to 2.4, but a second one of 2.5 followed, under 8,000 a second were served, and H failed [elsewhere](final.md#every-failure-seen).
+In schedule H itself the gap there fell from 4.2 s to 2.4, but a second one of 2.5 followed, under 8,000 a second were served, and H failed [elsewhere](runs/final.md#every-failure-seen).
 
 ## Late is not lost
 

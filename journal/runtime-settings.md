@@ -53,7 +53,7 @@ Turns 400 µs apart with entries 900 µs apart had 14.6, 12.8 and 10.8 ms.
 
 **A wrong guess.** The first comparison took away one scheduler setting at a time, found no loss for either, and nearly removed both.
 
-[The final figures](speed-figures.md) have the restarts, and what the removal costs on a host that takes back memory.
+[The final figures](runs/speed-figures.md) have the restarts, and what the removal costs on a host that takes back memory.
 The log still fills its page cache ahead during its first lap (`cacheAhead`); that was not compared by itself.
 
 [Braids](braids.md) were compared on separate machines, and stay.

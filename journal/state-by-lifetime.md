@@ -36,7 +36,7 @@ What Pebble would have saved is the code for recovery. We pay for that with [tes
 - **A transfer** sends those files from the disk, and captures nothing on the loop. It goes on to checkpoints that were saved meanwhile.
 
 The shortcut and the turns are deleted. Raft sees only the entries in memory; older ones are [sent beside it](../internal/platform/raftlog/catchup.go).
-That also removes the disk reads from the leader's loop, which were the likely cause of [failure 32](final.md#every-failure-seen).
+That also removes the disk reads from the leader's loop, which were the likely cause of [failure 32](runs/final.md#every-failure-seen).
 
 ## What we got wrong
 

@@ -55,7 +55,7 @@ The first run of all this, with the old recovery, book and disk (13 s each, one 
 | `09086f8` | 2.8 | 5.7 | 2.48 | 3.21 | 1.24 | 7.4 |
 
 The sequencers did not get cheaper. They spend what they saved on 1,400 entries a second in place of 870.
-[The final figures](speed-figures.md) are of the finished code.
+[The final figures](runs/speed-figures.md) are of the finished code.
 
 ## Where an entry's time goes now
 
@@ -88,4 +88,4 @@ The next entry begins at 688. No step but the fsync is over 130 µs, and most of
 | Hand-written encodings in place of RLP | Not built. The profile has 0.25 cores there, half of it copying that would stay |
 
 **A wrong guess.** We took it that requests expire in the order of their frames, and let one answer cover joined frames on that ground.
-After a lost answer they do not, and a client could have got another's outcome. [An independent check](check-of-wake-ups.md) found that, and seven more faults.
+After a lost answer they do not, and a client could have got another's outcome. [An independent check](runs/check-of-wake-ups.md) found that, and seven more faults.

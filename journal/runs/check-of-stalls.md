@@ -1,13 +1,13 @@
 # The check of stalls
 
-An independent check of [late entries](late-entries.md), of sending legs before signing, and of incremental checkpoints, by someone who wrote none of them.
+An independent check of [late entries](../late-entries.md), of sending legs before signing, and of incremental checkpoints, by someone who wrote none of them.
 
 **In 42 million promises, nothing was lost, given twice or left unpaid. But 32 promises broke that nothing excuses**, in two events: see [what failed](#what-failed).
 [The repeat](#the-repeat-after-the-last-fixes) saw both kinds again, and a third.
 
 ## What is promised
 
-Everything in [the guarantees](../docs/guarantees.md) that the recorder and the audit judge, as listed in [the last check](final.md), and now also:
+Everything in [the guarantees](../../docs/guarantees.md) that the recorder and the audit judge, as listed in [the last check](final.md), and now also:
 
 | promise | result |
 | --- | --- |
@@ -25,7 +25,7 @@ Everything in [the guarantees](../docs/guarantees.md) that the recorder and the 
 
 ## The runs
 
-[Schedules I to L](../e2e/check/schedules/machines) ran on twelve 8-core virtual machines, with steady.json's 40,000 requests a second and the recorder's 1,000.
+[Schedules I to L](../../e2e/check/schedules/machines) ran on twelve 8-core virtual machines, with steady.json's 40,000 requests a second and the recorder's 1,000.
 The machines talk through tunnels and their hosts are busy, so the median latency was 10 to 45 ms. Times are of these machines.
 An aimed loss of power is a SIGSTOP at the chosen moment, followed within a second by the loss, or within five on a capped disk.
 
@@ -45,7 +45,7 @@ No replay of the record was run.
 
 1. **A pause of all three, in L from 184.8 to 186.3 s, broke 19 promises.** Their sequence numbers run from 5,518,577 to 5,518,600, and they were asked for in the last 10 ms before the pause.
    Their receipts came 70 to 100 ms after it, for blocks that had sealed during it, and over 100 ms before the next death. They were paid.
-   This fits the window that [late entries](late-entries.md) admits, between the leader's look at the clock and its write to the chains' sockets.
+   This fits the window that [late entries](../late-entries.md) admits, between the leader's look at the clock and its write to the chains' sockets.
    That window also holds the book's work on the entry and a queue, so it is probably nearer a millisecond than tens of microseconds.
 2. **When all vanished in L at 104.8 s, 0.35 s after service had resumed, 13 promises broke whose receipts had been signed and sent.** Their sequence numbers lie from 3,223,083 to 3,223,270,
    and they missed Quay and Tallis. Clients held them about 3 ms after the death, once the clocks are corrected, so the receipts had left the leader and the legs had not. They were paid.
@@ -59,7 +59,7 @@ The check's own faults:
    So it flagged 5 of the recorder's promises in the first J, and the load's 15 in I and 1,110 in J. All were asked for within 30 ms of the death, and have the dead leader's epoch and blocks that sealed while no sequencer served.
    K's times were given 30 ms late, and those of L and the second J 10 ms late, after the clocks had been set.
 5. **The recorder was told of 10 outages in K, and the schedule has 11.** It failed "receipts resume within 3 s". Each of the 11 long gaps begins with a fault of all three disks or sequencers.
-6. **The audit reported three gaps in I and three in K.** They are the frozen and capped disks of over 3 s, which [it cannot see](../docs/bench.md).
+6. **The audit reported three gaps in I and three in K.** They are the frozen and capped disks of over 3 s, which [it cannot see](../../docs/bench.md).
 
 ## Three changes to tests, reviewed
 
@@ -90,7 +90,7 @@ The three columns count receipts that came before the next death, or just after 
 - **Legs in the kernel, now with a cause.** All vanished at 200.5 s, 0.4 s after service had resumed. Clients held the 63 receipts from 65 ms before the death, and all missed Otterby.
   This time the sockets were listed at each death. The leader's socket to Otterby held 512,513 unsent bytes, and had sent nothing for 84 ms. Its sockets to the other chains held none unsent.
   Otterby's receive window stood at 55,296 bytes, which is less than one of this network's large segments of 57,856, so TCP was probably waiting for it to open.
-  The connection was new, and met the burst of requests that had waited. The leader signs once the kernel has the legs, as [the guarantees](../docs/guarantees.md) admit.
+  The connection was new, and met the burst of requests that had waited. The leader signs once the kernel has the legs, as [the guarantees](../../docs/guarantees.md) admit.
 - **The loss of the leader alone broke 367 promises, 1.1 s after a stall had ended.** The first K was played up to 20 s late from its second fault on, by the checker's mistake, which is why K ran again.
   So the leader fell silent just after a cap of 6 s and two hand-overs, in the burst that follows a stall. Its successor was elected after 194 ms, with a follower 28 entries behind, and served after 500 ms.
   The gap was 540 ms, and Almsgate sealed 300 ms into it. No client had held these receipts before. The guarantees ask that the election and delivery fit the cut-off, and here they did not.

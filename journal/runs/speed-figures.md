@@ -1,14 +1,14 @@
 # The figures after the request path was rewritten
 
-This file has every final run of the work described in [wait-once.md](wait-once.md), [log-has-the-disk.md](log-has-the-disk.md),
-[chain-work.md](chain-work.md), [lanes.md](lanes.md) and [runtime-settings.md](runtime-settings.md). "The result" is `3b1831c`.
+This file has every final run of the work described in [wait-once.md](../wait-once.md), [log-has-the-disk.md](../log-has-the-disk.md),
+[chain-work.md](../chain-work.md), [lanes.md](../lanes.md) and [runtime-settings.md](../runtime-settings.md). "The result" is `3b1831c`.
 The *floor* is a program that moves the same bytes along the same path, and does no work.
 
 | | wanted | `670e5d2` | the result | |
 | --- | --- | --- | --- | --- |
 | p50 over the floor's, one machine | 2 | 3.3 | 2.8 | **missed** |
 | p99 over the floor's, one machine | 1.75 | 3.2 | 2.8 | **missed** |
-| p50 and p99 over the floor's, [separate machines](scale.md) | 1.3 and 1.5 | not run again | 1.29 and 1.55 | p99 **missed** |
+| p50 and p99 over the floor's, [separate machines](../scale.md) | 1.3 and 1.5 | not run again | 1.29 and 1.55 | p99 **missed** |
 | the nodes' cores, over those of `670e5d2` | 0.7 | 1 | 0.79 | **missed** |
 | the nodes' memory | 5 GiB | 9.9 | 4.5 | met |
 | bytes written for each receipt | 4,400 | 5,214 | 4,294 | met |
@@ -39,9 +39,9 @@ The soak below, on a Xeon with AVX-512, had 2.0 times the floor's median and 1.3
 ## Why the ratios are missed
 
 - **Recovery of senders without AVX-512.** A request waited 0.8 ms for it on the EPYC, and gateways and chains took 6.4 cores there against 3.3 on the Zen 5.
-  We rewrote the AVX2 formulas, which are now at 1.6 times their [roofline](lanes.md). That halves a pass of three or four signatures, but whole runs show no gain beyond their noise.
+  We rewrote the AVX2 formulas, which are now at 1.6 times their [roofline](../lanes.md). That halves a pass of three or four signatures, but whole runs show no gain beyond their noise.
 - **The leader's event loop.** On the Xeon it is busy 72% of the time at 40,000 a second, so each message waits for it. It spends 0.21 cores on proposing,
-  0.18 on deciding, 0.14 on sending legs and 0.07 on cleanup. Longer spacings between entries and between a gateway's reads [gained nothing](runtime-settings.md), nor did [shorter ones](scale.md).
+  0.18 on deciding, 0.14 on sending legs and 0.07 on cleanup. Longer spacings between entries and between a gateway's reads [gained nothing](../runtime-settings.md), nor did [shorter ones](../scale.md).
 
 ## Why double.json is missed
 
@@ -72,7 +72,7 @@ These remedies were tried there, each by itself, in runs of 14 to 17 s. That mac
 **Wrong guesses.** A p99 of replication near 48 ms in four runs looked like TCP's delayed acknowledgement, and then like BBR's probing. The time stamps showed neither.
 
 **Not built.** Parsing an entry while it is being synced would take 0.06 cores off the leader's loop, and sending legs from another thread 0.14.
-The second brings back a wake-up that [was removed](wait-once.md) for the sake of 40,000 a second.
+The second brings back a wake-up that [was removed](../wait-once.md) for the sake of 40,000 a second.
 
 ## The soak
 
@@ -84,7 +84,7 @@ One run of soak.json, seed 373728540, on a 32-core Xeon whose host takes back fr
 | the soak | 4.33 | 11.5 | **85.8** |
 | the floor, 30 s after | 1.99 | 8.06 | 9.3 |
 
-The slowest second of every other minute had a p99 of 58 to 157 ms. That is the period of this kind of machine's [own stall](soak.md#a-stall-every-two-minutes); the floor's short runs met none.
+The slowest second of every other minute had a p99 of 58 to 157 ms. That is the period of this kind of machine's [own stall](../soak.md#a-stall-every-two-minutes); the floor's short runs met none.
 In the minutes between, the slowest second had 14 to 61 ms. The longest gap between receipts was 113 ms.
 
 The nodes took 9.3 cores. Their peaks added up to **6.7 GiB**, which is more than in one minute, since the accounts and the chains' indexes fill up.

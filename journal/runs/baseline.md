@@ -22,6 +22,6 @@ slower than the plan assumed: one signature recovery took 55 Âµs alone and 127 Â
 - `keelhaul replay` of the second steady run judged the same 2,417,066 promises honored.
 
 **The baseline carries the load, and misses the 15 ms by a factor of 20 to 100.** The machine was saturated. Profiles
-showed three causes, each with its own file: recovering every sender twice ([lanes.md](lanes.md)), sixteen Go runtimes
-that each assumed all 32 cores ([runtime.md](runtime.md)), and rehashing a whole batch for each repeated request
-([repeats.md](repeats.md)).
+showed three causes, each with its own file: recovering every sender twice ([lanes.md](../lanes.md)), sixteen Go runtimes
+that each assumed all 32 cores ([runtime.md](../runtime.md)), and rehashing a whole batch for each repeated request
+([repeats.md](../repeats.md)).

@@ -1,6 +1,6 @@
 # The independent check
 
-Someone who wrote none of the system listed [its promises](../docs/guarantees.md), and wrote [`e2e/check`](../e2e/check)
+Someone who wrote none of the system listed [its promises](../../docs/guarantees.md), and wrote [`e2e/check`](../../e2e/check)
 from the public documents. Its clients send about 350 requests a second, with repeats at the other gateway, rivals for one
 nonce, and queries of receipts, nonces and verdicts. Its test doctors a real record in 22 ways, and each is caught.
 
@@ -106,7 +106,7 @@ What fell short:
 - The loss of every node broke 7,184 promises, against 2,065 before. They were paid up to 13 s after the missed seal, as
   settlement was down too. In all of B, 44,448 requests went unanswered.
 - After that outage, about 0.5% of the load was refused until the end, 95 s later. It may be the load's own nonces, out of
-  step after unanswered requests: neither judge found a wrong nonce. It was [traced later](outage.md).
+  step after unanswered requests: neither judge found a wrong nonce. It was [traced later](../outage.md).
 - Neither schedule has an override, or makes a settlement member fetch a checkpoint, so the last two fixes were only read.
 
 ## Tests that were changed after they failed
@@ -172,7 +172,7 @@ Nothing was found that loses data, changes a decision of the book or lets replic
 
 | changed test | judgement |
 | --- | --- |
-| `TestTheHeaviestClientLosesFirst` allowed 100 honest refusals as a flood begins | **Too loose.** The model has no clock or chance. Three cases lose none, and the market maker 32, and those are now the limits. Those 32 are [a shortfall of the shedder](limits.md#shedding), and stay. |
+| `TestTheHeaviestClientLosesFirst` allowed 100 honest refusals as a flood begins | **Too loose.** The model has no clock or chance. Three cases lose none, and the market maker 32, and those are now the limits. Those 32 are [a shortfall of the shedder](../limits.md#shedding), and stay. |
 | `TestOverloadIsRefusedBeforeDecoding` goes through the server | Stricter: it also shows that the server asks. Its call would be malformed if it were decoded. |
 | `TestPromisesQueriesAndMetrics` has a settlement member | Right: a gateway no longer falls back on the genesis, which a test of its own holds. |
 | The SDK's browser test ends Chromium's whole group | The same assertion, and a stricter clean-up, with no retries. Read, and not run. |
@@ -247,9 +247,9 @@ What fell short:
   refused as `unavailable`. Almost none of the next three seconds' was served. After that 40,000 a second were, with a p99 of about 450 ms.
 - **Service is poor for some seconds after an outage.** Twice the check's light clients met further gaps, while the load got receipts.
   After each of the four outages, promises broke that were made in the first two seconds of service: 13 of the check's.
-  It [turned out](outage.md) that they were made before the outage, and only their receipts came then.
+  It [turned out](../outage.md) that they were made before the outage, and only their receipts came then.
 - The loss of every node at once broke most of the promises of its last two seconds, far more than the staggered losses above. Payment took up to 13.6 s.
-- From B's first outage to its end, about 0.8% of the load was refused for its nonce. As before, neither judge found a wrong nonce. It was [traced later](outage.md).
+- From B's first outage to its end, about 0.8% of the load was refused for its nonce. As before, neither judge found a wrong nonce. It was [traced later](../outage.md).
 - B's last fault came after its load had ended, so C has it instead. Not tried: the override, damaged disks, five sequencers, a lagging chain and a lying operator.
 
 Neither the 3,636 broken promises nor the hand-over's refusals recurred, and no node logged a stall.

@@ -1,6 +1,6 @@
 # Stalls and restarts, measured
 
-These runs followed [late entries](late-entries.md), [legs before signatures](legs-first.md) and [state by its lifetime](state-by-lifetime.md).
+These runs followed [late entries](../late-entries.md), [legs before signatures](../legs-first.md) and [state by its lifetime](../state-by-lifetime.md).
 Each was `keelhaul bench --workload workloads/NAME.json --seed N` on a 32-core virtual machine. No run was repeated, and every audit was clean.
 
 ## Three seeds of each workload, at `114c534`
@@ -37,12 +37,12 @@ runs have it. [The independent check](check-of-stalls.md) judges the same rule.
 - **All sequencers killed six times** for a second, at full load (disks.json's traffic, seed 1624). 304 promises broke. Every one of their receipts
   came after the restart, so none was held before a kill. Service was back in 550 to 771 ms.
 - **All sequencers paused six times** for 2.5 s, likewise. **Three of the pauses broke 199 promises in all**: those of the entry that the leader had in hand.
-  They were signed after the pause, and paid. See [late entries](late-entries.md).
+  They were signed after the pause, and paid. See [late entries](../late-entries.md).
 - **soak.json**, seed 1625, beside a few short compilations: 72,001,878 receipts, and nothing broken or refused. No election, and a longest gap of 32 ms.
   p50 4.5, p99 11.1, worst 10 s 50. The median to the seal was 1,495. The sequencers' peak memory was 1,019, 939 and 934 MiB, against 1,280 wanted.
   This is one seed, where three were asked for. The largest sequencer in the fifteen runs above had 894 to 1,079 MiB.
 - **The simulation**: 50,000 seeds each of `TestSeeds` and `TestStalls`, from 3,000,000, all passed. The 100,000 before them, from 2,000,000,
-  had found [two bugs](state-by-lifetime.md#what-we-got-wrong).
+  had found [two bugs](../state-by-lifetime.md#what-we-got-wrong).
 
 ## What it costs without faults
 
@@ -57,5 +57,5 @@ The median is 0.3 to 0.8 ms slower; we have not traced why. The chains take half
 
 ## Prices and budgets, before all this
 
-One run each with seed 1501, after [prices](prices.md) and [budgets](budgets.md): steady.json had p50 4.7 and p99 10.7 on 9.4 cores and 9.8 GiB, and double.json 7.4 and 19.3.
+One run each with seed 1501, after [prices](../prices.md) and [budgets](../budgets.md): steady.json had p50 4.7 and p99 10.7 on 9.4 cores and 9.8 GiB, and double.json 7.4 and 19.3.
 Neither they nor failover.json refused anything. hot-blocks.json filled Otterby's blocks, and refused 409,712 requests as underpriced. No run met `exposure_limit`.

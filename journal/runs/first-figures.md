@@ -1,17 +1,17 @@
 # The figures of the first version
 
-This was the page on performance up to `670e5d2`. The current figures are in [performance](../docs/performance.md).
+This was the page on performance up to `670e5d2`. The current figures are in [performance](../../docs/performance.md).
 
 **The target is 40,000 receipts a second with a p99 under 15 ms in every 10 s window.** One machine has met it for a minute's run, while its
 host left it alone, but **in only one of three runs of the last commit**. **The half-hour soak has missed it in its last six runs, and separate machines in their last eleven.**
 
     keelhaul bench --workload workloads/NAME.json --dir D --seed N --report R
 
-For separate machines, see [bench.md](../docs/bench.md). Unless it says otherwise, every run here had a clean audit, nothing broke, and three figures
+For separate machines, see [bench.md](../../docs/bench.md). Unless it says otherwise, every run here had a clean audit, nothing broke, and three figures
 are for seeds 1, 2 and 3. All machines were virtual, and their hosts at times withheld many cores; the bench reports that as
 stolen CPU. **A** is a 32-core machine with AVX-512 IFMA, and **B** one with AVX2 only. Each has one disk of 300 to 450 MB/s.
-The last change to the nodes is `cbd2a79`, which [waits less for new memory](cold.md) than `4b15a68`. That adds [braids](braids.md) to `5c51ec9`, and [sends fewer copies](resends.md#late-is-not-lost) to a slow leader. `5c51ec9` differs from `b18effb` only [when a gateway sends frames again](resends.md), and that from `fffbab0` mainly in [how a follower catches up](catching-up.md#a-window-too-small).
-Earlier commits lack the work on [collections and time slices](slack.md).
+The last change to the nodes is `cbd2a79`, which [waits less for new memory](../cold.md) than `4b15a68`. That adds [braids](../braids.md) to `5c51ec9`, and [sends fewer copies](../resends.md#late-is-not-lost) to a slow leader. `5c51ec9` differs from `b18effb` only [when a gateway sends frames again](../resends.md), and that from `fffbab0` mainly in [how a follower catches up](../catching-up.md#a-window-too-small).
+Earlier commits lack the work on [collections and time slices](../slack.md).
 
 ## steady.json on one machine
 
@@ -31,13 +31,13 @@ Earlier commits lack the work on [collections and time slices](slack.md).
 | B, the [baseline](baseline.md), run alternately with those | 63, 42, 22 | 446, 292, 78 | 553, 378, 84 | 18.0, 17.3, 17.7 | 7.4 to 8.0 GiB |
 | B on a busy host, at `fffbab0`, seeds 31 to 34 | 6.4, 8.1, 6.6, 9.1 | 11.7, **26**, 12.6, **29** | 12.3, **33**, 14.1, **37** | 12.4 to 12.9 | 9.5 to 9.8 GiB |
 
-At `cbd2a79` four seconds of 198 were over 15 ms. Both windows that missed hold A's [stall of every two minutes](soak.md#a-stall-every-two-minutes), which the run that held did not meet.
+At `cbd2a79` four seconds of 198 were over 15 ms. Both windows that missed hold A's [stall of every two minutes](../soak.md#a-stall-every-two-minutes), which the run that held did not meet.
 
-[The suspension](soak.md#a-machine-that-is-suspended) broke 5,914 promises. After it A took 3 to 11 s to touch a new gibibyte, and the slowest seconds were those in which the heaps grow. In one pair of short runs `5c51ec9` had 276 ms and `4b15a68` 440.
+[The suspension](../soak.md#a-machine-that-is-suspended) broke 5,914 promises. After it A took 3 to 11 s to touch a new gibibyte, and the slowest seconds were those in which the heaps grow. In one pair of short runs `5c51ec9` had 276 ms and `4b15a68` 440.
 Before it, `4b15a68` had 7.5, 6.7 and 11.0 ms in its check's three windows with no fault.
 
 On its slow days A lost little time to its host, but the same code took 40% more CPU, and a loop over memory up to three times as long.
-B's misses had 4 to 8 cores stolen, and A's 16.0 had 4. We did not trace A's 34 ms, which had under half of one; that machine's [disk slowed down by itself](soak.md#a-disk-that-slows-down) at times. The median time to the seal was 1,671 to 1,675 ms.
+B's misses had 4 to 8 cores stolen, and A's 16.0 had 4. We did not trace A's 34 ms, which had under half of one; that machine's [disk slowed down by itself](../soak.md#a-disk-that-slows-down) at times. The median time to the seal was 1,671 to 1,675 ms.
 The generator took 3 to 4 more cores. Its own delay is part of every figure, and is reported apart.
 
 **hot-blocks.json**, on A at `5c51ec9`: p99 6.1, 7.3 and 9.4 ms; 5.5, 6.6 and 6.9 for the refusals alone; worst windows 7.5, 9.1 and 11.9.
@@ -63,13 +63,13 @@ Six runs at `b18effb` had **65 to 1,671**. In the worst, with 7.6 cores stolen, 
 | `fffbab0`, seed 1 | 5.1 | 10.4 | 14.0 | 1,779 |
 | `9e93ca2`, seed 2, with up to 9.6 cores stolen, and 2.1 on average | 5.4 | **22.0** | **30.9** | 1,130 |
 | `9e93ca2`, seed 3, with up to 4.1 stolen, and a compiler on two cores for a minute | 5.6 | 11.3 | **17.3** | 1,743 |
-| `b18effb`, seed 1, on [a disk that slowed down](soak.md#a-disk-that-slows-down) | 3.8 | **21.3** | **723** | 1,618 of 1,806 |
+| `b18effb`, seed 1, on [a disk that slowed down](../soak.md#a-disk-that-slows-down) | 3.8 | **21.3** | **723** | 1,618 of 1,806 |
 | `b18effb`, seed 2, likewise, and with up to 8.1 cores stolen | 4.0 | **52** | **909** | 1,530 of 1,806 |
 | `4b15a68`, seed 1, likewise, and with up to 9.9 cores stolen | 5.8 | **56** | **834** | 1,239 of 1,806 |
 | `cbd2a79`, seed 1, likewise, and with up to 6.8 cores stolen | 4.8 | **117** | **741** | 1,413 of 1,806 |
 
 Each run made about 72.1 million promises, with none unanswered. Only the last broke any: **591, when its disk stood still for 0.54 s**; they were paid. Only the last four refused any: 434, 14,651, 53,249 and 13,693. In the last seven the nodes took 8.9 to 11.3 cores and under 16 GiB, beside some 23 GiB of page cache.
-In the first two the machine [slowed down by itself](soak.md), once the nodes' files had filled 35 GiB of that cache.
+In the first two the machine [slowed down by itself](../soak.md), once the nodes' files had filled 35 GiB of that cache.
 
 | largest node | sequencer | chain | settlement | oracle | gateway |
 | --- | --- | --- | --- | --- | --- |
@@ -89,13 +89,13 @@ About 108,000 promises were outstanding at the first kill, and every request got
 On B the recoveries were the same, but **9, 3 and 0** such seconds were over, at up to 57 ms. Run alternately there, `5ba90d7` and `b18effb` each **missed the 2 s** on seed 1, with 12 and 6 cores stolen; on the other seeds both recovered within 1.15 s.
 At `4b15a68`, on A with slow memory, the gaps were 21 to 266 ms and nothing broke, but **five recoveries of 18 took 3 to 7 s**, and a third of all seconds were over 15 ms.
 At `cbd2a79` a kill cost 22 to 43 ms and the pause or isolation at most 264. All 18 recoveries took at most 1.15 s, and nothing broke. But **1, 5 and 3** seconds away from faults were over 15 ms: one in each run at the machine's stall, and the others at up to 21.
-[Shorter timeouts](cutoff.md) are two settings.
+[Shorter timeouts](../cutoff.md) are two settings.
 
 **lag.json**, on B at `5c51ec9`, seed 1. The 4 s lag broke 5,166 legs on Quay, all promised as it began, and paid within 0.9 s of their seals (2.7 in an earlier run). The halted
 chain broke 13,137, paid at their deadlines. The 250 ms lag broke none.
 
 **disks.json**, likewise. No fault of one node made a gap over 52 ms. When all three sequencers were killed, service resumed after 7.6 s (11.4 at `1d26c9f`); 344
-promises broke and were paid. [Rebuilding a sequencer](catching-up.md) took 8 s on separate machines at `4b15a68`, and a restart on its own disk up to 18, or **30 when the follower that it copied from lost power**.
+promises broke and were paid. [Rebuilding a sequencer](../catching-up.md) took 8 s on separate machines at `4b15a68`, and a restart on its own disk up to 18, or **30 when the follower that it copied from lost power**.
 
 **overload.json**, 100,000 a second. At `5c51ec9` B refused 2.8%, at p99 162 ms; at `9e93ca2` it served all, at 71. At `2e09dcf`, on A, with the three sequencers confined to two cores in all, about half were served. Refusals had a p50 under 1 ms and a p99 of
 8, 9 and 29. On separate machines with disks held to 24 MiB/s, one run, 40,000 a second were served. Either way the first three seconds' requests waited up to 3 or 4 s;
@@ -145,7 +145,7 @@ The highest rate that held 15 ms was 20,000 with one gateway, 40,000 with two an
 gateways and 16.9 with eight, and one gateway had 45 at 20,000. Sixteen were not tried below 120,000.
 
 **200,000 a second, for 30 million accounts on 100,000 connections, were all served for 20 s, at p50 28 ms and p99 150**, with
-`checkpoint_mib = 16384`. Beyond 60,000 the time is in replication and the links to the leader, and not in its cores; [ordering digests](bodies.md) did not mend that.
+`checkpoint_mib = 16384`. Beyond 60,000 the time is in replication and the links to the leader, and not in its cores; [ordering digests](../bodies.md) did not mend that.
 
 | the busiest node: cores; MB/s out, in, to disk | gateway | sequencer | chain | settlement |
 | --- | --- | --- | --- | --- |
@@ -165,8 +165,8 @@ For each 40,000 requests a second of this mix:
 - **Sequencers:** 4 cores, 4 GiB, 6 GiB of disk that takes 70 MB/s beside a quick fsync, and 80 MB/s out. Keep them within 2 ms of each other, with 100 MB/s between any two for catching up.
   Above 40,000, raise `checkpoint_mib`, the memory and the disk in proportion.
 - **Chains, settlement, oracles:** 1 core and 1 GiB each, and `retain_mib` of disk plus a fifth. Without AVX-512, chains take nearly twice the CPU.
-- On eight cores or more, the nodes of a network whose gas limits add up to 7.5 billion a second [touch their working memory at their start](cold.md): 1.25 GiB for a sequencer, 1 for a gateway and 0.25 for the others.
+- On eight cores or more, the nodes of a network whose gas limits add up to 7.5 billion a second [touch their working memory at their start](../cold.md): 1.25 GiB for a sequencer, 1 for a gateway and 0.25 for the others.
 - Cores and memory that are not shared with other tenants matter more than any of this.
 
-The journal has the bottlenecks in turn: [batching](batching.md), [lanes](lanes.md), [the runtime](runtime.md), [cold memory](cold.md),
-[the book](book.md), [the disk](disk.md), [reuse](reuse.md), [the soak](soak.md), [slack](slack.md), [bodies](bodies.md) and [braids](braids.md).
+The journal has the bottlenecks in turn: [batching](../batching.md), [lanes](../lanes.md), [the runtime](../runtime.md), [cold memory](../cold.md),
+[the book](../book.md), [the disk](../disk.md), [reuse](../reuse.md), [the soak](../soak.md), [slack](../slack.md), [bodies](../bodies.md) and [braids](../braids.md).

@@ -11,7 +11,7 @@ survived at first (the last answer stays in the backlog), and got a test of its 
 | An answer to joined frames assumed that requests expire in the order sent. After a lost answer, deferred requests are sent again before older ones. | A client could get another request's outcome. | A frame's requests expire only once those of all earlier frames have. |
 | TLS answers a request for new keys from within `Read`, and a write to a polled connection never waits. | A client that does not read could grow the backlog without bound. | A backlog holds 64 KiB at most. |
 | The backlog took copies of 128 KiB. | That was more than a connection's own allowance of memory. | It takes 32 KiB at a time. |
-| One TLS read can hold 16 renewals of keys, and the poller made 16 reads of a connection in a turn. | Uncharged work on the poller's thread. | It makes four. [The rest is not defended.](../docs/security.md#not-defended) |
+| One TLS read can hold 16 renewals of keys, and the poller made 16 reads of a connection in a turn. | Uncharged work on the poller's thread. | It makes four. [The rest is not defended.](../../docs/security.md#not-defended) |
 | The 30 s for a large message ran on while its calls waited for room. | A client that had sent everything was cut off. | The timer stops when the message is whole. |
 | A call without a reply kept its socket's unfinished message in memory, after the socket had ended. | Tens of MiB that nobody paid for. | Large input is never lent to the poller, so the socket's goroutine can drop it. |
 | Answers could follow a close frame, any close frame was answered with 1000, and a ping counted towards the size of a fragmented message. | Breaches of RFC 6455. | Each is as the RFC says. |

@@ -1,7 +1,7 @@
 # The check of overload, gateways and the disk
 
-An independent check read three changes that only their authors had seen: [the rule for overload](overload.md),
-[adding and removing gateways](adding-gateways.md), and [the log's new format with settlement's borrowing](log-has-the-disk.md).
+An independent check read three changes that only their authors had seen: [the rule for overload](../overload.md),
+[adding and removing gateways](../adding-gateways.md), and [the log's new format with settlement's borrowing](../log-has-the-disk.md).
 It found three bugs, and mended each behind a test that had failed. None of them loses data or gives a wrong answer.
 
 ## Overload: one client could have most others refused
@@ -43,7 +43,7 @@ under the gateways' authority. Every transfer and every route checks the role or
 A pass was checked once, as a WebSocket opened. So a gateway in other hands could open some, and keep a node's freedom from
 limits on rate after its removal. No node opens a WebSocket, so a pass now earns one nothing.
 
-**Left:** a connection that has once shown a pass stays outside the limit on connections, though its later calls are limited. [Security](../docs/security.md) now says so.
+**Left:** a connection that has once shown a pass stays outside the limit on connections, though its later calls are limited. [Security](../../docs/security.md) now says so.
 
 ## The disk: no bug found
 
