@@ -26,8 +26,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	p.register(n)
 	n.Status = p.status
 	n.Prepare = p.prepare
-	n.Transport.Gather(gatherFor)
-	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.Visit, published: p.published.Load}
+	n.Transport.CoalesceReads(gatherFor)
+	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.PublicCall, published: p.published.Load}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
 	n.Transport.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()

@@ -163,7 +163,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 		"work": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
 	}}}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go ratelimit.NewGate(config.LoadTestLimits(), nil).Serve(web, listener, nil)
+	go ratelimit.NewPortGuard(config.LoadTestLimits(), nil).Serve(web, listener, nil)
 	defer web.Close()
 	s := &site{t: t, url: "http://" + listener.Addr().String()}
 	calls := func(count int, method string) string {

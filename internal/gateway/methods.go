@@ -62,7 +62,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 		return nil, err
 	}
 	var known []protocol.OpenSlot
-	if g.node.Visit(ctx, func() { known = g.Slots() }) != nil {
+	if g.node.PublicCall(ctx, func() { known = g.Slots() }) != nil {
 		return nil, refusal.Unavailable
 	}
 	slots := make([]map[string]any, len(g.genesis.Chains))

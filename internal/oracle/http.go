@@ -69,7 +69,7 @@ func overHTTP(url string) Source {
 		if err != nil {
 			return err
 		}
-		ratelimit.Introduce(request)
+		ratelimit.AddNodeToken(request)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err

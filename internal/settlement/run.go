@@ -59,7 +59,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return follower.Ready(), status
 	}
 	desk := &desk{follower: follower, offer: func(ctx context.Context, offer *protocol.ForwardedAction) {
-		_ = n.Visit(ctx, func() { // The desk offers again what is lost.
+		_ = n.PublicCall(ctx, func() { // The desk offers again what is lost.
 			if leader := log.Leader(); leader == n.Name {
 				member.Receive(time.Now(), n.Name, offer)
 			} else if leader != "" {

@@ -116,7 +116,7 @@ func exchange(ctx context.Context, url string, body []byte) (text []byte, status
 		return nil, "", err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	ratelimit.Introduce(request)
+	ratelimit.AddNodeToken(request)
 	client, task := ratelimit.Of(ctx), fairqueue.Of(ctx)
 	if !client.BeginRelay(task) {
 		return nil, "", errRelayCrowded

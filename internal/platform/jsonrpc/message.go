@@ -158,7 +158,7 @@ func (c *call) read(v *fastjson.Value) error {
 
 func (c *call) reply(result any, err error) {
 	if c.result, c.err = result, err; err != nil && mistaken(err) {
-		c.message.client.Blame()
+		c.message.client.ChargeMistake()
 	}
 	if m := c.message; m.waiting.Add(-1) == 0 {
 		m.client.End(m.load)

@@ -168,10 +168,10 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 	case header.OpCode == ws.OpClose:
 		return k.close(statusInReply(payload))
 	case header.OpCode == ws.OpPing:
-		k.client.Blame() // Any number of control frames could come between two messages.
+		k.client.ChargeMistake() // Any number of control frames could come between two messages.
 		return k.writeControl(ws.NewPongFrame(payload))
 	case header.OpCode == ws.OpPong:
-		k.client.Blame()
+		k.client.ChargeMistake()
 	case header.Fin && !in.fragmented:
 		in.message = payload
 		in.complete = true

@@ -68,7 +68,7 @@ func (p *port) serve(t *testing.T, limits config.Limits, method Ordered) {
 		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) { handleSockets() })
 		must(t, err)
 	}
-	gate := ratelimit.NewGate(limits, nil)
+	gate := ratelimit.NewPortGuard(limits, nil)
 	if p.hasTurns {
 		gate.Schedule(fairqueue.NewScheduler(1))
 	}

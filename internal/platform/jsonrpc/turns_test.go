@@ -23,7 +23,7 @@ func serveInTurns(t *testing.T, methods Methods) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	gate, server := ratelimit.NewGate(config.DefaultLimits(), nil), &http.Server{Handler: Handler(methods)}
+	gate, server := ratelimit.NewPortGuard(config.DefaultLimits(), nil), &http.Server{Handler: Handler(methods)}
 	gate.Schedule(fairqueue.NewScheduler(1))
 	go gate.Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })

@@ -26,12 +26,12 @@ func (n *Node) gate() *ratelimit.PortGuard {
 	limits := n.Net.Tuning.Limits
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
-		gate := ratelimit.NewGate(limits, n.Net.APIKeys)
+		gate := ratelimit.NewPortGuard(limits, n.Net.APIKeys)
 		gate.ScheduleTasks(scheduler)
 		return gate
 	}
 	limits.AddressRate = limits.NodeRate
-	gate := ratelimit.NewGate(limits, nil)
+	gate := ratelimit.NewPortGuard(limits, nil)
 	gate.Schedule(scheduler)
 	return gate
 }
@@ -42,7 +42,7 @@ func (n *Node) usePasses() {
 	if err != nil {
 		n.Logger.Warn("without its certificate this node has a stranger's limits at other nodes, and gateways have them here", "error", err)
 	}
-	ratelimit.UsePasses(passes)
+	ratelimit.UseNodeTokens(passes)
 }
 
 // httpLog drops net/http's line for each failed handshake, with which a stranger could fill the disk.

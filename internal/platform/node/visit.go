@@ -16,9 +16,9 @@ const (
 	metricsEvery   = 50 * time.Millisecond
 )
 
-// Visit is Call for a stranger's call, whose f takes about a microsecond. All visits that are waiting share one
+// PublicCall is Call for a stranger's call, whose f takes about a microsecond. All visits that are waiting share one
 // event, and there is at most one such event in a millisecond.
-func (n *Node) Visit(ctx context.Context, f func()) (err error) {
+func (n *Node) PublicCall(ctx context.Context, f func()) (err error) {
 	done := make(chan struct{})
 	visit := func() {
 		f()

@@ -51,8 +51,8 @@ type keyAccount struct {
 	rate int64
 }
 
-// NewGate returns a gate that knows these API keys.
-func NewGate(limits config.Limits, keys []config.APIKey) *PortGuard {
+// NewPortGuard returns a gate that knows these API keys.
+func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
 	g := &PortGuard{
 		limits:      limits,
@@ -252,7 +252,7 @@ func presented(r *http.Request) string {
 }
 
 func (c *Client) refuse(w http.ResponseWriter, status int, reason refusal.Reason, message string) {
-	c.Blame()
+	c.ChargeMistake()
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.WriteHeader(status)

@@ -94,9 +94,9 @@ func (c *Client) Admit(units int) bool {
 	return c.account.calls.take(now, int64(units), c.rate)
 }
 
-// Blame charges for a mistake: something that no careful client sends often. Only the connection pays, so that
+// ChargeMistake charges for a mistake: something that no careful client sends often. Only the connection pays, so that
 // honest ones at the same address do not.
-func (c *Client) Blame() {
+func (c *Client) ChargeMistake() {
 	if c != nil && !c.viaNode {
 		c.conn.pace.spend(time.Now(), mistakeUnits, c.gate.limits.ConnectionRate)
 	}

@@ -19,12 +19,12 @@ const (
 // passes are those of the node that this process runs. They are nil in any other program.
 var passes atomic.Pointer[config.Passes]
 
-// UsePasses makes this process show its passes in Introduce, and makes its gates accept those of other nodes.
-func UsePasses(p *config.Passes) { passes.Store(p) }
+// UseNodeTokens makes this process show its passes in Introduce, and makes its gates accept those of other nodes.
+func UseNodeTokens(p *config.Passes) { passes.Store(p) }
 
-// Introduce tells the node that gets a request which node sends it, and for which client, if its context has one.
+// AddNodeToken tells the node that gets a request which node sends it, and for which client, if its context has one.
 // Without that, a gateway would be one address there, whose allowance any of its users could spend.
-func Introduce(r *http.Request) {
+func AddNodeToken(r *http.Request) {
 	own := passes.Load()
 	if own == nil {
 		return

@@ -32,11 +32,11 @@ func passesOfALoneGateway(t *testing.T) *config.Passes {
 
 // The gateway might be removed while the WebSocket is open.
 func TestAPassEarnsAWebSocketNoAllowance(t *testing.T) {
-	UsePasses(passesOfALoneGateway(t))
-	defer UsePasses(nil)
-	gate := NewGate(config.DefaultTuning().Limits, nil)
+	UseNodeTokens(passesOfALoneGateway(t))
+	defer UseNodeTokens(nil)
+	gate := NewPortGuard(config.DefaultTuning().Limits, nil)
 	hasAllowance := func(r *http.Request) bool {
-		Introduce(r)
+		AddNodeToken(r)
 		return gate.nodeClient(r, &conn{place: holding{pool: gate.connections, account: new(account)}}) != nil
 	}
 

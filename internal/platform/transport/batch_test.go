@@ -18,7 +18,7 @@ func serveBatches(t *testing.T, gatherFor time.Duration) (*Transport, <-chan []a
 	}
 	network := create(t, listener.Addr().String())
 	sequencer := join(t, network, "sequencer")
-	sequencer.Gather(gatherFor)
+	sequencer.CoalesceReads(gatherFor)
 	batches := make(chan []any)
 	go sequencer.Serve(listener, func(_ string, messages []any) {
 		select {

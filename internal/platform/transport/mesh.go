@@ -74,9 +74,9 @@ func New(network *config.Network, name string, log *slog.Logger) (*Transport, er
 	return m, nil
 }
 
-// Gather makes a busy connection rest for that long after each read, so that its messages are delivered in batches,
+// CoalesceReads makes a busy connection rest for that long after each read, so that its messages are delivered in batches,
 // and cost few wake-ups. It is for a node for whose reading nobody waits. Call it before Serve.
-func (m *Transport) Gather(period time.Duration) { m.gatherFor = period }
+func (m *Transport) CoalesceReads(period time.Duration) { m.gatherFor = period }
 
 // Close ends every connection.
 func (m *Transport) Close() { m.close() }

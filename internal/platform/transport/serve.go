@@ -34,7 +34,7 @@ const (
 
 // Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
 func (m *Transport) Serve(listener net.Listener, deliver Deliver) {
-	gate := ratelimit.NewGate(peerLimits, nil)
+	gate := ratelimit.NewPortGuard(peerLimits, nil)
 	gate.Schedule(fairqueue.NewScheduler(handshakeCores))
 	listener = gate.Listen(listener)
 	context.AfterFunc(m.ctx, func() { listener.Close() })
