@@ -184,7 +184,7 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 
 func (d *diskStore) write(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
 	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error {
-		return errors.Join(c.Write(d.log.Unhurried(ctx, w, bytesPerSecond)), d.log.Sync())
+		return errors.Join(c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond)), d.log.Sync())
 	})
 	if err == nil {
 		d.history.checkpointed(c.Final.Number)

@@ -128,7 +128,7 @@ func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 	g, dir := bulkyGame(t), t.TempDir()
 	f := openFollower(t, g, dir, 1)
 	// To open a pipe for writing takes until it has a reader.
-	spare := filepath.Join(dir, checkpointFile+disk.SpareSuffix)
+	spare := filepath.Join(dir, checkpointFile+disk.RecycledSuffix)
 	must(t, syscall.Mkfifo(spare, 0o644))
 	added := make(chan error, 1)
 	go func() {

@@ -111,7 +111,7 @@ func newCluster(t *testing.T) *cluster {
 		r := &replica{cluster: c, name: name}
 		r.Sequencer = New(c.network, name, uint64(i), r, quiet)
 		settings := raftlog.Config{
-			Members: names, Self: name, Election: c.network.Tuning.Election, Seed: uint64(i), Log: quiet,
+			Members: names, Self: name, ElectionTimeout: c.network.Tuning.Election, Seed: uint64(i), Log: quiet,
 			CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
 		}
 		var err error

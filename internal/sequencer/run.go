@@ -61,7 +61,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.sequencer = s
 	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
 	logBytes := n.Net.Tuning.LogMiB << 20
-	c := raftlog.Config{Election: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
+	c := raftlog.Config{ElectionTimeout: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
 	if s.Replica, err = raftlog.Open(n, c, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func newRig(t *testing.T) *rig {
 	network.Tuning = config.DefaultTuning()
 	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
-	c := raftlog.Config{Members: []string{"leader"}, Self: "leader", Election: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
+	c := raftlog.Config{Members: []string{"leader"}, Self: "leader", ElectionTimeout: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
 	var err error
 	if r.Replica, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)

@@ -45,7 +45,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	keeper := newKeeper(n, follower, files, peers)
 	machine := NewMachine(n.Net.Genesis, keeper)
 	// A checkpoint waits for the record to be durable, so it is taken less often than a sequencer's.
-	c := raftlog.Config{Election: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
+	c := raftlog.Config{ElectionTimeout: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
 	log, err := raftlog.Start(n, c, files, stored, machine)
 	if err != nil {
 		return errors.Join(err, follower.Close())

@@ -137,7 +137,7 @@ func statementAfter(run []byte, skip, sequence uint64) *promise.Promise {
 type Copy struct {
 	Rollup         int // its index in the block, or OfStatements
 	Offset, Length int // within those hashes or statements
-	Place          disk.Place
+	Place          disk.Location
 }
 
 // OfStatements is the Rollup of a Copy of statements.
@@ -158,7 +158,7 @@ func (b *Block) parts(copies []Copy) (parts []disk.Part) {
 	inOrder := func(x, y Copy) int { return b.startOf(x) - b.startOf(y) }
 	at := 0
 	for _, c := range slices.SortedFunc(slices.Values(copies), inOrder) {
-		parts = append(parts, disk.Part{Bytes: b.Bytes[at:b.startOf(c)]}, disk.Part{Bytes: b.Stretch(c), Place: c.Place})
+		parts = append(parts, disk.Part{Bytes: b.Bytes[at:b.startOf(c)]}, disk.Part{Bytes: b.Stretch(c), Location: c.Place})
 		at = b.startOf(c) + c.Length
 	}
 	return append(parts, disk.Part{Bytes: b.Bytes[at:]})

@@ -120,7 +120,7 @@ func (s *Store) Append(b *Block, ruling *BlockVerdicts, copies ...Copy) error {
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
 	x.start = uint32(len(length) + len(encoded))
 	parts := slices.Concat([]disk.Part{{Bytes: length}, {Bytes: encoded}}, b.parts(copies), []disk.Part{{Bytes: Encode(ruling)}})
-	if err := s.log.AppendBorrowing(parts); err != nil {
+	if err := s.log.AppendWithReferences(parts); err != nil {
 		return fmt.Errorf("store block %d: %w", b.Number, err)
 	}
 	s.mu.Lock()

@@ -25,16 +25,16 @@ const (
 	minLoanBytes = 64
 )
 
-// A Place is where a log has stored some bytes. The zero Place is nowhere.
-type Place struct {
+// A Location is where a log has stored some bytes. The zero Place is nowhere.
+type Location struct {
 	path   string
 	offset int64
 }
 
 // A Part is a stretch of a record. If another log has the same bytes, Place says where.
 type Part struct {
-	Bytes []byte
-	Place Place
+	Bytes    []byte
+	Location Location
 }
 
 // A loan is a stretch of a record that lies in a linked file.
@@ -57,30 +57,30 @@ type link struct {
 
 // Locate returns where a record holds those bytes. It returns the zero Place if the record is missing, damaged, does not
 // begin with prefix, or lacks the bytes. The log must never be cut at or before a record whose bytes were borrowed.
-func (l *Log) Locate(number uint64, prefix, wanted []byte) Place {
+func (l *Log) Locate(number uint64, prefix, wanted []byte) Location {
 	l.locating.Lock()
 	defer l.locating.Unlock()
 	l.reading.RLock()
 	defer l.reading.RUnlock()
 	s, r := l.find(number)
 	if s == nil || r.borrowed != nil {
-		return Place{}
+		return Location{}
 	}
 	l.located = slices.Grow(l.located[:0], int(r.length()))[:r.length()]
 	if l.readPages(s, &r, number, l.located, 0) != nil || !bytes.HasPrefix(l.located, prefix) {
-		return Place{}
+		return Location{}
 	}
 	at := bytes.Index(l.located, wanted)
 	if at < 0 {
-		return Place{}
+		return Location{}
 	}
-	return Place{path: s.file.Name(), offset: r.start + headerBytes + int64(at)}
+	return Location{path: s.file.Name(), offset: r.start + headerBytes + int64(at)}
 }
 
-// AppendBorrowing is Append, but does not write the parts that it can borrow. It writes those that it cannot: the lender
+// AppendWithReferences is Append, but does not write the parts that it can borrow. It writes those that it cannot: the lender
 // may have dropped the file by now, or be on another file system, or on one without hard links.
 // Sync makes the borrowed bytes durable too.
-func (l *Log) AppendBorrowing(parts []Part) error {
+func (l *Log) AppendWithReferences(parts []Part) error {
 	s, err := l.segmentWithRoom()
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func (l *Log) AppendBorrowing(parts []Part) error {
 		if linked {
 			loans = append(loans, loan{
 				At: uint32(at), Length: uint32(len(part.Bytes)), Link: uint32(number),
-				Offset: uint64(part.Place.offset), Sum: crc32.Checksum(part.Bytes, castagnoli),
+				Offset: uint64(part.Location.offset), Sum: crc32.Checksum(part.Bytes, castagnoli),
 			})
 		} else {
 			own = append(own, part.Bytes)
@@ -115,7 +115,7 @@ func (l *Log) AppendBorrowing(parts []Part) error {
 
 // linkFor returns the number of the link through which a segment can borrow a part. It makes the link if need be.
 func (l *Log) linkFor(s *segment, part Part) (number int, linked bool) {
-	lenderPath := part.Place.path
+	lenderPath := part.Location.path
 	if lenderPath == "" || len(part.Bytes) < minLoanBytes {
 		return 0, false
 	}

@@ -42,7 +42,7 @@ func TestBorrowedBytesAreNotWrittenAndOutliveTheirLender(outer *testing.T) {
 			}
 			parts, record = append(parts, part), append(record, part.Bytes...)
 		}
-		must(t, l.AppendBorrowing(parts))
+		must(t, l.AppendWithReferences(parts))
 		if written := l.last().end(); written > headerBytes+tableBytes(len(parts))+int64(own) || l.Size() < int64(len(record)) {
 			t.Fatalf("of %d bytes %d are its own, but %d were written, and the size is %d", len(record), own, written, l.Size())
 		}
@@ -90,7 +90,7 @@ func TestAFileThatIsReusedWhileItIsBeingLinkedLendsNothing(t *testing.T) {
 	must(t, err)
 	defer l.Close()
 
-	must(t, l.AppendBorrowing([]Part{part}))
+	must(t, l.AppendWithReferences([]Part{part}))
 	if got, err := l.Read(0); !bytes.Equal(got, part.Bytes) {
 		t.Errorf("the record came back changed: %v", err)
 	}
@@ -101,12 +101,12 @@ func TestOnlyTheRightRecordLends(t *testing.T) {
 	must(t, err)
 	defer lender.Close()
 	part := lend(t, lender, randomBytes(100))
-	for name, place := range map[string]Place{
+	for name, place := range map[string]Location{
 		"another prefix": lender.Locate(0, []byte("term 2"), part.Bytes),
 		"other bytes":    lender.Locate(0, nil, randomBytes(100)),
 		"a later record": lender.Locate(1, nil, part.Bytes),
 	} {
-		if place != (Place{}) {
+		if place != (Location{}) {
 			t.Errorf("%s is at %v", name, place)
 		}
 	}
@@ -126,7 +126,7 @@ func TestDamageToBorrowedBytesIsFoundAndPruningReturnsThem(t *testing.T) {
 		}
 	}
 	for range 4 {
-		must(t, l.AppendBorrowing([]Part{lend(t, lender, randomBytes(pageBytes))}))
+		must(t, l.AppendWithReferences([]Part{lend(t, lender, randomBytes(pageBytes))}))
 	}
 	must(t, l.Prune(1))
 	wantLinks(3)

@@ -188,7 +188,7 @@ func (c *crashingLog) borrow(t *rapid.T) {
 			if err := c.lend(parts); err != nil {
 				return err
 			}
-			if err := c.log.AppendBorrowing(parts); err != nil {
+			if err := c.log.AppendWithReferences(parts); err != nil {
 				return err
 			}
 			switch c.random.IntN(8) {
@@ -211,7 +211,7 @@ func (c *crashingLog) lend(parts []disk.Part) error {
 			return err
 		}
 		if c.random.IntN(4) > 0 {
-			parts[i].Place = c.lender.Locate(number, prefix, parts[i].Bytes)
+			parts[i].Location = c.lender.Locate(number, prefix, parts[i].Bytes)
 		}
 	}
 	return nil

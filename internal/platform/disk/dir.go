@@ -54,7 +54,7 @@ func ListDirs(fsys FS, dir string) ([]string, error) {
 }
 
 func isRemovedTree(entry fs.DirEntry) bool {
-	return entry.IsDir() && strings.HasSuffix(entry.Name(), SpareSuffix)
+	return entry.IsDir() && strings.HasSuffix(entry.Name(), RecycledSuffix)
 }
 
 func listMatching(fsys FS, dir string, matches func(fs.DirEntry) bool) (paths []string, err error) {
@@ -77,7 +77,7 @@ func RemoveTree(fsys FS, dir string) error {
 	if err := freeRemovedTrees(fsys, parent); err != nil {
 		return err
 	}
-	if err := fsys.Rename(dir, dir+SpareSuffix); err != nil {
+	if err := fsys.Rename(dir, dir+RecycledSuffix); err != nil {
 		return ignoreMissing(err)
 	}
 	return freeRemovedTrees(fsys, parent)

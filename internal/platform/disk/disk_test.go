@@ -180,7 +180,7 @@ func TestAnUnhurriedWriterWaitsUntilTheLogGrowsOrTheNodeStops(t *testing.T) {
 	must(t, err)
 	defer l.Close()
 	ctx, stop := context.WithCancel(t.Context())
-	out, piece := l.Unhurried(ctx, io.Discard, 1), make([]byte, 2*paceBytes)
+	out, piece := l.RateLimitedWriter(ctx, io.Discard, 1), make([]byte, 2*paceBytes)
 	out.Write(piece)
 	for _, release := range []func(){func() { must(t, l.Append(piece[:paceBytes])) }, stop} {
 		written := make(chan struct{})

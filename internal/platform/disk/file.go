@@ -19,7 +19,7 @@ func WriteFile(path string, write func(io.Writer) error) error { return WriteFil
 // WriteFileOn replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
 // The old one stays beside it as a spare, for the next call to write over.
 func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
-	f, err := openSpare(fsys, path+SpareSuffix)
+	f, err := openSpare(fsys, path+RecycledSuffix)
 	if err != nil {
 		return err
 	}
@@ -86,10 +86,10 @@ func ReadFileOn(fsys FS, path string, read func(*bufio.Reader) error) error {
 	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), paceBytes))
 }
 
-// Unhurried returns a writer for a checkpoint of l, that keeps to bytesPerSecond since l needs the same disk. It
+// RateLimitedWriter returns a writer for a checkpoint of l, that keeps to bytesPerSecond since l needs the same disk. It
 // speeds up if l grows at more than two thirds of that, because l cannot be pruned until it is done. Once ctx has
 // ended it waits no more, so that it does not hold up a node that stops.
-func (l *Log) Unhurried(ctx context.Context, out io.Writer, bytesPerSecond float64) io.Writer {
+func (l *Log) RateLimitedWriter(ctx context.Context, out io.Writer, bytesPerSecond float64) io.Writer {
 	return &unhurried{ctx: ctx, out: out, log: l, rate: bytesPerSecond, from: l.appended.Load(), start: time.Now()}
 }
 

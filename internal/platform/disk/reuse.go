@@ -10,9 +10,9 @@ import (
 	"time"
 )
 
-// SpareSuffix ends the name of a file that holds nothing of value, and waits to be written over. That costs less than
+// RecycledSuffix ends the name of a file that holds nothing of value, and waits to be written over. That costs less than
 // a new one: there are no blocks or memory to find and later free, and an fsync has no inode to write.
-const SpareSuffix = ".spare"
+const RecycledSuffix = ".spare"
 
 // spares are the pruned segments of a log. It makes a new file only when it has none, so they do not raise its peak size.
 type spares struct {
@@ -25,7 +25,7 @@ type spares struct {
 
 // find follows MakeDir, so no power cut can give a spare its old name back.
 func (s *spares) find() (err error) {
-	s.paths, err = ListOn(s.fsys, s.dir, SpareSuffix)
+	s.paths, err = ListOn(s.fsys, s.dir, RecycledSuffix)
 	return err
 }
 
@@ -38,8 +38,8 @@ func (s *spares) add(segments []*segment) error {
 		if err := s.fsys.SyncDir(s.dir); err != nil {
 			return err
 		}
-		paths = append(paths, old.file.Name()+SpareSuffix)
-		if err := errors.Join(s.fsys.Rename(old.file.Name(), old.file.Name()+SpareSuffix), old.file.Close()); err != nil {
+		paths = append(paths, old.file.Name()+RecycledSuffix)
+		if err := errors.Join(s.fsys.Rename(old.file.Name(), old.file.Name()+RecycledSuffix), old.file.Close()); err != nil {
 			return err
 		}
 	}

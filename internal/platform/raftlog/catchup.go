@@ -74,7 +74,7 @@ func (r *Replica) sendOldEntries() {
 }
 
 // catchUpTimeout is how long a follower may go without acknowledging old entries, before they count as lost.
-func (r *Replica) catchUpTimeout() time.Duration { return 4 * r.Election }
+func (r *Replica) catchUpTimeout() time.Duration { return 4 * r.ElectionTimeout }
 
 // noteRejection ends a catch-up whose entries do not fit the follower's log. Raft ignores the rejection in that state.
 func (r *Replica) noteRejection(m *pb.Message) {

@@ -24,7 +24,7 @@ type follower struct {
 
 func newFollower(t *testing.T) *follower {
 	f := &follower{t: t}
-	c := Config{Members: []string{"first", "follower", "third"}, Self: "follower", Election: time.Second, CheckpointBytes: 1, Log: slog.New(slog.DiscardHandler)}
+	c := Config{Members: []string{"first", "follower", "third"}, Self: "follower", ElectionTimeout: time.Second, CheckpointBytes: 1, Log: slog.New(slog.DiscardHandler)}
 	var err error
 	if f.Replica, err = New(time.Unix(0, 0), c, Stored{First: 1, Next: 1}, f, f); err != nil {
 		t.Fatal(err)

@@ -35,7 +35,7 @@ type timers struct {
 
 // Tick advances the replica's timers. Call it many times in Config.Election.
 func (r *Replica) Tick(now time.Time) {
-	beat := r.Election / beatsPerElection
+	beat := r.ElectionTimeout / beatsPerElection
 	// Time in which this process did not run says nothing about the leader.
 	elapsed := min(now.Sub(r.lastTick), beat)
 	r.now, r.lastTick, r.silence = now, now, r.silence+elapsed
@@ -51,12 +51,12 @@ func (r *Replica) Tick(now time.Time) {
 		return
 	}
 	// While it remembers a leader, raft ignores candidates. Everyone forgets before anyone campaigns.
-	if s.Lead != raft.None && r.silence >= r.Election-2*beat {
+	if s.Lead != raft.None && r.silence >= r.ElectionTimeout-2*beat {
 		_ = r.raft.ForgetLeader()
 	}
 	if r.silence >= r.campaignAt && !r.behind() && !r.retiring {
 		r.attempts++
-		wait := r.Election / 4 << min(r.attempts-1, 3) // longer each time, in case votes are just slow
+		wait := r.ElectionTimeout / 4 << min(r.attempts-1, 3) // longer each time, in case votes are just slow
 		r.campaignAt = r.silence + wait + time.Duration(r.random.Int64N(int64(wait)))
 		r.election = election{}
 		_ = r.raft.Campaign()
@@ -101,7 +101,7 @@ func (r *Replica) SendHeartbeats() {
 func (r *Replica) hearLeader(id uint64) {
 	members := uint64(len(r.Members))
 	turn := time.Duration((r.id + members - id - 1) % members)
-	r.lastLeader, r.silence, r.attempts, r.campaignAt = id, 0, 0, r.Election+turn*r.Election/16
+	r.lastLeader, r.silence, r.attempts, r.campaignAt = id, 0, 0, r.ElectionTimeout+turn*r.ElectionTimeout/16
 }
 
 // leaderGone acts as if the timeout had all but passed. If the leader lives, the other followers still hear it
@@ -109,12 +109,12 @@ func (r *Replica) hearLeader(id uint64) {
 func (r *Replica) leaderGone(id uint64) {
 	if r.raft.BasicStatus().Lead == id {
 		_ = r.raft.ForgetLeader()
-		r.silence = max(r.silence, r.Election-r.Election/64)
+		r.silence = max(r.silence, r.ElectionTimeout-r.ElectionTimeout/64)
 	}
 }
 
 // yield gives the candidate that this replica voted for the time to win.
-func (r *Replica) yield() { r.campaignAt = max(r.campaignAt, r.silence+r.Election/5) }
+func (r *Replica) yield() { r.campaignAt = max(r.campaignAt, r.silence+r.ElectionTimeout/5) }
 
 func (r *Replica) diskIsSlow() bool {
 	return len(r.writes) > 0 && r.now.Sub(r.writes[0].since) > slowDisk
@@ -127,7 +127,7 @@ func (r *Replica) behind() bool {
 // Current reports whether the replica has caught up, and is keeping up with a leader. Until then, the loss of
 // another replica stops service for as long as this one takes to get the rest of the log.
 func (r *Replica) Current() bool {
-	return r.CaughtUp() && !r.behind() && r.announced <= r.applied.Index+fitBacklog && r.silence < 4*r.Election
+	return r.CaughtUp() && !r.behind() && r.announced <= r.applied.Index+fitBacklog && r.silence < 4*r.ElectionTimeout
 }
 
 func (r *Replica) fit() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
@@ -140,7 +140,7 @@ func (r *Replica) Retire() bool {
 	if s.RaftState == raft.StateLeader {
 		return s.LeadTransferee == raft.None && r.HandOver("") != nil
 	}
-	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.Election
+	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.ElectionTimeout
 }
 
 // HandOver starts to pass leadership to the member named, or to the best one if the name is empty.

@@ -195,7 +195,7 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 
 // Locate returns where the log holds some bytes of a committed entry, for another log to borrow. It returns the zero
 // Place if that entry is not in the log yet, or no longer.
-func (f *Files) Locate(at EntryID, bytes []byte) disk.Place {
+func (f *Files) Locate(at EntryID, bytes []byte) disk.Location {
 	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
 }
 

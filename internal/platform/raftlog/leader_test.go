@@ -60,7 +60,7 @@ func (h *recorder) Send(to string, message any) {
 
 func elect(t *testing.T, next uint64, more ...string) elected {
 	host := &recorder{ends: map[string][]uint64{}}
-	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", Election: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
+	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", ElectionTimeout: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
 	stored := Stored{Checkpoint: EntryID{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
 	r, err := New(time.Unix(0, 0), c, stored, host, host)
 	if err != nil {

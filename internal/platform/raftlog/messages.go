@@ -84,7 +84,7 @@ func (r *Replica) send(m addressed) {
 	}
 	if p := r.peer(m.GetTo()); m.GetType() == pb.MsgApp && len(m.Entries) > 0 {
 		p.fedAt = r.now
-	} else if m.GetType() == pb.MsgApp && r.now.Sub(p.fedAt) < r.Election/beatsPerElection/2 {
+	} else if m.GetType() == pb.MsgApp && r.now.Sub(p.fedAt) < r.ElectionTimeout/beatsPerElection/2 {
 		return // News of a commit can go with the next entry or heartbeat, which halves the messages under load.
 	}
 	entries := make([]protocol.Entry, len(m.Entries))

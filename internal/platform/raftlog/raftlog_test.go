@@ -10,7 +10,7 @@ import (
 func TestRaftsLogGoesToTheNodesLogWithinABound(t *testing.T) {
 	var out strings.Builder
 	now, host := time.Unix(0, 0), new(sink)
-	c := Config{Members: []string{"alone", "second", "third"}, Self: "alone", Election: time.Second, Log: slog.New(slog.NewTextHandler(&out, nil))}
+	c := Config{Members: []string{"alone", "second", "third"}, Self: "alone", ElectionTimeout: time.Second, Log: slog.New(slog.NewTextHandler(&out, nil))}
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)

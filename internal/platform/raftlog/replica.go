@@ -49,9 +49,9 @@ type Host interface {
 
 // Config describes one replica.
 type Config struct {
-	Members  []string // an odd number, in the same order on every replica
-	Self     string
-	Election time.Duration // of silence before a follower looks for a new leader
+	Members         []string // an odd number, in the same order on every replica
+	Self            string
+	ElectionTimeout time.Duration // of silence before a follower looks for a new leader
 
 	// A checkpoint is taken when the last is CheckpointEvery old, or the log has grown by CheckpointBytes since.
 	CheckpointEvery time.Duration

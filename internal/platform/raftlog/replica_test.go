@@ -30,7 +30,7 @@ func (*sink) Checkpoint() (EntryID, checkpoint.Saver) { return EntryID{}, nil }
 func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 	const commit = 4 * fitBacklog
 	now, host := time.Unix(0, 0), new(sink)
-	c := Config{Members: []string{"leader", "follower", "other"}, Self: "follower", Election: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	c := Config{Members: []string{"leader", "follower", "other"}, Self: "follower", ElectionTimeout: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +57,7 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 // A peer that installs a checkpoint never sees the marker inside it, and would stay suspect for ever.
 func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 	now, host := time.Unix(0, 0), new(sink)
-	c := Config{Members: []string{"leader", "suspect", "other"}, Self: "leader", Election: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	c := Config{Members: []string{"leader", "suspect", "other"}, Self: "leader", ElectionTimeout: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)

@@ -109,7 +109,7 @@ func filesUnder(dir string) (files []file) {
 	return files
 }
 
-func isSpare(f file) bool { return filepath.Ext(f.path) == disk.SpareSuffix }
+func isSpare(f file) bool { return filepath.Ext(f.path) == disk.RecycledSuffix }
 
 // clone makes to a copy of the directory from. Files that can no longer change are shared, as hard links.
 func clone(from, to string) error {

@@ -94,7 +94,7 @@ func TestCorruptHitsARecordAndNotTheOldBytesOfASpareOrAReusedSegment(t *testing.
 	check(t, err)
 	data := bytes.Repeat([]byte{1}, chunk)
 	check(t, errors.Join(log.Append(data), log.Append(data), log.Prune(1), log.Append(data[:100]), log.Prune(2), log.Close()))
-	writeAged(t, filepath.Join(dir, "checkpoint"+disk.SpareSuffix), data, -time.Hour)
+	writeAged(t, filepath.Join(dir, "checkpoint"+disk.RecycledSuffix), data, -time.Hour)
 
 	check(t, corruptNewest(dir))
 	log, err = disk.Open(dir, options)

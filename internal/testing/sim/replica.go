@@ -76,7 +76,7 @@ func (r *replica) open(election time.Duration, machine raftlog.StateMachine) {
 	must(r.machine.Restore(saved))()
 	r.keptEntries = pick[uint64](r.random, 60, 20, 200)
 	c := raftlog.Config{
-		Members: r.Names(r.Role), Self: r.Name, Election: election, Seed: r.random.Uint64(), Log: r.logger.With("node", r.Name),
+		Members: r.Names(r.Role), Self: r.Name, ElectionTimeout: election, Seed: r.random.Uint64(), Log: r.logger.With("node", r.Name),
 		CheckpointEvery: time.Second, CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10),
 		MemoryBytes: pick(r.random, 60, 1<<10, 16<<10), ApplyBytes: r.applyBytes,
 	}
