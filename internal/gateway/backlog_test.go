@@ -38,7 +38,7 @@ type desk struct {
 func newDesk() *desk {
 	d := &desk{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
 	d.Forwarder = NewForwarder[ticket](d, 77)
-	d.eager = 2 // as in a rig
+	d.EagerFrames = 2 // as in a rig
 	return d
 }
 
@@ -88,7 +88,7 @@ func (d *desk) load(duration time.Duration, perTick int) (refused int) {
 
 func (d *desk) wantAllRoomBack(t *testing.T) {
 	t.Helper()
-	d.load(unknownAfter+2*time.Second, 0)
+	d.load(UnknownAfter+2*time.Second, 0)
 	if backlog, room := d.door.backlog.Load(), d.door.room(); backlog != 0 || room != maxBacklog {
 		t.Fatalf("with nothing under way, the backlog is %d and the room %d", backlog, room)
 	}
@@ -99,7 +99,7 @@ func TestTheDoorKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
 	refused := d.load(1200*time.Millisecond, 100)
 	d.isLed = true
 	refused += d.load(2*time.Second, 100)
-	if refused > 0 || d.Backlog() > maxFrameRequests {
+	if refused > 0 || d.Backlog() > MaxFrameRequests {
 		t.Fatalf("through a failover, %d refused and %d waiting", refused, d.Backlog())
 	}
 
@@ -111,7 +111,7 @@ func TestTheDoorKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
 			t.Fatalf("in lasting overload, %d wait", d.Backlog())
 		}
 	}
-	if refused == 0 || d.answered < 1000*maxFrameRequests*9/10 {
+	if refused == 0 || d.answered < 1000*MaxFrameRequests*9/10 {
 		t.Fatalf("in lasting overload, %d refused and %d served", refused, d.answered)
 	}
 
@@ -137,8 +137,8 @@ func TestRepeatsThatWaitForALateAnswerAreNotOverload(t *testing.T) {
 	d := newDesk()
 	d.isLed = true
 	d.offer(2*pipelineUnits, oldRepeat)
-	if refused := d.load(unknownAfter, 50); refused > 0 {
-		t.Errorf("%d of %d new requests were refused", refused, unknownAfter/tick*50)
+	if refused := d.load(UnknownAfter, 50); refused > 0 {
+		t.Errorf("%d of %d new requests were refused", refused, UnknownAfter/tick*50)
 	}
 	d.wantAllRoomBack(t)
 }

@@ -30,7 +30,7 @@ func (g *gateway) drain(ctx context.Context) {
 	defer cancel()
 	g.node.FinishHTTP(finishing)
 
-	ctx, cancel = context.WithTimeout(ctx, unavailableAfter)
+	ctx, cancel = context.WithTimeout(ctx, UnavailableAfter)
 	defer cancel()
 	for backlog := 1; backlog > 0; time.Sleep(node.TickEvery) {
 		if g.node.Call(ctx, func() { g.closing, backlog = true, g.Backlog() }) != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxFrameRequests = 256
+	MaxFrameRequests = 256
 	maxFrameBytes    = 1 << 20 // but a larger request goes alone
 	eagerFrames      = 16      // with fewer in flight, a frame need not be full
 	framesPerTrip    = 8       // that are not full
@@ -17,7 +17,7 @@ const (
 	// Fewer are once requests could expire in the leader's queue, and a slow disk be spent on them. Not sooner: a
 	// disk that is slow for each fsync, and not for each byte, needs them all.
 	minFrames = 2
-	slowTrip  = (unknownAfter - unavailableAfter) * 3 / 4
+	slowTrip  = (UnknownAfter - UnavailableAfter) * 3 / 4
 
 	leaderSilence = time.Second // 40 missed Standings
 	// To send a frame again gives up the answers on their way, so the wait for one follows the last round trip. It
@@ -26,8 +26,8 @@ const (
 	lastPatience  = 2 * time.Second
 	patienceRatio = 4 // to that round trip, or to the last wait if it was in vain
 
-	unavailableAfter = 3 * time.Second // the longest that a failover may delay a request
-	unknownAfter     = 5 * time.Second
+	UnavailableAfter = 3 * time.Second // the longest that a failover may delay a request
+	UnknownAfter     = 5 * time.Second
 )
 
 // A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine. T is
@@ -36,9 +36,9 @@ const (
 // Every request ends in exactly one Result. Until it has been decided, it is in flights, again or fresh, and those
 // three, read in turn, are in the order of Submit.
 type Forwarder[T any] struct {
-	sender protocol.Sender
-	boot   uint64
-	eager  int // eagerFrames, but for tests
+	sender      protocol.Sender
+	boot        uint64
+	EagerFrames int // eagerFrames, but for tests
 
 	leader string // empty while none is known
 	epoch  uint64 // the highest in which any was seen to lead
@@ -84,7 +84,7 @@ type Result[T any] struct {
 
 // NewForwarder returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
 func NewForwarder[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
-	return &Forwarder[T]{sender: sender, boot: boot, eager: eagerFrames, patience: firstPatience, window: maxFrames}
+	return &Forwarder[T]{sender: sender, boot: boot, EagerFrames: eagerFrames, patience: firstPatience, window: maxFrames}
 }
 
 // Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
@@ -119,7 +119,7 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 
 func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.Heartbeat) {
 	switch {
-	case m.Epoch < f.epoch && now.Sub(f.heard) < unknownAfter: // Any longer, and every disk may have gone back.
+	case m.Epoch < f.epoch && now.Sub(f.heard) < UnknownAfter: // Any longer, and every disk may have gone back.
 	case m.Leading:
 		if m.Epoch != f.epoch {
 			f.window = maxFrames
@@ -245,17 +245,17 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 		f.newSession()
 	}
 	for i := range f.flights {
-		f.expire(&f.flights[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)
+		f.expire(&f.flights[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		if len(f.flights[i].requests) > 0 {
 			break // A later frame can hold older requests, but joinFlights needs them to expire in the order sent.
 		}
 	}
 	for i := range f.deferred {
-		f.expire(&f.deferred[i].requests, now.Add(-unknownAfter), refusal.OutcomeUnknown)
+		f.expire(&f.deferred[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 	}
 	f.deferred = slices.DeleteFunc(f.deferred, func(l flight[T]) bool { return len(l.requests) == 0 })
-	f.expire(&f.again, now.Add(-unknownAfter), refusal.OutcomeUnknown)
-	f.expire(&f.fresh, now.Add(-unavailableAfter), refusal.Unavailable)
+	f.expire(&f.again, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
+	f.expire(&f.fresh, now.Add(-UnavailableAfter), refusal.Unavailable)
 }
 
 func (f *Forwarder[T]) expire(queue *[]request[T], cutoff time.Time, reason refusal.Reason) {
@@ -291,7 +291,7 @@ func (f *Forwarder[T]) maySendPartFrame(now time.Time) bool {
 		return true
 	}
 	oldest, newest := f.flights[0].sent, f.flights[len(f.flights)-1].sent
-	return len(f.flights) < f.eager && now.Sub(newest) >= now.Sub(oldest)/framesPerTrip
+	return len(f.flights) < f.EagerFrames && now.Sub(newest) >= now.Sub(oldest)/framesPerTrip
 }
 
 // measureFrame returns what the next frame would hold, and whether waiting could not add to it.
@@ -302,7 +302,7 @@ func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
 			if count > 0 && bytes+size > maxFrameBytes {
 				return count, bytes, true
 			}
-			if count, bytes = count+1, bytes+size; count == maxFrameRequests {
+			if count, bytes = count+1, bytes+size; count == MaxFrameRequests {
 				return count, bytes, true
 			}
 		}

@@ -32,7 +32,7 @@ type packet struct {
 func newRig() *rig {
 	r := &rig{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
 	r.Forwarder = NewForwarder[uint64](r, 77)
-	r.eager = 2
+	r.EagerFrames = 2
 	return r
 }
 
@@ -125,8 +125,8 @@ func TestFramesGrowWithLoad(t *testing.T) {
 	r.submit(3, 400<<10)
 	r.submit(1, 2<<20)
 	expectSizes(t, r.take(), 2, 1, 1)
-	r.submit(100*maxFrameRequests, 0)
-	expectSizes(t, r.take(), slices.Repeat([]int{maxFrameRequests}, maxFrames-5)...)
+	r.submit(100*MaxFrameRequests, 0)
+	expectSizes(t, r.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames-5)...)
 }
 
 func TestDoubtStartsASessionWithAllThatIsUnanswered(t *testing.T) {
@@ -173,13 +173,13 @@ func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
 			r.receive("a", &protocol.Disconnected{})
 			r.submit(1, 0)
 		}
-		if r.wait(unavailableAfter - tick); len(r.results) > 0 {
+		if r.wait(UnavailableAfter - tick); len(r.results) > 0 {
 			t.Fatalf("gave up early: %v", r.results)
 		}
 		if r.wait(tick); hangup && r.results[1].Refusal != refusal.Unavailable {
 			t.Fatalf("the unsent request: %v", r.results)
 		}
-		if r.wait(unknownAfter - unavailableAfter); r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
+		if r.wait(UnknownAfter - UnavailableAfter); r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
 			t.Fatalf("the sent request: %v", r.results)
 		}
 		if sent := len(r.take()); sent > 4 {
@@ -247,14 +247,14 @@ func TestOnlyAFrameThatTheLeaderHoldsIsAwaitedForLong(t *testing.T) {
 
 // With all frames in flight, the round trip would be longer than a request may live.
 func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
-	const perFrame = 2 * unknownAfter / maxFrames
+	const perFrame = 2 * UnknownAfter / maxFrames
 	r := newRig()
 	r.receive("a", leading(1))
 	var queue []*protocol.Submit
 	serve := func(frames int, each time.Duration) (served int) {
 		for range frames {
 			for range each / tick {
-				r.submit(maxFrameRequests/8, 0)
+				r.submit(MaxFrameRequests/8, 0)
 				queue = append(queue, r.take()...)
 				r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, OldestWaiting: protocol.FrameID{Incarnation: 77, Session: queue[0].Session, Frame: queue[0].Frame}})
 				r.wait(tick)
@@ -266,8 +266,8 @@ func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 		return served
 	}
 	serve(2*maxFrames, perFrame)
-	if served := serve(maxFrames, perFrame); served != maxFrames*maxFrameRequests {
-		t.Errorf("%d requests were answered in time, of %d", served, maxFrames*maxFrameRequests)
+	if served := serve(maxFrames, perFrame); served != maxFrames*MaxFrameRequests {
+		t.Errorf("%d requests were answered in time, of %d", served, maxFrames*MaxFrameRequests)
 	}
 	if serve(maxFrames+minFrames, tick); len(r.flights) != maxFrames {
 		t.Errorf("%d frames are in flight once the disk is quick again", len(r.flights))
@@ -278,8 +278,8 @@ func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
 	r := newRig()
 	r.receive("a", leading(1))
 	for range 5 {
-		r.submit(maxFrames*maxFrameRequests, 0)
-		frames := expectSizes(t, r.take(), slices.Repeat([]int{maxFrameRequests}, maxFrames)...)
+		r.submit(maxFrames*MaxFrameRequests, 0)
+		frames := expectSizes(t, r.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames)...)
 		r.now = r.now.Add(time.Second)
 		for _, frame := range frames {
 			r.receive("a", answer(frame))
@@ -295,7 +295,7 @@ func TestTheWindowComesBackAfterAHiccupAndAtANewEpochButNotAtALostHeartbeat(t *t
 		r.now = r.now.Add(trip)
 		for _, frame := range r.take() {
 			r.receive("a", answer(frame))
-			r.submit(maxFrameRequests, 0)
+			r.submit(MaxFrameRequests, 0)
 		}
 		return len(r.flights)
 	}
@@ -383,7 +383,7 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 		seed, eager := run/2, []int{2, eagerFrames}[run%2]
 		t.Run(fmt.Sprint("seed ", seed, " with a window of ", eager), func(t *testing.T) {
 			w := &world{rig: newRig(), random: rand.New(rand.NewPCG(seed, 0)), epoch: 1}
-			w.eager = eager
+			w.EagerFrames = eager
 			for step := range 3000 {
 				if step%1500 == 0 {
 					w.loss = []float64{0.01, 0.1, 0.5, 1}[w.random.IntN(4)]
@@ -401,7 +401,7 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 			// Then no leader is known for so long that a request is never sent, and the next must not wait for it.
 			w.receive(w.leader(), &protocol.Disconnected{})
 			w.submit(1, 0)
-			w.wait(unavailableAfter)
+			w.wait(UnavailableAfter)
 			for w.submit(1, 0); w.Backlog() > 0; {
 				w.step(t)
 			}
@@ -450,7 +450,7 @@ func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
 	deferAll("a")
 	r.receive("b", leading(2))
 	deferAll("b")
-	r.wait(unknownAfter)
+	r.wait(UnknownAfter)
 	if r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
 		t.Fatalf("results %v, backlog %d", r.results, r.Backlog())
 	}
@@ -458,7 +458,7 @@ func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
 
 func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *testing.T) {
 	r := newRig()
-	r.eager = eagerFrames
+	r.EagerFrames = eagerFrames
 	r.receive("a", leading(1))
 	r.submit(2, 0)
 	r.now = r.now.Add(time.Second)
@@ -466,7 +466,7 @@ func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *test
 	r.now = r.now.Add(time.Second)
 	r.submit(1, 0)
 	frames := expectSizes(t, r.take(), 2, 3, 1)
-	r.now = r.now.Add(unknownAfter - 2*time.Second)
+	r.now = r.now.Add(UnknownAfter - 2*time.Second)
 	r.awaited = r.now
 	r.Tick(r.now)
 
@@ -492,7 +492,7 @@ func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *test
 func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 	const trip, step = 40 * time.Millisecond, 250 * time.Microsecond
 	r := newRig()
-	r.eager = eagerFrames
+	r.EagerFrames = eagerFrames
 	r.receive("a", leading(1))
 	var unanswered []*protocol.Submit
 	var sentAt []time.Time
@@ -522,14 +522,14 @@ func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder(t *t
 	r := newRig()
 	r.receive("a", leading(1))
 	r.submit(1, 0)
-	expiry := r.now.Add(unknownAfter)
+	expiry := r.now.Add(UnknownAfter)
 	r.now = r.now.Add(time.Second)
-	r.submit(maxFrameRequests, 0)
-	deferred := answer(expectSizes(t, r.take(), 1, maxFrameRequests)[1])
-	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, maxFrameRequests)
+	r.submit(MaxFrameRequests, 0)
+	deferred := answer(expectSizes(t, r.take(), 1, MaxFrameRequests)[1])
+	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, MaxFrameRequests)
 	r.receive("a", deferred)
 	r.receive("b", leading(2))
-	frames := expectSizes(t, r.take(), maxFrameRequests, 1)
+	frames := expectSizes(t, r.take(), MaxFrameRequests, 1)
 
 	r.now, r.awaited = expiry, expiry
 	r.Tick(r.now)

@@ -14,7 +14,7 @@ import (
 )
 
 // maxTurn requests are recovered at a time, so that a backlog reaches the leader in pieces.
-const maxTurn = 2 * maxFrameRequests
+const maxTurn = 2 * MaxFrameRequests
 
 const (
 	// turnSpacing is the least time between two turns of the poller, and so the longest that a request gathers.
@@ -25,7 +25,7 @@ const (
 
 // maxLineWait is the longest that a request waits for its recovery. The wait counts towards unavailableAfter, and
 // must end well before that, or the gateway would spend its cores on requests that then expire unsent.
-const maxLineWait = unavailableAfter - time.Second
+const maxLineWait = UnavailableAfter - time.Second
 
 var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
 

@@ -43,7 +43,7 @@ func TestOneTurnRefusesAllThatWaitedTooLongWithoutRecoveringIt(t *testing.T) {
 }
 
 func TestTheWaitInLineCountsTowardsTheTimeLimits(t *testing.T) {
-	for reason, limit := range map[refusal.Reason]time.Duration{refusal.Unavailable: unavailableAfter, refusal.OutcomeUnknown: unknownAfter} {
+	for reason, limit := range map[refusal.Reason]time.Duration{refusal.Unavailable: UnavailableAfter, refusal.OutcomeUnknown: UnknownAfter} {
 		d := newDesk()
 		if reason == refusal.OutcomeUnknown {
 			d.Receive(d.now, "a", leading(1))

@@ -167,7 +167,7 @@ func TestWhatIsLetInAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 			c := newCrowd()
 			c.capacity = int64(capacity)
 			got := c.run(10*time.Second, callers(30*capacity, address, 10, 1))
-			if got.longestWait >= unavailableAfter {
+			if got.longestWait >= UnavailableAfter {
 				t.Errorf("at %d,000 a second, a request waited for %v", capacity, got.longestWait)
 			}
 		}
@@ -214,7 +214,7 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 func TestTheRoomOutlastsTheLongestFailover(t *testing.T) {
 	c, address := newCrowd(), new(int64)
 	c.capacity = 0
-	got := c.run(unavailableAfter, callers(210, address, 10, 1), callers(1, address, 1, 3))
+	got := c.run(UnavailableAfter, callers(210, address, 10, 1), callers(1, address, 1, 3))
 	if got.refused[0]+got.refused[1] > 0 {
 		t.Errorf("%v were refused", got.refused)
 	}

@@ -110,7 +110,7 @@ func resume(g *genesis.Genesis, dir string, store *record.Store) (state *State, 
 		return err
 	})
 	switch first, last := store.Range(); {
-	case err == nil && first <= state.oldestNeeded() && state.Height <= last:
+	case err == nil && first <= state.OldestNeeded() && state.Height <= last:
 		return state, nil
 	case first == 1:
 		return NewState(g), nil
@@ -136,7 +136,7 @@ func refold(ctx context.Context, state *State, store *record.Store, last uint64)
 	return ctx.Err()
 }
 
-// oldestNeeded returns the first block that the fold can still ask about.
-func (s *State) oldestNeeded() uint64 { return oldestNeeded(s.Height, s.horizon) }
+// OldestNeeded returns the first block that the fold can still ask about.
+func (s *State) OldestNeeded() uint64 { return oldestNeeded(s.Height, s.horizon) }
 
 func oldestNeeded(height, horizon uint64) uint64 { return max(height, horizon) - horizon + 1 }

@@ -112,7 +112,7 @@ func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 		err = refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
 	}
 	saysNothingIsNew := err == nil && len(page.Items) == 0 && !page.More
-	if saysNothingIsNew && f.stale() {
+	if saysNothingIsNew && f.Stale() {
 		return nil, errStale
 	}
 	return page.encode(), err

@@ -44,7 +44,7 @@ func mustJSON(t *testing.T, value any) json.RawMessage {
 	return text
 }
 
-func followerOf(t *testing.T, g *game, retainMiB int64) *Store {
+func followerOf(t *testing.T, g *Game, retainMiB int64) *Store {
 	dir := t.TempDir()
 	fill(t, g, dir, retainMiB, g.Height)
 	f := openFollower(t, g, dir, retainMiB)
@@ -54,41 +54,41 @@ func followerOf(t *testing.T, g *game, retainMiB int64) *Store {
 }
 
 func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
-	g := smallGame(t)
+	g := SmallGame(t)
 	var logged []*promise.Promise
 	log := func(count int) {
 		for i := range count {
-			p := g.promise(0, g.Height+4, g.leg(ferrow, 1, 0, byte(1+i%700/699))) // One in 700 breaks.
+			p := g.Promise(0, g.Height+4, g.Leg(Ferrow, 1, 0, byte(1+i%700/699))) // One in 700 breaks.
 			if i%3 == 0 {
-				p.Beneficiary = reporter
+				p.Beneficiary = Reporter
 			}
-			logged = append(logged, g.log(p))
+			logged = append(logged, g.Log(p))
 		}
 	}
 	log(2500)
 	// A hidden promise is honored under a sequence number that the log gives to another, and so extends a span.
-	hidden := g.promise(0, g.Height+4, g.leg(ferrow, 1, 1, 9))
-	g.cut(g.claimOf(hidden))
-	g.seal(ferrow, 1, 9)
-	g.cut()
+	hidden := g.Promise(0, g.Height+4, g.Leg(Ferrow, 1, 1, 9))
+	g.EndBlock(g.ClaimOf(hidden))
+	g.Seal(Ferrow, 1, 9)
+	g.EndBlock()
 	log(70)
-	g.cut()
-	g.body.First += 1000 // an operator's override
-	g.cut()
+	g.EndBlock()
+	g.Body.First += 1000 // an operator's override
+	g.EndBlock()
 	log(10)
-	g.cutUntil(20)
+	g.EndBlocksUntil(20)
 	f := followerOf(t, g, 100)
 
-	for _, only := range []*common.Address{nil, &reporter} {
+	for _, only := range []*common.Address{nil, &Reporter} {
 		var promises, verdicts []string
 		for _, p := range append(logged, hidden) {
 			if only != nil && p.Beneficiary != *only {
 				continue
 			}
-			v, err := g.Verdict(p.Sequence, p.Hash(), g.store)
+			v, err := g.Verdict(p.Sequence, p.Hash(), g.Store)
 			must(t, err)
 			verdicts = append(verdicts, fmt.Sprint(p.Sequence, p.Hash(), v.JudgedAt, map[bool]string{true: "honored", false: "broken"}[v.Missed == 0]))
-			if block := slices.IndexFunc(g.blocks, func(b *record.Block) bool { return b.Statement(p.Sequence) != nil }); p != hidden {
+			if block := slices.IndexFunc(g.Blocks, func(b *record.Block) bool { return b.Statement(p.Sequence) != nil }); p != hidden {
 				promises = append(promises, fmt.Sprint(p.Sequence, p.Hash(), block+1))
 			}
 		}

@@ -32,7 +32,7 @@ func (f *Store) Feed(w io.Writer, from uint64) error {
 	err := f.inspect(func(s *State) error {
 		greeting.Height = s.Height
 		if first, _ := f.store.Range(); from < first {
-			from, greeting.Rebuild, checkpoint = s.oldestNeeded(), s.oldestNeeded(), s.Checkpoint()
+			from, greeting.Rebuild, checkpoint = s.OldestNeeded(), s.OldestNeeded(), s.Checkpoint()
 		}
 		return nil
 	})
@@ -106,7 +106,7 @@ func (f *Store) rebuild(in feed, greeting Greeting) error {
 	if err != nil {
 		return err
 	}
-	if state.Height <= f.state.Height || state.oldestNeeded() != greeting.Rebuild {
+	if state.Height <= f.state.Height || state.OldestNeeded() != greeting.Rebuild {
 		return fmt.Errorf("%w: a checkpoint at block %d is of no use at block %d", record.ErrDamaged, state.Height, f.state.Height)
 	}
 	f.replace(nil)
@@ -119,12 +119,12 @@ func (f *Store) rebuild(in feed, greeting Greeting) error {
 }
 
 func (f *Store) refill(in feed, state *State, checkpoint []byte) error {
-	if err := f.reset(state.oldestNeeded()); err != nil {
+	if err := f.reset(state.OldestNeeded()); err != nil {
 		return onDisk(err)
 	}
 	var last *record.Block
 	var ruling record.BlockVerdicts
-	for number := state.oldestNeeded(); number <= state.Height; number++ {
+	for number := state.OldestNeeded(); number <= state.Height; number++ {
 		b, err := in.block()
 		if ruling = (record.BlockVerdicts{}); err == nil {
 			err = in.decode(&ruling)

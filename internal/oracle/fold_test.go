@@ -16,82 +16,82 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func smallGame(t *testing.T) *game { return newGame(t, smallGenesis(), t.TempDir()) }
+func SmallGame(t *testing.T) *Game { return NewGame(t, SmallGenesis(), t.TempDir()) }
 
-func (g *game) wantCheck(a *record.Action, wantDone bool, want error) {
-	g.t.Helper()
-	if done, err := g.Check(a, g.store); done != wantDone || !errors.Is(err, want) {
-		g.t.Fatalf("at block %d the action is done: %v, with error %v; want %v and %v", g.Height, done, err, wantDone, want)
+func (g *Game) wantCheck(a *record.Action, wantDone bool, want error) {
+	g.T.Helper()
+	if done, err := g.Check(a, g.Store); done != wantDone || !errors.Is(err, want) {
+		g.T.Fatalf("at block %d the action is done: %v, with error %v; want %v and %v", g.Height, done, err, wantDone, want)
 	}
 }
 
 func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
-	g := smallGame(t)
-	kept := g.log(g.promise(10, 6, g.leg(ferrow, 1, 0, 1), g.leg(quay, 1, 0, 2)))
-	voided := g.log(g.promise(20, 6, g.leg(ferrow, 1, 1, 3), g.leg(quay, 1, 1, 4)))
-	moved := g.log(g.promise(40, 6, g.leg(ferrow, 1, 2, 5), g.leg(quay, 1, 2, 6)))
-	g.seal(ferrow, 1, 3, 9, 5)
-	g.cut()
-	g.wantVerdict(kept, 0, 0)
+	g := SmallGame(t)
+	kept := g.Log(g.Promise(10, 6, g.Leg(Ferrow, 1, 0, 1), g.Leg(Quay, 1, 0, 2)))
+	voided := g.Log(g.Promise(20, 6, g.Leg(Ferrow, 1, 1, 3), g.Leg(Quay, 1, 1, 4)))
+	moved := g.Log(g.Promise(40, 6, g.Leg(Ferrow, 1, 2, 5), g.Leg(Quay, 1, 2, 6)))
+	g.Seal(Ferrow, 1, 3, 9, 5)
+	g.EndBlock()
+	g.WantVerdict(kept, 0, 0)
 	g.wantBooks(books{escrow: 1000, reserved: 70, bond: 2000})
 
-	g.seal(quay, 2, 0)
-	g.cut()
-	g.wantVerdict(kept, 2, 0)
-	g.wantVerdict(voided, 2, 0b10)
-	g.wantVerdict(moved, 2, 0b11)
-	g.cutUntil(8)
+	g.Seal(Quay, 2, 0)
+	g.EndBlock()
+	g.WantVerdict(kept, 2, 0)
+	g.WantVerdict(voided, 2, 0b10)
+	g.WantVerdict(moved, 2, 0b11)
+	g.EndBlocksUntil(8)
 	g.wantBooks(books{escrow: 940, bond: 2000, alice: 60})
-	if got, want := g.View().Chains[quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []uint32{1}}}; !reflect.DeepEqual(got, want) {
+	if got, want := g.View().Chains[Quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []uint32{1}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("Quay's landings are %v, want %v", got, want)
 	}
 }
 
 func TestAHaltedChainIsPaidForAtTheDeadlineEvenIfTheLegLandsLater(t *testing.T) {
-	g := smallGame(t)
-	late := g.log(g.promise(10, 3, g.leg(ferrow, 1, 0, 1), g.leg(quay, 1, 0, 2)))
-	justInTime := g.log(g.promise(10, 4, g.leg(quay, 1, 1, 3)))
-	g.seal(ferrow, 1)
-	g.cutUntil(2)
-	g.wantVerdict(late, 0, 0)
-	g.cut()
-	g.seal(quay, 2, 3)
-	g.cut()
-	g.wantVerdict(late, 3, 0b10)
-	g.wantVerdict(justInTime, 4, 0)
+	g := SmallGame(t)
+	late := g.Log(g.Promise(10, 3, g.Leg(Ferrow, 1, 0, 1), g.Leg(Quay, 1, 0, 2)))
+	justInTime := g.Log(g.Promise(10, 4, g.Leg(Quay, 1, 1, 3)))
+	g.Seal(Ferrow, 1)
+	g.EndBlocksUntil(2)
+	g.WantVerdict(late, 0, 0)
+	g.EndBlock()
+	g.Seal(Quay, 2, 3)
+	g.EndBlock()
+	g.WantVerdict(late, 3, 0b10)
+	g.WantVerdict(justInTime, 4, 0)
 	g.wantBooks(books{escrow: 990, bond: 2000, alice: 10})
 }
 
 func TestALateStatementIsJudgedOnEvidenceWithinTheHorizon(t *testing.T) {
-	g := smallGame(t)
-	g.seal(ferrow, 1, 2)
-	g.cutUntil(15)
-	within := g.log(g.promise(10, 5, g.leg(ferrow, 1, 0, 1)))
-	g.cut()
-	beyond := g.log(g.promise(10, 5, g.leg(ferrow, 1, 1, 2)))
-	g.cut()
-	g.wantVerdict(within, 16, 0)
-	g.wantVerdict(beyond, 17, 1)
+	g := SmallGame(t)
+	g.Seal(Ferrow, 1, 2)
+	g.EndBlocksUntil(15)
+	within := g.Log(g.Promise(10, 5, g.Leg(Ferrow, 1, 0, 1)))
+	g.EndBlock()
+	beyond := g.Log(g.Promise(10, 5, g.Leg(Ferrow, 1, 1, 2)))
+	g.EndBlock()
+	g.WantVerdict(within, 16, 0)
+	g.WantVerdict(beyond, 17, 1)
 }
 
 func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 	for _, deadline := range []uint64{3, 40} { // The second one's claim window outlasts the horizon.
 		for _, statementAt := range []uint64{1, 2, 4, 30} {
 			for _, claimAt := range []uint64{1, 4, deadline + 5} {
-				g := smallGame(t)
-				p := g.promise(10, deadline, g.leg(ferrow, 1, 0, 1))
-				g.seal(ferrow)
+				g := SmallGame(t)
+				p := g.Promise(10, deadline, g.Leg(Ferrow, 1, 0, 1))
+				g.Seal(Ferrow)
 				for g.Height < 50 {
 					if g.Height+1 == statementAt {
-						g.log(p)
+						g.Log(p)
 					}
 					if g.Height+1 >= claimAt && g.Height%2 != claimAt%2 {
-						g.cut(g.claimOf(p), g.claimOf(p))
+						g.EndBlock(g.ClaimOf(p), g.ClaimOf(p))
 					} else {
-						g.cut()
+						g.EndBlock()
 					}
 				}
-				g.wantVerdict(p, min(statementAt, claimAt), 1)
+				g.WantVerdict(p, min(statementAt, claimAt), 1)
 				g.wantBooks(books{escrow: 990, bond: 2000, alice: 10})
 				if len(g.Tracked) > 0 {
 					t.Fatalf("the promise is still remembered after its window")
@@ -102,126 +102,126 @@ func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 }
 
 func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
-	g := smallGame(t)
-	p := g.promise(10, 2, g.leg(ferrow, 1, 0, 1))
-	altered, forged := g.claimOf(p), &record.Action{Claim: g.receipt(p, strangerKey)}
+	g := SmallGame(t)
+	p := g.Promise(10, 2, g.Leg(Ferrow, 1, 0, 1))
+	altered, forged := g.ClaimOf(p), &record.Action{Claim: g.Receipt(p, UnlistedKey)}
 	altered.Claim.Promise.Penalty.SetUint64(999)
-	other := smallGenesis()
+	other := SmallGenesis()
 	other.TimeMs++
-	foreign := newGame(t, other, t.TempDir()).claimOf(p)
+	foreign := NewGame(t, other, t.TempDir()).ClaimOf(p)
 	for _, a := range []*record.Action{altered, forged, foreign} {
 		g.wantCheck(a, false, refusal.InvalidReceipt)
 	}
-	g.body.Actions = [][]byte{nil, []byte("junk"), new(record.Action).Encode()}
-	g.cut(altered, forged, foreign)
-	g.cutUntil(6)
-	g.wantCheck(g.claimOf(p), false, nil)
-	g.cut()
-	g.wantCheck(g.claimOf(p), false, refusal.ClaimExpired)
-	g.cut(g.claimOf(p))
+	g.Body.Actions = [][]byte{nil, []byte("junk"), new(record.Action).Encode()}
+	g.EndBlock(altered, forged, foreign)
+	g.EndBlocksUntil(6)
+	g.wantCheck(g.ClaimOf(p), false, nil)
+	g.EndBlock()
+	g.wantCheck(g.ClaimOf(p), false, refusal.ClaimExpired)
+	g.EndBlock(g.ClaimOf(p))
 	g.wantBooks(books{escrow: 1000, bond: 2000})
-	if v, err := g.Verdict(p.Sequence, p.Hash(), g.store); v != nil || err != nil {
+	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); v != nil || err != nil {
 		t.Fatalf("a promise that is not in the record has verdict %v, %v", v, err)
 	}
 }
 
 func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T) {
-	g := smallGame(t)
-	recorded := g.log(g.promise(900, 4, g.leg(quay, 1, 0, 1)))
-	hidden := g.promise(2500, 1, g.leg(ferrow, 1, 0, 2))
-	g.cut(g.claimOf(hidden))
-	g.wantCheck(g.claimOf(recorded), true, nil)
+	g := SmallGame(t)
+	recorded := g.Log(g.Promise(900, 4, g.Leg(Quay, 1, 0, 1)))
+	hidden := g.Promise(2500, 1, g.Leg(Ferrow, 1, 0, 2))
+	g.EndBlock(g.ClaimOf(hidden))
+	g.wantCheck(g.ClaimOf(recorded), true, nil)
 	g.wantBooks(books{escrow: 900, reserved: 900, debt: 400, alice: 2100})
-	g.cut(g.moveOf(record.DepositBond, 300, common.Address{}))
+	g.EndBlock(g.OperatorTxOf(record.DepositBond, 300, common.Address{}))
 	g.wantBooks(books{escrow: 900, reserved: 900, debt: 100, alice: 2400})
-	g.cut(g.moveOf(record.DepositEscrow, 150, common.Address{}))
-	g.cut()
+	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 150, common.Address{}))
+	g.EndBlock()
 	g.wantBooks(books{escrow: 50, alice: 3400})
 }
 
 func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
-	g := smallGame(t)
-	first := g.log(g.promise(10, 5, g.leg(ferrow, 1, 0, 1)))
-	second := g.promise(30, 5, g.leg(ferrow, 1, 0, 2))
-	honest := g.promise(10, 5, g.leg(ferrow, 1, 1, 3))
-	g.wantCheck(g.conflictOf(first, first), false, refusal.NoConflict)
-	g.wantCheck(g.conflictOf(first, honest), false, refusal.NoConflict)
-	g.wantCheck(g.conflictOf(second, honest), false, nil) // one sequence number
+	g := SmallGame(t)
+	first := g.Log(g.Promise(10, 5, g.Leg(Ferrow, 1, 0, 1)))
+	second := g.Promise(30, 5, g.Leg(Ferrow, 1, 0, 2))
+	honest := g.Promise(10, 5, g.Leg(Ferrow, 1, 1, 3))
+	g.wantCheck(g.ConflictOf(first, first), false, refusal.NoConflict)
+	g.wantCheck(g.ConflictOf(first, honest), false, refusal.NoConflict)
+	g.wantCheck(g.ConflictOf(second, honest), false, nil) // one sequence number
 
-	g.cut(g.conflictOf(first, first), g.conflictOf(first, honest), g.conflictOf(first, second), g.conflictOf(second, first))
-	g.wantCheck(g.conflictOf(second, first), true, nil)
+	g.EndBlock(g.ConflictOf(first, first), g.ConflictOf(first, honest), g.ConflictOf(first, second), g.ConflictOf(second, first))
+	g.wantCheck(g.ConflictOf(second, first), true, nil)
 	g.wantBooks(books{escrow: 1000, reserved: 10, bond: 2000})
-	g.seal(ferrow, 1)
-	g.cut(g.conflictOf(first, second))
-	g.wantVerdict(first, 2, 0)
-	g.wantVerdict(second, 2, 1)
+	g.Seal(Ferrow, 1)
+	g.EndBlock(g.ConflictOf(first, second))
+	g.WantVerdict(first, 2, 0)
+	g.WantVerdict(second, 2, 1)
 	g.wantBooks(books{escrow: 970, bond: 1980, burned: 19, alice: 30, reporter: 1})
-	g.cutUntil(10)
-	g.wantCheck(g.conflictOf(second, honest), false, refusal.ClaimExpired)
+	g.EndBlocksUntil(10)
+	g.wantCheck(g.ConflictOf(second, honest), false, refusal.ClaimExpired)
 }
 
 func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
-	g := smallGame(t)
-	g.wantCheck(g.moveOf(record.Withdraw, 1001, common.Address{}), false, refusal.Malformed)
-	withdrawal := g.moveOf(record.Withdraw, 1000, common.Address{})
-	hidden := g.promise(100, 11, g.leg(ferrow, 1, 0, 1))
-	g.log(g.promise(200, 20, g.leg(quay, 1, 0, 2)))
-	g.cut(withdrawal, withdrawal)
+	g := SmallGame(t)
+	g.wantCheck(g.OperatorTxOf(record.Withdraw, 1001, common.Address{}), false, refusal.Malformed)
+	withdrawal := g.OperatorTxOf(record.Withdraw, 1000, common.Address{})
+	hidden := g.Promise(100, 11, g.Leg(Ferrow, 1, 0, 1))
+	g.Log(g.Promise(200, 20, g.Leg(Quay, 1, 0, 2)))
+	g.EndBlock(withdrawal, withdrawal)
 	if backing := g.View().Escrow; !backing.IsZero() {
 		t.Fatalf("%v of an announced withdrawal still backs promises", backing)
 	}
-	g.cutUntil(15)
+	g.EndBlocksUntil(15)
 	g.wantBooks(books{escrow: 1000, reserved: 200, bond: 2000})
-	g.cut(g.claimOf(hidden))
+	g.EndBlock(g.ClaimOf(hidden))
 	g.wantBooks(books{escrow: 200, reserved: 200, bond: 2000, alice: 100})
-	g.cutUntil(20)
-	g.cut(g.moveOf(record.DepositEscrow, 50, common.Address{}))
+	g.EndBlocksUntil(20)
+	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 50, common.Address{}))
 	g.wantBooks(books{escrow: 50, bond: 2000, alice: 300})
 }
 
 func TestOnlyTheOperatorMovesAndOnlyOnce(t *testing.T) {
-	g := smallGame(t)
-	deposit, stolen := g.moveOf(record.DepositEscrow, 5, common.Address{}), g.moveOf(record.Withdraw, 5, common.Address{})
-	must(t, stolen.OperatorTx.Sign(g.Genesis, signerKey))
+	g := SmallGame(t)
+	deposit, stolen := g.OperatorTxOf(record.DepositEscrow, 5, common.Address{}), g.OperatorTxOf(record.Withdraw, 5, common.Address{})
+	must(t, stolen.OperatorTx.Sign(g.Genesis, SignerKey))
 	g.wantCheck(stolen, false, refusal.BadSignature)
-	g.cut(stolen, deposit)
+	g.EndBlock(stolen, deposit)
 	g.wantCheck(deposit, true, nil)
-	g.cut(g.moveOf(record.DepositBond, 7, common.Address{}), deposit)
-	g.cutUntil(20)
+	g.EndBlock(g.OperatorTxOf(record.DepositBond, 7, common.Address{}), deposit)
+	g.EndBlocksUntil(20)
 	g.wantBooks(books{escrow: 1005, bond: 2007})
 }
 
 func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
-	g := smallGame(t)
-	old, last, later := g.promise(10, 12, g.leg(ferrow, 1, 0, 1)), g.promise(10, 27, g.leg(ferrow, 1, 0, 1)), g.promise(10, 28, g.leg(ferrow, 1, 0, 1))
-	g.cut(g.moveOf(record.AddSigner, 0, addressOf(strangerKey)))
-	g.cut(g.moveOf(record.RetireSigner, 0, addressOf(signerKey)))
-	g.cutUntil(16)
-	g.wantCheck(g.claimOf(old), false, nil)
-	g.wantCheck(g.claimOf(last), false, nil)
-	g.wantCheck(g.claimOf(later), false, refusal.InvalidReceipt)
-	g.wantCheck(&record.Action{Claim: g.receipt(later, strangerKey)}, false, nil)
-	listed := func() bool { return slices.Contains(g.SignerAddresses(), addressOf(signerKey)) }
+	g := SmallGame(t)
+	old, last, later := g.Promise(10, 12, g.Leg(Ferrow, 1, 0, 1)), g.Promise(10, 27, g.Leg(Ferrow, 1, 0, 1)), g.Promise(10, 28, g.Leg(Ferrow, 1, 0, 1))
+	g.EndBlock(g.OperatorTxOf(record.AddSigner, 0, AddressOf(UnlistedKey)))
+	g.EndBlock(g.OperatorTxOf(record.RetireSigner, 0, AddressOf(SignerKey)))
+	g.EndBlocksUntil(16)
+	g.wantCheck(g.ClaimOf(old), false, nil)
+	g.wantCheck(g.ClaimOf(last), false, nil)
+	g.wantCheck(g.ClaimOf(later), false, refusal.InvalidReceipt)
+	g.wantCheck(&record.Action{Claim: g.Receipt(later, UnlistedKey)}, false, nil)
+	listed := func() bool { return slices.Contains(g.SignerAddresses(), AddressOf(SignerKey)) }
 	before := listed()
-	if g.cut(); !before || listed() {
+	if g.EndBlock(); !before || listed() {
 		t.Fatalf("a retired signer is listed until its last window closes; got %v, then %v", before, listed())
 	}
 }
 
 func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
-	g := smallGame(t)
+	g := SmallGame(t)
 	for range 3 {
-		p := g.promise(0, 0, g.leg(ferrow, 0, math.MaxUint32, 0))
+		p := g.Promise(0, 0, g.Leg(Ferrow, 0, math.MaxUint32, 0))
 		p.Penalty.SetAllOne()
-		g.log(p)
+		g.Log(p)
 	}
-	forever := g.promise(1, math.MaxUint64, promise.Leg{ChainID: 1, BlockNumber: math.MaxUint64})
+	forever := g.Promise(1, math.MaxUint64, promise.Leg{ChainID: 1, BlockNumber: math.MaxUint64})
 	forever.Sequence = math.MaxUint64
 	twin := *forever
 	twin.RequestID[0]++
-	g.cut(g.conflictOf(forever, &twin))
-	g.cutUntil(12)
-	g.wantVerdict(forever, 0, 0)
+	g.EndBlock(g.ConflictOf(forever, &twin))
+	g.EndBlocksUntil(12)
+	g.WantVerdict(forever, 0, 0)
 	owed := ledger.MaxAmount
 	owed.Add(&owed, &ledger.MaxAmount).Add(&owed, &ledger.MaxAmount).SubUint64(&owed, 3000)
 	if g.Ledger.Debt != owed || len(g.Slashes) > 0 {
@@ -230,36 +230,36 @@ func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
 }
 
 func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
-	g := smallGame(t)
-	p := g.log(g.promise(10, 3, g.leg(ferrow, 1, 0, 1)))
-	hidden := g.promise(10, 3, g.leg(ferrow, 1, 1, 2))
-	g.cut(g.claimOf(hidden))
-	g.cutUntil(30)
-	g.log(hidden)
-	g.cut()
-	must(t, g.store.Prune(g.oldestNeeded(), 0, 0))
-	if v, err := g.Verdict(p.Sequence, p.Hash(), g.store); !errors.Is(err, refusal.Pruned) {
+	g := SmallGame(t)
+	p := g.Log(g.Promise(10, 3, g.Leg(Ferrow, 1, 0, 1)))
+	hidden := g.Promise(10, 3, g.Leg(Ferrow, 1, 1, 2))
+	g.EndBlock(g.ClaimOf(hidden))
+	g.EndBlocksUntil(30)
+	g.Log(hidden)
+	g.EndBlock()
+	must(t, g.Store.Prune(g.OldestNeeded(), 0, 0))
+	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); !errors.Is(err, refusal.Pruned) {
 		t.Fatalf("a pruned promise has verdict %v, %v", v, err)
 	}
-	g.wantVerdict(hidden, 3, 1) // from its claim, which is pruned, and not from its statement, which is not
+	g.WantVerdict(hidden, 3, 1) // from its claim, which is pruned, and not from its statement, which is not
 }
 
 // BenchmarkFold decodes and folds a second of the full load, with three seconds of promises open.
 func BenchmarkFold(b *testing.B) {
-	genesis := smallGenesis()
+	genesis := SmallGenesis()
 	genesis.Escrow = &ledger.MaxAmount
-	g := newGame(b, genesis, b.TempDir())
+	g := NewGame(b, genesis, b.TempDir())
 	for b.Loop() {
 		b.StopTimer()
 		for i := range uint32(40_000) {
-			legs := []promise.Leg{g.leg(ferrow, g.Height+4, i, 1), g.leg(quay, g.Height+3, i/3, 1)}
-			g.log(g.promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
+			legs := []promise.Leg{g.Leg(Ferrow, g.Height+4, i, 1), g.Leg(Quay, g.Height+3, i/3, 1)}
+			g.Log(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
 		}
-		g.seal(ferrow, slices.Repeat([]byte{1}, 40_000)...)
-		g.seal(quay, slices.Repeat([]byte{1}, 13_334)...)
-		g.blocks = nil
+		g.Seal(Ferrow, slices.Repeat([]byte{1}, 40_000)...)
+		g.Seal(Quay, slices.Repeat([]byte{1}, 13_334)...)
+		g.Blocks = nil
 		b.StartTimer()
-		if len(g.cut().Broken) > 0 {
+		if len(g.EndBlock().Broken) > 0 {
 			b.Fatal("promises broke")
 		}
 	}

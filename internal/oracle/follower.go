@@ -107,16 +107,16 @@ func (f *Store) Ready() bool { return f.ready.Load() }
 // SetReady is for the follower's owner, who knows how long the record is.
 func (f *Store) SetReady(ready bool) { f.ready.Store(ready) }
 
-// stale reports whether an oracle has had no news for so long that the record may have gone on without it. It
+// Stale reports whether an oracle has had no news for so long that the record may have gone on without it. It
 // cannot tell whether it is cut off or settlement has stopped. So it still gives the answers that can never change,
 // and refuses the others with errStale, which sends a gateway on to the next oracle.
-func (f *Store) stale() bool {
+func (f *Store) Stale() bool {
 	staleAt := f.staleAt.Load()
 	return staleAt != nil && time.Now().After(*staleAt)
 }
 
-// confirmHead notes that the head was near the record's end at the given time. That holds for MaxLag more blocks.
-func (f *Store) confirmHead(at time.Time) {
+// ConfirmHead notes that the head was near the record's end at the given time. That holds for MaxLag more blocks.
+func (f *Store) ConfirmHead(at time.Time) {
 	staleAt := at.Add(MaxLag * time.Duration(f.genesis.SettlementBlockMs) * time.Millisecond)
 	f.staleAt.Store(&staleAt)
 }
@@ -186,7 +186,7 @@ func (f *Store) answer(look func(*State) (any, error)) (result any, err error) {
 
 // answerIfFresh is answer for a question whose answer a later block may change.
 func (f *Store) answerIfFresh(look func(*State) (any, error)) (any, error) {
-	if f.stale() {
+	if f.Stale() {
 		return nil, errStale
 	}
 	return f.answer(look)

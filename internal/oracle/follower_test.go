@@ -21,18 +21,18 @@ import (
 )
 
 // bulkyGame is a played game followed by blocks of 32 kB, which a follower with the least retention must prune.
-func bulkyGame(t *testing.T) *game {
-	g := playedGame(t, 40)
-	g.seal(quay, 7)
+func bulkyGame(t *testing.T) *Game {
+	g := PlayedGame(t, 40)
+	g.Seal(Quay, 7)
 	for g.Height < 130 {
-		g.log(g.promise(1, g.Height+4, g.leg(ferrow, g.headers[ferrow].Number+2, 0, 1)))
-		g.seal(ferrow, bytes.Repeat([]byte{1}, 1000)...)
-		g.cut()
+		g.Log(g.Promise(1, g.Height+4, g.Leg(Ferrow, g.Headers[Ferrow].Number+2, 0, 1)))
+		g.Seal(Ferrow, bytes.Repeat([]byte{1}, 1000)...)
+		g.EndBlock()
 	}
 	return g
 }
 
-func openFollower(t *testing.T, g *game, dir string, retainMiB int64) *Store {
+func openFollower(t *testing.T, g *Game, dir string, retainMiB int64) *Store {
 	t.Helper()
 	network := &config.Network{Genesis: g.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Tuning.RetainMiB = retainMiB
@@ -42,9 +42,9 @@ func openFollower(t *testing.T, g *game, dir string, retainMiB int64) *Store {
 }
 
 // fill leaves in dir a follower that has taken the game up to a block.
-func fill(t *testing.T, g *game, dir string, retainMiB int64, height uint64) {
+func fill(t *testing.T, g *Game, dir string, retainMiB int64, height uint64) {
 	f := openFollower(t, g, dir, retainMiB)
-	for _, b := range g.blocks[f.Head().Height:height] {
+	for _, b := range g.Blocks[f.Head().Height:height] {
 		must(t, f.Add(b))
 	}
 	must(t, f.Close())
@@ -104,12 +104,12 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 			dir := t.TempDir()
 			prepare(dir)
 			f := openFollower(t, g, dir, 1)
-			if _, err := f.Check(g.moveOf(record.DepositBond, 1, alice)); !errors.Is(err, refusal.Unavailable) {
+			if _, err := f.Check(g.OperatorTxOf(record.DepositBond, 1, Alice)); !errors.Is(err, refusal.Unavailable) {
 				t.Fatalf("before catching up it answers %v", err)
 			}
 			for _, spoil := range []func([]byte) []byte{flipped, truncated} {
 				_, err := f.Pull(t.Context(), feedOf(member, spoil), time.Minute)
-				if h := f.Head(); err == nil || errors.Is(err, ErrDisk) || h.Height > 0 && h.Digest != g.rulings[h.Height-1].Digest {
+				if h := f.Head(); err == nil || errors.Is(err, ErrDisk) || h.Height > 0 && h.Digest != g.Verdicts[h.Height-1].Digest {
 					t.Fatalf("a spoilt feed gave %v, and left it at block %d", err, h.Height)
 				}
 			}
@@ -133,7 +133,7 @@ func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 	added := make(chan error, 1)
 	go func() {
 		var err error
-		for _, b := range g.blocks[:2*checkpointEvery] {
+		for _, b := range g.Blocks[:2*checkpointEvery] {
 			err = errors.Join(err, f.Add(b))
 		}
 		added <- err
@@ -158,7 +158,7 @@ func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
 	f := openFollower(t, g, dir, 1)
 	defer f.Close()
 	f.SetReady(true)
-	for chain, wantMany := range []bool{ferrow: true, quay: false} {
+	for chain, wantMany := range []bool{Ferrow: true, Quay: false} {
 		var got []*record.Rollup
 		must(t, f.Rollups(chain, 1, math.MaxUint64, func(r *record.Rollup) error {
 			if len(got) > 0 && r.Header.ParentHash != got[len(got)-1].Header.Hash() {
@@ -167,7 +167,7 @@ func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
 			got = append(got, r)
 			return nil
 		}))
-		if len(got) == 0 || len(got) > 1 != wantMany || got[len(got)-1].Header != g.headers[chain] || got[len(got)-1].Count() == 0 {
+		if len(got) == 0 || len(got) > 1 != wantMany || got[len(got)-1].Header != g.Headers[chain] || got[len(got)-1].Count() == 0 {
 			t.Fatalf("chain %d gave %d blocks, which do not end with its newest", chain, len(got))
 		}
 	}
@@ -180,8 +180,8 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 		t.Helper()
 		state, from, err := Replay{g.genesis, members, archive, to}.Run(t.Context())
 		must(t, err)
-		if to = min(to, g.Height); state.Height != to || state.Digest != g.rulings[to-1].Digest || from != wantFrom {
-			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s", from, state.Height, state.Digest, wantFrom, to, g.rulings[to-1].Digest)
+		if to = min(to, g.Height); state.Height != to || state.Digest != g.Verdicts[to-1].Digest || from != wantFrom {
+			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s", from, state.Height, state.Digest, wantFrom, to, g.Verdicts[to-1].Digest)
 		}
 	}
 	fill(t, g, short, 1, 20)

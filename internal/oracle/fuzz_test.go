@@ -17,14 +17,14 @@ import (
 )
 
 // shortGame ends with promises open, claimed and in conflict.
-func shortGame(f *testing.F) (g *game, frames []byte) {
-	g = newGame(f, smallGenesis(), f.TempDir())
-	logged, hidden := g.log(g.promise(10, 4, g.leg(ferrow, 2, 0, 1))), g.promise(5000, 2, g.leg(ferrow, 2, 0, 2))
-	g.seal(ferrow, 1, 0)
-	g.cut(g.conflictOf(logged, hidden))
-	g.cut(g.moveOf(record.Withdraw, 5, alice))
+func shortGame(f *testing.F) (g *Game, frames []byte) {
+	g = NewGame(f, SmallGenesis(), f.TempDir())
+	logged, hidden := g.Log(g.Promise(10, 4, g.Leg(Ferrow, 2, 0, 1))), g.Promise(5000, 2, g.Leg(Ferrow, 2, 0, 2))
+	g.Seal(Ferrow, 1, 0)
+	g.EndBlock(g.ConflictOf(logged, hidden))
+	g.EndBlock(g.OperatorTxOf(record.Withdraw, 5, Alice))
 	var out bytes.Buffer
-	for _, b := range g.blocks {
+	for _, b := range g.Blocks {
 		must(f, record.WriteFrame(&out, b.Bytes))
 	}
 	return g, out.Bytes()
@@ -40,7 +40,7 @@ func FuzzCheckpoint(f *testing.F) {
 			for i := 0; err == nil && i < 4; i++ {
 				var b *record.Block
 				if b, err = record.Seal(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
-					_, err = s.ApplyBlock(b, g.store)
+					_, err = s.ApplyBlock(b, g.Store)
 					s.View()
 				}
 			}

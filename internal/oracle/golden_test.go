@@ -24,16 +24,16 @@ const (
 
 var goldenRecord = ArchiveFile{Path: "testdata/" + fmt.Sprintf(archiveName, 1, 80), First: 1, Last: 80}
 
-// playedGame returns a seeded history with every kind of event.
-func playedGame(t *testing.T, blocks uint64) *game {
-	l := &liar{game: smallGame(t), draw: rand.New(rand.NewPCG(1, 2)).IntN}
-	l.cut(l.moveOf(record.AddSigner, 0, addressOf(strangerKey)))
+// PlayedGame returns a seeded history with every kind of event.
+func PlayedGame(t *testing.T, blocks uint64) *Game {
+	l := &Liar{Game: SmallGame(t), Draw: rand.New(rand.NewPCG(1, 2)).IntN}
+	l.EndBlock(l.OperatorTxOf(record.AddSigner, 0, AddressOf(UnlistedKey)))
 	for l.Height < blocks {
-		if l.playBlock(); l.Height == 60 {
-			l.cut(l.moveOf(record.RetireSigner, 0, addressOf(standbyKey)))
+		if l.PlayBlock(); l.Height == 60 {
+			l.EndBlock(l.OperatorTxOf(record.RetireSigner, 0, AddressOf(StandbyKey)))
 		}
 	}
-	return l.game
+	return l.Game
 }
 
 func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
@@ -48,7 +48,7 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 	must(t, err)
 	want := strings.Split(string(text), "\n")
 
-	state, store := NewState(&g), newStore(t, t.TempDir())
+	state, store := NewState(&g), NewStore(t, t.TempDir())
 	must(t, goldenRecord.read(func(b *record.Block) error {
 		ruling, err := state.ApplyBlock(b, store)
 		must(t, err)
@@ -67,13 +67,13 @@ func goldenLine(b *record.Block, ruling *record.BlockVerdicts) string {
 }
 
 func writeGolden(t *testing.T) {
-	g := playedGame(t, goldenRecord.Last)
+	g := PlayedGame(t, goldenRecord.Last)
 	genesis, err := json.MarshalIndent(g.genesis, "", "  ")
 	must(t, err)
 	var digests []byte
 	must(t, disk.WriteFile(goldenRecord.Path, func(w io.Writer) error {
-		for i, b := range g.blocks {
-			digests = fmt.Appendln(digests, goldenLine(b, g.rulings[i]))
+		for i, b := range g.Blocks {
+			digests = fmt.Appendln(digests, goldenLine(b, g.Verdicts[i]))
 			must(t, record.WriteFrame(w, b.Bytes))
 		}
 		return nil
@@ -90,9 +90,9 @@ func FuzzFold(f *testing.F) {
 		}
 		return nil
 	}))
-	store := newStore(f, f.TempDir())
+	store := NewStore(f, f.TempDir())
 	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
-		state := NewState(smallGenesis())
+		state := NewState(SmallGenesis())
 		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.Accepts(b) == nil {
 			_, err = state.ApplyBlock(b, store)
 			must(t, err)

@@ -19,8 +19,8 @@ const (
 	maxStall  = 30 * time.Second // of a reader, for one block
 )
 
-// pollWait is how long a request for the next block is held. An empty answer means that a block is overdue.
-func pollWait(g *genesis.Genesis) time.Duration {
+// PollWait is how long a request for the next block is held. An empty answer means that a block is overdue.
+func PollWait(g *genesis.Genesis) time.Duration {
 	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
 }
 
@@ -36,7 +36,7 @@ func (f *Store) ServeFeed(mux *http.ServeMux) {
 			fairqueue.Wait(r.Context(), func() {
 				select {
 				case <-head.Passed:
-				case <-time.After(pollWait(f.genesis)):
+				case <-time.After(PollWait(f.genesis)):
 				case <-r.Context().Done():
 				}
 			})
@@ -62,8 +62,8 @@ func (w impatient) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// overHTTP returns the feed of the node at url.
-func overHTTP(url string) Source {
+// OverHTTP returns the feed of the node at url.
+func OverHTTP(url string) Source {
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?from=%d", url, feedPath, from), nil)
 		if err != nil {

@@ -13,62 +13,62 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A liar plays an operator who promises, hides, repeats and contradicts at random, and clients who answer in kind.
-type liar struct {
-	*game
-	draw      func(n int) int // from 0 to n-1
-	made      []*promise.Promise
-	deposited uint64
+// A Liar plays an operator who promises, hides, repeats and contradicts at random, and clients who answer in kind.
+type Liar struct {
+	*Game
+	Draw      func(n int) int // from 0 to n-1
+	Made      []*promise.Promise
+	Deposited uint64
 }
 
-func (l *liar) newPromise() *promise.Promise {
-	p := l.promise(uint64(l.draw(400)), max(l.Height+uint64(l.draw(25)), 3)-3)
-	p.Beneficiary = common.Address{byte(l.draw(3))}
-	for range 1 + l.draw(2) {
-		chain := l.draw(2)
-		p.Legs = append(p.Legs, l.leg(chain, l.headers[chain].Number+uint64(l.draw(3)), uint32(l.draw(2)), byte(1+l.draw(2))))
+func (l *Liar) newPromise() *promise.Promise {
+	p := l.Promise(uint64(l.Draw(400)), max(l.Height+uint64(l.Draw(25)), 3)-3)
+	p.Beneficiary = common.Address{byte(l.Draw(3))}
+	for range 1 + l.Draw(2) {
+		chain := l.Draw(2)
+		p.Legs = append(p.Legs, l.Leg(chain, l.Headers[chain].Number+uint64(l.Draw(3)), uint32(l.Draw(2)), byte(1+l.Draw(2))))
 	}
-	l.made = append(l.made, p)
+	l.Made = append(l.Made, p)
 	return p
 }
 
-func (l *liar) oldPromise() *promise.Promise {
-	if len(l.made) == 0 {
+func (l *Liar) oldPromise() *promise.Promise {
+	if len(l.Made) == 0 {
 		return l.newPromise()
 	}
-	return l.made[len(l.made)-1-l.draw(min(len(l.made), 12))]
+	return l.Made[len(l.Made)-1-l.Draw(min(len(l.Made), 12))]
 }
 
-// playBlock makes and cuts one block.
-func (l *liar) playBlock() *record.BlockVerdicts {
+// PlayBlock makes and cuts one block.
+func (l *Liar) PlayBlock() *record.BlockVerdicts {
 	var actions []*record.Action
 	var move *record.OperatorTx
-	for range l.draw(6) {
-		switch l.draw(9) {
+	for range l.Draw(6) {
+		switch l.Draw(9) {
 		case 0, 1:
-			l.log(l.newPromise())
+			l.Log(l.newPromise())
 		case 2: // The statement of what may have been claimed first.
-			if p := l.oldPromise(); p.Sequence == l.body.First+l.body.Count {
-				l.log(p)
+			if p := l.oldPromise(); p.Sequence == l.Body.First+l.Body.Count {
+				l.Log(p)
 			}
 		case 3, 4:
-			l.seal(l.draw(2), []byte{byte(l.draw(3)), byte(l.draw(3))}[:l.draw(3)]...)
+			l.Seal(l.Draw(2), []byte{byte(l.Draw(3)), byte(l.Draw(3))}[:l.Draw(3)]...)
 		case 5:
-			actions = append(actions, l.claimOf(l.oldPromise()))
+			actions = append(actions, l.ClaimOf(l.oldPromise()))
 		case 6:
-			actions = append(actions, l.claimOf(l.newPromise()))
+			actions = append(actions, l.ClaimOf(l.newPromise()))
 		case 7:
-			actions = append(actions, l.conflictOf(l.oldPromise(), l.newPromise()))
+			actions = append(actions, l.ConflictOf(l.oldPromise(), l.newPromise()))
 		case 8:
-			move = l.moveOf(record.OperatorTxKind(l.draw(3)), uint64(1+l.draw(900)), common.Address{}).OperatorTx
+			move = l.OperatorTxOf(record.OperatorTxKind(l.Draw(3)), uint64(1+l.Draw(900)), common.Address{}).OperatorTx
 		}
 	}
 	if move != nil {
 		if actions = append(actions, &record.Action{OperatorTx: move}); move.Kind != record.Withdraw {
-			l.deposited += move.Amount.Uint64()
+			l.Deposited += move.Amount.Uint64()
 		}
 	}
-	return l.cut(actions...)
+	return l.EndBlock(actions...)
 }
 
 func tempDir(t *rapid.T) string {
@@ -78,9 +78,9 @@ func tempDir(t *rapid.T) string {
 	return dir
 }
 
-func newLiar(t *rapid.T) (l *liar, blocks int) {
+func newLiar(t *rapid.T) (l *Liar, blocks int) {
 	draw := func(n int) int { return rapid.IntRange(0, n-1).Draw(t, "") }
-	return &liar{game: newGame(t, smallGenesis(), tempDir(t)), draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
+	return &Liar{Game: NewGame(t, SmallGenesis(), tempDir(t)), Draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
 }
 
 func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
@@ -100,32 +100,32 @@ func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 					due += w.Amount.Uint64()
 				}
 			}
-			l.deposited = 0
-			l.playBlock()
-			if left := before + l.deposited - held(); left > due {
+			l.Deposited = 0
+			l.PlayBlock()
+			if left := before + l.Deposited - held(); left > due {
 				t.Fatalf("in block %d, %d units left with withdrawals of %d due", l.Height, int64(left), due)
 			}
 			if b := l.Ledger; b.Reserved.Gt(&b.Escrow) || !b.Debt.IsZero() && !b.Bond.IsZero() {
 				t.Fatalf("in block %d the totals are %+v", l.Height, b.Totals)
 			}
 		}
-		l.cutUntil(l.Height + 25)
+		l.EndBlocksUntil(l.Height + 25)
 		l.wantEveryPenaltyPaidOrOwedOnce()
 	})
 }
 
-func (l *liar) wantEveryPenaltyPaidOrOwedOnce() {
+func (l *Liar) wantEveryPenaltyPaidOrOwedOnce() {
 	if l.Pending > 0 || !l.Ledger.Reserved.IsZero() || !l.Ledger.Unbacked.IsZero() {
-		l.t.Fatalf("after every deadline, %d promises are open, and the totals are %+v", l.Pending, l.Ledger.Totals)
+		l.T.Fatalf("after every deadline, %d promises are open, and the totals are %+v", l.Pending, l.Ledger.Totals)
 	}
 	judged, broken, penalties := map[common.Hash]bool{}, uint64(0), uint64(0)
-	for _, p := range l.made {
-		v, err := l.Verdict(p.Sequence, p.Hash(), l.store)
-		if must(l.t, err); v == nil || judged[p.Hash()] {
+	for _, p := range l.Made {
+		v, err := l.Verdict(p.Sequence, p.Hash(), l.Store)
+		if must(l.T, err); v == nil || judged[p.Hash()] {
 			continue
 		}
-		if judged[p.Hash()] = true; !announces(l.rulings[v.JudgedAt-1], v) {
-			l.t.Fatalf("the verdict %+v is not in its block's ruling, %+v", v, l.rulings[v.JudgedAt-1])
+		if judged[p.Hash()] = true; !announces(l.Verdicts[v.JudgedAt-1], v) {
+			l.T.Fatalf("the verdict %+v is not in its block's ruling, %+v", v, l.Verdicts[v.JudgedAt-1])
 		}
 		if v.Missed != 0 {
 			broken, penalties = broken+1, penalties+p.Penalty.Uint64()
@@ -133,12 +133,12 @@ func (l *liar) wantEveryPenaltyPaidOrOwedOnce() {
 	}
 	got := l.Ledger.Debt.Uint64()
 	for _, account := range l.Ledger.Accounts() {
-		if account.Address != reporter {
+		if account.Address != Reporter {
 			got += account.Balance.Uint64()
 		}
 	}
 	if l.Broken != broken || l.Honored+l.Broken != uint64(len(judged)) || got != penalties {
-		l.t.Fatalf("%d promises, %d of them broken for %d, came to %+v and %d paid or owed", len(judged), broken, penalties, l.Tally, got)
+		l.T.Fatalf("%d promises, %d of them broken for %d, came to %+v and %d paid or owed", len(judged), broken, penalties, l.Tally, got)
 	}
 }
 
@@ -159,15 +159,15 @@ func announces(ruling *record.BlockVerdicts, v *record.Verdict) bool {
 func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l, blocks := newLiar(t)
-		frugal, store := NewState(l.genesis), newStore(t, tempDir(t))
+		frugal, store := NewState(l.genesis), NewStore(t, tempDir(t))
 		for range blocks {
-			l.playBlock()
-			b, err := record.Decode(l.blocks[l.Height-1].Bytes)
+			l.PlayBlock()
+			b, err := record.Decode(l.Blocks[l.Height-1].Bytes)
 			must(t, err)
 			ruling, err := frugal.ApplyBlock(b, store)
 			must(t, err)
 			must(t, store.Append(b, ruling))
-			must(t, store.Prune(frugal.oldestNeeded(), 0, 0))
+			must(t, store.Prune(frugal.OldestNeeded(), 0, 0))
 			if !bytes.Equal(frugal.Checkpoint(), l.Checkpoint()) {
 				t.Fatalf("the states differ after block %d", l.Height)
 			}

@@ -81,7 +81,7 @@ func (r Replay) fromArchive(ctx context.Context, rest *record.Store) (*State, er
 		if err != nil {
 			return err
 		}
-		return errors.Join(window.Append(b, ruling), window.Prune(state.oldestNeeded(), 0, 0), ctx.Err())
+		return errors.Join(window.Append(b, ruling), window.Prune(state.OldestNeeded(), 0, 0), ctx.Err())
 	}
 	for i := 0; err == nil && i < len(files) && state.Height < r.To; i++ {
 		if files[i].First != state.Height+1 {

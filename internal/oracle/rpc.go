@@ -44,7 +44,7 @@ func (f *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
 		judged := v != nil && v.JudgedAt != 0
 		owed := s.Ledger.Owed(hash)
 		mayChange := !judged || !owed.IsZero()
-		if err == nil && mayChange && f.stale() {
+		if err == nil && mayChange && f.Stale() {
 			return nil, errStale
 		}
 		switch {
@@ -66,7 +66,7 @@ func (f *Store) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&tag); err != nil {
 		return nil, err
 	}
-	if tag.latest && f.stale() {
+	if tag.latest && f.Stale() {
 		return nil, errStale
 	}
 	number, found, err := f.resolve(tag)
@@ -141,7 +141,7 @@ func (f *Store) resolve(tag blockTag) (number uint64, found bool, err error) {
 		return height, true, nil
 	}
 	found = uint64(tag.number) <= height
-	if !found && f.stale() {
+	if !found && f.Stale() {
 		return 0, false, errStale
 	}
 	return uint64(tag.number), found, nil

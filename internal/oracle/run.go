@@ -20,7 +20,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.stale(), f.Status() }
+	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.Stale(), f.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(f.Methods()))
 	f.Measure(n.Metrics)
 	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return f.follow(ctx, n.Net, n.Logger) })
@@ -43,12 +43,12 @@ func (f *Store) Beside(ctx context.Context, n *node.Node, actor node.Actor, work
 
 // follow stays with one member for as long as it has news.
 func (f *Store) follow(ctx context.Context, network *config.Network, log *slog.Logger) error {
-	patience := pollWait(f.genesis) + time.Second
+	patience := PollWait(f.genesis) + time.Second
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
 		before, askedAt := f.Head().Height, time.Now()
-		greeting, err := f.Pull(ctx, overHTTP(network.Locate(members[i]).URL()), patience)
+		greeting, err := f.Pull(ctx, OverHTTP(network.Locate(members[i]).URL()), patience)
 		if errors.Is(err, ErrDisk) {
 			return err
 		}
@@ -57,7 +57,7 @@ func (f *Store) follow(ctx context.Context, network *config.Network, log *slog.L
 		gotNews := memberReady && greeting.Height > before
 		// A member that is cut off from the others still answers. So once the oracle is ready, only news keeps it fresh.
 		if caughtUp && (gotNews || !f.Ready()) {
-			f.confirmHead(askedAt)
+			f.ConfirmHead(askedAt)
 			f.SetReady(true)
 		}
 		if gotNews {

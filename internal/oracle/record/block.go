@@ -39,8 +39,8 @@ const (
 )
 
 const (
-	headerSize = 1 + 8 + 8 + common.HashLength + sha256.Size
-	markEvery  = 64 // statements: about 7 kB are read to find one
+	headerSize          = 1 + 8 + 8 + common.HashLength + sha256.Size
+	StatementsPerOffset = 64 // statements: about 7 kB are read to find one
 )
 
 // ErrDamaged is wrapped by every error about bytes that are not what was written.
@@ -108,8 +108,8 @@ type Block struct {
 	Body
 	Bytes []byte // the encoding, into which Body points
 
-	marks    []uint32 // where in Bytes every markEvery-th statement starts, and then where the last one ends
-	hashesAt []uint32 // where in Bytes each rollup's hashes start
+	StatementOffsets []uint32 // where in Bytes every markEvery-th statement starts, and then where the last one ends
+	HashOffsets      []uint32 // where in Bytes each rollup's hashes start
 }
 
 // Statement returns the block's promise with that sequence number, or nil.
@@ -118,11 +118,11 @@ func (b *Block) Statement(sequence uint64) *promise.Promise {
 		return nil
 	}
 	i := sequence - b.First
-	return statementAfter(b.Bytes[b.marks[i/markEvery]:], i%markEvery, sequence)
+	return StatementAfter(b.Bytes[b.StatementOffsets[i/StatementsPerOffset]:], i%StatementsPerOffset, sequence)
 }
 
-// statementAfter skips some statements of a run and decodes the next. It returns nil if the run is malformed.
-func statementAfter(run []byte, skip, sequence uint64) *promise.Promise {
+// StatementAfter skips some statements of a run and decodes the next. It returns nil if the run is malformed.
+func StatementAfter(run []byte, skip, sequence uint64) *promise.Promise {
 	in, p := wire.Reader{Rest: run}, new(promise.Promise)
 	for range skip + 1 {
 		in.Statement(p, sequence)
@@ -148,9 +148,9 @@ func (b *Block) Stretch(c Copy) []byte { return b.Bytes[b.startOf(c):][:c.Length
 
 func (b *Block) startOf(c Copy) int {
 	if c.Rollup == OfStatements {
-		return int(b.marks[0]) + c.Offset
+		return int(b.StatementOffsets[0]) + c.Offset
 	}
-	return int(b.hashesAt[c.Rollup]) + c.Offset
+	return int(b.HashOffsets[c.Rollup]) + c.Offset
 }
 
 // parts splits the block's bytes at its copies, which do not overlap.
@@ -215,13 +215,13 @@ func parse(encoded []byte) (*Block, error) {
 
 	b.First, b.Count = in.UpTo(MaxSequence), in.UpTo(MaxStatementBytes)
 	for i := uint64(0); i < b.Count && in.Err == nil; i++ {
-		if i%markEvery == 0 {
-			b.marks = append(b.marks, offset())
+		if i%StatementsPerOffset == 0 {
+			b.StatementOffsets = append(b.StatementOffsets, offset())
 		}
 		in.SkipStatement()
 	}
-	b.marks = append(b.marks, offset())
-	b.Statements = encoded[b.marks[0]:offset()]
+	b.StatementOffsets = append(b.StatementOffsets, offset())
+	b.Statements = encoded[b.StatementOffsets[0]:offset()]
 
 	for range in.UpTo(MaxRollups) {
 		var r Rollup
@@ -229,7 +229,7 @@ func parse(encoded []byte) (*Block, error) {
 		if r.Hashes = in.Bytes(); err != nil || len(r.Hashes)%common.HashLength != 0 {
 			in.Fail()
 		}
-		b.Rollups, b.hashesAt = append(b.Rollups, r), append(b.hashesAt, offset()-uint32(len(r.Hashes)))
+		b.Rollups, b.HashOffsets = append(b.Rollups, r), append(b.HashOffsets, offset()-uint32(len(r.Hashes)))
 	}
 	for range in.UpTo(MaxActions) {
 		b.Actions = append(b.Actions, in.Bytes())

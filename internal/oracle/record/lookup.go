@@ -69,12 +69,12 @@ func (s *Store) Statement(sequence uint64) (p *promise.Promise, recordedAt uint6
 		return nil, 0, nil
 	}
 	place, recordedAt := sequence-s.indexes[i].First, s.first+uint64(i)
-	marks := s.indexes[i].Marks[place/markEvery:]
+	marks := s.indexes[i].Marks[place/StatementsPerOffset:]
 	run, err := s.read(recordedAt, marks[0], marks[1]-marks[0])
 	if err != nil {
 		return nil, 0, err
 	}
-	if p = statementAfter(run, place%markEvery, sequence); p == nil {
+	if p = StatementAfter(run, place%StatementsPerOffset, sequence); p == nil {
 		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", ErrDamaged, recordedAt)
 	}
 	return p, recordedAt, nil
@@ -98,13 +98,13 @@ func (s *Store) Statements(sequence, most uint64) (body *Body, recordedAt uint64
 	x, recordedAt := &s.indexes[i], s.first+uint64(i)
 	start := max(sequence, x.First) - x.First
 	end := min(start+most, x.Count)
-	from, to := x.Marks[start/markEvery], x.Marks[(end+markEvery-1)/markEvery]
+	from, to := x.Marks[start/StatementsPerOffset], x.Marks[(end+StatementsPerOffset-1)/StatementsPerOffset]
 	run, err := s.read(recordedAt, from, to-from)
 	if err != nil {
 		return nil, 0, err
 	}
 	in, p := wire.Reader{Rest: run}, new(promise.Promise)
-	for range start % markEvery {
+	for range start % StatementsPerOffset {
 		in.Statement(p, 0)
 	}
 	run = in.Rest
@@ -141,7 +141,7 @@ func (s *Store) Rollup(chainID, block uint64) (*Rollup, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &b.Rollups[slices.Index(b.hashesAt, r.Offset)], nil
+	return &b.Rollups[slices.Index(b.HashOffsets, r.Offset)], nil
 }
 
 // FirstRollup returns the number of a chain's oldest retained block, if it has any.

@@ -55,7 +55,7 @@ func TestNoByteOfABlockCanChangeUnnoticed(t *testing.T) {
 }
 
 func TestAStoreFindsAllThatItRetains(t *testing.T) {
-	dir, counts := t.TempDir(), []uint64{3, 0, markEvery, markEvery + 1, 0, 0, 200, 1, 2, 3, 4, 5}
+	dir, counts := t.TempDir(), []uint64{3, 0, StatementsPerOffset, StatementsPerOffset + 1, 0, 0, 200, 1, 2, 3, 4, 5}
 	s, err := OpenStore(dir, disk.Options{SegmentBytes: 1})
 	must(t, err)
 	for i, count := range counts {

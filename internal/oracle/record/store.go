@@ -111,10 +111,10 @@ func (s *Store) Append(b *Block, ruling *BlockVerdicts, copies ...Copy) error {
 	if b.Number != s.log.Next() {
 		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
 	}
-	x := index{TimeMs: b.TimeMs, First: b.First, Count: b.Count, Size: uint32(len(b.Bytes)), Marks: b.marks, Retired: ruling.Retired}
+	x := index{TimeMs: b.TimeMs, First: b.First, Count: b.Count, Size: uint32(len(b.Bytes)), Marks: b.StatementOffsets, Retired: ruling.Retired}
 	for i := range b.Rollups {
 		r := &b.Rollups[i]
-		x.Rollups = append(x.Rollups, rollup{r.Header.ChainID, r.Header.Number, b.Number, b.hashesAt[i], r.Count()})
+		x.Rollups = append(x.Rollups, rollup{r.Header.ChainID, r.Header.Number, b.Number, b.HashOffsets[i], r.Count()})
 	}
 	encoded := Encode(&x)
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
