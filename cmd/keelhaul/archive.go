@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 )
 
 type archiveCmd struct {
@@ -17,7 +17,7 @@ func (c *archiveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	added, err := oracle.Archive(ctx, dataDirs, c.Out)
+	added, err := verdictstore.Archive(ctx, dataDirs, c.Out)
 	for _, file := range added {
 		fmt.Printf("%s: settlement blocks %d to %d\n", file.Path, file.First, file.Last)
 	}

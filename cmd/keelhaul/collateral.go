@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -110,9 +110,9 @@ func (f *moveFlags) send(ctx context.Context, move *record.OperatorTx) error {
 	fmt.Printf("Move %d is in the record.\n", move.Nonce)
 	switch move.Kind {
 	case record.Withdraw:
-		fmt.Printf("The amount stays liable for %d settlement blocks.\n", oracle.LookbackBlocks(s.Genesis))
+		fmt.Printf("The amount stays liable for %d settlement blocks.\n", rules.LookbackBlocks(s.Genesis))
 	case record.RetireSigner:
-		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n", oracle.LookbackBlocks(s.Genesis))
+		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n", rules.LookbackBlocks(s.Genesis))
 	}
 	return s.show(ctx)
 }

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -45,7 +45,7 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	replay := oracle.Replay{Genesis: g, DataDirs: dataDirs, Archive: c.Archive, To: math.MaxUint64}
+	replay := verdictstore.Replay{Genesis: g, DataDirs: dataDirs, Archive: c.Archive, To: math.MaxUint64}
 	if c.To != nil {
 		replay.To = *c.To
 	}

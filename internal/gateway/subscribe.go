@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -62,7 +62,7 @@ func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var page oracle.Events
+	var page verdictstore.Events
 	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
 		for text == nil && ctx.Err() == nil {
 			if !page.More {

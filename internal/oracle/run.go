@@ -1,3 +1,5 @@
+// Package oracle is the oracle's service: a node that follows the settlement record and answers questions about its
+// verdicts. The package rules judges the promises, and the package verdictstore keeps the results.
 package oracle
 
 import (
@@ -7,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -16,44 +19,29 @@ const retryAfter = 50 * time.Millisecond
 
 // Run is an oracle node. It needs nothing but the public HTTP port of one settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	f, err := Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
+	f, err := verdictstore.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
 	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.Stale(), f.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(f.Methods()))
 	f.Measure(n.Metrics)
-	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return f.follow(ctx, n.Net, n.Logger) })
-}
-
-// Beside runs the node while work keeps the follower up to date. When either ends it ends the other, and closes
-// the follower.
-func (f *Store) Beside(ctx context.Context, n *node.Node, actor node.Actor, work func(context.Context) error) error {
-	working, stop := context.WithCancel(context.WithoutCancel(ctx))
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		n.Fail(work(working))
-	}()
-	err := n.Run(ctx, actor)
-	stop()
-	<-stopped
-	return errors.Join(err, f.Close())
+	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return follow(ctx, f, n.Net, n.Logger) })
 }
 
 // follow stays with one member for as long as it has news.
-func (f *Store) follow(ctx context.Context, network *config.Network, log *slog.Logger) error {
-	patience := PollWait(f.genesis) + time.Second
+func follow(ctx context.Context, f *verdictstore.Store, network *config.Network, log *slog.Logger) error {
+	patience := verdictstore.PollWait(network.Genesis) + time.Second
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
 		before, askedAt := f.Head().Height, time.Now()
-		greeting, err := f.Pull(ctx, OverHTTP(network.Locate(members[i]).URL()), patience)
-		if errors.Is(err, ErrDisk) {
+		greeting, err := f.Pull(ctx, verdictstore.OverHTTP(network.Locate(members[i]).URL()), patience)
+		if errors.Is(err, verdictstore.ErrDisk) {
 			return err
 		}
 		memberReady := err == nil && greeting.Ready
-		caughtUp := memberReady && greeting.Height <= before+MaxLag
+		caughtUp := memberReady && greeting.Height <= before+verdictstore.MaxLag
 		gotNews := memberReady && greeting.Height > before
 		// A member that is cut off from the others still answers. So once the oracle is ready, only news keeps it fresh.
 		if caughtUp && (gotNews || !f.Ready()) {

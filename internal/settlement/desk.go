@@ -9,8 +9,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -24,7 +24,7 @@ const (
 
 // A desk takes claims, proofs and moves from anyone, on any member.
 type desk struct {
-	follower *oracle.Store
+	follower *verdictstore.Store
 	offer    func(context.Context, *protocol.ForwardedAction) // passes it to the leader, or loses it
 }
 

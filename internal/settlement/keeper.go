@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
@@ -24,7 +25,7 @@ const (
 // A keeper seals, folds and stores cuts on its own goroutine. What its disk lacks and the log no longer gives it,
 // it fetches from the other members.
 type keeper struct {
-	*oracle.Store
+	*verdictstore.Store
 	node  *node.Node
 	log   *raftlog.Files
 	peers []string
@@ -37,8 +38,8 @@ type keeper struct {
 	stopped  chan struct{}
 }
 
-func newKeeper(n *node.Node, follower *oracle.Store, log *raftlog.Files, peers []string) *keeper {
-	return &keeper{Store: follower, node: n, log: log, peers: peers, cuts: make(chan *PendingBlock, oracle.MaxLag), stopped: make(chan struct{})}
+func newKeeper(n *node.Node, follower *verdictstore.Store, log *raftlog.Files, peers []string) *keeper {
+	return &keeper{Store: follower, node: n, log: log, peers: peers, cuts: make(chan *PendingBlock, verdictstore.MaxLag), stopped: make(chan struct{})}
 }
 
 // Keep holds up the loop only when the queue is full, as while the log is replayed: after a power cut, the log
@@ -114,10 +115,10 @@ func (k *keeper) add(cut *PendingBlock) error {
 	if err != nil {
 		return err
 	}
-	copies := make([]record.Copy, len(cut.origins))
+	copies := make([]recordstore.Copy, len(cut.origins))
 	for i, o := range cut.origins {
 		copies[i] = o.Copy
-		copies[i].Place = k.log.Locate(o.entry, b.Stretch(o.Copy))
+		copies[i].Place = k.log.Locate(o.entry, o.BytesIn(b))
 	}
 	return k.Add(b, copies...)
 }
@@ -132,7 +133,7 @@ func (k *keeper) fetch(ctx context.Context, peer string) error {
 	_, err := k.Pull(ctx, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
 		return k.node.Transport.Fetch(ctx, peer, feedTransfer, record.Encode(from), read)
 	}, fetchPatience)
-	if errors.Is(err, oracle.ErrDisk) {
+	if errors.Is(err, verdictstore.ErrDisk) {
 		return err
 	}
 	if err != nil && ctx.Err() == nil {

@@ -7,7 +7,7 @@
 //   - Height rises only by a Cut, so it stands still while settlement is down.
 //   - Settlement orders claims, proofs and moves, but does not judge them: the oracle's fold does.
 //
-// Machine and Member are pure. Run gives them a disk, a network and an oracle.Follower.
+// Machine and Member are pure. Run gives them a disk, a network and a verdictstore.Store.
 package settlement
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
@@ -64,8 +65,8 @@ type PendingBlock struct {
 // An origin says which entry brought a stretch of a block, so that the record can borrow it from the log.
 // Origins are no part of the replicated state. What came before a checkpoint that was restored has none, and is written again.
 type origin struct {
-	record.Copy // without its Place
-	entry       raftlog.EntryID
+	recordstore.Copy // without its Place
+	entry            raftlog.EntryID
 }
 
 // A Keeper turns cuts into the record, off the loop.
@@ -138,7 +139,7 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	if first, count, run := m.news(&e.Statements); count > 0 {
 		m.Open.First = first - m.Open.Count
 		m.Open.Count += count
-		m.origins = append(m.origins, origin{record.Copy{Rollup: record.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}, at})
+		m.origins = append(m.origins, origin{recordstore.Copy{Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}, at})
 		m.Open.Statements = append(m.Open.Statements, run...)
 	}
 	for i := range e.Pieces {
@@ -206,7 +207,7 @@ func (m *Machine) takePiece(p *piece) {
 	if p.Offset == 0 {
 		m.partialOrigins[chain] = nil
 	}
-	origins := append(m.partialOrigins[chain], origin{record.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}, m.last})
+	origins := append(m.partialOrigins[chain], origin{recordstore.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}, m.last})
 	if !p.Last {
 		end.Partial, m.partialOrigins[chain] = block, origins
 		return

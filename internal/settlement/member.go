@@ -10,8 +10,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 )
 
 const (
@@ -99,7 +99,7 @@ func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
 	folded, height := m.machine.keeper.View().Height, m.machine.Height
-	m.ready = m.log.CaughtUp() && (folded >= height || m.ready && folded+oracle.MaxLag >= height)
+	m.ready = m.log.CaughtUp() && (folded >= height || m.ready && folded+verdictstore.MaxLag >= height)
 	if !m.log.Leading() {
 		if height != m.height {
 			m.cutAt = now.Add(m.blockTime())

@@ -192,7 +192,7 @@ func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
 		left := len(b.Statements) + bytesOf(b.Rollups)
 		for _, o := range cut.origins {
 			left -= o.Length
-			if !bytes.Contains(r.entries[o.entry.Index-1], b.Stretch(o.Copy)) {
+			if !bytes.Contains(r.entries[o.entry.Index-1], o.BytesIn(b)) {
 				t.Fatalf("block %d has the wrong origin %+v", cut.Number, o)
 			}
 		}

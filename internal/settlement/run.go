@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -37,7 +37,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	follower, err := oracle.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
+	follower, err := verdictstore.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 // A gate lets the follower answer exactly while the member is ready.
 type gate struct {
 	*Member
-	follower *oracle.Store
+	follower *verdictstore.Store
 }
 
 func (g gate) Flush(now time.Time) {
@@ -90,7 +90,7 @@ func (g gate) Flush(now time.Time) {
 	g.follower.SetReady(g.Ready())
 }
 
-func offerTransfers(n *node.Node, follower *oracle.Store) {
+func offerTransfers(n *node.Node, follower *verdictstore.Store) {
 	n.Transport.Offer(feedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
 		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {

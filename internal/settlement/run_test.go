@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -221,7 +222,7 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 	live := c.agree()
 	c.stop(everyone...)
 
-	replay := oracle.Replay{Genesis: c.Genesis, To: uint64(live.SettlementBlock)}
+	replay := verdictstore.Replay{Genesis: c.Genesis, To: uint64(live.SettlementBlock)}
 	for _, member := range everyone[:3] {
 		replay.DataDirs = append(replay.DataDirs, filepath.Join(c.data, member))
 	}

@@ -1,9 +1,8 @@
-// Package record defines the settlement record, and stores it. docs/record.md is the specification.
+// Package record defines the format of the settlement record. docs/record.md is the specification.
 //
 // Invariants:
 //   - A block's hash covers all its bytes and, through its parent's, the whole record back to the genesis.
 //   - A Block that Seal or Decode returned is well formed, and nobody changes it.
-//   - A Store holds consecutive blocks, each with the verdicts that were reached at its end.
 package record
 
 import (
@@ -11,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -20,7 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -131,37 +128,6 @@ func StatementAfter(run []byte, skip, sequence uint64) *promise.Promise {
 		return nil
 	}
 	return p
-}
-
-// A Copy says that some of a block's statements, or of one rollup's hashes, are on the disk already.
-type Copy struct {
-	Rollup         int // its index in the block, or OfStatements
-	Offset, Length int // within those hashes or statements
-	Place          disk.Location
-}
-
-// OfStatements is the Rollup of a Copy of statements.
-const OfStatements = -1
-
-// Stretch returns the bytes that a Copy is about.
-func (b *Block) Stretch(c Copy) []byte { return b.Bytes[b.startOf(c):][:c.Length] }
-
-func (b *Block) startOf(c Copy) int {
-	if c.Rollup == OfStatements {
-		return int(b.StatementOffsets[0]) + c.Offset
-	}
-	return int(b.HashOffsets[c.Rollup]) + c.Offset
-}
-
-// parts splits the block's bytes at its copies, which do not overlap.
-func (b *Block) parts(copies []Copy) (parts []disk.Part) {
-	inOrder := func(x, y Copy) int { return b.startOf(x) - b.startOf(y) }
-	at := 0
-	for _, c := range slices.SortedFunc(slices.Values(copies), inOrder) {
-		parts = append(parts, disk.Part{Bytes: b.Bytes[at:b.startOf(c)]}, disk.Part{Bytes: b.Stretch(c), Location: c.Place})
-		at = b.startOf(c) + c.Length
-	}
-	return append(parts, disk.Part{Bytes: b.Bytes[at:]})
 }
 
 // Genesis returns block 0, which is empty and has no encoding.

@@ -7,8 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/promise"
@@ -17,11 +18,11 @@ import (
 const pullEvery = 100
 
 // A follower keeps the record, and the real fold of it, for a settlement member or an oracle. It is that fold's
-// oracle.History.
+// rules.History.
 type follower struct {
 	owner   *node
 	store   recordDisk
-	state   *oracle.State
+	state   *rules.State
 	view    *protocol.SettlementStatus
 	pulling bool
 }
@@ -42,9 +43,9 @@ func (d *recordDisk) cut(height int) { d.blocks, d.synced = slices.Clip(d.blocks
 // resume folds the stored blocks again, from the checkpoint if it fits them.
 func (f *follower) resume() {
 	g := f.owner.Genesis
-	f.state, f.pulling = oracle.NewState(g), false
+	f.state, f.pulling = rules.NewState(g), false
 	if f.store.checkpoint != nil {
-		if state := must(oracle.Restore(g, f.store.checkpoint)); state.Height <= uint64(len(f.store.blocks)) {
+		if state := must(rules.Restore(g, f.store.checkpoint)); state.Height <= uint64(len(f.store.blocks)) {
 			f.state = state
 		}
 	}
@@ -148,7 +149,9 @@ func (o *oracleNode) boot() shell.Actor {
 	return o
 }
 
-func (o *oracleNode) ready() bool { return int(o.state.Height)+oracle.MaxLag >= len(o.judge.record) }
+func (o *oracleNode) ready() bool {
+	return int(o.state.Height)+verdictstore.MaxLag >= len(o.judge.record)
+}
 
 func (o *oracleNode) Receive(time.Time, string, any) {}
 func (o *oracleNode) Flush(time.Time)                {}

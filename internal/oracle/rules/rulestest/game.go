@@ -1,7 +1,9 @@
-package oracle
+// Package rulestest writes settlement records for the tests of the oracle's packages.
+package rulestest
 
 import (
 	"crypto/ecdsa"
+	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -45,7 +49,7 @@ type Tester interface {
 	Cleanup(func())
 }
 
-func must(t Tester, err error) {
+func Must(t Tester, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatalf("%v", err)
@@ -54,9 +58,10 @@ func must(t Tester, err error) {
 
 // A Game writes a record block by block, and folds it.
 type Game struct {
-	*State
+	*rules.State
+	Rules    *genesis.Genesis
 	T        Tester
-	Store    *record.Store
+	Store    *recordstore.Store
 	Body     record.Body
 	Headers  []protocol.Header // each chain's last
 	Blocks   []*record.Block
@@ -64,7 +69,7 @@ type Game struct {
 }
 
 func NewGame(t Tester, g *genesis.Genesis, dir string) *Game {
-	game := &Game{State: NewState(g), T: t, Store: NewStore(t, dir), Body: record.Body{First: 1}}
+	game := &Game{State: rules.NewState(g), Rules: g, T: t, Store: NewStore(t, dir), Body: record.Body{First: 1}}
 	for chain := range g.Chains {
 		game.Headers = append(game.Headers, protocol.GenesisHeader(g, chain))
 	}
@@ -72,9 +77,9 @@ func NewGame(t Tester, g *genesis.Genesis, dir string) *Game {
 }
 
 // NewStore gives each block a file, so that pruning is exact.
-func NewStore(t Tester, dir string) *record.Store {
-	store, err := record.OpenStore(dir, disk.Options{SegmentBytes: 1})
-	must(t, err)
+func NewStore(t Tester, dir string) *recordstore.Store {
+	store, err := recordstore.Open(dir, disk.Options{SegmentBytes: 1})
+	Must(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -82,7 +87,7 @@ func NewStore(t Tester, dir string) *record.Store {
 func TxOf(n byte) common.Hash { return common.Hash{n} }
 
 func (g *Game) Leg(chain int, block uint64, position uint32, tx byte) promise.Leg {
-	return promise.Leg{ChainID: g.genesis.Chains[chain].ChainID, BlockNumber: block, Position: position, TxHash: TxOf(tx)}
+	return promise.Leg{ChainID: g.Rules.Chains[chain].ChainID, BlockNumber: block, Position: position, TxHash: TxOf(tx)}
 }
 
 // Promise makes one with the log's next sequence number, and does not record it.
@@ -109,8 +114,8 @@ func (g *Game) Seal(chain int, txs ...byte) {
 func (g *Game) Receipt(p *promise.Promise, key *ecdsa.PrivateKey) *promise.Receipt {
 	r := &promise.Receipt{Promise: *p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
 	var err error
-	r.Signature, err = g.domain.Sign(r.Batch, key)
-	must(g.T, err)
+	r.Signature, err = g.Rules.Domain().Sign(r.Batch, key)
+	Must(g.T, err)
 	return r
 }
 
@@ -124,7 +129,7 @@ func (g *Game) ConflictOf(a, b *promise.Promise) *record.Action {
 
 func (g *Game) OperatorTxOf(kind record.OperatorTxKind, amount uint64, signer common.Address) *record.Action {
 	m := &record.OperatorTx{Kind: kind, Nonce: g.Nonce, Amount: *uint256.NewInt(amount), Signer: signer}
-	must(g.T, m.Sign(g.Genesis, OperatorKey))
+	Must(g.T, m.Sign(g.Genesis, OperatorKey))
 	return &record.Action{OperatorTx: m}
 }
 
@@ -135,10 +140,10 @@ func (g *Game) EndBlock(actions ...*record.Action) *record.BlockVerdicts {
 		g.Body.Actions = append(g.Body.Actions, a.Encode())
 	}
 	b, err := record.Seal(g.Height+1, (g.Height+1)*1000, g.Hash, &g.Body)
-	must(g.T, err)
+	Must(g.T, err)
 	ruling, err := g.ApplyBlock(b, g.Store)
-	must(g.T, err)
-	must(g.T, g.Store.Append(b, ruling))
+	Must(g.T, err)
+	Must(g.T, g.Store.Append(b, ruling))
 	g.Body, g.Blocks, g.Verdicts = record.Body{First: b.First + b.Count}, append(g.Blocks, b), append(g.Verdicts, ruling)
 	return ruling
 }
@@ -157,14 +162,5 @@ func (g *Game) WantVerdict(p *promise.Promise, judgedAt uint64, missed uint16) {
 	}
 }
 
-// books are the ledger's figures, with what Alice and the reporter hold.
-type books struct{ escrow, reserved, bond, burned, debt, alice, reporter uint64 }
-
-func (g *Game) wantBooks(want books) {
-	g.T.Helper()
-	l := g.Ledger
-	a, r := l.Balance(Alice), l.Balance(Reporter)
-	if got := (books{l.Escrow.Uint64(), l.Reserved.Uint64(), l.Bond.Uint64(), l.Burned.Uint64(), l.Debt.Uint64(), a.Uint64(), r.Uint64()}); got != want {
-		g.T.Fatalf("at block %d the books are %+v, want %+v", g.Height, got, want)
-	}
-}
+// SmallGame returns a Game with the SmallGenesis.
+func SmallGame(t *testing.T) *Game { return NewGame(t, SmallGenesis(), t.TempDir()) }

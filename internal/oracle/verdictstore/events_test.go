@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"encoding/json"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -44,7 +45,7 @@ func mustJSON(t *testing.T, value any) json.RawMessage {
 	return text
 }
 
-func followerOf(t *testing.T, g *Game, retainMiB int64) *Store {
+func followerOf(t *testing.T, g *rulestest.Game, retainMiB int64) *Store {
 	dir := t.TempDir()
 	fill(t, g, dir, retainMiB, g.Height)
 	f := openFollower(t, g, dir, retainMiB)
@@ -54,22 +55,22 @@ func followerOf(t *testing.T, g *Game, retainMiB int64) *Store {
 }
 
 func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
-	g := SmallGame(t)
+	g := rulestest.SmallGame(t)
 	var logged []*promise.Promise
 	log := func(count int) {
 		for i := range count {
-			p := g.Promise(0, g.Height+4, g.Leg(Ferrow, 1, 0, byte(1+i%700/699))) // One in 700 breaks.
+			p := g.Promise(0, g.Height+4, g.Leg(rulestest.Ferrow, 1, 0, byte(1+i%700/699))) // One in 700 breaks.
 			if i%3 == 0 {
-				p.Beneficiary = Reporter
+				p.Beneficiary = rulestest.Reporter
 			}
 			logged = append(logged, g.Log(p))
 		}
 	}
 	log(2500)
 	// A hidden promise is honored under a sequence number that the log gives to another, and so extends a span.
-	hidden := g.Promise(0, g.Height+4, g.Leg(Ferrow, 1, 1, 9))
+	hidden := g.Promise(0, g.Height+4, g.Leg(rulestest.Ferrow, 1, 1, 9))
 	g.EndBlock(g.ClaimOf(hidden))
-	g.Seal(Ferrow, 1, 9)
+	g.Seal(rulestest.Ferrow, 1, 9)
 	g.EndBlock()
 	log(70)
 	g.EndBlock()
@@ -79,7 +80,7 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 	g.EndBlocksUntil(20)
 	f := followerOf(t, g, 100)
 
-	for _, only := range []*common.Address{nil, &Reporter} {
+	for _, only := range []*common.Address{nil, &rulestest.Reporter} {
 		var promises, verdicts []string
 		for _, p := range append(logged, hidden) {
 			if only != nil && p.Beneficiary != *only {

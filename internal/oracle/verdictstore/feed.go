@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"bufio"
@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 )
 
 // A Greeting opens a feed, in which one follower passes the record to another. Blocks follow, up to Height.
@@ -29,7 +30,7 @@ type Source func(ctx context.Context, from uint64, read func(*bufio.Reader) erro
 func (f *Store) Feed(w io.Writer, from uint64) error {
 	greeting, checkpoint := Greeting{Ready: f.Ready()}, []byte(nil)
 	from = max(from, 1)
-	err := f.inspect(func(s *State) error {
+	err := f.inspect(func(s *rules.State) error {
 		greeting.Height = s.Height
 		if first, _ := f.store.Range(); from < first {
 			from, greeting.Rebuild, checkpoint = s.OldestNeeded(), s.OldestNeeded(), s.Checkpoint()
@@ -102,7 +103,7 @@ func (f *Store) rebuild(in feed, greeting Greeting) error {
 	if err != nil {
 		return err
 	}
-	state, err := Restore(f.genesis, checkpoint)
+	state, err := rules.Restore(f.genesis, checkpoint)
 	if err != nil {
 		return err
 	}
@@ -111,14 +112,14 @@ func (f *Store) rebuild(in feed, greeting Greeting) error {
 	}
 	f.replace(nil)
 	if err = f.refill(in, state, checkpoint); err != nil {
-		state, err = NewState(f.genesis), errors.Join(err, onDisk(f.reset(1)))
+		state, err = rules.NewState(f.genesis), errors.Join(err, onDisk(f.reset(1)))
 	}
 	f.replace(state)
 	f.publish()
 	return err
 }
 
-func (f *Store) refill(in feed, state *State, checkpoint []byte) error {
+func (f *Store) refill(in feed, state *rules.State, checkpoint []byte) error {
 	if err := f.reset(state.OldestNeeded()); err != nil {
 		return onDisk(err)
 	}
@@ -147,7 +148,7 @@ func (f *Store) refill(in feed, state *State, checkpoint []byte) error {
 	return onDisk(f.save(checkpoint))
 }
 
-func (f *Store) replace(state *State) {
+func (f *Store) replace(state *rules.State) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.state = state

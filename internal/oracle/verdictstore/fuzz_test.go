@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"bufio"
@@ -12,17 +12,19 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
 // shortGame ends with promises open, claimed and in conflict.
-func shortGame(f *testing.F) (g *Game, frames []byte) {
-	g = NewGame(f, SmallGenesis(), f.TempDir())
-	logged, hidden := g.Log(g.Promise(10, 4, g.Leg(Ferrow, 2, 0, 1))), g.Promise(5000, 2, g.Leg(Ferrow, 2, 0, 2))
-	g.Seal(Ferrow, 1, 0)
+func shortGame(f *testing.F) (g *rulestest.Game, frames []byte) {
+	g = rulestest.NewGame(f, rulestest.SmallGenesis(), f.TempDir())
+	logged, hidden := g.Log(g.Promise(10, 4, g.Leg(rulestest.Ferrow, 2, 0, 1))), g.Promise(5000, 2, g.Leg(rulestest.Ferrow, 2, 0, 2))
+	g.Seal(rulestest.Ferrow, 1, 0)
 	g.EndBlock(g.ConflictOf(logged, hidden))
-	g.EndBlock(g.OperatorTxOf(record.Withdraw, 5, Alice))
+	g.EndBlock(g.OperatorTxOf(record.Withdraw, 5, rulestest.Alice))
 	var out bytes.Buffer
 	for _, b := range g.Blocks {
 		must(f, record.WriteFrame(&out, b.Bytes))
@@ -36,7 +38,7 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(g.Checkpoint())
 	f.Fuzz(func(t *testing.T, image []byte) {
 		fuzztest.LimitAllocations(t, image, func() {
-			s, err := Restore(g.genesis, image)
+			s, err := rules.Restore(g.Rules, image)
 			for i := 0; err == nil && i < 4; i++ {
 				var b *record.Block
 				if b, err = record.Seal(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
@@ -80,7 +82,7 @@ func FuzzArchive(f *testing.F) {
 			return err
 		}))
 		fuzztest.LimitAllocations(t, content, func() {
-			state, _, err := Replay{Genesis: g.genesis, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
+			state, _, err := Replay{Genesis: g.Rules, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
 			if bytes.Equal(content, frames) && (err != nil || state.Digest != g.Digest) {
 				t.Fatalf("the intact archive gives %v", err)
 			}

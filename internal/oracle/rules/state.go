@@ -1,12 +1,12 @@
-// Package oracle judges promises. Its core, State, is a pure fold over the settlement record; a Follower keeps
-// that fold up to date on a disk and answers questions about it. docs/record.md states the rules.
+// Package rules judges promises. A State is a pure function of the genesis and the settlement record. With the
+// packages ledger and record, it is all that a third party must audit. docs/record.md states the rules.
 //
 // Invariants:
 //   - The fold reads no clock, flag or map order, and no history older than the horizon. So its verdicts and digest
 //     depend on the genesis and the record alone, and not on what a node happens to retain.
 //   - A promise is known by its hash, and is judged once, whether its statement or a claim comes first.
 //   - No content of a well-formed block can make the fold overflow or panic.
-package oracle
+package rules
 
 import (
 	"fmt"
@@ -192,3 +192,9 @@ func liability(p *promise.Promise) uint256.Int {
 	}
 	return p.Penalty
 }
+
+// OldestNeeded returns the first block that the rules can still ask the History about.
+func (s *State) OldestNeeded() uint64 { return s.OldestNeededAt(s.Height) }
+
+// OldestNeededAt returns what OldestNeeded returned when the state was at the given height.
+func (s *State) OldestNeededAt(height uint64) uint64 { return max(height, s.horizon) - s.horizon + 1 }

@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"bufio"
@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -110,7 +111,7 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 }
 
 // continues checks that the store's record goes on from the end of an archive, if it goes on at all.
-func continues(newest ArchiveFile, store *record.Store) error {
+func continues(newest ArchiveFile, store *recordstore.Store) error {
 	first, last := store.Range()
 	if last <= newest.Last {
 		return nil
@@ -130,7 +131,7 @@ func continues(newest ArchiveFile, store *record.Store) error {
 	})
 }
 
-func writeArchiveFile(store *record.Store, dir string, first, last uint64) (ArchiveFile, error) {
+func writeArchiveFile(store *recordstore.Store, dir string, first, last uint64) (ArchiveFile, error) {
 	file, unnamed := ArchiveFile{First: first, Last: first - 1}, filepath.Join(dir, "unfinished")
 	err := disk.WriteFile(unnamed, func(w io.Writer) error {
 		for size := 0; size < archiveBytes && file.Last < last; file.Last++ {

@@ -1,4 +1,6 @@
-package oracle
+// Package verdictstore keeps the settlement record and its verdicts up to date on a disk, answers questions about
+// them, and passes them on to other nodes. It is a library that oracles and settlement members share.
+package verdictstore
 
 import (
 	"context"
@@ -18,6 +20,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -42,10 +46,10 @@ type Store struct {
 	genesis *genesis.Genesis
 	tuning  config.Tuning
 	dir     string
-	store   *record.Store
+	store   *recordstore.Store
 
 	mu    sync.RWMutex // held from a block's fold until it is stored
-	state *State       // nil while it is rebuilt or spoilt
+	state *rules.State // nil while it is rebuilt or spoilt
 
 	head  atomic.Pointer[Head]
 	ready atomic.Bool
@@ -62,14 +66,14 @@ type Store struct {
 type Head struct {
 	*protocol.SettlementStatus
 	Hash, Digest common.Hash
-	Tally
+	rules.Tally
 	Collateral ledger.Totals
 	Passed     chan struct{} // closed when there is another Head
 }
 
 // Open opens a node's follower in dir. If what it finds there does not add up, it starts again from nothing.
 func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Store, error) {
-	store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{
+	store, err := recordstore.Open(filepath.Join(dir, recordDir), disk.Options{
 		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
 		Spread:       time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
 	})
@@ -83,7 +87,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	}
 	if err = f.recover(ctx); errors.Is(err, record.ErrDamaged) {
 		log.Warn("rebuilding the record", "reason", err)
-		f.state, err = NewState(f.genesis), f.reset(1)
+		f.state, err = rules.NewState(f.genesis), f.reset(1)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -129,8 +133,8 @@ func (f *Store) publish() {
 	}
 }
 
-// Add folds and stores the next block, as record.Store.Append does.
-func (f *Store) Add(b *record.Block, copies ...record.Copy) error {
+// Add folds and stores the next block, as recordstore.Store.Append does.
+func (f *Store) Add(b *record.Block, copies ...recordstore.Copy) error {
 	if err := f.state.Accepts(b); err != nil {
 		return err
 	}
@@ -149,7 +153,7 @@ func onDisk(err error) error {
 	return nil
 }
 
-func (f *Store) fold(b *record.Block, copies []record.Copy) error {
+func (f *Store) fold(b *record.Block, copies []recordstore.Copy) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ruling, err := f.state.ApplyBlock(b, f.store)
@@ -163,7 +167,7 @@ func (f *Store) fold(b *record.Block, copies []record.Copy) error {
 }
 
 // inspect runs look on the state, which matches the store meanwhile.
-func (f *Store) inspect(look func(*State) error) error {
+func (f *Store) inspect(look func(*rules.State) error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.state == nil {
@@ -173,11 +177,11 @@ func (f *Store) inspect(look func(*State) error) error {
 }
 
 // answer is inspect for a question from outside, which only a node that has caught up may answer.
-func (f *Store) answer(look func(*State) (any, error)) (result any, err error) {
+func (f *Store) answer(look func(*rules.State) (any, error)) (result any, err error) {
 	if !f.Ready() {
 		return nil, errCatchingUp
 	}
-	err = f.inspect(func(s *State) (err error) {
+	err = f.inspect(func(s *rules.State) (err error) {
 		result, err = look(s)
 		return err
 	})
@@ -185,7 +189,7 @@ func (f *Store) answer(look func(*State) (any, error)) (result any, err error) {
 }
 
 // answerIfFresh is answer for a question whose answer a later block may change.
-func (f *Store) answerIfFresh(look func(*State) (any, error)) (any, error) {
+func (f *Store) answerIfFresh(look func(*rules.State) (any, error)) (any, error) {
 	if f.Stale() {
 		return nil, errStale
 	}
@@ -194,7 +198,7 @@ func (f *Store) answerIfFresh(look func(*State) (any, error)) (any, error) {
 
 // Check is State.Check on the newest state.
 func (f *Store) Check(a *record.Action) (done bool, err error) {
-	_, err = f.answer(func(s *State) (_ any, err error) {
+	_, err = f.answer(func(s *rules.State) (_ any, err error) {
 		done, err = s.Check(a, f.store)
 		return nil, err
 	})
@@ -205,7 +209,7 @@ func (f *Store) Check(a *record.Action) (done bool, err error) {
 // The newest final block is always retained.
 func (f *Store) Rollups(chain int, from, to uint64, yield func(*record.Rollup) error) error {
 	var newest record.Rollup
-	if _, err := f.answer(func(s *State) (any, error) { newest = s.Chains[chain].Final; return nil, nil }); err != nil {
+	if _, err := f.answer(func(s *rules.State) (any, error) { newest = s.Chains[chain].Final; return nil, nil }); err != nil {
 		return err
 	}
 	id, last := newest.Header.ChainID, newest.Header.Number

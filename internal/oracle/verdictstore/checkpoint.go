@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"bufio"
@@ -12,6 +12,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -36,7 +38,7 @@ func (f *Store) tidy() error {
 	}
 	f.taken, f.takenAt = f.state.Checkpoint(), f.state.Height
 
-	keep, result := oldestNeeded(f.savedAt, f.state.horizon), make(chan error, 1)
+	keep, result := f.state.OldestNeededAt(f.savedAt), make(chan error, 1)
 	f.saving = result
 	go func() { result <- f.saveAndPrune(previous, keep) }()
 	return nil
@@ -101,11 +103,11 @@ func (f *Store) recover(ctx context.Context) (err error) {
 }
 
 // resume returns the newest state from which the store's blocks can be folded.
-func resume(g *genesis.Genesis, dir string, store *record.Store) (state *State, err error) {
+func resume(g *genesis.Genesis, dir string, store *recordstore.Store) (state *rules.State, err error) {
 	err = disk.ReadFile(filepath.Join(dir, checkpointFile), func(r *bufio.Reader) error {
 		encoded, err := io.ReadAll(r)
 		if err == nil {
-			state, err = Restore(g, encoded)
+			state, err = rules.Restore(g, encoded)
 		}
 		return err
 	})
@@ -113,14 +115,14 @@ func resume(g *genesis.Genesis, dir string, store *record.Store) (state *State, 
 	case err == nil && first <= state.OldestNeeded() && state.Height <= last:
 		return state, nil
 	case first == 1:
-		return NewState(g), nil
+		return rules.NewState(g), nil
 	default:
 		return nil, errors.Join(fmt.Errorf("%w: no checkpoint fits blocks %d to %d", record.ErrDamaged, first, last), err)
 	}
 }
 
 // refold judges stored blocks again, up to last, and checks that it comes to the stored digests.
-func refold(ctx context.Context, state *State, store *record.Store, last uint64) error {
+func refold(ctx context.Context, state *rules.State, store *recordstore.Store, last uint64) error {
 	for state.Height < last && ctx.Err() == nil {
 		b, err := store.Block(state.Height + 1)
 		if err != nil {
@@ -135,8 +137,3 @@ func refold(ctx context.Context, state *State, store *record.Store, last uint64)
 	}
 	return ctx.Err()
 }
-
-// OldestNeeded returns the first block that the fold can still ask about.
-func (s *State) OldestNeeded() uint64 { return oldestNeeded(s.Height, s.horizon) }
-
-func oldestNeeded(height, horizon uint64) uint64 { return max(height, horizon) - horizon + 1 }

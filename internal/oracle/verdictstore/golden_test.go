@@ -1,40 +1,29 @@
-package oracle
+package verdictstore
 
 import (
 	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 var rewrite = flag.Bool("rewrite-golden", false, "write a new golden record; only for a new record.Version")
 
 const (
-	goldenGenesis = "testdata/genesis.json"
-	goldenDigests = "testdata/digests.txt"
+	goldenGenesis = "../testdata/genesis.json"
+	goldenDigests = "../testdata/digests.txt"
 )
 
-var goldenRecord = ArchiveFile{Path: "testdata/" + fmt.Sprintf(archiveName, 1, 80), First: 1, Last: 80}
-
-// PlayedGame returns a seeded history with every kind of event.
-func PlayedGame(t *testing.T, blocks uint64) *Game {
-	l := &Liar{Game: SmallGame(t), Draw: rand.New(rand.NewPCG(1, 2)).IntN}
-	l.EndBlock(l.OperatorTxOf(record.AddSigner, 0, AddressOf(UnlistedKey)))
-	for l.Height < blocks {
-		if l.PlayBlock(); l.Height == 60 {
-			l.EndBlock(l.OperatorTxOf(record.RetireSigner, 0, AddressOf(StandbyKey)))
-		}
-	}
-	return l.Game
-}
+var goldenRecord = ArchiveFile{Path: "../testdata/" + fmt.Sprintf(archiveName, 1, 80), First: 1, Last: 80}
 
 func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 	if *rewrite {
@@ -48,7 +37,7 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 	must(t, err)
 	want := strings.Split(string(text), "\n")
 
-	state, store := NewState(&g), NewStore(t, t.TempDir())
+	state, store := rules.NewState(&g), rulestest.NewStore(t, t.TempDir())
 	must(t, goldenRecord.read(func(b *record.Block) error {
 		ruling, err := state.ApplyBlock(b, store)
 		must(t, err)
@@ -67,8 +56,8 @@ func goldenLine(b *record.Block, ruling *record.BlockVerdicts) string {
 }
 
 func writeGolden(t *testing.T) {
-	g := PlayedGame(t, goldenRecord.Last)
-	genesis, err := json.MarshalIndent(g.genesis, "", "  ")
+	g := rulestest.PlayedGame(t, goldenRecord.Last)
+	genesis, err := json.MarshalIndent(g.Rules, "", "  ")
 	must(t, err)
 	var digests []byte
 	must(t, disk.WriteFile(goldenRecord.Path, func(w io.Writer) error {
@@ -90,9 +79,9 @@ func FuzzFold(f *testing.F) {
 		}
 		return nil
 	}))
-	store := NewStore(f, f.TempDir())
+	store := rulestest.NewStore(f, f.TempDir())
 	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
-		state := NewState(SmallGenesis())
+		state := rules.NewState(rulestest.SmallGenesis())
 		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.Accepts(b) == nil {
 			_, err = state.ApplyBlock(b, store)
 			must(t, err)

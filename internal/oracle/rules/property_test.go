@@ -1,4 +1,4 @@
-package oracle
+package rules_test
 
 import (
 	"bytes"
@@ -10,66 +10,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/promise"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 )
-
-// A Liar plays an operator who promises, hides, repeats and contradicts at random, and clients who answer in kind.
-type Liar struct {
-	*Game
-	Draw      func(n int) int // from 0 to n-1
-	Made      []*promise.Promise
-	Deposited uint64
-}
-
-func (l *Liar) newPromise() *promise.Promise {
-	p := l.Promise(uint64(l.Draw(400)), max(l.Height+uint64(l.Draw(25)), 3)-3)
-	p.Beneficiary = common.Address{byte(l.Draw(3))}
-	for range 1 + l.Draw(2) {
-		chain := l.Draw(2)
-		p.Legs = append(p.Legs, l.Leg(chain, l.Headers[chain].Number+uint64(l.Draw(3)), uint32(l.Draw(2)), byte(1+l.Draw(2))))
-	}
-	l.Made = append(l.Made, p)
-	return p
-}
-
-func (l *Liar) oldPromise() *promise.Promise {
-	if len(l.Made) == 0 {
-		return l.newPromise()
-	}
-	return l.Made[len(l.Made)-1-l.Draw(min(len(l.Made), 12))]
-}
-
-// PlayBlock makes and cuts one block.
-func (l *Liar) PlayBlock() *record.BlockVerdicts {
-	var actions []*record.Action
-	var move *record.OperatorTx
-	for range l.Draw(6) {
-		switch l.Draw(9) {
-		case 0, 1:
-			l.Log(l.newPromise())
-		case 2: // The statement of what may have been claimed first.
-			if p := l.oldPromise(); p.Sequence == l.Body.First+l.Body.Count {
-				l.Log(p)
-			}
-		case 3, 4:
-			l.Seal(l.Draw(2), []byte{byte(l.Draw(3)), byte(l.Draw(3))}[:l.Draw(3)]...)
-		case 5:
-			actions = append(actions, l.ClaimOf(l.oldPromise()))
-		case 6:
-			actions = append(actions, l.ClaimOf(l.newPromise()))
-		case 7:
-			actions = append(actions, l.ConflictOf(l.oldPromise(), l.newPromise()))
-		case 8:
-			move = l.OperatorTxOf(record.OperatorTxKind(l.Draw(3)), uint64(1+l.Draw(900)), common.Address{}).OperatorTx
-		}
-	}
-	if move != nil {
-		if actions = append(actions, &record.Action{OperatorTx: move}); move.Kind != record.Withdraw {
-			l.Deposited += move.Amount.Uint64()
-		}
-	}
-	return l.EndBlock(actions...)
-}
 
 func tempDir(t *rapid.T) string {
 	dir, err := os.MkdirTemp("", "keelhaul-test-")
@@ -78,9 +21,9 @@ func tempDir(t *rapid.T) string {
 	return dir
 }
 
-func newLiar(t *rapid.T) (l *Liar, blocks int) {
+func newLiar(t *rapid.T) (l *rulestest.Liar, blocks int) {
 	draw := func(n int) int { return rapid.IntRange(0, n-1).Draw(t, "") }
-	return &Liar{Game: NewGame(t, SmallGenesis(), tempDir(t)), Draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
+	return &rulestest.Liar{Game: rulestest.NewGame(t, rulestest.SmallGenesis(), tempDir(t)), Draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
 }
 
 func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
@@ -110,11 +53,11 @@ func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 			}
 		}
 		l.EndBlocksUntil(l.Height + 25)
-		l.wantEveryPenaltyPaidOrOwedOnce()
+		wantEveryPenaltyPaidOrOwedOnce(l)
 	})
 }
 
-func (l *Liar) wantEveryPenaltyPaidOrOwedOnce() {
+func wantEveryPenaltyPaidOrOwedOnce(l *rulestest.Liar) {
 	if l.Pending > 0 || !l.Ledger.Reserved.IsZero() || !l.Ledger.Unbacked.IsZero() {
 		l.T.Fatalf("after every deadline, %d promises are open, and the totals are %+v", l.Pending, l.Ledger.Totals)
 	}
@@ -133,7 +76,7 @@ func (l *Liar) wantEveryPenaltyPaidOrOwedOnce() {
 	}
 	got := l.Ledger.Debt.Uint64()
 	for _, account := range l.Ledger.Accounts() {
-		if account.Address != Reporter {
+		if account.Address != rulestest.Reporter {
 			got += account.Balance.Uint64()
 		}
 	}
@@ -159,7 +102,7 @@ func announces(ruling *record.BlockVerdicts, v *record.Verdict) bool {
 func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l, blocks := newLiar(t)
-		frugal, store := NewState(l.genesis), NewStore(t, tempDir(t))
+		frugal, store := rules.NewState(l.Rules), rulestest.NewStore(t, tempDir(t))
 		for range blocks {
 			l.PlayBlock()
 			b, err := record.Decode(l.Blocks[l.Height-1].Bytes)
@@ -171,7 +114,7 @@ func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
 			if !bytes.Equal(frugal.Checkpoint(), l.Checkpoint()) {
 				t.Fatalf("the states differ after block %d", l.Height)
 			}
-			frugal, err = Restore(l.genesis, frugal.Checkpoint())
+			frugal, err = rules.Restore(l.Rules, frugal.Checkpoint())
 			must(t, err)
 		}
 	})

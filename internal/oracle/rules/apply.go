@@ -1,4 +1,4 @@
-package oracle
+package rules
 
 import (
 	"fmt"

@@ -1,4 +1,6 @@
-package record
+// Package recordstore keeps the settlement record on a disk. A Store holds consecutive blocks, each with the verdicts
+// that were reached at its end.
+package recordstore
 
 import (
 	"encoding/binary"
@@ -11,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -27,8 +30,8 @@ type Store struct {
 	first   uint64
 	indexes []index             // of blocks first, first+1…
 	rollups map[uint64][]rollup // by chain id; consecutive
-	retired map[common.Hash]Verdict
-	recent  []*Block
+	retired map[common.Hash]record.Verdict
+	recent  []*record.Block
 }
 
 type index struct {
@@ -37,7 +40,7 @@ type index struct {
 	Size         uint32 // of the block
 	Marks        []uint32
 	Rollups      []rollup
-	Retired      []Verdict
+	Retired      []record.Verdict
 
 	start uint32 // of the block within the log's record
 }
@@ -48,8 +51,8 @@ type rollup struct {
 	Offset, Count   uint32 // of its hashes
 }
 
-// OpenStore opens or creates the store in dir. Damage costs it the blocks from there on.
-func OpenStore(dir string, options disk.Options) (*Store, error) {
+// Open opens or creates the store in dir. Damage costs it the blocks from there on.
+func Open(dir string, options disk.Options) (*Store, error) {
 	log, err := disk.Open(dir, options)
 	if err != nil {
 		return nil, err
@@ -76,7 +79,7 @@ func (s *Store) loadIndex(number uint64) error {
 	encoded := make([]byte, min(int(binary.BigEndian.Uint32(length[:])), s.log.Len(number)))
 	x := index{start: uint32(len(length) + len(encoded))}
 	if err := errors.Join(s.log.ReadAt(number, encoded, int64(len(length))), rlp.DecodeBytes(encoded, &x)); err != nil {
-		return fmt.Errorf("%w: the index of block %d: %w", ErrDamaged, number, err)
+		return fmt.Errorf("%w: the index of block %d: %w", record.ErrDamaged, number, err)
 	}
 	s.add(x)
 	return nil
@@ -84,7 +87,7 @@ func (s *Store) loadIndex(number uint64) error {
 
 func (s *Store) clear(first uint64) {
 	s.first, s.indexes, s.recent = first, nil, nil
-	s.rollups, s.retired = map[uint64][]rollup{}, map[common.Hash]Verdict{}
+	s.rollups, s.retired = map[uint64][]rollup{}, map[common.Hash]record.Verdict{}
 }
 
 func (s *Store) add(x index) {
@@ -107,7 +110,7 @@ func (s *Store) Range() (first, last uint64) {
 
 // Append adds the next block. It survives the process at once, and the machine after the next Sync.
 // The bytes of the copies are borrowed, and not written again.
-func (s *Store) Append(b *Block, ruling *BlockVerdicts, copies ...Copy) error {
+func (s *Store) Append(b *record.Block, ruling *record.BlockVerdicts, copies ...Copy) error {
 	if b.Number != s.log.Next() {
 		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
 	}
@@ -116,10 +119,10 @@ func (s *Store) Append(b *Block, ruling *BlockVerdicts, copies ...Copy) error {
 		r := &b.Rollups[i]
 		x.Rollups = append(x.Rollups, rollup{r.Header.ChainID, r.Header.Number, b.Number, b.HashOffsets[i], r.Count()})
 	}
-	encoded := Encode(&x)
+	encoded := record.Encode(&x)
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
 	x.start = uint32(len(length) + len(encoded))
-	parts := slices.Concat([]disk.Part{{Bytes: length}, {Bytes: encoded}}, b.parts(copies), []disk.Part{{Bytes: Encode(ruling)}})
+	parts := slices.Concat([]disk.Part{{Bytes: length}, {Bytes: encoded}}, splitAtCopies(b, copies), []disk.Part{{Bytes: record.Encode(ruling)}})
 	if err := s.log.AppendWithReferences(parts); err != nil {
 		return fmt.Errorf("store block %d: %w", b.Number, err)
 	}

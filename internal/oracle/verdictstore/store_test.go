@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"bufio"
@@ -16,25 +16,26 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // bulkyGame is a played game followed by blocks of 32 kB, which a follower with the least retention must prune.
-func bulkyGame(t *testing.T) *Game {
-	g := PlayedGame(t, 40)
-	g.Seal(Quay, 7)
+func bulkyGame(t *testing.T) *rulestest.Game {
+	g := rulestest.PlayedGame(t, 40)
+	g.Seal(rulestest.Quay, 7)
 	for g.Height < 130 {
-		g.Log(g.Promise(1, g.Height+4, g.Leg(Ferrow, g.Headers[Ferrow].Number+2, 0, 1)))
-		g.Seal(Ferrow, bytes.Repeat([]byte{1}, 1000)...)
+		g.Log(g.Promise(1, g.Height+4, g.Leg(rulestest.Ferrow, g.Headers[rulestest.Ferrow].Number+2, 0, 1)))
+		g.Seal(rulestest.Ferrow, bytes.Repeat([]byte{1}, 1000)...)
 		g.EndBlock()
 	}
 	return g
 }
 
-func openFollower(t *testing.T, g *Game, dir string, retainMiB int64) *Store {
+func openFollower(t *testing.T, g *rulestest.Game, dir string, retainMiB int64) *Store {
 	t.Helper()
-	network := &config.Network{Genesis: g.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	network := &config.Network{Genesis: g.Rules, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Tuning.RetainMiB = retainMiB
 	f, err := Open(t.Context(), network, "oracle-1", dir, slog.New(slog.DiscardHandler))
 	must(t, err)
@@ -42,7 +43,7 @@ func openFollower(t *testing.T, g *Game, dir string, retainMiB int64) *Store {
 }
 
 // fill leaves in dir a follower that has taken the game up to a block.
-func fill(t *testing.T, g *Game, dir string, retainMiB int64, height uint64) {
+func fill(t *testing.T, g *rulestest.Game, dir string, retainMiB int64, height uint64) {
 	f := openFollower(t, g, dir, retainMiB)
 	for _, b := range g.Blocks[f.Head().Height:height] {
 		must(t, f.Add(b))
@@ -104,7 +105,7 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 			dir := t.TempDir()
 			prepare(dir)
 			f := openFollower(t, g, dir, 1)
-			if _, err := f.Check(g.OperatorTxOf(record.DepositBond, 1, Alice)); !errors.Is(err, refusal.Unavailable) {
+			if _, err := f.Check(g.OperatorTxOf(record.DepositBond, 1, rulestest.Alice)); !errors.Is(err, refusal.Unavailable) {
 				t.Fatalf("before catching up it answers %v", err)
 			}
 			for _, spoil := range []func([]byte) []byte{flipped, truncated} {
@@ -158,7 +159,7 @@ func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
 	f := openFollower(t, g, dir, 1)
 	defer f.Close()
 	f.SetReady(true)
-	for chain, wantMany := range []bool{Ferrow: true, Quay: false} {
+	for chain, wantMany := range []bool{rulestest.Ferrow: true, rulestest.Quay: false} {
 		var got []*record.Rollup
 		must(t, f.Rollups(chain, 1, math.MaxUint64, func(r *record.Rollup) error {
 			if len(got) > 0 && r.Header.ParentHash != got[len(got)-1].Header.Hash() {
@@ -178,7 +179,7 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 	members := []string{short, long, filepath.Join(short, "wiped")}
 	replay := func(archive string, to, wantFrom uint64) {
 		t.Helper()
-		state, from, err := Replay{g.genesis, members, archive, to}.Run(t.Context())
+		state, from, err := Replay{g.Rules, members, archive, to}.Run(t.Context())
 		must(t, err)
 		if to = min(to, g.Height); state.Height != to || state.Digest != g.Verdicts[to-1].Digest || from != wantFrom {
 			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s", from, state.Height, state.Digest, wantFrom, to, g.Verdicts[to-1].Digest)
@@ -197,11 +198,13 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 	replay("", math.MaxUint64, 91)
 	replay(archive, math.MaxUint64, 0)
 	replay(archive, 50, 0)
-	if _, _, err := (Replay{g.genesis, members, "", 50}).Run(t.Context()); err == nil {
+	if _, _, err := (Replay{g.Rules, members, "", 50}).Run(t.Context()); err == nil {
 		t.Fatal("a pruned block was replayed without an archive")
 	}
 	damaged := spoilFile(t, filepath.Join(archive, "*.blocks"))
-	if _, _, err := (Replay{g.genesis, members, archive, math.MaxUint64}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), damaged) {
+	if _, _, err := (Replay{g.Rules, members, archive, math.MaxUint64}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), damaged) {
 		t.Fatalf("the error does not name the damaged file: %v", err)
 	}
 }
+
+var must = rulestest.Must

@@ -1,4 +1,4 @@
-package record
+package recordstore
 
 import (
 	"errors"
@@ -11,12 +11,13 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Block returns a block.
-func (s *Store) Block(number uint64) (*Block, error) {
+func (s *Store) Block(number uint64) (*record.Block, error) {
 	s.mu.RLock()
 	b := s.cached(number)
 	s.mu.RUnlock()
@@ -27,7 +28,7 @@ func (s *Store) Block(number uint64) (*Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Decode(encoded)
+	return record.Decode(encoded)
 }
 
 // Encoded returns a block's bytes, which Decode checks.
@@ -42,7 +43,7 @@ func (s *Store) Encoded(number uint64) ([]byte, error) {
 }
 
 // BlockVerdicts returns what was decided at the end of a block, and the block's time.
-func (s *Store) BlockVerdicts(number uint64) (ruling *BlockVerdicts, timeMs uint64, err error) {
+func (s *Store) BlockVerdicts(number uint64) (ruling *record.BlockVerdicts, timeMs uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	x, err := s.index(number)
@@ -53,7 +54,7 @@ func (s *Store) BlockVerdicts(number uint64) (ruling *BlockVerdicts, timeMs uint
 	if err := s.readAt(number, encoded, x.start+x.Size); err != nil {
 		return nil, 0, err
 	}
-	ruling = new(BlockVerdicts)
+	ruling = new(record.BlockVerdicts)
 	return ruling, x.TimeMs, rlp.DecodeBytes(encoded, ruling)
 }
 
@@ -69,20 +70,20 @@ func (s *Store) Statement(sequence uint64) (p *promise.Promise, recordedAt uint6
 		return nil, 0, nil
 	}
 	place, recordedAt := sequence-s.indexes[i].First, s.first+uint64(i)
-	marks := s.indexes[i].Marks[place/StatementsPerOffset:]
+	marks := s.indexes[i].Marks[place/record.StatementsPerOffset:]
 	run, err := s.read(recordedAt, marks[0], marks[1]-marks[0])
 	if err != nil {
 		return nil, 0, err
 	}
-	if p = StatementAfter(run, place%StatementsPerOffset, sequence); p == nil {
-		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", ErrDamaged, recordedAt)
+	if p = record.StatementAfter(run, place%record.StatementsPerOffset, sequence); p == nil {
+		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
 	}
 	return p, recordedAt, nil
 }
 
 // Statements returns a body with up to most of one block's statements, the first being that with the sequence
 // number or else the next that there is, and the block's number.
-func (s *Store) Statements(sequence, most uint64) (body *Body, recordedAt uint64, err error) {
+func (s *Store) Statements(sequence, most uint64) (body *record.Body, recordedAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.first > 1 && (len(s.indexes) == 0 || sequence < s.indexes[0].First) {
@@ -98,13 +99,13 @@ func (s *Store) Statements(sequence, most uint64) (body *Body, recordedAt uint64
 	x, recordedAt := &s.indexes[i], s.first+uint64(i)
 	start := max(sequence, x.First) - x.First
 	end := min(start+most, x.Count)
-	from, to := x.Marks[start/StatementsPerOffset], x.Marks[(end+StatementsPerOffset-1)/StatementsPerOffset]
+	from, to := x.Marks[start/record.StatementsPerOffset], x.Marks[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
 	run, err := s.read(recordedAt, from, to-from)
 	if err != nil {
 		return nil, 0, err
 	}
 	in, p := wire.Reader{Rest: run}, new(promise.Promise)
-	for range start % StatementsPerOffset {
+	for range start % record.StatementsPerOffset {
 		in.Statement(p, 0)
 	}
 	run = in.Rest
@@ -112,9 +113,9 @@ func (s *Store) Statements(sequence, most uint64) (body *Body, recordedAt uint64
 		in.Statement(p, 0)
 	}
 	if in.Err != nil {
-		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", ErrDamaged, recordedAt)
+		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
 	}
-	return &Body{First: x.First + start, Count: end - start, Statements: run[:len(run)-len(in.Rest)]}, recordedAt, nil
+	return &record.Body{First: x.First + start, Count: end - start, Statements: run[:len(run)-len(in.Rest)]}, recordedAt, nil
 }
 
 // Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.
@@ -130,7 +131,7 @@ func (s *Store) Position(chainID, block uint64, position uint32) (hash common.Ha
 }
 
 // Rollup returns a final rollup block.
-func (s *Store) Rollup(chainID, block uint64) (*Rollup, error) {
+func (s *Store) Rollup(chainID, block uint64) (*record.Rollup, error) {
 	s.mu.RLock()
 	r, err := s.rollup(chainID, block)
 	s.mu.RUnlock()
@@ -155,7 +156,7 @@ func (s *Store) FirstRollup(chainID uint64) (block uint64, ok bool) {
 }
 
 // Retired returns a verdict that the Ruling of a retained block retired.
-func (s *Store) Retired(promiseHash common.Hash) (Verdict, bool) {
+func (s *Store) Retired(promiseHash common.Hash) (record.Verdict, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	verdict, ok := s.retired[promiseHash]
@@ -182,7 +183,7 @@ func (s *Store) rollup(chainID, block uint64) (rollup, error) {
 	return list[block-list[0].Number], nil
 }
 
-func (s *Store) cached(number uint64) *Block {
+func (s *Store) cached(number uint64) *record.Block {
 	if len(s.recent) == 0 || number-s.recent[0].Number >= uint64(len(s.recent)) {
 		return nil
 	}
@@ -204,7 +205,7 @@ func (s *Store) readAt(number uint64, p []byte, offset uint32) error {
 		return refusal.Pruned
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
-		return fmt.Errorf("%w: %w; restart this node", ErrDamaged, err)
+		return fmt.Errorf("%w: %w; restart this node", record.ErrDamaged, err)
 	}
 	return err
 }

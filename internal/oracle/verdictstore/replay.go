@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -22,7 +24,7 @@ type Replay struct {
 
 // Run returns the state at the end, and the block that it started from: 0 unless that history is pruned and there
 // is no archive.
-func (r Replay) Run(ctx context.Context) (state *State, from uint64, err error) {
+func (r Replay) Run(ctx context.Context) (state *rules.State, from uint64, err error) {
 	store, dir, err := openLongest(r.DataDirs)
 	if r.Archive != "" && errors.Is(err, errNoRecord) {
 		state, err = r.fromArchive(ctx, nil)
@@ -36,7 +38,7 @@ func (r Replay) Run(ctx context.Context) (state *State, from uint64, err error) 
 		state, err = r.fromArchive(ctx, store)
 		return state, 0, err
 	}
-	state = NewState(r.Genesis)
+	state = rules.NewState(r.Genesis)
 	first, last := store.Range()
 	if first > 1 {
 		if state, err = resume(r.Genesis, dir, store); err != nil {
@@ -56,7 +58,7 @@ var errEnough = errors.New("the last block has been reached")
 
 // fromArchive folds the archive, and then what rest adds to it, if there is a rest. The fold needs a horizon of
 // blocks to look back on, which it keeps in a temporary store.
-func (r Replay) fromArchive(ctx context.Context, rest *record.Store) (*State, error) {
+func (r Replay) fromArchive(ctx context.Context, rest *recordstore.Store) (*rules.State, error) {
 	files, err := listArchive(r.Archive)
 	if err != nil {
 		return nil, err
@@ -66,13 +68,13 @@ func (r Replay) fromArchive(ctx context.Context, rest *record.Store) (*State, er
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	window, err := record.OpenStore(dir, disk.Options{})
+	window, err := recordstore.Open(dir, disk.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer window.Close()
 
-	state := NewState(r.Genesis)
+	state := rules.NewState(r.Genesis)
 	fold := func(b *record.Block) error {
 		if state.Height == r.To {
 			return errEnough
@@ -98,7 +100,7 @@ func (r Replay) fromArchive(ctx context.Context, rest *record.Store) (*State, er
 	return state, err
 }
 
-func foldRest(state *State, rest *record.Store, to uint64, fold func(*record.Block) error) error {
+func foldRest(state *rules.State, rest *recordstore.Store, to uint64, fold func(*record.Block) error) error {
 	for _, last := rest.Range(); state.Height < min(last, to); {
 		b, err := rest.Block(state.Height + 1)
 		if err == nil {
@@ -114,11 +116,11 @@ func foldRest(state *State, rest *record.Store, to uint64, fold func(*record.Blo
 var errNoRecord = errors.New("found no settlement record")
 
 // openLongest opens, to read only, the store that reaches furthest, and of those the one that starts earliest.
-func openLongest(dataDirs []string) (best *record.Store, bestDir string, err error) {
+func openLongest(dataDirs []string) (best *recordstore.Store, bestDir string, err error) {
 	var bestFirst, bestLast uint64
 	problems := []error{errNoRecord}
 	for _, dir := range dataDirs {
-		store, err := record.OpenStore(filepath.Join(dir, recordDir), disk.Options{ReadOnly: true})
+		store, err := recordstore.Open(filepath.Join(dir, recordDir), disk.Options{ReadOnly: true})
 		if err != nil {
 			problems = append(problems, err)
 			continue

@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -82,7 +83,7 @@ func (e *Events) Decode(text jsonrpc.Encoded) error {
 // A pager fills one page.
 type pager struct {
 	Events
-	store          *record.Store
+	store          *recordstore.Store
 	task           *fairqueue.Task
 	from           *quantity // Next's
 	bytes, scanned int

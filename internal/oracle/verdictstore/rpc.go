@@ -1,4 +1,4 @@
-package oracle
+package verdictstore
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -38,7 +39,7 @@ func (f *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&sequence, &hash); err != nil {
 		return nil, err
 	}
-	return f.answer(func(s *State) (any, error) {
+	return f.answer(func(s *rules.State) (any, error) {
 		v, err := s.Verdict(uint64(sequence), hash, f.store)
 		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legsOf(0), "settlementBlock": nil}
 		judged := v != nil && v.JudgedAt != 0
@@ -93,14 +94,14 @@ func (f *Store) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&account); err != nil {
 		return nil, err
 	}
-	return f.answerIfFresh(func(s *State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
+	return f.answerIfFresh(func(s *rules.State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
 }
 
 func (f *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	return f.answerIfFresh(func(s *State) (any, error) {
+	return f.answerIfFresh(func(s *rules.State) (any, error) {
 		l := s.Ledger
 		return object{
 			"escrow": wei(l.Escrow), "reserved": wei(l.Reserved), "bond": wei(l.Bond), "burned": wei(l.Burned), "debt": wei(l.Debt),
@@ -115,7 +116,7 @@ func (f *Store) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	return f.answer(func(s *State) (any, error) { return s.SignerAddresses(), nil })
+	return f.answer(func(s *rules.State) (any, error) { return s.SignerAddresses(), nil })
 }
 
 // A blockTag is a settlement block's number, or "latest".

@@ -1,0 +1,86 @@
+package recordstore
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func promiseAt(sequence uint64) *promise.Promise {
+	return &promise.Promise{Sequence: sequence, Deadline: sequence * sequence, Legs: make([]promise.Leg, 1+sequence%3)}
+}
+
+// blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
+func blockAt(t testing.TB, number, count uint64) *record.Block {
+	body := record.Body{First: 1000 * number, Count: count, Actions: [][]byte{(&record.Action{OperatorTx: new(record.OperatorTx)}).Encode()}, Rollups: []record.Rollup{
+		{Header: protocol.Header{ChainID: 7, Number: 2*number - 1}},
+		{Header: protocol.Header{ChainID: 7, Number: 2 * number}, Hashes: record.Flatten([]common.Hash{{}, {byte(number)}})},
+	}}
+	for i := range count {
+		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+i))
+	}
+	b, err := record.Seal(number, 1000*number, common.Hash{1}, &body)
+	must(t, err)
+	return b
+}
+
+func TestAStoreFindsAllThatItRetains(t *testing.T) {
+	dir, counts := t.TempDir(), []uint64{3, 0, record.StatementsPerOffset, record.StatementsPerOffset + 1, 0, 0, 200, 1, 2, 3, 4, 5}
+	s, err := Open(dir, disk.Options{SegmentBytes: 1})
+	must(t, err)
+	for i, count := range counts {
+		must(t, s.Append(blockAt(t, uint64(i+1), count), &record.BlockVerdicts{Digest: common.Hash{byte(i + 1)}}))
+	}
+	must(t, s.Prune(12, 1<<30, 10_000)) // by age
+	must(t, s.Prune(3, 0, 1<<40))       // by size, but never from block 3 on
+	check := func() {
+		for i, count := range counts {
+			checkBlock(t, s, uint64(i+1), count, i+1 < 3)
+		}
+	}
+	check()
+	must(t, s.Close())
+	s, err = Open(dir, disk.Options{ReadOnly: true})
+	must(t, err)
+	defer s.Close()
+	check()
+}
+
+func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
+	hash, finalAt, positionErr := s.Position(7, 2*number, 1)
+	rollup, rollupErr := s.Rollup(7, 2*number)
+	ruling, _, rulingErr := s.BlockVerdicts(number)
+	after, _, statementErr := s.Statement(1000*number + count)
+	for _, err := range []error{positionErr, rollupErr, rulingErr, statementErr} {
+		if errors.Is(err, refusal.Pruned) != pruned || !pruned && err != nil {
+			t.Fatalf("block %d: %v", number, err)
+		}
+	}
+	if pruned {
+		return
+	}
+	if want := (common.Hash{byte(number)}); hash != want || finalAt != number || rollup.At(1) != want || ruling.Digest != want || after != nil {
+		t.Fatalf("block %d gave position %s at %d, rollup %v, ruling %v and extra statement %v", number, hash, finalAt, rollup, ruling, after)
+	}
+	for sequence := 1000 * number; sequence < 1000*number+count; sequence++ {
+		if p, at, err := s.Statement(sequence); !reflect.DeepEqual(p, promiseAt(sequence)) || at != number {
+			t.Fatalf("statement %d is %v in block %d: %v", sequence, p, at, err)
+		}
+	}
+}

@@ -1,0 +1,279 @@
+package rules_test
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// books are the ledger's figures, with what Alice and the reporter hold.
+type books struct{ escrow, reserved, bond, burned, debt, alice, reporter uint64 }
+
+func wantBooks(g *rulestest.Game, want books) {
+	g.T.Helper()
+	l := g.Ledger
+	a, r := l.Balance(rulestest.Alice), l.Balance(rulestest.Reporter)
+	if got := (books{l.Escrow.Uint64(), l.Reserved.Uint64(), l.Bond.Uint64(), l.Burned.Uint64(), l.Debt.Uint64(), a.Uint64(), r.Uint64()}); got != want {
+		g.T.Fatalf("at block %d the books are %+v, want %+v", g.Height, got, want)
+	}
+}
+
+func wantCheck(g *rulestest.Game, a *record.Action, wantDone bool, want error) {
+	g.T.Helper()
+	if done, err := g.Check(a, g.Store); done != wantDone || !errors.Is(err, want) {
+		g.T.Fatalf("at block %d the action is done: %v, with error %v; want %v and %v", g.Height, done, err, wantDone, want)
+	}
+}
+
+func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	kept := g.Log(g.Promise(10, 6, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
+	voided := g.Log(g.Promise(20, 6, g.Leg(rulestest.Ferrow, 1, 1, 3), g.Leg(rulestest.Quay, 1, 1, 4)))
+	moved := g.Log(g.Promise(40, 6, g.Leg(rulestest.Ferrow, 1, 2, 5), g.Leg(rulestest.Quay, 1, 2, 6)))
+	g.Seal(rulestest.Ferrow, 1, 3, 9, 5)
+	g.EndBlock()
+	g.WantVerdict(kept, 0, 0)
+	wantBooks(g, books{escrow: 1000, reserved: 70, bond: 2000})
+
+	g.Seal(rulestest.Quay, 2, 0)
+	g.EndBlock()
+	g.WantVerdict(kept, 2, 0)
+	g.WantVerdict(voided, 2, 0b10)
+	g.WantVerdict(moved, 2, 0b11)
+	g.EndBlocksUntil(8)
+	wantBooks(g, books{escrow: 940, bond: 2000, alice: 60})
+	if got, want := g.View().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []uint32{1}}}; !reflect.DeepEqual(got, want) {
+		t.Fatalf("Quay's landings are %v, want %v", got, want)
+	}
+}
+
+func TestAHaltedChainIsPaidForAtTheDeadlineEvenIfTheLegLandsLater(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	late := g.Log(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
+	justInTime := g.Log(g.Promise(10, 4, g.Leg(rulestest.Quay, 1, 1, 3)))
+	g.Seal(rulestest.Ferrow, 1)
+	g.EndBlocksUntil(2)
+	g.WantVerdict(late, 0, 0)
+	g.EndBlock()
+	g.Seal(rulestest.Quay, 2, 3)
+	g.EndBlock()
+	g.WantVerdict(late, 3, 0b10)
+	g.WantVerdict(justInTime, 4, 0)
+	wantBooks(g, books{escrow: 990, bond: 2000, alice: 10})
+}
+
+func TestALateStatementIsJudgedOnEvidenceWithinTheHorizon(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.Seal(rulestest.Ferrow, 1, 2)
+	g.EndBlocksUntil(15)
+	within := g.Log(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	g.EndBlock()
+	beyond := g.Log(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 2)))
+	g.EndBlock()
+	g.WantVerdict(within, 16, 0)
+	g.WantVerdict(beyond, 17, 1)
+}
+
+func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
+	for _, deadline := range []uint64{3, 40} { // The second one's claim window outlasts the horizon.
+		for _, statementAt := range []uint64{1, 2, 4, 30} {
+			for _, claimAt := range []uint64{1, 4, deadline + 5} {
+				g := rulestest.SmallGame(t)
+				p := g.Promise(10, deadline, g.Leg(rulestest.Ferrow, 1, 0, 1))
+				g.Seal(rulestest.Ferrow)
+				for g.Height < 50 {
+					if g.Height+1 == statementAt {
+						g.Log(p)
+					}
+					if g.Height+1 >= claimAt && g.Height%2 != claimAt%2 {
+						g.EndBlock(g.ClaimOf(p), g.ClaimOf(p))
+					} else {
+						g.EndBlock()
+					}
+				}
+				g.WantVerdict(p, min(statementAt, claimAt), 1)
+				wantBooks(g, books{escrow: 990, bond: 2000, alice: 10})
+				if len(g.Tracked) > 0 {
+					t.Fatalf("the promise is still remembered after its window")
+				}
+			}
+		}
+	}
+}
+
+func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	p := g.Promise(10, 2, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	altered, forged := g.ClaimOf(p), &record.Action{Claim: g.Receipt(p, rulestest.UnlistedKey)}
+	altered.Claim.Promise.Penalty.SetUint64(999)
+	other := rulestest.SmallGenesis()
+	other.TimeMs++
+	foreign := rulestest.NewGame(t, other, t.TempDir()).ClaimOf(p)
+	for _, a := range []*record.Action{altered, forged, foreign} {
+		wantCheck(g, a, false, refusal.InvalidReceipt)
+	}
+	g.Body.Actions = [][]byte{nil, []byte("junk"), new(record.Action).Encode()}
+	g.EndBlock(altered, forged, foreign)
+	g.EndBlocksUntil(6)
+	wantCheck(g, g.ClaimOf(p), false, nil)
+	g.EndBlock()
+	wantCheck(g, g.ClaimOf(p), false, refusal.ClaimExpired)
+	g.EndBlock(g.ClaimOf(p))
+	wantBooks(g, books{escrow: 1000, bond: 2000})
+	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); v != nil || err != nil {
+		t.Fatalf("a promise that is not in the record has verdict %v, %v", v, err)
+	}
+}
+
+func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	recorded := g.Log(g.Promise(900, 4, g.Leg(rulestest.Quay, 1, 0, 1)))
+	hidden := g.Promise(2500, 1, g.Leg(rulestest.Ferrow, 1, 0, 2))
+	g.EndBlock(g.ClaimOf(hidden))
+	wantCheck(g, g.ClaimOf(recorded), true, nil)
+	wantBooks(g, books{escrow: 900, reserved: 900, debt: 400, alice: 2100})
+	g.EndBlock(g.OperatorTxOf(record.DepositBond, 300, common.Address{}))
+	wantBooks(g, books{escrow: 900, reserved: 900, debt: 100, alice: 2400})
+	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 150, common.Address{}))
+	g.EndBlock()
+	wantBooks(g, books{escrow: 50, alice: 3400})
+}
+
+func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	first := g.Log(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	second := g.Promise(30, 5, g.Leg(rulestest.Ferrow, 1, 0, 2))
+	honest := g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 3))
+	wantCheck(g, g.ConflictOf(first, first), false, refusal.NoConflict)
+	wantCheck(g, g.ConflictOf(first, honest), false, refusal.NoConflict)
+	wantCheck(g, g.ConflictOf(second, honest), false, nil) // one sequence number
+
+	g.EndBlock(g.ConflictOf(first, first), g.ConflictOf(first, honest), g.ConflictOf(first, second), g.ConflictOf(second, first))
+	wantCheck(g, g.ConflictOf(second, first), true, nil)
+	wantBooks(g, books{escrow: 1000, reserved: 10, bond: 2000})
+	g.Seal(rulestest.Ferrow, 1)
+	g.EndBlock(g.ConflictOf(first, second))
+	g.WantVerdict(first, 2, 0)
+	g.WantVerdict(second, 2, 1)
+	wantBooks(g, books{escrow: 970, bond: 1980, burned: 19, alice: 30, reporter: 1})
+	g.EndBlocksUntil(10)
+	wantCheck(g, g.ConflictOf(second, honest), false, refusal.ClaimExpired)
+}
+
+func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	wantCheck(g, g.OperatorTxOf(record.Withdraw, 1001, common.Address{}), false, refusal.Malformed)
+	withdrawal := g.OperatorTxOf(record.Withdraw, 1000, common.Address{})
+	hidden := g.Promise(100, 11, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	g.Log(g.Promise(200, 20, g.Leg(rulestest.Quay, 1, 0, 2)))
+	g.EndBlock(withdrawal, withdrawal)
+	if backing := g.View().Escrow; !backing.IsZero() {
+		t.Fatalf("%v of an announced withdrawal still backs promises", backing)
+	}
+	g.EndBlocksUntil(15)
+	wantBooks(g, books{escrow: 1000, reserved: 200, bond: 2000})
+	g.EndBlock(g.ClaimOf(hidden))
+	wantBooks(g, books{escrow: 200, reserved: 200, bond: 2000, alice: 100})
+	g.EndBlocksUntil(20)
+	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 50, common.Address{}))
+	wantBooks(g, books{escrow: 50, bond: 2000, alice: 300})
+}
+
+func TestOnlyTheOperatorMovesAndOnlyOnce(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	deposit, stolen := g.OperatorTxOf(record.DepositEscrow, 5, common.Address{}), g.OperatorTxOf(record.Withdraw, 5, common.Address{})
+	must(t, stolen.OperatorTx.Sign(g.Genesis, rulestest.SignerKey))
+	wantCheck(g, stolen, false, refusal.BadSignature)
+	g.EndBlock(stolen, deposit)
+	wantCheck(g, deposit, true, nil)
+	g.EndBlock(g.OperatorTxOf(record.DepositBond, 7, common.Address{}), deposit)
+	g.EndBlocksUntil(20)
+	wantBooks(g, books{escrow: 1005, bond: 2007})
+}
+
+func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	old, last, later := g.Promise(10, 12, g.Leg(rulestest.Ferrow, 1, 0, 1)), g.Promise(10, 27, g.Leg(rulestest.Ferrow, 1, 0, 1)), g.Promise(10, 28, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	g.EndBlock(g.OperatorTxOf(record.AddSigner, 0, rulestest.AddressOf(rulestest.UnlistedKey)))
+	g.EndBlock(g.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.SignerKey)))
+	g.EndBlocksUntil(16)
+	wantCheck(g, g.ClaimOf(old), false, nil)
+	wantCheck(g, g.ClaimOf(last), false, nil)
+	wantCheck(g, g.ClaimOf(later), false, refusal.InvalidReceipt)
+	wantCheck(g, &record.Action{Claim: g.Receipt(later, rulestest.UnlistedKey)}, false, nil)
+	listed := func() bool { return slices.Contains(g.SignerAddresses(), rulestest.AddressOf(rulestest.SignerKey)) }
+	before := listed()
+	if g.EndBlock(); !before || listed() {
+		t.Fatalf("a retired signer is listed until its last window closes; got %v, then %v", before, listed())
+	}
+}
+
+func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	for range 3 {
+		p := g.Promise(0, 0, g.Leg(rulestest.Ferrow, 0, math.MaxUint32, 0))
+		p.Penalty.SetAllOne()
+		g.Log(p)
+	}
+	forever := g.Promise(1, math.MaxUint64, promise.Leg{ChainID: 1, BlockNumber: math.MaxUint64})
+	forever.Sequence = math.MaxUint64
+	twin := *forever
+	twin.RequestID[0]++
+	g.EndBlock(g.ConflictOf(forever, &twin))
+	g.EndBlocksUntil(12)
+	g.WantVerdict(forever, 0, 0)
+	owed := ledger.MaxAmount
+	owed.Add(&owed, &ledger.MaxAmount).Add(&owed, &ledger.MaxAmount).SubUint64(&owed, 3000)
+	if g.Ledger.Debt != owed || len(g.Slashes) > 0 {
+		t.Fatalf("the debt is %v with %d slashes waiting; want %v and none", &g.Ledger.Debt, len(g.Slashes), &owed)
+	}
+}
+
+func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	p := g.Log(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	hidden := g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 1, 2))
+	g.EndBlock(g.ClaimOf(hidden))
+	g.EndBlocksUntil(30)
+	g.Log(hidden)
+	g.EndBlock()
+	must(t, g.Store.Prune(g.OldestNeeded(), 0, 0))
+	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); !errors.Is(err, refusal.Pruned) {
+		t.Fatalf("a pruned promise has verdict %v, %v", v, err)
+	}
+	g.WantVerdict(hidden, 3, 1) // from its claim, which is pruned, and not from its statement, which is not
+}
+
+// BenchmarkFold decodes and folds a second of the full load, with three seconds of promises open.
+func BenchmarkFold(b *testing.B) {
+	genesis := rulestest.SmallGenesis()
+	genesis.Escrow = &ledger.MaxAmount
+	g := rulestest.NewGame(b, genesis, b.TempDir())
+	for b.Loop() {
+		b.StopTimer()
+		for i := range uint32(40_000) {
+			legs := []promise.Leg{g.Leg(rulestest.Ferrow, g.Height+4, i, 1), g.Leg(rulestest.Quay, g.Height+3, i/3, 1)}
+			g.Log(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
+		}
+		g.Seal(rulestest.Ferrow, slices.Repeat([]byte{1}, 40_000)...)
+		g.Seal(rulestest.Quay, slices.Repeat([]byte{1}, 13_334)...)
+		g.Blocks = nil
+		b.StartTimer()
+		if len(g.EndBlock().Broken) > 0 {
+			b.Fatal("promises broke")
+		}
+	}
+}
+
+var must = rulestest.Must
