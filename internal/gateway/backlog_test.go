@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -37,8 +38,8 @@ type desk struct {
 
 func newDesk() *desk {
 	d := &desk{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
-	d.Forwarder = NewForwarder[ticket](d, 77)
-	d.EagerFrames = 2 // as in a rig
+	d.Forwarder = forwarder.New[ticket](d, 77)
+	d.EagerFrames = 2
 	return d
 }
 
@@ -88,7 +89,7 @@ func (d *desk) load(duration time.Duration, perTick int) (refused int) {
 
 func (d *desk) wantAllRoomBack(t *testing.T) {
 	t.Helper()
-	d.load(UnknownAfter+2*time.Second, 0)
+	d.load(forwarder.UnknownAfter+2*time.Second, 0)
 	if backlog, room := d.door.backlog.Load(), d.door.room(); backlog != 0 || room != maxBacklog {
 		t.Fatalf("with nothing under way, the backlog is %d and the room %d", backlog, room)
 	}
@@ -99,7 +100,7 @@ func TestTheDoorKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
 	refused := d.load(1200*time.Millisecond, 100)
 	d.isLed = true
 	refused += d.load(2*time.Second, 100)
-	if refused > 0 || d.Backlog() > MaxFrameRequests {
+	if refused > 0 || d.Backlog() > forwarder.MaxFrameRequests {
 		t.Fatalf("through a failover, %d refused and %d waiting", refused, d.Backlog())
 	}
 
@@ -111,7 +112,7 @@ func TestTheDoorKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
 			t.Fatalf("in lasting overload, %d wait", d.Backlog())
 		}
 	}
-	if refused == 0 || d.answered < 1000*MaxFrameRequests*9/10 {
+	if refused == 0 || d.answered < 1000*forwarder.MaxFrameRequests*9/10 {
 		t.Fatalf("in lasting overload, %d refused and %d served", refused, d.answered)
 	}
 
@@ -137,8 +138,8 @@ func TestRepeatsThatWaitForALateAnswerAreNotOverload(t *testing.T) {
 	d := newDesk()
 	d.isLed = true
 	d.offer(2*pipelineUnits, oldRepeat)
-	if refused := d.load(UnknownAfter, 50); refused > 0 {
-		t.Errorf("%d of %d new requests were refused", refused, UnknownAfter/tick*50)
+	if refused := d.load(forwarder.UnknownAfter, 50); refused > 0 {
+		t.Errorf("%d of %d new requests were refused", refused, forwarder.UnknownAfter/tick*50)
 	}
 	d.wantAllRoomBack(t)
 }
@@ -178,4 +179,27 @@ func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 	close(finish)
 	<-served
 	d.wantAllRoomBack(t)
+}
+
+const tick = 5 * time.Millisecond
+
+func leading(epoch uint64) *protocol.Heartbeat {
+	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
+}
+
+func numbers(s *protocol.Submit) (all []uint64) {
+	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
+		data := in.Bytes()
+		all = append(all, binary.BigEndian.Uint64(data[len(data)-8:]))
+	}
+	return all
+}
+
+// answer gives each request its own number as the outcome.
+func answer(s *protocol.Submit) *protocol.Answer {
+	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
+	for _, n := range numbers(s) {
+		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
+	}
+	return a
 }

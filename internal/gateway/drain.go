@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
@@ -30,7 +31,7 @@ func (g *gateway) drain(ctx context.Context) {
 	defer cancel()
 	g.node.FinishHTTP(finishing)
 
-	ctx, cancel = context.WithTimeout(ctx, UnavailableAfter)
+	ctx, cancel = context.WithTimeout(ctx, forwarder.UnavailableAfter)
 	defer cancel()
 	for backlog := 1; backlog > 0; time.Sleep(node.TickEvery) {
 		if g.node.Call(ctx, func() { g.closing, backlog = true, g.Backlog() }) != nil {

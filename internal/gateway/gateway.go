@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -30,8 +31,8 @@ import (
 
 // A gateway is the node's actor, and the wallet endpoints' backend.
 type gateway struct {
-	*Forwarder[ticket]      // on the loop only
-	closing            bool // likewise; see drain
+	*forwarder.Forwarder[ticket]      // on the loop only
+	closing                      bool // likewise; see drain
 
 	node    *node.Node
 	genesis *genesis.Genesis
@@ -53,7 +54,7 @@ type ticket struct {
 
 func newGateway(n *node.Node) *gateway {
 	g := &gateway{
-		Forwarder: NewForwarder[ticket](n.Transport, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
+		Forwarder: forwarder.New[ticket](n.Transport, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
 		senders: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 	}
 	g.line.pass = g.pass
@@ -78,7 +79,7 @@ func (g *gateway) Flush(now time.Time) {
 
 // chargeSenders counts each promise at most once. Sequence numbers rise, so a request that is sent again, perhaps
 // by a stranger, gets one that is no longer the newest.
-func (g *gateway) chargeSenders(now time.Time, results []Result[ticket]) {
+func (g *gateway) chargeSenders(now time.Time, results []forwarder.Result[ticket]) {
 	for i := range results {
 		r := &results[i]
 		if r.Ticket.ask == protocol.KindPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
@@ -88,7 +89,7 @@ func (g *gateway) chargeSenders(now time.Time, results []Result[ticket]) {
 	}
 }
 
-func (g *gateway) reply(answered time.Time, results []Result[ticket]) {
+func (g *gateway) reply(answered time.Time, results []forwarder.Result[ticket]) {
 	reader := outcomeReader{genesis: g.genesis}
 	for i := range results {
 		t := &results[i].Ticket

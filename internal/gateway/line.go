@@ -10,11 +10,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 // maxTurn requests are recovered at a time, so that a backlog reaches the leader in pieces.
-const maxTurn = 2 * MaxFrameRequests
+const maxTurn = 2 * forwarder.MaxFrameRequests
 
 const (
 	// turnSpacing is the least time between two turns of the poller, and so the longest that a request gathers.
@@ -25,7 +26,7 @@ const (
 
 // maxLineWait is the longest that a request waits for its recovery. The wait counts towards unavailableAfter, and
 // must end well before that, or the gateway would spend its cores on requests that then expire unsent.
-const maxLineWait = UnavailableAfter - time.Second
+const maxLineWait = forwarder.UnavailableAfter - time.Second
 
 var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
 

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 )
 
 func nonceErrand(arrived time.Time) *errand {
@@ -43,7 +44,7 @@ func TestOneTurnRefusesAllThatWaitedTooLongWithoutRecoveringIt(t *testing.T) {
 }
 
 func TestTheWaitInLineCountsTowardsTheTimeLimits(t *testing.T) {
-	for reason, limit := range map[refusal.Reason]time.Duration{refusal.Unavailable: UnavailableAfter, refusal.OutcomeUnknown: UnknownAfter} {
+	for reason, limit := range map[refusal.Reason]time.Duration{refusal.Unavailable: forwarder.UnavailableAfter, refusal.OutcomeUnknown: forwarder.UnknownAfter} {
 		d := newDesk()
 		if reason == refusal.OutcomeUnknown {
 			d.Receive(d.now, "a", leading(1))

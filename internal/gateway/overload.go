@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -161,17 +162,12 @@ func (g *gateway) Started(units int64) {
 }
 
 // deferredUnits returns how much of the backlog waits for late answers.
-func (g *gateway) deferredUnits() (units int64) {
-	for _, l := range g.deferred {
-		for i := range l.requests {
-			units += l.requests[i].ticket.units
-		}
-	}
-	return units
+func (g *gateway) deferredUnits() int64 {
+	return g.SumDeferred(func(t *ticket) int64 { return t.units })
 }
 
 // release takes the requests that have ended out of the backlog.
-func (g *gateway) release(results []Result[ticket]) {
+func (g *gateway) release(results []forwarder.Result[ticket]) {
 	var ended, answered int64
 	for i := range results {
 		r := &results[i]

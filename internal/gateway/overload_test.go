@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -101,7 +102,7 @@ func (c *crowd) offer(from *caller) bool {
 }
 
 func (c *crowd) answer(result *tally) {
-	var results []Result[ticket]
+	var results []forwarder.Result[ticket]
 	c.worked += c.capacity
 	for {
 		if len(c.waiting) == 0 || c.now.Sub(c.waiting[0].since) < c.trip {
@@ -118,7 +119,7 @@ func (c *crowd) answer(result *tally) {
 		first.load -= first.units
 		result.served += first.units
 		result.longestWait = max(result.longestWait, c.now.Sub(first.since))
-		results = append(results, Result[ticket]{Ticket: ticket{units: first.units}})
+		results = append(results, forwarder.Result[ticket]{Ticket: ticket{units: first.units}})
 	}
 	c.release(results)
 }
@@ -167,7 +168,7 @@ func TestWhatIsLetInAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 			c := newCrowd()
 			c.capacity = int64(capacity)
 			got := c.run(10*time.Second, callers(30*capacity, address, 10, 1))
-			if got.longestWait >= UnavailableAfter {
+			if got.longestWait >= forwarder.UnavailableAfter {
 				t.Errorf("at %d,000 a second, a request waited for %v", capacity, got.longestWait)
 			}
 		}
@@ -214,7 +215,7 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 func TestTheRoomOutlastsTheLongestFailover(t *testing.T) {
 	c, address := newCrowd(), new(int64)
 	c.capacity = 0
-	got := c.run(UnavailableAfter, callers(210, address, 10, 1), callers(1, address, 1, 3))
+	got := c.run(forwarder.UnavailableAfter, callers(210, address, 10, 1), callers(1, address, 1, 3))
 	if got.refused[0]+got.refused[1] > 0 {
 		t.Errorf("%v were refused", got.refused)
 	}
@@ -224,7 +225,7 @@ func TestRequestsThatExpireDoNotShrinkTheRoom(t *testing.T) {
 	c := newCrowd()
 	for range 10 * burstReviews {
 		c.door.enter(1000)
-		c.release([]Result[ticket]{
+		c.release([]forwarder.Result[ticket]{
 			{Ticket: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.Unavailable}},
 			{Ticket: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.OutcomeUnknown}},
 		})

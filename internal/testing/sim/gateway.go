@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -15,11 +15,11 @@ import (
 // A gatewayNode is a Forwarder. It has no disk.
 type gatewayNode struct {
 	*node
-	*gateway.Forwarder[attempt]
+	*forwarder.Forwarder[attempt]
 }
 
 func (g *gatewayNode) boot() shell.Actor {
-	g.Forwarder = gateway.NewForwarder[attempt](g.node, g.random.Uint64())
+	g.Forwarder = forwarder.New[attempt](g.node, g.random.Uint64())
 	return g
 }
 
@@ -38,7 +38,7 @@ func (g *gatewayNode) Flush(now time.Time) {
 	}
 }
 
-func receiptOf(result *gateway.Result[attempt]) *promise.Receipt {
+func receiptOf(result *forwarder.Result[attempt]) *promise.Receipt {
 	o := &result.Outcome
 	if len(o.Statement) == 0 {
 		return nil

@@ -1,4 +1,6 @@
-package gateway
+// Package forwarder takes a gateway's requests to the leading sequencer, in order and through failovers. It reads no
+// clock and does no I/O, so the simulation drives the same code as a gateway does.
+package forwarder
 
 import (
 	"slices"
@@ -36,9 +38,11 @@ const (
 // Every request ends in exactly one Result. Until it has been decided, it is in flights, again or fresh, and those
 // three, read in turn, are in the order of Submit.
 type Forwarder[T any] struct {
-	sender      protocol.Sender
-	boot        uint64
-	EagerFrames int // eagerFrames, but for tests
+	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
+	EagerFrames int
+
+	sender protocol.Sender
+	boot   uint64
 
 	leader string // empty while none is known
 	epoch  uint64 // the highest in which any was seen to lead
@@ -82,8 +86,8 @@ type Result[T any] struct {
 	Batches []protocol.SignedBatch // that Outcome.Batch indexes
 }
 
-// NewForwarder returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
-func NewForwarder[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
+// New returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
+func New[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
 	return &Forwarder[T]{sender: sender, boot: boot, EagerFrames: eagerFrames, patience: firstPatience, window: maxFrames}
 }
 
@@ -95,6 +99,16 @@ func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
 // Backlog returns how many requests have no Result yet.
 func (f *Forwarder[T]) Backlog() int { return f.count }
+
+// SumDeferred adds up the weights of the requests that wait for a late answer.
+func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
+	for _, l := range f.deferred {
+		for i := range l.requests {
+			sum += weight(&l.requests[i].ticket)
+		}
+	}
+	return sum
+}
 
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller bounds the backlog.
 // The request's time limits count from arrived, which is when the gateway took it on.

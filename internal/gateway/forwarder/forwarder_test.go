@@ -1,4 +1,4 @@
-package gateway
+package forwarder
 
 import (
 	"encoding/binary"
@@ -31,7 +31,7 @@ type packet struct {
 
 func newRig() *rig {
 	r := &rig{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
-	r.Forwarder = NewForwarder[uint64](r, 77)
+	r.Forwarder = New[uint64](r, 77)
 	r.EagerFrames = 2
 	return r
 }
