@@ -27,7 +27,7 @@ func (r *Receipt) UnmarshalJSON(text []byte) error {
 // AppendJSON is MarshalJSON without allocation, for those who handle every receipt of a network.
 func (r *Receipt) AppendJSON(b []byte) []byte {
 	b = r.Promise.AppendJSON(append(b, `{"promise":`...))
-	b = appendQuantity(b, `,"batch":{"epoch":`, r.Batch.Epoch)
+	b = appendQuantity(b, `,"batch":{"epoch":`, uint64(r.Batch.Epoch))
 	b = appendQuantity(b, `,"firstSequence":`, r.Batch.FirstSequence)
 	b = appendQuantity(b, `,"count":`, uint64(r.Batch.Count))
 	b = appendData(b, `,"root":`, r.Batch.Root[:])
@@ -84,7 +84,7 @@ func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	*r = Receipt{}
 	in.promise(v.Get("promise"), &r.Promise)
 	batch := v.Get("batch")
-	r.Batch.Epoch, r.Batch.FirstSequence = in.quantity(batch, "epoch", 64), in.quantity(batch, "firstSequence", 64)
+	r.Batch.Epoch, r.Batch.FirstSequence = Epoch(in.quantity(batch, "epoch", 64)), in.quantity(batch, "firstSequence", 64)
 	r.Batch.Count = uint32(in.quantity(batch, "count", 32))
 	in.data(batch.Get("root"), "root", r.Batch.Root[:])
 	proof := in.list(v, "proof", MaxProofLength)

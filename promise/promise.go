@@ -40,7 +40,7 @@ type Promise struct {
 
 // A Batch is what a sequencer signs: Count consecutive promises, admitted in Epoch, under one Merkle root.
 type Batch struct {
-	Epoch         uint64
+	Epoch         Epoch
 	FirstSequence uint64
 	Count         uint32
 	Root          common.Hash
@@ -115,7 +115,7 @@ func (d Domain) Digest(b Batch) common.Hash {
 	defer h.release()
 	h.buf = append(h.buf, 0x19, 0x01)
 	h.word(h.word(domainTypeHash).word(nameHash).word(versionHash).uint(d.ChainID).word(d.Salt).sum(2))
-	h.word(h.word(batchTypeHash).uint(b.Epoch).uint(b.FirstSequence).uint(uint64(b.Count)).word(b.Root).sum(34))
+	h.word(h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(b.FirstSequence).uint(uint64(b.Count)).word(b.Root).sum(34))
 	return h.sum(0)
 }
 

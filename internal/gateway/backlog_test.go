@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The kinds of request that a desk's leader knows.
@@ -183,7 +184,7 @@ func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 
 const tick = 5 * time.Millisecond
 
-func leading(epoch uint64) *protocol.Heartbeat {
+func leading(epoch promise.Epoch) *protocol.Heartbeat {
 	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
 }
 

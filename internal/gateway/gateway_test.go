@@ -114,7 +114,7 @@ func (s *site) lead(name string, l *leader) (stop func()) {
 
 // A leader stands in for a sequencer. It knows the nonces of one sender.
 type leader struct {
-	epoch uint64
+	epoch promise.Epoch
 	mute  chan struct{} // if set, the leader signals each frame here, and answers none
 
 	node     *node.Node

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -33,7 +34,7 @@ type AdminRequest struct {
 type AdminStatus struct {
 	Name    string
 	Serving bool
-	Epoch   uint64
+	Epoch   promise.Epoch
 	Last    raftlog.EntryID
 }
 
@@ -56,7 +57,7 @@ func (h *nodeHost) obey(asker config.Node, argument []byte, w io.Writer) error {
 	done := make(chan error, 1)
 	h.Post(func(time.Time) {
 		s := h.sequencer
-		condition = AdminStatus{h.Name, s.Serving(), s.Replica.Term(), s.Replica.Last()}
+		condition = AdminStatus{h.Name, s.Serving(), promise.Epoch(s.Replica.Term()), s.Replica.Last()}
 		s.carryOut(&order, done)
 	})
 	select {

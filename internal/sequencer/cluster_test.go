@@ -230,7 +230,7 @@ func (c *cluster) propose() (open uint64) {
 	}
 	leader := c.leader()
 	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
-	leader.Receive(c.now, "gateway", &protocol.Submit{Incarnation: 1, Session: 1, Frame: c.frames, Epoch: leader.Replica.Term(), Requests: frame})
+	leader.Receive(c.now, "gateway", &protocol.Submit{Incarnation: 1, Session: 1, Frame: c.frames, Epoch: promise.Epoch(leader.Replica.Term()), Requests: frame})
 	c.frames++
 	leader.Flush(c.now)
 	if len(leader.serving.queue) > 0 {

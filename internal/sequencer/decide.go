@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An entry's gates say which blocks its requests may have. They are chosen before the fsync, and a disk may then stand
@@ -104,10 +105,10 @@ func (s *Sequencer) decideThrough(index uint64) {
 		s.held = s.held[1:]
 		held.Windows, held.Stale = held.placedBy.Windows, held.placedBy.Stale
 		s.decided = held.at
-		s.noteEpoch(held.at.Term)
+		s.noteEpoch(promise.Epoch(held.at.Term))
 
 		r := s.serving
-		own := r != nil && r.epoch == held.at.Term
+		own := r != nil && uint64(r.epoch) == held.at.Term
 		s.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
 			if own {
 				reply := r.takeProposed()

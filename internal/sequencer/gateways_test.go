@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestOnlyTheSessionsOfGoneAndRestartedGatewaysAreForgotten(t *testing.T) {
@@ -14,7 +15,7 @@ func TestOnlyTheSessionsOfGoneAndRestartedGatewaysAreForgotten(t *testing.T) {
 	idle, old, restarted, gone := caller{"a", 1}, caller{"b", 1}, caller{"b", 2}, caller{"c", 1}
 	for _, c := range []caller{idle, old, restarted, gone} {
 		r.now = r.now.Add(time.Millisecond)
-		r.sessions.advance(r.now, c.gateway, &protocol.Submit{Incarnation: c.boot, Session: 1, Epoch: r.Replica.Term()})
+		r.sessions.advance(r.now, c.gateway, &protocol.Submit{Incarnation: c.boot, Session: 1, Epoch: promise.Epoch(r.Replica.Term())})
 	}
 	r.run(sessionMemory / 2)
 	if len(r.sessions.latest) != 4 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A chain that has not answered in this long since the start is not waited for as a witness.
@@ -12,7 +13,7 @@ const witnessWait = time.Second
 
 // A leaderState is the state of a leader that serves, for one epoch.
 type leaderState struct {
-	epoch         uint64
+	epoch         promise.Epoch
 	queue         []*Reply // frames to propose
 	queued        int      // bytes
 	proposed      []*Reply // frames that wait for their commit
@@ -31,10 +32,10 @@ type leaderState struct {
 func (s *Sequencer) checkReign() {
 	leading := s.Replica.Leading() && !s.unregistered() && !s.retiring
 	switch r := s.serving; {
-	case r != nil && (r.epoch != s.Replica.Term() || !leading && s.undecided() == 0 || s.lacksPromises()):
+	case r != nil && (r.epoch != promise.Epoch(s.Replica.Term()) || !leading && s.undecided() == 0 || s.lacksPromises()):
 		s.serving = nil
 	case r == nil && leading && s.undecided() == 0 && s.heardWitnesses() && !s.lacksPromises():
-		s.serving = &leaderState{epoch: s.Replica.Term()}
+		s.serving = &leaderState{epoch: promise.Epoch(s.Replica.Term())}
 		s.sessions.restart(s.serving.epoch)
 		s.logger.Info("serving", "epoch", s.serving.epoch, "nextSequence", s.book.NextSequence)
 	default:
@@ -65,7 +66,7 @@ func (s *Sequencer) lacksPromises() bool {
 // stand tells the gateways whether to come here.
 func (s *Sequencer) stand() {
 	s.standings++
-	standing := protocol.Heartbeat{Epoch: s.Replica.Term(), Counter: s.standings, Leading: s.Serving()}
+	standing := protocol.Heartbeat{Epoch: promise.Epoch(s.Replica.Term()), Counter: s.standings, Leading: s.Serving()}
 	for i := range s.chains {
 		if standing.Leading {
 			standing.Slots = append(standing.Slots, s.slot(i))

@@ -62,7 +62,7 @@ func (s *Sequencer) Override(decided time.Time) error {
 
 // overriding reports whether an override has been decided that the book has yet to see.
 func (s *Sequencer) overriding() bool {
-	return s.Replica.Term()>>eraShift > s.book.OverriddenIn>>eraShift
+	return s.Replica.Term()>>eraShift > uint64(s.book.OverriddenIn>>eraShift)
 }
 
 func (s *Sequencer) planOverride(gates []admission.BlockWindow) *admission.Override {

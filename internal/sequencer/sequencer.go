@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -85,7 +86,8 @@ type Sequencer struct {
 	retiring   bool
 	resumeAt   time.Time // before which a leader that has stood still takes no requests
 
-	appliedEpoch, leaderChanges, placedAnew uint64
+	appliedEpoch              promise.Epoch
+	leaderChanges, placedAnew uint64
 
 	lastFlush, lastBeat, lastSlowBeat, lastWarned, lastStepped time.Time
 }
@@ -214,7 +216,7 @@ func (s *Sequencer) Flush(now time.Time) {
 }
 
 // noteEpoch counts the leaders that commit an entry, except those that this replica meets while it catches up.
-func (s *Sequencer) noteEpoch(epoch uint64) {
+func (s *Sequencer) noteEpoch(epoch promise.Epoch) {
 	if epoch != s.appliedEpoch && s.appliedEpoch != 0 && !s.readyAt.IsZero() {
 		s.leaderChanges++
 	}

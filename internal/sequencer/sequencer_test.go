@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A rig is a sequencer that leads a log of its own, and whose messages go nowhere. Whatever takes several replicas
@@ -113,7 +114,7 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 
 // submit sends a frame of that size, which the book will refuse as malformed.
 func (r *rig) submit(gateway string, boot, session, frame uint64, size int) *protocol.Submit {
-	m := &protocol.Submit{Incarnation: boot, Session: session, Frame: frame, Epoch: r.Replica.Term(), Requests: bytes.Repeat([]byte{0xff}, size)}
+	m := &protocol.Submit{Incarnation: boot, Session: session, Frame: frame, Epoch: promise.Epoch(r.Replica.Term()), Requests: bytes.Repeat([]byte{0xff}, size)}
 	r.Receive(r.now, gateway, m)
 	return m
 }
@@ -262,7 +263,7 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 		}
 		frame = protocol.AppendRequest(frame, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
 	}
-	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: r.Replica.Term(), Requests: frame})
+	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: promise.Epoch(r.Replica.Term()), Requests: frame})
 	r.run(2 * beatEvery)
 	if gate := r.gate(0, 0); gate.First != open+1 || gate.Healthy {
 		t.Fatalf("with a slot's work unacknowledged, the gate is %+v; block %d was open", gate, open)

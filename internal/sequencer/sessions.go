@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // sessionMemory is how long the session of a gateway that has gone or restarted is kept. It is far longer than a copy of
@@ -15,7 +16,7 @@ const sessionMemory = time.Minute
 // sessions keeps each gateway's frames in order, as protocol.Submit says. It lasts for an epoch, which may see more
 // than one reign, as after a hand-over that failed.
 type sessions struct {
-	epoch  uint64
+	epoch  promise.Epoch
 	latest map[caller]session
 }
 
@@ -32,7 +33,7 @@ type session struct {
 
 // restart ends every session, for a new reign. Within an epoch it keeps their numbers, so that a late copy of an old
 // frame cannot pass for the start of a new session.
-func (s *sessions) restart(epoch uint64) {
+func (s *sessions) restart(epoch promise.Epoch) {
 	if s.latest == nil || s.epoch != epoch {
 		*s = sessions{epoch, map[caller]session{}}
 	}

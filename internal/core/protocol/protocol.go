@@ -104,7 +104,7 @@ type Resigned struct{ Term, Decided uint64 }
 
 // Heartbeat is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
 type Heartbeat struct {
-	Epoch         uint64
+	Epoch         promise.Epoch
 	Counter       uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
 	Leading       bool
 	Slots         []OpenSlot // by chain; from a leader only
@@ -128,7 +128,7 @@ type OpenSlot struct {
 // its unanswered requests again, and neither their order nor a refusal can be overtaken by an older copy.
 type Submit struct {
 	Incarnation, Session, Frame uint64
-	Epoch                       uint64
+	Epoch                       promise.Epoch
 	Requests                    []byte // a run of AppendRequest
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -44,8 +45,8 @@ type Forwarder[T any] struct {
 	sender protocol.Sender
 	boot   uint64
 
-	leader string // empty while none is known
-	epoch  uint64 // the highest in which any was seen to lead
+	leader string        // empty while none is known
+	epoch  promise.Epoch // the highest in which any was seen to lead
 	heard  time.Time
 	beat   uint64 // of the Standing heard then
 	slots  []protocol.OpenSlot
@@ -92,7 +93,7 @@ func New[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
 }
 
 // Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
-func (f *Forwarder[T]) Leader() (name string, epoch uint64) { return f.leader, f.epoch }
+func (f *Forwarder[T]) Leader() (name string, epoch promise.Epoch) { return f.leader, f.epoch }
 
 // Slots returns the leader's last word on the open blocks, or nil if there is no leader.
 func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }

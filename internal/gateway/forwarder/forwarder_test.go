@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const tick = 5 * time.Millisecond
@@ -80,7 +81,7 @@ func (r *rig) take() (frames []*protocol.Submit) {
 	return frames
 }
 
-func leading(epoch uint64) *protocol.Heartbeat {
+func leading(epoch promise.Epoch) *protocol.Heartbeat {
 	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
 }
 
@@ -324,7 +325,7 @@ type world struct {
 	random         *rand.Rand
 	loss           float64
 	transit        []packet
-	epoch          uint64
+	epoch          promise.Epoch
 	session, frame uint64
 	admitted       uint64
 }
@@ -390,7 +391,7 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 				}
 				if w.random.IntN(400) == 0 {
 					w.transit = append(w.transit, packet{w.leader(), &protocol.Disconnected{}})
-					w.epoch, w.session, w.frame = w.epoch+w.random.Uint64N(3)+1, 0, 0
+					w.epoch, w.session, w.frame = w.epoch+promise.Epoch(w.random.Uint64N(3))+1, 0, 0
 				}
 				w.submit(w.random.IntN(3), 0)
 				w.step(t)

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -58,7 +59,7 @@ func (o *Operator) survey(ctx context.Context) ([]sequencer.AdminStatus, error) 
 }
 
 // leader waits for a replica that serves in an epoch after the one given.
-func (o *Operator) leader(ctx context.Context, after uint64, wait time.Duration) (leader sequencer.AdminStatus, err error) {
+func (o *Operator) leader(ctx context.Context, after promise.Epoch, wait time.Duration) (leader sequencer.AdminStatus, err error) {
 	for deadline := time.Now().Add(wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(surveyRest) {
 		var conditions []sequencer.AdminStatus
 		conditions, err = o.survey(ctx)

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -208,7 +209,7 @@ func (a *Archive) load(in checkpoint.Records, from uint64) (batches []*Batch, br
 }
 
 func appendBatch(b []byte, batch *Batch) []byte {
-	for _, field := range [...]uint64{batch.Epoch, batch.First, batch.clockMs, uint64(batch.Count())} {
+	for _, field := range [...]uint64{uint64(batch.Epoch), batch.First, batch.clockMs, uint64(batch.Count())} {
 		b = wire.AppendUint(b, field)
 	}
 	return wire.AppendBytes(b, batch.statements)
@@ -216,7 +217,7 @@ func appendBatch(b []byte, batch *Batch) []byte {
 
 // readBatch returns a batch whose statements point into the input. It is of no use until findStatements has run.
 func readBatch(in *wire.Reader) (batch Batch, count uint64) {
-	batch.Epoch, batch.First, batch.clockMs, count = in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	batch.Epoch, batch.First, batch.clockMs, count = promise.Epoch(in.Uint()), in.Uint(), in.Uint(), in.Uint()
 	batch.statements = in.Bytes()
 	return batch, count
 }

@@ -13,7 +13,8 @@ import (
 // A Batch is the promises that one frame of a committed entry gave rise to. Only a Book makes one, so whoever
 // holds a Batch may sign it. Its exported fields and methods are safe on any goroutine.
 type Batch struct {
-	Epoch, First uint64
+	Epoch promise.Epoch
+	First uint64
 
 	clockMs    uint64
 	statements []byte

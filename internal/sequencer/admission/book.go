@@ -57,8 +57,8 @@ type totals struct {
 	Height       uint64 // of the last settlement view
 	Recorded     uint64
 	Escrow       uint256.Int
-	OverriddenIn uint64 // the epoch of the last override
-	Fence        uint64 // the first sequence number after it; earlier promises are never handed out again
+	OverriddenIn promise.Epoch // the epoch of the last override
+	Fence        uint64        // the first sequence number after it; earlier promises are never handed out again
 }
 
 // A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
@@ -116,7 +116,7 @@ func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) 
 // Decide decides the entry at that place of the log, and calls decided once for each frame, in order.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.FinishEntry()
-	epoch := at.Term
+	epoch := promise.Epoch(at.Term)
 	b.nextTx = txRef{entry: at.Index}
 	b.ClockMs += e.ElapsedMs
 	if e.Override != nil {
@@ -163,7 +163,7 @@ func (b *Book) settle(view *protocol.SettlementStatus, gates []BlockWindow) {
 	}
 }
 
-func (b *Book) decideFrame(epoch uint64, e *Entry, frame []byte) (decisions []Decision, legs int) {
+func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisions []Decision, legs int) {
 	decisions = make([]Decision, 0, len(frame)/400+1)
 	batch := &Batch{
 		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs,
@@ -249,7 +249,7 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 
 // override also disowns the end of the surviving log. That may be a deposed leader's, with the numbers and positions
 // that the lost log gave to others. So nothing from before is signed again, and the chains say what has landed.
-func (b *Book) override(epoch uint64, o *Override) {
+func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.cleanUp(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence

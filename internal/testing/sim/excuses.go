@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A signature is a sequencer's on one promise. It counts from when it is sent, whether or not a client ever gets it.
 type signature struct {
 	at    millis
-	epoch uint64
+	epoch promise.Epoch
 }
 
 // A death is the kill of a leader, alone during a stall or with all its followers.
@@ -39,7 +40,7 @@ func (j *judge) checkExcuse(p *promised) {
 	first, signed := j.signatures[p.Sequence]
 	excused := slices.ContainsFunc(j.deaths, func(d death) bool {
 		// Only a signature shows the epoch of the entry that admitted a promise.
-		signedLaterForOldEntry := first.at > d.at && first.epoch <= d.term
+		signedLaterForOldEntry := first.at > d.at && uint64(first.epoch) <= d.term
 		return r.began <= d.at && (!signed || signedLaterForOldEntry)
 	})
 	if excused {

@@ -103,7 +103,7 @@ func (j *judge) sorted() []*promised {
 }
 
 func (j *judge) checkOrder(all []*promised) {
-	var epoch uint64
+	var epoch promise.Epoch
 	ends := map[uint64]protocol.Cursor{} // by chain id
 	for i, p := range all {
 		if j.script != disaster && (p.Sequence != uint64(i+1) || !p.logged) {
