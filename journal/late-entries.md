@@ -1,12 +1,17 @@
 # Late entries
 
+An entry is *late* if it commits so slowly that the blocks chosen for its requests may no longer be reachable. Replicas
+therefore hold each committed entry undecided until the leader either confirms that it is on time or *places it anew*,
+which gives it new block windows. A stalled disk then delays receipts but breaks no promise. This decision still holds.
+
 ## The problem
 
-The leader chose an entry's blocks before the fsync, and nobody read a clock after it. When all three disks stood still for longer
-than the cut-off, the entry committed, was signed, and its blocks had been sealed. An independent audit broke 56 of 4,840 promises with
-six stalls, and a soak with no fault at all broke 591.
+The leader chose an entry's blocks before the fsync, and no code read a clock after the fsync. When all three disks
+stalled for longer than the cut-off, the entry still committed and its receipts were signed, although its blocks had
+already been sealed. An independent audit broke 56 of 4,840 promises with six stalls, and a soak with no injected fault
+at all broke 591.
 
-We extended the simulation first (`internal/testing/sim/stalls.go`). On the old code it failed as follows.
+We extended the simulation first (`internal/testing/sim/stalls.go`). The old code failed the new scripts as follows.
 
 | script | seeds that failed |
 | --- | --- |
@@ -21,39 +26,52 @@ We extended the simulation first (`internal/testing/sim/stalls.go`). On the old 
 
 | option | verdict |
 | --- | --- |
-| A longer cut-off | Covers no stall that is longer still, and every user waits for it. |
-| Decide the entry, but do not sign it | The promise exists in the book, so it goes to settlement, breaks and is paid. A repeat of the request gets it too. |
+| A longer cut-off | It does not cover a stall that is longer still, and every user waits longer. |
+| Decide the entry, but do not sign it | The promise exists in the book, so it goes to settlement, breaks and is paid. A repeat of the request gets that promise too. |
 | Decide it, and undo it with a later entry | The book would need an undo of nonces, debits, gas and collateral. Followers may have sent its legs by then. |
-| Each replica reads its own clock at the commit | Replicas would fork. |
-| Two commits for every entry: order first, place second | Doubles the fsyncs on the way of every receipt. The second commit can stall too. |
-| **Hold a committed entry until the leader says that it is on time, or places it anew** | Chosen. A timely entry costs the leader one reading of the clock. The followers decide one message later. |
+| Each replica reads its own clock at the commit | Replicas would diverge. |
+| Two commits for every entry: order first, place second | Doubles the fsyncs on the hot path. The second commit can stall too. |
+| **Hold a committed entry until the leader confirms that it is on time, or places it anew** | Chosen. A timely entry costs the leader one reading of the clock. The followers decide one message later. |
 
-The clock only chooses what the leader writes. What an entry comes to still follows from the log alone.
+The leader's clock only influences what the leader writes to the log. The outcome of an entry still follows from the log
+alone.
 
 ## What it took beyond the idea
 
-- **A new leader cannot know what the last one signed.** So it keeps the blocks of the entries that it inherits, unless their leader has
-  *resigned*: said up to which entry it decided. A leader that lives therefore costs no promise, if it can be heard within an election timeout of the
-  stall's end. One that is still paused or cut off then cannot be told from a dead one, and no longer wait would change that.
-- **Disks that are slow, and not stalled.** If every fsync takes 600 ms, the entry that places others anew is late too, for ever. So after a
-  second late entry the leader closes blocks earlier, by one and a half commits, up to 1.5 s. Beyond that it refuses.
-- **A suspended machine.** Linux's monotonic clock stands still during a suspension. The leader takes the longer of monotonic and wall time.
+- **A new leader cannot know what the previous leader signed.** So the new leader keeps the blocks of the entries that
+  it inherits, unless the leader that proposed them has *resigned*, which means that it has announced up to which entry
+  it decided. A leader that stays alive therefore costs no promise, provided that its messages arrive within an election
+  timeout of the stall's end. A leader that is still paused or cut off by then cannot be told from a dead one, and
+  waiting longer would not change that.
+- **Disks can be slow without being stalled.** If every fsync takes 600 ms, the entry that places other entries anew is
+  itself late, and so on for ever. So after a second late entry, the leader closes blocks earlier, by one and a half
+  times the duration of a commit, up to 1.5 s. Beyond that, the leader refuses requests.
+- **A machine can be suspended.** Linux's monotonic clock does not advance during a suspension. The leader therefore
+  takes the longer of the elapsed monotonic time and the elapsed wall time.
 
 ## What we got wrong
 
-The first build passed the old scripts at once, and failed 27 of 3,000 seeds of the new ones, for two reasons.
+The first build passed the old scripts at once, but failed 27 of 3,000 seeds of the new scripts, for two reasons.
 
-1. **A report that had waited in a socket** (23 seeds of "all are paused", and some with a paused leader). Peers report a chain's clock, and we
-   dated a report by when it was read. After a pause a report two seconds old looked fresh, so a late entry looked timely. A report is now also
-   dated by the chain's own clock, as this replica last read it.
-2. **A stall just after an election.** The new leader's first entry said "decide what I inherited as it stands", and then that entry
-   stalled. By its commit the old leader had resigned, but the choice was in the log. Now the first entry says nothing, and the leader chooses
-   after its commit. That also made the rule simpler: an entry may be placed anew if the leaders of all held entries have resigned.
+1. **A chain status report had waited in a socket** (23 seeds of "all are paused", and some seeds with a paused leader).
+   Replicas report each chain's clock to each other, and we dated a report by the time at which it was read. After a
+   pause, a report that was two seconds old looked fresh, so a late entry looked timely. A replica now also dates a
+   report by the chain's own clock, as that replica last read it.
+2. **A stall came just after an election.** The new leader's first entry meant "decide the inherited entries with the
+   blocks that they have", and then that first entry stalled. By the time that it committed, the old leader had
+   resigned, but the choice was already in the log. Now the first entry makes no choice, and the leader chooses after
+   that entry has committed. This also made the rule simpler: an entry may be placed anew if the leaders of all held
+   entries have resigned.
 
-Five planted bugs are each caught within 30 seeds: a late entry that keeps its blocks, a follower that decides alone, legs that leave after
-their receipts, a resignation that lies, and one that is never sent.
+We planted five bugs, and the simulation catches each within 30 seeds: a late entry that keeps its blocks, a follower
+that decides without the leader's confirmation, legs that leave after their receipts, a resignation that lies, and a
+resignation that is never sent.
 
-The simulation cannot stop a process within one turn of its loop. A leader that is paused between reading the clock and writing the legs to
-their sockets sends them late. We first took that for tens of microseconds. A review pointed out that it includes deciding the entry, so
-at full load it is a good share of the leader's time. If only the leader is paused, its successor delivers those legs in time. If all
-sequencers are, the promises of that entry break, unsigned, and are paid. [The measurements](runs/recovery-figures.md) have such pauses.
+## What is left
+
+The simulation cannot stop a process in the middle of one iteration of its event loop. A leader that is paused between
+reading the clock and writing the legs to their sockets sends those legs late. We first thought that this interval
+lasted tens of microseconds. A review pointed out that it includes deciding the entry, so at full load it is a good
+share of the leader's time. If only the leader is paused, its successor delivers those legs in time. If all sequencers
+are paused, the promises of that entry break without having been signed, and their penalties are paid.
+[The measurements](runs/recovery-figures.md) include such pauses.

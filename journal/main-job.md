@@ -1,11 +1,20 @@
 # The main job, and the number
 
-**Problem.** A sequencer can be fast by promising less, later or without durability. One figure has to rule those out.
+Keelhaul is judged by one number: verified receipts a second, at a p99 under 15 ms, with no promise broken. This file
+sets the rules for counting that number. They still hold.
 
-**The job:** a signed request goes in, and a receipt that the client has verified comes out.
-**The number:** receipts a second at a p99 under 15 ms with no promise broken. The floor is 40,000, for 3 million users.
+## The problem
 
-How it is counted, and what each rule prevents:
+A sequencer can look fast by promising less, by promising later blocks, or by promising without durability. We needed
+one figure that rules all of those out.
+
+## The choice
+
+**The job** is that a signed request goes in, and a receipt that the client has verified comes out. **The number** is
+receipts a second at a p99 under 15 ms with no promise broken. The required minimum is 40,000 a second, for 3 million
+users.
+
+The table gives the rules for counting, and what each rule prevents.
 
 | rule | what it prevents |
 | --- | --- |
@@ -17,12 +26,17 @@ How it is counted, and what each rule prevents:
 | The median time to the promised seal is reported | buying safety with distant blocks |
 | Cores, memory and disk are reported by role | buying speed with hardware unnoticed |
 
-**Considered instead.** Transactions sealed a second: it measures the simulated chains, which are not the product.
-Mean latency: users of a 15 ms promise care about the tail. Peak rate with no latency bound: batching makes that as
-large as one likes.
+## What we considered instead
 
-**What the budget looked like before any code.** On the 32-core machine used for all single-machine figures, the disk
-is shared by every node and does about 300 MB/s and 10,000 operations a second (`dd`, direct). Three writers that each
-fsync 30 kB a millisecond saw p50/p99 of 1.0/3.2 ms in growing files, 0.9/2.6 ms in preallocated ones and 0.5/2.1 ms in
-pre-written ones. At 585 bytes a request, three logs take 80 MB/s before any chain, settlement or checkpoint has written
-a byte. So bytes on disk were rationed from the start, and pre-writing, which doubles them, was left out.
+- Transactions sealed each second would measure the simulated chains, which are not the product.
+- Mean latency hides the tail, which is what users of a 15 ms promise care about.
+- A peak rate with no bound on latency can be made as large as one likes by batching.
+
+## The budget before any code was written
+
+All single-machine figures come from a 32-core machine. Every node there shares one disk, which does about 300 MB/s and
+10,000 operations a second (measured with `dd` and direct I/O). We ran three writers that each fsynced 30 kB every
+millisecond. Their p50/p99 was 1.0/3.2 ms in growing files, 0.9/2.6 ms in preallocated files and 0.5/2.1 ms in files
+that had been written beforehand. At 585 bytes a request, the three logs take 80 MB/s before any chain, settlement
+member or checkpoint has written a byte. So we kept the bytes written to disk low from the start, and we did not write
+files beforehand, which would double those bytes.

@@ -1,10 +1,19 @@
-# The replication engine, and why it is no committee
+# The replication engine, and why it is not a committee
 
-**Problem.** A receipt may be signed only when its promise will survive the signer. That puts one replicated fsync on
-the way of every request, inside a budget of 15 ms, and a successor has to be serving within a fraction of a slot.
+The sequencers replicate their log with etcd's Raft library, embedded in the process, on top of our own storage and
+timers. Replication makes promises durable, but it gives the standbys no say in what is promised. This decision still
+holds.
 
-**Options.** These figures come from the measurements made while planning, not from this code: three processes on one
-disk, 40,000 records of 400 bytes a second, replication alone, three runs of 20 s.
+## The problem
+
+A receipt may be signed only when its promise will survive the loss of the signer. That rule puts one replicated fsync
+on the hot path of every request, inside a latency budget of 15 ms. In addition, a successor to a failed leader has to
+be serving within a fraction of a slot.
+
+## The options
+
+These figures come from measurements made while planning, not from this code. Three processes shared one disk and
+replicated 40,000 log records of 400 bytes a second, with no other work. Each engine had three runs of 20 s.
 
 | engine | p99, ms | writes resume after the leader is killed |
 | --- | --- | --- |
@@ -13,21 +22,27 @@ disk, 40,000 records of 400 bytes a second, replication alone, three runs of 20 
 | etcd server | 10.1, 14.7, 15.5 | 0.25 to 0.27 s |
 | NATS JetStream, sync always | 21.0, 30.2, 32.4 | 4.1 to 6.7 s |
 
-**Choice: etcd's raft, embedded.** It was fastest, and it does no I/O, so a simulation can drive it and we decide what
-waits for the disk. Three things are ours (`internal/platform/raftlog`):
+## The choice: etcd's raft, embedded
 
-- *Storage.* Entries enter raft's view of the log at once, and only votes and acknowledgements wait for the fsync. As
-  shipped, asynchronous writes apply an entry only after the local fsync, which makes the leader's disk a single point
-  of delay. Here any two of three disks will do.
-- *Timers.* Raft draws its timeout between one and two times the setting, from a source that cannot be seeded. We tick
-  it only on the leader; followers take turns. See [cutoff.md](cutoff.md).
-- *Suspect disks.* See [suspect-disks.md](suspect-disks.md).
+This library was the fastest. It also does no I/O of its own, so a simulation can drive it, and we decide which steps
+wait for the disk. Three parts are our own, and are in `internal/platform/raftlog`:
 
-The log file is ours too (`internal/platform/disk`). etcd's WAL cannot read an entry by its index, so it would need the whole
-log since the checkpoint in memory, which is 2 GB here.
+- *Storage.* Raft sees a new entry as part of the log at once, and only votes and acknowledgements wait for the fsync.
+  With the library's own asynchronous writes, a replica applies an entry only after its local fsync, so a slow disk at
+  the leader delays everything. With our storage, any two of the three disks are enough.
+- *Timers.* Raft draws its election timeout between one and two times the configured value, from a random source that
+  cannot be seeded. So we tick raft only on the leader, and followers campaign one after another in a fixed order. See
+  [cutoff.md](cutoff.md).
+- *Suspect disks.* A replica that has restarted is not trusted to remember its votes. See
+  [suspect-disks.md](suspect-disks.md).
 
-**Why this is no committee.** There is one operator, one escrow and one order. The leader alone chooses what enters the
-log, in what order, and which blocks are open. A standby stores the entry and recomputes what follows from it; it has
-no opinion, cannot refuse, and no receipt carries its signature or a quorum certificate. Raft's votes choose which
-*machine* speaks for the operator. Users are protected from the operator by collateral and the oracle, not by the
-replicas, who could all lie together.
+The log file is our own too (`internal/platform/disk`). etcd's write-ahead log cannot read an entry by its index. With
+it, the whole log since the last checkpoint would have to stay in memory, which is 2 GB here.
+
+## Why this is not a committee
+
+There is one operator, one escrow and one order. The leader alone chooses what enters the log, in what order, and which
+blocks are open. A standby stores each entry and recomputes what follows from it. The standby has no opinion and cannot
+refuse, and no receipt carries a standby's signature or a quorum certificate. Raft's votes only choose which *machine*
+acts for the operator. Users are protected from the operator by the collateral and the oracle. They are not protected by
+the replicas, which could all lie together.
