@@ -8,19 +8,28 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/settlement"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 var roles = map[config.Role]func(context.Context, *node.Node) error{
-	config.Gateway:    gateway.Run,
+	config.Gateway:    runGateway,
 	config.Sequencer:  sequencer.Run,
 	config.ChainRole:  chain.Run,
 	config.Settlement: settlement.Run,
 	config.Oracle:     oracle.Run,
+}
+
+// runGateway runs a gateway that also serves the dashboard. The two are joined here, so that the gateway imports no
+// operator's tool and the dashboard imports no fault injector.
+func runGateway(ctx context.Context, n *node.Node) error {
+	dashboard.Mount(n.Mux, n.Net, devnet.ControlsOf(n.Net))
+	return gateway.Run(ctx, n)
 }
 
 // nodeCmd is five commands that are named after a role, and one that is named after node.AnyRole.

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
-	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
@@ -29,7 +28,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		n.Mux.Handle("/chain/"+chain.Name, server)
 		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
 	}
-	dashboard.Mount(n.Mux, n.Net)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()
 		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -62,7 +62,7 @@ func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var page verdictstore.Events
+	var page api.Events
 	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
 		for text == nil && ctx.Err() == nil {
 			if !page.More {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
@@ -21,14 +21,14 @@ func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) { return settlementHead{Number: 1}, nil },
 		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var topic string
-			var cursor verdictstore.Cursor
+			var cursor api.Cursor
 			switch err := p.Bind(&topic, &cursor); {
 			case err != nil:
 				return nil, err
 			case *cursor.From == 6 && failed.CompareAndSwap(false, true):
 				return nil, refusal.Unavailable
 			case *cursor.From == 5, *cursor.From == 6:
-				return map[string]any{"items": []any{cursor.From}, "next": verdictstore.Cursor{From: new(*cursor.From + 1)}, "more": true}, nil
+				return map[string]any{"items": []any{cursor.From}, "next": api.Cursor{From: new(*cursor.From + 1)}, "more": true}, nil
 			}
 			return nil, refusal.Pruned
 		},

@@ -5,22 +5,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
 // What is in this file runs only when someone asks for /status or /metrics.
 
-// ChainHealth is what one replica knows of one chain, as its /status shows it.
-type ChainHealth struct {
-	Name      string  `json:"name"`
-	DelayMs   *uint64 `json:"delayMs"` // nil until the chain has answered
-	Accepting bool    `json:"accepting"`
-	Paused    bool    `json:"paused"`
-}
-
-func (s *Sequencer) chainHealth(chain int) ChainHealth {
-	health := ChainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
+func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
+	health := api.ChainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
 	if sighting := s.chains[chain].best(s.now); sighting.Known {
 		health.DelayMs = &sighting.DelayMs
 	}
@@ -29,7 +22,7 @@ func (s *Sequencer) chainHealth(chain int) ChainHealth {
 }
 
 func (s *Sequencer) status() (ready bool, extra map[string]any) {
-	chains := make([]ChainHealth, len(s.chains))
+	chains := make([]api.ChainHealth, len(s.chains))
 	for i := range chains {
 		chains[i] = s.chainHealth(i)
 	}

@@ -1,54 +1,66 @@
 package dashboard
 
 import (
-	"context"
 	"encoding/json"
 	"net"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// faultFor outlasts the way from any promise to its seal, so a lag of this long makes a leg miss.
-const faultFor = 6 * time.Second
+// faultDuration is longer than the time from any promise to its block's seal, so a lag of this length makes a leg miss.
+const faultDuration = 6 * time.Second
 
-// controls are the buttons of a network that keelhaul up, demo or bench runs on the viewer's own machine.
-type controls struct {
-	genesis *genesis.Genesis
-	dir     string
+// A TestNetwork carries out the dashboard's buttons on a network that keelhaul up, demo or bench runs.
+//
+// The methods that inject a fault call applied with the affected nodes as soon as the fault is in force. They return
+// when the duration has passed and the fault has been undone.
+type TestNetwork interface {
+	// IsRunning reports whether such a command runs the network on this machine now.
+	IsRunning() bool
+	// SignSwap signs one leg for each chain, with a new key.
+	SignSwap(chainIDs ...uint64) []*types.Transaction
+	// KillLeader kills the leading sequencer.
+	KillLeader(duration time.Duration, applied func(nodes []string)) error
+	// LagChain delays a chain by the duration.
+	LagChain(chain string, duration time.Duration, applied func(nodes []string)) error
 }
 
-func mountControls(mux *http.ServeMux, network *config.Network) {
-	c := &controls{genesis: network.Genesis, dir: filepath.Dir(network.Dir)}
-	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET " + Path + "/controls":               func(http.ResponseWriter, *http.Request) {}, // whether to show them
-		"POST " + Path + "/controls/swap/{chain}": c.swap,
-		"POST " + Path + "/controls/kill": func(w http.ResponseWriter, _ *http.Request) {
-			c.inject(w, devnet.Fault{Do: "kill", Target: "leader"})
-		},
-		"POST " + Path + "/controls/lag/{chain}": func(w http.ResponseWriter, r *http.Request) {
-			c.inject(w, devnet.Fault{Do: "lag", Target: r.PathValue("chain"), Ms: int(faultFor.Milliseconds())})
-		},
-	} {
-		mux.Handle(pattern, c.guard(handler))
+// controls serves the buttons of a test network on the viewer's own machine.
+type controls struct {
+	genesis *genesis.Genesis
+	network TestNetwork
+}
+
+func (c *controls) mount(mux *http.ServeMux) {
+	handlers := map[string]http.HandlerFunc{
+		// The page shows the buttons only if this first request succeeds.
+		"GET " + Path + "/controls":               func(http.ResponseWriter, *http.Request) {},
+		"POST " + Path + "/controls/swap/{chain}": c.signSwap,
+		"POST " + Path + "/controls/kill":         c.killLeader,
+		"POST " + Path + "/controls/lag/{chain}":  c.lagChain,
+	}
+	for pattern, handler := range handlers {
+		mux.Handle(pattern, c.requireLocalViewer(handler))
 	}
 }
 
-// guard keeps out other machines, and other sites' pages in the viewer's browser. A site that points its own name
-// at the loopback address passes for the same origin, and is known by the Host that it sends.
-func (c *controls) guard(next http.Handler) http.Handler {
+// requireLocalViewer refuses requests from other machines, and from other sites' pages in the viewer's browser.
+// A site that points its own name at the loopback address (DNS rebinding) counts as the same origin, so the Host
+// header is checked too.
+func (c *controls) requireLocalViewer(next http.Handler) http.Handler {
 	next = http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isLoopback(r.RemoteAddr) || !isLoopback(r.Host) || !devnet.Runs(c.dir) {
-			http.Error(w, "the controls are only for a network that keelhaul up runs on your own machine", http.StatusForbidden)
+		isLocal := isLoopback(r.RemoteAddr) && isLoopback(r.Host)
+		if !isLocal || !c.network.IsRunning() {
+			const message = "the controls are only for a network that keelhaul up runs on your own machine"
+			http.Error(w, message, http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -60,37 +72,50 @@ func isLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// swap signs a bundle with one leg on the chain and one on another. The page asks for the promise.
-func (c *controls) swap(w http.ResponseWriter, r *http.Request) {
-	chains, chain := c.genesis.Chains, c.genesis.ChainByName(r.PathValue("chain"))
+// signSwap signs a bundle with one leg on the named chain and, if the network has another chain, one leg there.
+// The page then asks the gateway for the promise.
+func (c *controls) signSwap(w http.ResponseWriter, r *http.Request) {
+	chains := c.genesis.Chains
+	chain := c.genesis.ChainByName(r.PathValue("chain"))
 	if chain < 0 {
 		http.Error(w, "name a chain of this network", http.StatusNotFound)
 		return
 	}
-	ids := []uint64{chains[0].ChainID, chains[chain].ChainID}
+	other := 0
 	if chain == 0 {
-		ids[0] = chains[len(chains)-1].ChainID
+		other = len(chains) - 1
 	}
+	chainIDs := slices.Compact([]uint64{chains[other].ChainID, chains[chain].ChainID})
 	var txs []hexutil.Bytes
-	for _, tx := range devnet.SignSwap(slices.Compact(ids)...) {
-		raw, _ := tx.MarshalBinary() // has no field that can fail
+	for _, tx := range c.network.SignSwap(chainIDs...) {
+		raw, _ := tx.MarshalBinary() // The transaction has no field that can fail to encode.
 		txs = append(txs, raw)
 	}
 	json.NewEncoder(w).Encode(txs)
 }
 
-// inject answers as soon as the fault is in force, with the nodes that it hit. The fault is undone later.
-func (c *controls) inject(w http.ResponseWriter, fault devnet.Fault) {
-	hit, ended := make(chan []string, 1), make(chan error, 1)
+func (c *controls) killLeader(w http.ResponseWriter, _ *http.Request) {
+	serveFault(w, func(applied func([]string)) error { return c.network.KillLeader(faultDuration, applied) })
+}
+
+func (c *controls) lagChain(w http.ResponseWriter, r *http.Request) {
+	chain := r.PathValue("chain")
+	serveFault(w, func(applied func([]string)) error { return c.network.LagChain(chain, faultDuration, applied) })
+}
+
+// serveFault answers with the affected nodes as soon as the fault is in force. The fault is undone after the answer.
+func serveFault(w http.ResponseWriter, inject func(applied func(nodes []string)) error) {
+	affected := make(chan []string, 1)
+	failed := make(chan error, 1)
 	go func() {
-		if err := devnet.InjectAt(context.Background(), c.dir, fault, faultFor, func(nodes []string) { hit <- nodes }); err != nil {
-			ended <- err
+		if err := inject(func(nodes []string) { affected <- nodes }); err != nil {
+			failed <- err
 		}
 	}()
 	select {
-	case nodes := <-hit:
-		json.NewEncoder(w).Encode(map[string]any{"nodes": nodes, "seconds": faultFor.Seconds()})
-	case err := <-ended:
+	case nodes := <-affected:
+		json.NewEncoder(w).Encode(map[string]any{"nodes": nodes, "seconds": faultDuration.Seconds()})
+	case err := <-failed:
 		http.Error(w, err.Error(), http.StatusConflict)
 	}
 }

@@ -44,8 +44,8 @@ type dashboard struct {
 	overview []byte
 }
 
-// Mount adds the page to a gateway's routes.
-func Mount(mux *http.ServeMux, network *config.Network) {
+// Mount adds the dashboard to a gateway's routes. The testNetwork is used only if the genesis allows testing.
+func Mount(mux *http.ServeMux, network *config.Network, testNetwork TestNetwork) {
 	d := &dashboard{network: network}
 	page, _ := fs.Sub(embedded, "page") // fails only for a malformed name
 	files := http.StripPrefix(Path, http.FileServerFS(page))
@@ -56,7 +56,8 @@ func Mount(mux *http.ServeMux, network *config.Network) {
 	mux.HandleFunc("GET "+Path+"/overview", d.serveOverview)
 	mux.Handle("POST "+Path+"/rpc", jsonrpc.Handler(jsonrpc.Methods{"requestId": requestID, "inspect": d.inspect}))
 	if network.Genesis.Testing {
-		mountControls(mux, network)
+		buttons := &controls{genesis: network.Genesis, network: testNetwork}
+		buttons.mount(mux)
 	}
 }
 

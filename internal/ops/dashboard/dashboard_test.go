@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 func TestControlsAreOnlyForALocalTestNetwork(t *testing.T) {
@@ -42,7 +43,7 @@ func TestControlsAreOnlyForALocalTestNetwork(t *testing.T) {
 		}
 		network, mux := &config.Network{Dir: filepath.Join(dir, "config"), Genesis: genesis.Default(time.Now())}, http.NewServeMux()
 		network.Genesis.Testing = s.testing
-		Mount(mux, network)
+		Mount(mux, network, devnet.ControlsOf(network))
 		request, response := httptest.NewRequest(http.MethodPost, Path+"/controls/swap/quay", nil), httptest.NewRecorder()
 		request.RemoteAddr, request.Host = s.remote, s.host
 		request.Header.Set("Sec-Fetch-Site", s.site)
@@ -63,7 +64,7 @@ func TestViewersShareALookAndSeeNoAddress(t *testing.T) {
 	Mount(mux, &config.Network{Genesis: genesis.Default(time.Now()), Topology: config.Topology{Nodes: []config.Node{
 		{Name: "oracle-1", Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 		{Name: "oracle-2", Role: config.Oracle, HTTP: "127.0.0.1:1"},
-	}}})
+	}}}, nil)
 
 	start := time.Now()
 	var viewers sync.WaitGroup

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -41,7 +42,7 @@ type status struct {
 
 	Epoch, Sequence, Outstanding uint64
 	Registered                   bool
-	Chains                       []ChainGate
+	Chains                       []api.ChainHealth
 
 	Phase string
 	ChainBlocks

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -29,9 +30,9 @@ func TestProblems(t *testing.T) {
 		"oracle and member disagree on the verdicts at settlement block 0": func(s []*status) { s[oracle].Digest = "other" },
 		"penalties of 2 ether are owed and cannot be paid":                 func(s []*status) { s[oracle].Ether.Debt = 2 },
 		"second cannot lead until settlement confirms its signing key":     func(s []*status) { s[second].Registered = false },
-		"quay is paused":                  func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", Paused: true} },
-		"quay gets no promises":           func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", DelayMs: new(lagLimitMs)} },
-		"quay lags, and gets no promises": func(s []*status) { s[first].Chains[0] = ChainGate{Name: "quay", DelayMs: new(lagLimitMs + 1)} },
+		"quay is paused":                  func(s []*status) { s[first].Chains[0] = api.ChainHealth{Name: "quay", Paused: true} },
+		"quay gets no promises":           func(s []*status) { s[first].Chains[0] = api.ChainHealth{Name: "quay", DelayMs: new(lagLimitMs)} },
+		"quay lags, and gets no promises": func(s []*status) { s[first].Chains[0] = api.ChainHealth{Name: "quay", DelayMs: new(lagLimitMs + 1)} },
 		"quay is down":                    func(s []*status) { s[quay] = nil },
 		"oracle is not ready":             func(s []*status) { s[oracle].Ready, s[oracle].Digest = false, "suspect" },
 	} {
@@ -39,7 +40,7 @@ func TestProblems(t *testing.T) {
 		for i, node := range network.Nodes {
 			statuses = append(statuses, &status{
 				Name: node.Name, Ready: true, Registered: true, Leader: i == first || i == member,
-				Chains: []ChainGate{{Name: "quay", Accepting: i == first}},
+				Chains: []api.ChainHealth{{Name: "quay", Accepting: i == first}},
 			})
 		}
 		harm(statuses)

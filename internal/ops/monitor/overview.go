@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/sequencer"
 )
 
 // An Overview is a network at one moment.
@@ -44,12 +44,9 @@ type Node struct {
 
 // A Chain joins the sequencers' word on a chain with its own.
 type Chain struct {
-	ChainGate
+	api.ChainHealth
 	ChainBlocks
 }
-
-// ChainGate is what the sequencers know of a chain.
-type ChainGate = sequencer.ChainHealth
 
 // ChainBlocks is what a chain says of itself. It has no blocks while it is down, or unsure of its disk.
 type ChainBlocks struct {
@@ -95,7 +92,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 		}
 	}
 	for _, chain := range network.Genesis.Chains {
-		o.Chains = append(o.Chains, Chain{ChainGate: ChainGate{Name: chain.Name}})
+		o.Chains = append(o.Chains, Chain{ChainHealth: api.ChainHealth{Name: chain.Name}})
 	}
 	for _, s := range of[config.ChainRole] {
 		o.Chains[network.Genesis.ChainByName(s.Name)].ChainBlocks = s.ChainBlocks
@@ -133,7 +130,7 @@ func (o *Overview) readSequencers(replicas []*status) {
 	if best != nil {
 		o.Epoch, o.Sequence, o.Outstanding = best.Epoch, best.Sequence, best.Outstanding
 		for i, gate := range best.Chains[:min(len(best.Chains), len(o.Chains))] {
-			o.Chains[i].ChainGate = gate
+			o.Chains[i].ChainHealth = gate
 		}
 	}
 	if best == nil || !best.Leader {

@@ -3,13 +3,12 @@ package verdictstore
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
@@ -28,61 +27,9 @@ const (
 	verdictBytes, promiseBytes, legBytes = 250, 320, 130
 )
 
-// A Cursor is a place among the record's promises or verdicts. It means the same at every node.
-type Cursor struct {
-	From        *quantity       `json:"from,omitempty"` // a sequence number, or a settlement block; nil for the next to come
-	Skip        quantity        `json:"skip,omitempty"` // how many of that block's verdicts are behind it
-	Beneficiary *common.Address `json:"beneficiary,omitempty"`
-}
-
-// Events is a page of promises or verdicts. Without More, it reaches the end of SettlementBlock.
-type Events struct {
-	Items           []json.RawMessage
-	Next            Cursor
-	More            bool
-	SettlementBlock quantity
-}
-
-// encode and Decode are written by hand because encoding/json cannot keep up with 40,000 events a second.
-func (e *Events) encode() jsonrpc.Encoded {
-	next, _ := json.Marshal(e.Next) // has no field that can fail
-	size := 256
-	for _, item := range e.Items {
-		size += len(item) + 1
-	}
-	text := fmt.Appendf(make([]byte, 0, size), `{"next":%s,"more":%t,"settlementBlock":"%s","items":[`, next, e.More, e.SettlementBlock)
-	for i, item := range e.Items {
-		if i > 0 {
-			text = append(text, ',')
-		}
-		text = append(text, item...)
-	}
-	return append(text, "]}"...)
-}
-
-var parsers fastjson.ParserPool
-
-// Decode replaces e with a result of keelhaul_getEvents.
-func (e *Events) Decode(text jsonrpc.Encoded) error {
-	parser := parsers.Get()
-	defer parsers.Put(parser)
-	v, err := parser.ParseBytes(text)
-	if err != nil || !v.Exists("next") {
-		return errors.New("an oracle sent a malformed page; tell the operator")
-	}
-	*e = Events{More: v.GetBool("more")}
-	all := make([]byte, 0, len(text))
-	for _, item := range v.GetArray("items") {
-		start := len(all)
-		all = item.MarshalTo(all)
-		e.Items = append(e.Items, all[start:])
-	}
-	return errors.Join(json.Unmarshal(v.Get("next").MarshalTo(nil), &e.Next), e.SettlementBlock.UnmarshalText(v.GetStringBytes("settlementBlock")))
-}
-
 // A pager fills one page.
 type pager struct {
-	Events
+	api.Events
 	store          *recordstore.Store
 	task           *fairqueue.Task
 	from           *quantity // Next's
@@ -91,7 +38,7 @@ type pager struct {
 
 func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var topic string
-	var cursor *Cursor
+	var cursor *api.Cursor
 	if err := p.Bind(&topic, &cursor); err != nil {
 		return nil, err
 	}
@@ -99,7 +46,7 @@ func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 		return nil, errCatchingUp
 	}
 	head := f.Head()
-	page := &pager{store: f.store, task: fairqueue.Of(ctx), Events: Events{SettlementBlock: quantity(head.Height)}}
+	page := &pager{store: f.store, task: fairqueue.Of(ctx), Events: api.Events{SettlementBlock: quantity(head.Height)}}
 	if cursor != nil {
 		page.Next = *cursor
 	}
@@ -116,7 +63,7 @@ func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if saysNothingIsNew && f.Stale() {
 		return nil, errStale
 	}
-	return page.encode(), err
+	return jsonrpc.Encoded(page.Encode()), err
 }
 
 // fill calls add, which moves the cursor on, until the page is full or the cursor has passed last.

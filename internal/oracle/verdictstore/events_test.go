@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
@@ -17,13 +18,13 @@ import (
 )
 
 // readEvents follows a cursor to the end of the record, and sums each event up in a line.
-func readEvents(t *testing.T, f *Store, topic string, cursor Cursor) (lines []string, pages int, err error) {
+func readEvents(t *testing.T, f *Store, topic string, cursor api.Cursor) (lines []string, pages int, err error) {
 	for more := true; more; pages++ {
 		result, err := f.getEvents(t.Context(), jsonrpc.Params{mustJSON(t, topic), mustJSON(t, cursor)})
 		if err != nil {
 			return lines, pages, err
 		}
-		var page Events
+		var page api.Events
 		must(t, page.Decode(result.(jsonrpc.Encoded)))
 		for _, item := range page.Items {
 			var e struct {
@@ -93,7 +94,7 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 				promises = append(promises, fmt.Sprint(p.Sequence, p.Hash(), block+1))
 			}
 		}
-		cursor := Cursor{From: new(quantity(0)), Beneficiary: only}
+		cursor := api.Cursor{From: new(quantity(0)), Beneficiary: only}
 		if got, pages, err := readEvents(t, f, "promises", cursor); err != nil || pages < 2 || !slices.Equal(got, promises) {
 			t.Errorf("%d promises on %d pages, want %d: %v", len(got), pages, len(promises), err)
 		}
@@ -108,7 +109,7 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 		from  *quantity
 		want  int
 	}{{"promises", new(quantity(2500)), 81}, {"promises", new(quantity(3000)), 10}, {"verdicts", new(quantity(3)), 80}, {"promises", nil, 0}, {"verdicts", nil, 0}} {
-		if got, _, err := readEvents(t, f, c.topic, Cursor{From: c.from}); err != nil || len(got) != c.want {
+		if got, _, err := readEvents(t, f, c.topic, api.Cursor{From: c.from}); err != nil || len(got) != c.want {
 			t.Errorf("%d %s from %v, want %d: %v", len(got), c.topic, c.from, c.want, err)
 		}
 	}
@@ -117,7 +118,7 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 func TestPrunedEventsAreAnError(t *testing.T) {
 	f := followerOf(t, bulkyGame(t), 1)
 	for _, topic := range []string{"promises", "verdicts"} {
-		if got, _, err := readEvents(t, f, topic, Cursor{From: new(quantity(1))}); !errors.Is(err, refusal.Pruned) || len(got) > 0 {
+		if got, _, err := readEvents(t, f, topic, api.Cursor{From: new(quantity(1))}); !errors.Is(err, refusal.Pruned) || len(got) > 0 {
 			t.Errorf("%d %s, and the error %v", len(got), topic, err)
 		}
 	}

@@ -1,0 +1,12 @@
+package api
+
+// ChainHealth is what one sequencer replica knows about one chain, as the replica's /status shows it.
+type ChainHealth struct {
+	Name string `json:"name"`
+	// DelayMs is the measured delay between the replica and the chain. It is nil until the chain has answered.
+	DelayMs *uint64 `json:"delayMs"`
+	// Accepting is true if the replica leads and makes promises for the chain.
+	Accepting bool `json:"accepting"`
+	// Paused is true if the operator has paused the chain.
+	Paused bool `json:"paused"`
+}
