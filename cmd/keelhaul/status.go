@@ -26,11 +26,11 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m, deadline := monitor.New(network, 2*time.Second), time.Now().Add(c.Wait)
-	overview := m.Look(ctx)
+	overview := m.Poll(ctx)
 	// A rate takes two looks.
 	for overview.Traffic == nil || len(overview.Problems) > 0 && time.Now().Before(deadline) {
 		time.Sleep(time.Second / 2)
-		if overview = m.Look(ctx); ctx.Err() != nil {
+		if overview = m.Poll(ctx); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

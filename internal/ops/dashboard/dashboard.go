@@ -77,7 +77,7 @@ func (d *dashboard) look() []byte {
 	if asked.Sub(d.looked) >= fresh {
 		// The look is shared, so a page that goes away must not cut it short.
 		d.looked = time.Now()
-		d.overview, _ = json.Marshal(d.monitor.Look(context.Background())) // has no field that can fail
+		d.overview, _ = json.Marshal(d.monitor.Poll(context.Background())) // has no field that can fail
 	}
 	return d.overview
 }

@@ -70,8 +70,8 @@ func (m *Monitor) renewTrust() {
 	m.client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, IdleConnTimeout: memory, DisableCompression: true}
 }
 
-// Look asks every node at once. The traffic is that since the last look, if there was one lately.
-func (m *Monitor) Look(ctx context.Context) *Overview {
+// Poll asks every node at once. The traffic is that since the last look, if there was one lately.
+func (m *Monitor) Poll(ctx context.Context) *Overview {
 	m.renewTrust()
 	now, nodes := time.Now(), m.network.CurrentNodes()
 	statuses, counted := make([]*status, len(nodes)), make([]*counts, len(nodes))

@@ -46,20 +46,20 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 
 func TestAPassHoldsFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
 	running := smallNetwork(t)
-	checker := must(running.Passes("gateway"))
+	checker := must(running.NodeTokens("gateway"))
 	added := must(AddGateway(running.Dir, "elsewhere", 0))
-	pass := must(must(Load(running.Dir)).Passes(added.Name)).For("host:1")
+	pass := must(must(Load(running.Dir)).NodeTokens(added.Name)).For("host:1")
 	if sender, ok := checker.Check(pass); !ok || sender.Role != Gateway {
 		t.Fatalf("the new gateway is taken for %+v", sender)
 	}
 
 	must(0, RemoveGateway(running.Dir, added.Name))
-	holds := func(checker *Passes) bool {
+	holds := func(checker *NodeTokens) bool {
 		rereadNow(running)
 		_, ok := checker.Check(pass)
 		return ok
 	}
-	if holds(checker) || holds(must(must(Load(running.Dir)).Passes("gateway"))) {
+	if holds(checker) || holds(must(must(Load(running.Dir)).NodeTokens("gateway"))) {
 		t.Error("the pass holds after the removal")
 	}
 	must(0, running.SaveTopology())

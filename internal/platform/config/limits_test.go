@@ -34,13 +34,13 @@ func TestAPassHoldsOnlyFromAGatewayOrOracleOfTheNetworkToItsReceiver(t *testing.
 		{ours, "chain", "gateway", false},
 		{foreign, "oracle", "gateway", false},
 	} {
-		pass := must(c.network.Passes(c.sender)).For(address)
-		sender, ok := must(ours.Passes(c.checker)).Check(pass)
+		pass := must(c.network.NodeTokens(c.sender)).For(address)
+		sender, ok := must(ours.NodeTokens(c.checker)).Check(pass)
 		if ok != c.holds || ok && sender.Name != c.sender {
 			t.Errorf("%s takes the pass of %s for that of %q: %t", c.checker, c.sender, sender.Name, ok)
 		}
 	}
-	if pass := must(ours.Passes("oracle")).For("elsewhere:1"); pass != "" {
+	if pass := must(ours.NodeTokens("oracle")).For("elsewhere:1"); pass != "" {
 		t.Error("a pass was made for a stranger")
 	}
 }

@@ -10,11 +10,11 @@ import (
 
 var passEncoding = base64.StdEncoding.Strict()
 
-// Passes let a node tell the HTTP requests of gateways and oracles from those of strangers, even at the same address.
+// NodeTokens let a node tell the HTTP requests of gateways and oracles from those of strangers, even at the same address.
 //
 // A pass is the sender's signature over the receiver's name, followed by the sender's certificate. It is of no use at
 // any other node. It travels in the clear, so it earns an allowance and must never earn anything else.
-type Passes struct {
+type NodeTokens struct {
 	network  *Network
 	self     string
 	identity *Identity
@@ -25,17 +25,17 @@ type Passes struct {
 
 type madePass struct{ receiver, text string }
 
-// Passes returns the passes of the node name.
-func (n *Network) Passes(name string) (*Passes, error) {
+// NodeTokens returns the passes of the node name.
+func (n *Network) NodeTokens(name string) (*NodeTokens, error) {
 	identity, err := n.Identity(name)
 	if err != nil {
 		return nil, err
 	}
-	return &Passes{network: n, self: name, identity: identity}, nil
+	return &NodeTokens{network: n, self: name, identity: identity}, nil
 }
 
 // For returns the pass for the node that serves HTTP at host:port, or "" if no node does.
-func (p *Passes) For(address string) string {
+func (p *NodeTokens) For(address string) string {
 	cached, _ := p.made.Load(address)
 	if pass, ok := cached.(madePass); ok && p.network.Locate(pass.receiver).HTTP == address {
 		return pass.text
@@ -54,7 +54,7 @@ func (p *Passes) For(address string) string {
 }
 
 // Check returns the gateway or oracle that made a pass for this node.
-func (p *Passes) Check(pass string) (sender Node, ok bool) {
+func (p *NodeTokens) Check(pass string) (sender Node, ok bool) {
 	if known, ok := p.accepted.Load(pass); ok {
 		sender = known.(Node)
 		if p.network.IsRemoved(sender.Name) {

@@ -38,7 +38,7 @@ func (n *Node) gate() *ratelimit.PortGuard {
 
 // usePasses sets the nodes' HTTP requests apart from strangers'. An oracle needs no certificate, and so may have no passes.
 func (n *Node) usePasses() {
-	passes, err := n.Net.Passes(n.Name)
+	passes, err := n.Net.NodeTokens(n.Name)
 	if err != nil {
 		n.Logger.Warn("without its certificate this node has a stranger's limits at other nodes, and gateways have them here", "error", err)
 	}

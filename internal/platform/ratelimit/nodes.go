@@ -17,10 +17,10 @@ const (
 )
 
 // passes are those of the node that this process runs. They are nil in any other program.
-var passes atomic.Pointer[config.Passes]
+var passes atomic.Pointer[config.NodeTokens]
 
 // UseNodeTokens makes this process show its passes in Introduce, and makes its gates accept those of other nodes.
-func UseNodeTokens(p *config.Passes) { passes.Store(p) }
+func UseNodeTokens(p *config.NodeTokens) { passes.Store(p) }
 
 // AddNodeToken tells the node that gets a request which node sends it, and for which client, if its context has one.
 // Without that, a gateway would be one address there, whose allowance any of its users could spend.

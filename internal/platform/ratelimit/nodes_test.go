@@ -11,7 +11,7 @@ import (
 )
 
 // passesOfALoneGateway returns the passes of a gateway whose address is gateway:1.
-func passesOfALoneGateway(t *testing.T) *config.Passes {
+func passesOfALoneGateway(t *testing.T) *config.NodeTokens {
 	genesis, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	genesis.Chains = genesis.Chains[:1]
 	genesis.Chains[0].Name = string(config.ChainRole)
@@ -23,7 +23,7 @@ func passesOfALoneGateway(t *testing.T) *config.Passes {
 	if err != nil {
 		t.Fatal(err)
 	}
-	own, err := network.Passes(string(config.Gateway))
+	own, err := network.NodeTokens(string(config.Gateway))
 	if err != nil {
 		t.Fatal(err)
 	}
