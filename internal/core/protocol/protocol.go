@@ -11,7 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/core/role"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -24,11 +24,11 @@ type Sender interface {
 // A Route says which roles may send a message and to whom. The message's place in Routes is its tag on the wire.
 type Route struct {
 	Message  any
-	From, To []config.Role
+	From, To []role.Role
 }
 
 // Allows reports whether one role may send the message to another. Raft stays within a role, which has its own log.
-func (r *Route) Allows(from, to config.Role) bool {
+func (r *Route) Allows(from, to role.Role) bool {
 	_, raft := r.Message.(Raft)
 	return slices.Contains(r.From, from) && slices.Contains(r.To, to) && (!raft || from == to)
 }
@@ -47,8 +47,8 @@ var Routes = []Route{
 	{WantStatements{}, settlement, sequencer},
 	{Statements{}, sequencer, settlement},
 	{PostBlocks{}, chain, settlement},
-	{WantSettlementStatus{}, []config.Role{config.Sequencer, config.ChainRole}, settlement},
-	{SettlementStatus{}, settlement, []config.Role{config.Sequencer, config.ChainRole}},
+	{WantSettlementStatus{}, []role.Role{role.Sequencer, role.Chain}, settlement},
+	{SettlementStatus{}, settlement, []role.Role{role.Sequencer, role.Chain}},
 	{ForwardedAction{}, settlement, settlement},
 	{RelayedSettlementStatus{}, sequencer, sequencer},
 	{Decided{}, sequencer, sequencer},
@@ -56,11 +56,11 @@ var Routes = []Route{
 }
 
 var (
-	gateway    = []config.Role{config.Gateway}
-	sequencer  = []config.Role{config.Sequencer}
-	chain      = []config.Role{config.ChainRole}
-	settlement = []config.Role{config.Settlement}
-	replicated = []config.Role{config.Sequencer, config.Settlement}
+	gateway    = []role.Role{role.Gateway}
+	sequencer  = []role.Role{role.Sequencer}
+	chain      = []role.Role{role.Chain}
+	settlement = []role.Role{role.Settlement}
+	replicated = []role.Role{role.Sequencer, role.Settlement}
 )
 
 // Disconnected is never sent. The transport delivers it when a peer's connection ends, which usually means that the

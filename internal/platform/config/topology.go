@@ -8,25 +8,23 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/role"
 )
 
 // A Role is what a node does.
-type Role string
+type Role = role.Role
 
-// The five roles.
+// These are the five roles, as the package role defines them.
 const (
-	Gateway    Role = "gateway"
-	Sequencer  Role = "sequencer"
-	ChainRole  Role = "chain"
-	Settlement Role = "settlement"
-	Oracle     Role = "oracle"
+	Gateway    = role.Gateway
+	Sequencer  = role.Sequencer
+	ChainRole  = role.Chain
+	Settlement = role.Settlement
+	Oracle     = role.Oracle
 )
 
-// Roles lists them in the order in which a request meets them.
+// Roles lists the roles in the order in which a request meets them.
 var Roles = []Role{Gateway, Sequencer, ChainRole, Settlement, Oracle}
-
-// HasPeerPort reports whether other nodes dial the nodes of this role. Gateways dial the sequencers, and oracles use HTTP.
-func (r Role) HasPeerPort() bool { return r != Gateway && r != Oracle }
 
 // A Node is one process. A chain's node has the chain's name.
 type Node struct {

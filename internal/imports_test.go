@@ -1,0 +1,260 @@
+// Package internal_test checks the direction of the imports between Keelhaul's packages.
+package internal_test
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const modulePrefix = "github.com/keelhaul/keelhaul/"
+
+// A set is a list of patterns. As in the go command, "a/..." matches the package a and every package below it.
+// Keelhaul's packages are written without the module's prefix.
+type set []string
+
+var (
+	gateway    = set{"internal/gateway/..."}
+	sequencer  = set{"internal/sequencer/..."}
+	chain      = set{"internal/chain/..."}
+	settlement = set{"internal/settlement/..."}
+	oracle     = set{"internal/oracle/..."}
+	roles      = slices.Concat(gateway, sequencer, chain, settlement, oracle)
+
+	core      = set{"internal/core/..."}
+	platform  = set{"internal/platform/..."}
+	ops       = set{"internal/ops/..."}
+	testTools = set{"internal/testing/..."}
+
+	// A settlement member judges the record as an oracle does, so it shares these packages with the oracle.
+	oracleLibraries = set{
+		"internal/oracle/ledger",
+		"internal/oracle/record",
+		"internal/oracle/recordstore",
+		"internal/oracle/rules",
+		"internal/oracle/verdictstore",
+	}
+
+	pure = set{
+		"internal/gateway/forwarder",
+		"internal/oracle/ledger",
+		"internal/oracle/record",
+		"internal/oracle/rules",
+		"internal/sequencer/admission",
+	}
+
+	// inputAndOutput is the network, the disk, logs, metrics and the clock. Every package of Keelhaul that does I/O
+	// imports one of these, and so is forbidden with them.
+	inputAndOutput = set{
+		"net/...", "os/...", "syscall", "golang.org/x/sys/unix", "log/...", "github.com/prometheus/...", clock,
+	}
+)
+
+// clock is a package that does not exist. A file counts as importing it if the file uses one of the clockFunctions.
+const clock = "the clock"
+
+// clockFunctions are the functions of the package time that read the clock or wait for it.
+var clockFunctions = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+
+// A rule says that some packages must not import some others, directly or through other packages of Keelhaul.
+// Test files are exempt, and the imports of third-party libraries are not followed.
+type rule struct {
+	name      string
+	packages  set
+	forbidden set
+	except    set
+	// example is an importer and an import that break the rule. It shows that the rule can fail.
+	example [2]string
+}
+
+var rules = []rule{
+	{
+		name:     "the gateway imports no other role",
+		packages: gateway, forbidden: roles, except: gateway,
+		example: [2]string{"internal/gateway/ethrpc", "internal/oracle/ledger"},
+	},
+	{
+		name:     "the sequencer imports no other role",
+		packages: sequencer, forbidden: roles, except: sequencer,
+		example: [2]string{"internal/sequencer", "internal/chain"},
+	},
+	{
+		name:     "a chain imports no other role",
+		packages: chain, forbidden: roles, except: chain,
+		example: [2]string{"internal/chain", "internal/sequencer/admission"},
+	},
+	{
+		name:     "the oracle imports no other role",
+		packages: oracle, forbidden: roles, except: oracle,
+		example: [2]string{"internal/oracle", "internal/settlement"},
+	},
+	{
+		name:     "settlement imports no other role, apart from the oracle's libraries",
+		packages: settlement, forbidden: roles, except: slices.Concat(settlement, oracleLibraries),
+		example: [2]string{"internal/settlement", "internal/oracle"},
+	},
+	{
+		name:     "no role imports an operator's tool",
+		packages: roles, forbidden: ops,
+		example: [2]string{"internal/gateway", "internal/ops/dashboard"},
+	},
+	{
+		name:     "the operator's tools import no role",
+		packages: ops, forbidden: roles,
+		example: [2]string{"internal/ops/monitor", "internal/sequencer"},
+	},
+	{
+		name:     "core and platform import nothing that is built on them",
+		packages: slices.Concat(core, platform), forbidden: slices.Concat(roles, ops),
+		example: [2]string{"internal/platform/node", "internal/ops/monitor"},
+	},
+	{
+		name:      "only tests, commands and other test tools import the test tools",
+		packages:  slices.Concat(roles, core, platform, ops, set{"client/...", "promise/..."}),
+		forbidden: testTools,
+		example:   [2]string{"internal/ops/dashboard", "internal/testing/devnet"},
+	},
+	{
+		name:     "the pure state machines do no I/O and read no clock",
+		packages: pure, forbidden: inputAndOutput,
+		example: [2]string{"internal/core/protocol", "internal/platform/config"},
+	},
+	{
+		name:     "the audit shares no judging code with the roles that it audits",
+		packages: set{"internal/testing/audit/..."}, forbidden: roles,
+		example: [2]string{"internal/testing/history", "internal/oracle/rules"},
+	},
+	{
+		name:     "the independent checker shares no code with the system",
+		packages: set{"e2e/check/..."}, forbidden: set{"internal/...", "client/...", "promise/..."},
+		example: [2]string{"e2e/check", "promise"},
+	},
+}
+
+func TestImportsFollowTheRules(t *testing.T) {
+	imports := readImports(t)
+	for _, r := range rules {
+		for _, violation := range r.violations(imports) {
+			t.Errorf("the rule %q is broken: %s", r.name, violation)
+		}
+	}
+}
+
+func TestEveryRuleCatchesItsExample(t *testing.T) {
+	imports := readImports(t)
+	for _, r := range rules {
+		importer, imported := r.example[0], r.example[1]
+		changed := maps.Clone(imports)
+		changed[importer] = append(slices.Clone(imports[importer]), imported)
+		if len(r.violations(changed)) == 0 {
+			t.Errorf("the rule %q lets %s import %s", r.name, importer, imported)
+		}
+	}
+}
+
+// TestTheRulesKeepUpWithTheLayout fails when a package is moved or added in a way that would exempt it from the rules.
+func TestTheRulesKeepUpWithTheLayout(t *testing.T) {
+	packages := slices.Sorted(maps.Keys(readImports(t)))
+	for _, r := range rules {
+		for _, pattern := range slices.Concat(r.packages, r.except) {
+			if !slices.ContainsFunc(packages, set{pattern}.contains) {
+				t.Errorf("the rule %q names %s, which does not exist", r.name, pattern)
+			}
+		}
+	}
+	groups := slices.Concat(roles, core, platform, ops, testTools)
+	for _, name := range packages {
+		if strings.HasPrefix(name, "internal/") && !groups.contains(name) {
+			t.Errorf("%s belongs to no group; move it, or add a group with its rules", name)
+		}
+	}
+}
+
+func (s set) contains(name string) bool {
+	return slices.ContainsFunc(s, func(pattern string) bool {
+		root, isTree := strings.CutSuffix(pattern, "/...")
+		return name == root || (isTree && strings.HasPrefix(name, root+"/"))
+	})
+}
+
+// violations returns the shortest chain of imports from each of the rule's packages to each forbidden package.
+func (r rule) violations(imports map[string][]string) (chains []string) {
+	for _, start := range slices.Sorted(maps.Keys(imports)) {
+		if !r.packages.contains(start) {
+			continue
+		}
+		chainTo := map[string]string{start: start}
+		for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
+			importer := queue[0]
+			for _, imported := range imports[importer] {
+				if _, seen := chainTo[imported]; seen {
+					continue
+				}
+				chainTo[imported] = fmt.Sprintf("%s -> %s", chainTo[importer], imported)
+				if r.forbidden.contains(imported) && !r.except.contains(imported) {
+					chains = append(chains, chainTo[imported])
+				} else {
+					queue = append(queue, imported)
+				}
+			}
+		}
+	}
+	return chains
+}
+
+// readImports returns the direct imports of each of Keelhaul's packages. It parses the files instead of running
+// go list, so that it sees the files of every platform, and so that go test never reuses a result after an edit.
+func readImports(t *testing.T) map[string][]string {
+	imports := map[string][]string{}
+	module := os.DirFS("..")
+	visit := func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.Name() == "node_modules" || entry.Name() == "testdata" {
+			return fs.SkipDir
+		}
+		if path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return nil
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path.Join("..", name), nil, parser.SkipObjectResolution)
+		if err != nil {
+			return err
+		}
+		imports[path.Dir(name)] = append(imports[path.Dir(name)], importsOf(file)...)
+		return nil
+	}
+	for _, root := range []string{"client", "e2e", "internal", "promise"} {
+		if err := fs.WalkDir(module, root, visit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return imports
+}
+
+func importsOf(file *ast.File) (imports []string) {
+	for _, spec := range file.Imports {
+		name, _ := strconv.Unquote(spec.Path.Value) // The parser has checked the literal.
+		imports = append(imports, strings.TrimPrefix(name, modulePrefix))
+	}
+	for node := range ast.Preorder(file) {
+		selector, isSelector := node.(*ast.SelectorExpr)
+		if !isSelector {
+			continue
+		}
+		owner, isName := selector.X.(*ast.Ident)
+		if isName && owner.Name == "time" && slices.Contains(clockFunctions, selector.Sel.Name) {
+			return append(imports, clock)
+		}
+	}
+	return imports
+}
