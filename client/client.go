@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +23,7 @@ type Client struct {
 	// Record is read through the gateways. To be paid without them, replace it before the first call.
 	*Record
 
-	gateways    *rota
+	gateways    *endpoints
 	network     atomic.Pointer[Network]
 	askedMs     atomic.Int64                // for network; by the wall clock, which goes on while a machine sleeps
 	suggestions atomic.Pointer[suggestions] // nil if they must be asked for
@@ -45,7 +44,7 @@ func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 }
 
 func newClient(urls []string) *Client {
-	gateways := &rota{urls: slices.Clone(urls)}
+	gateways := newEndpoints(urls)
 	return &Client{Record: &Record{gateways}, gateways: gateways}
 }
 
@@ -79,7 +78,7 @@ func (c *Client) refresh(ctx context.Context) error {
 		return errors.New("the gateways now describe another network; check their URLs, and dial again")
 	}
 	c.network.Store(n)
-	c.gateways.learn(n.Gateways)
+	c.gateways.setListed(n.Gateways)
 	c.askedMs.Store(asked.UnixMilli())
 	return nil
 }
@@ -115,6 +114,6 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 // Nonce returns an address's next nonce on the chain with that name, counting its open promises.
 func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
 	var nonce hexutil.Uint64
-	err := c.gateways.one(ctx, method{path: "chain/" + chain, name: "eth_getTransactionCount", doubt: ErrUnavailable}, &nonce, address, "pending")
+	err := c.gateways.call(ctx, method{path: "chain/" + chain, name: "eth_getTransactionCount", ifUnanswered: ErrUnavailable}, &nonce, address, "pending")
 	return uint64(nonce), err
 }

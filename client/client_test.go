@@ -1,3 +1,6 @@
+// These tests run the JSON-RPC server, which compiles only for Linux.
+//go:build linux
+
 package client
 
 import (
@@ -170,8 +173,8 @@ func TestAnOutageOfSettlementDoesNotMakeADeadlineUnfair(t *testing.T) {
 }
 
 func TestARefusalBehindAnOpenCallIsAskedAgain(t *testing.T) {
-	calls := []*call{{err: &Error{Reason: ErrBlockFull}}, {err: &Error{Reason: ErrUnavailable}}, {}, {err: &Error{Reason: ErrNonceTooHigh}}}
-	if open := (method{doubt: ErrOutcomeUnknown}).stillOpen(calls); !slices.Equal(open, []*call{calls[1], calls[3]}) {
+	calls := []*rpcCall{{err: &Error{Reason: ErrBlockFull}}, {err: &Error{Reason: ErrUnavailable}}, {}, {err: &Error{Reason: ErrNonceTooHigh}}}
+	if open := (method{ifUnanswered: ErrOutcomeUnknown}).toSendAgain(calls); !slices.Equal(open, []*rpcCall{calls[1], calls[3]}) {
 		t.Fatalf("%d calls are open", len(open))
 	}
 }

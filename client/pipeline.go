@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ecdsa"
@@ -12,8 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -112,7 +113,7 @@ func (p *Pipeline) run() {
 			}
 			if future.err == nil {
 				signed = append(signed, future)
-			} else if passing(future.err) {
+			} else if isTransient(future.err) {
 				silence = future.err
 			}
 		}
@@ -198,6 +199,14 @@ func (p *Pipeline) signCall(call Call, chain Chain, nonce, priceFloor uint64) (*
 	tip, feeCap := p.client.fees(p.ctx, call, chain, priceFloor)
 	return types.SignNewTx(p.key, types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID)), &types.DynamicFeeTx{
 		Nonce: nonce, To: &call.To, Value: call.Value, Data: call.Data,
-		Gas: cmp.Or(call.Gas, ethtx.IntrinsicGas(call.Data, false)), GasTipCap: tip, GasFeeCap: feeCap,
+		Gas: cmp.Or(call.Gas, minGas(call.Data)), GasTipCap: tip, GasFeeCap: feeCap,
 	})
+}
+
+// minGas returns the lowest gas limit that is valid for a call with this data and no access list. That is the floor
+// of EIP-7623, which for such a call is never below the intrinsic gas.
+func minGas(data []byte) uint64 {
+	zeros := uint64(bytes.Count(data, []byte{0}))
+	tokens := zeros + (uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte
+	return params.TxGas + tokens*params.TxCostFloorPerToken
 }

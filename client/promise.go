@@ -40,7 +40,7 @@ func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options 
 
 // promiseAll asks in order, and gives each request a receipt or an error.
 func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
-	var calls []*call
+	var calls []*rpcCall
 	var asked []*Future
 	stale := c.renew(ctx)
 	for _, f := range requests {
@@ -49,11 +49,11 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		}
 		var param any
 		if param, f.err = f.request.param(); f.err == nil {
-			calls, asked = append(calls, &call{params: []any{param}, result: new(promise.Receipt)}), append(asked, f)
+			calls, asked = append(calls, &rpcCall{params: []any{param}, result: new(promise.Receipt)}), append(asked, f)
 		}
 	}
 	if len(calls) > 0 {
-		c.gateways.batch(ctx, method{name: "keelhaul_promise", doubt: ErrOutcomeUnknown}, calls)
+		c.gateways.callAll(ctx, method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown}, calls)
 	}
 	now, check := time.Now(), c.checker(ctx, ErrOutcomeUnknown)
 	for i, f := range asked {

@@ -11,11 +11,11 @@ import (
 )
 
 // A Record is the settlement record, as gateways or settlement members show it.
-type Record struct{ nodes *rota }
+type Record struct{ nodes *endpoints }
 
 // NewRecord reads the record at one or more nodes. Settlement members need nothing that the operator runs.
 func NewRecord(url string, more ...string) *Record {
-	return &Record{&rota{urls: append([]string{url}, more...)}}
+	return &Record{newEndpoints(append([]string{url}, more...))}
 }
 
 // Balance returns the penalties that have been paid to an address, in wei.

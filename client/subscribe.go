@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -84,7 +85,7 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 				More  bool
 			}
 			switch err := r.nodes.read(ctx, &page, "keelhaul_getEvents", topic, cursor); {
-			case passing(err):
+			case isTransient(err):
 				page.Items, page.More = nil, false
 			case err != nil:
 				yield(nothing, err)
@@ -98,7 +99,7 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 				}
 			}
 			if !page.More {
-				sleep(ctx, recordPoll)
+				rpcclient.Sleep(ctx, recordPoll)
 			}
 		}
 		yield(nothing, ctx.Err())

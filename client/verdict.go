@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -73,19 +74,19 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 		// An operator could also hide a promise behind a sequence number that is long pruned.
 		pruned := errors.Is(err, ErrPruned)
 		switch {
-		case v.Status == Honored, v.Status == Broken, err != nil && !passing(err) && !pruned:
+		case v.Status == Honored, v.Status == Broken, err != nil && !isTransient(err) && !pruned:
 			return v, err
 		case v.Status == Pending, time.Now().Before(claimAt):
 		case pruned && claimed:
 			return v, err
 		default:
 			refused := r.Claim(ctx, receipt)
-			if refused != nil && !passing(refused) {
+			if refused != nil && !isTransient(refused) {
 				return v, errors.Join(err, refused)
 			}
 			claimAt, claimed = time.Now().Add(claimAfter), refused == nil
 		}
-		if sleep(ctx, recordPoll); ctx.Err() != nil {
+		if rpcclient.Sleep(ctx, recordPoll); ctx.Err() != nil {
 			return v, fmt.Errorf("promise %d has no verdict yet: %w", receipt.Promise.Sequence, ctx.Err())
 		}
 	}

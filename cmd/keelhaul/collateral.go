@@ -120,7 +120,7 @@ func (f *moveFlags) send(ctx context.Context, move *record.OperatorTx) error {
 // settlementClient calls whichever settlement member answers.
 type settlementClient struct {
 	*config.Network
-	members *jsonrpc.Group
+	members *jsonrpc.HedgedCaller
 }
 
 func (f *settlementFlags) connect() (*settlementClient, error) {
@@ -128,7 +128,7 @@ func (f *settlementFlags) connect() (*settlementClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &settlementClient{network, jsonrpc.NewGroup(3*time.Second, network.URLs(config.Settlement)()...)}, nil
+	return &settlementClient{network, jsonrpc.NewHedgedCaller(3*time.Second, network.URLs(config.Settlement))}, nil
 }
 
 func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
 // listed stands in for a node whose newest settlement block was cut at that time.
@@ -32,7 +33,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	defer oracle.Close()
 	member := httptest.NewServer(jsonrpc.Handler(listed(now, rotated)))
 	defer member.Close()
-	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, oracle.URL)}, {reads: fairqueue.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, member.URL)}}}
+	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewHedgedCaller(relayPatience, rpcclient.Fixed(oracle.URL))}, {reads: fairqueue.NewQueue(1), group: jsonrpc.NewHedgedCaller(relayPatience, rpcclient.Fixed(member.URL))}}}
 	wantRotated := func(when string, after time.Duration) {
 		if got, err := l.list(t.Context(), now.Add(after)); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 			t.Fatalf("%s: got %+v, %v", when, got, err)
@@ -58,7 +59,7 @@ func TestAGatewayDoesNotFallBackOnTheGenesisSigners(t *testing.T) {
 func TestAListIsAsOldAsItsRecord(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	oracle := httptest.NewServer(jsonrpc.Handler(listed(now, common.Address{1})))
-	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewGroup(relayPatience, oracle.URL)}}}
+	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewHedgedCaller(relayPatience, rpcclient.Fixed(oracle.URL))}}}
 	if _, err := l.list(t.Context(), now.Add(signersLife-time.Second)); err != nil {
 		t.Fatal(err)
 	}

@@ -18,12 +18,12 @@ const (
 // A relay passes calls on to whichever node of a role answers. Nodes that have not caught up say unavailable.
 type relay struct {
 	role  config.Role
-	group *jsonrpc.Group
+	group *jsonrpc.HedgedCaller
 	reads *fairqueue.Queue
 }
 
 func newRelay(net *config.Network, role config.Role) relay {
-	return relay{role, jsonrpc.NewMovingGroup(relayPatience, net.URLs(role)), fairqueue.NewQueue(jsonrpc.MaxReads)}
+	return relay{role, jsonrpc.NewHedgedCaller(relayPatience, net.URLs(role)), fairqueue.NewQueue(jsonrpc.MaxReads)}
 }
 
 // read calls a method that is answered at once. Clients take turns if there are many such calls.

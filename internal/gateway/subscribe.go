@@ -26,13 +26,13 @@ const (
 
 // A feed reads promises and verdicts from the record for subscribers. It keeps nothing for one but a cursor.
 type feed struct {
-	oracles *jsonrpc.Group
+	oracles *jsonrpc.HedgedCaller
 	pulls   *fairqueue.Queue
 	waiters singleflight.Group
 }
 
 func newFeed(net *config.Network) *feed {
-	return &feed{oracles: jsonrpc.NewMovingGroup(relayPatience, net.URLs(config.Oracle)), pulls: fairqueue.NewQueue(maxPulls)}
+	return &feed{oracles: jsonrpc.NewHedgedCaller(relayPatience, net.URLs(config.Oracle)), pulls: fairqueue.NewQueue(maxPulls)}
 }
 
 func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {

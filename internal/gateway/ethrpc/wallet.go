@@ -50,7 +50,7 @@ type endpoint struct {
 	chain    int
 	node     func() config.Node // the chain's
 	relays   *fairqueue.Queue   // admits reads to the chain
-	oracles  *jsonrpc.Group
+	oracles  *jsonrpc.HedgedCaller
 	patience time.Duration // for them
 	turns    turns
 
@@ -58,7 +58,7 @@ type endpoint struct {
 }
 
 func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
-	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewMovingGroup(oraclePatience, net.URLs(config.Oracle))}
+	e := &endpoint{backend: backend, genesis: net.Genesis, chain: chain, oracles: jsonrpc.NewHedgedCaller(oraclePatience, net.URLs(config.Oracle))}
 	e.patience = callTimeout
 	e.relays = fairqueue.NewQueue(jsonrpc.MaxReads)
 	e.node = func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -78,7 +79,7 @@ func (d *dispatcher) holdAnswers(m *message) error {
 
 // parse reads a message, and charges for its values, which take memory only from now on. The caller must release held.
 func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, held int64) {
-	values, ok := countValues(text)
+	values, ok := rpcclient.CountValues(text)
 	if !ok {
 		return failure(tooLarge("the message is nested too deeply or has too many values; send less at once")), 0
 	}

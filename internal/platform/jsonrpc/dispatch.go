@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -71,8 +72,8 @@ func (d *dispatcher) dispatch(text []byte) error {
 // dispatchAtOnce is dispatch for a light message, which takes little work and no waiting to start.
 // For any other it does nothing, and returns errNeedsGoroutine.
 func (d *dispatcher) dispatchAtOnce(text []byte) error {
-	values, modest := countValues(text)
-	if !modest || values > freeValues {
+	values, withinLimits := rpcclient.CountValues(text)
+	if !withinLimits || values > freeValues {
 		return errNeedsGoroutine
 	}
 	parser := parsers.Get()

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -21,48 +22,12 @@ const (
 	CodeInternal       = -32603
 )
 
-// An Error is JSON-RPC's error object. Call returns one when the server does, and a method that returns one has it
-// sent as it is. errors.Is finds its refusal.Reason, and errors.As its *refusal.Error.
-type Error struct {
-	Code    int       `json:"code"`
-	Message string    `json:"message"`
-	Data    ErrorData `json:"data"`
-}
+// An Error is JSON-RPC's error object. Call returns an *Error when the server sends one, and an *Error that a method
+// returns is sent as it is.
+type Error = rpcclient.Error
 
-// ErrorData says why a call failed, for programs. See refusal.Error for the reasons that each field goes with.
-type ErrorData struct {
-	Reason        string         `json:"reason"`
-	ChainID       hexutil.Uint64 `json:"chainId"`
-	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
-	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
-	// TxHash stands in place of the whole object, in the timeout of EIP-7966.
-	TxHash common.Hash `json:"-"`
-}
-
-// UnmarshalJSON reads either form.
-func (d *ErrorData) UnmarshalJSON(text []byte) error {
-	if text[0] == '"' {
-		return json.Unmarshal(text, &d.TxHash)
-	}
-	type object ErrorData
-	return json.Unmarshal(text, (*object)(d))
-}
-
-func (e *Error) Error() string { return e.Message }
-
-func (e *Error) Unwrap() error {
-	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
-		if reason.String() == e.Data.Reason {
-			return &refusal.Error{
-				Reason:        reason,
-				ChainID:       uint64(e.Data.ChainID),
-				ExpectedNonce: uint64(e.Data.ExpectedNonce),
-				MinGasPrice:   uint64(e.Data.MinGasPrice),
-			}
-		}
-	}
-	return nil
-}
+// ErrorData is the data member of an Error.
+type ErrorData = rpcclient.ErrorData
 
 func newError(code int, reason refusal.Reason, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...), Data: ErrorData{Reason: reason.String()}}

@@ -17,6 +17,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
@@ -24,7 +25,8 @@ import (
 
 // Limits on one message, which is a call or a batch.
 const (
-	MaxBatch = 1000
+	// MaxBatch is the most calls in one message.
+	MaxBatch = rpcclient.MaxBatch
 	// MaxMessageBytes is four times the largest promise request: 16 transactions of 128 KiB, in hex.
 	MaxMessageBytes = 16 << 20
 )

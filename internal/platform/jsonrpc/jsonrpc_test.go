@@ -20,6 +20,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -257,16 +258,16 @@ func TestGroupGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 		return nil, refusal.Unavailable
 	}}))
 	const dead = "http://127.0.0.1:1"
-	if err := jsonrpc.NewGroup(time.Hour, dead, unready).Call(t.Context(), nil, "repeat", 1); !jsonrpc.Inconclusive(err) || asked.Load() != 1 {
+	if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(dead, unready)).Call(t.Context(), nil, "repeat", 1); !jsonrpc.Inconclusive(err) || asked.Load() != 1 {
 		t.Fatalf("after %d calls: %v", asked.Load(), err)
 	}
 	damaged := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) {
 		return nil, errors.New("damaged data")
 	}}))
-	if err := jsonrpc.NewGroup(time.Hour, damaged, dead).Call(t.Context(), nil, "repeat", 1); jsonrpc.Inconclusive(err) || err == nil {
+	if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(damaged, dead)).Call(t.Context(), nil, "repeat", 1); jsonrpc.Inconclusive(err) || err == nil {
 		t.Fatalf("the only answer, an internal error, came back as %v", err)
 	}
-	group := jsonrpc.NewGroup(10*time.Millisecond, paused, dead, unready, damaged, serve(t, jsonrpc.Handler(methods)))
+	group := jsonrpc.NewHedgedCaller(10*time.Millisecond, rpcclient.Fixed(paused, dead, unready, damaged, serve(t, jsonrpc.Handler(methods))))
 	var result string
 	if err := group.Call(t.Context(), &result, "repeat", 2, "a"); err != nil || result != "aa" {
 		t.Fatalf("got %q, %v", result, err)
@@ -279,13 +280,13 @@ func TestGroupGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 func TestGroupGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
 	for _, reason := range []refusal.Reason{refusal.Overloaded, refusal.RateLimited, refusal.Pruned} {
 		refusing := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) { return nil, reason }}))
-		if err := jsonrpc.NewGroup(time.Hour, refusing, serve(t, jsonrpc.Handler(methods))).Call(t.Context(), nil, "repeat", 2, "a"); err != nil {
+		if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(refusing, serve(t, jsonrpc.Handler(methods)))).Call(t.Context(), nil, "repeat", 2, "a"); err != nil {
 			t.Errorf("one server's refusal was the group's: %v", err)
 		}
-		if err := jsonrpc.NewGroup(time.Hour, refusing, refusing).Call(t.Context(), nil, "repeat"); !errors.Is(err, reason) {
+		if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(refusing, refusing)).Call(t.Context(), nil, "repeat"); !errors.Is(err, reason) {
 			t.Errorf("got %v, want %v", err, reason)
 		}
-		if err := jsonrpc.NewGroup(time.Hour, refusing, "http://127.0.0.1:1").Call(t.Context(), nil, "repeat"); jsonrpc.Inconclusive(err) == (reason == refusal.Pruned) {
+		if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(refusing, "http://127.0.0.1:1")).Call(t.Context(), nil, "repeat"); jsonrpc.Inconclusive(err) == (reason == refusal.Pruned) {
 			t.Errorf("beside a server that did not answer: %v", err)
 		}
 	}

@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"encoding/json"
 	"sync/atomic"
 	"time"
@@ -9,14 +8,12 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-const (
-	maxDepth   = 16             // a batch of receipts is 7 deep
-	maxValues  = 256 * MaxBatch // enough for two receipts in every call
-	maxIDBytes = 256
-)
+// maxIDBytes is the longest ID that a call may have.
+const maxIDBytes = 256
 
 // A message is one call or one batch, from its arrival until its answer is written.
 type message struct {
@@ -54,7 +51,7 @@ func failure(err error) *message { return &message{calls: []call{{id: null, err:
 
 var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch")
 
-// parse reads a message that countValues has let through. A call that is not well formed has its err set.
+// parse reads a message that rpcclient.CountValues has let through. A call that is not well formed has its err set.
 //
 // The parser alone lets bad numbers and escapes through, so the text must also be validated. For a single call, parse
 // leaves that to validateSingleCall.
@@ -97,40 +94,6 @@ func (m *message) validateSingleCall(text []byte) {
 	c.id = null
 	if c.err != refusal.RateLimited {
 		c.err = errNotJSON
-	}
-}
-
-// countValues reports whether text is shallow and has few values, and how many it has. The parser takes 80 bytes for
-// a value of two, and copies the text into its error at every level.
-func countValues(text []byte) (values int, modest bool) {
-	depth := 0
-	for i := 0; i < len(text) && depth <= maxDepth && values <= maxValues; i++ {
-		switch text[i] {
-		case '[', '{':
-			depth, values = depth+1, values+1
-		case ']', '}':
-			depth--
-		case ',':
-			values++
-		case '"':
-			i += 1 + stringLength(text[i+1:])
-		}
-	}
-	return values, depth <= maxDepth && values <= maxValues
-}
-
-// stringLength returns how many bytes come before the first quote that is not escaped.
-func stringLength(text []byte) int {
-	for from := 0; ; {
-		i := bytes.IndexByte(text[from:], '"')
-		if i < 0 {
-			return len(text)
-		}
-		end := from + i
-		if backslashes := end - len(bytes.TrimRight(text[:end], `\`)); backslashes%2 == 0 {
-			return end
-		}
-		from = end + 1
 	}
 }
 
@@ -186,12 +149,8 @@ func (m *message) appendAnswer(b []byte) []byte {
 
 type appender interface{ AppendJSON([]byte) []byte }
 
-// Encoded is a result that is valid JSON already. Sending and receiving one skips encoding/json, which would take
-// several times as long as all the rest for a large result.
-type Encoded []byte
-
-// AppendJSON appends e.
-func (e Encoded) AppendJSON(b []byte) []byte { return append(b, e...) }
+// Encoded is a result that is valid JSON already, and so skips encoding/json when it is sent or received.
+type Encoded = rpcclient.Encoded
 
 func (c *call) appendAnswer(b []byte) []byte {
 	b = append(append(b, `{"jsonrpc":"2.0","id":`...), c.id...)

@@ -43,7 +43,7 @@ func TestMethodsRunOneAtATime(t *testing.T) {
 	var clients sync.WaitGroup
 	for range 8 {
 		clients.Go(func() {
-			if _, err := Batch(t.Context(), "http://"+address, "work", make([][]any, 8)); err != nil {
+			if _, err := nodeTransport.Batch(t.Context(), "http://"+address, "work", make([][]any, 8)); err != nil {
 				t.Error(err)
 			}
 		})

@@ -22,7 +22,7 @@ func (w *Watcher) collect(ctx context.Context) error {
 		TimeMs           quantity
 		RollupBlocks     []rollupHeader
 	}
-	err := w.members.insist(ctx, func(url string) error {
+	err := retry(ctx, w.members, func(url string) error {
 		return call(ctx, url, &header, "keelhaul_getSettlementBlock", quantity(w.height))
 	})
 	if err != nil {
@@ -39,7 +39,7 @@ func (w *Watcher) collect(ctx context.Context) error {
 		}
 		block.Final = append(block.Final, history.Final{Chain: uint8(chain), Number: uint64(rollup.Number), Hash: rollup.Hash})
 	}
-	if err := w.oracles.insist(ctx, func(url string) error { return w.readVerdicts(ctx, url, block) }); err != nil {
+	if err := retry(ctx, w.oracles, func(url string) error { return w.readVerdicts(ctx, url, block) }); err != nil {
 		return err
 	}
 	w.out.Settlement.Add(block)

@@ -32,7 +32,7 @@ func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *r
 		if rereads := w.rereads[chain]; len(rereads) == 0 || rereads[len(rereads)-1]+genesis.MaxBlocksAhead < number {
 			w.rereads[chain] = append(rereads, number)
 		}
-		err = w.members.insist(ctx, func(url string) (err error) {
+		err = retry(ctx, w.members, func(url string) (err error) {
 			block, err = w.askSettlement(ctx, url, index, header)
 			return err
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
@@ -34,7 +35,7 @@ type Watcher struct {
 	out   *history.Writer
 
 	// These belong to Follow.
-	members, oracles rota
+	members, oracles *rpcclient.Pool
 	height           uint64   // the next to collect
 	judged           uint64   // the highest sequence number with a verdict
 	final            []uint64 // by chain
@@ -70,17 +71,20 @@ func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *histor
 		goal: goal{blocks: make([]uint64, chains)}, samples: map[uint64]common.Hash{},
 		beneficiaries: map[common.Address]bool{}, health: map[string]health{},
 	}
+	var members, oracles []string
 	for _, node := range nodes {
 		switch node.Role {
 		case config.Settlement:
-			w.members.urls = append(w.members.urls, node.URL)
+			members = append(members, node.URL)
 		case config.Oracle:
-			w.oracles.urls = append(w.oracles.urls, node.URL)
+			oracles = append(oracles, node.URL)
 		}
 	}
+	w.members = rpcclient.NewPool(rpcclient.Fixed(members...))
+	w.oracles = rpcclient.NewPool(rpcclient.Fixed(oracles...))
 	ctx, cancel := context.WithTimeout(ctx, 3*callLimit)
 	defer cancel()
-	err := w.oracles.insist(ctx, func(url string) (err error) {
+	err := retry(ctx, w.oracles, func(url string) (err error) {
 		w.height, err = w.readCollateral(ctx, url)
 		return err
 	})
@@ -138,7 +142,7 @@ func (w *Watcher) Follow(ctx context.Context) error {
 			return fmt.Errorf("collect settlement block %d: %w", w.height, err)
 		}
 	}
-	if err := w.oracles.insist(ctx, func(url string) error { return w.readBalances(ctx, url) }); err != nil {
+	if err := retry(ctx, w.oracles, func(url string) error { return w.readBalances(ctx, url) }); err != nil {
 		return fmt.Errorf("read the balances: %w", err)
 	}
 	w.reread(ctx)

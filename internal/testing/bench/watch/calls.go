@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
 const (
@@ -19,27 +21,21 @@ const (
 
 var errNotYet = errors.New("the node does not have it yet")
 
-// A rota is nodes that hold the same things. Unlike a jsonrpc.Group, it keeps a run of calls at one node, so that
-// they see one state, and moves on from a node that is merely behind.
-type rota struct {
-	urls []string
-	turn int
-}
-
-// insist runs attempt at one node after another, until it succeeds or ctx ends.
-func (r *rota) insist(ctx context.Context, attempt func(url string) error) error {
-	for ; ; r.turn++ {
-		url := r.urls[r.turn%len(r.urls)]
+// retry runs attempt at one node of the pool after another, until attempt succeeds or ctx ends. All the calls of one
+// attempt go to one node, so that they see one state, and a node that is merely behind counts as failed.
+func retry(ctx context.Context, pool *rpcclient.Pool, attempt func(url string) error) error {
+	var lastFailure error
+	succeeded := pool.Retry(ctx, rpcclient.Backoff{AfterAttempt: retryRest}, func(url string) bool {
 		err := attempt(url)
-		if err == nil {
-			return nil
+		if err != nil {
+			lastFailure = fmt.Errorf("%s: %w", url, err)
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s: %w", url, err)
-		case <-time.After(retryRest):
-		}
+		return err == nil
+	})
+	if succeeded {
+		return nil
 	}
+	return cmp.Or(lastFailure, ctx.Err())
 }
 
 // call is jsonrpc.Call with a time limit, for which a null result is errNotYet.

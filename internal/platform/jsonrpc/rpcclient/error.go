@@ -1,0 +1,55 @@
+package rpcclient
+
+import (
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// An Error is JSON-RPC's error object. With errors.Is it matches its refusal.Reason, and errors.As finds its
+// *refusal.Error.
+type Error struct {
+	Code    int       `json:"code"`
+	Message string    `json:"message"`
+	Data    ErrorData `json:"data"`
+}
+
+// ErrorData tells programs why a call failed. See refusal.Error for the reasons that each field goes with.
+type ErrorData struct {
+	Reason        string         `json:"reason"`
+	ChainID       hexutil.Uint64 `json:"chainId"`
+	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
+	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
+	// TxHash is sent in place of the whole object, in the timeout error of EIP-7966.
+	TxHash common.Hash `json:"-"`
+}
+
+// UnmarshalJSON reads either the object or a bare transaction hash.
+func (d *ErrorData) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		return json.Unmarshal(text, &d.TxHash)
+	}
+	type object ErrorData
+	return json.Unmarshal(text, (*object)(d))
+}
+
+// Error returns the message that the server sent.
+func (e *Error) Error() string { return e.Message }
+
+// Unwrap returns the *refusal.Error that the data describes, or nil if the reason is unknown.
+func (e *Error) Unwrap() error {
+	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
+		if reason.String() == e.Data.Reason {
+			return &refusal.Error{
+				Reason:        reason,
+				ChainID:       uint64(e.Data.ChainID),
+				ExpectedNonce: uint64(e.Data.ExpectedNonce),
+				MinGasPrice:   uint64(e.Data.MinGasPrice),
+			}
+		}
+	}
+	return nil
+}

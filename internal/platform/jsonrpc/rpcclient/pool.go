@@ -1,0 +1,117 @@
+package rpcclient
+
+import (
+	"context"
+	"encoding/json"
+	"sync/atomic"
+	"time"
+)
+
+// A Pool is an endpoint pool: a list of servers of which any one can answer. It remembers which endpoint to try
+// first, so that calls stay with a working server and do not wait for a dead one again. A Pool is safe for concurrent
+// use.
+//
+// A Pool has two ways to fail over. Retry tries one endpoint at a time until its context ends. Hedge tries each
+// endpoint at most once, and does not wait for a slow one. Both leave it to their caller to say which failures
+// another endpoint could fix, and both are only for calls that are safe to repeat.
+type Pool struct {
+	urls      func() []string
+	preferred atomic.Int32 // the index of the endpoint to try first, modulo the number of endpoints
+}
+
+// NewPool returns a pool of the one or more endpoints that urls returns. The pool calls urls at the start of each
+// Retry and Hedge, so the list may change.
+func NewPool(urls func() []string) *Pool { return &Pool{urls: urls} }
+
+// Fixed returns the argument of NewPool for endpoints that never change.
+func Fixed(urls ...string) func() []string {
+	return func() []string { return urls }
+}
+
+// A Backoff says how long Retry pauses between attempts.
+type Backoff struct {
+	// AfterAttempt is the pause after every attempt that failed.
+	AfterAttempt time.Duration
+	// AfterRound is a further pause each time that every endpoint has failed once more.
+	AfterRound time.Duration
+}
+
+// Retry calls attempt with one endpoint after another, until attempt reports that it is done or ctx ends. Retry
+// reports whether an attempt was done. After a failed attempt, the pool prefers the next endpoint.
+func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url string) (done bool)) bool {
+	urls := p.urls()
+	first := int(p.preferred.Load())
+	for tried := 0; ctx.Err() == nil; tried++ {
+		endpoint := (first + tried) % len(urls)
+		if attempt(urls[endpoint]) {
+			return true
+		}
+		p.preferred.Store(int32((endpoint + 1) % len(urls)))
+		pause := backoff.AfterAttempt
+		if (tried+1)%len(urls) == 0 {
+			pause += backoff.AfterRound
+		}
+		Sleep(ctx, pause)
+	}
+	return false
+}
+
+// An Outcome is the result or the error of one attempt at one endpoint.
+type Outcome struct {
+	Result json.RawMessage
+	Err    error
+}
+
+// Hedge calls attempt, on a goroutine of its own, with the preferred endpoint. It adds the next endpoint whenever an
+// attempt fails or delay passes, and leaves the earlier attempts running. An attempt has failed if failsOver reports
+// true for its error, which may be nil.
+//
+// Hedge returns the first outcome that is not a failure, cancels the other attempts, and prefers that endpoint from
+// then on. If every endpoint fails, Hedge returns a nil outcome and the errors of all of them.
+func (p *Pool) Hedge(
+	ctx context.Context,
+	delay time.Duration,
+	failsOver func(error) bool,
+	attempt func(ctx context.Context, url string) Outcome,
+) (*Outcome, []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type finishedAttempt struct {
+		endpoint int
+		Outcome
+	}
+	urls := p.urls()
+	first := int(p.preferred.Load())
+	finished := make(chan finishedAttempt, len(urls))
+	var failures []error
+	for started := 0; len(failures) < len(urls); {
+		var startNext <-chan time.Time
+		if started < len(urls) {
+			endpoint := (first + started) % len(urls)
+			go func() { finished <- finishedAttempt{endpoint, attempt(ctx, urls[endpoint])} }()
+			started++
+			startNext = time.After(delay)
+		}
+		select {
+		case <-startNext:
+		case f := <-finished:
+			if !failsOver(f.Err) {
+				p.preferred.Store(int32(f.endpoint))
+				return &f.Outcome, nil
+			}
+			failures = append(failures, f.Err)
+		}
+	}
+	return nil, failures
+}
+
+// Sleep returns after d, or sooner if ctx ends.
+func Sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

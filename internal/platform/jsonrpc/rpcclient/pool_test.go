@@ -1,0 +1,63 @@
+package rpcclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestRetryBacksOffAndStaysWithTheEndpointThatWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Fixed("a", "b"))
+		backoff := Backoff{AfterAttempt: time.Second, AfterRound: 10 * time.Second}
+		began := time.Now()
+		var attempts []string
+		succeedFromTheFourth := func(url string) bool {
+			attempts = append(attempts, fmt.Sprint(url, " at ", time.Since(began)))
+			return len(attempts) >= 4
+		}
+		for range 2 {
+			if !pool.Retry(t.Context(), backoff, succeedFromTheFourth) {
+				t.Fatal("Retry gave up")
+			}
+		}
+		want := []string{"a at 0s", "b at 1s", "a at 12s", "b at 13s", "b at 13s"}
+		if !slices.Equal(attempts, want) {
+			t.Fatalf("the attempts were %q, want %q", attempts, want)
+		}
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if pool.Retry(ctx, backoff, func(string) bool { return false }) {
+			t.Fatal("Retry succeeded, although every attempt failed")
+		}
+	})
+}
+
+func TestHedgePassesSilentAndFailedEndpointsAndRemembersTheAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Fixed("silent", "broken", "working"))
+		attempt := func(ctx context.Context, url string) Outcome {
+			switch url {
+			case "silent":
+				<-ctx.Done() // The test deadlocks unless Hedge cancels this attempt.
+				return Outcome{Err: ctx.Err()}
+			case "broken":
+				return Outcome{Err: errors.New("broken")}
+			}
+			return Outcome{Result: []byte("true")}
+		}
+		for _, want := range []time.Duration{time.Second, 0} {
+			began := time.Now()
+			outcome, _ := pool.Hedge(context.Background(), time.Second, func(err error) bool { return err != nil }, attempt)
+			took := time.Since(began)
+			if outcome == nil || string(outcome.Result) != "true" || took != want {
+				t.Fatalf("got %v after %v, want a result after %v", outcome, took, want)
+			}
+		}
+	})
+}
