@@ -151,7 +151,7 @@ func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 	d.isLed = true
 	running, finish := make(chan struct{}, jsonrpc.MaxBatch), make(chan struct{})
 	server := &jsonrpc.Server{
-		Door: d.gateway,
+		LoadShedder: d.gateway,
 		Ordered: map[string]jsonrpc.Ordered{
 			"ordered": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
 		},

@@ -153,7 +153,7 @@ func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
 func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
 	held := make(chan jsonrpc.Reply, jsonrpc.MaxBatch)
-	web := &http.Server{Handler: &jsonrpc.Server{Door: g, Ordered: map[string]jsonrpc.Ordered{
+	web := &http.Server{Handler: &jsonrpc.Server{LoadShedder: g, Ordered: map[string]jsonrpc.Ordered{
 		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 			return func(reply jsonrpc.Reply) {
 				g.door.enter(1) // as the gateway's own methods do

@@ -35,8 +35,8 @@ func (g *gateway) server() *jsonrpc.Server {
 		Ordered: map[string]jsonrpc.Ordered{
 			"keelhaul_promise": g.counted(g.promiseMethod), "eth_sendBundle": g.counted(g.bundleMethod), "keelhaul_getReceipt": g.receiptMethod,
 		},
-		Door:    g,
-		Written: func(took time.Duration) { g.metrics.reply.Observe(took.Seconds()) },
+		LoadShedder: g,
+		Written:     func(took time.Duration) { g.metrics.reply.Observe(took.Seconds()) },
 	}
 }
 

@@ -146,7 +146,7 @@ func (d *door) tighten(backlog int64) {
 	d.closed.Add(free - kept)
 }
 
-// Admit is part of jsonrpc.Door.
+// Admit is part of jsonrpc.LoadShedder.
 func (g *gateway) Admit(load ratelimit.Load, units int64, calls int) bool {
 	if g.door.reserve(load, units) {
 		return true
@@ -155,7 +155,7 @@ func (g *gateway) Admit(load ratelimit.Load, units int64, calls int) bool {
 	return false
 }
 
-// Started is part of jsonrpc.Door.
+// Started is part of jsonrpc.LoadShedder.
 func (g *gateway) Started(units int64) {
 	g.door.reserved.Add(-units)
 	g.door.leave(units)

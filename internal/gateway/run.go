@@ -21,7 +21,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	for i, chain := range n.Net.Genesis.Chains {
 		server := ethrpc.Server(n.Net, i, g)
 		server.Ordered["eth_sendBundle"] = g.bundleMethod
-		server.Door = g
+		server.LoadShedder = g
 		for name, method := range server.Ordered {
 			server.Ordered[name] = g.counted(method)
 		}

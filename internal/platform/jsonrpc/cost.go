@@ -110,10 +110,10 @@ func (d *dispatcher) shed(m *message, units int64) {
 			count++
 		}
 	}
-	if count == 0 || d.server.Door == nil {
+	if count == 0 || d.server.LoadShedder == nil {
 		return
 	}
-	if d.server.Door.Admit(d.client.Begin(units), units, count) {
+	if d.server.LoadShedder.Admit(d.client.Begin(units), units, count) {
 		m.load = units
 		return
 	}

@@ -103,7 +103,7 @@ func (d *dispatcher) start(m *message, text []byte) error {
 	}
 	d.shed(m, int64(units))
 	if m.load > 0 {
-		defer d.server.Door.Started(m.load)
+		defer d.server.LoadShedder.Started(m.load)
 	}
 	if m.needsValidation {
 		m.validateSingleCall(text)

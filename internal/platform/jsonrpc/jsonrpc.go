@@ -59,14 +59,14 @@ type Server struct {
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller
 
-	// Door, if set, is asked about each message that has Ordered calls.
-	Door Door
+	// LoadShedder, if set, is asked about each message that has Ordered calls.
+	LoadShedder LoadShedder
 	// Written, if set, is told how long each message took from its last reply until it was written.
 	Written func(time.Duration)
 }
 
-// A Door decides which messages a Server takes on in overload.
-type Door interface {
+// A LoadShedder decides which messages a Server takes on in overload.
+type LoadShedder interface {
 	// Admit reserves room for a message of that many units and Ordered calls, or reports false. The calls are then
 	// refused as overloaded, before any work and all together, so that a batch is left with no holes.
 	Admit(load ratelimit.Load, units int64, calls int) bool
