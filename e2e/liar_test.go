@@ -105,7 +105,7 @@ func newForger(t *testing.T, g *gateway, network *config.Network, name string, a
 	}
 }
 
-func (f *forger) promise(position uint32, penaltyEther uint64) *lie {
+func (f *forger) promise(position promise.Position, penaltyEther uint64) *lie {
 	user := f.newAccount()
 	tx := user.next(ferrow)
 	f.next++

@@ -122,7 +122,7 @@ func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
 	for i, v := range legs {
 		leg := &p.Legs[i]
 		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), in.quantity(v, "blockNumber", 64)
-		leg.Position = uint32(in.quantity(v, "position", 32))
+		leg.Position = Position(in.quantity(v, "position", 32))
 		in.data(v.Get("txHash"), "txHash", leg.TxHash[:])
 	}
 }

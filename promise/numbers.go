@@ -5,3 +5,7 @@ package promise
 
 // An Epoch identifies one sequencer's time as leader. The epoch is the Raft term in which that sequencer was elected.
 type Epoch uint64
+
+// A Position is the index of a transaction in a rollup's block. The first position is 0, so the position after a
+// block's first n transactions is n, and the end of such a prefix is a Position too.
+type Position uint32

@@ -23,7 +23,7 @@ const MaxLegs = 16
 type Leg struct {
 	ChainID     uint64
 	BlockNumber uint64
-	Position    uint32
+	Position    Position
 	TxHash      common.Hash
 }
 

@@ -62,7 +62,7 @@ func sendSync(t *testing.T, network *harness.Network) {
 	}
 	must(t, u.call(&landed, method, u.transfer(0, 1), "not a timeout"))
 	p := honored(t, c, promise.RequestID([]common.Hash{landed.TransactionHash}, common.Hash{}))
-	if leg := p.Legs[0]; p.Hash() != landed.KeelhaulReceipt.Promise.Hash() || leg.BlockNumber != uint64(landed.BlockNumber) || leg.Position != uint32(landed.TransactionIndex) {
+	if leg := p.Legs[0]; p.Hash() != landed.KeelhaulReceipt.Promise.Hash() || leg.BlockNumber != uint64(landed.BlockNumber) || leg.Position != promise.Position(landed.TransactionIndex) {
 		t.Errorf("%+v was promised, and %+v landed", p, landed)
 	}
 	honored(t, c, promise.RequestID([]common.Hash{timeout.Data.TxHash}, common.Hash{}))

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestALegThatFailsLeavesItsPositionVoidAndChangesNothing(t *testing.T) {
@@ -147,7 +148,7 @@ func TestTheChainPrefersTheLeader(t *testing.T) {
 // The source is a replica that falls behind its leader. It delivers without pause, at a third of the rate.
 func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
 	r := newReadyRig(t)
-	for beat := range uint32(10) {
+	for beat := range promise.Position(10) {
 		r.legs(1, beat, alice.pay(uint64(beat)))
 		r.ping("b", protocol.Cursor{Block: 1, Count: beat + 1})
 		r.ping("a", protocol.Cursor{Block: 1, Count: 30 + 3*beat})
@@ -211,7 +212,7 @@ func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
 }
 
 func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
-	legs := func(block uint64, first uint32, leading bool) *protocol.Legs {
+	legs := func(block uint64, first promise.Position, leading bool) *protocol.Legs {
 		after := protocol.Cursor{Block: block, Count: first}
 		return &protocol.Legs{After: after, Block: block, First: first, Sequence: uint64(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
 	}

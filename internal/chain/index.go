@@ -9,12 +9,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A place is a position in a block, or the block itself.
 type place struct {
 	block    uint64
-	position uint32
+	position promise.Position
 }
 
 const wholeBlock = 1<<32 - 1
@@ -62,7 +63,7 @@ func (x *index) addBlock(number uint64, hash common.Hash, positions []common.Has
 		if i+prefetchAhead < len(positions) {
 			flatmap.Prefetch(unsafe.Pointer(x.tables[len(x.tables)-1].slot(keyOf(positions[i+prefetchAhead]))), 1)
 		}
-		x.add(hash, place{number, uint32(i)})
+		x.add(hash, place{number, promise.Position(i)})
 	}
 }
 
@@ -115,7 +116,7 @@ func (x *index) find(hash common.Hash) (place, bool) {
 func (t *indexTable) place(number uint64) place {
 	later := sort.Search(len(t.spans), func(i int) bool { return t.spans[i].firstNumber > number })
 	s := t.spans[later-1]
-	return place{s.first.block, s.first.position + uint32(number-s.firstNumber)} // wholeBlock + 1 wraps to 0
+	return place{s.first.block, s.first.position + promise.Position(number-s.firstNumber)} // wholeBlock + 1 wraps to 0
 }
 
 func (x *index) forgetBefore(block uint64) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Blocks are empty, small, and larger than a table, so that tables end at every kind of place.
@@ -24,7 +26,7 @@ func TestIndexFindsEveryPlaceUntilItIsForgotten(t *testing.T) {
 		for i := range positions {
 			if isVoid := random.IntN(10) == 0; !isVoid {
 				positions[i] = randomHash()
-				want[positions[i]] = place{number, uint32(i)}
+				want[positions[i]] = place{number, promise.Position(i)}
 			}
 		}
 		x.addBlock(number, hash, positions)

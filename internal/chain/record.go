@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The log has two kinds of record. Each is a head, some of a block's hashes and a rest, so that history can be
@@ -28,7 +29,7 @@ type head struct {
 func (h head) appendTo(b []byte) []byte {
 	b = append(b, h.kind)
 	b = binary.BigEndian.AppendUint64(b, h.start.Block)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, h.start.Count), h.hashes)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(h.start.Count)), h.hashes)
 }
 
 // size returns where the rest begins.
@@ -37,7 +38,7 @@ func (h head) size() int { return headBytes + int(h.hashes)*common.HashLength }
 func readHead(in *wire.Reader) (h head) {
 	if b := in.Take(headBytes); b != nil {
 		h.kind, h.start.Block = b[0], binary.BigEndian.Uint64(b[1:])
-		h.start.Count, h.hashes = binary.BigEndian.Uint32(b[9:]), binary.BigEndian.Uint32(b[13:])
+		h.start.Count, h.hashes = promise.Position(binary.BigEndian.Uint32(b[9:])), binary.BigEndian.Uint32(b[13:])
 	}
 	return h
 }
@@ -87,7 +88,7 @@ func decodeRun(record []byte) (*run, error) {
 }
 
 // encodeSeal returns the seal of a block whose first inRuns positions lie in earlier records.
-func encodeSeal(header *protocol.Header, inRuns uint32, hashes []common.Hash) []byte {
+func encodeSeal(header *protocol.Header, inRuns promise.Position, hashes []common.Hash) []byte {
 	rest, _ := rlp.EncodeToBytes(header) // has no field that can fail
 	b := head{sealRecord, protocol.Cursor{Block: header.Number, Count: inRuns}, uint32(len(hashes))}.appendTo(nil)
 	for i := range hashes {

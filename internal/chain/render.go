@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An object is one of Ethereum's JSON objects. Fields that mean nothing here are there for the parsers that
@@ -106,15 +107,15 @@ type landed struct {
 	ethtx.Tx
 	decoded       types.Transaction
 	block         *entry
-	position      uint32
+	position      promise.Position
 	cumulativeGas uint64
 }
 
 // transactions reads a block's transactions from position first to last.
-func (a *api) transactions(e *entry, first, last uint32) iter.Seq2[*landed, error] {
+func (a *api) transactions(e *entry, first, last promise.Position) iter.Seq2[*landed, error] {
 	return func(yield func(*landed, error) bool) {
 		for _, p := range e.pieces {
-			if p.hashes == 0 || p.start.Count+p.hashes <= first || p.start.Count > last {
+			if p.hashes == 0 || p.start.Count+promise.Position(p.hashes) <= first || p.start.Count > last {
 				continue
 			}
 			r, err := a.history.bodies(e, p)
@@ -125,7 +126,7 @@ func (a *api) transactions(e *entry, first, last uint32) iter.Seq2[*landed, erro
 			gas := r.gasBefore
 			var parsed ethtx.Tx
 			for i, leg := range r.legs {
-				position := r.start.Count + uint32(i)
+				position := r.start.Count + promise.Position(i)
 				if position > last {
 					return
 				}

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -131,7 +132,7 @@ func (r *rig) pingAll(mark protocol.Cursor) {
 	}
 }
 
-func (r *rig) legs(block uint64, first uint32, txs ...[]byte) {
+func (r *rig) legs(block uint64, first promise.Position, txs ...[]byte) {
 	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: 100*block + uint64(first), Txs: txs})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // api answers Ethereum's JSON-RPC. It visits the event loop only for an account and for eth_syncing, and does the
@@ -165,7 +166,7 @@ func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
 
 // locate returns the durable block that the index names for a hash, or nil. A hash that the index has forgotten
 // cannot be told from one that never landed.
-func (a *api) locate(hash common.Hash) (e *entry, position uint32, err error) {
+func (a *api) locate(hash common.Hash) (e *entry, position promise.Position, err error) {
 	t, err := a.tips()
 	if err != nil {
 		return nil, 0, err

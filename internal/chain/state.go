@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // keepFinal blocks stay in memory behind the final one, for sequencers and readers who have not yet heard of it.
@@ -94,7 +95,7 @@ func (s *State) Cursor() protocol.Cursor {
 }
 
 func (b *block) end() protocol.Cursor {
-	return protocol.Cursor{Block: b.Header.Number, Count: uint32(len(b.Hashes))}
+	return protocol.Cursor{Block: b.Header.Number, Count: promise.Position(len(b.Hashes))}
 }
 
 func (s *State) rules() *genesis.Chain { return &s.genesis.Chains[s.chain] }

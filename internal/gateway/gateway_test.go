@@ -163,7 +163,7 @@ func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcom
 				return protocol.Outcome{Refusal: refusal.NonceTooHigh, Chain: uint8(genesis.ChainByID(tx.ChainID)), Number: next}
 			}
 			l.nonces[tx.ChainID]++
-			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1, Position: uint32(tx.Nonce), TxHash: tx.Hash})
+			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1, Position: promise.Position(tx.Nonce), TxHash: tx.Hash})
 		}
 		l.promised[r.ID] = p
 	}
@@ -255,7 +255,7 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 		if err := wsjson.Read(t.Context(), ws, &answer); err != nil || answer.Error != nil {
 			t.Fatal(err, answer.Error)
 		}
-		if err := answer.Result.Verify(s.Genesis.Domain(), s.Genesis.Signers); err != nil || answer.Result.Promise.Legs[0].Position != answer.ID {
+		if err := answer.Result.Verify(s.Genesis.Domain(), s.Genesis.Signers); err != nil || uint32(answer.Result.Promise.Legs[0].Position) != answer.ID {
 			t.Fatalf("request %d got %+v: %v", answer.ID, answer.Result, err)
 		}
 	}

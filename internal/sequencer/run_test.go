@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // hostWithChain returns a running host whose link to the only chain is up. That chain passes its legs to take.
@@ -80,7 +81,7 @@ func TestLegsHaveLeftTheProcessWhenTheirReplyIsPassedOn(t *testing.T) {
 	const messages = 100
 	arrived := make(chan *protocol.Legs, messages)
 	h, replied := hostWithChain(t, func(legs *protocol.Legs) { arrived <- legs })
-	for i := range uint32(messages) {
+	for i := range promise.Position(messages) {
 		h.SendLegs(string(config.ChainRole), &protocol.Legs{First: i})
 	}
 	h.Reply(&Reply{Gateway: "gateway"})

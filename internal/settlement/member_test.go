@@ -97,7 +97,7 @@ func (r *rig) pass(d time.Duration, answer func(message any)) {
 }
 
 func promiseAt(g *genesis.Genesis, sequence uint64) *promise.Promise {
-	leg := promise.Leg{ChainID: g.Chains[0].ChainID, BlockNumber: 1, Position: uint32(sequence), TxHash: common.Hash{1}}
+	leg := promise.Leg{ChainID: g.Chains[0].ChainID, BlockNumber: 1, Position: promise.Position(sequence), TxHash: common.Hash{1}}
 	return &promise.Promise{Sequence: sequence, Penalty: *uint256.NewInt(1), Deadline: 1, Legs: []promise.Leg{leg}}
 }
 

@@ -167,7 +167,7 @@ type SignedBatch struct {
 // A Cursor is a place in a chain's stream of legs: Count legs of Block, and everything before them.
 type Cursor struct {
 	Block uint64
-	Count uint32
+	Count promise.Position
 }
 
 // Compare orders cursors along the stream.
@@ -209,7 +209,7 @@ type PullLegs struct {
 type Legs struct {
 	After    Cursor
 	Block    uint64
-	First    uint32
+	First    promise.Position
 	Sequence uint64 // the promise of the last transaction
 	Leading  bool   // the sender is the leader
 	Txs      [][]byte
@@ -314,8 +314,8 @@ type ChainFinality struct {
 // A Inclusion says which positions of a final block hold a transaction: the first Count, less the Voids.
 type Inclusion struct {
 	Block uint64
-	Count uint32
-	Voids []uint32
+	Count promise.Position
+	Voids []promise.Position
 }
 
 // RollupBlocks names the transfer in which a settlement member gives a chain its final blocks. The argument is the
@@ -329,7 +329,9 @@ type ForwardedAction struct {
 }
 
 // End returns where a chain's stream stands after these legs.
-func (l *Legs) End() Cursor { return Cursor{Block: l.Block, Count: l.First + uint32(len(l.Txs))} }
+func (l *Legs) End() Cursor {
+	return Cursor{Block: l.Block, Count: l.First + promise.Position(len(l.Txs))}
+}
 
 // PayloadBytes returns about how large a message is, for those that can be large. For the others it returns 0.
 func PayloadBytes(message any) (bytes int) {

@@ -133,7 +133,7 @@ func (r *Reader) Statement(p *promise.Promise, sequence uint64) {
 	p.Sequence, p.RequestID, p.Beneficiary, p.Penalty, p.Deadline = sequence, r.Hash(), r.Address(), r.Amount(), r.Uint()
 	p.Legs = p.Legs[:0]
 	for range r.UpTo(promise.MaxLegs) {
-		p.Legs = append(p.Legs, promise.Leg{ChainID: r.Uint(), BlockNumber: r.Uint(), Position: uint32(r.UpTo(1<<32 - 1)), TxHash: r.Hash()})
+		p.Legs = append(p.Legs, promise.Leg{ChainID: r.Uint(), BlockNumber: r.Uint(), Position: promise.Position(r.UpTo(1<<32 - 1)), TxHash: r.Hash()})
 	}
 	if len(p.Legs) == 0 {
 		r.Fail()

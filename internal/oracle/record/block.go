@@ -53,8 +53,8 @@ type Rollup struct {
 func (r *Rollup) Count() uint32 { return uint32(len(r.Hashes) / common.HashLength) }
 
 // At returns the hash at a position, which is zero if the position is void or past the end.
-func (r *Rollup) At(position uint32) common.Hash {
-	if position >= r.Count() {
+func (r *Rollup) At(position promise.Position) common.Hash {
+	if position >= promise.Position(r.Count()) {
 		return common.Hash{}
 	}
 	return common.Hash(r.Hashes[int(position)*common.HashLength:])
@@ -64,7 +64,7 @@ func (r *Rollup) At(position uint32) common.Hash {
 func (r *Rollup) Block() protocol.RollupBlock {
 	hashes := make([]common.Hash, r.Count())
 	for i := range hashes {
-		hashes[i] = r.At(uint32(i))
+		hashes[i] = r.At(promise.Position(i))
 	}
 	return protocol.RollupBlock{Header: r.Header, Hashes: hashes}
 }

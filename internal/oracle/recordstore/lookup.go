@@ -119,14 +119,14 @@ func (s *Store) Statements(sequence, most uint64) (body *record.Body, recordedAt
 }
 
 // Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.
-func (s *Store) Position(chainID, block uint64, position uint32) (hash common.Hash, finalAt uint64, err error) {
+func (s *Store) Position(chainID, block uint64, position promise.Position) (hash common.Hash, finalAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r, err := s.rollup(chainID, block)
-	if err != nil || position >= r.Count {
+	if err != nil || uint32(position) >= r.Count {
 		return hash, r.FinalAt, err
 	}
-	found, err := s.read(r.FinalAt, r.Offset+position*common.HashLength, common.HashLength)
+	found, err := s.read(r.FinalAt, r.Offset+uint32(position)*common.HashLength, common.HashLength)
 	return common.BytesToHash(found), r.FinalAt, err
 }
 

@@ -75,7 +75,7 @@ func (f *fold) takeRollups(b *record.Block) {
 		if t.Final = r; r.Count() == 0 {
 			continue
 		}
-		landing := protocol.Inclusion{Block: r.Header.Number, Count: r.Count()}
+		landing := protocol.Inclusion{Block: r.Header.Number, Count: promise.Position(r.Count())}
 		for position := range landing.Count {
 			if r.At(position) == (common.Hash{}) {
 				landing.Voids = append(landing.Voids, position)

@@ -53,7 +53,7 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.WantVerdict(moved, 2, 0b11)
 	g.EndBlocksUntil(8)
 	wantBooks(g, books{escrow: 940, bond: 2000, alice: 60})
-	if got, want := g.View().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []uint32{1}}}; !reflect.DeepEqual(got, want) {
+	if got, want := g.View().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []promise.Position{1}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("Quay's landings are %v, want %v", got, want)
 	}
 }
@@ -262,7 +262,7 @@ func BenchmarkFold(b *testing.B) {
 	g := rulestest.NewGame(b, genesis, b.TempDir())
 	for b.Loop() {
 		b.StopTimer()
-		for i := range uint32(40_000) {
+		for i := range promise.Position(40_000) {
 			legs := []promise.Leg{g.Leg(rulestest.Ferrow, g.Height+4, i, 1), g.Leg(rulestest.Quay, g.Height+3, i/3, 1)}
 			g.Log(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
 		}

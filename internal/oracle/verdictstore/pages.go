@@ -64,7 +64,7 @@ func (p *page) of(b *record.Block) (items []any, next *quantity, err error) {
 		total, size, item = uint64(len(b.Actions)), actionsPerPage, func(i uint64) any { return describeAction(b.Actions[i]) }
 	case p.List == "hashes" && uint64(p.Rollup) < uint64(len(b.Rollups)):
 		r := &b.Rollups[p.Rollup]
-		total, size, item = uint64(r.Count()), hashesPerPage, func(i uint64) any { return r.At(uint32(i)) }
+		total, size, item = uint64(r.Count()), hashesPerPage, func(i uint64) any { return r.At(promise.Position(i)) }
 	default:
 		return nil, nil, refusal.Malformed.Because(`set list to "statements", "actions", or "hashes" with an index of rollupBlocks in rollup`)
 	}

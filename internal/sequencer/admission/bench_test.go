@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // BenchmarkReplay applies b.N requests of 40,000 a second from 3 million accounts, as a restarted replica does.
@@ -64,7 +65,7 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 			if entry.Windows[i] = (BlockWindow{First: open, SealHeight: open * 2}); entry.Settlement != nil {
 				final := (ms+3000-uint64(i%2)*1000)/2000 - 1
 				entry.Settlement.Chains[i].Final = final
-				if count := counts[[2]uint64{uint64(i), final}]; count > 0 {
+				if count := promise.Position(counts[[2]uint64{uint64(i), final}]); count > 0 {
 					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: final, Count: count}}
 				}
 			}

@@ -211,7 +211,7 @@ func (r *rig) restart() {
 	}
 }
 
-func (r *rig) at(leg promise.Leg, block uint64, position uint32) {
+func (r *rig) at(leg promise.Leg, block uint64, position promise.Position) {
 	r.Helper()
 	if leg.BlockNumber != block || leg.Position != position {
 		r.Fatalf("promised block %d position %d; want %d and %d", leg.BlockNumber, leg.Position, block, position)
@@ -301,7 +301,7 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, to: 1}))
-	r.finalize(ferrow, protocol.Inclusion{Block: 6, Count: 2, Voids: []uint32{0}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 6, Count: 2, Voids: []promise.Position{0}})
 	r.promised(spend{from: 2, to: 1}, spend{from: 1, nonce: 2})
 
 	r.gates[ferrow].First = 0
@@ -339,7 +339,7 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 3, Voids: []uint32{1}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 3, Voids: []promise.Position{1}})
 	r.adopt(3, 2) // too soon: block 7 may yet hold a lost promise
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.view.Chains[ferrow].Final = 7
@@ -406,7 +406,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			c.Final = max(c.Final+1, 5)
 			r.gates[chain].First = max(r.gates[chain].First, c.Final+1)
 			if count := counts[place{chain, c.Final}]; count > 0 {
-				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, Count: count - missed(count)})
+				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, Count: promise.Position(count - missed(count))})
 			}
 			r.view.Height, r.view.Recorded = r.view.Height+1, r.NextSequence-1
 			both(Entry{Settlement: &r.view, ElapsedMs: 9000})
@@ -424,7 +424,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				if d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]; d.Batch != nil && d.Number == next {
 					for i, leg := range promiseOf(d).Legs {
 						at := place{spends[i].chain, leg.BlockNumber}
-						if gas[at] += spends[i].gas; gas[at] > 90_000 || leg.Position != counts[at] || at.block < last[at.chain] {
+						if gas[at] += spends[i].gas; gas[at] > 90_000 || uint32(leg.Position) != counts[at] || at.block < last[at.chain] {
 							t.Fatalf("leg %+v is overbooked or out of order", leg)
 						}
 						counts[at], last[at.chain] = counts[at]+1, at.block

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A budgetRig has a budget of 100 of the largest penalties: 25 for large ones, and 300 at the threshold.
@@ -88,7 +89,7 @@ func TestALossCountsAgainstOnlyItsChainUntilThatHasBeenHealthyForLong(t *testing
 	r.sells("bundles", r.buyAll(ordinaryPrice, ferrow, quay), 300)
 	r.gates[ferrow].Healthy = false
 	r.finalize(quay, protocol.Inclusion{Block: 5, Count: 300})
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 110, Voids: []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 110, Voids: []promise.Position{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
 	for range 20 {
 		r.settleView()
 	}

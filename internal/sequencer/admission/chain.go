@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A chain is the book's part for one rollup: its final accounts, and the promised legs on top of them.
@@ -57,11 +58,11 @@ type blockTotals struct {
 	Doubted   uint32   // how many legs, from the end, have had their senders marked as recovering
 
 	// Once the block is final:
-	Landed   uint32
-	Voids    []uint32
-	Closed   uint32 // legs that have been applied to the accounts, or dropped
-	Late     bool   // the block may have become final after Deadline, so all of Exposure counts as lost
-	LastLost uint64 // the last promise that was counted as lost for a missed leg
+	Landed   promise.Position
+	Voids    []promise.Position
+	Closed   promise.Position // legs that have been applied to the accounts, or dropped
+	Late     bool             // the block may have become final after Deadline, so all of Exposure counts as lost
+	LastLost uint64           // the last promise that was counted as lost for a missed leg
 }
 
 func (c *chain) accepts(gate *BlockWindow) bool {
@@ -130,7 +131,7 @@ func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {
 }
 
 // landed reports whether a final block holds the leg that was promised a position.
-func (b *block) landed(position uint32) bool {
+func (b *block) landed(position promise.Position) bool {
 	_, void := slices.BinarySearch(b.Voids, position)
 	return position < b.Landed && !void
 }
@@ -141,7 +142,7 @@ func (c *chain) pass(gate *BlockWindow) {
 	c.First = max(c.First, gate.First, gate.Due+1, c.Final+1)
 	for _, b := range c.blocks {
 		if b.Number > max(gate.Known, c.Final) && b.Number <= gate.Due {
-			var held uint32
+			var held promise.Position
 			if i := slices.IndexFunc(gate.Held, func(h protocol.Cursor) bool { return h.Block == b.Number }); i >= 0 {
 				held = gate.Held[i].Count
 			}
@@ -150,9 +151,9 @@ func (c *chain) pass(gate *BlockWindow) {
 	}
 }
 
-func (c *chain) doubtFrom(b *block, position uint32) {
-	for count := b.legs.count; count-b.Doubted > position; b.Doubted++ {
-		c.doubt(b.legs.at(count - b.Doubted - 1).from)
+func (c *chain) doubtFrom(b *block, position promise.Position) {
+	for count := b.legs.count; count-promise.Position(b.Doubted) > position; b.Doubted++ {
+		c.doubt(b.legs.at(count - promise.Position(b.Doubted) - 1).from)
 	}
 }
 

@@ -141,7 +141,7 @@ func (h *history) land(chain int, b *block) protocol.Inclusion {
 	}
 	landing, faulty := protocol.Inclusion{Block: b.Number, Count: b.legs.count}, h.oneIn(4)
 	if faulty {
-		landing.Count = 1 + h.random.Uint32N(landing.Count)
+		landing.Count = promise.Position(1 + h.random.Uint32N(uint32(landing.Count)))
 	}
 	for position := range landing.Count {
 		l := b.legs.at(position)
@@ -188,7 +188,7 @@ func (r *rig) allLegs(chain, maxBytes int) (blocks []protocol.Legs) {
 			r.Fatalf("the legs from position %d of block %d leave a gap", m.First, m.Block)
 		}
 		joined.Txs, joined.Sequence = append(joined.Txs, m.Txs...), m.Sequence
-		after = protocol.Cursor{Block: m.Block, Count: uint32(len(joined.Txs))}
+		after = protocol.Cursor{Block: m.Block, Count: promise.Position(len(joined.Txs))}
 	}
 	return blocks
 }

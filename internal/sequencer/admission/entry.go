@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
@@ -111,7 +112,7 @@ func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
 	if listErr != nil || blockErr != nil || countErr != nil || count > math.MaxUint32 || len(fields) > 0 {
 		return cursor, nil, wire.ErrMalformed
 	}
-	return protocol.Cursor{Block: block, Count: uint32(count)}, rest, nil
+	return protocol.Cursor{Block: block, Count: promise.Position(count)}, rest, nil
 }
 
 // An Override is an operator's decision to go on although promises may have been lost. It steps over every

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func busyRig(t testing.TB) *rig {
@@ -26,9 +27,9 @@ func FuzzEntry(f *testing.F) {
 		r := busyRig(t)
 		fuzztest.LimitAllocations(t, frame, func() {
 			_, _ = DecodeEntry(frame)
-			r.gates[ferrow] = BlockWindow{First: first, SealHeight: first, Known: known, Due: due, Held: []protocol.Cursor{{Block: 5, Count: held}}}
+			r.gates[ferrow] = BlockWindow{First: first, SealHeight: first, Known: known, Due: due, Held: []protocol.Cursor{{Block: 5, Count: promise.Position(held)}}}
 			r.apply(Entry{Frames: [][]byte{frame}})
-			r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: landed})
+			r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: promise.Position(landed)})
 		})
 		before := r.Fingerprint()
 		r.save(0)
@@ -48,7 +49,7 @@ func FuzzCheckpoint(f *testing.F) {
 		f.Add(in.Data, r.join(in.Streams[accountsStream]), r.join(in.Streams[statementsStream]), r.log[2])
 	}
 	addSeed()
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 2, Voids: []uint32{0}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 2, Voids: []promise.Position{0}})
 	addSeed()
 	r.promised(spend{from: 3})
 	head := r.captureHead()

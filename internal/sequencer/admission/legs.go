@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
 
 // A leg is a promised transaction whose block is not yet closed. It never changes, so a checkpoint can share it.
 type leg struct {
@@ -38,10 +42,10 @@ const legsPerPage = 128
 // A legList is a block's legs. It grows in pages, because one array for 30,000 legs would hold up the event loop.
 type legList struct {
 	pages []*[legsPerPage]leg
-	count uint32
+	count promise.Position
 }
 
-func (list *legList) at(position uint32) *leg {
+func (list *legList) at(position promise.Position) *leg {
 	return &list.pages[position/legsPerPage][position%legsPerPage]
 }
 

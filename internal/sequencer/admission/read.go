@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Nothing in this file changes the book.
@@ -71,7 +72,7 @@ func (b *Book) BudgetUse(chain int) BudgetUse {
 func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
 	c := b.chains[chain]
 	for _, block := range c.blocks {
-		var first uint32
+		var first promise.Position
 		if block.Number == after.Block {
 			first = after.Count
 		}
@@ -104,7 +105,7 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 		if block.Number < after.Block || block.Number <= c.Final || m.First >= block.legs.count {
 			continue
 		}
-		m.Txs = make([][]byte, 0, min(block.legs.count-m.First, 1024))
+		m.Txs = make([][]byte, 0, min(uint32(block.legs.count-m.First), 1024))
 		for position := m.First; position < block.legs.count && maxBytes > 0; position++ {
 			l := block.legs.at(position)
 			m.Txs, m.Sequence = append(m.Txs, l.raw), l.sequence

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A landing says whether a leg is at its place.
@@ -47,7 +48,7 @@ type booking struct {
 	legs, gas, bytes uint64
 	asked            history.Time
 	byRecipient      map[uint32]uint64
-	position         uint32 // of the last leg
+	position         promise.Position // of the last leg
 	sequence         uint64
 }
 

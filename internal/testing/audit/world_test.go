@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -66,7 +67,7 @@ func (w *world) promise() {
 			}
 			leg := history.Leg{
 				Chain: uint8(chain), Nonce: nonces[sender][chain], Gas: 30_000, Bytes: 200, Recipient: sender,
-				Hash: hashOf(i, chain), Block: block, Position: uint32(i % 20 / every),
+				Hash: hashOf(i, chain), Block: block, Position: promise.Position(i % 20 / every),
 			}
 			if r.Legs = append(r.Legs, leg); !w.dropped[leg.Hash] {
 				nonces[sender][chain]++

@@ -47,7 +47,7 @@ type Leg struct {
 	Bytes     uint32
 	Recipient uint32
 	Hash      common.Hash
-	Position  uint32
+	Position  promise.Position
 	Block     uint64
 }
 

@@ -30,7 +30,7 @@ type promised struct {
 
 type position struct {
 	chainID, block uint64
-	index          uint32
+	index          promise.Position
 }
 
 func positionOf(leg promise.Leg) position {

@@ -185,7 +185,7 @@ func (j *judge) checkChain(chain int) {
 				j.counts["void"]++
 				continue
 			}
-			at, tx := position{rules.ChainID, b.Header.Number, uint32(index)}, j.clients.txs[hash]
+			at, tx := position{rules.ChainID, b.Header.Number, promise.Position(index)}, j.clients.txs[hash]
 			p, sender := j.byPosition[at], table.Get(tx.From)
 			// A disaster can lose a promise whose receipt nobody got.
 			vouched := p == nil && j.script == disaster || p != nil && slices.Contains(p.Legs, promise.Leg{ChainID: at.chainID, BlockNumber: at.block, Position: at.index, TxHash: hash})
