@@ -16,6 +16,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/singleflight"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Client is safe for concurrent use, and needs no closing. Concurrent calls have no order; a Pipeline has.
@@ -85,8 +87,10 @@ func (c *Client) refresh(ctx context.Context) error {
 
 // A Slot is a chain's open block.
 type Slot struct {
-	ChainID, OpenBlock, GasLeft uint64
-	Accepting                   bool
+	ChainID   uint64
+	OpenBlock promise.BlockNumber
+	GasLeft   uint64
+	Accepting bool
 
 	MinGasPrice       uint64   // in wei; a request that is large, or is for a busy recipient, may have to offer more
 	SuggestedGasPrice uint64   // in wei; it leaves room for the price to rise
@@ -104,7 +108,7 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 	err = c.gateways.read(ctx, &in, "keelhaul_slots")
 	for _, s := range in {
 		slots = append(slots, Slot{
-			ChainID: uint64(s.ChainID), OpenBlock: uint64(s.OpenBlock), GasLeft: uint64(s.GasLeft), Accepting: s.Accepting,
+			ChainID: uint64(s.ChainID), OpenBlock: promise.BlockNumber(s.OpenBlock), GasLeft: uint64(s.GasLeft), Accepting: s.Accepting,
 			MinGasPrice: uint64(s.MinGasPrice), SuggestedGasPrice: uint64(s.SuggestedGasPrice), MaxPenalty: s.MaxPenalty.ToInt(),
 		})
 	}

@@ -72,7 +72,7 @@ func (l *liar) publish(receipts ...*promise.Receipt) {
 	}
 }
 
-func (l *liar) deliver(block uint64, lies ...*lie) {
+func (l *liar) deliver(block promise.BlockNumber, lies ...*lie) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.legs = &protocol.Legs{Block: block}
@@ -90,9 +90,11 @@ type lie struct {
 // A forger signs receipts for new users, each for a transfer on Ferrow in one block.
 type forger struct {
 	*gateway
-	t                     *testing.T
-	key                   *ecdsa.PrivateKey
-	next, block, deadline uint64
+	t        *testing.T
+	key      *ecdsa.PrivateKey
+	next     uint64
+	block    promise.BlockNumber
+	deadline uint64
 }
 
 // newForger promises the block that seals after a while, and has the deadline that many settlement blocks ahead.

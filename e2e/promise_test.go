@@ -172,7 +172,7 @@ func testSpill(t *testing.T, g *gateway) {
 	inOrder(t, receipts)
 	legs := map[uint64]int{}
 	for _, r := range receipts {
-		legs[r.Promise.Legs[0].BlockNumber]++
+		legs[uint64(r.Promise.Legs[0].BlockNumber)]++
 	}
 	check(t, expect(len(legs) >= 3 && len(receipts) >= 12, "three blocks were not filled: %v", legs))
 	for block, count := range legs {

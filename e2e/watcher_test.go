@@ -165,7 +165,7 @@ func fillLargeBudget(t *testing.T, g *gateway, chain int) {
 		// The promises of one block are all open at once.
 		soldInBlock := map[uint64]int{}
 		for _, r := range large.receipts {
-			soldInBlock[r.Promise.Legs[0].BlockNumber]++
+			soldInBlock[uint64(r.Promise.Legs[0].BlockNumber)]++
 		}
 		for block, sold := range soldInBlock {
 			check(t, expect(sold <= largeFit, "block %d has %d large penalties, and a quarter of the budget is %d", block, sold, largeFit))
@@ -198,7 +198,7 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	})
 
 	// Otterby's next block seals after the cut, so it cannot become final.
-	stuck := uint64(call[hexutil.Uint64](t, g.chainURL(otterby), "eth_blockNumber")) + 1
+	stuck := promise.BlockNumber(call[hexutil.Uint64](t, g.chainURL(otterby), "eth_blockNumber")) + 1
 	time.Sleep(time.Until(time.UnixMilli(network.Config.Genesis.SealMs(otterby, stuck)).Add(finalityLimit + silenceLimit)))
 
 	large := g.buy(t, largeOffers)

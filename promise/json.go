@@ -49,7 +49,7 @@ func (p *Promise) AppendJSON(b []byte) []byte {
 	for i := range p.Legs {
 		leg := &p.Legs[i]
 		b = appendQuantity(append(b, separator(i)...), `{"chainId":`, leg.ChainID)
-		b = appendQuantity(b, `,"blockNumber":`, leg.BlockNumber)
+		b = appendQuantity(b, `,"blockNumber":`, uint64(leg.BlockNumber))
 		b = appendQuantity(b, `,"position":`, uint64(leg.Position))
 		b = append(appendData(b, `,"txHash":`, leg.TxHash[:]), '}')
 	}
@@ -121,7 +121,7 @@ func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
 	p.Legs = make([]Leg, len(legs))
 	for i, v := range legs {
 		leg := &p.Legs[i]
-		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), in.quantity(v, "blockNumber", 64)
+		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), BlockNumber(in.quantity(v, "blockNumber", 64))
 		leg.Position = Position(in.quantity(v, "position", 32))
 		in.data(v.Get("txHash"), "txHash", leg.TxHash[:])
 	}

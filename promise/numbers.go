@@ -9,3 +9,7 @@ type Epoch uint64
 // A Position is the index of a transaction in a rollup's block. The first position is 0, so the position after a
 // block's first n transactions is n, and the end of such a prefix is a Position too.
 type Position uint32
+
+// A BlockNumber is the number of a rollup's block. The numbers of settlement blocks, such as a promise's deadline,
+// do not have this type.
+type BlockNumber uint64

@@ -22,7 +22,7 @@ const MaxLegs = 16
 // A Leg says where one transaction will land.
 type Leg struct {
 	ChainID     uint64
-	BlockNumber uint64
+	BlockNumber BlockNumber
 	Position    Position
 	TxHash      common.Hash
 }
@@ -145,7 +145,7 @@ func (h *hasher) uint(n uint64) *hasher {
 }
 
 func (h *hasher) leg(leg Leg) *hasher {
-	return h.word(legTypeHash).uint(leg.ChainID).uint(leg.BlockNumber).uint(uint64(leg.Position)).word(leg.TxHash)
+	return h.word(legTypeHash).uint(leg.ChainID).uint(uint64(leg.BlockNumber)).uint(uint64(leg.Position)).word(leg.TxHash)
 }
 
 func (h *hasher) promise(p *Promise, legs common.Hash) *hasher {

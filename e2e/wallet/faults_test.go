@@ -123,7 +123,7 @@ func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 
 	landed := u.final(u.send(0))
 	second, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, first.Promise.Hash()))
-	if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != landed.BlockNumber.Uint64() {
+	if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != promise.BlockNumber(landed.BlockNumber.Uint64()) {
 		t.Fatalf("the transaction landed in block %d, and the salted promise is %+v: %v", landed.BlockNumber, second, err)
 	}
 }

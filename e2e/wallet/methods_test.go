@@ -62,7 +62,7 @@ func sendSync(t *testing.T, network *harness.Network) {
 	}
 	must(t, u.call(&landed, method, u.transfer(0, 1), "not a timeout"))
 	p := honored(t, c, promise.RequestID([]common.Hash{landed.TransactionHash}, common.Hash{}))
-	if leg := p.Legs[0]; p.Hash() != landed.KeelhaulReceipt.Promise.Hash() || leg.BlockNumber != uint64(landed.BlockNumber) || leg.Position != promise.Position(landed.TransactionIndex) {
+	if leg := p.Legs[0]; p.Hash() != landed.KeelhaulReceipt.Promise.Hash() || leg.BlockNumber != promise.BlockNumber(landed.BlockNumber) || leg.Position != promise.Position(landed.TransactionIndex) {
 		t.Errorf("%+v was promised, and %+v landed", p, landed)
 	}
 	honored(t, c, promise.RequestID([]common.Hash{timeout.Data.TxHash}, common.Hash{}))
@@ -76,7 +76,7 @@ func sendBundle(t *testing.T, network *harness.Network) {
 	var first, again struct{ BundleHash common.Hash }
 	must(t, u.call(&first, "eth_sendBundle", bundle))
 	p := honored(t, c, first.BundleHash)
-	if len(p.Legs) != 3 || p.Legs[0].BlockNumber > uint64(latest+5) {
+	if len(p.Legs) != 3 || p.Legs[0].BlockNumber > promise.BlockNumber(latest+5) {
 		t.Errorf("for block %d at the latest, the promise is %+v", latest+5, p)
 	}
 

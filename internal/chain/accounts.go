@@ -10,13 +10,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // pieceRows keep the log entry that carries them to a few milliseconds of a sequencer's time.
 const pieceRows = 4096
 
 // AccountsAfter captures the accounts if that block is final, and otherwise returns nil.
-func (s *State) AccountsAfter(block uint64) *accounts.Snapshot {
+func (s *State) AccountsAfter(block promise.BlockNumber) *accounts.Snapshot {
 	if s.final < block {
 		return nil
 	}
@@ -25,7 +26,7 @@ func (s *State) AccountsAfter(block uint64) *accounts.Snapshot {
 
 // sendAccounts is the transfer protocol.ChainAccounts.
 func (a *api) sendAccounts(asker config.Node, argument []byte, w io.Writer) error {
-	var block uint64
+	var block promise.BlockNumber
 	if asker.Role != config.Sequencer || rlp.DecodeBytes(argument, &block) != nil {
 		return transport.ErrForbidden
 	}

@@ -212,7 +212,7 @@ func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
 }
 
 func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
-	legs := func(block uint64, first promise.Position, leading bool) *protocol.Legs {
+	legs := func(block promise.BlockNumber, first promise.Position, leading bool) *protocol.Legs {
 		after := protocol.Cursor{Block: block, Count: first}
 		return &protocol.Legs{After: after, Block: block, First: first, Sequence: uint64(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
 	}
@@ -237,12 +237,12 @@ func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) 
 	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts before the sync", len(posts), 0)
 	r.synced()
-	for next := uint64(1); next <= overdue; {
+	for next := promise.BlockNumber(1); next <= overdue; {
 		r.run(tick)
 		_, posts := drain[protocol.PostBlocks](r)
 		want(t, "posts", len(posts), 1)
 		want(t, "first block", posts[0].Blocks[0].Header.Number, next)
-		next += uint64(len(posts[0].Blocks))
+		next += promise.BlockNumber(len(posts[0].Blocks))
 		r.view(0, next-1)
 	}
 }
@@ -329,13 +329,15 @@ func TestARestartFromAnyCheckpointGivesTheSameState(t *testing.T) {
 			"legs": func(rt *rapid.T) {
 				at := r.state.Cursor()
 				if skip := rapid.Uint64Range(0, 2).Draw(rt, "skip"); skip > 0 {
-					at = protocol.Cursor{Block: at.Block + skip}
+					at = protocol.Cursor{Block: at.Block + promise.BlockNumber(skip)}
 				}
 				nonce := min(r.state.accounts.Get(alice.address).Nonce, 10)
 				r.legs(at.Block, at.Count, txs[nonce+rapid.Uint64Range(0, 1).Draw(rt, "gap")], txs[nonce+1])
 			},
-			"seal":  func(*rapid.T) { r.state.seal(r.Append) },
-			"final": func(rt *rapid.T) { r.state.finalize(rapid.Uint64Range(r.state.final, r.sealed()).Draw(rt, "final")) },
+			"seal": func(*rapid.T) { r.state.seal(r.Append) },
+			"final": func(rt *rapid.T) {
+				r.state.finalize(promise.BlockNumber(rapid.Uint64Range(uint64(r.state.final), uint64(r.sealed())).Draw(rt, "final")))
+			},
 			"checkpoint": func(*rapid.T) {
 				var out bytes.Buffer
 				r.state.Checkpoint(r.Next()).Write(&out)

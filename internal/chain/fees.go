@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const maxFeeHistory = 1024 // blocks, as in go-ethereum
@@ -42,7 +43,7 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	end := min(newest.at(t), t.latest) + 1
-	first := max(end-min(end, uint64(count), maxFeeHistory), min(oldest, end-1))
+	first := max(end-min(end, promise.BlockNumber(count), maxFeeHistory), min(oldest, end-1))
 	fees := feeHistory{Oldest: hexutil.Uint64(first), BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.BaseFee)}, Ratios: []float64{}}
 	for number := first; number < end; number++ {
 		e, err := a.history.block(number)

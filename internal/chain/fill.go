@@ -1,12 +1,16 @@
 package chain
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
 
 // A fill is a block as /status shows it. It tells nothing of a leg that has not landed but that it exists.
 type fill struct {
-	Number uint64  `json:"number"`
-	Legs   int     `json:"legs"`
-	Full   float64 `json:"full"` // the share of its gas or of its bytes, whichever is larger
+	Number promise.BlockNumber `json:"number"`
+	Legs   int                 `json:"legs"`
+	Full   float64             `json:"full"` // the share of its gas or of its bytes, whichever is larger
 }
 
 // fills describes the blocks in memory, the open ones included.

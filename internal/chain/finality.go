@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -22,14 +23,14 @@ type finality struct {
 	asked    time.Time
 	leader   string // whoever sent the last View
 	height   uint64
-	accepted uint64 // the last block that the leader holds
-	posted   uint64 // the last block on its way there
+	accepted promise.BlockNumber // the last block that the leader holds
+	posted   promise.BlockNumber // the last block on its way there
 	postedAt time.Time
 }
 
 // A Target is the final block that a rebuild must reach, and whom to fetch it from.
 type Target struct {
-	Number            uint64
+	Number            promise.BlockNumber
 	Hash              common.Hash
 	Member, Sequencer string // Sequencer is empty if none has been heard from
 	Sequence          uint64 // the highest promise heard of, which the rebuilt disk must keep
@@ -83,9 +84,9 @@ func (c *Chain) distrust(now time.Time, next phase) {
 func (c *Chain) rebuild(target Target) {
 	if r := c.feed.best(func(r *replica) uint64 {
 		if r.last.Leading {
-			return 2 * r.last.Final
+			return uint64(2 * r.last.Final)
 		}
-		return 2*r.last.Final + 1
+		return uint64(2*r.last.Final + 1)
 	}); r != nil {
 		target.Sequencer = r.name
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // history finds sealed blocks and their transactions in the log. It follows the log by itself, away from the
@@ -32,8 +33,8 @@ type history struct {
 	open   []*entry // runs whose seal is still to come
 	bytes  int64    // of the blocks' records
 	index  index
-	floor  uint64 // the last block that a restart does not need
-	failed error  // a record was followed only in part, so nothing here can be believed
+	floor  promise.BlockNumber // the last block that a restart does not need
+	failed error               // a record was followed only in part, so nothing here can be believed
 }
 
 // An entry never changes once it is among the blocks.
@@ -71,7 +72,7 @@ func (h *history) erase() error {
 	return h.log.Reset(h.next)
 }
 
-func (h *history) checkpointed(final uint64) {
+func (h *history) checkpointed(final promise.BlockNumber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.floor = final
@@ -144,7 +145,7 @@ func (h *history) add(record uint64) error {
 }
 
 // oldest returns the block from which the history is whole.
-func (h *history) oldest() (uint64, error) {
+func (h *history) oldest() (promise.BlockNumber, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err := h.follow(); err != nil || len(h.blocks) == 0 || h.blocks[0].header.Number == 1 {
@@ -154,7 +155,7 @@ func (h *history) oldest() (uint64, error) {
 }
 
 // block returns a block that has been sealed.
-func (h *history) block(number uint64) (*entry, error) {
+func (h *history) block(number promise.BlockNumber) (*entry, error) {
 	if number == 0 {
 		header := protocol.GenesisHeader(h.genesis, h.chain)
 		return &entry{header: header, hash: header.Hash()}, nil
@@ -164,7 +165,7 @@ func (h *history) block(number uint64) (*entry, error) {
 	if err := h.follow(); err != nil {
 		return nil, err
 	}
-	if len(h.blocks) == 0 || number-h.blocks[0].header.Number >= uint64(len(h.blocks)) {
+	if len(h.blocks) == 0 || uint64(number-h.blocks[0].header.Number) >= uint64(len(h.blocks)) {
 		return nil, refusal.Pruned.Because("block %d", number)
 	}
 	return h.blocks[number-h.blocks[0].header.Number], nil

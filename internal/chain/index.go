@@ -14,7 +14,7 @@ import (
 
 // A place is a position in a block, or the block itself.
 type place struct {
-	block    uint64
+	block    promise.BlockNumber
 	position promise.Position
 }
 
@@ -56,7 +56,7 @@ func keyOf(hash common.Hash) uint64 { return maphash.Comparable(indexSeed, hash)
 func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(len(t.slots)-1)] }
 
 // addBlock adds the hash of a block, and those of its positions that are not void. Blocks must come in order.
-func (x *index) addBlock(number uint64, hash common.Hash, positions []common.Hash) {
+func (x *index) addBlock(number promise.BlockNumber, hash common.Hash, positions []common.Hash) {
 	const prefetchAhead = 8
 	x.add(hash, place{number, wholeBlock})
 	for i, hash := range positions {
@@ -119,6 +119,6 @@ func (t *indexTable) place(number uint64) place {
 	return place{s.first.block, s.first.position + promise.Position(number-s.firstNumber)} // wholeBlock + 1 wraps to 0
 }
 
-func (x *index) forgetBefore(block uint64) {
+func (x *index) forgetBefore(block promise.BlockNumber) {
 	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool { return t.spans[len(t.spans)-1].first.block < block })
 }

@@ -20,7 +20,7 @@ func TestIndexFindsEveryPlaceUntilItIsForgotten(t *testing.T) {
 	var x index
 	want := map[common.Hash]place{}
 	const blocks, kept = 200, 150
-	for number := uint64(1); number <= blocks; number++ {
+	for number := promise.BlockNumber(1); number <= blocks; number++ {
 		hash, positions := randomHash(), make([]common.Hash, random.IntN(1<<random.IntN(14)))
 		want[hash] = place{number, wholeBlock}
 		for i := range positions {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // rebuildRest keeps a failing rebuild from fetching a sequencer's accounts at every View.
@@ -82,8 +83,8 @@ func (d *diskStore) fetchState(ctx context.Context, target Target, final protoco
 
 // fetchBlocks visits the blocks that settlement retains, from first to the target. They are the chain's own only
 // if it succeeds, since the last one's hash vouches for the others.
-func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first uint64, visit func(*protocol.RollupBlock) error) error {
-	argument, _ := rlp.EncodeToBytes([]uint64{first, target.Number}) // cannot fail
+func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first promise.BlockNumber, visit func(*protocol.RollupBlock) error) error {
+	argument, _ := rlp.EncodeToBytes([]uint64{uint64(first), uint64(target.Number)}) // cannot fail
 	return d.node.Transport.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
 		var last common.Hash
 		for last != target.Hash {

@@ -28,7 +28,7 @@ type head struct {
 
 func (h head) appendTo(b []byte) []byte {
 	b = append(b, h.kind)
-	b = binary.BigEndian.AppendUint64(b, h.start.Block)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.start.Block))
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(h.start.Count)), h.hashes)
 }
 
@@ -37,7 +37,7 @@ func (h head) size() int { return headBytes + int(h.hashes)*common.HashLength }
 
 func readHead(in *wire.Reader) (h head) {
 	if b := in.Take(headBytes); b != nil {
-		h.kind, h.start.Block = b[0], binary.BigEndian.Uint64(b[1:])
+		h.kind, h.start.Block = b[0], promise.BlockNumber(binary.BigEndian.Uint64(b[1:]))
 		h.start.Count, h.hashes = promise.Position(binary.BigEndian.Uint32(b[9:])), binary.BigEndian.Uint32(b[13:])
 	}
 	return h

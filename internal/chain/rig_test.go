@@ -132,16 +132,16 @@ func (r *rig) pingAll(mark protocol.Cursor) {
 	}
 }
 
-func (r *rig) legs(block uint64, first promise.Position, txs ...[]byte) {
-	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: 100*block + uint64(first), Txs: txs})
+func (r *rig) legs(block promise.BlockNumber, first promise.Position, txs ...[]byte) {
+	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: uint64(100*block + promise.BlockNumber(first)), Txs: txs})
 }
 
 // view shows the chain's own block as final.
-func (r *rig) view(final, accepted uint64) {
+func (r *rig) view(final, accepted promise.BlockNumber) {
 	r.foreignView(final, r.state.block(final).hash, accepted)
 }
 
-func (r *rig) foreignView(final uint64, hash common.Hash, accepted uint64) {
+func (r *rig) foreignView(final promise.BlockNumber, hash common.Hash, accepted promise.BlockNumber) {
 	r.deliver("l1", &protocol.SettlementStatus{Chains: []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted}}})
 }
 
@@ -162,7 +162,7 @@ func (r *rig) seal() *block {
 	return r.state.head()
 }
 
-func (r *rig) sealed() uint64 { return r.state.head().Header.Number }
+func (r *rig) sealed() promise.BlockNumber { return r.state.head().Header.Number }
 
 func (r *rig) restore(checkpoint []byte) (*State, error) {
 	if checkpoint == nil {

@@ -72,7 +72,7 @@ func (a *api) errUntrusted() error {
 	return refusal.Unavailable.Because("%s has not been checked against settlement yet", a.rules.Name)
 }
 
-type tips struct{ latest, final uint64 }
+type tips struct{ latest, final promise.BlockNumber }
 
 func (a *api) tips() (tips, error) {
 	p := a.published()
@@ -85,7 +85,7 @@ func (a *api) tips() (tips, error) {
 // A tag names a block.
 type tag struct {
 	name   string // empty for a number
-	number uint64
+	number promise.BlockNumber
 }
 
 func (t *tag) UnmarshalText(text []byte) (err error) {
@@ -93,13 +93,15 @@ func (t *tag) UnmarshalText(text []byte) (err error) {
 	case "latest", "pending", "finalized", "safe", "earliest":
 		t.name = name
 	default:
-		t.number, err = hexutil.DecodeUint64(name)
+		var number uint64
+		number, err = hexutil.DecodeUint64(name)
+		t.number = promise.BlockNumber(number)
 	}
 	return err
 }
 
 // at resolves a tag, which is latest if nil. Legs are private until they land, so there is no pending block.
-func (t *tag) at(tips tips) uint64 {
+func (t *tag) at(tips tips) promise.BlockNumber {
 	switch {
 	case t == nil || t.name == "latest" || t.name == "pending":
 		return tips.latest
@@ -207,7 +209,7 @@ func (a *api) account(render func(accounts.Account) any) jsonrpc.Method {
 		if err := p.Bind(&address, &which); err != nil {
 			return nil, err
 		}
-		var number, latest uint64
+		var number, latest promise.BlockNumber
 		var account func() accounts.Account
 		err := a.read(ctx, func(s *State) {
 			number, latest = which.at(tips{s.durable, s.final}), s.durable

@@ -23,6 +23,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // served is a rig whose records are copied to a real log before each call.
@@ -85,7 +86,7 @@ func TestASuspectChainAnswersNoRead(t *testing.T) {
 func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	for nonce := range uint64(4) {
-		s.legs(nonce+1, 0, alice.pay(nonce))
+		s.legs(promise.BlockNumber(nonce+1), 0, alice.pay(nonce))
 	}
 	s.seal()
 	s.seal()

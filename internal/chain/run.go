@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Run runs the chain that n is named after, until ctx ends or its disk fails.
@@ -46,7 +47,7 @@ type process struct {
 type progress struct {
 	Counts
 	cursor        protocol.Cursor
-	sealed, final uint64
+	sealed, final promise.BlockNumber
 	trusted       bool
 }
 

@@ -29,9 +29,9 @@ type State struct {
 	accounts *accounts.Table
 	sealed   []*block // consecutive, from the final block or a little before it
 	open     []*block // those that hold legs, in order
-	final    uint64
-	durable  uint64 // the last block that may be shown
-	sequence uint64 // the highest promise heard of
+	final    promise.BlockNumber
+	durable  promise.BlockNumber // the last block that may be shown
+	sequence uint64              // the highest promise heard of
 
 	// These two are the room in which take builds a record.
 	legs   []storedLeg
@@ -103,14 +103,14 @@ func (s *State) rules() *genesis.Chain { return &s.genesis.Chains[s.chain] }
 func (s *State) head() *block { return s.sealed[len(s.sealed)-1] }
 
 // block returns a sealed block, or nil if it is not in memory.
-func (s *State) block(number uint64) *block {
-	if i := number - s.sealed[0].Header.Number; i < uint64(len(s.sealed)) {
+func (s *State) block(number promise.BlockNumber) *block {
+	if i := uint64(number - s.sealed[0].Header.Number); i < uint64(len(s.sealed)) {
 		return s.sealed[i]
 	}
 	return nil
 }
 
-func (s *State) held(after uint64) (held []protocol.Cursor) {
+func (s *State) held(after promise.BlockNumber) (held []protocol.Cursor) {
 	for _, blocks := range [][]*block{s.sealed, s.open} {
 		for _, b := range blocks {
 			if b.Header.Number > after && len(b.Hashes) > 0 {
@@ -181,7 +181,7 @@ func (s *State) execute(b *block, tx *verifiedTx, counts *Counts) storedLeg {
 }
 
 // opened returns the open block with that number, or a new one that endRun will add.
-func (s *State) opened(number uint64) *block {
+func (s *State) opened(number promise.BlockNumber) *block {
 	if i := slices.IndexFunc(s.open, func(b *block) bool { return b.Header.Number == number }); i >= 0 {
 		return s.open[i]
 	}
@@ -245,16 +245,16 @@ func (s *State) seal(write func(record []byte) uint64) {
 	}
 }
 
-func (s *State) finalize(number uint64) {
+func (s *State) finalize(number promise.BlockNumber) {
 	s.final, s.durable = number, max(s.durable, number)
-	if behind := number - s.sealed[0].Header.Number; behind > keepFinal {
+	if behind := uint64(number - s.sealed[0].Header.Number); behind > keepFinal {
 		s.sealed = slices.Delete(s.sealed, 0, int(behind-keepFinal))
 	}
 }
 
 // accountAt returns a function that works out an account as it was after a block, or nil if that block is not in
 // memory. The function scans every later transfer, so it is made to run on any goroutine.
-func (s *State) accountAt(address common.Address, number uint64) func() accounts.Account {
+func (s *State) accountAt(address common.Address, number promise.BlockNumber) func() accounts.Account {
 	if s.block(number) == nil {
 		return nil
 	}

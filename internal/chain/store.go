@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A checkpoint is due when the log has grown by checkpointRatio times the last one's size. That adds a twelfth to
@@ -41,7 +42,7 @@ type diskStore struct {
 	// These belong to the event loop.
 	failed         bool // an Append has; nothing after it may count as durable
 	checkpointing  bool
-	checkpointed   uint64 // the final block of the last checkpoint
+	checkpointed   promise.BlockNumber // the final block of the last checkpoint
 	checkpointSize int64
 	grown          int64 // since then
 }
@@ -192,7 +193,7 @@ func (d *diskStore) write(ctx context.Context, c *Checkpoint, bytesPerSecond flo
 	return err
 }
 
-func (d *diskStore) noteCheckpoint(final uint64) {
+func (d *diskStore) noteCheckpoint(final promise.BlockNumber) {
 	d.checkpointed = final
 	if info, err := os.Stat(d.checkpointPath()); err == nil {
 		d.checkpointSize = info.Size()

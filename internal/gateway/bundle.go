@@ -48,7 +48,7 @@ func readBundle(rules *genesis.Genesis, params []*fastjson.Value, now time.Time,
 	if r.Txs, err = readTransactions(rules, bundle.GetArray("txs")); err != nil {
 		return nil, err
 	}
-	chain, last := rules.ChainByID(r.Txs[0].ChainID), uint64(math.MaxUint64)
+	chain, last := rules.ChainByID(r.Txs[0].ChainID), promise.BlockNumber(math.MaxUint64)
 	bundle.GetObject().Visit(func(name []byte, v *fastjson.Value) {
 		if err != nil || v.Type() == fastjson.TypeNull {
 			return
@@ -69,7 +69,7 @@ func readBundle(rules *genesis.Genesis, params []*fastjson.Value, now time.Time,
 			}
 		case "blockNumber":
 			if limit, err = readLimit(name, v); limit > 0 {
-				last = min(last, limit)
+				last = min(last, promise.BlockNumber(limit))
 			}
 		} // The rest is about reverts, refunds and builders, and there are none of those.
 	})
@@ -78,7 +78,7 @@ func readBundle(rules *genesis.Genesis, params []*fastjson.Value, now time.Time,
 		r = lookupOf(r)
 	case last < math.MaxUint64:
 		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
-		r.MaxBlocksAhead = min(max(last, closed+1)-closed, genesis.MaxBlocksAhead)
+		r.MaxBlocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
 	}
 	return r, err
 }

@@ -81,8 +81,8 @@ func (r *replica) Reply(reply *Reply) {
 func (r *replica) Write(raftlog.Write) { r.writes++ }
 func (*replica) Gateways() []string    { return []string{"gateway"} }
 
-func (*replica) FetchAccounts(int, uint64) {}
-func (*replica) Wake()                     {}
+func (*replica) FetchAccounts(int, promise.BlockNumber) {}
+func (*replica) Wake()                                  {}
 
 func (r *replica) Decided(raftlog.EntryID) { r.work(r.cluster.decisionTime) }
 
@@ -126,7 +126,7 @@ func newCluster(t *testing.T) *cluster {
 }
 
 // seal returns when a block of the first chain seals.
-func (c *cluster) seal(block uint64) time.Time {
+func (c *cluster) seal(block promise.BlockNumber) time.Time {
 	return time.UnixMilli(c.network.Genesis.SealMs(0, block))
 }
 
@@ -222,7 +222,7 @@ func (c *cluster) suspend(d time.Duration) {
 }
 
 // propose has the leader put a transfer on the first chain in its log. It returns the block that is open for it.
-func (c *cluster) propose() (open uint64) {
+func (c *cluster) propose() (open promise.BlockNumber) {
 	c.t.Helper()
 	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, c.frames)))
 	if err != nil {
@@ -240,7 +240,7 @@ func (c *cluster) propose() (open uint64) {
 }
 
 // promisedBlocks returns the block of each promise that a leader has passed on to be signed.
-func (c *cluster) promisedBlocks() (blocks []uint64) {
+func (c *cluster) promisedBlocks() (blocks []promise.BlockNumber) {
 	c.t.Helper()
 	for _, o := range c.outputs {
 		if o.reply == nil {
@@ -259,7 +259,7 @@ func (c *cluster) promisedBlocks() (blocks []uint64) {
 
 // expectLegsIn checks that every request was placed in that block: in each living replica's book, and in all legs that
 // were sent. They must have left before the block sealed.
-func (c *cluster) expectLegsIn(block uint64) {
+func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 	c.t.Helper()
 	want := protocol.Cursor{Block: block, Count: promise.Position(c.frames)}
 	for _, r := range c.replicas {

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // settleTime is far more than a cluster needs to place an entry anew, and far less than a slot.
 const settleTime = 500 * time.Millisecond
 
-func (c *cluster) expectPromises(blocks ...uint64) {
+func (c *cluster) expectPromises(blocks ...promise.BlockNumber) {
 	c.t.Helper()
 	if got := c.promisedBlocks(); !slices.Equal(got, blocks) {
 		c.t.Errorf("the promises are for the blocks %v, want %v", got, blocks)
@@ -37,7 +39,7 @@ func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
 
 			c.stalled = false
 			c.run(settleTime)
-			block := open + story.blocksLater
+			block := open + promise.BlockNumber(story.blocksLater)
 			c.expectPromises(block, block)
 			c.expectLegsIn(block)
 			if placedAnew := c.leader().placedAnew > 0; placedAnew != (block != open) {
@@ -51,7 +53,7 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	c := newCluster(t)
 	term := c.leader().Replica.Term()
 	c.stalled = true
-	var open uint64
+	var open promise.BlockNumber
 	const entries = entriesInFlight / 2
 	for range entries {
 		open = c.propose()
@@ -69,7 +71,7 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 			t.Errorf("%s has gone from term %d to %d", r.name, term, r.Replica.Term())
 		}
 	}
-	c.expectPromises(slices.Repeat([]uint64{open + 1}, entries)...)
+	c.expectPromises(slices.Repeat([]promise.BlockNumber{open + 1}, entries)...)
 }
 
 func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {

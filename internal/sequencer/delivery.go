@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -44,7 +45,7 @@ type clockReading struct {
 
 type ping struct {
 	sent  time.Time
-	final uint64
+	final promise.BlockNumber
 }
 
 type report struct {

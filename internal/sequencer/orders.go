@@ -7,15 +7,16 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // orders is what the operator has set in motion, as far as it concerns one reign.
 type orders struct {
-	pauses      []admission.Pause         // to propose
-	unconfirmed []func()                  // one for each pause, proposed or not
-	overridden  bool                      // the override has been proposed
-	fetched     [genesis.MaxChains]uint64 // the block for which the accounts have been asked
-	adoptions   []admission.AccountsChunk // to propose
+	pauses      []admission.Pause                      // to propose
+	unconfirmed []func()                               // one for each pause, proposed or not
+	overridden  bool                                   // the override has been proposed
+	fetched     [genesis.MaxChains]promise.BlockNumber // the block for which the accounts have been asked
+	adoptions   []admission.AccountsChunk              // to propose
 }
 
 // Pause stops new promises on a chain, or lets them resume. Open ones are delivered as ever. It calls done once
@@ -70,7 +71,7 @@ func (s *Sequencer) planOverride(gates []admission.BlockWindow) *admission.Overr
 	o := &admission.Override{NextSequence: max(s.Replica.Term(), max(s.witness, s.book.NextSequence)+1<<32)}
 	for i, gate := range gates {
 		due := max(gate.Due, g.BlockAt(i, s.now.UnixMilli()))
-		o.Closed = append(o.Closed, due+uint64((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+genesis.MaxBlocksAhead)
+		o.Closed = append(o.Closed, due+promise.BlockNumber((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+genesis.MaxBlocksAhead)
 	}
 	return o
 }
@@ -85,7 +86,7 @@ func (s *Sequencer) fetchAccounts() {
 }
 
 // Adopt takes the result of Host.FetchAccounts. With no pieces, the fetch failed and is tried again.
-func (s *Sequencer) Adopt(chain int, block uint64, pieces [][]byte) {
+func (s *Sequencer) Adopt(chain int, block promise.BlockNumber, pieces [][]byte) {
 	r := s.serving
 	if r == nil || r.fetched[chain] != block {
 		return

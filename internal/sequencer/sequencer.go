@@ -44,7 +44,7 @@ type Host interface {
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
 	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
-	FetchAccounts(chain int, block uint64)
+	FetchAccounts(chain int, block promise.BlockNumber)
 	// Decided is told of each entry that the book has applied, for a simulation to check.
 	Decided(at raftlog.EntryID)
 }

@@ -43,13 +43,13 @@ func (h *deafHost) Send(to string, message any) {
 	}
 }
 
-func (h *deafHost) Reply(r *Reply)                { h.answered = append(h.answered, r.Submit) }
-func (*deafHost) Gateways() []string              { return []string{"a", "b"} }
-func (*deafHost) FetchAccounts(int, uint64)       {}
-func (*deafHost) SendLegs(string, *protocol.Legs) {}
-func (*deafHost) Decided(raftlog.EntryID)         {}
-func (*deafHost) Wake()                           {}
-func (h *deafHost) Write(raftlog.Write)           { h.writes++ }
+func (h *deafHost) Reply(r *Reply)                       { h.answered = append(h.answered, r.Submit) }
+func (*deafHost) Gateways() []string                     { return []string{"a", "b"} }
+func (*deafHost) FetchAccounts(int, promise.BlockNumber) {}
+func (*deafHost) SendLegs(string, *protocol.Legs)        {}
+func (*deafHost) Decided(raftlog.EntryID)                {}
+func (*deafHost) Wake()                                  {}
+func (h *deafHost) Write(raftlog.Write)                  { h.writes++ }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{host: &deafHost{holding: map[string]protocol.FrameID{}}, now: time.Unix(1e9, 0)}

@@ -16,12 +16,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
-func (h *nodeHost) FetchAccounts(chain int, block uint64) {
+func (h *nodeHost) FetchAccounts(chain int, block promise.BlockNumber) {
 	go func() {
 		var pieces [][]byte
-		err := h.Transport.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, block), func(in *bufio.Reader) (err error) {
+		err := h.Transport.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, uint64(block)), func(in *bufio.Reader) (err error) {
 			pieces, err = h.readPieces(in)
 			return err
 		})
@@ -57,7 +58,7 @@ func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) erro
 	if asker.Role != config.ChainRole {
 		return transport.ErrForbidden
 	}
-	var block uint64
+	var block promise.BlockNumber
 	var snapshot *accounts.Snapshot
 	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
 		err := h.Call(context.Background(), func() {

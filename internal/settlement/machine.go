@@ -25,6 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // formatVersion is the first field of entries and checkpoints.
@@ -111,7 +112,7 @@ type state struct {
 
 // A chainEnd is a chain's last accepted block, and the pieces so far of its next.
 type chainEnd struct {
-	Number  uint64
+	Number  promise.BlockNumber
 	Hash    common.Hash
 	Partial record.Rollup
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -219,7 +220,7 @@ func (m *Member) draftPieces() (pieces []piece) {
 }
 
 // view adds what the machine holds to the fold's view, and leaves out the landings that the asker knows.
-func (m *Member) view(known []uint64) *protocol.SettlementStatus {
+func (m *Member) view(known []promise.BlockNumber) *protocol.SettlementStatus {
 	view := *m.machine.keeper.View()
 	view.Accepted, view.Chains = m.machine.next()-1, slices.Clone(view.Chains)
 	for chain := range view.Chains {

@@ -273,9 +273,9 @@ func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
 	r.post("ferrow", blockAfter(protocol.GenesisHeader(r.genesis, 0), 1, 1))
 	r.pass(100*time.Millisecond, nil)
 	for _, c := range []struct {
-		final    []uint64
+		final    []promise.BlockNumber
 		landings int
-	}{{[]uint64{4}, 1}, {nil, 0}, {[]uint64{3}, 2}} {
+	}{{[]promise.BlockNumber{4}, 1}, {nil, 0}, {[]promise.BlockNumber{3}, 2}} {
 		r.Receive(r.now, "sequencer-1", &protocol.WantSettlementStatus{Final: c.final})
 		if view := r.sent[len(r.sent)-1].(*protocol.SettlementStatus); view.Accepted != 7 || view.Chains[0].Accepted != 1 || len(view.Chains[0].Inclusions) != c.landings {
 			t.Fatalf("after %v the view is %+v", c.final, view)

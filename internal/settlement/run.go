@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -99,7 +100,7 @@ func offerTransfers(n *node.Node, follower *verdictstore.Store) {
 		return follower.Feed(w, from)
 	})
 	n.Transport.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
-		var span struct{ From, To uint64 }
+		var span struct{ From, To promise.BlockNumber }
 		if asker.Role != config.ChainRole || rlp.DecodeBytes(argument, &span) != nil {
 			return transport.ErrForbidden
 		}

@@ -148,13 +148,13 @@ func (g *Genesis) ChainByName(name string) int {
 }
 
 // SealMs returns when a block seals, in Unix milliseconds. Block 0 is the empty genesis block.
-func (g *Genesis) SealMs(chain int, block uint64) int64 {
+func (g *Genesis) SealMs(chain int, block promise.BlockNumber) int64 {
 	return g.TimeMs + g.Chains[chain].OffsetMs + int64(block)*g.SlotMs
 }
 
 // BlockAt returns the last block whose seal is due at that time.
-func (g *Genesis) BlockAt(chain int, unixMs int64) uint64 {
-	return uint64(max(0, unixMs-g.SealMs(chain, 0)) / g.SlotMs)
+func (g *Genesis) BlockAt(chain int, unixMs int64) promise.BlockNumber {
+	return promise.BlockNumber(max(0, unixMs-g.SealMs(chain, 0)) / g.SlotMs)
 }
 
 // Validate reports every value that a network could not run with.

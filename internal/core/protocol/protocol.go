@@ -116,11 +116,12 @@ type FrameID struct{ Incarnation, Session, Frame uint64 }
 
 // A OpenSlot is a chain's open block, as keelhaul_slots shows it.
 type OpenSlot struct {
-	OpenBlock, GasLeft uint64
-	Accepting          bool
-	MinGasPrice        uint64      // admits a plain transfer to a recipient that is not in demand
-	SuggestedGasPrice  uint64      // admits a transfer to any recipient, with room for the price to rise
-	MaxPenalty         uint256.Int // the largest on sale
+	OpenBlock         promise.BlockNumber
+	GasLeft           uint64
+	Accepting         bool
+	MinGasPrice       uint64      // admits a plain transfer to a recipient that is not in demand
+	SuggestedGasPrice uint64      // admits a transfer to any recipient, with room for the price to rise
+	MaxPenalty        uint256.Int // the largest on sale
 }
 
 // Submit carries requests. Within a session the leader takes frames 0, 1, 2… in that order only, and a higher
@@ -166,7 +167,7 @@ type SignedBatch struct {
 
 // A Cursor is a place in a chain's stream of legs: Count legs of Block, and everything before them.
 type Cursor struct {
-	Block uint64
+	Block promise.BlockNumber
 	Count promise.Position
 }
 
@@ -179,10 +180,10 @@ func (c Cursor) Compare(d Cursor) int {
 // cursor has reached Mark, so a round trip measures the whole way of a leg, backlog included. A chain's cursor is
 // the later of the last leg that it holds and {sealed + 1, 0}.
 type Ping struct {
-	ID           uint64 // opaque to the chain
-	SentMs       uint64 // the sequencer's clock
-	CommitCursor Cursor // the end of what this replica knows to be committed
-	Final        uint64 // the chain's last block that is final in this replica's book
+	ID           uint64              // opaque to the chain
+	SentMs       uint64              // the sequencer's clock
+	CommitCursor Cursor              // the end of what this replica knows to be committed
+	Final        promise.BlockNumber // the chain's last block that is final in this replica's book
 	Leading      bool
 	// SuggestedGasPrice is Slot.SuggestedGasPrice, for the chain to tell wallets.
 	SuggestedGasPrice uint64
@@ -193,7 +194,7 @@ type Pong struct {
 	ID       uint64
 	ChainMs  uint64   // the chain's clock
 	Held     []Cursor // how many legs each block after Ping.Final holds or was sealed with; empty ones are left out
-	Sealed   uint64
+	Sealed   promise.BlockNumber
 	Sequence uint64 // the highest promise that the chain has heard of
 }
 
@@ -208,7 +209,7 @@ type PullLegs struct {
 // has reached After, where the stream stood before this message; otherwise something was lost, and it pulls again.
 type Legs struct {
 	After    Cursor
-	Block    uint64
+	Block    promise.BlockNumber
 	First    promise.Position
 	Sequence uint64 // the promise of the last transaction
 	Leading  bool   // the sender is the leader
@@ -224,12 +225,12 @@ type ChainStatusReport struct {
 // A ChainStatus is what one sequencer knows of one chain.
 type ChainStatus struct {
 	Known     bool
-	DelayMs   uint64 // the round trip of a leg, or the wait so far if that is longer
-	SilentMs  uint64 // the age of the newest Ping that the chain has answered
-	ArrivalMs uint64 // the chain's clock when a leg sent now would arrive
-	Final     uint64 // Held starts after this block
+	DelayMs   uint64              // the round trip of a leg, or the wait so far if that is longer
+	SilentMs  uint64              // the age of the newest Ping that the chain has answered
+	ArrivalMs uint64              // the chain's clock when a leg sent now would arrive
+	Final     promise.BlockNumber // Held starts after this block
 	Held      []Cursor
-	Sealed    uint64
+	Sealed    promise.BlockNumber
 	Sequence  uint64
 }
 
@@ -260,11 +261,12 @@ type Statements struct {
 
 // A Header describes a sealed rollup block.
 type Header struct {
-	ChainID, Number uint64
-	ParentHash      common.Hash // Genesis.Hash for block 0
-	TxRoot          common.Hash // Keccak of the block's hashes, in order
-	StateDigest     common.Hash // accounts.Table.Digest after the block
-	GasUsed         uint64
+	ChainID     uint64
+	Number      promise.BlockNumber
+	ParentHash  common.Hash // Genesis.Hash for block 0
+	TxRoot      common.Hash // Keccak of the block's hashes, in order
+	StateDigest common.Hash // accounts.Table.Digest after the block
+	GasUsed     uint64
 }
 
 // A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
@@ -280,7 +282,7 @@ type PostBlocks struct {
 
 // WantSettlementStatus asks for a View. Only settlement's leader answers.
 type WantSettlementStatus struct {
-	Final []uint64 // by chain, the last block that the asker knows to be final; empty to ask for no Landings
+	Final []promise.BlockNumber // by chain, the last block that the asker knows to be final; empty to ask for no Landings
 }
 
 // A SettlementStatus is the state of the game after one settlement block. Each one stands alone, so any may be skipped.
@@ -304,16 +306,16 @@ const MaxInclusions = 64
 
 // A ChainFinality is settlement's knowledge of one chain.
 type ChainFinality struct {
-	Final      uint64
+	Final      promise.BlockNumber
 	FinalHash  common.Hash
-	Accepted   uint64      // the last block that settlement holds, perhaps for its next block
-	Inclusions []Inclusion // the non-empty final blocks after After, in order
-	After      uint64      // from WantView.Final
+	Accepted   promise.BlockNumber // the last block that settlement holds, perhaps for its next block
+	Inclusions []Inclusion         // the non-empty final blocks after After, in order
+	After      promise.BlockNumber // from WantView.Final
 }
 
 // A Inclusion says which positions of a final block hold a transaction: the first Count, less the Voids.
 type Inclusion struct {
-	Block uint64
+	Block promise.BlockNumber
 	Count promise.Position
 	Voids []promise.Position
 }

@@ -33,7 +33,7 @@ func AppendStatement(b []byte, p *promise.Promise) []byte {
 	b = AppendUint(AppendUint(AppendAmount(b, &p.Penalty), p.Deadline), uint64(len(p.Legs)))
 	for i := range p.Legs {
 		leg := &p.Legs[i]
-		b = AppendUint(AppendUint(AppendUint(b, leg.ChainID), leg.BlockNumber), uint64(leg.Position))
+		b = AppendUint(AppendUint(AppendUint(b, leg.ChainID), uint64(leg.BlockNumber)), uint64(leg.Position))
 		b = append(b, leg.TxHash[:]...)
 	}
 	return b
@@ -133,7 +133,7 @@ func (r *Reader) Statement(p *promise.Promise, sequence uint64) {
 	p.Sequence, p.RequestID, p.Beneficiary, p.Penalty, p.Deadline = sequence, r.Hash(), r.Address(), r.Amount(), r.Uint()
 	p.Legs = p.Legs[:0]
 	for range r.UpTo(promise.MaxLegs) {
-		p.Legs = append(p.Legs, promise.Leg{ChainID: r.Uint(), BlockNumber: r.Uint(), Position: promise.Position(r.UpTo(1<<32 - 1)), TxHash: r.Hash()})
+		p.Legs = append(p.Legs, promise.Leg{ChainID: r.Uint(), BlockNumber: promise.BlockNumber(r.Uint()), Position: promise.Position(r.UpTo(1<<32 - 1)), TxHash: r.Hash()})
 	}
 	if len(p.Legs) == 0 {
 		r.Fail()

@@ -160,7 +160,7 @@ func TestNewTransactionsDoNotOvertakeThoseThatArePromisedAfresh(t *testing.T) {
 type answering struct{ Backend }
 
 func (answering) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
-	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: r.Txs[0].Nonce}}}}, nil)
+	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}}}}, nil)
 }
 
 func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {

@@ -28,8 +28,8 @@ func promiseAt(sequence uint64) *promise.Promise {
 // blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *Block {
 	body := Body{First: 1000 * number, Count: count, Actions: [][]byte{(&Action{OperatorTx: new(OperatorTx)}).Encode()}, Rollups: []Rollup{
-		{Header: protocol.Header{ChainID: 7, Number: 2*number - 1}},
-		{Header: protocol.Header{ChainID: 7, Number: 2 * number}, Hashes: Flatten([]common.Hash{{}, {byte(number)}})},
+		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
+		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)}, Hashes: Flatten([]common.Hash{{}, {byte(number)}})},
 	}}
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+i))

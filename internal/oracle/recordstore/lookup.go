@@ -119,7 +119,7 @@ func (s *Store) Statements(sequence, most uint64) (body *record.Body, recordedAt
 }
 
 // Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.
-func (s *Store) Position(chainID, block uint64, position promise.Position) (hash common.Hash, finalAt uint64, err error) {
+func (s *Store) Position(chainID uint64, block promise.BlockNumber, position promise.Position) (hash common.Hash, finalAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r, err := s.rollup(chainID, block)
@@ -131,7 +131,7 @@ func (s *Store) Position(chainID, block uint64, position promise.Position) (hash
 }
 
 // Rollup returns a final rollup block.
-func (s *Store) Rollup(chainID, block uint64) (*record.Rollup, error) {
+func (s *Store) Rollup(chainID uint64, block promise.BlockNumber) (*record.Rollup, error) {
 	s.mu.RLock()
 	r, err := s.rollup(chainID, block)
 	s.mu.RUnlock()
@@ -146,7 +146,7 @@ func (s *Store) Rollup(chainID, block uint64) (*record.Rollup, error) {
 }
 
 // FirstRollup returns the number of a chain's oldest retained block, if it has any.
-func (s *Store) FirstRollup(chainID uint64) (block uint64, ok bool) {
+func (s *Store) FirstRollup(chainID uint64) (block promise.BlockNumber, ok bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if list := s.rollups[chainID]; len(list) > 0 {
@@ -175,9 +175,9 @@ func (s *Store) index(number uint64) (*index, error) {
 	return &s.indexes[number-s.first], nil
 }
 
-func (s *Store) rollup(chainID, block uint64) (rollup, error) {
+func (s *Store) rollup(chainID uint64, block promise.BlockNumber) (rollup, error) {
 	list := s.rollups[chainID]
-	if len(list) == 0 || block-list[0].Number >= uint64(len(list)) {
+	if len(list) == 0 || uint64(block-list[0].Number) >= uint64(len(list)) {
 		return rollup{}, refusal.Pruned
 	}
 	return list[block-list[0].Number], nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // recentBlocks stay in memory: a bundle's earlier legs are judged a few blocks after they became final.
@@ -46,9 +47,10 @@ type index struct {
 }
 
 type rollup struct {
-	ChainID, Number uint64
-	FinalAt         uint64
-	Offset, Count   uint32 // of its hashes
+	ChainID       uint64
+	Number        promise.BlockNumber
+	FinalAt       uint64
+	Offset, Count uint32 // of its hashes
 }
 
 // Open opens or creates the store in dir. Damage costs it the blocks from there on.

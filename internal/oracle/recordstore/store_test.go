@@ -29,8 +29,8 @@ func promiseAt(sequence uint64) *promise.Promise {
 // blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *record.Block {
 	body := record.Body{First: 1000 * number, Count: count, Actions: [][]byte{(&record.Action{OperatorTx: new(record.OperatorTx)}).Encode()}, Rollups: []record.Rollup{
-		{Header: protocol.Header{ChainID: 7, Number: 2*number - 1}},
-		{Header: protocol.Header{ChainID: 7, Number: 2 * number}, Hashes: record.Flatten([]common.Hash{{}, {byte(number)}})},
+		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
+		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)}, Hashes: record.Flatten([]common.Hash{{}, {byte(number)}})},
 	}}
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+i))
@@ -63,8 +63,8 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 }
 
 func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
-	hash, finalAt, positionErr := s.Position(7, 2*number, 1)
-	rollup, rollupErr := s.Rollup(7, 2*number)
+	hash, finalAt, positionErr := s.Position(7, promise.BlockNumber(2*number), 1)
+	rollup, rollupErr := s.Rollup(7, promise.BlockNumber(2*number))
 	ruling, _, rulingErr := s.BlockVerdicts(number)
 	after, _, statementErr := s.Statement(1000*number + count)
 	for _, err := range []error{positionErr, rollupErr, rulingErr, statementErr} {

@@ -29,7 +29,7 @@ func (s *State) Accepts(b *record.Block) error {
 	for i := range b.Rollups {
 		header := &b.Rollups[i].Header
 		chain := s.genesis.ChainByID(header.ChainID)
-		if chain < 0 || header.Number != s.Chains[chain].Final.Header.Number+added[chain]+1 {
+		if chain < 0 || header.Number != s.Chains[chain].Final.Header.Number+promise.BlockNumber(added[chain])+1 {
 			return fmt.Errorf("block %d holds block %d of chain %d out of turn", b.Number, header.Number, header.ChainID)
 		}
 		added[chain]++

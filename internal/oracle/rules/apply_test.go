@@ -263,7 +263,7 @@ func BenchmarkFold(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		for i := range promise.Position(40_000) {
-			legs := []promise.Leg{g.Leg(rulestest.Ferrow, g.Height+4, i, 1), g.Leg(rulestest.Quay, g.Height+3, i/3, 1)}
+			legs := []promise.Leg{g.Leg(rulestest.Ferrow, promise.BlockNumber(g.Height+4), i, 1), g.Leg(rulestest.Quay, promise.BlockNumber(g.Height+3), i/3, 1)}
 			g.Log(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
 		}
 		g.Seal(rulestest.Ferrow, slices.Repeat([]byte{1}, 40_000)...)

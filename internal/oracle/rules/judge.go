@@ -17,7 +17,7 @@ type History interface {
 	// Statement returns the promise log's entry with that sequence number, and the block that holds it; or nil.
 	Statement(sequence uint64) (p *promise.Promise, recordedAt uint64, err error)
 	// Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.
-	Position(chainID, block uint64, position promise.Position) (hash common.Hash, finalAt uint64, err error)
+	Position(chainID uint64, block promise.BlockNumber, position promise.Position) (hash common.Hash, finalAt uint64, err error)
 	// Retired returns a verdict that a Ruling retired.
 	Retired(promiseHash common.Hash) (record.Verdict, bool)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A follower's part of a data directory.
@@ -207,7 +208,7 @@ func (f *Store) Check(a *record.Action) (done bool, err error) {
 
 // Rollups yields a chain's blocks from one number to another, as far as they are final and retained.
 // The newest final block is always retained.
-func (f *Store) Rollups(chain int, from, to uint64, yield func(*record.Rollup) error) error {
+func (f *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(*record.Rollup) error) error {
 	var newest record.Rollup
 	if _, err := f.answer(func(s *rules.State) (any, error) { newest = s.Chains[chain].Final; return nil, nil }); err != nil {
 		return err

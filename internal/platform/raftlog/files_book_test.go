@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 var bookFiles = Options{Streams: admission.Streams, LogBytes: 4 << 10}
@@ -44,11 +45,11 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 	for index := uint64(1); index <= last; index++ {
 		view := &protocol.SettlementStatus{Height: index, Recorded: book.NextSequence - 1, Escrow: l.genesis.Escrow, Chains: make([]protocol.ChainFinality, 2)}
 		if index > 1 {
-			view.Chains[0] = protocol.ChainFinality{Final: index - 1, After: index - 2, Inclusions: []protocol.Inclusion{{Block: index - 1, Count: 1}}}
+			view.Chains[0] = protocol.ChainFinality{Final: promise.BlockNumber(index - 1), After: promise.BlockNumber(index - 2), Inclusions: []protocol.Inclusion{{Block: promise.BlockNumber(index - 1), Count: 1}}}
 		}
 		entry := admission.Entry{ElapsedMs: 8000, Settlement: view}
 		for chain, first := range []uint64{index, 1} {
-			entry.Windows = append(entry.Windows, admission.BlockWindow{First: first, SealHeight: 1000, Healthy: true})
+			entry.Windows = append(entry.Windows, admission.BlockWindow{First: promise.BlockNumber(first), SealHeight: 1000, Healthy: true})
 			entry.Frames = append(entry.Frames, transferRequest(&l.genesis.Chains[chain], byte(index)))
 		}
 		l.entries = append(l.entries, &pb.Entry{Index: new(index), Term: new(uint64(1)), Data: entry.Encode()})
@@ -57,7 +58,7 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 		}
 		l.fingerprints = append(l.fingerprints, book.Fingerprint())
 	}
-	if promises := book.NextSequence - 1; promises != 2*last || book.Final(0) != last-1 {
+	if promises := book.NextSequence - 1; promises != 2*last || uint64(book.Final(0)) != last-1 {
 		t.Fatalf("%d entries made %d promises and %d final blocks", last, promises, book.Final(0))
 	}
 	return l

@@ -62,11 +62,11 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 			entry.Settlement = &protocol.SettlementStatus{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: ms * perMs, Chains: make([]protocol.ChainFinality, len(g.Chains))}
 		}
 		for i := range g.Chains {
-			if entry.Windows[i] = (BlockWindow{First: open, SealHeight: open * 2}); entry.Settlement != nil {
+			if entry.Windows[i] = (BlockWindow{First: promise.BlockNumber(open), SealHeight: open * 2}); entry.Settlement != nil {
 				final := (ms+3000-uint64(i%2)*1000)/2000 - 1
-				entry.Settlement.Chains[i].Final = final
+				entry.Settlement.Chains[i].Final = promise.BlockNumber(final)
 				if count := promise.Position(counts[[2]uint64{uint64(i), final}]); count > 0 {
-					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: final, Count: count}}
+					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: promise.BlockNumber(final), Count: count}}
 				}
 			}
 		}

@@ -211,7 +211,7 @@ func (r *rig) restart() {
 	}
 }
 
-func (r *rig) at(leg promise.Leg, block uint64, position promise.Position) {
+func (r *rig) at(leg promise.Leg, block promise.BlockNumber, position promise.Position) {
 	r.Helper()
 	if leg.BlockNumber != block || leg.Position != position {
 		r.Fatalf("promised block %d position %d; want %d and %d", leg.BlockNumber, leg.Position, block, position)
@@ -335,7 +335,7 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r := newRig(t)
 	r.promised(spend{from: 1})
-	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{7, 0}}})
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{7, 0}}})
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
@@ -371,10 +371,10 @@ func (r *rig) adopt(senders ...byte) {
 func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
 	const first, last = 3, 2 * protocol.MaxInclusions // each holds one leg
 	r := newRig(t)
-	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []uint64{last, 0}}})
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{last, 0}}})
 	c := &r.view.Chains[ferrow]
 	for c.Final = last; len(c.Inclusions) < protocol.MaxInclusions; {
-		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions)), Count: 1})
+		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: promise.BlockNumber(last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions))), Count: 1})
 	}
 	r.apply(Entry{Settlement: &r.view})
 	r.adopt(bytes.Repeat([]byte{1}, last-first+1)...)
@@ -397,9 +397,9 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 		}
 		type place struct {
 			chain int
-			block uint64
+			block promise.BlockNumber
 		}
-		gas, counts, last := map[place]uint64{}, map[place]uint32{}, [2]uint64{}
+		gas, counts, last := map[place]uint64{}, map[place]uint32{}, [2]promise.BlockNumber{}
 		chains := rapid.IntRange(ferrow, quay)
 		finalize := func(chain int, missed func(uint32) uint32) {
 			c := &r.view.Chains[chain]

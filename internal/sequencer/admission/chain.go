@@ -29,11 +29,11 @@ type chain struct {
 }
 
 type chainTotals struct {
-	First    uint64 // the first block whose cut-off has not passed; it never goes back
-	Final    uint64
-	Closed   uint64 // while Adopting, the last block that may hold a leg
-	Adopting bool   // the accounts cannot be trusted: no promises until the chain's own have replaced them
-	Paused   bool   // by the operator
+	First    promise.BlockNumber // the first block whose cut-off has not passed; it never goes back
+	Final    promise.BlockNumber
+	Closed   promise.BlockNumber // while Adopting, the last block that may hold a leg
+	Adopting bool                // the accounts cannot be trusted: no promises until the chain's own have replaced them
+	Paused   bool                // by the operator
 	Budget   budget
 }
 
@@ -51,7 +51,7 @@ type block struct {
 }
 
 type blockTotals struct {
-	Number    uint64
+	Number    promise.BlockNumber
 	Completes uint64   // promises that have no later seal to wait for
 	Exposure  exposure // the penalties of the promises that have a leg here
 	Deadline  uint64   // the earliest of their deadlines
@@ -77,7 +77,7 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 }
 
 // tail returns the only block that may take the next leg without a spill, and what it holds. Earlier ones are closed.
-func (c *chain) tail() (number uint64, used usage) {
+func (c *chain) tail() (number promise.BlockNumber, used usage) {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number >= c.First {
 		return c.blocks[n-1].Number, c.blocks[n-1].used
 	}
@@ -85,7 +85,7 @@ func (c *chain) tail() (number uint64, used usage) {
 }
 
 // fit returns the block that legs of that size would go to, and what it holds without them.
-func (c *chain) fit(space usage) (number uint64, used usage) {
+func (c *chain) fit(space usage) (number promise.BlockNumber, used usage) {
 	number, used = c.tail()
 	if !c.holds(used.plus(space)) {
 		return number + 1, usage{}
@@ -94,7 +94,7 @@ func (c *chain) fit(space usage) (number uint64, used usage) {
 }
 
 // open returns the block with that number, which must not be before the last.
-func (c *chain) open(number uint64) *block {
+func (c *chain) open(number promise.BlockNumber) *block {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number == number {
 		return c.blocks[n-1]
 	}
@@ -190,7 +190,7 @@ func (c *chain) settle(view *protocol.ChainFinality, height uint64) {
 	c.Final = max(c.Final, view.Final)
 }
 
-func (c *chain) block(number uint64) *block {
+func (c *chain) block(number promise.BlockNumber) *block {
 	if i := slices.IndexFunc(c.blocks, func(b *block) bool { return b.Number == number }); i >= 0 {
 		return c.blocks[i]
 	}

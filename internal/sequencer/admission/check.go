@@ -20,7 +20,7 @@ type plan struct {
 
 type plannedLeg struct {
 	chain int
-	block uint64
+	block promise.BlockNumber
 	debit uint256.Int
 }
 
@@ -146,7 +146,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	offered := tx.GasPrice(c.BaseFee)
 	chain := uint8(planned.chain)
 	switch {
-	case !c.holds(space) || block >= c.First+r.MaxBlocksAhead:
+	case !c.holds(space) || block >= c.First+promise.BlockNumber(r.MaxBlocksAhead):
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case recipientUsed+recipientGas > share:
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}

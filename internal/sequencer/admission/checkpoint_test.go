@@ -62,7 +62,7 @@ func (h *history) step() {
 		e.Settlement = h.nextView()
 	}
 	if h.oneIn(400) {
-		e.Override = &Override{NextSequence: h.NextSequence + 1<<32, Closed: []uint64{h.gates[ferrow].First + 3, h.gates[quay].First + 3}}
+		e.Override = &Override{NextSequence: h.NextSequence + 1<<32, Closed: []promise.BlockNumber{h.gates[ferrow].First + 3, h.gates[quay].First + 3}}
 		clear(h.given)
 	}
 	var requests []*protocol.Request
@@ -371,7 +371,7 @@ func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 	before := r.Fingerprint()
 	r.save(0)
 	r.restart()
-	for chain, block := range []uint64{9, 8} {
+	for chain, block := range []promise.BlockNumber{9, 8} {
 		want := []protocol.Legs{{Block: block, Txs: [][]byte{request.Txs[chain].Raw}, Sequence: 1}}
 		if got := r.allLegs(chain, 1000); !reflect.DeepEqual(got, want) || r.Fingerprint() != before {
 			t.Fatalf("chain %d is sent %+v; want %+v, from the same book", chain, got, want)

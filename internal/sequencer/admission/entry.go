@@ -39,13 +39,13 @@ type Entry struct {
 
 // A BlockWindow is the leader's judgement of one chain.
 type BlockWindow struct {
-	First      uint64 // the first block whose cut-off has not passed; 0 if the chain gets no promises
-	SealHeight uint64 // the settlement height expected when First seals
-	Healthy    bool   // nothing shows the chain to be in trouble, so it may sell large penalties
+	First      promise.BlockNumber // the first block whose cut-off has not passed; 0 if the chain gets no promises
+	SealHeight uint64              // the settlement height expected when First seals
+	Healthy    bool                // nothing shows the chain to be in trouble, so it may sell large penalties
 
 	// The blocks after Known, up to Due, have reached their seal. Held says how many of their legs the chain has
 	// acknowledged; it leaves out the blocks with none.
-	Known, Due uint64
+	Known, Due promise.BlockNumber
 	Held       []protocol.Cursor
 }
 
@@ -81,8 +81,8 @@ func (g *Gates) DecodeRLP(in *rlp.Stream) error {
 }
 
 func (g *BlockWindow) decode(fields []byte) (err error) {
-	var healthy uint64
-	for _, number := range [...]*uint64{&g.First, &g.SealHeight, &healthy, &g.Known, &g.Due} {
+	var first, healthy, known, due uint64
+	for _, number := range [...]*uint64{&first, &g.SealHeight, &healthy, &known, &due} {
 		*number, fields, err = rlp.SplitUint64(fields)
 		if err != nil {
 			return err
@@ -91,6 +91,9 @@ func (g *BlockWindow) decode(fields []byte) (err error) {
 	if healthy > 1 {
 		return wire.ErrMalformed
 	}
+	g.First = promise.BlockNumber(first)
+	g.Known = promise.BlockNumber(known)
+	g.Due = promise.BlockNumber(due)
 	g.Healthy = healthy == 1
 	held, fields, err := rlp.SplitList(fields)
 	if err != nil || len(fields) > 0 {
@@ -112,14 +115,14 @@ func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
 	if listErr != nil || blockErr != nil || countErr != nil || count > math.MaxUint32 || len(fields) > 0 {
 		return cursor, nil, wire.ErrMalformed
 	}
-	return protocol.Cursor{Block: block, Count: promise.Position(count)}, rest, nil
+	return protocol.Cursor{Block: promise.BlockNumber(block), Count: promise.Position(count)}, rest, nil
 }
 
 // An Override is an operator's decision to go on although promises may have been lost. It steps over every
 // sequence number and block that they could have used.
 type Override struct {
 	NextSequence uint64
-	Closed       []uint64 // by chain, the last block to leave alone
+	Closed       []promise.BlockNumber // by chain, the last block to leave alone
 }
 
 // A Pause is an operator's order to make no new promises on a chain, or to make them again.

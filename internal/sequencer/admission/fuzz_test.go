@@ -27,7 +27,7 @@ func FuzzEntry(f *testing.F) {
 		r := busyRig(t)
 		fuzztest.LimitAllocations(t, frame, func() {
 			_, _ = DecodeEntry(frame)
-			r.gates[ferrow] = BlockWindow{First: first, SealHeight: first, Known: known, Due: due, Held: []protocol.Cursor{{Block: 5, Count: promise.Position(held)}}}
+			r.gates[ferrow] = BlockWindow{First: promise.BlockNumber(first), SealHeight: first, Known: promise.BlockNumber(known), Due: promise.BlockNumber(due), Held: []protocol.Cursor{{Block: 5, Count: promise.Position(held)}}}
 			r.apply(Entry{Frames: [][]byte{frame}})
 			r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: promise.Position(landed)})
 		})

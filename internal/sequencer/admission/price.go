@@ -7,6 +7,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Block space costs the base fee until it is in demand. Demand is measured as a load, where 1 is all that the base
@@ -41,7 +42,7 @@ func (c *chain) holds(u usage) bool { return u.gas <= c.GasLimit && u.bytes <= c
 
 // backlogLoad returns the chain's load if its last open block has that number and usage. The blocks before it are
 // closed, so they count as full.
-func (c *chain) backlogLoad(block uint64, used usage) load {
+func (c *chain) backlogLoad(block promise.BlockNumber, used usage) load {
 	return load(block-c.First)*fullLoad + load(used.weight())*fullLoad/load(c.GasLimit)
 }
 

@@ -18,7 +18,7 @@ func (b *Book) Busy() bool {
 }
 
 // Final returns a chain's last final block.
-func (b *Book) Final(chain int) uint64 { return b.chains[chain].Final }
+func (b *Book) Final(chain int) promise.BlockNumber { return b.chains[chain].Final }
 
 // Paused reports whether the operator has paused a chain.
 func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
@@ -137,7 +137,7 @@ func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
 
 // FinalAccounts captures a chain's accounts as of its last final block. It returns nil while that block is being
 // closed, which is soon over, and while Adopting.
-func (b *Book) FinalAccounts(chain int) (block uint64, snapshot *accounts.Snapshot) {
+func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *accounts.Snapshot) {
 	if c := b.chains[chain]; !c.closing() && !c.Adopting {
 		return c.Final, c.accounts.Snapshot()
 	}
@@ -148,6 +148,6 @@ func (b *Book) FinalAccounts(chain int) (block uint64, snapshot *accounts.Snapsh
 func (b *Book) Adopting(chain int) bool { return b.chains[chain].Adopting }
 
 // Wanted reports whether it is time for an Adoption, and returns the block that must be final in it.
-func (b *Book) Wanted(chain int) (block uint64, wanted bool) {
+func (b *Book) Wanted(chain int) (block promise.BlockNumber, wanted bool) {
 	return b.chains[chain].Closed, b.chains[chain].readyToAdopt()
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -71,7 +72,7 @@ func Check(h *history.History) *Result {
 	}
 	a.judgeWaiting(^history.Time(0))
 	for _, c := range a.chains {
-		c.advance(^uint64(0))
+		c.advance(^promise.BlockNumber(0))
 	}
 	a.record.readThrough(^uint64(0))
 	a.service.endStretch(a.service.latest)

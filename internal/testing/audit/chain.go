@@ -38,8 +38,8 @@ type chain struct {
 	ahead  *history.Block // read, but not yet reached
 	hashes map[uint64]common.Hash
 
-	number uint64         // of the block that has been reached
-	block  *history.Block // that block, if the history has it
+	number promise.BlockNumber // of the block that has been reached
+	block  *history.Block      // that block, if the history has it
 	booked booking
 }
 
@@ -99,7 +99,7 @@ func (c *chain) look(r *history.Request, leg *history.Leg) landing {
 }
 
 // advance leaves every block before that number.
-func (c *chain) advance(number uint64) {
+func (c *chain) advance(number promise.BlockNumber) {
 	for c.number < number {
 		c.leave()
 		c.number, c.block = number, nil
@@ -117,10 +117,10 @@ func (c *chain) checkHeader() {
 	if protocol.TxRoot(c.block.Hashes) != header.TxRoot || header.Hash() != c.block.Hash {
 		c.violate(Finality, "the content of %s block %d does not have the block's hash", c.Name, c.number)
 	}
-	if parent, ok := c.hashes[c.number-1]; ok && parent != header.ParentHash {
+	if parent, ok := c.hashes[uint64(c.number-1)]; ok && parent != header.ParentHash {
 		c.violate(Finality, "%s block %d does not build on the final block before it", c.Name, c.number)
 	}
-	c.hashes[c.number] = c.block.Hash
+	c.hashes[uint64(c.number)] = c.block.Hash
 }
 
 // leave checks a block once all its promises are known.

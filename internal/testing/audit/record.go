@@ -8,6 +8,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A record reads the settlement blocks as far as the promises need them.
@@ -31,7 +32,7 @@ type summary struct {
 
 type rollupBlock struct {
 	chain  int
-	number uint64
+	number promise.BlockNumber
 }
 
 type finality struct {
@@ -137,7 +138,7 @@ func (r *record) checkLookups(block *history.Settlement) {
 	}
 }
 
-func (r *record) finalAt(chain int, number uint64) uint64 {
+func (r *record) finalAt(chain int, number promise.BlockNumber) uint64 {
 	if final, ok := r.finals[rollupBlock{chain, number}]; ok {
 		return final.height
 	}

@@ -7,24 +7,25 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // checkSightings holds what single nodes said, and the chains' blocks, against the settlement record.
 func (a *auditor) checkSightings(sightings []*history.Observation) {
-	checkFinal := func(chain int, number uint64, hash common.Hash) {
+	checkFinal := func(chain int, number promise.BlockNumber, hash common.Hash) {
 		if final := a.record.finals[rollupBlock{chain, number}]; final.hash != hash {
 			a.violate(Finality, "%s gave %s for its final block %d, and settlement has %s", a.Genesis.Chains[chain].Name, hash, number, final.hash)
 		}
 	}
 	for _, c := range a.chains {
 		for _, number := range slices.Sorted(maps.Keys(c.hashes)) {
-			checkFinal(c.index, number, c.hashes[number])
+			checkFinal(c.index, promise.BlockNumber(number), c.hashes[number])
 		}
 	}
 	for _, s := range sightings {
 		switch s.Subject {
 		case history.FinalBlock:
-			checkFinal(int(s.Chain), s.Number, s.Hash)
+			checkFinal(int(s.Chain), promise.BlockNumber(s.Number), s.Hash)
 		case history.OracleDigest:
 			if block := a.record.summary(s.Number); block != nil && block.digest != s.Hash {
 				a.violate(OraclesAgree, "after settlement block %d, %s had digest %s and the verdicts came with %s", s.Number, s.Node, s.Hash, block.digest)

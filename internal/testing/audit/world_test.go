@@ -56,10 +56,10 @@ func (w *world) promise() {
 	w.dropped, w.hidden = map[common.Hash]bool{hashOf(unlucky, 1): true}, map[int]bool{300: true}
 	var nonces [senders][2]uint32
 	for i := range promised {
-		sender, block := uint32(i%senders), uint64(i/20+2)
+		sender, block := uint32(i%senders), promise.BlockNumber(i/20+2)
 		r := &history.Request{Sender: sender, Scheduled: history.Time(i) * second / 10, Latency: 5000, Attempts: 1, Outcome: history.Promised}
 		r.Receipt = &history.Receipt{
-			Sequence: uint64(2*i + 1), Epoch: uint64(1 + i/700), Deadline: 2*block + 30, Penalty: uint256.Int{penalty}, Beneficiary: common.Address{byte(sender), 1},
+			Sequence: uint64(2*i + 1), Epoch: uint64(1 + i/700), Deadline: uint64(2*block + 30), Penalty: uint256.Int{penalty}, Beneficiary: common.Address{byte(sender), 1},
 		}
 		for chain, every := range []int{1, 4} {
 			if i%every != 0 {
@@ -84,7 +84,7 @@ func (w *world) promise() {
 
 func (w *world) seal() {
 	for chain := range w.blocks {
-		for number := range uint64(lastBlock + 1) {
+		for number := range promise.BlockNumber(lastBlock + 1) {
 			block := new(history.Block)
 			block.Header.ChainID, block.Header.Number = w.Genesis.Chains[chain].ChainID, number
 			w.blocks[chain] = append(w.blocks[chain], block)
@@ -115,7 +115,7 @@ func (w *world) settle() {
 			block.Hash = block.Header.Hash()
 			parent = block.Hash
 			at := w.settlement[2*number+1]
-			at.Final = append(at.Final, history.Final{Chain: uint8(chain), Number: uint64(number), Hash: block.Hash})
+			at.Final = append(at.Final, history.Final{Chain: uint8(chain), Number: promise.BlockNumber(number), Hash: block.Hash})
 		}
 	}
 	paid := make([]uint64, senders)

@@ -5,6 +5,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Block is a final rollup block, as its own chain gave it.
@@ -28,7 +29,7 @@ type Settlement struct {
 // A Final is a rollup block that a settlement block makes final.
 type Final struct {
 	Chain  uint8
-	Number uint64
+	Number promise.BlockNumber
 	Hash   common.Hash
 }
 

@@ -48,7 +48,7 @@ type Leg struct {
 	Recipient uint32
 	Hash      common.Hash
 	Position  promise.Position
-	Block     uint64
+	Block     promise.BlockNumber
 }
 
 // A Receipt holds what the legs do not already say of a promise.

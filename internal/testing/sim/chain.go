@@ -106,7 +106,7 @@ func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, se
 		}
 		block, snapshot := from.core.Book().FinalAccounts(c.chain)
 		if snapshot != nil {
-			accounts = append(binary.BigEndian.AppendUint64(nil, block), written(snapshot.Write)...)
+			accounts = append(binary.BigEndian.AppendUint64(nil, uint64(block)), written(snapshot.Write)...)
 		}
 		return snapshot != nil
 	}, func(ok bool) {

@@ -103,7 +103,7 @@ func (f *follower) Statement(sequence uint64) (*promise.Promise, uint64, error) 
 	return nil, 0, nil
 }
 
-func (f *follower) Position(chainID, block uint64, position promise.Position) (common.Hash, uint64, error) {
+func (f *follower) Position(chainID uint64, block promise.BlockNumber, position promise.Position) (common.Hash, uint64, error) {
 	for _, b := range slices.Backward(f.store.blocks) {
 		for i := range b.Rollups {
 			if r := &b.Rollups[i]; r.Header.ChainID == chainID && r.Header.Number == block {

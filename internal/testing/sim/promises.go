@@ -29,8 +29,9 @@ type promised struct {
 }
 
 type position struct {
-	chainID, block uint64
-	index          promise.Position
+	chainID uint64
+	block   promise.BlockNumber
+	index   promise.Position
 }
 
 func positionOf(leg promise.Leg) position {

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A sequencerNode is the sequencer.Host of one sequencer, and the raftlog.Machine around it.
@@ -99,7 +100,7 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	})
 }
 
-func (s *sequencerNode) FetchAccounts(chain int, block uint64) {
+func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
 	var pieces [][]byte
 	s.fetch(s.chains[chain].node, func() bool {
 		state := s.chains[chain].core.State()

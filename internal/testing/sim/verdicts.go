@@ -124,7 +124,7 @@ func (w *world) unsettled() (lacking string) {
 }
 
 // lastFilled returns a chain's last final block that is not empty.
-func (j *judge) lastFilled(chain int) uint64 {
+func (j *judge) lastFilled(chain int) promise.BlockNumber {
 	for _, b := range slices.Backward(j.final[chain]) {
 		if len(b.Hashes) > 0 {
 			return b.Header.Number
@@ -156,7 +156,7 @@ func (j *judge) checkVerdict(p *promised) {
 	due := p.recordedAt
 	for i, leg := range p.Legs {
 		b := finalBlock{at: p.Deadline}
-		if blocks := j.final[j.Genesis.ChainByID(leg.ChainID)]; leg.BlockNumber < uint64(len(blocks)) {
+		if blocks := j.final[j.Genesis.ChainByID(leg.ChainID)]; leg.BlockNumber < promise.BlockNumber(len(blocks)) {
 			b = blocks[leg.BlockNumber]
 		}
 		if b.at > p.Deadline || int(leg.Position) >= len(b.Hashes) || b.Hashes[leg.Position] != leg.TxHash {

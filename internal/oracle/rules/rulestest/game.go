@@ -86,7 +86,7 @@ func NewStore(t Tester, dir string) *recordstore.Store {
 
 func TxOf(n byte) common.Hash { return common.Hash{n} }
 
-func (g *Game) Leg(chain int, block uint64, position promise.Position, tx byte) promise.Leg {
+func (g *Game) Leg(chain int, block promise.BlockNumber, position promise.Position, tx byte) promise.Leg {
 	return promise.Leg{ChainID: g.Rules.Chains[chain].ChainID, BlockNumber: block, Position: position, TxHash: TxOf(tx)}
 }
 

@@ -23,7 +23,7 @@ func (l *Liar) newPromise() *promise.Promise {
 	p.Beneficiary = common.Address{byte(l.Draw(3))}
 	for range 1 + l.Draw(2) {
 		chain := l.Draw(2)
-		p.Legs = append(p.Legs, l.Leg(chain, l.Headers[chain].Number+uint64(l.Draw(3)), promise.Position(l.Draw(2)), byte(1+l.Draw(2))))
+		p.Legs = append(p.Legs, l.Leg(chain, l.Headers[chain].Number+promise.BlockNumber(l.Draw(3)), promise.Position(l.Draw(2)), byte(1+l.Draw(2))))
 	}
 	l.Made = append(l.Made, p)
 	return p

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestPercentilesAreCloseAndNeverFlatter(t *testing.T) {
@@ -42,7 +43,7 @@ func stalledRun() (*history.Run, []*history.Request) {
 	}
 	var requests []*history.Request
 	for at := history.Time(0); at < 22*second; at += second / 100 {
-		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Legs: []history.Leg{{Block: uint64(at/(2*second)) + 1}}}
+		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Legs: []history.Leg{{Block: promise.BlockNumber(at/(2*second)) + 1}}}
 		if at >= 155*second/10 {
 			r.Latency = max(r.Latency, (167 * second / 10).Since(at))
 		}

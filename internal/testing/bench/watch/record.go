@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 type quantity = hexutil.Uint64
@@ -37,7 +38,7 @@ func (w *Watcher) collect(ctx context.Context) error {
 		if err := w.collectRollup(ctx, chain, i, &rollup); err != nil {
 			return err
 		}
-		block.Final = append(block.Final, history.Final{Chain: uint8(chain), Number: uint64(rollup.Number), Hash: rollup.Hash})
+		block.Final = append(block.Final, history.Final{Chain: uint8(chain), Number: promise.BlockNumber(rollup.Number), Hash: rollup.Hash})
 	}
 	if err := retry(ctx, w.oracles, func(url string) error { return w.readVerdicts(ctx, url, block) }); err != nil {
 		return err

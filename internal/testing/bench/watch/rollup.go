@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // chainLimit is short, so that a paused chain does not hold up the rest of the record.
@@ -26,7 +27,7 @@ type rollupHeader struct {
 // collectRollup writes a final block to the history, as its chain gives it. A chain may be down, or may have been
 // rebuilt without its old blocks: then the block comes from settlement, and the chain is asked again at the end.
 func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *rollupHeader) error {
-	number := uint64(header.Number)
+	number := promise.BlockNumber(header.Number)
 	block, err := w.askChain(ctx, chain, number)
 	if err != nil {
 		if rereads := w.rereads[chain]; len(rereads) == 0 || rereads[len(rereads)-1]+genesis.MaxBlocksAhead < number {
@@ -44,7 +45,7 @@ func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *r
 	return err
 }
 
-func (w *Watcher) askChain(ctx context.Context, chain int, number uint64) (*history.Block, error) {
+func (w *Watcher) askChain(ctx context.Context, chain int, number promise.BlockNumber) (*history.Block, error) {
 	ctx, cancel := context.WithTimeout(ctx, chainLimit)
 	defer cancel()
 	rules := w.run.Genesis.Chains[chain]
@@ -68,7 +69,7 @@ func (w *Watcher) askChain(ctx context.Context, chain int, number uint64) (*hist
 func (w *Watcher) askSettlement(ctx context.Context, url string, index int, h *rollupHeader) (*history.Block, error) {
 	block := &history.Block{Hash: h.Hash}
 	block.Header = protocol.Header{
-		ChainID: uint64(h.ChainID), Number: uint64(h.Number), ParentHash: h.ParentHash, TxRoot: h.TxRoot, StateDigest: h.StateDigest, GasUsed: uint64(h.GasUsed),
+		ChainID: uint64(h.ChainID), Number: promise.BlockNumber(h.Number), ParentHash: h.ParentHash, TxRoot: h.TxRoot, StateDigest: h.StateDigest, GasUsed: uint64(h.GasUsed),
 	}
 	for offset := new(quantity); offset != nil; {
 		var page struct {
@@ -89,7 +90,7 @@ func (w *Watcher) reread(ctx context.Context) {
 	for chain, numbers := range w.rereads {
 		for _, number := range append(numbers, w.final[chain]) {
 			if block, err := w.askChain(ctx, chain, number); err == nil && number > 0 {
-				w.out.Sightings.Add(&history.Observation{At: w.now(), Subject: history.FinalBlock, Chain: uint8(chain), Number: number, Hash: block.Hash})
+				w.out.Sightings.Add(&history.Observation{At: w.now(), Subject: history.FinalBlock, Chain: uint8(chain), Number: uint64(number), Hash: block.Hash})
 			}
 		}
 	}

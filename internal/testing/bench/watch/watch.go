@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -36,10 +37,10 @@ type Watcher struct {
 
 	// These belong to Follow.
 	members, oracles *rpcclient.Pool
-	height           uint64   // the next to collect
-	judged           uint64   // the highest sequence number with a verdict
-	final            []uint64 // by chain
-	rereads          [][]uint64
+	height           uint64                // the next to collect
+	judged           uint64                // the highest sequence number with a verdict
+	final            []promise.BlockNumber // by chain
+	rereads          [][]promise.BlockNumber
 
 	mu            sync.Mutex
 	goal          goal
@@ -52,7 +53,7 @@ type Watcher struct {
 // A goal is how far the record must reach before every promise of the run has its verdict.
 type goal struct {
 	sequence, deadline uint64
-	blocks             []uint64
+	blocks             []promise.BlockNumber
 	closed             bool // no more promises will come
 }
 
@@ -67,8 +68,8 @@ type Progress struct {
 func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *history.Writer) (*Watcher, error) {
 	chains := len(run.Genesis.Chains)
 	w := &Watcher{
-		run: run, nodes: nodes, out: out, final: make([]uint64, chains), rereads: make([][]uint64, chains),
-		goal: goal{blocks: make([]uint64, chains)}, samples: map[uint64]common.Hash{},
+		run: run, nodes: nodes, out: out, final: make([]promise.BlockNumber, chains), rereads: make([][]promise.BlockNumber, chains),
+		goal: goal{blocks: make([]promise.BlockNumber, chains)}, samples: map[uint64]common.Hash{},
 		beneficiaries: map[common.Address]bool{}, health: map[string]health{},
 	}
 	var members, oracles []string
