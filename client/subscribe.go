@@ -39,7 +39,7 @@ func (r *Recorded) UnmarshalJSON(text []byte) error {
 
 // A Judged is a verdict, with the promise that it is about.
 type Judged struct {
-	Sequence    uint64
+	Sequence    promise.Sequence
 	PromiseHash common.Hash
 	Beneficiary common.Address
 	Verdict
@@ -55,7 +55,7 @@ func (j *Judged) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &in); err != nil {
 		return err
 	}
-	j.Sequence, j.PromiseHash, j.Beneficiary = uint64(in.Sequence), in.PromiseHash, in.Beneficiary
+	j.Sequence, j.PromiseHash, j.Beneficiary = promise.Sequence(in.Sequence), in.PromiseHash, in.Beneficiary
 	return j.Verdict.UnmarshalJSON(text)
 }
 

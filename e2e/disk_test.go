@@ -160,7 +160,7 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 		before := s.g.promise(t, bundle(s.a.next(ferrow)))
 		s.handOver(name)
 		after := s.g.promise(t, bundle(s.a.next(ferrow)))
-		check(t, expect(after.Promise.Sequence-before.Promise.Sequence < 1<<20, "%s jumped the sequence number again", name))
+		check(t, expect(uint64(after.Promise.Sequence-before.Promise.Sequence) < 1<<20, "%s jumped the sequence number again", name))
 	}
 	// A chain takes the sequencers' accounts only if they match the digest in its last final block.
 	_, start = s.inject("wipe", "ferrow")
@@ -171,7 +171,7 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 
 // A disaster is an override, and the last promise known to be in the record before it.
 type disaster struct {
-	recorded      uint64
+	recorded      promise.Sequence
 	ordered, done time.Time
 }
 
@@ -188,7 +188,7 @@ func (s *scene) auditDisaster(disasters ...disaster) {
 		for r := range all {
 			if r.Kind == workload.Valid && r.Outcome == history.Promised {
 				receipts++
-				if slices.ContainsFunc(disasters, func(d disaster) bool { return r.Receipt.Sequence-d.recorded < 1<<20 }) {
+				if slices.ContainsFunc(disasters, func(d disaster) bool { return uint64(r.Receipt.Sequence-d.recorded) < 1<<20 }) {
 					mayBeLost++
 				}
 			}

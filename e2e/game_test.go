@@ -99,7 +99,7 @@ func (g *game) awaitRecorded(r *promise.Receipt) {
 	g.t.Helper()
 	harness.Eventually(g.t, "the statement is recorded", func() error {
 		b := call[struct{ FirstSequence hexutil.Uint64 }](g.t, g.oracle.url, "keelhaul_getSettlementBlock", "latest")
-		return expect(uint64(b.FirstSequence) > r.Promise.Sequence, "the log stands at %d", b.FirstSequence)
+		return expect(promise.Sequence(b.FirstSequence) > r.Promise.Sequence, "the log stands at %d", b.FirstSequence)
 	})
 }
 

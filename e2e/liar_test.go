@@ -92,7 +92,7 @@ type forger struct {
 	*gateway
 	t        *testing.T
 	key      *ecdsa.PrivateKey
-	next     uint64
+	next     promise.Sequence
 	block    promise.BlockNumber
 	deadline uint64
 }

@@ -28,7 +28,7 @@ func (r *Receipt) UnmarshalJSON(text []byte) error {
 func (r *Receipt) AppendJSON(b []byte) []byte {
 	b = r.Promise.AppendJSON(append(b, `{"promise":`...))
 	b = appendQuantity(b, `,"batch":{"epoch":`, uint64(r.Batch.Epoch))
-	b = appendQuantity(b, `,"firstSequence":`, r.Batch.FirstSequence)
+	b = appendQuantity(b, `,"firstSequence":`, uint64(r.Batch.FirstSequence))
 	b = appendQuantity(b, `,"count":`, uint64(r.Batch.Count))
 	b = appendData(b, `,"root":`, r.Batch.Root[:])
 	b = append(b, `},"proof":[`...)
@@ -40,7 +40,7 @@ func (r *Receipt) AppendJSON(b []byte) []byte {
 
 // AppendJSON appends the promise as it stands in a receipt.
 func (p *Promise) AppendJSON(b []byte) []byte {
-	b = appendQuantity(b, `{"sequence":`, p.Sequence)
+	b = appendQuantity(b, `{"sequence":`, uint64(p.Sequence))
 	b = appendData(b, `,"requestId":`, p.RequestID[:])
 	b = appendData(b, `,"beneficiary":`, p.Beneficiary[:])
 	b = appendAmount(b, `,"penalty":`, &p.Penalty)
@@ -84,7 +84,7 @@ func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	*r = Receipt{}
 	in.promise(v.Get("promise"), &r.Promise)
 	batch := v.Get("batch")
-	r.Batch.Epoch, r.Batch.FirstSequence = Epoch(in.quantity(batch, "epoch", 64)), in.quantity(batch, "firstSequence", 64)
+	r.Batch.Epoch, r.Batch.FirstSequence = Epoch(in.quantity(batch, "epoch", 64)), Sequence(in.quantity(batch, "firstSequence", 64))
 	r.Batch.Count = uint32(in.quantity(batch, "count", 32))
 	in.data(batch.Get("root"), "root", r.Batch.Root[:])
 	proof := in.list(v, "proof", MaxProofLength)
@@ -113,7 +113,7 @@ func (in *jsonReader) need(ok bool, name string) {
 }
 
 func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
-	p.Sequence, p.Deadline = in.quantity(statement, "sequence", 64), in.quantity(statement, "deadline", 64)
+	p.Sequence, p.Deadline = Sequence(in.quantity(statement, "sequence", 64)), in.quantity(statement, "deadline", 64)
 	in.data(statement.Get("requestId"), "requestId", p.RequestID[:])
 	in.data(statement.Get("beneficiary"), "beneficiary", p.Beneficiary[:])
 	in.need(p.Penalty.SetFromHex(string(statement.GetStringBytes("penalty"))) == nil, "penalty")

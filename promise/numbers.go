@@ -13,3 +13,6 @@ type Position uint32
 // A BlockNumber is the number of a rollup's block. The numbers of settlement blocks, such as a promise's deadline,
 // do not have this type.
 type BlockNumber uint64
+
+// A Sequence is a promise's sequence number, which is its place in the order of all promises. The first is 1.
+type Sequence uint64

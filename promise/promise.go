@@ -30,7 +30,7 @@ type Leg struct {
 // A Promise is the statement that the oracle judges: every leg is at its position in a block that is final by
 // settlement block Deadline, or Beneficiary is paid Penalty.
 type Promise struct {
-	Sequence    uint64
+	Sequence    Sequence
 	RequestID   common.Hash
 	Beneficiary common.Address
 	Penalty     uint256.Int
@@ -41,7 +41,7 @@ type Promise struct {
 // A Batch is what a sequencer signs: Count consecutive promises, admitted in Epoch, under one Merkle root.
 type Batch struct {
 	Epoch         Epoch
-	FirstSequence uint64
+	FirstSequence Sequence
 	Count         uint32
 	Root          common.Hash
 }
@@ -115,7 +115,7 @@ func (d Domain) Digest(b Batch) common.Hash {
 	defer h.release()
 	h.buf = append(h.buf, 0x19, 0x01)
 	h.word(h.word(domainTypeHash).word(nameHash).word(versionHash).uint(d.ChainID).word(d.Salt).sum(2))
-	h.word(h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(b.FirstSequence).uint(uint64(b.Count)).word(b.Root).sum(34))
+	h.word(h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(uint64(b.FirstSequence)).uint(uint64(b.Count)).word(b.Root).sum(34))
 	return h.sum(0)
 }
 
@@ -149,7 +149,7 @@ func (h *hasher) leg(leg Leg) *hasher {
 }
 
 func (h *hasher) promise(p *Promise, legs common.Hash) *hasher {
-	h.word(promiseTypeHash).uint(p.Sequence).word(p.RequestID).word(common.BytesToHash(p.Beneficiary[:]))
+	h.word(promiseTypeHash).uint(uint64(p.Sequence)).word(p.RequestID).word(common.BytesToHash(p.Beneficiary[:]))
 	return h.word(p.Penalty.Bytes32()).uint(p.Deadline).word(legs)
 }
 

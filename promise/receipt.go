@@ -50,7 +50,7 @@ func (r *Receipt) VerifyProof() error {
 	switch {
 	case len(p.Legs) == 0 || len(p.Legs) > MaxLegs:
 		return fmt.Errorf("%w: a promise has 1 to %d legs, not %d", ErrInvalidReceipt, MaxLegs, len(p.Legs))
-	case p.Sequence < b.FirstSequence || p.Sequence-b.FirstSequence >= uint64(b.Count):
+	case p.Sequence < b.FirstSequence || uint64(p.Sequence-b.FirstSequence) >= uint64(b.Count):
 		return fmt.Errorf("%w: sequence %d lies outside its batch", ErrInvalidReceipt, p.Sequence)
 	case len(r.Proof) > MaxProofLength || Fold(p.Hash(), r.Proof) != b.Root:
 		return fmt.Errorf("%w: the proof does not lead from the promise to the batch's root", ErrInvalidReceipt)

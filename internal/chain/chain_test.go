@@ -214,7 +214,7 @@ func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
 func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
 	legs := func(block promise.BlockNumber, first promise.Position, leading bool) *protocol.Legs {
 		after := protocol.Cursor{Block: block, Count: first}
-		return &protocol.Legs{After: after, Block: block, First: first, Sequence: uint64(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
+		return &protocol.Legs{After: after, Block: block, First: first, Sequence: promise.Sequence(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
 	}
 	apart := func() []any {
 		return []any{&protocol.Ping{}, legs(1, 2, true), legs(1, 4, true), legs(1, 5, false), legs(2, 6, false)}

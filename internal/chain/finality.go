@@ -32,8 +32,8 @@ type finality struct {
 type Target struct {
 	Number            promise.BlockNumber
 	Hash              common.Hash
-	Member, Sequencer string // Sequencer is empty if none has been heard from
-	Sequence          uint64 // the highest promise heard of, which the rebuilt disk must keep
+	Member, Sequencer string           // Sequencer is empty if none has been heard from
+	Sequence          promise.Sequence // the highest promise heard of, which the rebuilt disk must keep
 }
 
 func (c *Chain) askView(now time.Time) {

@@ -47,7 +47,7 @@ func readHead(in *wire.Reader) (h head) {
 type run struct {
 	start     protocol.Cursor
 	gasBefore uint64
-	sequence  uint64
+	sequence  promise.Sequence
 	digest    common.Hash // of the accounts after the last leg
 	legs      []storedLeg
 }
@@ -64,7 +64,7 @@ func (r *run) appendTo(b []byte) []byte {
 	for i := range r.legs {
 		b = append(b, r.legs[i].hash[:]...)
 	}
-	b = append(wire.AppendUint(wire.AppendUint(b, r.gasBefore), r.sequence), r.digest[:]...)
+	b = append(wire.AppendUint(wire.AppendUint(b, r.gasBefore), uint64(r.sequence)), r.digest[:]...)
 	for i := range r.legs {
 		b = wire.AppendBytes(append(b, r.legs[i].from[:]...), r.legs[i].raw)
 	}
@@ -76,7 +76,7 @@ func decodeRun(record []byte) (*run, error) {
 	in := wire.Reader{Rest: record}
 	h := readHead(&in)
 	hashes := wire.Reader{Rest: in.Take(uint64(h.size() - headBytes))}
-	r := &run{start: h.start, gasBefore: in.Uint(), sequence: in.Uint(), digest: in.Hash()}
+	r := &run{start: h.start, gasBefore: in.Uint(), sequence: promise.Sequence(in.Uint()), digest: in.Hash()}
 	r.legs = make([]storedLeg, 0, len(hashes.Rest)/common.HashLength)
 	for hashes.More() {
 		r.legs = append(r.legs, storedLeg{hashes.Hash(), in.Address(), in.Bytes()})

@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // Records are what a Store has appended and not lost, as disk.Log offers them.
@@ -29,7 +30,7 @@ type Records interface {
 type Checkpoint struct {
 	Final           protocol.Header
 	Resume, Applied uint64
-	Sequence        uint64
+	Sequence        promise.Sequence
 	accounts        *accounts.Snapshot
 }
 
@@ -148,7 +149,7 @@ func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 // Adopt returns the state at a final block, from what a sequencer sends as protocol.FinalState, if that matches
 // the header. An untouched table needs no transfer, so finalState may then be nil. The Store must then hold the
 // state's Checkpoint, and no record of a later block.
-func Adopt(g *genesis.Genesis, chain int, final protocol.Header, sequence uint64, finalState *bufio.Reader) (s *State, err error) {
+func Adopt(g *genesis.Genesis, chain int, final protocol.Header, sequence promise.Sequence, finalState *bufio.Reader) (s *State, err error) {
 	table := accounts.New(g.InitialBalance)
 	if finalState != nil {
 		// The block number does not matter: after empty blocks, an earlier state is as good.

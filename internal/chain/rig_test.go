@@ -133,7 +133,7 @@ func (r *rig) pingAll(mark protocol.Cursor) {
 }
 
 func (r *rig) legs(block promise.BlockNumber, first promise.Position, txs ...[]byte) {
-	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: uint64(100*block + promise.BlockNumber(first)), Txs: txs})
+	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: promise.Sequence(100*block + promise.BlockNumber(first)), Txs: txs})
 }
 
 // view shows the chain's own block as final.

@@ -31,7 +31,7 @@ type State struct {
 	open     []*block // those that hold legs, in order
 	final    promise.BlockNumber
 	durable  promise.BlockNumber // the last block that may be shown
-	sequence uint64              // the highest promise heard of
+	sequence promise.Sequence    // the highest promise heard of
 
 	// These two are the room in which take builds a record.
 	legs   []storedLeg

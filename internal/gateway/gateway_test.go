@@ -156,7 +156,7 @@ func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcom
 	case r.Kind == protocol.KindReceipt && !known:
 		return protocol.Outcome{}
 	case !known:
-		p = promise.Promise{Sequence: uint64(len(l.promised) + 1), RequestID: r.ID, Beneficiary: r.Txs[0].From}
+		p = promise.Promise{Sequence: promise.Sequence(len(l.promised) + 1), RequestID: r.ID, Beneficiary: r.Txs[0].From}
 		p.Penalty.SetUint64(uint64(len(r.Txs)) * 10 * 21_000 * 1e9)
 		for _, tx := range r.Txs {
 			if next := l.nonces[tx.ChainID]; tx.Nonce != next {
@@ -168,7 +168,7 @@ func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcom
 		l.promised[r.ID] = p
 	}
 	a.Batches = append(a.Batches, l.sign(&p))
-	return protocol.Outcome{Number: p.Sequence, Batch: uint16(len(a.Batches) - 1), Statement: wire.AppendStatement(nil, &p)}
+	return protocol.Outcome{Number: uint64(p.Sequence), Batch: uint16(len(a.Batches) - 1), Statement: wire.AppendStatement(nil, &p)}
 }
 
 // sign makes p the second of a batch of three.

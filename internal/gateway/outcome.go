@@ -31,7 +31,7 @@ func (r *outcomeReader) read(ask protocol.RequestKind, o *protocol.Outcome, batc
 	case o.Refusal != refusal.None:
 		return nil, r.refusal(o)
 	case ask == protocol.KindNonce:
-		return o.Number, nil
+		return o.NextNonce(), nil
 	case ask == protocol.KindReceipt && len(o.Statement) == 0:
 		return nil, nil
 	case int(o.Batch) >= len(batches):
@@ -47,11 +47,11 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	chain := &r.genesis.Chains[o.Chain]
 	switch o.Refusal {
 	case refusal.NonceTooLow, refusal.NonceTooHigh:
-		detail := fmt.Sprintf("the next nonce on %s is %d", chain.Name, o.Number)
-		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.Number}
+		detail := fmt.Sprintf("the next nonce on %s is %d", chain.Name, o.NextNonce())
+		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.NextNonce()}
 	case refusal.Underpriced:
-		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.Number, chain.Name)
-		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.Number}
+		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
+		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering, refusal.ChainLagging:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
@@ -67,8 +67,8 @@ func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatc
 	}
 	receipt := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature}
 	in := wire.Reader{Rest: o.Statement}
-	in.Statement(&receipt.Promise, o.Number)
-	leaf, leaves := o.Number-signed.Batch.FirstSequence, int(signed.Batch.Count)
+	in.Statement(&receipt.Promise, o.Sequence())
+	leaf, leaves := uint64(o.Sequence()-signed.Batch.FirstSequence), int(signed.Batch.Count)
 	switch {
 	case in.Err != nil || leaf >= uint64(leaves):
 		return nil, errGarbled

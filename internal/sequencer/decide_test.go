@@ -112,18 +112,19 @@ func TestLegsAreSentBeforeTheirReply(t *testing.T) {
 	}
 	c.run(settleTime)
 
-	var sent, replies uint64
+	var sent promise.Sequence
+	var replies uint64
 	for _, o := range c.outputs {
 		if o.legs != nil {
 			sent = o.legs.Sequence
 			continue
 		}
 		replies++
-		if sequence := o.reply.Decisions.List[0].Number; sequence > sent {
+		if sequence := o.reply.Decisions.List[0].Sequence(); sequence > sent {
 			t.Fatalf("promise %d was passed on to be signed when only the legs up to %d had been sent", sequence, sent)
 		}
 	}
-	if replies != c.frames || sent != c.frames {
+	if replies != c.frames || uint64(sent) != c.frames {
 		t.Fatalf("%d requests got %d replies, and %d legs", c.frames, replies, sent)
 	}
 }

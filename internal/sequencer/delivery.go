@@ -157,7 +157,7 @@ func (s *Sequencer) report(toAll bool) {
 
 // progress is where this replica's book stood at one beat.
 type progress struct {
-	next uint64
+	next promise.Sequence
 	at   time.Time
 }
 

@@ -68,7 +68,7 @@ func (s *Sequencer) overriding() bool {
 
 func (s *Sequencer) planOverride(gates []admission.BlockWindow) *admission.Override {
 	g, tuning := s.network.Genesis, s.network.Tuning
-	o := &admission.Override{NextSequence: max(s.Replica.Term(), max(s.witness, s.book.NextSequence)+1<<32)}
+	o := &admission.Override{NextSequence: promise.Sequence(max(s.Replica.Term(), uint64(max(s.witness, s.book.NextSequence)+1<<32)))}
 	for i, gate := range gates {
 		due := max(gate.Due, g.BlockAt(i, s.now.UnixMilli()))
 		o.Closed = append(o.Closed, due+promise.BlockNumber((tuning.Cutoff+tuning.LagLimit+maxLead).Milliseconds()/g.SlotMs)+2+genesis.MaxBlocksAhead)

@@ -70,7 +70,7 @@ type Sequencer struct {
 	progress []progress
 	view     *protocol.SettlementStatus // the newest
 	viewAt   time.Time                  // when its height was first seen
-	witness  uint64                     // the highest promise that settlement or a chain has heard of
+	witness  promise.Sequence           // the highest promise that settlement or a chain has heard of
 	readyAt  time.Time                  // when this replica caught up
 
 	held                             []*heldEntry      // see decide.go

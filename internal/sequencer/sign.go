@@ -57,7 +57,7 @@ type Repeats struct {
 // A repeat is a request that the book turned down, and the promise that it most likely got before.
 type repeat struct {
 	decision admission.Decision
-	sequence uint64
+	sequence promise.Sequence
 }
 
 // Answer signs the batch of a frame, and nothing else. If it has had to defer some outcomes, it also returns Repeats,
@@ -76,7 +76,7 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 				}
 				answer.addBatch(own).Tree = flatten(own.tree)
 			}
-			answer.addPromise(d.Number, own)
+			answer.addPromise(d.Sequence(), own)
 			continue
 		}
 		r, isRepeat := repeat{decision: d}, false
@@ -173,14 +173,14 @@ func (a *answerBuilder) addRepeat(r repeat, signed *signedTree) {
 	}
 }
 
-func (a *answerBuilder) addPromise(sequence uint64, signed *signedTree) {
+func (a *answerBuilder) addPromise(sequence promise.Sequence, signed *signedTree) {
 	index := slices.Index(a.batches, signed)
 	if index < 0 {
 		index = len(a.batches)
 		a.addBatch(signed)
 	}
 	leaf := int(sequence - signed.source.First)
-	outcome := protocol.Outcome{Number: sequence, Batch: uint16(index), Statement: signed.source.Statement(leaf)}
+	outcome := protocol.Outcome{Number: uint64(sequence), Batch: uint16(index), Statement: signed.source.Statement(leaf)}
 	if len(a.Batches[index].Tree) == 0 {
 		outcome.Proof = signed.tree.Proof(leaf, signed.source.Count())
 	}

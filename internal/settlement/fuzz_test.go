@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // FuzzWhatPeersSend lets a sequencer choose its statements, and a chain its post. Every cut must still be a block.
@@ -25,7 +26,7 @@ func FuzzWhatPeersSend(f *testing.F) {
 			if rlp.DecodeBytes(posted, &b) == nil {
 				r.post("ferrow", b)
 			}
-			r.Receive(r.now, "sequencer", &protocol.Statements{First: first, Jump: jump, Runs: [][]byte{run}})
+			r.Receive(r.now, "sequencer", &protocol.Statements{First: promise.Sequence(first), Jump: jump, Runs: [][]byte{run}})
 			r.pass(1200*time.Millisecond, nil)
 			for _, cut := range r.cuts {
 				if _, err := record.Seal(cut.Number, cut.TimeMs, g.Hash(), &cut.Body); err != nil {

@@ -42,7 +42,7 @@ type entry struct {
 
 // statements are protocol.Statements with their runs joined.
 type statements struct {
-	First uint64
+	First promise.Sequence
 	Jump  bool
 	Data  []byte
 }
@@ -138,7 +138,7 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	m.applied++
 	m.last = at
 	if first, count, run := m.news(&e.Statements); count > 0 {
-		m.Open.First = first - m.Open.Count
+		m.Open.First = first - promise.Sequence(m.Open.Count)
 		m.Open.Count += count
 		m.origins = append(m.origins, origin{recordstore.Copy{Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}, at})
 		m.Open.Statements = append(m.Open.Statements, run...)
@@ -157,11 +157,11 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 }
 
 // next returns the sequence number that the promise log needs next.
-func (m *Machine) next() uint64 { return m.Open.First + m.Open.Count }
+func (m *Machine) next() promise.Sequence { return m.Open.First + promise.Sequence(m.Open.Count) }
 
 // news returns the part of a run that the open block can take. A block's statements are consecutive, so a jump
 // waits for a block that has none.
-func (m *Machine) news(s *statements) (first, count uint64, run []byte) {
+func (m *Machine) news(s *statements) (first promise.Sequence, count uint64, run []byte) {
 	if s.First > m.next() && (!s.Jump || m.Open.Count > 0 || s.First > record.MaxSequence/2) {
 		return 0, 0, nil
 	}

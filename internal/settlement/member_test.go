@@ -96,12 +96,12 @@ func (r *rig) pass(d time.Duration, answer func(message any)) {
 	}
 }
 
-func promiseAt(g *genesis.Genesis, sequence uint64) *promise.Promise {
+func promiseAt(g *genesis.Genesis, sequence promise.Sequence) *promise.Promise {
 	leg := promise.Leg{ChainID: g.Chains[0].ChainID, BlockNumber: 1, Position: promise.Position(sequence), TxHash: common.Hash{1}}
 	return &promise.Promise{Sequence: sequence, Penalty: *uint256.NewInt(1), Deadline: 1, Legs: []promise.Leg{leg}}
 }
 
-func statementsFrom(g *genesis.Genesis, first, end uint64) *protocol.Statements {
+func statementsFrom(g *genesis.Genesis, first, end promise.Sequence) *protocol.Statements {
 	s := &protocol.Statements{First: first}
 	for sequence := first; sequence < end; sequence++ {
 		s.Runs = append(s.Runs, wire.AppendStatement(nil, promiseAt(g, sequence)))
@@ -120,7 +120,7 @@ func (r *rig) post(from string, blocks ...protocol.RollupBlock) {
 	r.Receive(r.now, from, &protocol.PostBlocks{Blocks: blocks})
 }
 
-func (r *rig) recorded(t *testing.T) (sequences []uint64, headers []protocol.Header) {
+func (r *rig) recorded(t *testing.T) (sequences []promise.Sequence, headers []protocol.Header) {
 	for _, cut := range r.cuts {
 		for p := range cut.Body.Promises {
 			if sequences = append(sequences, p.Sequence); !reflect.DeepEqual(p, promiseAt(r.genesis, p.Sequence)) {
@@ -147,7 +147,7 @@ func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 	var answers []*protocol.Statements
 	r.pass(15*time.Second, func(message any) {
 		from := message.(*protocol.WantStatements).From
-		first, end := max(from+uint64(random.IntN(6)), 5)-4, uint64(500)
+		first, end := max(from+promise.Sequence(random.IntN(6)), 5)-4, promise.Sequence(500)
 		if from > 500 {
 			first, end = max(first, 900), 1200
 		}
@@ -167,8 +167,8 @@ func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 }
 
 func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
-	var want []uint64
-	for sequence := uint64(1); sequence < 1200; sequence++ {
+	var want []promise.Sequence
+	for sequence := promise.Sequence(1); sequence < 1200; sequence++ {
 		if sequence < 500 || sequence >= 900 {
 			want = append(want, sequence)
 		}

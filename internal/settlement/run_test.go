@@ -158,7 +158,7 @@ func (c *cluster) publish() *atomic.Uint64 {
 	go m.Serve(listener, func(from string, messages []any) {
 		for _, message := range messages {
 			if want, ok := message.(*protocol.WantStatements); ok {
-				asked.Store(want.From)
+				asked.Store(uint64(want.From))
 				m.Send(from, statementsFrom(c.Genesis, want.From, want.From+50))
 			}
 		}
@@ -216,9 +216,9 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 		c.agree()
 	}
 	c.stop(everyone...)
-	before := asked.Load()
+	before := promise.Sequence(asked.Load())
 	c.start(everyone...)
-	c.until("the promise log goes on", func() bool { return asked.Load() > before+100 })
+	c.until("the promise log goes on", func() bool { return promise.Sequence(asked.Load()) > before+100 })
 	live := c.agree()
 	c.stop(everyone...)
 
@@ -227,7 +227,7 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 		replay.DataDirs = append(replay.DataDirs, filepath.Join(c.data, member))
 	}
 	state, _, err := replay.Run(t.Context())
-	if must(t, err); state.Digest != live.Digest || state.Broken != state.Recorded || state.Recorded < before {
+	if must(t, err); state.Digest != live.Digest || state.Broken != uint64(state.Recorded) || state.Recorded < before {
 		t.Fatalf("the replay has digest %s with %d of %d promises broken; the nodes had %+v", state.Digest, state.Broken, state.Recorded, live)
 	}
 }

@@ -150,11 +150,21 @@ type Outcome struct {
 	Deferred  bool
 	Refusal   refusal.Reason
 	Chain     uint8         // with a refusal that concerns one chain
-	Number    uint64        // the sequence number of a promise, the next nonce, or the minimum gas price
+	Number    uint64        // one of three numbers; read it with Sequence, NextNonce or MinGasPrice
 	Batch     uint16        // index in Answer.Batches, with a promise
 	Statement []byte        // wire.AppendStatement; empty if there is no promise
 	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
 }
+
+// Sequence returns the promise's sequence number. It is valid only for an outcome with a Statement.
+func (o *Outcome) Sequence() promise.Sequence { return promise.Sequence(o.Number) }
+
+// NextNonce returns the nonce that the sender must use next. It is valid only for the answer to a nonce query and for
+// a refusal of a nonce.
+func (o *Outcome) NextNonce() uint64 { return o.Number }
+
+// MinGasPrice returns the gas price that the request had to offer. It is valid only with refusal.Underpriced.
+func (o *Outcome) MinGasPrice() uint64 { return o.Number }
 
 // A SignedBatch is all that the receipts of a batch share.
 type SignedBatch struct {
@@ -195,7 +205,7 @@ type Pong struct {
 	ChainMs  uint64   // the chain's clock
 	Held     []Cursor // how many legs each block after Ping.Final holds or was sealed with; empty ones are left out
 	Sealed   promise.BlockNumber
-	Sequence uint64 // the highest promise that the chain has heard of
+	Sequence promise.Sequence // the highest promise that the chain has heard of
 }
 
 // PullLegs makes a sequencer stream legs after From, until a Pull with Stop. The leader streams without being asked, and never
@@ -211,14 +221,14 @@ type Legs struct {
 	After    Cursor
 	Block    promise.BlockNumber
 	First    promise.Position
-	Sequence uint64 // the promise of the last transaction
-	Leading  bool   // the sender is the leader
+	Sequence promise.Sequence // the promise of the last transaction
+	Leading  bool             // the sender is the leader
 	Txs      [][]byte
 }
 
 // ChainStatusReport tells the other sequencers what one has heard from the chains, so that an acknowledgement to any counts.
 type ChainStatusReport struct {
-	Next   uint64 // the sequence number that the sender's book has reached
+	Next   promise.Sequence // the sequence number that the sender's book has reached
 	Chains []ChainStatus
 }
 
@@ -231,7 +241,7 @@ type ChainStatus struct {
 	Final     promise.BlockNumber // Held starts after this block
 	Held      []Cursor
 	Sealed    promise.BlockNumber
-	Sequence  uint64
+	Sequence  promise.Sequence
 }
 
 // FinalState names the transfer in which a sequencer gives a chain its final accounts: the number of the final
@@ -248,13 +258,13 @@ const ChainAccounts = "chain-accounts"
 // WantStatements is settlement's leader asking the sequencers, each in turn, for the promise log from a sequence
 // number on. Sequence numbers start at 1.
 type WantStatements struct {
-	From uint64
+	From promise.Sequence
 }
 
 // Statements is a run of committed promises, at most about a megabyte. First is the number that was asked for,
 // except across an operator's override: then it is higher, and Jump says that nothing lies between.
 type Statements struct {
-	First uint64
+	First promise.Sequence
 	Jump  bool
 	Runs  [][]byte // consecutive runs of wire.AppendStatement, kept apart so that the sender's loop need not copy them
 }
@@ -288,9 +298,9 @@ type WantSettlementStatus struct {
 // A SettlementStatus is the state of the game after one settlement block. Each one stands alone, so any may be skipped.
 type SettlementStatus struct {
 	Height   uint64
-	Escrow   *uint256.Int // that may back promises: reserved or not, less debt and announced withdrawals
-	Recorded uint64       // the highest sequence number of the promise log in the record
-	Accepted uint64       // the highest that settlement holds, perhaps for its next block
+	Escrow   *uint256.Int     // that may back promises: reserved or not, less debt and announced withdrawals
+	Recorded promise.Sequence // the highest sequence number of the promise log in the record
+	Accepted promise.Sequence // the highest that settlement holds, perhaps for its next block
 	Chains   []ChainFinality
 	Signers  []common.Address `rlp:"optional"` // those that are not retired
 }

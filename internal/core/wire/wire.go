@@ -129,7 +129,7 @@ func (r *Reader) SkipStatement() {
 }
 
 // Statement reads what AppendStatement wrote into p, reusing p.Legs.
-func (r *Reader) Statement(p *promise.Promise, sequence uint64) {
+func (r *Reader) Statement(p *promise.Promise, sequence promise.Sequence) {
 	p.Sequence, p.RequestID, p.Beneficiary, p.Penalty, p.Deadline = sequence, r.Hash(), r.Address(), r.Amount(), r.Uint()
 	p.Legs = p.Legs[:0]
 	for range r.UpTo(promise.MaxLegs) {

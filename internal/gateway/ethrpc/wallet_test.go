@@ -69,7 +69,7 @@ func (w *world) Promise(r *protocol.Request, reply func(*promise.Receipt, error)
 		return
 	default:
 		i, w.salts = len(w.promises), append(w.salts, r.Salt)
-		w.promises = append(w.promises, promise.Promise{Sequence: uint64(i), RequestID: id, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
+		w.promises = append(w.promises, promise.Promise{Sequence: promise.Sequence(i), RequestID: id, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
 		w.nonce++
 	}
 	reply(&promise.Receipt{Promise: w.promises[i]}, nil)

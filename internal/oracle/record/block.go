@@ -80,7 +80,7 @@ func Flatten(hashes []common.Hash) []byte {
 
 // A Body is what settlement took in between two cuts.
 type Body struct {
-	First      uint64 // the sequence number of the first statement, or of the next one to come if there is none
+	First      promise.Sequence // the sequence number of the first statement, or of the next one to come if there is none
 	Count      uint64
 	Statements []byte   // a run of wire.AppendStatement
 	Rollups    []Rollup // each chain's in order
@@ -110,16 +110,16 @@ type Block struct {
 }
 
 // Statement returns the block's promise with that sequence number, or nil.
-func (b *Block) Statement(sequence uint64) *promise.Promise {
-	if sequence < b.First || sequence-b.First >= b.Count {
+func (b *Block) Statement(sequence promise.Sequence) *promise.Promise {
+	if sequence < b.First || uint64(sequence-b.First) >= b.Count {
 		return nil
 	}
-	i := sequence - b.First
+	i := uint64(sequence - b.First)
 	return StatementAfter(b.Bytes[b.StatementOffsets[i/StatementsPerOffset]:], i%StatementsPerOffset, sequence)
 }
 
 // StatementAfter skips some statements of a run and decodes the next. It returns nil if the run is malformed.
-func StatementAfter(run []byte, skip, sequence uint64) *promise.Promise {
+func StatementAfter(run []byte, skip uint64, sequence promise.Sequence) *promise.Promise {
 	in, p := wire.Reader{Rest: run}, new(promise.Promise)
 	for range skip + 1 {
 		in.Statement(p, sequence)
@@ -144,7 +144,7 @@ func Seal(number, timeMs uint64, parent common.Hash, body *Body) (*Block, error)
 	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, size), Version), number)
 	b = append(append(binary.BigEndian.AppendUint64(b, timeMs), parent[:]...), make([]byte, sha256.Size)...)
 
-	b = append(wire.AppendUint(wire.AppendUint(b, body.First), body.Count), body.Statements...)
+	b = append(wire.AppendUint(wire.AppendUint(b, uint64(body.First)), body.Count), body.Statements...)
 	b = wire.AppendUint(b, uint64(len(body.Rollups)))
 	for i := range body.Rollups {
 		b = wire.AppendBytes(wire.AppendBytes(b, Encode(&body.Rollups[i].Header)), body.Rollups[i].Hashes)
@@ -179,7 +179,7 @@ func parse(encoded []byte) (*Block, error) {
 	in := wire.Reader{Rest: encoded[headerSize:]}
 	offset := func() uint32 { return uint32(len(encoded) - len(in.Rest)) }
 
-	b.First, b.Count = in.UpTo(MaxSequence), in.UpTo(MaxStatementBytes)
+	b.First, b.Count = promise.Sequence(in.UpTo(MaxSequence)), in.UpTo(MaxStatementBytes)
 	for i := uint64(0); i < b.Count && in.Err == nil; i++ {
 		if i%StatementsPerOffset == 0 {
 			b.StatementOffsets = append(b.StatementOffsets, offset())

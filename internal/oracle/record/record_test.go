@@ -21,18 +21,18 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func promiseAt(sequence uint64) *promise.Promise {
-	return &promise.Promise{Sequence: sequence, Deadline: sequence * sequence, Legs: make([]promise.Leg, 1+sequence%3)}
+func promiseAt(sequence promise.Sequence) *promise.Promise {
+	return &promise.Promise{Sequence: sequence, Deadline: uint64(sequence * sequence), Legs: make([]promise.Leg, 1+sequence%3)}
 }
 
 // blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *Block {
-	body := Body{First: 1000 * number, Count: count, Actions: [][]byte{(&Action{OperatorTx: new(OperatorTx)}).Encode()}, Rollups: []Rollup{
+	body := Body{First: promise.Sequence(1000 * number), Count: count, Actions: [][]byte{(&Action{OperatorTx: new(OperatorTx)}).Encode()}, Rollups: []Rollup{
 		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
 		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)}, Hashes: Flatten([]common.Hash{{}, {byte(number)}})},
 	}}
 	for i := range count {
-		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+i))
+		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
 	b, err := Seal(number, 1000*number, common.Hash{1}, &body)
 	must(t, err)

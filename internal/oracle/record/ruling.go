@@ -5,6 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A BlockVerdicts is what the oracle decided at the end of one block. It follows from the record and is no part of it.
@@ -31,12 +33,13 @@ func (r *BlockVerdicts) HonoredInLog() []Span {
 
 // A Span is a run of sequence numbers.
 type Span struct {
-	First, Count uint64
+	First promise.Sequence
+	Count uint64
 }
 
 // A PromiseOutcome is a broken promise. Ruling.Tracked borrows it for honored ones, with Paid and Missed zero.
 type PromiseOutcome struct {
-	Sequence    uint64
+	Sequence    promise.Sequence
 	PromiseHash common.Hash
 	Beneficiary common.Address
 	Paid        uint256.Int // at the verdict: the penalty, less what became a debt
@@ -45,7 +48,7 @@ type PromiseOutcome struct {
 
 // A Verdict is the fate of one recorded promise.
 type Verdict struct {
-	Sequence    uint64
+	Sequence    promise.Sequence
 	PromiseHash common.Hash
 	Penalty     uint256.Int
 	JudgedAt    uint64 // 0 while it is pending
@@ -53,8 +56,8 @@ type Verdict struct {
 }
 
 // Honor adds a sequence number to Honored.
-func (r *BlockVerdicts) Honor(sequence uint64) {
-	if n := len(r.Honored) - 1; n >= 0 && sequence > 0 && r.Honored[n].First+r.Honored[n].Count == sequence {
+func (r *BlockVerdicts) Honor(sequence promise.Sequence) {
+	if n := len(r.Honored) - 1; n >= 0 && sequence > 0 && r.Honored[n].First+promise.Sequence(r.Honored[n].Count) == sequence {
 		r.Honored[n].Count++
 		return
 	}

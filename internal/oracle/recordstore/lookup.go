@@ -59,17 +59,17 @@ func (s *Store) BlockVerdicts(number uint64) (ruling *record.BlockVerdicts, time
 }
 
 // Statement returns the promise log's entry with that sequence number, and the block that holds it; or nil.
-func (s *Store) Statement(sequence uint64) (p *promise.Promise, recordedAt uint64, err error) {
+func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, recordedAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First > sequence }) - 1
 	if i < 0 && s.first > 1 {
 		return nil, 0, refusal.Pruned
 	}
-	if i < 0 || sequence-s.indexes[i].First >= s.indexes[i].Count {
+	if i < 0 || uint64(sequence-s.indexes[i].First) >= s.indexes[i].Count {
 		return nil, 0, nil
 	}
-	place, recordedAt := sequence-s.indexes[i].First, s.first+uint64(i)
+	place, recordedAt := uint64(sequence-s.indexes[i].First), s.first+uint64(i)
 	marks := s.indexes[i].Marks[place/record.StatementsPerOffset:]
 	run, err := s.read(recordedAt, marks[0], marks[1]-marks[0])
 	if err != nil {
@@ -83,13 +83,13 @@ func (s *Store) Statement(sequence uint64) (p *promise.Promise, recordedAt uint6
 
 // Statements returns a body with up to most of one block's statements, the first being that with the sequence
 // number or else the next that there is, and the block's number.
-func (s *Store) Statements(sequence, most uint64) (body *record.Body, recordedAt uint64, err error) {
+func (s *Store) Statements(sequence promise.Sequence, most uint64) (body *record.Body, recordedAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.first > 1 && (len(s.indexes) == 0 || sequence < s.indexes[0].First) {
 		return nil, 0, refusal.Pruned.Because("promise %d is older than settlement block %d", sequence, s.first)
 	}
-	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First+s.indexes[i].Count > sequence })
+	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First+promise.Sequence(s.indexes[i].Count) > sequence })
 	for i < len(s.indexes) && s.indexes[i].Count == 0 {
 		i++
 	}
@@ -97,7 +97,7 @@ func (s *Store) Statements(sequence, most uint64) (body *record.Body, recordedAt
 		return nil, 0, refusal.Unavailable.Because("promise %d is not here yet", sequence)
 	}
 	x, recordedAt := &s.indexes[i], s.first+uint64(i)
-	start := max(sequence, x.First) - x.First
+	start := uint64(max(sequence, x.First) - x.First)
 	end := min(start+most, x.Count)
 	from, to := x.Marks[start/record.StatementsPerOffset], x.Marks[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
 	run, err := s.read(recordedAt, from, to-from)
@@ -115,7 +115,7 @@ func (s *Store) Statements(sequence, most uint64) (body *record.Body, recordedAt
 	if in.Err != nil {
 		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
 	}
-	return &record.Body{First: x.First + start, Count: end - start, Statements: run[:len(run)-len(in.Rest)]}, recordedAt, nil
+	return &record.Body{First: x.First + promise.Sequence(start), Count: end - start, Statements: run[:len(run)-len(in.Rest)]}, recordedAt, nil
 }
 
 // Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.

@@ -36,12 +36,13 @@ type Store struct {
 }
 
 type index struct {
-	TimeMs       uint64
-	First, Count uint64
-	Size         uint32 // of the block
-	Marks        []uint32
-	Rollups      []rollup
-	Retired      []record.Verdict
+	TimeMs  uint64
+	First   promise.Sequence
+	Count   uint64
+	Size    uint32 // of the block
+	Marks   []uint32
+	Rollups []rollup
+	Retired []record.Verdict
 
 	start uint32 // of the block within the log's record
 }

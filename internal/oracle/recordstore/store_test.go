@@ -22,18 +22,18 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func promiseAt(sequence uint64) *promise.Promise {
-	return &promise.Promise{Sequence: sequence, Deadline: sequence * sequence, Legs: make([]promise.Leg, 1+sequence%3)}
+func promiseAt(sequence promise.Sequence) *promise.Promise {
+	return &promise.Promise{Sequence: sequence, Deadline: uint64(sequence * sequence), Legs: make([]promise.Leg, 1+sequence%3)}
 }
 
 // blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *record.Block {
-	body := record.Body{First: 1000 * number, Count: count, Actions: [][]byte{(&record.Action{OperatorTx: new(record.OperatorTx)}).Encode()}, Rollups: []record.Rollup{
+	body := record.Body{First: promise.Sequence(1000 * number), Count: count, Actions: [][]byte{(&record.Action{OperatorTx: new(record.OperatorTx)}).Encode()}, Rollups: []record.Rollup{
 		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
 		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)}, Hashes: record.Flatten([]common.Hash{{}, {byte(number)}})},
 	}}
 	for i := range count {
-		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+i))
+		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
 	b, err := record.Seal(number, 1000*number, common.Hash{1}, &body)
 	must(t, err)
@@ -66,7 +66,7 @@ func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 	hash, finalAt, positionErr := s.Position(7, promise.BlockNumber(2*number), 1)
 	rollup, rollupErr := s.Rollup(7, promise.BlockNumber(2*number))
 	ruling, _, rulingErr := s.BlockVerdicts(number)
-	after, _, statementErr := s.Statement(1000*number + count)
+	after, _, statementErr := s.Statement(promise.Sequence(1000*number + count))
 	for _, err := range []error{positionErr, rollupErr, rulingErr, statementErr} {
 		if errors.Is(err, refusal.Pruned) != pruned || !pruned && err != nil {
 			t.Fatalf("block %d: %v", number, err)
@@ -79,7 +79,7 @@ func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 		t.Fatalf("block %d gave position %s at %d, rollup %v, ruling %v and extra statement %v", number, hash, finalAt, rollup, ruling, after)
 	}
 	for sequence := 1000 * number; sequence < 1000*number+count; sequence++ {
-		if p, at, err := s.Statement(sequence); !reflect.DeepEqual(p, promiseAt(sequence)) || at != number {
+		if p, at, err := s.Statement(promise.Sequence(sequence)); !reflect.DeepEqual(p, promiseAt(promise.Sequence(sequence))) || at != number {
 			t.Fatalf("statement %d is %v in block %d: %v", sequence, p, at, err)
 		}
 	}

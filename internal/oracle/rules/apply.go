@@ -43,7 +43,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	if err := s.Accepts(b); err != nil {
 		return nil, err
 	}
-	s.Height, s.Hash, s.Recorded = b.Number, b.Hash, b.First+b.Count-1
+	s.Height, s.Hash, s.Recorded = b.Number, b.Hash, b.First+promise.Sequence(b.Count)-1
 	f := &fold{court: court{State: s, history: history, block: b, now: b.Number}}
 	f.takeRollups(b)
 	f.takeStatements(b)
@@ -88,7 +88,7 @@ func (f *fold) takeRollups(b *record.Block) {
 // takeStatements opens the block's promises. Hashing one costs more than all the rest of judging it, so that is
 // done only where a claim may have come first.
 func (f *fold) takeStatements(b *record.Block) {
-	claimed := map[uint64]bool{}
+	claimed := map[promise.Sequence]bool{}
 	for _, t := range f.Tracked {
 		claimed[t.Promise.Sequence] = true
 	}
@@ -109,7 +109,7 @@ func (f *fold) takeStatements(b *record.Block) {
 		if f.Ledger.Open(liability(p), true) {
 			reserved = 1
 		}
-		f.Open = append(wire.AppendUint(wire.AppendUint(f.Open, p.Sequence), reserved), encoded...)
+		f.Open = append(wire.AppendUint(wire.AppendUint(f.Open, uint64(p.Sequence)), reserved), encoded...)
 	}
 }
 
@@ -134,7 +134,7 @@ func (f *fold) judgeLog() {
 	still := f.Open[:0] // It is written behind what has been read.
 	for in := (wire.Reader{Rest: f.Open}); in.More(); {
 		before := in.Rest
-		sequence, reserved := in.Uint(), in.Uint() == 1
+		sequence, reserved := promise.Sequence(in.Uint()), in.Uint() == 1
 		if in.Statement(&p, sequence); f.due(p.Deadline, p.Legs) {
 			f.judge(&p, reserved)
 		} else {

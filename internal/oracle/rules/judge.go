@@ -15,7 +15,7 @@ import (
 // History looks things up in the blocks that a node retains. For anything older it returns refusal.Pruned.
 type History interface {
 	// Statement returns the promise log's entry with that sequence number, and the block that holds it; or nil.
-	Statement(sequence uint64) (p *promise.Promise, recordedAt uint64, err error)
+	Statement(sequence promise.Sequence) (p *promise.Promise, recordedAt uint64, err error)
 	// Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.
 	Position(chainID uint64, block promise.BlockNumber, position promise.Position) (hash common.Hash, finalAt uint64, err error)
 	// Retired returns a verdict that a Ruling retired.
@@ -99,7 +99,7 @@ func (c *court) note(err error) {
 
 // Verdict returns the fate of a promise, or nil if it is not in the record. The state keeps nothing of an ordinary
 // promise once it is judged, so the verdict is reached again from the same evidence.
-func (s *State) Verdict(sequence uint64, hash common.Hash, history History) (*record.Verdict, error) {
+func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history History) (*record.Verdict, error) {
 	if t := s.tracked[hash]; t != nil && t.Promise.Sequence == sequence {
 		verdict := t.Verdict
 		return &verdict, nil

@@ -87,7 +87,7 @@ func wantEveryPenaltyPaidOrOwedOnce(l *rulestest.Liar) {
 
 func announces(ruling *record.BlockVerdicts, v *record.Verdict) bool {
 	for _, span := range ruling.Honored {
-		if v.Missed == 0 && v.Sequence-span.First < span.Count {
+		if v.Missed == 0 && uint64(v.Sequence-span.First) < span.Count {
 			return true
 		}
 	}

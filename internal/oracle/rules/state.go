@@ -53,7 +53,7 @@ type saved struct {
 	Genesis      common.Hash
 	Height       uint64
 	Hash, Digest common.Hash
-	Recorded     uint64 // the promise log's last sequence number
+	Recorded     promise.Sequence // the promise log's last sequence number
 	Chains       []tip
 	Ledger       *ledger.Ledger
 

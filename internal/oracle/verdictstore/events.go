@@ -53,7 +53,7 @@ func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var err error
 	switch topic {
 	case "promises":
-		err = page.fill(head.Recorded, page.addPromises)
+		err = page.fill(uint64(head.Recorded), page.addPromises)
 	case "verdicts":
 		err = page.fill(head.Height, page.addVerdicts)
 	default:
@@ -94,12 +94,12 @@ func (p *pager) takes(beneficiary common.Address, bytes int) bool {
 func (p *pager) add(item []byte) { p.Items = append(p.Items, item) }
 
 func (p *pager) addPromises() error {
-	body, recordedAt, err := p.store.Statements(uint64(*p.from), statementsPerRead)
+	body, recordedAt, err := p.store.Statements(promise.Sequence(*p.from), statementsPerRead)
 	if err != nil {
 		return err
 	}
 	wanted, hashes, passed := p.scan(body, promiseBytes, legBytes)
-	*p.from = quantity(body.First + passed)
+	*p.from = quantity(body.First + promise.Sequence(passed))
 	for i := range wanted {
 		item := wanted[i].AppendJSON(make([]byte, 0, 640))
 		p.add(fmt.Appendf(item[:len(item)-1], `,"promiseHash":"%#x","settlementBlock":"%#x"}`, hashes[i][:], recordedAt))
@@ -137,7 +137,7 @@ func (p *pager) addVerdicts() error {
 				return nil
 			}
 			done := uint64(p.Next.Skip) - passed
-			if err := p.addHonored(span.First+done, span.Count-done); err != nil {
+			if err := p.addHonored(span.First+promise.Sequence(done), span.Count-done); err != nil {
 				return err
 			}
 		}
@@ -156,7 +156,7 @@ func (p *pager) addVerdicts() error {
 	return nil
 }
 
-func (p *pager) addHonored(first, count uint64) error {
+func (p *pager) addHonored(first promise.Sequence, count uint64) error {
 	body, _, err := p.store.Statements(first, min(count, statementsPerRead))
 	if err != nil {
 		return err

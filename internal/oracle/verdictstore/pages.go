@@ -59,7 +59,7 @@ func (p *page) of(b *record.Block) (items []any, next *quantity, err error) {
 	var item func(i uint64) any
 	switch {
 	case p.List == "statements":
-		total, size, item = b.Count, statementsPerPage, func(i uint64) any { return describePromise(b.Statement(b.First + i)) }
+		total, size, item = b.Count, statementsPerPage, func(i uint64) any { return describePromise(b.Statement(b.First + promise.Sequence(i))) }
 	case p.List == "actions":
 		total, size, item = uint64(len(b.Actions)), actionsPerPage, func(i uint64) any { return describeAction(b.Actions[i]) }
 	case p.List == "hashes" && uint64(p.Rollup) < uint64(len(b.Rollups)):

@@ -17,7 +17,7 @@ func TestPagesHoldEachStatementAsAReceiptDoes(t *testing.T) {
 	var want, got []promise.Promise
 	for i := range body.Count {
 		p := promise.Promise{
-			Sequence: body.First + i, RequestID: common.Hash{1}, Beneficiary: common.Address{2}, Deadline: 3,
+			Sequence: body.First + promise.Sequence(i), RequestID: common.Hash{1}, Beneficiary: common.Address{2}, Deadline: 3,
 			Legs: []promise.Leg{{ChainID: 4, BlockNumber: 5, Position: promise.Position(i), TxHash: common.Hash{6}}},
 		}
 		p.Penalty.SetUint64(i).Lsh(&p.Penalty, 60)

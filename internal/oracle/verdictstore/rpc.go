@@ -40,7 +40,7 @@ func (f *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	return f.answer(func(s *rules.State) (any, error) {
-		v, err := s.Verdict(uint64(sequence), hash, f.store)
+		v, err := s.Verdict(promise.Sequence(sequence), hash, f.store)
 		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legsOf(0), "settlementBlock": nil}
 		judged := v != nil && v.JudgedAt != 0
 		owed := s.Ledger.Owed(hash)

@@ -58,7 +58,7 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 		}
 		l.fingerprints = append(l.fingerprints, book.Fingerprint())
 	}
-	if promises := book.NextSequence - 1; promises != 2*last || uint64(book.Final(0)) != last-1 {
+	if promises := book.NextSequence - 1; uint64(promises) != 2*last || uint64(book.Final(0)) != last-1 {
 		t.Fatalf("%d entries made %d promises and %d final blocks", last, promises, book.Final(0))
 	}
 	return l

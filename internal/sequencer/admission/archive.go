@@ -52,8 +52,8 @@ type Archive struct {
 // A storedRun is a record with consecutive batches.
 type storedRun struct {
 	record  uint64
-	next    uint64 // the sequence number after its last
-	clockMs uint64 // of its last batch
+	next    promise.Sequence // the sequence number after its last
+	clockMs uint64           // of its last batch
 }
 
 func (a *Archive) add(batch *Batch) {
@@ -75,21 +75,21 @@ func (a *Archive) lock() {
 	a.recent = append(a.recent, added...)
 }
 
-func (a *Archive) find(id *common.Hash, first, next uint64) (sequence uint64, found bool) {
+func (a *Archive) find(id *common.Hash, first, next promise.Sequence) (sequence promise.Sequence, found bool) {
 	a.lock()
 	defer a.mu.Unlock()
 	return a.index.find(id, first, next)
 }
 
 // Recent returns the batch of a promise if that is in memory, and otherwise nil.
-func (a *Archive) Recent(sequence uint64) *Batch {
+func (a *Archive) Recent(sequence promise.Sequence) *Batch {
 	a.lock()
 	defer a.mu.Unlock()
 	return batchOf(a.recent, sequence)
 }
 
 // Batch returns the batch of a promise, from the disk if need be.
-func (a *Archive) Batch(sequence uint64) (*Batch, error) {
+func (a *Archive) Batch(sequence promise.Sequence) (*Batch, error) {
 	a.lock()
 	batch, runs := batchOf(a.recent, sequence), a.stored
 	a.mu.Unlock()
@@ -106,7 +106,7 @@ func (a *Archive) Batch(sequence uint64) (*Batch, error) {
 	}
 	for in := (wire.Reader{Rest: record[1:]}); in.More(); {
 		batch, count := readBatch(&in)
-		if in.Err == nil && batch.First <= sequence && sequence < batch.First+count {
+		if in.Err == nil && batch.First <= sequence && sequence < batch.First+promise.Sequence(count) {
 			return &batch, batch.findStatements(count)
 		}
 	}
@@ -115,8 +115,8 @@ func (a *Archive) Batch(sequence uint64) (*Batch, error) {
 
 // An archiveSave is what one checkpoint asks of the archive.
 type archiveSave struct {
-	next         uint64 // the promises before this sequence number must be stored
-	oldestNeeded uint64 // the book would need the promises from this one on at a restart, however old they are
+	next         promise.Sequence // the promises before this sequence number must be stored
+	oldestNeeded promise.Sequence // the book would need the promises from this one on at a restart, however old they are
 	clockMs      uint64
 	broken       []brokenRequest
 }
@@ -169,7 +169,7 @@ func (a *Archive) expire(s archiveSave) {
 }
 
 // load indexes the stored promises. It returns the batches from a sequence number on, and the broken requests.
-func (a *Archive) load(in checkpoint.Records, from uint64) (batches []*Batch, broken []brokenRequest, err error) {
+func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (batches []*Batch, broken []brokenRequest, err error) {
 	a.read = in.Read
 	var record []byte
 	var starts []uint32
@@ -209,7 +209,7 @@ func (a *Archive) load(in checkpoint.Records, from uint64) (batches []*Batch, br
 }
 
 func appendBatch(b []byte, batch *Batch) []byte {
-	for _, field := range [...]uint64{uint64(batch.Epoch), batch.First, batch.clockMs, uint64(batch.Count())} {
+	for _, field := range [...]uint64{uint64(batch.Epoch), uint64(batch.First), batch.clockMs, uint64(batch.Count())} {
 		b = wire.AppendUint(b, field)
 	}
 	return wire.AppendBytes(b, batch.statements)
@@ -217,7 +217,7 @@ func appendBatch(b []byte, batch *Batch) []byte {
 
 // readBatch returns a batch whose statements point into the input. It is of no use until findStatements has run.
 func readBatch(in *wire.Reader) (batch Batch, count uint64) {
-	batch.Epoch, batch.First, batch.clockMs, count = promise.Epoch(in.Uint()), in.Uint(), in.Uint(), in.Uint()
+	batch.Epoch, batch.First, batch.clockMs, count = promise.Epoch(in.Uint()), promise.Sequence(in.Uint()), in.Uint(), in.Uint()
 	batch.statements = in.Bytes()
 	return batch, count
 }
@@ -237,14 +237,14 @@ func (b *Batch) findStatements(count uint64) error {
 // A requestIndex finds the sequence number of a request. It is a list of hash tables, each for a run of sequence
 // numbers, and forgets by dropping a whole table.
 type requestIndex struct {
-	tables []*indexTable // oldest first
-	oldest uint64        // the first sequence number that is not forgotten
+	tables []*indexTable    // oldest first
+	oldest promise.Sequence // the first sequence number that is not forgotten
 }
 
 // An indexTable has open addressing. A slot holds the upper bits of a request's hash, and below them the distance of its
 // sequence number from first, plus one.
 type indexTable struct {
-	first, last uint64
+	first, last promise.Sequence
 	slots       []uint64
 	used        int
 }
@@ -263,13 +263,13 @@ func hashOf(id *common.Hash) uint64 {
 
 func (x *requestIndex) addBatch(batch *Batch) {
 	for i := range batch.Count() {
-		sequence, hash := batch.First+uint64(i), hashOf(new(batch.RequestID(i)))
+		sequence, hash := batch.First+promise.Sequence(i), hashOf(new(batch.RequestID(i)))
 		t := x.tableFor(sequence)
 		probe := hash
 		for *t.slot(probe) != 0 {
 			probe++
 		}
-		*t.slot(probe) = hash&^distanceMask | (sequence - t.first + 1)
+		*t.slot(probe) = hash&^distanceMask | (uint64(sequence-t.first) + 1)
 		t.last = sequence
 		t.used++
 	}
@@ -277,12 +277,12 @@ func (x *requestIndex) addBatch(batch *Batch) {
 
 func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(len(t.slots)-1)] }
 
-func (x *requestIndex) tableFor(sequence uint64) *indexTable {
+func (x *requestIndex) tableFor(sequence promise.Sequence) *indexTable {
 	slots := leastSlots
 	if n := len(x.tables); n > 0 {
 		t := x.tables[n-1]
 		full := 4*t.used >= 3*len(t.slots)
-		if !full && sequence-t.first < distanceMask {
+		if !full && uint64(sequence-t.first) < distanceMask {
 			return t
 		}
 		if full {
@@ -294,12 +294,12 @@ func (x *requestIndex) tableFor(sequence uint64) *indexTable {
 }
 
 // find returns the highest sequence number from first up to next whose request has the same hash.
-func (x *requestIndex) find(id *common.Hash, first, next uint64) (newest uint64, found bool) {
+func (x *requestIndex) find(id *common.Hash, first, next promise.Sequence) (newest promise.Sequence, found bool) {
 	hash := hashOf(id)
 	for _, t := range slices.Backward(x.tables) {
 		for probe := hash; *t.slot(probe) != 0; probe++ {
 			slot := *t.slot(probe)
-			sequence := t.first + slot&distanceMask - 1
+			sequence := t.first + promise.Sequence(slot&distanceMask) - 1
 			if slot&^distanceMask == hash&^distanceMask && max(first, x.oldest, newest) <= sequence && sequence < next {
 				newest, found = sequence, true
 			}
@@ -311,7 +311,7 @@ func (x *requestIndex) find(id *common.Hash, first, next uint64) (newest uint64,
 	return newest, found
 }
 
-func (x *requestIndex) forgetBefore(sequence uint64) {
+func (x *requestIndex) forgetBefore(sequence promise.Sequence) {
 	x.oldest = sequence
 	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool { return t.last < sequence })
 }

@@ -14,7 +14,7 @@ import (
 // holds a Batch may sign it. Its exported fields and methods are safe on any goroutine.
 type Batch struct {
 	Epoch promise.Epoch
-	First uint64
+	First promise.Sequence
 
 	clockMs    uint64
 	statements []byte
@@ -39,7 +39,7 @@ func (b *Batch) Statement(i int) []byte {
 // Promise reads promise i into p, reusing p.Legs.
 func (b *Batch) Promise(i int, p *promise.Promise) {
 	in := wire.Reader{Rest: b.Statement(i)}
-	in.Statement(p, b.First+uint64(i))
+	in.Statement(p, b.First+promise.Sequence(i))
 }
 
 // reservation returns the beneficiary and the penalty of promise i, without reading its legs.
@@ -52,9 +52,11 @@ func (b *Batch) reservation(i int) (beneficiary common.Address, penalty uint256.
 func (b *Batch) RequestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
 
 // Holds reports whether the batch has the promise with that sequence number.
-func (b *Batch) Holds(sequence uint64) bool { return b.First <= sequence && sequence < b.next() }
+func (b *Batch) Holds(sequence promise.Sequence) bool {
+	return b.First <= sequence && sequence < b.next()
+}
 
-func (b *Batch) next() uint64 { return b.First + uint64(b.Count()) }
+func (b *Batch) next() promise.Sequence { return b.First + promise.Sequence(b.Count()) }
 
 func (b *Batch) add(p *promise.Promise) {
 	b.starts = append(b.starts, uint32(len(b.statements)))
@@ -93,12 +95,12 @@ func (c *legCounts) drop(oldest *Batch) {
 }
 
 // batchesFrom returns the batches that have this sequence number or a later one.
-func batchesFrom(batches []*Batch, sequence uint64) []*Batch {
+func batchesFrom(batches []*Batch, sequence promise.Sequence) []*Batch {
 	return batches[sort.Search(len(batches), func(i int) bool { return batches[i].next() > sequence }):]
 }
 
 // batchOf returns the batch that has a sequence number, or nil.
-func batchOf(batches []*Batch, sequence uint64) *Batch {
+func batchOf(batches []*Batch, sequence promise.Sequence) *Batch {
 	if later := batchesFrom(batches, sequence); len(later) > 0 && later[0].Holds(sequence) {
 		return later[0]
 	}

@@ -59,7 +59,7 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 		open := ms/2000 + 2
 		entry := Entry{ElapsedMs: 1, Windows: make([]BlockWindow, len(g.Chains)), Frames: make([][]byte, 2)}
 		if ms%1000 == 0 {
-			entry.Settlement = &protocol.SettlementStatus{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: ms * perMs, Chains: make([]protocol.ChainFinality, len(g.Chains))}
+			entry.Settlement = &protocol.SettlementStatus{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: promise.Sequence(ms * perMs), Chains: make([]protocol.ChainFinality, len(g.Chains))}
 		}
 		for i := range g.Chains {
 			if entry.Windows[i] = (BlockWindow{First: promise.BlockNumber(open), SealHeight: open * 2}); entry.Settlement != nil {

@@ -53,12 +53,12 @@ type Book struct {
 
 type totals struct {
 	ClockMs      uint64 // never faster than real time, whatever the leaders' clocks say
-	NextSequence uint64
+	NextSequence promise.Sequence
 	Height       uint64 // of the last settlement view
-	Recorded     uint64
+	Recorded     promise.Sequence
 	Escrow       uint256.Int
-	OverriddenIn promise.Epoch // the epoch of the last override
-	Fence        uint64        // the first sequence number after it; earlier promises are never handed out again
+	OverriddenIn promise.Epoch    // the epoch of the last override
+	Fence        promise.Sequence // the first sequence number after it; earlier promises are never handed out again
 }
 
 // A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
@@ -72,6 +72,9 @@ type Decision struct {
 	Earlier *common.Hash
 }
 
+// Sequence returns the promise's sequence number. It is valid only for a decision with a Batch.
+func (d *Decision) Sequence() promise.Sequence { return promise.Sequence(d.Number) }
+
 // Decisions are those of one frame. They may be read on any goroutine.
 //
 // The book does not look for a request among the promises that it has made. A request that comes again is refused anyway,
@@ -80,11 +83,11 @@ type Decisions struct {
 	List    []Decision
 	Archive *Archive
 	// first and next bound the sequence numbers that the frame's requests may get.
-	first, next uint64
+	first, next promise.Sequence
 }
 
 // FindEarlier returns the sequence number of the newest promise that is likely to be a request's. It reads no disk.
-func (d *Decisions) FindEarlier(id *common.Hash) (sequence uint64, found bool) {
+func (d *Decisions) FindEarlier(id *common.Hash) (sequence promise.Sequence, found bool) {
 	return d.Archive.find(id, d.first, d.next)
 }
 
@@ -244,7 +247,7 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 	batch.add(p)
 	b.openLegs.counts = append(b.openLegs.counts, byte(len(p.Legs)))
 	b.collateral.reserve(&p.Beneficiary, &p.Penalty)
-	return Decision{Number: p.Sequence, Batch: batch}
+	return Decision{Number: uint64(p.Sequence), Batch: batch}
 }
 
 // override also disowns the end of the surviving log. That may be a deposed leader's, with the numbers and positions

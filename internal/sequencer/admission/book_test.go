@@ -127,7 +127,7 @@ func (r *rig) answer(frame *Decisions, d Decision) Decision {
 	if batch.RequestID(int(sequence-batch.First)) != *d.Earlier {
 		r.Fatalf("promise %d is another request's", sequence)
 	}
-	return Decision{Number: sequence, Batch: batch}
+	return Decision{Number: uint64(sequence), Batch: batch}
 }
 
 func (r *rig) ask(request *protocol.Request) Decision {
@@ -151,7 +151,7 @@ func (r *rig) finalize(chain int, landing protocol.Inclusion) {
 func size[K flatmap.Key, V any](m *flatmap.Map[K, V]) int { return len(maps.Collect(m.All())) }
 
 func promiseOf(d Decision) (p promise.Promise) {
-	d.Batch.Promise(int(d.Number-d.Batch.First), &p)
+	d.Batch.Promise(int(d.Sequence()-d.Batch.First), &p)
 	return p
 }
 
@@ -421,7 +421,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 					spends = append(spends, s)
 				}
 				next := r.NextSequence
-				if d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]; d.Batch != nil && d.Number == next {
+				if d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]; d.Batch != nil && d.Sequence() == next {
 					for i, leg := range promiseOf(d).Legs {
 						at := place{spends[i].chain, leg.BlockNumber}
 						if gas[at] += spends[i].gas; gas[at] > 90_000 || uint32(leg.Position) != counts[at] || at.block < last[at.chain] {

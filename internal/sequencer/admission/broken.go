@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
 
 // brokenRequests are the requests whose promise has lost a leg, or has passed its deadline with one still open. Their
 // nonces may be free again, so no other check would keep them from getting a second promise. Normally there are none.
@@ -11,8 +15,9 @@ type brokenRequests struct {
 }
 
 type brokenRequest struct {
-	ID                  common.Hash
-	Sequence, ExpiresMs uint64
+	ID        common.Hash
+	Sequence  promise.Sequence
+	ExpiresMs uint64
 }
 
 func (b *brokenRequests) has(id *common.Hash, clockMs uint64) bool {

@@ -42,7 +42,7 @@ func (r *budgetRig) buyAll(price uint64, chains ...int) (count uint32) {
 			spends = append(spends, spend{chain: chain, from: 1, nonce: nonce, price: price / uint64(len(chains))})
 		}
 		request := r.request(spends...)
-		binary.BigEndian.PutUint64(request.Salt[:], r.NextSequence)
+		binary.BigEndian.PutUint64(request.Salt[:], uint64(r.NextSequence))
 		if d := r.ask(request); d.Refusal == refusal.ExposureLimit {
 			return count
 		} else if d.Refusal != refusal.None {

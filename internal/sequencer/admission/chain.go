@@ -62,7 +62,7 @@ type blockTotals struct {
 	Voids    []promise.Position
 	Closed   promise.Position // legs that have been applied to the accounts, or dropped
 	Late     bool             // the block may have become final after Deadline, so all of Exposure counts as lost
-	LastLost uint64           // the last promise that was counted as lost for a missed leg
+	LastLost promise.Sequence // the last promise that was counted as lost for a missed leg
 }
 
 func (c *chain) accepts(gate *BlockWindow) bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A checkpoint stores each part of the book by how long it lives:
@@ -29,9 +30,9 @@ const accountsStream, statementsStream = 0, 1
 type savedHead struct {
 	Version    uint64
 	Totals     totals
-	FirstOpen  uint64 // the sequence number with which Book.batches begins
-	SweptCount uint64 // of the first of those
-	Open       []byte // Book.openLegs
+	FirstOpen  promise.Sequence // the sequence number with which Book.batches begins
+	SweptCount uint64           // of the first of those
+	Open       []byte           // Book.openLegs
 	Chains     []savedChain
 }
 
@@ -96,7 +97,7 @@ func (h *capturedHead) encode() (data []byte, entries []uint64) {
 			var previous leg
 			for position := block.Totals.Closed; position < legs.count; position++ {
 				l := legs.at(position)
-				block.Legs = wire.AppendUint(block.Legs, l.sequence-previous.sequence)
+				block.Legs = wire.AppendUint(block.Legs, uint64(l.sequence-previous.sequence))
 				block.Legs = wire.AppendUint(block.Legs, l.ref.entry-previous.ref.entry)
 				block.Legs = wire.AppendUint(block.Legs, uint64(l.ref.number))
 				if l.ref.entry != previous.ref.entry {

@@ -114,7 +114,7 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 func (h *history) nextView() *protocol.SettlementStatus {
 	h.view.Height++
 	if h.oneIn(2) {
-		h.view.Recorded = max(h.view.Recorded, h.NextSequence-1-h.random.Uint64N(min(h.NextSequence, 10)))
+		h.view.Recorded = max(h.view.Recorded, h.NextSequence-1-promise.Sequence(h.random.Uint64N(uint64(min(h.NextSequence, 10)))))
 	}
 	for i, c := range h.chains {
 		h.halted[i] = h.halted[i] != h.oneIn(15)
@@ -388,7 +388,7 @@ func TestTheIndexStaysSmallWhenSequenceNumbersJump(t *testing.T) {
 	var index requestIndex
 	fuzztest.LimitAllocations(t, nil, func() {
 		for jump := range uint64(100) {
-			batch := &Batch{First: jump << 32}
+			batch := &Batch{First: promise.Sequence(jump << 32)}
 			batch.add(&promise.Promise{})
 			index.addBatch(batch)
 		}

@@ -1,5 +1,7 @@
 package admission
 
+import "github.com/keelhaul/keelhaul/promise"
+
 // Each entry does some steps of each chore, half again as many as its own legs will cause. Any faster, and the
 // 52,000 legs that become final at once each second would hold up the requests behind them.
 const (
@@ -67,7 +69,7 @@ func (b *Book) countLoss(c *chain) {
 
 func (b *Book) noteBroken(batch *Batch, i int) {
 	if batch.First >= b.Fence {
-		b.broken.add(brokenRequest{ID: batch.RequestID(i), Sequence: batch.First + uint64(i), ExpiresMs: batch.clockMs + rememberMs})
+		b.broken.add(brokenRequest{ID: batch.RequestID(i), Sequence: batch.First + promise.Sequence(i), ExpiresMs: batch.clockMs + rememberMs})
 	}
 }
 
@@ -98,7 +100,7 @@ func (b *Book) sweepable() bool {
 	}
 	batch := b.batches[0]
 	i := batch.sweptCount
-	if batch.First+uint64(i) > b.Recorded {
+	if batch.First+promise.Sequence(i) > b.Recorded {
 		return false
 	}
 	if openLegs := b.openLegs.of(batch, i); openLegs == nil || *openLegs == 0 {

@@ -121,7 +121,7 @@ func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
 // An Override is an operator's decision to go on although promises may have been lost. It steps over every
 // sequence number and block that they could have used.
 type Override struct {
-	NextSequence uint64
+	NextSequence promise.Sequence
 	Closed       []promise.BlockNumber // by chain, the last block to leave alone
 }
 

@@ -11,7 +11,7 @@ type leg struct {
 	raw      []byte
 	ref      txRef
 	batch    *Batch // may be nil once the promise's penalty has been released
-	sequence uint64
+	sequence promise.Sequence
 	offset   uint64 // the bytes of the block's earlier legs
 	from     common.Address
 

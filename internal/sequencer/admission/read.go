@@ -117,7 +117,7 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 }
 
 // Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
-func (b *Book) Statements(from uint64, maxBytes int) *protocol.Statements {
+func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Statements {
 	batches := batchesFrom(b.batches, max(from, b.Fence)) // What an override has disowned may contradict a lost receipt.
 	if len(batches) == 0 || from <= b.Recorded {          // What is recorded may be forgotten, and must not pass for a jump.
 		return nil

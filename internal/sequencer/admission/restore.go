@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // entryReaders is how many goroutines read the entries of the open legs.
@@ -153,7 +154,7 @@ func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
 		}
 		var l leg
 		for in := (wire.Reader{Rest: savedBlock.Legs}); in.More(); {
-			l.sequence += in.Uint()
+			l.sequence += promise.Sequence(in.Uint())
 			l.ref = txRef{entry: l.ref.entry + in.Uint(), number: uint32(in.UpTo(math.MaxUint32))}
 			var tx ethtx.Tx
 			logged := find(l.ref)

@@ -36,7 +36,7 @@ type chain struct {
 	index  int
 	pull   func() (*history.Block, bool)
 	ahead  *history.Block // read, but not yet reached
-	hashes map[uint64]common.Hash
+	hashes map[promise.BlockNumber]common.Hash
 
 	number promise.BlockNumber // of the block that has been reached
 	block  *history.Block      // that block, if the history has it
@@ -49,11 +49,11 @@ type booking struct {
 	asked            history.Time
 	byRecipient      map[uint32]uint64
 	position         promise.Position // of the last leg
-	sequence         uint64
+	sequence         promise.Sequence
 }
 
 func newChain(a *auditor, index int, blocks iter.Seq[*history.Block]) *chain {
-	c := &chain{auditor: a, Chain: a.Genesis.Chains[index], index: index, hashes: map[uint64]common.Hash{}}
+	c := &chain{auditor: a, Chain: a.Genesis.Chains[index], index: index, hashes: map[promise.BlockNumber]common.Hash{}}
 	c.pull, _ = iter.Pull(blocks) // needs no stop: Check reads every stream to its end
 	c.ahead, _ = c.pull()
 	c.booked.byRecipient = map[uint32]uint64{}
@@ -117,10 +117,10 @@ func (c *chain) checkHeader() {
 	if protocol.TxRoot(c.block.Hashes) != header.TxRoot || header.Hash() != c.block.Hash {
 		c.violate(Finality, "the content of %s block %d does not have the block's hash", c.Name, c.number)
 	}
-	if parent, ok := c.hashes[uint64(c.number-1)]; ok && parent != header.ParentHash {
+	if parent, ok := c.hashes[c.number-1]; ok && parent != header.ParentHash {
 		c.violate(Finality, "%s block %d does not build on the final block before it", c.Name, c.number)
 	}
-	c.hashes[uint64(c.number)] = c.block.Hash
+	c.hashes[c.number] = c.block.Hash
 }
 
 // leave checks a block once all its promises are known.

@@ -20,7 +20,7 @@ type record struct {
 	first     uint64
 	finals    map[rollupBlock]finality
 	pages     map[uint64]*page
-	broken    map[uint64]*history.Broken // until the promise is judged here too
+	broken    map[promise.Sequence]*history.Broken // until the promise is judged here too
 }
 
 // A summary is what is kept of a settlement block.
@@ -49,7 +49,7 @@ type page struct {
 }
 
 func newRecord(a *auditor, blocks iter.Seq[*history.Settlement]) *record {
-	r := &record{auditor: a, finals: map[rollupBlock]finality{}, pages: map[uint64]*page{}, broken: map[uint64]*history.Broken{}}
+	r := &record{auditor: a, finals: map[rollupBlock]finality{}, pages: map[uint64]*page{}, broken: map[promise.Sequence]*history.Broken{}}
 	r.pull, _ = iter.Pull(blocks) // needs no stop: Check reads every stream to its end
 	return r
 }
@@ -90,7 +90,7 @@ func (r *record) read(block *history.Settlement) {
 	}
 	for _, honored := range block.Honored {
 		for i := range honored.Count {
-			r.note(honored.First+i, block.Height)
+			r.note(honored.First+promise.Sequence(i), block.Height)
 		}
 		r.All.Honored += honored.Count
 	}
@@ -106,13 +106,13 @@ func (r *record) read(block *history.Settlement) {
 	r.summaries = append(r.summaries, summary{block.Hash, block.Digest, int64(block.TimeMs), r.All.Paid})
 }
 
-func (r *record) note(sequence, height uint64) {
-	p, i := r.pages[sequence/pageSize], sequence%pageSize
+func (r *record) note(sequence promise.Sequence, height uint64) {
+	p, i := r.pages[uint64(sequence/pageSize)], sequence%pageSize
 	if p == nil {
 		p = &page{heights: new([pageSize]uint64)}
-		r.pages[sequence/pageSize] = p
+		r.pages[uint64(sequence/pageSize)] = p
 	}
-	if p.has(i) {
+	if p.has(uint64(i)) {
 		r.violate(JudgedOnce, "promise %d was judged again in settlement block %d", sequence, height)
 		return
 	}
@@ -149,16 +149,16 @@ func (r *record) finalAt(chain int, number promise.BlockNumber) uint64 {
 // It is called in sequence.
 func (r *record) verdict(receipt *history.Receipt) (uint64, *history.Broken) {
 	number, i := receipt.Sequence/pageSize, receipt.Sequence%pageSize
-	if passed := r.pages[number-1]; passed != nil {
+	if passed := r.pages[uint64(number-1)]; passed != nil {
 		passed.heights = nil
 	}
 	// A statement can be recorded after its deadline, when every sequencer has been down.
-	for height := receipt.Deadline; !r.pages[number].has(i); height++ {
+	for height := receipt.Deadline; !r.pages[uint64(number)].has(uint64(i)); height++ {
 		if height > receipt.Deadline+r.Genesis.ClaimWindow || !r.readThrough(height) {
 			return never, nil
 		}
 	}
 	broken := r.broken[receipt.Sequence]
 	delete(r.broken, receipt.Sequence)
-	return r.pages[number].heights[i], broken
+	return r.pages[uint64(number)].heights[i], broken
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Rule is one thing that Keelhaul promises.
@@ -60,7 +61,7 @@ type Result struct {
 	// Blocks lists the final blocks that were read, by chain and number.
 	Blocks []Fill
 	// Epochs holds every epoch that was seen, in a receipt or as a leader's.
-	Epochs map[uint64]bool
+	Epochs map[promise.Epoch]bool
 
 	examples []string
 }
@@ -87,7 +88,7 @@ type Fill struct {
 func newResult() *Result {
 	return &Result{
 		Counts: map[Rule]int{}, Misses: map[Miss]int{}, PaidWithin: map[Miss]uint64{}, FirstReceipt: map[Miss]history.Time{},
-		ToPayment: map[uint64]int{}, Epochs: map[uint64]bool{},
+		ToPayment: map[uint64]int{}, Epochs: map[promise.Epoch]bool{},
 	}
 }
 

@@ -31,7 +31,7 @@ func (a *auditor) checkSightings(sightings []*history.Observation) {
 				a.violate(OraclesAgree, "after settlement block %d, %s had digest %s and the verdicts came with %s", s.Number, s.Node, s.Hash, block.digest)
 			}
 		case history.Leader:
-			a.Epochs[s.Number] = true
+			a.Epochs[promise.Epoch(s.Number)] = true
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (w *world) promise() {
 		sender, block := uint32(i%senders), promise.BlockNumber(i/20+2)
 		r := &history.Request{Sender: sender, Scheduled: history.Time(i) * second / 10, Latency: 5000, Attempts: 1, Outcome: history.Promised}
 		r.Receipt = &history.Receipt{
-			Sequence: uint64(2*i + 1), Epoch: uint64(1 + i/700), Deadline: uint64(2*block + 30), Penalty: uint256.Int{penalty}, Beneficiary: common.Address{byte(sender), 1},
+			Sequence: promise.Sequence(2*i + 1), Epoch: promise.Epoch(1 + i/700), Deadline: uint64(2*block + 30), Penalty: uint256.Int{penalty}, Beneficiary: common.Address{byte(sender), 1},
 		}
 		for chain, every := range []int{1, 4} {
 			if i%every != 0 {

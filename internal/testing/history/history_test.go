@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const perShare = 5000 // several chunks
@@ -20,7 +21,7 @@ const perShare = 5000 // several chunks
 func request(i int) *Request {
 	r := &Request{Sender: uint32(i), Scheduled: Time(i), Legs: []Leg{{Nonce: 3, Hash: common.Hash{byte(i)}}}}
 	if i%3 == 0 {
-		r.Outcome, r.Receipt = Promised, &Receipt{Sequence: uint64(i), Beneficiary: common.Address{1}}
+		r.Outcome, r.Receipt = Promised, &Receipt{Sequence: promise.Sequence(i), Beneficiary: common.Address{1}}
 	}
 	return r
 }

@@ -34,11 +34,14 @@ type Final struct {
 }
 
 // A Range is Count sequence numbers from First.
-type Range struct{ First, Count uint64 }
+type Range struct {
+	First promise.Sequence
+	Count uint64
+}
 
 // Broken is the verdict on a broken promise.
 type Broken struct {
-	Sequence    uint64
+	Sequence    promise.Sequence
 	PromiseHash common.Hash
 	Beneficiary common.Address
 	Paid        uint256.Int
@@ -47,7 +50,7 @@ type Broken struct {
 
 // A Lookup is what keelhaul_getVerdict said of one of the block's promises, asked for by its hash.
 type Lookup struct {
-	Sequence   uint64
+	Sequence   promise.Sequence
 	Status     string
 	Paid       uint256.Int
 	MissedLegs []uint64

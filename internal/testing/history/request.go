@@ -53,9 +53,11 @@ type Leg struct {
 
 // A Receipt holds what the legs do not already say of a promise.
 type Receipt struct {
-	Sequence, Epoch, Deadline uint64
-	Penalty                   uint256.Int
-	Beneficiary               common.Address
+	Sequence    promise.Sequence
+	Epoch       promise.Epoch
+	Deadline    uint64
+	Penalty     uint256.Int
+	Beneficiary common.Address
 }
 
 // ID returns the request's id. Clients use the zero salt.

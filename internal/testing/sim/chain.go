@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A chainNode is the chain.Store of one chain.
@@ -98,7 +99,7 @@ func (c *chainNode) Rebuild(target chain.Target, done func(*chain.State)) {
 	})
 }
 
-func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, sequence uint64, done func(*chain.State)) {
+func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, sequence promise.Sequence, done func(*chain.State)) {
 	var accounts []byte
 	c.fetch(from.node, func() bool {
 		if !from.ready() {
@@ -119,7 +120,7 @@ func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, se
 }
 
 // adopt returns nil if the accounts are those of another block.
-func (c *chainNode) adopt(final protocol.Header, sequence uint64, accounts *bufio.Reader) *chain.State {
+func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, accounts *bufio.Reader) *chain.State {
 	state, err := chain.Adopt(c.Genesis, c.chain, final, sequence, accounts)
 	if err != nil {
 		return nil

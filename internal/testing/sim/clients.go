@@ -138,7 +138,7 @@ func (c *clients) rewind(r *request, o *protocol.Outcome) {
 		k := r.keys[i]
 		next := &c.nonces[k.chain][k.user]
 		if *next = min(*next, k.nonce); told && k.chain == int(o.Chain) && k.user == r.keys[0].user {
-			*next = o.Number
+			*next = o.NextNonce()
 		}
 	}
 }

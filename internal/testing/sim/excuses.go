@@ -22,9 +22,9 @@ type death struct {
 // signed notes the promises of an answer that a sequencer sends.
 func (j *judge) signed(answer *protocol.Answer) {
 	for _, o := range answer.Outcomes {
-		_, known := j.signatures[o.Number]
+		_, known := j.signatures[o.Sequence()]
 		if len(o.Statement) > 0 && !known {
-			j.signatures[o.Number] = signature{j.now, answer.Batches[o.Batch].Batch.Epoch}
+			j.signatures[o.Sequence()] = signature{j.now, answer.Batches[o.Batch].Batch.Epoch}
 		}
 	}
 }

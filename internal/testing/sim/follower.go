@@ -94,7 +94,7 @@ func (f *follower) pull() {
 	})
 }
 
-func (f *follower) Statement(sequence uint64) (*promise.Promise, uint64, error) {
+func (f *follower) Statement(sequence promise.Sequence) (*promise.Promise, uint64, error) {
 	for _, b := range f.store.blocks {
 		if p := b.Statement(sequence); p != nil {
 			return p, b.Number, nil

@@ -50,8 +50,8 @@ func receiptOf(result *forwarder.Result[attempt]) *promise.Receipt {
 	}
 	r := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature, Proof: o.Proof}
 	if len(tree) > 0 {
-		r.Proof = tree.Proof(int(o.Number-r.Batch.FirstSequence), int(r.Batch.Count))
+		r.Proof = tree.Proof(int(o.Sequence()-r.Batch.FirstSequence), int(r.Batch.Count))
 	}
-	(&wire.Reader{Rest: o.Statement}).Statement(&r.Promise, o.Number)
+	(&wire.Reader{Rest: o.Statement}).Statement(&r.Promise, o.Sequence())
 	return r
 }

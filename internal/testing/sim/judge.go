@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Rule is something that must always hold.
@@ -64,12 +65,12 @@ type judge struct {
 	knownBooks   map[common.Hash]bool
 
 	promises   map[common.Hash]*promised
-	bySequence map[uint64]*promised
+	bySequence map[promise.Sequence]*promised
 	byPosition map[position]*promised
 	record     []ruled        // from block 1
 	final      [][]finalBlock // by chain, from block 0
 
-	signatures   map[uint64]signature // the first of each promise, by sequence number
+	signatures   map[promise.Sequence]signature // the first of each promise, by sequence number
 	deaths       []death
 	newestServed millis // when the newest request that has a receipt began
 
@@ -98,7 +99,7 @@ type bookPoint struct {
 
 // A bookSummary is cheap enough to compare at every entry. Whole books are compared at every bookEvery-th.
 type bookSummary struct {
-	next     uint64
+	next     promise.Sequence
 	reserved uint256.Int
 	marks    [maxChains]protocol.Cursor
 }
@@ -109,8 +110,8 @@ func newJudge(w *world) *judge {
 	j := &judge{
 		world: w, holders: map[logPoint]uint64{}, terms: map[logIndex]uint64{},
 		books: map[bookPoint]bookSummary{}, fingerprints: map[bookPoint]common.Hash{}, knownBooks: map[common.Hash]bool{},
-		promises: map[common.Hash]*promised{}, bySequence: map[uint64]*promised{}, byPosition: map[position]*promised{},
-		signatures: map[uint64]signature{},
+		promises: map[common.Hash]*promised{}, bySequence: map[promise.Sequence]*promised{}, byPosition: map[position]*promised{},
+		signatures: map[promise.Sequence]signature{},
 	}
 	for chain := range w.Genesis.Chains {
 		j.final = append(j.final, []finalBlock{{RollupBlock: protocol.RollupBlock{Header: protocol.GenesisHeader(w.Genesis, chain)}}})

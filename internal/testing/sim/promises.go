@@ -107,7 +107,7 @@ func (j *judge) checkOrder(all []*promised) {
 	var epoch promise.Epoch
 	ends := map[uint64]protocol.Cursor{} // by chain id
 	for i, p := range all {
-		if j.script != disaster && (p.Sequence != uint64(i+1) || !p.logged) {
+		if j.script != disaster && (p.Sequence != promise.Sequence(i+1) || !p.logged) {
 			j.violate(InOrder, "promise %d is number %d of those known; in the promise log: %t", p.Sequence, i+1, p.logged)
 		}
 		if p.receipt != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // RunStalls plays a seed of the scripts in which all sequencers stand still or die at once. All but the last have
@@ -311,7 +312,7 @@ func (w *world) runToJustAfterDecision(what string) {
 }
 
 // nextSequence returns the next sequence number of the book that is furthest on.
-func (w *world) nextSequence() (next uint64) {
+func (w *world) nextSequence() (next promise.Sequence) {
 	for _, s := range w.sequencers {
 		next = max(next, s.core.Book().NextSequence)
 	}

@@ -57,7 +57,7 @@ func (j *judge) readRuling(b ruled) {
 	}
 	for _, span := range b.ruling.Honored {
 		for i := range span.Count {
-			judged(j.bySequence[span.First+i], "honored")
+			judged(j.bySequence[span.First+promise.Sequence(i)], "honored")
 		}
 	}
 	for _, breach := range b.ruling.Broken {
@@ -85,7 +85,7 @@ func (w *world) unrecorded() string {
 	}
 	last := w.judge.record[len(w.judge.record)-1]
 	for _, s := range w.sequencers {
-		if next := s.core.Book().NextSequence; next > last.First+last.Count {
+		if next := s.core.Book().NextSequence; next > last.First+promise.Sequence(last.Count) {
 			return fmt.Sprintf("promise %d of %s is not in the record", next-1, s.Name)
 		}
 	}

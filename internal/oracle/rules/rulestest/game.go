@@ -92,7 +92,7 @@ func (g *Game) Leg(chain int, block promise.BlockNumber, position promise.Positi
 
 // Promise makes one with the log's next sequence number, and does not record it.
 func (g *Game) Promise(penalty, deadline uint64, legs ...promise.Leg) *promise.Promise {
-	return &promise.Promise{Sequence: g.Body.First + g.Body.Count, Beneficiary: Alice, Penalty: *uint256.NewInt(penalty), Deadline: deadline, Legs: legs}
+	return &promise.Promise{Sequence: g.Body.First + promise.Sequence(g.Body.Count), Beneficiary: Alice, Penalty: *uint256.NewInt(penalty), Deadline: deadline, Legs: legs}
 }
 
 func (g *Game) Log(p *promise.Promise) *promise.Promise {
@@ -144,7 +144,7 @@ func (g *Game) EndBlock(actions ...*record.Action) *record.BlockVerdicts {
 	ruling, err := g.ApplyBlock(b, g.Store)
 	Must(g.T, err)
 	Must(g.T, g.Store.Append(b, ruling))
-	g.Body, g.Blocks, g.Verdicts = record.Body{First: b.First + b.Count}, append(g.Blocks, b), append(g.Verdicts, ruling)
+	g.Body, g.Blocks, g.Verdicts = record.Body{First: b.First + promise.Sequence(b.Count)}, append(g.Blocks, b), append(g.Verdicts, ruling)
 	return ruling
 }
 

@@ -45,7 +45,7 @@ func (l *Liar) PlayBlock() *record.BlockVerdicts {
 		case 0, 1:
 			l.Log(l.newPromise())
 		case 2: // The statement of what may have been claimed first.
-			if p := l.oldPromise(); p.Sequence == l.Body.First+l.Body.Count {
+			if p := l.oldPromise(); p.Sequence == l.Body.First+promise.Sequence(l.Body.Count) {
 				l.Log(p)
 			}
 		case 3, 4:

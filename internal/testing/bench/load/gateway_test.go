@@ -46,7 +46,7 @@ func newOperator(g *genesis.Genesis) *operator {
 func (o *operator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.Error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p := promise.Promise{Sequence: uint64(len(o.receipts) + 1)}
+	p := promise.Promise{Sequence: promise.Sequence(len(o.receipts) + 1)}
 	var hashes []common.Hash
 	for _, raw := range raws {
 		hashes = append(hashes, crypto.Keccak256Hash(raw))

@@ -53,7 +53,7 @@ func (g *Generator) settle(r *history.Request, answer *fastjson.Value, reason re
 	}
 	p := &receipt.Promise
 	r.Outcome = history.Promised
-	r.Receipt = &history.Receipt{Sequence: p.Sequence, Epoch: uint64(receipt.Batch.Epoch), Deadline: p.Deadline, Penalty: p.Penalty, Beneficiary: p.Beneficiary}
+	r.Receipt = &history.Receipt{Sequence: p.Sequence, Epoch: promise.Epoch(receipt.Batch.Epoch), Deadline: p.Deadline, Penalty: p.Penalty, Beneficiary: p.Beneficiary}
 	for i, leg := range p.Legs {
 		r.Legs[i].Block, r.Legs[i].Position = leg.BlockNumber, leg.Position
 	}

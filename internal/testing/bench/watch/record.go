@@ -66,13 +66,13 @@ func (w *Watcher) readVerdicts(ctx context.Context, url string, block *history.S
 	}
 	block.Digest, block.Honored, block.Broken = verdicts.Digest, nil, nil
 	for _, honored := range verdicts.Honored {
-		block.Honored = append(block.Honored, history.Range{First: uint64(honored[0]), Count: uint64(honored[1])})
+		block.Honored = append(block.Honored, history.Range{First: promise.Sequence(honored[0]), Count: uint64(honored[1])})
 	}
 	hashes := w.samplesIn(block.Honored)
 	for _, b := range verdicts.Broken {
-		hashes[uint64(b.Sequence)] = b.PromiseHash
+		hashes[promise.Sequence(b.Sequence)] = b.PromiseHash
 		block.Broken = append(block.Broken, history.Broken{
-			Sequence: uint64(b.Sequence), PromiseHash: b.PromiseHash, Beneficiary: b.Beneficiary, Paid: b.Paid, MissedLegs: numbers(b.MissedLegs),
+			Sequence: promise.Sequence(b.Sequence), PromiseHash: b.PromiseHash, Beneficiary: b.Beneficiary, Paid: b.Paid, MissedLegs: numbers(b.MissedLegs),
 		})
 	}
 	sequences := slices.Sorted(maps.Keys(hashes))
@@ -87,12 +87,12 @@ func (w *Watcher) readVerdicts(ctx context.Context, url string, block *history.S
 	return err
 }
 
-func (w *Watcher) samplesIn(ranges []history.Range) map[uint64]common.Hash {
+func (w *Watcher) samplesIn(ranges []history.Range) map[promise.Sequence]common.Hash {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	found := map[uint64]common.Hash{}
+	found := map[promise.Sequence]common.Hash{}
 	for _, r := range ranges {
-		for sequence := (r.First + sampleEvery - 1) / sampleEvery * sampleEvery; sequence < r.First+r.Count; sequence += sampleEvery {
+		for sequence := (r.First + sampleEvery - 1) / sampleEvery * sampleEvery; sequence < r.First+promise.Sequence(r.Count); sequence += sampleEvery {
 			if hash, ok := w.samples[sequence]; ok {
 				found[sequence] = hash
 			}
@@ -101,7 +101,7 @@ func (w *Watcher) samplesIn(ranges []history.Range) map[uint64]common.Hash {
 	return found
 }
 
-func lookUp(ctx context.Context, url string, sequence uint64, hash common.Hash) (history.Lookup, error) {
+func lookUp(ctx context.Context, url string, sequence promise.Sequence, hash common.Hash) (history.Lookup, error) {
 	var verdict struct {
 		Status          string
 		Paid            uint256.Int
@@ -120,7 +120,7 @@ func (w *Watcher) noteVerdicts(block *history.Settlement) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, honored := range block.Honored {
-		w.judged = max(w.judged, honored.First+honored.Count-1)
+		w.judged = max(w.judged, honored.First+promise.Sequence(honored.Count)-1)
 		w.progress.Honored += honored.Count
 	}
 	for _, broken := range block.Broken {

@@ -38,13 +38,13 @@ type Watcher struct {
 	// These belong to Follow.
 	members, oracles *rpcclient.Pool
 	height           uint64                // the next to collect
-	judged           uint64                // the highest sequence number with a verdict
+	judged           promise.Sequence      // the highest sequence number with a verdict
 	final            []promise.BlockNumber // by chain
 	rereads          [][]promise.BlockNumber
 
 	mu            sync.Mutex
 	goal          goal
-	samples       map[uint64]common.Hash // promises to look up, by sequence
+	samples       map[promise.Sequence]common.Hash // promises to look up, by sequence
 	beneficiaries map[common.Address]bool
 	health        map[string]health
 	progress      Progress
@@ -52,9 +52,10 @@ type Watcher struct {
 
 // A goal is how far the record must reach before every promise of the run has its verdict.
 type goal struct {
-	sequence, deadline uint64
-	blocks             []promise.BlockNumber
-	closed             bool // no more promises will come
+	sequence promise.Sequence
+	deadline uint64
+	blocks   []promise.BlockNumber
+	closed   bool // no more promises will come
 }
 
 // Progress is what the watcher has seen so far.
@@ -69,7 +70,7 @@ func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *histor
 	chains := len(run.Genesis.Chains)
 	w := &Watcher{
 		run: run, nodes: nodes, out: out, final: make([]promise.BlockNumber, chains), rereads: make([][]promise.BlockNumber, chains),
-		goal: goal{blocks: make([]promise.BlockNumber, chains)}, samples: map[uint64]common.Hash{},
+		goal: goal{blocks: make([]promise.BlockNumber, chains)}, samples: map[promise.Sequence]common.Hash{},
 		beneficiaries: map[common.Address]bool{}, health: map[string]health{},
 	}
 	var members, oracles []string
