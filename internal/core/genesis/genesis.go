@@ -17,32 +17,51 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// MaxChains lets a set of chains be a 16-bit mask.
+// MaxChains is the most chains that a network can have. The limit lets a set of chains be a 16-bit mask.
 const MaxChains = 16
 
-// MaxBlocksAhead caps a request's maxBlocksAhead; a larger one is read as this. It bounds how far apart the legs
-// of one promise can land, and so how much history a verdict needs.
+// MaxBlocksAhead caps a request's maxBlocksAhead, and a larger value is read as MaxBlocksAhead. The cap bounds how far
+// apart the legs of one promise can be included, and so how much history a verdict needs.
 const MaxBlocksAhead = 8
 
-// DefaultBlocksAhead is the maxBlocksAhead of a request that names none.
+// DefaultBlocksAhead is the maxBlocksAhead of a request that does not set one.
 const DefaultBlocksAhead = 3
 
-// Genesis holds the rules of a network. Its hash salts every signature. Amounts are in wei.
+// wholeBps is 100% in basis points.
+const wholeBps = 10_000
+
+// Genesis holds the rules of a network. Its hash is the salt of every signature. Amounts are in wei.
+//
+// The hash covers the JSON encoding, so the names and the order of the fields must not change.
 type Genesis struct {
-	SettlementChainID uint64           `json:"settlementChainId"`
-	TimeMs            int64            `json:"genesisTimeMs"`
-	SlotMs            int64            `json:"slotMs"`
-	SettlementBlockMs int64            `json:"settlementBlockMs"`
-	Operator          common.Address   `json:"operator"` // signs deposits, withdrawals and changes of signer
-	Signers           []common.Address `json:"signers"`
-	Escrow            *uint256.Int     `json:"escrow"`
-	Bond              *uint256.Int     `json:"bond"`
-	PenaltyMultiple   uint64           `json:"penaltyMultiple"`
-	MaxPenalty        *uint256.Int     `json:"maxPenalty"`
-	GraceBlocks       uint64           `json:"graceBlocks"`
-	ClaimWindow       uint64           `json:"claimWindow"`
-	InitialBalance    *uint256.Int     `json:"initialBalance"` // of every address on every chain
-	Chains            []Chain          `json:"chains"`
+	// SettlementChainID is the chain ID in the EIP-712 domain of receipts.
+	SettlementChainID uint64 `json:"settlementChainId"`
+	// TimeMs is the time of settlement block 0, in Unix milliseconds.
+	TimeMs int64 `json:"genesisTimeMs"`
+	// SlotMs is the time between two blocks of a chain.
+	SlotMs int64 `json:"slotMs"`
+	// SettlementBlockMs is the time between two settlement blocks.
+	SettlementBlockMs int64 `json:"settlementBlockMs"`
+	// Operator is the address that signs deposits, withdrawals and changes of signer.
+	Operator common.Address `json:"operator"`
+	// Signers are the addresses whose receipts bind the operator at the start.
+	Signers []common.Address `json:"signers"`
+	// Escrow is the initial collateral from which penalties are paid.
+	Escrow *uint256.Int `json:"escrow"`
+	// Bond is the initial collateral that is slashed for conflicting promises, and that pays what the escrow cannot.
+	Bond *uint256.Int `json:"bond"`
+	// PenaltyMultiple is a promise's penalty as a multiple of its fees.
+	PenaltyMultiple uint64 `json:"penaltyMultiple"`
+	// MaxPenalty caps the penalty of one promise.
+	MaxPenalty *uint256.Int `json:"maxPenalty"`
+	// GraceBlocks is how many settlement blocks a promise's deadline allows for its blocks to become final.
+	GraceBlocks uint64 `json:"graceBlocks"`
+	// ClaimWindow is for how many settlement blocks after its deadline a promise can be claimed.
+	ClaimWindow uint64 `json:"claimWindow"`
+	// InitialBalance is the balance with which every address starts on every chain.
+	InitialBalance *uint256.Int `json:"initialBalance"`
+	// Chains lists the rollups.
+	Chains []Chain `json:"chains"`
 
 	// ChainExposureBps is each chain's budget for penalties, in basis points of the escrow. See ChainBudget.
 	ChainExposureBps uint64 `json:"chainExposureBps"`
@@ -51,44 +70,57 @@ type Genesis struct {
 	// AccountGasShareBps is the part of a block's gas that one recipient may take, in basis points.
 	AccountGasShareBps uint64 `json:"accountGasShareBps"`
 
-	// LargePenalty is the threshold above which a penalty is large. Only a healthy chain sells large penalties.
+	// LargePenalty is the threshold above which a penalty is large. The sequencer offers large penalties only for a
+	// healthy chain.
 	LargePenalty *uint256.Int `json:"largePenalty,omitzero"`
-	// LossMemoryBlocks is how many settlement blocks of good health a chain needs to put a loss behind it.
+	// LossMemoryBlocks is for how many settlement blocks a chain must be healthy before a loss on that chain is
+	// forgotten.
 	LossMemoryBlocks uint64 `json:"lossMemoryBlocks,omitzero"`
 
-	// BacklogSurcharge is what space costs at the end of the second open block, in base fees on top of the base fee.
+	// BacklogSurcharge is the extra price of space at the end of the second open block, as a multiple of the base fee.
 	BacklogSurcharge uint64 `json:"backlogSurcharge,omitzero"`
-	// RecipientSurcharge is the same for the last 30% of one recipient's share of a block.
+	// RecipientSurcharge is the extra price of the last 30% of one recipient's share of a block, as a multiple of the
+	// base fee.
 	RecipientSurcharge uint64 `json:"recipientSurcharge,omitzero"`
 
-	// Testing lets anyone who can reach a node inject faults into it.
+	// Testing lets anyone who can reach a node inject faults into the node, and gives the dashboard its buttons
+	// (journal/dashboard.md). It is off by default because anyone could stop such a network. Turn it on only for a test
+	// network.
 	Testing bool `json:"testing"`
 }
 
-// A Chain is one rollup. Between nodes it is known by its index in Genesis.Chains.
+// A Chain is one rollup. Messages between nodes identify a chain by its index in Genesis.Chains.
 type Chain struct {
-	Name     string `json:"name"`
-	ChainID  uint64 `json:"chainId"`
+	// Name is also the name of the chain's node, and a part of the chain's URL at a gateway.
+	Name string `json:"name"`
+	// ChainID is the EIP-155 chain ID of the chain's transactions.
+	ChainID uint64 `json:"chainId"`
+	// GasLimit is the most gas that one block holds.
 	GasLimit uint64 `json:"gasLimit"`
-	BaseFee  uint64 `json:"baseFee"`
-	OffsetMs int64  `json:"offsetMs"`
+	// BaseFee is the lowest price of gas, in wei. It never changes.
+	BaseFee uint64 `json:"baseFee"`
+	// OffsetMs is how long after the start of each slot the chain seals its block.
+	OffsetMs int64 `json:"offsetMs"`
 }
 
-// GasPerByte is how much of a block's gas limit stands for one byte of its size limit.
+// GasPerByte is the ratio of a block's gas limit to its size limit in bytes.
 const GasPerByte = 100
 
 // ByteLimit returns how many bytes of transactions a block holds.
 func (c *Chain) ByteLimit() uint64 { return c.GasLimit / GasPerByte }
 
-// ChainBudget returns the most that one incident on one chain may cost in penalties, when the escrow holds that much.
-// It is never under 100 times MaxPenalty, so that a small escrow still sells the largest penalty to many users.
+// minBudgetInPenalties is the smallest budget of a chain, as a multiple of MaxPenalty. With this floor, a network with
+// a small escrow can still offer the largest penalty to many users.
+const minBudgetInPenalties = 100
+
+// ChainBudget returns the most that one incident on one chain may cost in penalties, for the given escrow.
 func (g *Genesis) ChainBudget(escrow *uint256.Int) uint256.Int {
-	var share, least uint256.Int
+	var share, floor uint256.Int
 	share.Mul(escrow, uint256.NewInt(g.ChainExposureBps))
-	share.Div(&share, uint256.NewInt(10_000))
-	least.Mul(g.MaxPenalty, uint256.NewInt(100))
-	if share.Lt(&least) {
-		return least
+	share.Div(&share, uint256.NewInt(wholeBps))
+	floor.Mul(g.MaxPenalty, uint256.NewInt(minBudgetInPenalties))
+	if share.Lt(&floor) {
+		return floor
 	}
 	return share
 }
@@ -98,32 +130,45 @@ func Ether(n uint64) *uint256.Int {
 	return new(uint256.Int).Mul(uint256.NewInt(n), uint256.NewInt(1e18))
 }
 
-// InEther returns an amount of wei roughly, for showing it.
+// InEther converts wei to ether. The result is rounded, so it is only for display.
 func InEther(wei uint256.Int) float64 {
 	ether, _ := new(big.Rat).SetFrac(wei.ToBig(), big.NewInt(1e18)).Float64()
 	return ether
 }
 
-// Default returns the documented defaults, without keys, for a network whose blocks 0 stand at start.
+// Default returns the documented defaults for a network that begins at start. It sets no operator and no signers.
 func Default(start time.Time) *Genesis {
 	const settlementChainID = 0x4273b8
 	g := &Genesis{
-		SettlementChainID: settlementChainID, TimeMs: start.UnixMilli(), SlotMs: 2000, SettlementBlockMs: 1000,
-		Escrow: Ether(1_000_000), Bond: Ether(100_000), PenaltyMultiple: 10, MaxPenalty: Ether(1),
-		GraceBlocks: 30, ClaimWindow: 300, InitialBalance: Ether(1000),
-		ChainExposureBps: 20, BeneficiaryExposureBps: 100, AccountGasShareBps: 5000,
-		LargePenalty: uint256.NewInt(0.05e18), LossMemoryBlocks: 300,
-		BacklogSurcharge: 48, RecipientSurcharge: 500,
+		SettlementChainID:      settlementChainID,
+		TimeMs:                 start.UnixMilli(),
+		SlotMs:                 2000,
+		SettlementBlockMs:      1000,
+		Escrow:                 Ether(1_000_000),
+		Bond:                   Ether(100_000),
+		PenaltyMultiple:        10,
+		MaxPenalty:             Ether(1),
+		GraceBlocks:            30,
+		ClaimWindow:            300,
+		InitialBalance:         Ether(1000),
+		ChainExposureBps:       20,
+		BeneficiaryExposureBps: 100,
+		AccountGasShareBps:     5000,
+		LargePenalty:           uint256.NewInt(0.05e18),
+		LossMemoryBlocks:       300,
+		BacklogSurcharge:       48,
+		RecipientSurcharge:     500,
 	}
 	for i, name := range []string{"ferrow", "almsgate", "brindle", "quay", "tallis", "otterby"} {
-		g.Chains = append(g.Chains, Chain{Name: name, ChainID: settlementChainID + 1 + uint64(i), GasLimit: 2e9, BaseFee: 1e8})
+		chainID := settlementChainID + 1 + uint64(i)
+		g.Chains = append(g.Chains, Chain{Name: name, ChainID: chainID, GasLimit: 2e9, BaseFee: 1e8})
 	}
 	return g
 }
 
-// Hash identifies the network. It covers the values, not the layout of the file.
+// Hash identifies the network. The hash covers the values, and not the layout of genesis.json.
 func (g *Genesis) Hash() common.Hash {
-	canonical, _ := json.Marshal(g) // has no field that can fail
+	canonical, _ := json.Marshal(g) // A Genesis has no field that can fail to encode.
 	return crypto.Keccak256Hash(canonical)
 }
 
@@ -132,7 +177,7 @@ func (g *Genesis) Domain() promise.Domain {
 	return promise.Domain{ChainID: g.SettlementChainID, Salt: g.Hash()}
 }
 
-// ChainByID returns the index of the chain with that id, or -1.
+// ChainByID returns the index of the chain with the given chain ID, or -1.
 func (g *Genesis) ChainByID(id uint64) int {
 	for i := range g.Chains {
 		if g.Chains[i].ChainID == id {
@@ -142,7 +187,7 @@ func (g *Genesis) ChainByID(id uint64) int {
 	return -1
 }
 
-// ChainByName returns the index of the chain with that name, or -1.
+// ChainByName returns the index of the chain with the given name, or -1.
 func (g *Genesis) ChainByName(name string) int {
 	return slices.IndexFunc(g.Chains, func(c Chain) bool { return c.Name == name })
 }
@@ -152,42 +197,61 @@ func (g *Genesis) SealMs(chain int, block promise.BlockNumber) int64 {
 	return g.TimeMs + g.Chains[chain].OffsetMs + int64(block)*g.SlotMs
 }
 
-// BlockAt returns the last block whose seal is due at that time.
+// BlockAt returns the last block of a chain whose seal is due by unixMs.
 func (g *Genesis) BlockAt(chain int, unixMs int64) promise.BlockNumber {
 	return promise.BlockNumber(max(0, unixMs-g.SealMs(chain, 0)) / g.SlotMs)
 }
 
+// These limits on amounts, in bits, leave room to add and multiply amounts without overflow.
+const (
+	maxCollateralBits = 120
+	maxAmountBits     = 96
+)
+
+// These are the limits on a chain's parameters.
+const (
+	chainIDCeiling  = 1 << 53 // A smaller chain ID is exact as a JavaScript number.
+	minGasLimit     = 21_000  // A block must hold one plain transfer.
+	gasLimitCeiling = 1 << 40
+)
+
 // Validate reports every value that a network could not run with.
 func (g *Genesis) Validate() error {
 	var problems []error
-	need := func(ok bool, format string, args ...any) {
+	require := func(ok bool, format string, args ...any) {
 		if !ok {
 			problems = append(problems, fmt.Errorf(format, args...))
 		}
 	}
-	amount := func(name string, n *uint256.Int, bits int) {
-		need(n != nil && n.BitLen() <= bits, "set %s to a number of wei below 2^%d, as a decimal string", name, bits)
+	requireAmount := func(name string, n *uint256.Int, bits int) {
+		require(n != nil && n.BitLen() <= bits, "set %s to a number of wei below 2^%d, as a decimal string", name, bits)
 	}
-	share := func(name string, bps uint64) { need(bps > 0 && bps <= 10_000, "set %s to between 1 and 10000", name) }
-	need(g.SettlementChainID > 0 && g.TimeMs > 0, "set settlementChainId and genesisTimeMs")
-	need(g.SlotMs >= 100 && g.SettlementBlockMs >= 50, "set slotMs to at least 100, and settlementBlockMs to at least 50")
-	need(len(g.Signers) > 0, "list the sequencers' addresses in signers")
-	need(g.PenaltyMultiple > 0 && g.GraceBlocks >= 4 && g.ClaimWindow > 0, "set penaltyMultiple and claimWindow above 0, and graceBlocks to at least 4")
-	amount("escrow", g.Escrow, 120)
-	amount("bond", g.Bond, 120)
-	amount("maxPenalty", g.MaxPenalty, 96)
-	amount("largePenalty", g.LargePenalty, 96)
-	need(g.LossMemoryBlocks > 0, "set lossMemoryBlocks above 0")
-	amount("initialBalance", g.InitialBalance, 96)
-	share("chainExposureBps", g.ChainExposureBps)
-	share("beneficiaryExposureBps", g.BeneficiaryExposureBps)
-	share("accountGasShareBps", g.AccountGasShareBps)
-	need(len(g.Chains) > 0 && len(g.Chains) <= MaxChains, "list 1 to %d chains", MaxChains)
+	requireShare := func(name string, bps uint64) {
+		require(bps > 0 && bps <= wholeBps, "set %s to between 1 and 10000", name)
+	}
+	require(g.SettlementChainID > 0 && g.TimeMs > 0, "set settlementChainId and genesisTimeMs")
+	require(g.SlotMs >= 100 && g.SettlementBlockMs >= 50,
+		"set slotMs to at least 100, and settlementBlockMs to at least 50")
+	require(len(g.Signers) > 0, "list the sequencers' addresses in signers")
+	require(g.PenaltyMultiple > 0 && g.GraceBlocks >= 4 && g.ClaimWindow > 0,
+		"set penaltyMultiple and claimWindow above 0, and graceBlocks to at least 4")
+	requireAmount("escrow", g.Escrow, maxCollateralBits)
+	requireAmount("bond", g.Bond, maxCollateralBits)
+	requireAmount("maxPenalty", g.MaxPenalty, maxAmountBits)
+	requireAmount("largePenalty", g.LargePenalty, maxAmountBits)
+	require(g.LossMemoryBlocks > 0, "set lossMemoryBlocks above 0")
+	requireAmount("initialBalance", g.InitialBalance, maxAmountBits)
+	requireShare("chainExposureBps", g.ChainExposureBps)
+	requireShare("beneficiaryExposureBps", g.BeneficiaryExposureBps)
+	requireShare("accountGasShareBps", g.AccountGasShareBps)
+	require(len(g.Chains) > 0 && len(g.Chains) <= MaxChains, "list 1 to %d chains", MaxChains)
 	for i, c := range g.Chains {
-		need(c.Name != "" && g.ChainByName(c.Name) == i, "give chain %d a name of its own", i)
-		need(c.ChainID > 0 && c.ChainID < 1<<53 && g.ChainByID(c.ChainID) == i, "give %s a chainId of its own, below 2^53", c.Name)
-		need(c.GasLimit >= 21_000 && c.GasLimit < 1<<40, "set %s's gasLimit to between 21000 and 2^40", c.Name)
-		need(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set %s's offsetMs to between 0 and slotMs", c.Name)
+		require(c.Name != "" && g.ChainByName(c.Name) == i, "give chain %d a name of its own", i)
+		require(c.ChainID > 0 && c.ChainID < chainIDCeiling && g.ChainByID(c.ChainID) == i,
+			"give %s a chainId of its own, below 2^53", c.Name)
+		require(c.GasLimit >= minGasLimit && c.GasLimit < gasLimitCeiling,
+			"set %s's gasLimit to between 21000 and 2^40", c.Name)
+		require(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set %s's offsetMs to between 0 and slotMs", c.Name)
 	}
 	return errors.Join(problems...)
 }

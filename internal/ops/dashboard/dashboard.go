@@ -1,8 +1,8 @@
 // Package dashboard is the web page that every gateway serves at /dashboard.
 //
-// It does nothing until a page asks, and then surveys the network about once a second, however many pages are
-// open. The history that the charts show lives in each page. A page follows a promise through the gateway's public
-// JSON-RPC, like any client, and comes here only for the hashing that browsers lack.
+// The dashboard does nothing until a page asks for an overview. It then polls the network about once a second, however
+// many pages are open. Each page keeps the history for its own charts. A page follows a promise through the gateway's
+// public JSON-RPC, like any client, and calls this package only for the cryptography that browsers lack.
 package dashboard
 
 import (
@@ -23,13 +23,15 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Path is where the page is.
+// Path is the URL path of the page.
 const Path = "/dashboard"
 
 const (
-	// fresh is just under the second at which pages ask, so that a lone page always gets a new look.
-	fresh    = 900 * time.Millisecond
-	patience = time.Second
+	// overviewMaxAge is how long an overview is reused. It is just under the second between a page's requests, so a
+	// single page always gets a new overview.
+	overviewMaxAge = 900 * time.Millisecond
+	// nodeTimeout is how long a node may take to answer before it is shown as down.
+	nodeTimeout = time.Second
 )
 
 //go:embed page
@@ -38,16 +40,19 @@ var embedded embed.FS
 type dashboard struct {
 	network *config.Network
 
-	mu       sync.Mutex       // held through a look, which those who wait then share
-	monitor  *monitor.Monitor // nil until the first
-	looked   time.Time
+	// mu guards the fields below. It is held during a poll, so requests that arrive meanwhile share the poll's result.
+	mu sync.Mutex
+	// monitor is nil until the first poll.
+	monitor  *monitor.Monitor
+	polledAt time.Time
+	// overview is the result of the last poll, as JSON.
 	overview []byte
 }
 
 // Mount adds the dashboard to a gateway's routes. The testNetwork is used only if the genesis allows testing.
 func Mount(mux *http.ServeMux, network *config.Network, testNetwork TestNetwork) {
 	d := &dashboard{network: network}
-	page, _ := fs.Sub(embedded, "page") // fails only for a malformed name
+	page, _ := fs.Sub(embedded, "page") // Sub fails only for a malformed name.
 	files := http.StripPrefix(Path, http.FileServerFS(page))
 	mux.HandleFunc("GET "+Path+"/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
@@ -64,25 +69,27 @@ func Mount(mux *http.ServeMux, network *config.Network, testNetwork TestNetwork)
 func (d *dashboard) serveOverview(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	w.Write(d.look())
+	w.Write(d.currentOverview())
 }
 
-func (d *dashboard) look() []byte {
-	asked := time.Now()
+// currentOverview returns the overview as JSON, and polls the network first if the last poll is too old.
+func (d *dashboard) currentOverview() []byte {
+	askedAt := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.monitor == nil {
-		d.monitor = monitor.New(d.network, patience)
+		d.monitor = monitor.New(d.network, nodeTimeout)
 	}
-	if asked.Sub(d.looked) >= fresh {
-		// The look is shared, so a page that goes away must not cut it short.
-		d.looked = time.Now()
-		d.overview, _ = json.Marshal(d.monitor.Poll(context.Background())) // has no field that can fail
+	if askedAt.Sub(d.polledAt) >= overviewMaxAge {
+		d.polledAt = time.Now()
+		// The poll is shared, so it must not end with the request that happened to start it.
+		overview := d.monitor.Poll(context.Background())
+		d.overview, _ = json.Marshal(overview) // An Overview has no field that can fail to encode.
 	}
 	return d.overview
 }
 
-// requestID gives the id of the request that a wallet makes for one transaction.
+// requestID returns the ID of the request that a gateway makes from a wallet's single transaction.
 func requestID(_ context.Context, p jsonrpc.Params) (any, error) {
 	var tx common.Hash
 	if err := p.Bind(&tx); err != nil {
@@ -91,7 +98,7 @@ func requestID(_ context.Context, p jsonrpc.Params) (any, error) {
 	return promise.RequestID([]common.Hash{tx}, common.Hash{}), nil
 }
 
-// inspect checks a receipt against a list of signers, and gives the hash by which the oracles know its promise.
+// inspect verifies a receipt against a list of signers, and returns the hash by which the oracles know its promise.
 func (d *dashboard) inspect(_ context.Context, p jsonrpc.Params) (any, error) {
 	var receipt promise.Receipt
 	var signers []common.Address

@@ -1,7 +1,7 @@
-// Package monitor looks at a network from outside, through its nodes' /status and its gateways' /metrics, and says
-// how it stands. Both keelhaul status and the dashboard show what it sees.
+// Package monitor observes a network from outside, through its nodes' /status and its gateways' /metrics, and sums up
+// the network's state. Both keelhaul status and the dashboard show that summary.
 //
-// It runs nothing between looks, needs no key, and puts no address in an Overview, which may be shown to anyone.
+// A Monitor runs nothing between polls and needs no key. An Overview holds no address, so it may be shown to anyone.
 package monitor
 
 import (
@@ -22,42 +22,51 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
+// maxAnswerBytes bounds how much of a node's answer is read.
 const maxAnswerBytes = 1 << 20
 
-// A Monitor is not safe for concurrent use.
+// A Monitor polls one network. It is not safe for concurrent use.
 type Monitor struct {
 	network *config.Network
 	client  *http.Client
-	trusted []byte // the content of config.TrustFile that the client was made with
+	// trusted is the content of config.TrustFile from which the client's transport was made.
+	trusted []byte
 
-	looked time.Time
-	counts map[string]*counts // by gateway, at the last look
+	// polledAt is the time of the last poll.
+	polledAt time.Time
+	// counters holds each gateway's counters at the last poll, by the gateway's name.
+	counters map[string]*gatewayCounters
 }
 
-// A status is one node's /status. Each role fills its part.
-type status struct {
+// A nodeStatus is the answer to one node's /status. Each role fills only its own fields.
+type nodeStatus struct {
 	Name            string
 	Ready, Leader   bool
 	RemovedGateways int
 
+	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64
 	Registered                   bool
 	Chains                       []api.ChainHealth
 
+	// These fields come from a chain.
 	Phase string
 	ChainBlocks
 
-	Game
+	// These fields come from an oracle or a settlement member.
+	VerdictTotals
 }
 
-// New returns a monitor that takes a node for down if it does not answer within patience.
-func New(network *config.Network, patience time.Duration) *Monitor {
-	return &Monitor{network: network, client: &http.Client{Timeout: patience}}
+// New returns a Monitor that reports a node as down if the node does not answer within the timeout.
+func New(network *config.Network, timeout time.Duration) *Monitor {
+	return &Monitor{network: network, client: &http.Client{Timeout: timeout}}
 }
 
-// renewTrust follows the certificates of the gateways that serve TLS, which change as gateways are added and removed.
-func (m *Monitor) renewTrust() {
-	trusted, _ := os.ReadFile(filepath.Join(m.network.Dir, config.TrustFile)) // only if gateways serve TLS
+// reloadTrustedCertificates makes the client trust the current certificates of the gateways that serve TLS. The
+// certificates change as gateways are added and removed.
+func (m *Monitor) reloadTrustedCertificates() {
+	// The file exists only if gateways serve TLS.
+	trusted, _ := os.ReadFile(filepath.Join(m.network.Dir, config.TrustFile))
 	if m.client.Transport != nil && bytes.Equal(trusted, m.trusted) {
 		return
 	}
@@ -67,39 +76,46 @@ func (m *Monitor) renewTrust() {
 	}
 	roots.AppendCertsFromPEM(trusted)
 	m.trusted = trusted
-	m.client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, IdleConnTimeout: memory, DisableCompression: true}
+	m.client.Transport = &http.Transport{
+		TLSClientConfig:    &tls.Config{RootCAs: roots},
+		IdleConnTimeout:    maxPollGap,
+		DisableCompression: true,
+	}
 }
 
-// Poll asks every node at once. The traffic is that since the last look, if there was one lately.
+// Poll asks all nodes concurrently. The Overview has the traffic since the last poll, if that poll was recent.
 func (m *Monitor) Poll(ctx context.Context) *Overview {
-	m.renewTrust()
-	now, nodes := time.Now(), m.network.CurrentNodes()
-	statuses, counted := make([]*status, len(nodes)), make([]*counts, len(nodes))
-	var asks sync.WaitGroup
+	m.reloadTrustedCertificates()
+	now := time.Now()
+	nodes := m.network.CurrentNodes()
+	statuses := make([]*nodeStatus, len(nodes))
+	counters := make([]*gatewayCounters, len(nodes))
+	var requests sync.WaitGroup
 	for i, node := range nodes {
 		url := node.URL()
-		asks.Go(func() { statuses[i] = get(ctx, m.client, url+"/status", readStatus(node.Name)) })
+		requests.Go(func() { statuses[i] = get(ctx, m.client, url+"/status", readStatus(node.Name)) })
 		if node.Role == config.Gateway {
-			asks.Go(func() { counted[i] = get(ctx, m.client, url+"/metrics", readCounts) })
+			requests.Go(func() { counters[i] = get(ctx, m.client, url+"/metrics", readCounters) })
 		}
 	}
-	asks.Wait()
+	requests.Wait()
 
 	overview := summarize(m.network, nodes, now, statuses)
-	latest := map[string]*counts{}
-	for i, c := range counted {
+	latest := map[string]*gatewayCounters{}
+	for i, c := range counters {
 		if c != nil {
 			latest[nodes[i].Name] = c
 		}
 	}
-	if elapsed := now.Sub(m.looked); elapsed < memory {
-		overview.Traffic = trafficBetween(m.counts, latest, elapsed)
+	if elapsed := now.Sub(m.polledAt); elapsed < maxPollGap {
+		overview.Traffic = trafficBetween(m.counters, latest, elapsed)
 	}
-	m.looked, m.counts = now, latest
+	m.polledAt = now
+	m.counters = latest
 	return overview
 }
 
-// get returns nil if the node gives no answer that makes sense.
+// get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer.
 func get[T any](ctx context.Context, client *http.Client, url string, read func(io.Reader) (*T, error)) *T {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -117,9 +133,10 @@ func get[T any](ctx context.Context, client *http.Client, url string, read func(
 	return answer
 }
 
-func readStatus(name string) func(io.Reader) (*status, error) {
-	return func(body io.Reader) (*status, error) {
-		s := new(status)
+// readStatus returns a decoder for /status that accepts only an answer from the named node.
+func readStatus(name string) func(io.Reader) (*nodeStatus, error) {
+	return func(body io.Reader) (*nodeStatus, error) {
+		s := new(nodeStatus)
 		if err := json.NewDecoder(body).Decode(s); err != nil {
 			return nil, err
 		}

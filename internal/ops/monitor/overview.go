@@ -9,24 +9,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// An Overview is a network at one moment.
+// An Overview is the state of a network at one moment.
 type Overview struct {
-	TimeMs      int64    `json:"timeMs"`
-	Problems    []string `json:"problems"` // the gravest first
-	Leader      string   `json:"leader"`   // empty if no sequencer serves
-	Epoch       uint64   `json:"epoch"`
-	Sequence    uint64   `json:"sequence"`
-	Outstanding uint64   `json:"outstanding"`
-	Traffic     *Traffic `json:"traffic"`
-	Chains      []Chain  `json:"chains"`
-	Game        *Game    `json:"game"` // nil if no oracle or settlement member is ready
-	Nodes       []Node   `json:"nodes"`
+	TimeMs int64 `json:"timeMs"`
+	// Problems describes what is wrong, with the most serious problem first.
+	Problems []string `json:"problems"`
+	// Leader is the name of the sequencer that serves requests. It is empty if no sequencer does.
+	Leader string `json:"leader"`
+	Epoch  uint64 `json:"epoch"`
+	// Sequence is the sequence number of the newest promise.
+	Sequence uint64 `json:"sequence"`
+	// Outstanding is how many promises the sequencer still holds open.
+	Outstanding uint64 `json:"outstanding"`
+	// Traffic is nil unless there was a recent poll to compare with.
+	Traffic *Traffic `json:"traffic"`
+	Chains  []Chain  `json:"chains"`
+	// Verdicts is nil if no oracle or settlement member is ready.
+	Verdicts *VerdictTotals `json:"game"`
+	Nodes    []Node         `json:"nodes"`
 }
 
 // A State says whether a node serves.
 type State string
 
-// The states.
+// These are the states of a node.
 const (
 	Ready    State = "ready"
 	NotReady State = "not ready"
@@ -35,35 +41,40 @@ const (
 
 // A Node is one process.
 type Node struct {
-	Name   string      `json:"name"`
-	Role   config.Role `json:"role"`
-	State  State       `json:"state"`
-	Leader bool        `json:"leader"` // of the sequencers, or of settlement
-	Detail string      `json:"detail"` // how far it has got, for people
+	Name  string      `json:"name"`
+	Role  config.Role `json:"role"`
+	State State       `json:"state"`
+	// Leader is true for the leader of the sequencers, and for the leader of settlement.
+	Leader bool `json:"leader"`
+	// Detail describes the node's progress, for people to read.
+	Detail string `json:"detail"`
 }
 
-// A Chain joins the sequencers' word on a chain with its own.
+// A Chain joins what the sequencers report about a chain with what the chain reports itself.
 type Chain struct {
 	api.ChainHealth
 	ChainBlocks
 }
 
-// ChainBlocks is what a chain says of itself. It has no blocks while it is down, or unsure of its disk.
+// ChainBlocks is what a chain reports about itself. Blocks is empty while the chain is down, or does not trust its
+// disk.
 type ChainBlocks struct {
+	// Sealed and Final are the numbers of the newest sealed block and the newest final block.
 	Sealed uint64  `json:"sealed"`
 	Final  uint64  `json:"final"`
 	Blocks []Block `json:"blocks"`
 }
 
-// A Block is a recent block, sealed or open. Full is between 0 and 1.
+// A Block is a recent block, sealed or open.
 type Block struct {
-	Number uint64  `json:"number"`
-	Legs   int     `json:"legs"`
-	Full   float64 `json:"full"`
+	Number uint64 `json:"number"`
+	Legs   int    `json:"legs"`
+	// Full is the used part of the block's capacity, between 0 and 1.
+	Full float64 `json:"full"`
 }
 
-// A Game is the verdicts and the collateral after one settlement block.
-type Game struct {
+// VerdictTotals holds the counts of verdicts and the collateral after one settlement block.
+type VerdictTotals struct {
 	SettlementBlock uint64 `json:"settlementBlock"`
 	Digest          string `json:"digest"`
 	Honored         uint64 `json:"honored"`
@@ -72,7 +83,7 @@ type Game struct {
 	Ether           Ether  `json:"ether"`
 }
 
-// Ether holds amounts to a float's precision. keelhaul_collateral has the exact ones.
+// Ether holds amounts in ether, rounded to a float's precision. keelhaul_collateral returns the exact amounts.
 type Ether struct {
 	Escrow   float64 `json:"escrow"`
 	Reserved float64 `json:"reserved"`
@@ -82,26 +93,27 @@ type Ether struct {
 	Paid     float64 `json:"paid"`
 }
 
-// summarize takes a status for each of the nodes, nil for one that did not answer.
-func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*status) *Overview {
+// summarize builds an Overview. The list of statuses has one entry for each node, which is nil if the node did not
+// answer.
+func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*nodeStatus) *Overview {
 	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}}
-	of := map[config.Role][]*status{}
+	byRole := map[config.Role][]*nodeStatus{}
 	for i, s := range statuses {
 		if role := nodes[i].Role; s != nil {
-			of[role] = append(of[role], s)
+			byRole[role] = append(byRole[role], s)
 		}
 	}
 	for _, chain := range network.Genesis.Chains {
 		o.Chains = append(o.Chains, Chain{ChainHealth: api.ChainHealth{Name: chain.Name}})
 	}
-	for _, s := range of[config.ChainRole] {
+	for _, s := range byRole[config.ChainRole] {
 		o.Chains[network.Genesis.ChainByName(s.Name)].ChainBlocks = s.ChainBlocks
 	}
-	o.readSequencers(of[config.Sequencer])
-	if !slices.ContainsFunc(of[config.Settlement], func(s *status) bool { return s.Leader }) {
+	o.readSequencers(byRole[config.Sequencer])
+	if !slices.ContainsFunc(byRole[config.Settlement], func(s *nodeStatus) bool { return s.Leader }) {
 		o.report("settlement has no leader, so nothing becomes final")
 	}
-	o.readJudges(slices.Concat(of[config.Oracle], of[config.Settlement]))
+	o.readVerdicts(slices.Concat(byRole[config.Oracle], byRole[config.Settlement]))
 	o.checkChains(network.Tuning.LagLimit)
 	for i, node := range nodes {
 		o.addNode(node, statuses[i])
@@ -115,46 +127,54 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	return o
 }
 
+// report adds a problem.
 func (o *Overview) report(format string, args ...any) {
 	o.Problems = append(o.Problems, fmt.Sprintf(format, args...))
 }
 
-// readSequencers believes a leader only in the highest epoch, since a deposed one may not know that it is.
-func (o *Overview) readSequencers(replicas []*status) {
-	var best *status
+// readSequencers accepts a leader only in the highest epoch, because a deposed leader may not know yet that it has been
+// deposed.
+func (o *Overview) readSequencers(replicas []*nodeStatus) {
+	var newest *nodeStatus
 	for _, s := range replicas {
-		if best == nil || s.Epoch > best.Epoch || s.Epoch == best.Epoch && s.Leader {
-			best = s
+		leadsNewestEpoch := newest != nil && s.Epoch == newest.Epoch && s.Leader
+		if newest == nil || s.Epoch > newest.Epoch || leadsNewestEpoch {
+			newest = s
 		}
 	}
-	if best != nil {
-		o.Epoch, o.Sequence, o.Outstanding = best.Epoch, best.Sequence, best.Outstanding
-		for i, gate := range best.Chains[:min(len(best.Chains), len(o.Chains))] {
-			o.Chains[i].ChainHealth = gate
+	if newest != nil {
+		o.Epoch = newest.Epoch
+		o.Sequence = newest.Sequence
+		o.Outstanding = newest.Outstanding
+		for i, health := range newest.Chains[:min(len(newest.Chains), len(o.Chains))] {
+			o.Chains[i].ChainHealth = health
 		}
 	}
-	if best == nil || !best.Leader {
+	if newest == nil || !newest.Leader {
 		o.report("no sequencer leads, so no promises are made")
 		return
 	}
-	o.Leader = best.Name
+	o.Leader = newest.Name
 }
 
-func (o *Overview) readJudges(judges []*status) {
-	seen := map[uint64]*status{}
-	for _, s := range judges {
+// readVerdicts takes the newest totals among the ready oracles and settlement members, and reports nodes whose digests
+// differ at the same settlement block.
+func (o *Overview) readVerdicts(statuses []*nodeStatus) {
+	seen := map[uint64]*nodeStatus{}
+	for _, s := range statuses {
 		if !s.Ready {
 			continue
 		}
 		if other := seen[s.SettlementBlock]; other != nil && other.Digest != s.Digest {
 			o.report("%s and %s disagree on the verdicts at settlement block %d", other.Name, s.Name, s.SettlementBlock)
 		}
-		if seen[s.SettlementBlock] = s; o.Game == nil || s.SettlementBlock > o.Game.SettlementBlock {
-			o.Game = &s.Game
+		seen[s.SettlementBlock] = s
+		if o.Verdicts == nil || s.SettlementBlock > o.Verdicts.SettlementBlock {
+			o.Verdicts = &s.VerdictTotals
 		}
 	}
-	if o.Game != nil && o.Game.Ether.Debt > 0 {
-		o.report("penalties of %g ether are owed and cannot be paid", o.Game.Ether.Debt)
+	if o.Verdicts != nil && o.Verdicts.Ether.Debt > 0 {
+		o.report("penalties of %g ether are owed and cannot be paid", o.Verdicts.Ether.Debt)
 	}
 }
 
@@ -164,6 +184,7 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 		case c.Paused:
 			o.report("%s is paused", c.Name)
 		case c.Accepting || o.Leader == "":
+			// A missing leader has been reported once, and is not repeated for each chain.
 		case c.DelayMs != nil && int64(*c.DelayMs) > lagLimit.Milliseconds():
 			o.report("%s lags, and gets no promises", c.Name)
 		default:
@@ -172,11 +193,13 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 	}
 }
 
-func (o *Overview) addNode(node config.Node, s *status) {
+func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 	n := Node{Name: node.Name, Role: node.Role, State: Down}
 	if s != nil {
-		n.State, n.Detail = NotReady, s.detail(node.Role)
-		n.Leader = node.Name == o.Leader || node.Role == config.Settlement && s.Leader
+		n.State = NotReady
+		n.Detail = s.detail(node.Role)
+		leadsSettlement := node.Role == config.Settlement && s.Leader
+		n.Leader = node.Name == o.Leader || leadsSettlement
 		if s.Ready {
 			n.State = Ready
 		}
@@ -189,7 +212,7 @@ func (o *Overview) addNode(node config.Node, s *status) {
 	o.Nodes = append(o.Nodes, n)
 }
 
-func (s *status) detail(role config.Role) string {
+func (s *nodeStatus) detail(role config.Role) string {
 	switch role {
 	case config.Gateway:
 		return fmt.Sprintf("epoch %d", s.Epoch)

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-// Print writes the overview for a terminal, with the problems last, where the eye is.
+// Print writes the overview for a terminal. The problems come last, so that they are next to the prompt.
 func (o *Overview) Print(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(out, "NODE\tSTATE\tPROGRESS")
@@ -37,19 +37,21 @@ func (o *Overview) Print(w io.Writer) error {
 }
 
 func (c *Chain) print(out io.Writer) {
-	promises, delay, blocks := "refusing", "-", "-\t-\t-"
+	state := "refusing"
 	if c.Accepting {
-		promises = "accepting"
+		state = "accepting"
 	} else if c.Paused {
-		promises = "paused"
+		state = "paused"
 	}
+	delay := "-"
 	if c.DelayMs != nil {
 		delay = fmt.Sprintf("%d ms", *c.DelayMs)
 	}
+	blocks := "-\t-\t-"
 	if i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.Number == c.Sealed }); i >= 0 {
 		blocks = fmt.Sprintf("%d\t%d\t%.0f%% full, %d legs", c.Sealed, c.Final, 100*c.Blocks[i].Full, c.Blocks[i].Legs)
 	}
-	fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", c.Name, promises, delay, blocks)
+	fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", c.Name, state, delay, blocks)
 }
 
 func (o *Overview) printTotals(out io.Writer) {
@@ -66,14 +68,17 @@ func (o *Overview) printTotals(out io.Writer) {
 			fmt.Fprintf(out, "Refused\t%.0f a second as %s\n", t.RefusedPerSecond[reason], reason)
 		}
 	}
-	if g := o.Game; g != nil {
-		e := g.Ether
-		fmt.Fprintf(out, "Verdicts\t%d honored, %d broken and %d pending, at settlement block %d\n", g.Honored, g.Broken, g.Pending, g.SettlementBlock)
-		fmt.Fprintf(out, "Ether\t%s in escrow, %s of it reserved; %s in the bond; %s paid out\n", ether(e.Escrow), ether(e.Reserved), ether(e.Bond), ether(e.Paid))
+	if v := o.Verdicts; v != nil {
+		e := v.Ether
+		fmt.Fprintf(out, "Verdicts\t%d honored, %d broken and %d pending, at settlement block %d\n",
+			v.Honored, v.Broken, v.Pending, v.SettlementBlock)
+		fmt.Fprintf(out, "Ether\t%s in escrow, %s of it reserved; %s in the bond; %s paid out\n",
+			formatEther(e.Escrow), formatEther(e.Reserved), formatEther(e.Bond), formatEther(e.Paid))
 	}
 }
 
-func ether(amount float64) string {
+// formatEther rounds an amount to four decimals, and omits trailing zeros.
+func formatEther(amount float64) string {
 	rounded, _ := strconv.ParseFloat(fmt.Sprintf("%.4f", amount), 64)
 	return strconv.FormatFloat(rounded, 'f', -1, 64)
 }

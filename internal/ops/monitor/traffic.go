@@ -11,34 +11,39 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// memory is how long a look is worth comparing with.
-const memory = 10 * time.Second
+// maxPollGap is the longest time between two polls over which traffic is still computed.
+const maxPollGap = 10 * time.Second
 
-// Traffic is that of all gateways together, between two looks. Latency runs from a request's decoding to the
-// leader's answer, and is nil if there was none.
+// Traffic is the traffic of all gateways together, between two polls.
 type Traffic struct {
-	ReceiptsPerSecond float64            `json:"receiptsPerSecond"`
-	RefusedPerSecond  map[string]float64 `json:"refusedPerSecond"` // by reason
-	P50Ms             *float64           `json:"p50Ms"`
-	P99Ms             *float64           `json:"p99Ms"`
+	ReceiptsPerSecond float64 `json:"receiptsPerSecond"`
+	// RefusedPerSecond has the rate of refusals for each reason.
+	RefusedPerSecond map[string]float64 `json:"refusedPerSecond"`
+	// P50Ms and P99Ms are quantiles of the time from a request's decoding to the leader's answer. They are nil if no
+	// request was answered.
+	P50Ms *float64 `json:"p50Ms"`
+	P99Ms *float64 `json:"p99Ms"`
 }
 
-// counts are one gateway's totals since it started.
-type counts struct {
-	started  float64
+// gatewayCounters holds one gateway's totals since the gateway started.
+type gatewayCounters struct {
+	// startTime changes when the gateway restarts.
+	startTime float64
+	// outcomes counts requests by their outcome, which is "receipt" or the reason for a refusal.
 	outcomes map[string]float64
-	within   histogram
+	latency  histogram
 }
 
-// A histogram gives, for a number of seconds, how many answers took at most that long.
+// A histogram maps a number of seconds to how many answers took at most that long.
 type histogram map[float64]float64
 
-func readCounts(metrics io.Reader) (*counts, error) {
+// readCounters decodes a gateway's /metrics.
+func readCounters(metrics io.Reader) (*gatewayCounters, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(metrics)
-	c := &counts{outcomes: map[string]float64{}, within: histogram{}}
+	c := &gatewayCounters{outcomes: map[string]float64{}, latency: histogram{}}
 	for _, m := range families["process_start_time_seconds"].GetMetric() {
-		c.started = m.GetGauge().GetValue()
+		c.startTime = m.GetGauge().GetValue()
 	}
 	for _, m := range families["keelhaul_gateway_requests_total"].GetMetric() {
 		for _, outcome := range m.GetLabel() {
@@ -47,36 +52,41 @@ func readCounts(metrics io.Reader) (*counts, error) {
 	}
 	for _, m := range families["keelhaul_gateway_forward_seconds"].GetMetric() {
 		for _, bucket := range m.GetHistogram().GetBucket() {
-			c.within[bucket.GetUpperBound()] = float64(bucket.GetCumulativeCount())
+			c.latency[bucket.GetUpperBound()] = float64(bucket.GetCumulativeCount())
 		}
 	}
 	return c, err
 }
 
-// trafficBetween passes over a gateway that missed either look, or restarted between them.
-func trafficBetween(before, after map[string]*counts, elapsed time.Duration) *Traffic {
-	t, within := &Traffic{RefusedPerSecond: map[string]float64{}}, histogram{}
-	for gateway, a := range after {
-		b := before[gateway]
-		if b == nil || b.started != a.started {
+// trafficBetween returns the traffic between two polls. It skips a gateway that missed either poll, or that restarted
+// between them.
+func trafficBetween(before, after map[string]*gatewayCounters, elapsed time.Duration) *Traffic {
+	t := &Traffic{RefusedPerSecond: map[string]float64{}}
+	latency := histogram{}
+	for gateway, current := range after {
+		previous := before[gateway]
+		if previous == nil || previous.startTime != current.startTime {
 			continue
 		}
-		for outcome, count := range a.outcomes {
-			if rate := (count - b.outcomes[outcome]) / elapsed.Seconds(); outcome == "receipt" {
+		for outcome, count := range current.outcomes {
+			rate := (count - previous.outcomes[outcome]) / elapsed.Seconds()
+			if outcome == "receipt" {
 				t.ReceiptsPerSecond += rate
 			} else if rate > 0 {
 				t.RefusedPerSecond[outcome] += rate
 			}
 		}
-		for bound, count := range a.within {
-			within[bound] += count - b.within[bound]
+		for bound, count := range current.latency {
+			latency[bound] += count - previous.latency[bound]
 		}
 	}
-	t.P50Ms, t.P99Ms = within.quantileMs(0.5), within.quantileMs(0.99)
+	t.P50Ms = latency.quantileMs(0.5)
+	t.P99Ms = latency.quantileMs(0.99)
 	return t
 }
 
-// quantileMs interpolates within a bucket, as Prometheus does, and stops at the last bound that is finite.
+// quantileMs returns a quantile in milliseconds, or nil if the histogram is empty. It interpolates within a bucket, as
+// Prometheus does, and returns at most the last finite bound.
 func (h histogram) quantileMs(q float64) *float64 {
 	rank := q * h[math.Inf(1)]
 	if rank <= 0 {

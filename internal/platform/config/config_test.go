@@ -18,8 +18,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
+// smallNetwork creates a network with one node of each role. Each node is named after its role.
 func smallNetwork(t testing.TB) *Network {
-	g, topology := genesis.Default(time.Now()), Topology{Tuning: DefaultTuning(), APIKeys: []APIKey{{"bridge", common.Hash{1}, 5}}}
+	g := genesis.Default(time.Now())
+	topology := Topology{Tuning: DefaultTuning(), APIKeys: []APIKey{{Name: "bridge", SHA256: common.Hash{1}, Rate: 5}}}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(ChainRole)
 	for _, role := range Roles {
@@ -33,7 +35,8 @@ func smallNetwork(t testing.TB) *Network {
 }
 
 func TestAKeyIsEncryptedOnceThereIsAPassword(t *testing.T) {
-	n, file := smallNetwork(t), filepath.Join(t.TempDir(), "password")
+	n := smallNetwork(t)
+	file := filepath.Join(t.TempDir(), "password")
 	must(0, os.WriteFile(file, []byte("open sesame\n"), 0o600))
 	t.Setenv(PasswordFileVariable, file)
 	address := must(n.ReplaceSigningKey("sequencer"))
@@ -49,7 +52,8 @@ func TestAKeyIsEncryptedOnceThereIsAPassword(t *testing.T) {
 	}
 	t.Setenv(PasswordVariable, "open sesame")
 	key := must(n.SigningKey("sequencer"))
-	if crypto.PubkeyToAddress(key.PublicKey) != address || bytes.Contains(stored, fmt.Appendf(nil, "%x", crypto.FromECDSA(key))) {
+	isStoredInPlain := bytes.Contains(stored, fmt.Appendf(nil, "%x", crypto.FromECDSA(key)))
+	if crypto.PubkeyToAddress(key.PublicKey) != address || isStoredInPlain {
 		t.Errorf("the file is not %s, encrypted", address)
 	}
 	if _, err := n.ReplaceSigningKey(OperatorName); err == nil {
@@ -62,7 +66,8 @@ func FuzzSigningKey(f *testing.F) {
 	f.Add(plain)
 	f.Add(must(keystore.EncryptKey(&keystore.Key{PrivateKey: must(crypto.GenerateKey())}, "password", 2, 1)))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if _, err := decodeSigner(text, "password"); err != nil && !errors.Is(err, errNotAKey) && !strings.HasPrefix(err.Error(), "the key is encrypted") {
+		_, err := decodeSigner(text, "password")
+		if err != nil && !errors.Is(err, errNotAKey) && !strings.HasPrefix(err.Error(), "the key is encrypted") {
 			t.Fatalf("an error that may quote the key: %v", err)
 		}
 	})
@@ -70,7 +75,8 @@ func FuzzSigningKey(f *testing.F) {
 
 func FuzzLoad(f *testing.F) {
 	dir := smallNetwork(f).Dir
-	genesisPath, topologyPath := filepath.Join(dir, GenesisFile), filepath.Join(dir, TopologyFile)
+	genesisPath := filepath.Join(dir, GenesisFile)
+	topologyPath := filepath.Join(dir, TopologyFile)
 	f.Add(must(os.ReadFile(genesisPath)), must(os.ReadFile(topologyPath)))
 	f.Fuzz(func(t *testing.T, genesis, topology []byte) {
 		must(0, errors.Join(os.WriteFile(genesisPath, genesis, 0o644), os.WriteFile(topologyPath, topology, 0o644)))

@@ -1,5 +1,5 @@
-// Package config describes a network: its genesis, which is public and never changes, and its topology, which
-// says where each node runs. A configuration directory holds both, and the nodes' keys:
+// Package config reads and writes a network's configuration directory. The directory holds the genesis, which is
+// public and never changes, the topology, which says where each node runs, and the nodes' keys and certificates:
 //
 //	genesis.json   network.toml   ca.crt   keys/NAME.crt   keys/NAME.key   keys/NAME.signer
 package config

@@ -15,13 +15,14 @@ import (
 	"syscall"
 )
 
-// addedPorts is how many ports, from the network's lowest, AddGateway may choose from.
-const addedPorts = 49
+// portRangeSize is how many ports AddGateway may choose from, counting from the network's lowest HTTP port.
+const portRangeSize = 49
 
-// AddGateway enters a new gateway in the configuration directory dir, and issues its certificate. If port is 0, it takes
-// the lowest of the network's ports that no node on that host has. The gateway serves TLS if the first one does.
+// AddGateway adds a new gateway to the configuration directory dir, and issues its certificate. If port is 0, the
+// gateway gets the lowest of the network's ports that no node on the host uses. The new gateway serves TLS if the first
+// gateway does.
 func AddGateway(dir, host string, port int) (added Node, err error) {
-	err = edit(dir, func(n *Network) error {
+	err = editTopology(dir, func(n *Network) error {
 		issuer, err := n.gatewayAuthority()
 		if err != nil {
 			return err
@@ -41,7 +42,7 @@ func AddGateway(dir, host string, port int) (added Node, err error) {
 		files := map[string][]byte{}
 		issuer.issue(files, added.Name)
 		if added.HTTPS {
-			files[TrustFile] = n.trustedExcept(added.Name)
+			files[TrustFile] = n.trustedCertificatesExcept(added.Name)
 			issueHTTPS(files, Topology{Nodes: []Node{added}})
 		}
 		for name, content := range files {
@@ -54,9 +55,9 @@ func AddGateway(dir, host string, port int) (added Node, err error) {
 	return added, err
 }
 
-// RemoveGateway takes a gateway out of the configuration directory dir, and lists its name among the removed ones.
+// RemoveGateway removes a gateway from the configuration directory dir, and adds its name to RemovedGateways.
 func RemoveGateway(dir, name string) error {
-	return edit(dir, func(n *Network) error {
+	return editTopology(dir, func(n *Network) error {
 		gateway, err := n.RemovableGateway(name)
 		if err != nil {
 			return err
@@ -66,11 +67,11 @@ func RemoveGateway(dir, name string) error {
 		if !gateway.HTTPS {
 			return nil
 		}
-		return replaceFile(filepath.Join(dir, TrustFile), n.trustedExcept(name), 0o600)
+		return replaceFile(filepath.Join(dir, TrustFile), n.trustedCertificatesExcept(name), 0o600)
 	})
 }
 
-// RemovableGateway returns the gateway name, or the reason why it cannot be removed.
+// RemovableGateway returns the gateway with the given name, or the reason why that gateway cannot be removed.
 func (t *Topology) RemovableGateway(name string) (Node, error) {
 	gateway, _ := t.Node(name)
 	switch {
@@ -84,8 +85,9 @@ func (t *Topology) RemovableGateway(name string) (Node, error) {
 	return gateway, nil
 }
 
-// edit loads the configuration, changes it and saves network.toml. A lock keeps one edit from undoing another.
-func edit(dir string, change func(*Network) error) error {
+// editTopology loads the configuration, changes it and saves network.toml. A lock on the directory keeps concurrent
+// edits from overwriting each other.
+func editTopology(dir string, change func(*Network) error) error {
 	lock, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -104,6 +106,7 @@ func edit(dir string, change func(*Network) error) error {
 	return n.SaveTopology()
 }
 
+// gatewayAuthority reads the certificate authority that signs for gateways. Only the operator has its key.
 func (n *Network) gatewayAuthority() (authority, error) {
 	_, certificate, err := n.readAuthorities()
 	if err != nil {
@@ -118,9 +121,10 @@ func (n *Network) gatewayAuthority() (authority, error) {
 	if block, _ := pem.Decode(text); block != nil {
 		parsed, _ = x509.ParsePKCS8PrivateKey(block.Bytes) // A damaged key is nil, and is reported below.
 	}
-	key, isKey := parsed.(ed25519.PrivateKey)
-	if !isKey || !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
-		return authority{}, fmt.Errorf("%s is not the key of this network's authority for gateways; restore it from a backup", path)
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if !isEd25519 || !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return authority{}, fmt.Errorf(
+			"%s is not the key of this network's authority for gateways; restore it from a backup", path)
 	}
 	return authority{certificate, key}, nil
 }
@@ -138,34 +142,39 @@ func (n *Network) unusedGatewayName() string {
 	}
 }
 
-// freeAddress returns host:port, or chooses a port if it is 0.
+// freeAddress returns host:port if no node has that address. If port is 0, freeAddress chooses a free port.
 func (t *Topology) freeAddress(host string, port int) (string, error) {
-	owners, lowest := map[string]string{}, 1<<16
+	nodeAt := map[string]string{}
+	lowest := 1 << 16 // This is above every port.
 	for _, node := range t.Nodes {
-		owners[node.HTTP], owners[node.Peer] = node.Name, node.Name
+		nodeAt[node.HTTP] = node.Name
+		nodeAt[node.Peer] = node.Name
 		_, text, _ := net.SplitHostPort(node.HTTP)
 		if number, err := strconv.Atoi(text); err == nil {
 			lowest = min(lowest, number)
 		}
 	}
-	at := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+	addressOf := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 	if port != 0 {
-		if owner := owners[at(port)]; owner != "" {
-			return "", fmt.Errorf("%s has the address %s; choose another port", owner, at(port))
+		if owner := nodeAt[addressOf(port)]; owner != "" {
+			return "", fmt.Errorf("%s has the address %s; choose another port", owner, addressOf(port))
 		}
-		return at(port), nil
+		return addressOf(port), nil
 	}
-	for port := lowest; port < lowest+addedPorts; port++ {
-		if owners[at(port)] == "" {
-			return at(port), nil
+	highest := lowest + portRangeSize - 1
+	for port := lowest; port <= highest; port++ {
+		if nodeAt[addressOf(port)] == "" {
+			return addressOf(port), nil
 		}
 	}
-	return "", fmt.Errorf("the nodes on %s have all ports from %d to %d; choose another host or port", host, lowest, lowest+addedPorts-1)
+	return "", fmt.Errorf("the nodes on %s have all ports from %d to %d; choose another host or port",
+		host, lowest, highest)
 }
 
-// trustedExcept returns the certificates in TrustFile, without that of one gateway.
-func (n *Network) trustedExcept(name string) (kept []byte) {
-	text, _ := os.ReadFile(filepath.Join(n.Dir, TrustFile)) // An operator whose gateways have public certificates needs none.
+// trustedCertificatesExcept returns the content of TrustFile without the certificate of the named gateway.
+func (n *Network) trustedCertificatesExcept(name string) (kept []byte) {
+	// The file may be missing, because gateways with certificates from a public authority do not need it.
+	text, _ := os.ReadFile(filepath.Join(n.Dir, TrustFile))
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil || certificate.Subject.CommonName != name {

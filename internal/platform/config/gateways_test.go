@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// rereadNow spares a test the wait for rereadEvery.
-func rereadNow(n *Network) { n.moves.read = time.Time{} }
+// forceReload makes the next lookup read network.toml again, without a wait for reloadInterval.
+func forceReload(n *Network) { n.reloader.readAt = time.Time{} }
 
 func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	n := smallNetwork(t)
@@ -36,7 +36,7 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 		t.Error("a removed name was entered by hand")
 	}
 
-	// An old network.toml is restored, which lacks gateway-2. Its certificate is still out there.
+	// An old network.toml is restored, which lacks gateway-2. The certificate of gateway-2 is still valid.
 	n.RemovedGateways = []string{first.Name}
 	must(0, n.SaveTopology())
 	if third := must(AddGateway(n.Dir, "host", 0)); third.Name != "gateway-3" {
@@ -44,31 +44,31 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	}
 }
 
-func TestAPassHoldsFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
+func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
 	running := smallNetwork(t)
 	checker := must(running.NodeTokens("gateway"))
 	added := must(AddGateway(running.Dir, "elsewhere", 0))
-	pass := must(must(Load(running.Dir)).NodeTokens(added.Name)).For("host:1")
-	if sender, ok := checker.Check(pass); !ok || sender.Role != Gateway {
+	token := must(must(Load(running.Dir)).NodeTokens(added.Name)).For("host:1")
+	if sender, ok := checker.Check(token); !ok || sender.Role != Gateway {
 		t.Fatalf("the new gateway is taken for %+v", sender)
 	}
 
 	must(0, RemoveGateway(running.Dir, added.Name))
-	holds := func(checker *NodeTokens) bool {
-		rereadNow(running)
-		_, ok := checker.Check(pass)
+	isAccepted := func(checker *NodeTokens) bool {
+		forceReload(running)
+		_, ok := checker.Check(token)
 		return ok
 	}
-	if holds(checker) || holds(must(must(Load(running.Dir)).NodeTokens("gateway"))) {
-		t.Error("the pass holds after the removal")
+	if isAccepted(checker) || isAccepted(must(must(Load(running.Dir)).NodeTokens("gateway"))) {
+		t.Error("the token is accepted after the removal")
 	}
 	must(0, running.SaveTopology())
-	if holds(checker) {
+	if isAccepted(checker) {
 		t.Error("an older network.toml has brought the gateway back")
 	}
 }
 
-func TestTheGatewaysAuthorityCanVouchForNoOtherNode(t *testing.T) {
+func TestTheGatewaysAuthorityCannotCertifyOtherNodes(t *testing.T) {
 	n := smallNetwork(t)
 	chain := must(n.Identity("chain"))
 	for _, name := range []string{"sequencer", OperatorName} {
@@ -91,7 +91,7 @@ func TestTheGatewaysAuthorityCanVouchForNoOtherNode(t *testing.T) {
 		conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), settings)
 		defer conn.Close()
 		if conn.Handshake() == nil {
-			t.Errorf("a forged %s that is dialled passes", name)
+			t.Errorf("a forged %s that is dialled is accepted", name)
 		}
 	}
 }

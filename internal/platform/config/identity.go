@@ -13,40 +13,48 @@ import (
 	"time"
 )
 
-// A network has two certificate authorities. The nodes' authority signs for the operator and for every node but the
-// gateways. Its key is not kept, so nobody can add such a node. The gateways' authority keeps its key among the
-// operator's, and whoever shows one of its certificates is a gateway and nothing else.
+// A network has two certificate authorities. The nodes' authority signs for the operator and for every node except
+// the gateways. Its key is discarded, so nobody can add such a node later. The key of the gateways' authority is kept
+// with the operator's keys, and a certificate from that authority identifies a gateway and nothing else.
 const (
-	// authorityFile holds the certificate of the nodes' authority, and then that of the gateways'.
+	// authorityFile holds the certificate of the nodes' authority, followed by that of the gateways' authority.
 	authorityFile = "ca.crt"
-	// gatewayAuthorityKind ends the name of the file with that authority's key.
+	// gatewayAuthorityKind is the suffix of the file that holds the key of the gateways' authority.
 	gatewayAuthorityKind = "gateways.key"
 )
 
+// An authority is a certificate authority with its private key.
 type authority struct {
 	certificate *x509.Certificate
 	key         ed25519.PrivateKey
 }
 
-// certificateTemplate has unbounded validity, so that a wrong clock cannot cut a node off.
+// certificateTemplate returns a certificate that is valid at all times, so that a wrong clock cannot disconnect a node.
 func certificateTemplate(name string) *x509.Certificate {
-	return &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: name},
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
+	}
 }
 
 func newAuthority(name string) authority {
-	public, key, _ := ed25519.GenerateKey(nil) // cannot fail
+	public, key, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
 	template := certificateTemplate(name)
-	template.IsCA, template.BasicConstraintsValid, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	template.IsCA = true
+	template.BasicConstraintsValid = true
+	template.KeyUsage = x509.KeyUsageCertSign
 	der := must(x509.CreateCertificate(rand.Reader, template, template, public, key))
 	return authority{must(x509.ParseCertificate(der)), key}
 }
 
 // issue adds a key and a certificate for name to files.
 func (a authority) issue(files map[string][]byte, name string) {
-	public, key, _ := ed25519.GenerateKey(nil) // cannot fail
+	public, key, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
 	template := certificateTemplate(name)
 	template.DNSNames = []string{name}
-	files[keyFile(name, "crt")] = encodeCertificate(must(x509.CreateCertificate(rand.Reader, template, a.certificate, public, a.key)))
+	der := must(x509.CreateCertificate(rand.Reader, template, a.certificate, public, a.key))
+	files[keyFile(name, "crt")] = encodeCertificate(der)
 	files[keyFile(name, "key")] = encodeKey(key)
 }
 
@@ -54,9 +62,12 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
+// issueCertificates creates both authorities, and adds to files a certificate for the operator and for each node.
 func issueCertificates(files map[string][]byte, t Topology) {
-	nodes, gateways := newAuthority("Keelhaul network"), newAuthority("Keelhaul gateways")
-	files[authorityFile] = append(encodeCertificate(nodes.certificate.Raw), encodeCertificate(gateways.certificate.Raw)...)
+	nodes := newAuthority("Keelhaul network")
+	gateways := newAuthority("Keelhaul gateways")
+	files[authorityFile] = encodeCertificate(nodes.certificate.Raw)
+	files[authorityFile] = append(files[authorityFile], encodeCertificate(gateways.certificate.Raw)...)
 	files[keyFile(OperatorName, gatewayAuthorityKind)] = encodeKey(gateways.key)
 	nodes.issue(files, OperatorName)
 	for _, n := range t.Nodes {
@@ -80,12 +91,13 @@ func (n *Network) readAuthorities() (nodes, gateways *x509.Certificate, err erro
 	}
 	certificates, err := x509.ParseCertificates(der)
 	if err != nil || len(certificates) != 2 {
-		return nil, nil, fmt.Errorf("%s does not hold the certificates of two authorities; copy it from where keelhaul init ran", authorityFile)
+		return nil, nil, fmt.Errorf(
+			"%s does not hold the certificates of two authorities; copy it from where keelhaul init ran", authorityFile)
 	}
 	return certificates[0], certificates[1], nil
 }
 
-// An Identity is what a node or the operator needs to prove who it is, and to tell who others are.
+// An Identity is what a node or the operator needs to authenticate itself and its peers.
 type Identity struct {
 	network          *Network
 	certificate      tls.Certificate
@@ -94,9 +106,11 @@ type Identity struct {
 	gatewayAuthority *x509.Certificate
 }
 
-// Identity reads the certificate and the key of name.
+// Identity reads the certificate and the key of the named node, or of the operator.
 func (n *Network) Identity(name string) (*Identity, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(n.Dir, keyFile(name, "crt")), filepath.Join(n.Dir, keyFile(name, "key")))
+	certPath := filepath.Join(n.Dir, keyFile(name, "crt"))
+	keyPath := filepath.Join(n.Dir, keyFile(name, "key"))
+	certificate, err := tls.LoadX509KeyPair(certPath, keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("%s's certificate: %w; copy it from where keelhaul init ran", name, err)
 	}
@@ -111,16 +125,20 @@ func (n *Network) Identity(name string) (*Identity, error) {
 	return id, nil
 }
 
-// TLS returns the settings with which to prove this identity, and to demand the same of the other end. The gateways'
-// authority counts only for the end that dials. A removed gateway fails in the handshake, so that its log says why.
+// TLS returns the settings for mutual TLS with this identity. The gateways' authority is trusted only for the end that
+// dials. A removed gateway is refused during the handshake, so that the gateway's own log shows the failure.
 func (id *Identity) TLS() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.certificate},
-		RootCAs: id.nodeAuthority, ClientCAs: id.bothAuthorities, ClientAuth: tls.RequireAndVerifyClientCert,
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.certificate},
+		RootCAs:      id.nodeAuthority,
+		ClientCAs:    id.bothAuthorities,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return id.refuseRemoved(state.PeerCertificates[0].Subject.CommonName)
 		},
-		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
+		DynamicRecordSizingDisabled: true,
+		SessionTicketsDisabled:      true,
 	}
 }
 
@@ -132,7 +150,7 @@ func (id *Identity) refuseRemoved(name string) error {
 }
 
 // Recognize returns the name and the role of a certificate's owner. The operator has a name and no role. A gateway need
-// not be in this node's network.toml, so that one can be added while the network runs.
+// not be in this node's network.toml, so that gateways can be added while the network runs.
 func (id *Identity) Recognize(certificate *x509.Certificate) (Node, error) {
 	chains, err := certificate.Verify(x509.VerifyOptions{Roots: id.bothAuthorities})
 	if err != nil {
@@ -140,15 +158,16 @@ func (id *Identity) Recognize(certificate *x509.Certificate) (Node, error) {
 	}
 	name := certificate.Subject.CommonName
 	node, listed := id.network.Node(name)
-	isOtherNode := name == OperatorName || listed && node.Role != Gateway
+	isListedNonGateway := listed && node.Role != Gateway
+	isNonGateway := name == OperatorName || isListedNonGateway
 	root := chains[0][len(chains[0])-1]
 	if !root.Equal(id.gatewayAuthority) {
-		if !isOtherNode {
+		if !isNonGateway {
 			return Node{}, fmt.Errorf("%q is not in %s", name, TopologyFile)
 		}
 		return Node{Name: name, Role: node.Role}, nil
 	}
-	if isOtherNode {
+	if isNonGateway {
 		return Node{}, fmt.Errorf("%q has a gateway's certificate, and the name of another node", name)
 	}
 	if err := id.refuseRemoved(name); err != nil {

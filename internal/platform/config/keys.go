@@ -15,17 +15,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// OperatorName names the operator's signing key and certificate, as a node's name does for its own.
+// OperatorName takes the place of a node's name in the operator's certificate and in the names of its key files.
 const OperatorName = "operator"
 
-// Create writes a new configuration directory. It makes the operator's and the sequencers' signing keys, which
-// it enters in g, and a certificate for every node.
+// Create writes a new configuration directory. It generates signing keys for the operator and the sequencers, and
+// stores their addresses in g. It also issues a certificate for every node.
 func Create(dir string, g *genesis.Genesis, t Topology) (*Network, error) {
 	if _, err := os.Stat(filepath.Join(dir, GenesisFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a network; choose another directory", dir)
 	}
 	files := map[string][]byte{}
-	password, err := password()
+	password, err := readPassword()
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,8 @@ func Create(dir string, g *genesis.Genesis, t Topology) (*Network, error) {
 		address, files[keyFile(name, "signer")] = newSigner(password)
 		return address
 	}
-	g.Operator, g.Signers = addSigner(OperatorName), nil
+	g.Operator = addSigner(OperatorName)
+	g.Signers = nil
 	for _, name := range t.Names(Sequencer) {
 		g.Signers = append(g.Signers, addSigner(name))
 	}
@@ -52,7 +53,7 @@ func Create(dir string, g *genesis.Genesis, t Topology) (*Network, error) {
 			return nil, err
 		}
 	}
-	// The genesis goes last: a directory that has one is complete.
+	// The genesis is written last, so a directory that has a genesis is complete.
 	text := append(must(json.MarshalIndent(g, "", "  ")), '\n')
 	if err := os.WriteFile(filepath.Join(dir, GenesisFile), text, 0o644); err != nil {
 		return nil, err
@@ -64,9 +65,10 @@ func encodeKey(key any) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})
 }
 
+// keyFile returns the path of a key or a certificate, relative to the configuration directory.
 func keyFile(name, kind string) string { return filepath.Join("keys", name+"."+kind) }
 
-// must is for making and encoding fresh keys, which fails only through a bug.
+// must panics on an error. It is for generating and encoding new keys, which can fail only through a bug.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -7,22 +7,31 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Limits bound what clients can cost one node. Rates are in units a second: a message costs one for each call, or
-// for each KiB if that is more. docs/security.md says how to choose them.
+// Limits bound what clients can cost one node. Rates are in units a second. A message costs one unit for each call in
+// it, or one unit for each KiB if that is more. docs/security.md says how to choose the limits.
 type Limits struct {
-	Connections        int64 `toml:"connections"`
-	AddressConnections int64 `toml:"address_connections"` // open at once; with TLS, also opened in a second
-	// A connection that exceeds ConnectionRate is read more slowly. Whoever exceeds the other rates is refused.
+	// Connections is how many client connections may be open at once.
+	Connections int64 `toml:"connections"`
+	// AddressConnections is how many connections one IP address may have open at once. With TLS, it is also how many
+	// the address may open in a second.
+	AddressConnections int64 `toml:"address_connections"`
+	// ConnectionRate is the rate of one connection. A connection that exceeds it is read more slowly, whereas a client
+	// that exceeds one of the other rates is refused.
 	ConnectionRate int64 `toml:"connection_rate"`
-	AddressRate    int64 `toml:"address_rate"`      // at a gateway, without an API key
-	NodeRate       int64 `toml:"node_address_rate"` // at any other node; the network's own nodes are exempt
-	SenderRate     int64 `toml:"sender_rate"`       // in new promises
-	// Large messages, running methods and their unread results may take this much memory.
-	MemoryMiB        int64 `toml:"memory_mib"`
-	AddressMemoryMiB int64 `toml:"address_memory_mib"` // or for one API key
+	// AddressRate is the rate of one IP address without an API key, at a gateway.
+	AddressRate int64 `toml:"address_rate"`
+	// NodeRate is the rate of one IP address at any node but a gateway. The network's own nodes are exempt.
+	NodeRate int64 `toml:"node_address_rate"`
+	// SenderRate is how many new promises one sender may get in a second.
+	SenderRate int64 `toml:"sender_rate"`
+	// MemoryMiB is how much memory large messages, running methods and their unread results may take together.
+	MemoryMiB int64 `toml:"memory_mib"`
+	// AddressMemoryMiB is how much of MemoryMiB one IP address or one API key may take.
+	AddressMemoryMiB int64 `toml:"address_memory_mib"`
 }
 
-// DefaultLimits are safe in public. They give an address what one anonymous user needs; heavier users get API keys.
+// DefaultLimits returns limits that are safe on the internet. They give an IP address what one anonymous user needs,
+// and heavier users get API keys.
 func DefaultLimits() Limits {
 	return Limits{
 		Connections: 10_000, AddressConnections: 100, MemoryMiB: 1024, AddressMemoryMiB: 256,
@@ -30,8 +39,8 @@ func DefaultLimits() Limits {
 	}
 }
 
-// LoadTestLimits let one machine offer 200,000 requests a second, at 1.6 units each, and a market maker 8,000 on
-// one connection. No single connection can exceed the rate of a sender or of an address.
+// LoadTestLimits returns limits that let one machine offer 200,000 requests a second, at 1.6 units each, and let a
+// market maker offer 8,000 on one connection. No single connection can exceed the rate of a sender or of an address.
 func LoadTestLimits() Limits {
 	return Limits{
 		Connections: 50_000, AddressConnections: 10_000, MemoryMiB: 1024, AddressMemoryMiB: 256,
@@ -39,27 +48,38 @@ func LoadTestLimits() Limits {
 	}
 }
 
-// An APIKey gives whoever presents it a rate of their own, in place of their address's.
+// An APIKey gives the client that presents it a rate of its own, in place of the rate of the client's IP address.
 type APIKey struct {
-	Name   string      `toml:"name"`
-	SHA256 common.Hash `toml:"sha256"` // of the key, since every host has a copy of network.toml
-	Rate   int64       `toml:"rate"`
+	// Name tells the operator whose key this is.
+	Name string `toml:"name"`
+	// SHA256 is the hash of the key. The key itself is not stored, because every host has a copy of network.toml.
+	SHA256 common.Hash `toml:"sha256"`
+	// Rate is in units a second, as in Limits.
+	Rate int64 `toml:"rate"`
 }
 
+const (
+	// maxLimit is the largest value of any limit.
+	maxLimit = 1e9
+	// minAddressMemoryMiB is the memory that the largest message needs.
+	minAddressMemoryMiB = 96
+)
+
 func (t *Topology) validateLimits() error {
-	const most = 1e9
 	l := &t.Tuning.Limits
-	for _, n := range []int64{l.Connections, l.AddressConnections, l.ConnectionRate, l.AddressRate, l.NodeRate, l.SenderRate} {
-		if n < 1 || n > most {
+	counts := []int64{l.Connections, l.AddressConnections, l.ConnectionRate, l.AddressRate, l.NodeRate, l.SenderRate}
+	for _, n := range counts {
+		if n < 1 || n > maxLimit {
 			return errors.New("set each rate and number of connections in tuning.limits to between 1 and 10^9")
 		}
 	}
-	if l.AddressMemoryMiB < 96 || l.MemoryMiB < l.AddressMemoryMiB || l.MemoryMiB > most {
+	if l.AddressMemoryMiB < minAddressMemoryMiB || l.MemoryMiB < l.AddressMemoryMiB || l.MemoryMiB > maxLimit {
 		return errors.New("set tuning.limits.address_memory_mib to at least 96, which the largest message needs, and memory_mib no lower")
 	}
 	for _, key := range t.APIKeys {
-		if key.SHA256 == (common.Hash{}) || key.Rate < 1 || key.Rate > most {
-			return fmt.Errorf("give the API key %q a sha256, and a rate between 1 and 10^9; keelhaul key api makes one", key.Name)
+		if key.SHA256 == (common.Hash{}) || key.Rate < 1 || key.Rate > maxLimit {
+			return fmt.Errorf("give the API key %q a sha256, and a rate between 1 and 10^9; keelhaul key api makes one",
+				key.Name)
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 	"github.com/BurntSushi/toml"
 )
 
-// The files of a configuration directory.
+// These are the names of the main files in a configuration directory.
 const (
 	GenesisFile  = "genesis.json"
 	TopologyFile = "network.toml"
@@ -25,7 +25,8 @@ type Network struct {
 	Genesis *genesis.Genesis
 	Topology
 
-	moves *moves // nil unless it was loaded
+	// reloader is nil unless the Network came from Load.
+	reloader *reloader
 }
 
 // Load reads and checks the configuration directory dir.
@@ -45,7 +46,8 @@ func Load(dir string) (*Network, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	path = filepath.Join(dir, TopologyFile)
-	if text, err = os.ReadFile(path); err != nil {
+	text, err = os.ReadFile(path)
+	if err != nil {
 		return nil, err
 	}
 	meta, err := toml.Decode(string(text), &n.Topology)
@@ -58,11 +60,11 @@ func Load(dir string) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	n.moves = &moves{text: text, removed: slices.Clone(n.RemovedGateways)}
+	n.reloader = &reloader{text: text, removed: slices.Clone(n.RemovedGateways)}
 	return n, nil
 }
 
-// SaveTopology replaces network.toml in one step, so that a running node never sees half of it.
+// SaveTopology replaces network.toml atomically, so that a running node never reads half of the file.
 func (n *Network) SaveTopology() error {
 	if err := n.Topology.Validate(n.Genesis); err != nil {
 		return err
@@ -70,7 +72,8 @@ func (n *Network) SaveTopology() error {
 	return replaceFile(filepath.Join(n.Dir, TopologyFile), must(toml.Marshal(n.Topology)), 0o644)
 }
 
-// replaceFile leaves the old content or the new, also after a power cut.
+// replaceFile replaces a file atomically and durably. After a power cut, the file has its old content or its new
+// content.
 func replaceFile(path string, content []byte, mode os.FileMode) error {
 	if err := os.WriteFile(path+".new", content, mode); err != nil {
 		return err

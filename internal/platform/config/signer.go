@@ -16,7 +16,8 @@ import (
 	"github.com/google/uuid"
 )
 
-// While one of these variables is set, new signing keys are written as encrypted keystores, in Ethereum's format.
+// These environment variables give the password for signing keys, or the path of a file that holds the password.
+// While one of them is set, new signing keys are written as encrypted keystores in Ethereum's format.
 const (
 	PasswordVariable     = "KEELHAUL_PASSWORD"
 	PasswordFileVariable = "KEELHAUL_PASSWORD_FILE"
@@ -24,20 +25,21 @@ const (
 
 var errNotAKey = errors.New("this is neither a secp256k1 key in hex nor a keystore with scrypt")
 
-// password returns "" if there is none.
-func password() (string, error) {
+// readPassword returns the password for signing keys from the environment, or "" if none is set.
+func readPassword() (string, error) {
 	path := os.Getenv(PasswordFileVariable)
 	if path == "" {
 		return os.Getenv(PasswordVariable), nil
 	}
 	text, err := os.ReadFile(path)
-	if text = bytes.TrimRight(text, "\r\n"); len(text) == 0 {
+	text = bytes.TrimRight(text, "\r\n")
+	if len(text) == 0 {
 		return "", errors.Join(fmt.Errorf("set %s to a file that holds a password", PasswordFileVariable), err)
 	}
 	return string(text), nil
 }
 
-// newSigner makes a signing key, and returns the content of its file.
+// newSigner generates a signing key, and returns the key's address and the content of the key's file.
 func newSigner(password string) (common.Address, []byte) {
 	key := must(crypto.GenerateKey())
 	address := crypto.PubkeyToAddress(key.PublicKey)
@@ -55,7 +57,7 @@ func (n *Network) SigningKey(name string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s's signing key: %w; copy it from where keelhaul init ran", name, err)
 	}
-	password, err := password()
+	password, err := readPassword()
 	if err != nil {
 		return nil, err
 	}
@@ -66,18 +68,19 @@ func (n *Network) SigningKey(name string) (*ecdsa.PrivateKey, error) {
 	return key, nil
 }
 
-// decodeSigner leaves the causes out of its errors, because they may quote the key.
+// decodeSigner decodes the file of a signing key. Its errors omit their causes, because a cause may quote the key.
 func decodeSigner(text []byte, password string) (*ecdsa.PrivateKey, error) {
 	if key, err := crypto.HexToECDSA(string(bytes.TrimSpace(text))); err == nil {
 		return key, nil
 	}
 	var file struct{ Crypto keystore.CryptoJSON }
-	if json.Unmarshal(text, &file) != nil || !sound(&file.Crypto) {
+	if json.Unmarshal(text, &file) != nil || !isSafeToDecrypt(&file.Crypto) {
 		return nil, errNotAKey
 	}
 	plain, err := keystore.DecryptDataV3(file.Crypto, password)
 	if errors.Is(err, keystore.ErrDecrypt) {
-		return nil, fmt.Errorf("the key is encrypted; give its password in %s, or in the file that %s names", PasswordVariable, PasswordFileVariable)
+		return nil, fmt.Errorf("the key is encrypted; give its password in %s, or in the file that %s names",
+			PasswordVariable, PasswordFileVariable)
 	}
 	key, keyErr := crypto.ToECDSA(plain)
 	if err != nil || keyErr != nil {
@@ -86,32 +89,41 @@ func decodeSigner(text []byte, password string) (*ecdsa.PrivateKey, error) {
 	return key, nil
 }
 
-// sound reports whether a keystore can be tried without a panic and within a gibibyte. go-ethereum does not check.
-func sound(c *keystore.CryptoJSON) bool {
-	within := func(name string, low, high float64) bool {
+// isSafeToDecrypt reports whether go-ethereum can try to decrypt a keystore without a panic and within 1 GiB of memory.
+// go-ethereum does not check the parameters itself.
+func isSafeToDecrypt(c *keystore.CryptoJSON) bool {
+	inRange := func(name string, low, high float64) bool {
 		n, ok := c.KDFParams[name].(float64)
 		return ok && low <= n && n <= high
 	}
-	_, salted := c.KDFParams["salt"].(string)
-	return c.KDF == "scrypt" && salted && len(c.CipherParams.IV) == 32 &&
-		within("dklen", 32, 32) && within("n", 2, 1<<20) && within("r", 1, 8) && within("p", 1, 16)
+	const ivHexDigits = 32
+	_, hasSalt := c.KDFParams["salt"].(string)
+	isComplete := c.KDF == "scrypt" && hasSalt && len(c.CipherParams.IV) == ivHexDigits
+	// scrypt takes 128 * n * r bytes of memory.
+	isAffordable := inRange("n", 2, 1<<20) && inRange("r", 1, 8) && inRange("p", 1, 16)
+	return isComplete && isAffordable && inRange("dklen", 32, 32)
 }
 
-// ReplaceSigningKey gives a sequencer a new key, which it uses from its next start. The old file is kept beside it.
+// ReplaceSigningKey gives a sequencer a new signing key, which the sequencer uses from its next start. The file with
+// the old key is kept under another name.
 func (n *Network) ReplaceSigningKey(name string) (common.Address, error) {
 	if node, _ := n.Node(name); node.Role != Sequencer {
 		return common.Address{}, fmt.Errorf("%q is not a sequencer; use one of %v", name, n.Names(Sequencer))
 	}
-	password, err := password()
+	password, err := readPassword()
 	if err != nil {
 		return common.Address{}, err
 	}
 	path := filepath.Join(n.Dir, keyFile(name, "signer"))
-	if old, _ := os.ReadFile(path); password == "" && json.Valid(old) {
-		return common.Address{}, fmt.Errorf("%s is encrypted; set %s or %s, so that its successor is too", path, PasswordVariable, PasswordFileVariable)
+	old, _ := os.ReadFile(path) // The old key may have been lost.
+	wasEncrypted := json.Valid(old)
+	if wasEncrypted && password == "" {
+		return common.Address{}, fmt.Errorf("%s is encrypted; set %s or %s, so that its successor is too",
+			path, PasswordVariable, PasswordFileVariable)
 	}
 	address, content := newSigner(password)
-	if err := os.Rename(path, fmt.Sprintf("%s.before-%s", path, address)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err = os.Rename(path, fmt.Sprintf("%s.before-%s", path, address))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return common.Address{}, err
 	}
 	return address, os.WriteFile(path, content, 0o600)

@@ -28,11 +28,16 @@ var Roles = []Role{Gateway, Sequencer, ChainRole, Settlement, Oracle}
 
 // A Node is one process. A chain's node has the chain's name.
 type Node struct {
+	// Name is unique in the network, and is the common name in the node's certificate.
 	Name string `toml:"name"`
 	Role Role   `toml:"role"`
-	HTTP string `toml:"http"`           // host:port for JSON-RPC, status and metrics
-	Peer string `toml:"peer,omitempty"` // host:port for other nodes; gateways and oracles have none
-	// HTTPS makes a gateway serve its clients over TLS only, with keys/NAME.https.crt and keys/NAME.https.key.
+	// HTTP is the host:port for JSON-RPC, status and metrics.
+	HTTP string `toml:"http"`
+	// Peer is the host:port that other nodes dial. Gateways and oracles have none.
+	Peer string `toml:"peer,omitempty"`
+	// HTTPS makes a gateway serve its clients over TLS only, with keys/NAME.https.crt and keys/NAME.https.key. It is
+	// off by default because clients must trust the certificate. Turn it on for a public gateway that has no TLS proxy
+	// in front of it.
 	HTTPS bool `toml:"https,omitempty"`
 }
 
@@ -44,50 +49,61 @@ func (n Node) URL() string {
 	return "http://" + n.HTTP
 }
 
-// Tuning holds what an operator may change at any restart. Safety depends on none of it.
+// Tuning holds the settings that an operator may change at any restart. Safety depends on none of them.
 type Tuning struct {
-	// Election is how long a sequencer waits for a silent leader.
+	// Election is the election timeout: how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
 	// Cutoff is how long before its seal a block closes, on top of the chain's measured delay.
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`
-	// SilenceLimit is how long a chain may go without acknowledging its legs before large penalties go off sale.
+	// SilenceLimit is how long a chain may go without acknowledging its legs before large penalties are no longer
+	// offered.
 	SilenceLimit time.Duration `toml:"silence_limit"`
-	// FinalityLimit is how long a sealed block may wait for finality before large penalties go off sale.
+	// FinalityLimit is how long a sealed block may wait for finality before large penalties are no longer offered.
 	FinalityLimit time.Duration `toml:"finality_limit"`
-	// ChainLegsPerSecond and ChainMiBPerSecond are the speeds at which the slowest chain is trusted to take in legs.
-	// A block closes earlier by the time that its chain needs, at these speeds, for the legs that are on their way.
+	// ChainLegsPerSecond and ChainMiBPerSecond are the rates at which the slowest chain is assumed to process legs. A
+	// block closes earlier by the time that its chain needs, at these rates, for the legs that are still in flight.
 	ChainLegsPerSecond int64 `toml:"chain_legs_per_second"`
 	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
 	// LogMiB is how much of its log a sequencer keeps. A replica that is further behind fetches a peer's checkpoint.
 	LogMiB int64 `toml:"log_mib"`
-	// Chains, settlement members and oracles prune history beyond either bound, but never what a claim needs.
+	// RetainMiB and RetainFor bound the history that chains, settlement members and oracles keep. A node prunes what is
+	// beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
 	// UseLibsecp256k1 makes gateways and chains recover every sender with libsecp256k1, in place of Keelhaul's own
-	// assembly, which is several times faster.
+	// assembly, which cryptographers have not audited. It is off by default because a recovery then takes up to ten
+	// times as long. Turn it on if audited code matters more than the extra cores. See journal/lanes.md.
 	UseLibsecp256k1 bool `toml:"use_libsecp256k1"`
-	// ListGateways makes keelhaul_network give the gateways' URLs, so that clients learn of new ones. It must stay off if
-	// clients cannot reach those addresses or should not know them, as behind a proxy.
+	// ListGateways makes keelhaul_network list the gateways' URLs, so that clients learn of new gateways. It is off by
+	// default because clients may be unable to reach those addresses or should not know them, as behind a proxy. Turn
+	// it on if clients connect to the gateways directly. See journal/adding-gateways.md.
 	ListGateways bool `toml:"list_gateways"`
 
 	Limits Limits `toml:"limits"`
 }
 
-// DefaultTuning suits nodes within a few milliseconds of each other.
+// DefaultTuning returns settings that suit nodes within a few milliseconds of each other.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Election: 120 * time.Millisecond, Cutoff: 320 * time.Millisecond, LagLimit: 300 * time.Millisecond,
-		SilenceLimit: 80 * time.Millisecond, FinalityLimit: 2 * time.Second,
-		ChainLegsPerSecond: 40_000, ChainMiBPerSecond: 40,
-		LogMiB: 384, RetainMiB: 2560, RetainFor: 7 * 24 * time.Hour, Limits: DefaultLimits(),
+		Election:           120 * time.Millisecond,
+		Cutoff:             320 * time.Millisecond,
+		LagLimit:           300 * time.Millisecond,
+		SilenceLimit:       80 * time.Millisecond,
+		FinalityLimit:      2 * time.Second,
+		ChainLegsPerSecond: 40_000,
+		ChainMiBPerSecond:  40,
+		LogMiB:             384,
+		RetainMiB:          2560,
+		RetainFor:          7 * 24 * time.Hour,
+		Limits:             DefaultLimits(),
 	}
 }
 
 // Topology is the content of network.toml.
 type Topology struct {
-	// RemovedGateways are the names whose certificates no longer count. No node can have such a name again.
+	// RemovedGateways are the names whose certificates are revoked. No node can have such a name again.
 	RemovedGateways []string `toml:"removed_gateways,omitempty"`
 
 	Tuning  Tuning   `toml:"tuning"`
@@ -95,13 +111,13 @@ type Topology struct {
 	APIKeys []APIKey `toml:"api_key,omitempty"`
 }
 
-// Of returns the nodes of one role, in the order of the file. A replica's place in that order is its identity in
-// the replicated log, so replicas may change address but not place.
+// Of returns the nodes of one role, in the order of the file. A replica's index in that order is its ID in the
+// replicated log, so replicas may change their addresses but not their order.
 func (t *Topology) Of(role Role) []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.Role != role })
 }
 
-// Names returns the names of Of(role).
+// Names returns the names of the nodes of one role, in the order of the file.
 func (t *Topology) Names(role Role) (names []string) {
 	for _, n := range t.Of(role) {
 		names = append(names, n.Name)
@@ -125,7 +141,8 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 			return fmt.Errorf("give each node a name of its own; %q is empty or taken", n.Name)
 		}
 		if slices.Contains(t.RemovedGateways, n.Name) {
-			return fmt.Errorf("%s is among removed_gateways, and a name is never used twice; use keelhaul admin add-gateway", n.Name)
+			return fmt.Errorf("%s is among removed_gateways, and a name is never used twice; use keelhaul admin add-gateway",
+				n.Name)
 		}
 		seen[n.Name] = true
 		if err := n.validate(g); err != nil {

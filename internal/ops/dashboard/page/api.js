@@ -1,14 +1,15 @@
-// The gateway that served the page. Addresses are relative, so that a proxy may put it under any path.
+// This module calls the gateway that served the page. URLs are relative, so a proxy may serve the page under any path.
 
 const timeoutMs = 10_000;
 
+// request fetches a URL and returns its JSON. It throws the body of an HTTP error.
 export async function request(url, options = {}) {
   const response = await fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
 
-// call makes a JSON-RPC call. A refusal is thrown with its reason.
+// call makes a JSON-RPC call. For a refusal, it throws an error that has the refusal's reason.
 export async function call(url, method, ...params) {
   const { result, error } = await request(url, {
     method: "POST",
@@ -19,6 +20,7 @@ export async function call(url, method, ...params) {
   return result;
 }
 
-export const gateway = (method, ...params) => call("../", method, ...params);
+// callGateway calls a method of the gateway's public JSON-RPC.
+export const callGateway = (method, ...params) => call("../", method, ...params);
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

@@ -1,40 +1,41 @@
-// The buttons of a local test network. The gateway decides whether there are any.
+// This module runs the buttons of a local test network. The gateway decides whether the page shows them.
 
-import { gateway, request } from "./api.js";
-import { note } from "./events.js";
+import { callGateway, request } from "./api.js";
+import { logEvent } from "./events.js";
 import { follow } from "./trace.js";
-import { byId, html, show, title } from "./view.js";
+import { byId, html, show, capitalize } from "./render.js";
 
-const order = (path) => request(`controls/${path}`, { method: "POST" });
+const postControl = (path) => request(`controls/${path}`, { method: "POST" });
 
 export async function offerControls(chains) {
   if (!(await fetch("controls")).ok) return;
-  show("target", chains.map(({ name }) => html("option", { value: name }, title(name))));
+  show("target", chains.map(({ name }) => html("option", { value: name }, capitalize(name))));
   byId("target").selectedIndex = Math.floor(chains.length / 2);
   byId("send").onclick = () => send(async () => {});
   byId("lag").onclick = () => send(lag);
-  byId("kill").onclick = () => kill().catch((error) => note("bad", error.message));
+  byId("kill").onclick = () => kill().catch((error) => logEvent("bad", error.message));
   byId("controls").hidden = false;
 }
 
-// send signs before it does anything else: the sequencer notices a lag within half a second, and then refuses.
-function send(first) {
+// send signs a bundle, calls beforeSending, and asks for a promise. It signs first because the sequencer notices a lag
+// within half a second, and refuses the bundle from then on.
+function send(beforeSending) {
   const chain = byId("target").value;
   follow(async () => {
-    const txs = await order(`swap/${chain}`);
-    await first(chain);
-    const receipt = await gateway("keelhaul_promise", { txs });
+    const txs = await postControl(`swap/${chain}`);
+    await beforeSending(chain);
+    const receipt = await callGateway("keelhaul_promise", { txs });
     byId("lookup").query.value = receipt.promise.requestId;
     return receipt;
   });
 }
 
 async function lag(chain) {
-  const { seconds } = await order(`lag/${chain}`);
-  note("", `you made ${chain} lag for ${seconds} s`);
+  const { seconds } = await postControl(`lag/${chain}`);
+  logEvent("", `you made ${chain} lag for ${seconds} s`);
 }
 
 async function kill() {
-  const { nodes, seconds } = await order("kill");
-  note("", `you killed ${nodes}; it restarts in ${seconds} s`);
+  const { nodes, seconds } = await postControl("kill");
+  logEvent("", `you killed ${nodes}; it restarts in ${seconds} s`);
 }

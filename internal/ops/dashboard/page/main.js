@@ -1,44 +1,47 @@
-// Asks the gateway for an overview once a second, and shows it.
+// This module asks the gateway for an overview once a second, and shows the overview.
 
 import { request, sleep } from "./api.js";
-import { drawCharts, longestMs } from "./charts.js";
+import { drawCharts, maxSpanMs } from "./charts.js";
 import { offerControls } from "./controls.js";
-import { elected, noteChanges } from "./events.js";
+import { hasNewLeader, logChanges } from "./events.js";
 import { showHealth, showPanels } from "./panels.js";
-import { find, follow } from "./trace.js";
-import { byId, clock } from "./view.js";
+import { findReceipt, follow } from "./trace.js";
+import { byId, timeOfDay } from "./render.js";
 
-const everyMs = 1000;
+const pollIntervalMs = 1000;
 
+// samples is the history that the charts show.
 let samples = [];
+// last is the newest overview.
 let last = null;
 
-function take(overview) {
+function showOverview(overview) {
   if (overview.timeMs === last?.timeMs) return showPanels(overview);
-  if (last) noteChanges(last, overview);
+  if (last) logChanges(last, overview);
   else offerControls(overview.chains);
   const { timeMs, traffic } = overview;
-  if (traffic) samples.push({ timeMs, traffic, elected: last && elected(last, overview) });
-  samples = samples.filter((sample) => timeMs - sample.timeMs <= longestMs);
+  if (traffic) samples.push({ timeMs, traffic, elected: last && hasNewLeader(last, overview) });
+  samples = samples.filter((sample) => timeMs - sample.timeMs <= maxSpanMs);
   last = overview;
   showPanels(overview);
   drawCharts(samples);
 }
 
-function lose() {
-  showHealth("bad", `This gateway does not answer. ${last ? `What you see is from ${clock(last.timeMs)}. ` : ""}Every gateway serves this page.`);
+function showOutage() {
+  const age = last ? `What you see is from ${timeOfDay(last.timeMs)}. ` : "";
+  showHealth("bad", `This gateway does not answer. ${age}Every gateway serves this page.`);
 }
 
 byId("lookup").onsubmit = (event) => {
   event.preventDefault();
-  follow(() => find(event.target.query.value.trim()));
+  follow(() => findReceipt(event.target.query.value.trim()));
 };
 addEventListener("resize", () => drawCharts(samples));
 
 for (;;) {
-  const due = sleep(everyMs);
-  const overview = await request("overview").catch(lose);
+  const nextPoll = sleep(pollIntervalMs);
+  const overview = await request("overview").catch(showOutage);
   document.body.classList.toggle("stale", !overview);
-  if (overview) take(overview);
-  await due;
+  if (overview) showOverview(overview);
+  await nextPoll;
 }
