@@ -34,6 +34,7 @@ var (
 	platform  = set{"internal/platform/..."}
 	ops       = set{"internal/ops/..."}
 	testTools = set{"internal/testing/..."}
+	public    = set{"client/...", "promise/..."}
 
 	// A settlement member judges the record as an oracle does, so it shares these packages with the oracle.
 	oracleLibraries = set{
@@ -42,6 +43,14 @@ var (
 		"internal/oracle/recordstore",
 		"internal/oracle/rules",
 		"internal/oracle/verdictstore",
+	}
+
+	// The public packages must build on every operating system, so they may import only these internal packages.
+	portable = set{
+		"internal/core/genesis",
+		"internal/core/refusal",
+		"internal/platform/batchcrypto/keccak",
+		"internal/platform/jsonrpc/rpcclient",
 	}
 
 	pure = set{
@@ -119,7 +128,7 @@ var rules = []rule{
 	},
 	{
 		name:      "only tests, commands and other test tools import the test tools",
-		packages:  slices.Concat(roles, core, platform, ops, set{"client/...", "promise/..."}),
+		packages:  slices.Concat(roles, core, platform, ops, public),
 		forbidden: testTools,
 		example:   [2]string{"internal/ops/dashboard", "internal/testing/devnet"},
 	},
@@ -129,13 +138,18 @@ var rules = []rule{
 		example: [2]string{"internal/core/protocol", "internal/platform/config"},
 	},
 	{
+		name:     "the public packages import no server code",
+		packages: public, forbidden: set{"internal/..."}, except: portable,
+		example: [2]string{"internal/platform/jsonrpc/rpcclient", "internal/platform/ratelimit"},
+	},
+	{
 		name:     "the audit shares no judging code with the roles that it audits",
 		packages: set{"internal/testing/audit/..."}, forbidden: roles,
 		example: [2]string{"internal/testing/history", "internal/oracle/rules"},
 	},
 	{
 		name:     "the independent checker shares no code with the system",
-		packages: set{"e2e/check/..."}, forbidden: set{"internal/...", "client/...", "promise/..."},
+		packages: set{"e2e/check/..."}, forbidden: slices.Concat(set{"internal/..."}, public),
 		example: [2]string{"e2e/check", "promise"},
 	},
 }

@@ -19,7 +19,7 @@ type Overview struct {
 	Epoch  uint64 `json:"epoch"`
 	// Sequence is the sequence number of the newest promise.
 	Sequence uint64 `json:"sequence"`
-	// Outstanding is how many promises the sequencer still holds open.
+	// Outstanding counts the promises whose blocks have not all sealed.
 	Outstanding uint64 `json:"outstanding"`
 	// Traffic is nil unless there was a recent poll to compare with.
 	Traffic *Traffic `json:"traffic"`
