@@ -5,21 +5,22 @@ import (
 	"net/http"
 )
 
-// Read reads between two turns, so that a slow sender holds none, and what it sent is handled in one.
+// Read gives up the turn while it reads, so that a slow sender holds no turn. It returns in a new turn, in which the
+// data is handled.
 func (t *Task) Read(r io.Reader, p []byte) (int, error) {
 	t.Pause()
 	defer t.Resume()
 	return r.Read(p)
 }
 
-// Write writes between two turns, so that a slow receiver holds none.
+// Write gives up the turn while it writes, so that a slow receiver holds no turn.
 func (t *Task) Write(w io.Writer, p []byte) (int, error) {
 	t.Pause()
 	defer t.Resume()
 	return w.Write(p)
 }
 
-// Body returns a body that is read by Task.Read.
+// Body wraps an HTTP body so that every read goes through Task.Read.
 func (t *Task) Body(inner io.ReadCloser) io.ReadCloser {
 	if t == nil {
 		return inner
@@ -43,6 +44,7 @@ func (t *Task) Serve(handler http.Handler, w http.ResponseWriter, r *http.Reques
 	handler.ServeHTTP(responseWriter{w, t}, r)
 }
 
+// A responseWriter gives up its task's turn while it writes to the client.
 type responseWriter struct {
 	http.ResponseWriter
 	task *Task
@@ -50,7 +52,8 @@ type responseWriter struct {
 
 func (w responseWriter) Write(p []byte) (int, error) { return w.task.Write(w.ResponseWriter, p) }
 
-// WriteHeader can block only for an informational status, which net/http sends at once.
+// WriteHeader gives up the turn only for an informational status. net/http sends such a status at once, and buffers any
+// other.
 func (w responseWriter) WriteHeader(status int) {
 	if status < http.StatusOK {
 		w.task.Wait(func() { w.ResponseWriter.WriteHeader(status) })
@@ -59,5 +62,5 @@ func (w responseWriter) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 }
 
-// Unwrap serves http.ResponseController.
+// Unwrap lets http.ResponseController reach the underlying writer.
 func (w responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

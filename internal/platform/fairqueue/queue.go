@@ -8,47 +8,56 @@ import (
 	"time"
 )
 
-// A Flow says whom some work is for. A Queue divides its time equally among clients, and each client's time equally
-// among its connections. So a client that opens more connections only divides its own share.
+// A Flow identifies the client and connection that some work is for. A Queue divides its time equally among clients,
+// and each client's time equally among its connections. So a client that opens more connections only divides its own
+// share.
 type Flow struct {
-	Client     uint64 // an address, an API key or a node
+	// Client identifies an address, an API key or a node.
+	Client     uint64
 	Connection uint64
 }
 
-// idleGroups is how many groups a parent remembers beyond twice those that are active.
+// idleGroups is how many children a group may remember, in addition to twice the number of its active children.
 const idleGroups = 16
 
-// A Queue is a semaphore that hands out its permits by start-time fair queuing: the next goes to the flow that has
-// held permits for the least time. A flow that asks for little therefore goes before all that ask for much.
+// A Queue is a semaphore that hands out its permits by start-time fair queuing: the next permit goes to the flow that
+// has held permits for the least time. A flow that asks for little therefore goes before all flows that ask for much.
 type Queue struct {
-	mu   sync.Mutex
+	mu sync.Mutex
+	// free counts the permits that nobody holds.
 	free int
 	root group
-	// Until reservedUntil, no permit goes to a slow client. See Permit.reserve.
+	// reservedUntil is the time until which no permit goes to a slow client. See Permit.markSlow.
 	reservedUntil time.Time
 }
 
-// A group is a connection, a client with all its connections, or the root with all clients.
+// A group is a node in the tree of flows: a connection, a client with all its connections, or the root with all
+// clients.
 type group struct {
 	parent   *group
 	children map[uint64]*group
 
-	// used is the time for which the group has held permits. It is never less than the parent's clock when the
-	// group begins to wait, so nobody can save up.
+	// used is the time for which the group has held permits. It is raised to the parent's clock when the group begins
+	// to wait, so an idle group cannot save up credit.
 	used time.Duration
-	// clock is the time that each child would have had by now, if the active ones had shared equally.
+	// clock is the virtual time: what each child would have used by now, if the active children had shared equally.
 	clock time.Duration
 	// slowUntil is the time until which a client counts as slow.
 	slowUntil time.Time
 
-	waiting, holding int       // how many of its calls wait for a permit, and how many hold one
-	activeChildren   int       // the children with either kind of call
-	backlog          backlog   // the children with waiting calls
-	index            int       // its place in the parent's backlog
-	waiters          list.List // of chan struct{}, in order of arrival; only a connection has any
+	waiting int // the group's calls that wait for a permit
+	holding int // the group's calls that hold a permit
+	// activeChildren counts the children that have a waiting or a holding call.
+	activeChildren int
+	// waitingChildren holds the children that have waiting calls.
+	waitingChildren waitingHeap
+	// index is the group's position in its parent's waitingChildren.
+	index int
+	// waiters holds a chan struct{} for each waiting call, in order of arrival. Only a connection has waiters.
+	waiters list.List
 }
 
-// A Permit is a place among those that a Queue lets in at once.
+// A Permit is one unit of a Queue's capacity, which a flow has held since the given time.
 type Permit struct {
 	queue *Queue
 	group *group
@@ -58,8 +67,8 @@ type Permit struct {
 // NewQueue returns a queue with that many permits.
 func NewQueue(permits int) *Queue { return &Queue{free: permits} }
 
-// Do runs work with a permit, unless ctx ends first. The task of ctx, if there is one, names the flow, and has no
-// turn while it waits.
+// Do runs work with a permit, unless ctx ends first. If ctx carries a task, the permit is charged to the task's flow,
+// and the task gives up its turn while it waits.
 func (q *Queue) Do(ctx context.Context, work func() error) error {
 	var permit *Permit
 	var err error
@@ -71,71 +80,78 @@ func (q *Queue) Do(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// A ticket is a place in a Queue.
-type ticket struct {
-	queue   *Queue
-	leaf    *group
-	waiter  *list.Element
+// A waiter is one call's place in a Queue.
+type waiter struct {
+	queue *Queue
+	// leaf is the group of the call's connection.
+	leaf *group
+	// element is the call's entry in leaf.waiters.
+	element *list.Element
+	// granted is closed when the call gets a permit.
 	granted chan struct{}
 }
 
-func (q *Queue) join(flow Flow) ticket {
+// join adds a call to the queue without blocking. The caller must then call await.
+func (q *Queue) join(flow Flow) waiter {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	t := ticket{queue: q, leaf: q.root.child(flow.Client).child(flow.Connection), granted: make(chan struct{})}
-	t.waiter = t.leaf.waiters.PushBack(t.granted)
-	t.leaf.count(1, 0)
+	w := waiter{queue: q, leaf: q.root.child(flow.Client).child(flow.Connection), granted: make(chan struct{})}
+	w.element = w.leaf.waiters.PushBack(w.granted)
+	w.leaf.addCalls(1, 0)
 	q.grant()
-	return t
+	return w
 }
 
-func (t ticket) await(ctx context.Context) (*Permit, error) {
+// await returns the permit once it is granted, or an error if ctx ends first.
+func (w waiter) await(ctx context.Context) (*Permit, error) {
 	select {
-	case <-t.granted:
+	case <-w.granted:
 	case <-ctx.Done():
-		if t.withdraw() {
+		if w.withdraw() {
 			return nil, ctx.Err()
 		}
 	}
-	return &Permit{queue: t.queue, group: t.leaf, since: time.Now()}, nil
+	return &Permit{queue: w.queue, group: w.leaf, since: time.Now()}, nil
 }
 
-// withdraw takes the ticket out of the queue, and reports false if it has been granted a permit meanwhile.
-func (t ticket) withdraw() bool {
-	t.queue.mu.Lock()
-	defer t.queue.mu.Unlock()
+// withdraw takes the waiter out of the queue. It reports false if the waiter has been granted a permit meanwhile.
+func (w waiter) withdraw() bool {
+	w.queue.mu.Lock()
+	defer w.queue.mu.Unlock()
 	select {
-	case <-t.granted:
+	case <-w.granted:
 		return false
 	default:
 	}
-	t.leaf.waiters.Remove(t.waiter)
-	t.leaf.count(-1, 0)
-	t.queue.grant()
+	w.leaf.waiters.Remove(w.element)
+	w.leaf.addCalls(-1, 0)
+	w.queue.grant()
 	return true
 }
 
-// grant hands free permits to the waiters that are next. It needs mu.
+// grant hands free permits to the waiters that are next. It descends from the root, always to the child that has used
+// the least time. The caller holds q.mu.
 func (q *Queue) grant() {
-	for q.free > 0 && len(q.root.backlog) > 0 {
+	for q.free > 0 && len(q.root.waitingChildren) > 0 {
 		now := time.Now()
-		if now.Before(q.reservedUntil) && now.Before(q.root.backlog[0].slowUntil) {
+		if now.Before(q.reservedUntil) && now.Before(q.root.waitingChildren[0].slowUntil) {
 			return
 		}
 		next := &q.root
-		for len(next.backlog) > 0 {
-			next.clock = max(next.clock, next.backlog[0].used)
-			next = next.backlog[0]
+		for len(next.waitingChildren) > 0 {
+			next.clock = max(next.clock, next.waitingChildren[0].used)
+			next = next.waitingChildren[0]
 		}
 		q.free--
-		next.count(-1, 1)
+		next.addCalls(-1, 1)
 		close(next.waiters.Remove(next.waiters.Front()).(chan struct{}))
 	}
 }
 
-// reserve marks the permit's client as slow, and keeps all permits from slow clients for a moment. A call takes
-// several turns, and is in no queue between them. Without this, it would wait for a slow turn before each.
-func (p *Permit) reserve() {
+// markSlow marks the permit's client as slow, and withholds all permits from slow clients for a moment. A call takes
+// several turns, and is in no queue between them. Without the reservation, the call would wait for a slow turn before
+// each of its own.
+func (p *Permit) markSlow() {
 	q := p.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -160,18 +176,18 @@ func (p *Permit) releaseAfter(cost time.Duration) {
 		g.used += cost
 		g.parent.clock += cost / time.Duration(g.parent.activeChildren)
 		if g.waiting > 0 {
-			heap.Fix(&g.parent.backlog, g.index)
+			heap.Fix(&g.parent.waitingChildren, g.index)
 		}
 	}
-	p.group.count(0, -1)
+	p.group.addCalls(0, -1)
 	q.free++
 	q.grant()
 }
 
 func (g *group) active() bool { return g.waiting+g.holding > 0 }
 
-// child finds or makes a child. Idle children are kept for a while, so that a flow's debt outlasts the gap between
-// two of its calls.
+// child returns the child with the given key, and creates it if need be. Idle children are kept for a while, so that a
+// flow's used time is remembered between two of its calls.
 func (g *group) child(key uint64) *group {
 	if known := g.children[key]; known != nil {
 		return known
@@ -189,10 +205,12 @@ func (g *group) child(key uint64) *group {
 	return g.children[key]
 }
 
-// count changes the numbers of waiting and holding calls, in g and in the groups above it.
-func (g *group) count(waiting, holding int) {
+// addCalls adds to the numbers of waiting and holding calls, in g and its ancestors below the root. It keeps each
+// parent's activeChildren and waitingChildren up to date.
+func (g *group) addCalls(waiting, holding int) {
 	for ; g.parent != nil; g = g.parent {
-		parent, wasWaiting := g.parent, g.waiting > 0
+		parent := g.parent
+		wasWaiting := g.waiting > 0
 		if g.active() {
 			parent.activeChildren--
 		}
@@ -201,34 +219,35 @@ func (g *group) count(waiting, holding int) {
 		if g.active() {
 			parent.activeChildren++
 		}
-		switch isWaiting := g.waiting > 0; {
+		isWaiting := g.waiting > 0
+		switch {
 		case isWaiting && !wasWaiting:
 			g.used = max(g.used, parent.clock)
-			heap.Push(&parent.backlog, g)
+			heap.Push(&parent.waitingChildren, g)
 		case wasWaiting && !isWaiting:
-			heap.Remove(&parent.backlog, g.index)
+			heap.Remove(&parent.waitingChildren, g.index)
 		}
 	}
 }
 
-// A backlog is a heap of groups, with the one that has used the least time first.
-type backlog []*group
+// A waitingHeap is a heap of groups, with the group that has used the least time first.
+type waitingHeap []*group
 
-func (b backlog) Len() int           { return len(b) }
-func (b backlog) Less(i, j int) bool { return b[i].used < b[j].used }
+func (b waitingHeap) Len() int           { return len(b) }
+func (b waitingHeap) Less(i, j int) bool { return b[i].used < b[j].used }
 
-func (b backlog) Swap(i, j int) {
+func (b waitingHeap) Swap(i, j int) {
 	b[i], b[j] = b[j], b[i]
 	b[i].index, b[j].index = i, j
 }
 
-func (b *backlog) Push(item any) {
+func (b *waitingHeap) Push(item any) {
 	g := item.(*group)
 	g.index = len(*b)
 	*b = append(*b, g)
 }
 
-func (b *backlog) Pop() any {
+func (b *waitingHeap) Pop() any {
 	last := len(*b) - 1
 	g := (*b)[last]
 	(*b)[last] = nil

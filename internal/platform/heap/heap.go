@@ -1,5 +1,6 @@
-// Package heap sets up Go's heap for a process that must answer within milliseconds. The runtime still decides when to
-// collect garbage. journal/runtime-settings.md compares these two settings with the alternatives.
+// Package heap sets up Go's heap for a process that must answer within milliseconds. It has two settings: a ballast,
+// which spaces out garbage collections, and huge pages. Neither takes memory until the process uses it, and the runtime
+// still decides when to collect. journal/runtime-settings.md compares these settings with the alternatives.
 package heap
 
 import (
@@ -30,7 +31,7 @@ type Settings struct {
 	// GarbageBytes is how much garbage may pile up between collections, in addition to a quarter of the live heap.
 	// Without it, a process with a small heap would collect many times a second.
 	GarbageBytes int
-	// HugePageBytes is how much of the heap should be on huge pages. They make lookups in large tables faster.
+	// HugePageBytes is how much of the heap should be on huge pages, which make lookups in large tables faster.
 	HugePageBytes int
 }
 
@@ -43,14 +44,15 @@ func Configure(s Settings) {
 		return
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		// The collector allows gcPercent of the ballast as garbage, so the ballast is sized to make that GarbageBytes.
 		ballast = allocateBlocks(s.GarbageBytes * 100 / gcPercent)
 		debug.SetGCPercent(gcPercent)
 	}
 	adviseHugePages(s.HugePageBytes)
 }
 
-// adviseHugePages grows the heap without using the new part, marks that part for huge pages, and frees it.
-// The mark stays on the addresses, which Go uses for its next allocations.
+// adviseHugePages grows the heap without using the new part, marks that part for huge pages, and frees it. The kernel's
+// advice stays on those addresses, which Go uses for its next allocations.
 func adviseHugePages(bytes int) {
 	blocks := allocateBlocks(bytes)
 	for _, block := range blocks {
@@ -60,10 +62,11 @@ func adviseHugePages(bytes int) {
 	debug.FreeOSMemory()
 }
 
-// allocateBlocks takes memory that the process has never used, which Go therefore does not need to clear.
-// Collections are off meanwhile, since each would be in vain.
+// allocateBlocks allocates memory that the process has never used, which Go therefore does not need to clear. The
+// collector is off meanwhile, because a collection would free nothing.
 func allocateBlocks(bytes int) [][]byte {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	previousPercent := debug.SetGCPercent(-1)
+	defer debug.SetGCPercent(previousPercent)
 	blocks := make([][]byte, bytes/blockBytes)
 	for i := range blocks {
 		blocks[i] = make([]byte, blockBytes)

@@ -21,31 +21,34 @@ import (
 // WebSockets stay open.
 func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 
-// gate gives API keys and the gateways' rate to gateways only.
-func (n *Node) gate() *ratelimit.PortGuard {
+// newPortGuard returns the guard of the public HTTP port. Only a gateway accepts API keys and gives each address
+// AddressRate. Every other role gives each address NodeRate, and schedules all work on the port fairly.
+func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	limits := n.Net.Tuning.Limits
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
-		gate := ratelimit.NewPortGuard(limits, n.Net.APIKeys)
-		gate.ScheduleTasks(scheduler)
-		return gate
+		guard := ratelimit.NewPortGuard(limits, n.Net.APIKeys)
+		guard.ScheduleTasks(scheduler)
+		return guard
 	}
 	limits.AddressRate = limits.NodeRate
-	gate := ratelimit.NewPortGuard(limits, nil)
-	gate.Schedule(scheduler)
-	return gate
+	guard := ratelimit.NewPortGuard(limits, nil)
+	guard.Schedule(scheduler)
+	return guard
 }
 
-// usePasses sets the nodes' HTTP requests apart from strangers'. An oracle needs no certificate, and so may have no passes.
-func (n *Node) usePasses() {
-	passes, err := n.Net.NodeTokens(n.Name)
+// useNodeTokens makes this process send and accept node tokens, which tell the HTTP requests of nodes from those of
+// unauthenticated clients. An oracle needs no certificate, and so may have no tokens.
+func (n *Node) useNodeTokens() {
+	tokens, err := n.Net.NodeTokens(n.Name)
 	if err != nil {
-		n.Logger.Warn("without its certificate this node has a stranger's limits at other nodes, and gateways have them here", "error", err)
+		n.Logger.Warn("without its certificate this node has an unauthenticated client's limits at other nodes, "+
+			"and gateways have those limits here", "error", err)
 	}
-	ratelimit.UseNodeTokens(passes)
+	ratelimit.UseNodeTokens(tokens)
 }
 
-// httpLog drops net/http's line for each failed handshake, with which a stranger could fill the disk.
+// httpLog drops the line that net/http logs for each failed TLS handshake, with which any client could fill the disk.
 type httpLog struct{ slog.Handler }
 
 func (l httpLog) Handle(ctx context.Context, r slog.Record) error {
@@ -55,9 +58,10 @@ func (l httpLog) Handle(ctx context.Context, r slog.Record) error {
 	return l.Handler.Handle(ctx, r)
 }
 
+// routeOperations adds the endpoints for operators: /metrics, /healthz, /readyz and /status.
 func (n *Node) routeOperations(registry *prometheus.Registry) {
 	n.routeMetrics(registry)
-	statuses := &snapshot[status]{take: n.takeStatus, pause: statusEvery}
+	statuses := &snapshot[status]{take: n.takeStatus, pause: statusInterval}
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.Mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		current, err := statuses.get(r.Context())
@@ -87,15 +91,25 @@ type status struct {
 	text  []byte
 }
 
+// takeStatus builds the answer to /status. If the event loop has stopped, the answer says that the node is not ready.
 func (n *Node) takeStatus() (status, error) {
-	fields := map[string]any{"name": n.Name, "role": n.Role, "ready": false, "pid": os.Getpid(), "removedGateways": len(n.Net.Removed())}
+	fields := map[string]any{
+		"name":            n.Name,
+		"role":            n.Role,
+		"ready":           false,
+		"pid":             os.Getpid(),
+		"removedGateways": len(n.Net.Removed()),
+	}
 	var ready bool
 	var extra map[string]any
-	if n.Status != nil && n.Call(context.Background(), func() { ready, extra = n.Status() }) == nil {
-		fields["ready"] = ready
-		maps.Copy(fields, extra)
+	if n.Status != nil {
+		err := n.Call(context.Background(), func() { ready, extra = n.Status() })
+		if err == nil {
+			fields["ready"] = ready
+			maps.Copy(fields, extra)
+		}
 	}
-	if n.stall.inForce() {
+	if n.stall.isActive() {
 		fields["stallInjected"] = true
 	}
 	text, err := json.Marshal(fields)

@@ -10,27 +10,31 @@ import (
 )
 
 const (
-	// logQueueBytes is how much may wait for the log's file, beside as much again that is being written.
+	// logQueueBytes is how many bytes of log lines may wait in the queue. As many again may be in the middle of a
+	// write.
 	logQueueBytes = 1 << 20
-	// logFlushLimit keeps a disk that stands still from holding up the end of the process.
-	logFlushLimit = 2 * time.Second
+	// logFlushTimeout keeps a stalled disk from delaying the end of the process.
+	logFlushTimeout = 2 * time.Second
 )
 
-// stderr is where nodes log. The runtime prints a panic to os.Stderr itself, past this queue.
+// stderr returns the queue through which nodes log. The runtime prints a panic directly to os.Stderr, and bypasses this
+// queue.
 var stderr = sync.OnceValue(func() *logQueue { return &logQueue{out: os.Stderr} })
 
-// FlushLog waits until the lines that were logged are written, for at most logFlushLimit. Call it before the process ends.
-func FlushLog() { stderr().flush(logFlushLimit) }
+// FlushLog waits until all logged lines are written, for at most logFlushTimeout. Call it before the process ends.
+func FlushLog() { stderr().flush(logFlushTimeout) }
 
-// A logQueue writes lines to out in the background, because out may be a file on a disk that stands still.
-// When the queue is full it drops lines, and later logs how many.
+// A logQueue writes lines to out in the background, because out may be a file on a stalled disk. When the queue is full
+// it drops lines, and later logs how many it dropped.
 type logQueue struct {
 	out io.Writer
 
 	mu      sync.Mutex
 	waiting bytes.Buffer
-	dropped int           // lines, all of which came after those that are waiting
-	drained chan struct{} // closed when drain ends; nil while it does not run
+	// dropped counts the lines dropped since the last take. All of them came after the lines in waiting.
+	dropped int
+	// drained is closed when drain ends. It is nil while drain is not running.
+	drained chan struct{}
 }
 
 // Write queues one line, and never waits for out.
@@ -49,13 +53,14 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// drain writes queued lines until there are none.
 func (q *logQueue) drain() {
 	for lines := q.take(); len(lines) > 0; lines = q.take() {
 		_, _ = q.out.Write(lines) // There is nowhere else to report an error.
 	}
 }
 
-// take empties the queue. If it was empty already, take marks the end of drain.
+// take empties the queue and returns its lines. If there are none, it records that drain has ended.
 func (q *logQueue) take() []byte {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -64,7 +69,8 @@ func (q *logQueue) take() []byte {
 		note.Warn("log lines were dropped, because their file was too slow", "lines", q.dropped)
 	}
 	lines := q.waiting.Bytes()
-	q.waiting, q.dropped = bytes.Buffer{}, 0
+	q.waiting = bytes.Buffer{}
+	q.dropped = 0
 	if len(lines) == 0 {
 		close(q.drained)
 		q.drained = nil
@@ -72,6 +78,7 @@ func (q *logQueue) take() []byte {
 	return lines
 }
 
+// flush waits until the queue is empty, for at most limit.
 func (q *logQueue) flush(limit time.Duration) {
 	q.mu.Lock()
 	drained := q.drained

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A stalledFile takes no write until resumed is closed.
+// A stalledFile blocks every write until resumed is closed.
 type stalledFile struct {
 	resumed chan struct{}
 	content bytes.Buffer

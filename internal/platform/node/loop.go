@@ -13,8 +13,8 @@ import (
 // TickEvery is how often an Actor ticks while events keep its loop awake.
 const TickEvery = 5 * time.Millisecond
 
-// IdleTickInterval is how long a role's loop goes without a tick when nothing happens. Waking a process costs far more than
-// the tick, so only the roles that a receipt waits for keep fine timers. See journal/idle.md.
+// IdleTickInterval returns how long a role's event loop goes without a tick when there are no events. Waking a process
+// costs far more than the tick itself, so only the roles on the hot path tick often. See journal/idle.md.
 func IdleTickInterval(role config.Role) time.Duration {
 	switch role {
 	case config.Gateway, config.Sequencer:
@@ -26,9 +26,13 @@ func IdleTickInterval(role config.Role) time.Duration {
 }
 
 const (
-	eventQueue   = 4096 // a full queue stops the goroutines that feed it, and through TCP their senders
-	leaveTimeout = 3 * time.Second
-	longStall    = 200 * time.Millisecond // enough to help break a promise, so it is logged
+	// eventQueueLength bounds the events that wait for the loop. A full queue blocks the goroutines that deliver
+	// events, and through TCP it blocks the peers too.
+	eventQueueLength = 4096
+	// shutdownTimeout is how long a node that has been asked to stop waits for Node.Leaving.
+	shutdownTimeout = 3 * time.Second
+	// longStall is the lateness of a tick that is logged, because such a stall can help to break a promise.
+	longStall = 200 * time.Millisecond
 )
 
 // ErrStopped is the error of a Call on a node that has stopped.
@@ -36,13 +40,15 @@ var ErrStopped = errors.New("the node has stopped")
 
 // An Actor is a role's state machine. Its methods run one at a time, and must not block.
 type Actor interface {
-	// Receive takes a pointer to one of package protocol's messages.
+	// Receive handles a peer's message, which is a pointer to one of the types of package protocol.
 	Receive(now time.Time, from string, message any)
+	// Tick lets the actor check its timers. See TickEvery and IdleTickInterval.
 	Tick(now time.Time)
-	// Flush follows each burst of events. Work that waits for it is batched by load, with no timer.
+	// Flush follows each burst of events, and each tick. Work that is left for Flush is batched by load, with no timer.
 	Flush(now time.Time)
 }
 
+// An event is a peer's message or a function to run. The zero event only causes a Flush.
 type event struct {
 	from    string
 	message any
@@ -54,16 +60,17 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	defer n.release()
 	defer close(n.stopped)
 	defer n.server.Close()
-	// A node that stops must be able to finish its writes, so a stall ends with ctx or with this call.
+	// A stopping node must be able to finish its writes, so an injected disk stall ends with ctx or when Run returns.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	n.stall.within = ctx
+	n.stall.lifetime = ctx
 	go func() {
-		if err := n.gate().Serve(n.server, n.public, n.publicTLS); !errors.Is(err, http.ErrServerClosed) {
+		err := n.newPortGuard().Serve(n.server, n.public, n.publicTLS)
+		if !errors.Is(err, http.ErrServerClosed) {
 			n.Fail(err)
 		}
 	}()
-	go n.admitVisits()
+	go n.forwardPublicCalls()
 	if n.peer != nil {
 		go n.Transport.Serve(n.peer, n.receive)
 	}
@@ -74,63 +81,78 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	return n.loop(ctx, actor)
 }
 
-// The event loop has no goroutine of its own to wake. Whoever brings an event runs the actor, unless somebody else is
-// doing so, who then takes that event too. Only ticks while nothing happens, and leftovers, fall to Run's goroutine.
+// An eventLoop runs the actor without a dedicated goroutine, which saves a wake-up for each event. The goroutine that
+// delivers an event runs the actor itself. If another goroutine is running the actor already, that goroutine handles
+// the event too. Run's goroutine handles only idle ticks, and the events that are left to it.
 type eventLoop struct {
 	events chan event
-	roused chan struct{} // tells Run's goroutine that events are waiting
+	// wakeUp tells Run's goroutine that events are waiting.
+	wakeUp chan struct{}
 
-	running  sync.Mutex // is held while the actor runs
-	actor    Actor      // is nil before and after Run
-	rested   *time.Timer
-	tickedAt time.Time
+	// running is held while the actor runs, and guards the fields below.
+	running sync.Mutex
+	// actor is nil before and after Run.
+	actor Actor
+	// idleTimer wakes Run's goroutine when there has been no tick for IdleTickInterval.
+	idleTimer *time.Timer
+	tickedAt  time.Time
 }
 
-// burstsPerBringer is how many bursts of events a goroutine handles before it goes back to its own work.
-const burstsPerBringer = 2
+// burstsPerCaller is how many bursts a goroutine that delivers an event may handle. It then leaves the rest to Run's
+// goroutine, and returns to its own work.
+const burstsPerCaller = 2
 
+// loop is the body of Run's goroutine. It returns when the node has failed, or when ctx has ended and the role is ready
+// to stop.
 func (n *Node) loop(ctx context.Context, actor Actor) error {
-	rested := time.NewTimer(TickEvery)
-	defer rested.Stop()
-	n.setActor(actor, rested)
+	idleTimer := time.NewTimer(TickEvery)
+	defer idleTimer.Stop()
+	n.setActor(actor, idleTimer)
 	defer n.setActor(nil, nil)
 	stopping := ctx.Done()
-	var leaving <-chan time.Time
-	var leftAt time.Time
+	var shutdownTicks <-chan time.Time
+	var stopRequestedAt time.Time
 	for {
 		select {
 		case err := <-n.failed:
 			return err
 		case <-stopping:
-			stopping, leaving, leftAt = nil, time.Tick(TickEvery), time.Now()
-		case <-leaving:
-		case <-n.roused:
-		case <-rested.C:
+			stopping = nil
+			shutdownTicks = time.Tick(TickEvery)
+			stopRequestedAt = time.Now()
+		case <-shutdownTicks:
+		case <-n.wakeUp:
+		case <-idleTimer.C:
 		}
 		n.running.Lock()
 		n.runBurst()
-		mayLeave := leaving != nil && (n.Leaving == nil || n.Leaving(time.Now()) || time.Since(leftAt) > leaveTimeout)
+		mayStop := shutdownTicks != nil && n.isReadyToStop(stopRequestedAt)
 		n.running.Unlock()
-		if mayLeave {
+		if mayStop {
 			return nil
 		}
 		n.runEvents()
 	}
 }
 
-func (n *Node) setActor(actor Actor, rested *time.Timer) {
+// isReadyToStop reports whether the role has handed over its work, or has run out of time. The caller holds n.running.
+func (n *Node) isReadyToStop(requestedAt time.Time) bool {
+	return n.Leaving == nil || n.Leaving(time.Now()) || time.Since(requestedAt) > shutdownTimeout
+}
+
+func (n *Node) setActor(actor Actor, idleTimer *time.Timer) {
 	n.running.Lock()
 	defer n.running.Unlock()
 	n.actor = actor
-	n.rested = rested
+	n.idleTimer = idleTimer
 }
 
-// runEvents handles the events that are waiting, on the caller's goroutine. If the actor is running already, it
-// returns at once: that goroutine looks at the queue again when it has let go.
+// runEvents handles the waiting events on the caller's goroutine. If another goroutine is running the actor, runEvents
+// returns at once. No event is missed, because that goroutine checks the queue again after it unlocks n.running.
 func (n *Node) runEvents() {
 	for bursts := 0; len(n.events) > 0; bursts++ {
-		if bursts == burstsPerBringer {
-			n.rouse()
+		if bursts == burstsPerCaller {
+			n.wakeLoop()
 			return
 		}
 		if !n.running.TryLock() {
@@ -151,7 +173,8 @@ func (n *Node) runBurst() {
 		for range len(n.events) {
 			n.dispatch(actor, <-n.events)
 		}
-		actor.Flush(time.Now()) // first, so that a tick that is due passes on what these events brought
+		// Flush comes before a due tick, so that the tick passes on the results of these events.
+		actor.Flush(time.Now())
 	}
 	now := time.Now()
 	sinceTick := now.Sub(n.tickedAt)
@@ -159,17 +182,18 @@ func (n *Node) runBurst() {
 		return
 	}
 	if sinceTick > IdleTickInterval(n.Role)+longStall && !n.tickedAt.IsZero() {
-		n.Logger.Warn("this node stood still; look at its machine", "for", sinceTick.Round(time.Millisecond))
+		n.Logger.Warn("this node stalled; check its machine", "for", sinceTick.Round(time.Millisecond))
 	}
 	n.tickedAt = now
-	n.rested.Reset(IdleTickInterval(n.Role))
+	n.idleTimer.Reset(IdleTickInterval(n.Role))
 	actor.Tick(now)
 	actor.Flush(time.Now())
 }
 
-func (n *Node) rouse() {
+// wakeLoop wakes Run's goroutine. It never blocks.
+func (n *Node) wakeLoop() {
 	select {
-	case n.roused <- struct{}{}:
+	case n.wakeUp <- struct{}{}:
 	default:
 	}
 }
@@ -182,7 +206,7 @@ func (n *Node) dispatch(actor Actor, e event) {
 	}
 }
 
-// receive gives the actor a peer's messages, on the goroutine that has read them.
+// receive gives a peer's messages to the actor, on the goroutine that has read them.
 func (n *Node) receive(from string, messages []any) {
 	if n.Prepare != nil {
 		messages = n.Prepare(messages)
@@ -193,44 +217,45 @@ func (n *Node) receive(from string, messages []any) {
 	n.runEvents()
 }
 
-// enqueue waits while the queue is full. The caller must then see to it that the event is handled.
+// enqueue adds an event to the queue, and waits while the queue is full. The caller must then call runEvents or
+// wakeLoop, so that the event is handled.
 func (n *Node) enqueue(e event) {
 	select {
 	case n.events <- e:
 		return
 	default:
 	}
-	n.rouse()
+	n.wakeLoop()
 	select {
 	case n.events <- e:
 	case <-n.stopped:
 	}
 }
 
-// Post runs f on the loop, later. It waits while the queue is full, so the loop itself must not call it.
+// Post runs f on the event loop, later. Post waits while the queue is full, so code on the loop must not call it.
 func (n *Node) Post(f func(now time.Time)) {
 	n.enqueue(event{run: f})
-	n.rouse()
+	n.wakeLoop()
 }
 
-// Do is Post for the way of a receipt. It spares a wake-up, since the caller's goroutine runs the loop if that is idle.
-// So the caller must hold no lock that the actor takes.
+// Do is Post for the hot path. If the event loop is idle, the caller's goroutine runs it, which saves a wake-up. The
+// caller must therefore hold no lock that the actor takes.
 func (n *Node) Do(f func(now time.Time)) {
 	n.enqueue(event{run: f})
 	n.runEvents()
 }
 
-// Wake asks for another Flush soon. Anyone may call it, the loop too.
+// Wake asks for another Actor.Flush soon. It never blocks, so code on the event loop may call it too.
 func (n *Node) Wake() {
 	select {
 	case n.events <- event{}:
 	default:
 	}
-	n.rouse()
+	n.wakeLoop()
 }
 
-// Call runs f on the loop and waits for it. After an error f may still run, so leave alone what it writes.
-// Work for a stranger uses Visit instead.
+// Call runs f on the event loop and waits for it. After an error f may still run, so the caller must not touch what f
+// writes. Work for an unauthenticated client uses PublicCall instead.
 func (n *Node) Call(ctx context.Context, f func()) error {
 	done := make(chan struct{})
 	n.Post(func(time.Time) {
@@ -240,6 +265,7 @@ func (n *Node) Call(ctx context.Context, f func()) error {
 	return n.await(ctx, done)
 }
 
+// await waits until done is closed, the node stops or ctx ends.
 func (n *Node) await(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:

@@ -15,40 +15,41 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// A tally is an Actor with no lock of its own, so the race detector sees whether its methods run one at a time.
-type tally struct {
+// A countingActor counts events and ticks. It has no lock of its own, so the race detector sees whether its methods run
+// one at a time.
+type countingActor struct {
 	t         *testing.T
-	next      map[string]int // the number that each bringer's next event must have
+	next      map[string]int // the number that each sender's next event must have
 	unflushed int
 	flushed   atomic.Int64
 	ticks     atomic.Int64
 }
 
-func (a *tally) Receive(_ time.Time, from string, message any) {
+func (a *countingActor) Receive(_ time.Time, from string, message any) {
 	if message != a.next[from] {
-		a.t.Errorf("event %v of bringer %s came in the place of %d", message, from, a.next[from])
+		a.t.Errorf("event %v of sender %s came in the place of %d", message, from, a.next[from])
 	}
 	a.next[from]++
 	a.unflushed++
 }
 
-func (a *tally) Tick(time.Time) { a.ticks.Add(1) }
+func (a *countingActor) Tick(time.Time) { a.ticks.Add(1) }
 
-func (a *tally) Flush(time.Time) {
-	runtime.Gosched() // Others bring their events now, after this burst has taken its own.
+func (a *countingActor) Flush(time.Time) {
+	runtime.Gosched() // Other senders deliver their events now, after this burst has emptied the queue.
 	a.flushed.Add(int64(a.unflushed))
 	a.unflushed = 0
 }
 
 // runLoop runs a gateway's loop. The function that it returns stops the loop, and returns its error.
 // In a synctest bubble no tick comes by itself, so none can hide a lost wake-up.
-func runLoop(t *testing.T) (*Node, *tally, func() error) {
+func runLoop(t *testing.T) (*Node, *countingActor, func() error) {
 	n := &Node{
 		Node: config.Node{Role: config.Gateway}, Logger: slog.New(slog.DiscardHandler),
-		eventLoop: eventLoop{events: make(chan event, eventQueue), roused: make(chan struct{}, 1)},
+		eventLoop: eventLoop{events: make(chan event, eventQueueLength), wakeUp: make(chan struct{}, 1)},
 		failed:    make(chan error, 1), stopped: make(chan struct{}),
 	}
-	actor := &tally{t: t, next: map[string]int{}}
+	actor := &countingActor{t: t, next: map[string]int{}}
 	ctx, cancel := context.WithCancel(t.Context())
 	var err error
 	go func() {
@@ -63,15 +64,16 @@ func runLoop(t *testing.T) (*Node, *tally, func() error) {
 	}
 }
 
-func TestEveryEventOfManyBringersIsHandledInOrderWithoutATick(t *testing.T) {
-	const bringers, rounds = 9, 2000
+func TestEveryEventOfManySendersIsHandledInOrderWithoutATick(t *testing.T) {
+	const senders, rounds = 9, 2000
 	synctest.Test(t, func(t *testing.T) {
 		n, actor, stop := runLoop(t)
 		defer stop()
 		for round := range rounds {
-			// Post always wakes the loop's goroutine, which would make up for the others' mistakes. So it is used seldom.
+			// Post always wakes the loop's goroutine, which would hide a wake-up that the other calls have lost. So the
+			// test uses Post seldom.
 			usesPost := round%10 == 0
-			for i := range bringers {
+			for i := range senders {
 				from := strconv.Itoa(i)
 				handle := func(now time.Time) { actor.Receive(now, from, round) }
 				switch {
@@ -84,7 +86,7 @@ func TestEveryEventOfManyBringersIsHandledInOrderWithoutATick(t *testing.T) {
 				}
 			}
 			synctest.Wait()
-			if actor.flushed.Load() != int64(bringers*(round+1)) {
+			if actor.flushed.Load() != int64(senders*(round+1)) {
 				t.Fatalf("after round %d, only %d events have been flushed", round, actor.flushed.Load())
 			}
 		}
@@ -96,21 +98,21 @@ func TestMoreMessagesThanTheQueueHoldsAreHandledWithoutATick(t *testing.T) {
 		n, actor, stop := runLoop(t)
 		defer stop()
 		var messages []any
-		for number := range 3 * eventQueue {
+		for number := range 3 * eventQueueLength {
 			messages = append(messages, number)
 		}
-		var bringers sync.WaitGroup
-		defer bringers.Wait()
-		bringers.Go(func() { n.receive("a", messages) })
-		bringers.Go(func() { n.receive("b", messages) })
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		senders.Go(func() { n.receive("a", messages) })
+		senders.Go(func() { n.receive("b", messages) })
 		synctest.Wait()
-		if actor.flushed.Load() != 2*3*eventQueue {
+		if actor.flushed.Load() != 2*3*eventQueueLength {
 			t.Errorf("only %d events have been flushed", actor.flushed.Load())
 		}
 	})
 }
 
-func TestABringerLeavesALongRunOfEventsToTheLoopsGoroutine(t *testing.T) {
+func TestASenderLeavesALongRunOfEventsToTheLoopsGoroutine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, _, stop := runLoop(t)
 		defer stop()
@@ -121,11 +123,11 @@ func TestABringerLeavesALongRunOfEventsToTheLoopsGoroutine(t *testing.T) {
 		var step func(time.Time)
 		step = func(time.Time) {
 			count := handled.Add(1)
-			if count == burstsPerBringer+1 {
+			if count == burstsPerCaller+1 {
 				<-release
 			}
 			if count < events {
-				n.events <- event{run: step} // as another bringer does that finds the actor running
+				n.events <- event{run: step} // This is what another sender does when it finds the actor running.
 			}
 		}
 		go func() {
@@ -134,7 +136,7 @@ func TestABringerLeavesALongRunOfEventsToTheLoopsGoroutine(t *testing.T) {
 		}()
 		synctest.Wait()
 		if !hasReturned.Load() {
-			t.Error("the bringer is still running the actor")
+			t.Error("the sender is still running the actor")
 		}
 		close(release)
 		synctest.Wait()
@@ -167,7 +169,7 @@ func TestTheActorTicksWhetherItIsIdleOrBusy(t *testing.T) {
 	}
 }
 
-func TestNoBringerRunsTheActorAfterAFailureOrAStop(t *testing.T) {
+func TestNoSenderRunsTheActorAfterAFailureOrAStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mustNotRun := func(time.Time) { t.Error("an event was handled") }
 		failure := errors.New("the disk has failed")
@@ -183,7 +185,7 @@ func TestNoBringerRunsTheActorAfterAFailureOrAStop(t *testing.T) {
 
 		n, _, stop = runLoop(t)
 		stop()
-		for range 2 * eventQueue {
+		for range 2 * eventQueueLength {
 			n.Do(mustNotRun)
 		}
 	})

@@ -14,25 +14,30 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// Reading lets a metric read the loop's state at no cost to the loop between scrapes. Each scrape visits the loop
-// once, for all readings, and the result gives what read returned then. Call it before Run.
+// Reading lets a metric read the actor's state, at no cost to the event loop between scrapes. Each scrape calls all
+// read functions in one event. The returned function gives the value that read returned at the latest scrape. Call
+// Reading before Run.
 func (n *Node) Reading(read func() float64) func() float64 {
 	var bits atomic.Uint64
 	n.readings = append(n.readings, func() { bits.Store(math.Float64bits(read())) })
 	return func() float64 { return math.Float64frombits(bits.Load()) }
 }
 
-// Gauge registers a Reading.
+// Gauge registers a gauge whose value read computes on the event loop, at each scrape. Call it before Run.
 func (n *Node) Gauge(name, help string, labels prometheus.Labels, read func() float64) {
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, n.Reading(read))
 }
 
-// Latency registers a histogram of seconds, fine enough for a budget of 15 ms.
+// Latency registers a histogram of seconds, with buckets that are fine enough for a latency budget of 15 ms.
 func (n *Node) Latency(name, help string) prometheus.Histogram {
-	return n.Metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(25e-6, 1.5, 30)})
+	return n.Metrics.NewHistogram(prometheus.HistogramOpts{
+		Name:    name,
+		Help:    help,
+		Buckets: prometheus.ExponentialBuckets(25e-6, 1.5, 30),
+	})
 }
 
-// OneIf makes a gauge's value of a condition.
+// OneIf turns a condition into a gauge's value: 1 while the condition holds, and 0 otherwise.
 func OneIf(holds func() bool) func() float64 {
 	return func() float64 {
 		if holds() {
@@ -42,17 +47,25 @@ func OneIf(holds func() bool) func() float64 {
 	}
 }
 
+// routeMetrics registers the metrics that all roles share, and serves /metrics.
 func (n *Node) routeMetrics(registry *prometheus.Registry) {
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector())
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Gauge("keelhaul_ready", "1 if the node has caught up.", nil, OneIf(func() (ready bool) {
 		if n.Status != nil {
 			ready, _ = n.Status()
 		}
 		return ready
 	}))
-	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_disk_free_bytes", Help: "The space left where the node keeps its data."}, n.freeBytes)
-	n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_disk_written_bytes_total", Help: "What the process has given the disk to write."}, writtenBytes)
-	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsEvery}
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keelhaul_disk_free_bytes",
+		Help: "The space left where the node keeps its data.",
+	}, n.freeBytes)
+	n.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_disk_written_bytes_total",
+		Help: "What the process has given the disk to write.",
+	}, writtenBytes)
+	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsInterval}
 	n.Mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		text, err := scrapes.get(r.Context())
 		if err != nil {
@@ -88,6 +101,7 @@ func (n *Node) takeReadings() {
 	}
 }
 
+// writtenBytes returns how many bytes the process has sent to storage, or NaN if the kernel does not say.
 func writtenBytes() float64 {
 	self, _ := procfs.Self()
 	io, err := self.IO()
@@ -97,6 +111,7 @@ func writtenBytes() float64 {
 	return float64(io.WriteBytes)
 }
 
+// freeBytes returns the space left on the data directory's file system, or NaN if that is unknown.
 func (n *Node) freeBytes() float64 {
 	var disk syscall.Statfs_t
 	if syscall.Statfs(n.DataDir, &disk) != nil {

@@ -1,6 +1,17 @@
-// Package node is the shell that every process shares: its configuration, ports and data directory, the HTTP
-// endpoints for operators, and one event loop. A role is an Actor on that loop, so its state needs no locks and
-// a simulation can drive it without any of this.
+// Package node is the shell that every Keelhaul process shares: its configuration, ports and data directory, the HTTP
+// endpoints for operators, and one event loop. A role is an Actor on that loop, so the role's state needs no locks, and
+// a simulation can drive the role without this package.
+//
+// Invariants:
+//   - The actor's methods, and all functions posted to the loop, run one at a time, though not always on the same
+//     goroutine.
+//   - Events from one goroutine are handled in order, and each burst of events is followed by Actor.Flush.
+//   - No new burst of events starts after Fail, or after Run has returned.
+//   - Unauthenticated clients can cost the loop only a fixed amount of time, and logging never waits for the disk.
+//
+// node.go opens a node, and loop.go runs it; start with those two. public.go bounds the work that clients cause on the
+// loop. http.go and metrics.go serve operators, and testing.go serves fault injection and profiles on test networks.
+// log.go is the log's queue. runtime.go and signatures.go apply settings that hold for the whole process.
 package node
 
 import (
@@ -27,39 +38,50 @@ import (
 // A Node is one running process. A role sets its fields and adds its handlers before Run.
 type Node struct {
 	config.Node
-	Net       *config.Network
-	DataDir   string
-	Logger    *slog.Logger
-	Mux       *http.ServeMux
-	Metrics   promauto.Factory
-	Transport *transport.Transport // nil on an oracle
+	// Net is the configuration of the whole network.
+	Net     *config.Network
+	DataDir string
+	Logger  *slog.Logger
+	// Mux routes the requests of the node's public HTTP port.
+	Mux     *http.ServeMux
+	Metrics promauto.Factory
+	// Transport is nil on an oracle, which has no peers.
+	Transport *transport.Transport
 
-	// Status runs on the loop. It says whether the node has caught up, and what it adds to /status.
+	// Status reports whether the node has caught up, and returns the role's own fields for /status. It runs on the
+	// event loop.
 	Status func() (ready bool, extra map[string]any)
-	// Prepare, if set, may change a peer's messages on their way to the loop. It is for work that needs no state, such as
-	// checking signatures, and runs on the goroutine that reads that peer.
+	// Prepare is optional, and may change a peer's messages before they reach the event loop. It is for work that needs
+	// no state, such as checking signatures, and runs on the goroutine that reads from that peer.
 	Prepare func(messages []any) []any
-	// Leaving runs on the loop at each tick, once the node has been asked to stop. The node stops when it
-	// returns true, or after a few seconds.
+	// Leaving is optional, and lets the role hand over its work. Once the node has been asked to stop, Leaving runs on
+	// the event loop at each tick. The node stops when Leaving returns true, or after shutdownTimeout.
 	Leaving func(now time.Time) (done bool)
 
+	// lock is the data directory, held open with an exclusive flock.
 	lock         *os.File
 	public, peer net.Listener
 	server       *http.Server
-	publicTLS    *tls.Config // nil for plain HTTP
-	readings     []func()
+	// publicTLS is nil if the public port speaks plain HTTP.
+	publicTLS *tls.Config
+	// readings has a function for each Reading, which samples its value on the event loop.
+	readings []func()
 	eventLoop
 	hasFailed atomic.Bool
-	visits    chan func()
-	failed    chan error
-	stopped   chan struct{}
-	stall     stallFault
+	// publicCalls holds the functions of PublicCall until they run.
+	publicCalls chan func()
+	// failed carries the first error given to Fail.
+	failed chan error
+	// stopped is closed when Run returns.
+	stopped chan struct{}
+	stall   stallFault
 }
 
 // AnyRole lets Open take the role from the configuration.
 const AnyRole config.Role = "node"
 
-// Open claims the ports and the data directory of the node name.
+// Open loads the configuration, and claims the ports and the data directory of the named node. The node must have the
+// given role. An empty dataDir means that the node keeps no data.
 func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error) {
 	network, err := config.Load(configDir)
 	if err != nil {
@@ -67,20 +89,23 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	}
 	self, ok := network.Node(name)
 	if role == AnyRole {
-		if role = self.Role; !ok {
+		role = self.Role
+		if !ok {
 			return nil, fmt.Errorf("%s has no node named %q; use one of its names", config.TopologyFile, name)
 		}
 	}
 	if !ok || self.Role != role {
-		return nil, fmt.Errorf("%s has no %s named %q; use one of %v", config.TopologyFile, role, name, network.Names(role))
+		return nil, fmt.Errorf("%s has no %s named %q; use one of %v",
+			config.TopologyFile, role, name, network.Names(role))
 	}
 	registry := prometheus.NewRegistry()
 	n := &Node{
 		Node: self, Net: network, DataDir: dataDir, Mux: http.NewServeMux(), Metrics: promauto.With(registry),
-		Logger:    slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
-		eventLoop: eventLoop{events: make(chan event, eventQueue), roused: make(chan struct{}, 1)},
-		visits:    make(chan func(), visitsPerEvent),
-		failed:    make(chan error, 1), stopped: make(chan struct{}),
+		Logger:      slog.New(slog.NewTextHandler(stderr(), nil)).With("node", name),
+		eventLoop:   eventLoop{events: make(chan event, eventQueueLength), wakeUp: make(chan struct{}, 1)},
+		publicCalls: make(chan func(), publicCallsPerEvent),
+		failed:      make(chan error, 1),
+		stopped:     make(chan struct{}),
 	}
 	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Logger.Handler()}, slog.LevelError)}
 	defer func() {
@@ -91,7 +116,7 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	if err = n.claimPorts(); err != nil {
 		return nil, err
 	}
-	n.usePasses()
+	n.useNodeTokens()
 	if dataDir != "" {
 		if err = n.claimDataDir(); err != nil {
 			return nil, err
@@ -101,11 +126,14 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	return n, nil
 }
 
+// claimPorts opens the listeners, and creates the Transport of every role but the oracle.
 func (n *Node) claimPorts() (err error) {
-	if n.publicTLS, err = n.Net.PublicTLS(n.Node); err != nil {
+	n.publicTLS, err = n.Net.PublicTLS(n.Node)
+	if err != nil {
 		return err
 	}
-	if n.public, err = listen(n.HTTP); err != nil || n.Role == config.Oracle {
+	n.public, err = listen(n.HTTP)
+	if err != nil || n.Role == config.Oracle {
 		return err
 	}
 	if n.Role.HasPeerPort() {
@@ -117,21 +145,24 @@ func (n *Node) claimPorts() (err error) {
 	return err
 }
 
-// listen binds a loopback address as it is, and any other on all interfaces: the name by which others reach a
-// machine need not be one of its own addresses.
+// listen binds the port of an address. It binds a loopback address as given, and any other address on all interfaces,
+// because the name by which others reach a machine need not be one of the machine's own addresses.
 func listen(address string) (net.Listener, error) {
 	host, port, _ := net.SplitHostPort(address)
-	if ip := net.ParseIP(host); host != "localhost" && (ip == nil || !ip.IsLoopback()) {
+	isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
+	if !isLoopback {
 		host = ""
 	}
 	listener, err := net.Listen("tcp", net.JoinHostPort(host, port))
 	if errors.Is(err, syscall.EADDRINUSE) {
-		return nil, fmt.Errorf("port %s is in use; stop what holds it, or change this node's address in %s", port, config.TopologyFile)
+		return nil, fmt.Errorf("port %s is in use; stop what holds it, or change this node's address in %s",
+			port, config.TopologyFile)
 	}
 	return listener, err
 }
 
-// claimDataDir keeps a second process, and another network, out of the directory.
+// claimDataDir locks the data directory against a second process, and checks that its data belongs to this role and
+// this genesis.
 func (n *Node) claimDataDir() (err error) {
 	if err := disk.MakeDir(disk.OS, n.DataDir); err != nil {
 		return err
@@ -142,18 +173,21 @@ func (n *Node) claimDataDir() (err error) {
 	if syscall.Flock(int(n.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		return fmt.Errorf("another process uses %s; stop it, or give this node a directory of its own", n.DataDir)
 	}
-	// The owner is a file's name, because damage to a disk changes contents.
+	// The role and genesis are recorded in the name of an empty file, because damage to a disk changes the contents of
+	// files.
 	owner := filepath.Join(n.DataDir, fmt.Sprintf("%s-%x.owner", n.Role, n.Net.Genesis.Hash().Bytes()[:8]))
 	found, err := disk.List(n.DataDir, ".owner")
 	if err != nil {
 		return err
 	}
 	if len(found) > 0 && found[0] != owner {
-		return fmt.Errorf("%s holds the data of another role or another genesis; restore genesis.json, or use an empty directory", n.DataDir)
+		return fmt.Errorf("%s holds the data of another role or another genesis; restore genesis.json, or use an empty directory",
+			n.DataDir)
 	}
 	return os.WriteFile(owner, nil, 0o644)
 }
 
+// release closes the ports and unlocks the data directory. It also works on a node that is only partly open.
 func (n *Node) release() {
 	if n.Transport != nil {
 		n.Transport.Close()

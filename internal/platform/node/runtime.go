@@ -11,7 +11,8 @@ import (
 
 // A resourceProfile says what a role asks of its machine. journal/runtime-settings.md has the comparisons behind it.
 type resourceProfile struct {
-	coreWeight int // the role's share of the cores, among the nodes of one host
+	// coreWeight sets the role's share of the cores, relative to the other nodes on the same host.
+	coreWeight int
 	heap       heap.Settings
 }
 
@@ -23,28 +24,29 @@ var resourceProfiles = map[config.Role]resourceProfile{
 	config.Oracle:     {coreWeight: 2, heap: backgroundHeap},
 }
 
-// backgroundHeap is for the roles that no receipt waits for.
+// backgroundHeap is for the roles that are not on the hot path.
 var backgroundHeap = heap.Settings{GarbageBytes: 48 << 20, HugePageBytes: 256 << 20}
 
-// publicCores returns how much processor time the work for a role's public port may take.
+// publicCores returns how many cores the work for a role's public port may use.
 func publicCores(role config.Role) float64 {
 	cores := float64(runtime.GOMAXPROCS(0))
 	switch role {
-	case config.Sequencer: // It serves only its operator's monitoring.
+	case config.Sequencer: // A sequencer's port serves only its operator's monitoring.
 		return 0.1
-	case config.Oracle: // It exists to answer, and no promise waits for it.
+	case config.Oracle: // An oracle exists to answer clients, and no promise waits for it.
 		return cores / 2
 	}
 	return cores / 4
 }
 
-// TuneProcess fits the Go runtime to the node's role, where GOMAXPROCS and GOGC do not say otherwise. It is for
-// a process that runs this node and nothing else.
+// TuneProcess fits the Go runtime to the node's role, unless GOMAXPROCS and GOGC say otherwise. Call it only in a
+// process that runs this node and nothing else.
 func (n *Node) TuneProcess() {
 	profile := resourceProfiles[n.Role]
 	if os.Getenv("GOMAXPROCS") == "" {
-		// Sixteen runtimes that each believe in all the cores spend them on spinning, and on bursts of collection.
-		// So a node takes twice its share of its host's cores, and a node that is alone takes them all.
+		// If each of sixteen processes on a host assumed that it had all the cores, they would waste them on spinning
+		// and on bursts of garbage collection. So a node takes twice its share of the cores, and at least two. A node
+		// that is alone on its host takes all cores.
 		cores := runtime.GOMAXPROCS(0)
 		twiceTheShare := 2*cores*profile.coreWeight/n.weightOfHost() + 1
 		runtime.GOMAXPROCS(max(2, min(cores, twiceTheShare)))
@@ -52,6 +54,7 @@ func (n *Node) TuneProcess() {
 	heap.Configure(profile.heap)
 }
 
+// weightOfHost returns the sum of the core weights of all nodes on this node's host.
 func (n *Node) weightOfHost() (weight int) {
 	own, _, _ := net.SplitHostPort(n.HTTP)
 	for _, other := range n.Net.Nodes {

@@ -27,8 +27,8 @@ func (n *Node) routeTesting() {
 	}
 }
 
-// refuseWebPages keeps a page in a developer's browser away from next. Tools on any machine get through.
-// http.CrossOriginProtection would not do: it lets every GET through, and a GET starts a profile.
+// refuseWebPages keeps a web page in a developer's browser from reaching next. Tools on any machine get through.
+// http.CrossOriginProtection is not enough, because it allows every GET, and a GET starts a profile.
 func (n *Node) refuseWebPages(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		site := r.Header.Get("Sec-Fetch-Site")
@@ -42,26 +42,30 @@ func (n *Node) refuseWebPages(next http.Handler) http.Handler {
 	})
 }
 
-// isOwnHost reports whether a request's Host header is free of DNS rebinding, in which a site points its own name
-// at this node. A browser then sees one origin, and only the name in that header gives the site away.
+// isOwnHost reports whether a request's Host header is an IP address, localhost or the node's configured name. The
+// check defeats DNS rebinding, in which a site points its own name at this node. The browser then sees a single origin,
+// and only the Host header reveals the site.
 func (n *Node) isOwnHost(header string) bool {
 	host := (&url.URL{Host: header}).Hostname()
 	configured, _, _ := net.SplitHostPort(n.HTTP)
 	return net.ParseIP(host) != nil || host == "localhost" || strings.EqualFold(host, configured)
 }
 
-// A Fault is the body of a post to /fault, which replaces the one in force. The zero value is none.
+// A Fault is the body of a POST to /fault, which replaces the current fault. The zero value means no fault.
 type Fault struct {
 	transport.Fault
-	Stall bool `json:"stall"` // no write or fsync returns
+	// Stall makes every write and fsync to the disk block.
+	Stall bool `json:"stall"`
 }
 
 // A stallFault starts and ends the stalls of this process's disk.
 type stallFault struct {
-	within context.Context // no stall outlasts it
+	// lifetime is a context whose end also ends any stall.
+	lifetime context.Context
 
-	mu  sync.Mutex
-	end context.CancelFunc // nil between stalls
+	mu sync.Mutex
+	// end ends the current stall. It is nil between stalls.
+	end context.CancelFunc
 }
 
 func (s *stallFault) set(stalled bool) {
@@ -70,7 +74,7 @@ func (s *stallFault) set(stalled bool) {
 	switch {
 	case stalled && s.end == nil:
 		var stall context.Context
-		stall, s.end = context.WithCancel(s.within)
+		stall, s.end = context.WithCancel(s.lifetime)
 		disk.Stall(stall)
 	case !stalled && s.end != nil:
 		s.end()
@@ -78,7 +82,7 @@ func (s *stallFault) set(stalled bool) {
 	}
 }
 
-func (s *stallFault) inForce() bool {
+func (s *stallFault) isActive() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.end != nil
@@ -97,7 +101,8 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// withoutTurns is for the profiler's handlers, which sleep while they record.
+// withoutTurns runs a handler outside fair scheduling. It is for the profiler's handlers, which would otherwise hold a
+// turn while they sleep and record.
 func withoutTurns(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		fairqueue.Of(r.Context()).End()

@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MaxBacklog bounds a connection's backlog, which TLS adds to by itself whenever its peer asks for new keys.
+// MaxBacklog bounds the bytes that a connection keeps for a peer that does not read. The bound is needed even if the
+// caller stops writing, because TLS writes by itself whenever the peer asks for new keys.
 const MaxBacklog = 64 << 10
 
 // ErrBacklogFull is the error of a Write that finds MaxBacklog bytes waiting.
@@ -20,31 +21,39 @@ var ErrBacklogFull = errors.New("the peer does not read what is written to it")
 
 // A Conn is a TCP connection that can move from Go's poller to a Poller.
 //
-// Until MoveTo, it is an ordinary connection. Afterwards neither Read nor Write ever waits, and deadlines have no effect.
-// Read returns ErrWouldBlock when nothing has arrived. Write keeps what the kernel does not take in a backlog, for Drain.
-// Both work beneath TLS.
+// Until MoveTo, a Conn is an ordinary connection. Afterwards neither Read nor Write ever blocks, and deadlines have no
+// effect. Read returns ErrWouldBlock when nothing has arrived. Write keeps what the kernel does not take in a backlog,
+// which Drain sends. Both methods work beneath TLS.
 type Conn struct {
 	*net.TCPConn
 
-	mu       sync.Mutex // is never held while waiting for the peer
-	poller   *Poller    // is nil until MoveTo
-	fd       int        // of a moved connection, until it is closed
-	closed   bool
-	interest uint32 // the events for which the poller watches
-	readable func() // see Watch
-	// emptied says that the last read did not fill its buffer. The next would find nothing, so it is spared.
-	emptied  bool
-	backlog  []byte
-	writable chan struct{} // wakes Drain
+	// mu guards the fields below. It is never held while waiting for the peer.
+	mu sync.Mutex
+	// poller is nil until MoveTo.
+	poller *Poller
+	// fd is the socket's file descriptor, from MoveTo until Close.
+	fd     int
+	closed bool
+	// interest is the set of epoll events for which the poller watches the connection.
+	interest uint32
+	// readable is the function given to Watch.
+	readable func()
+	// emptied is set if the last read did not fill its buffer. Another read would find nothing, so Read skips the
+	// system call until the poller reports more data.
+	emptied bool
+	// backlog holds the bytes that Write has accepted and the kernel has not.
+	backlog []byte
+	// writable wakes Drain when the socket has room or is closed.
+	writable chan struct{}
 }
 
-// NewConn wraps a connection.
+// NewConn wraps a TCP connection, which stays with Go's poller until MoveTo.
 func NewConn(tcp *net.TCPConn) *Conn { return &Conn{TCPConn: tcp} }
 
-// Movable returns c. Through it, the Conn can be found in a type that embeds it.
+// Movable returns c. A type that embeds a Conn inherits this method, which lets callers find the Conn inside it.
 func (c *Conn) Movable() *Conn { return c }
 
-// MoveTo takes the connection from Go's poller. No Read or Write may be under way.
+// MoveTo moves the connection from Go's poller to p. No Read or Write may be under way.
 func (c *Conn) MoveTo(p *Poller) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -52,7 +61,8 @@ func (c *Conn) MoveTo(p *Poller) error {
 	if err != nil {
 		return err
 	}
-	// Go watches a descriptor until it is closed, so the socket lives on under a second one.
+	// Go's poller watches a descriptor until it is closed. So the socket gets a second descriptor, and the first is
+	// closed.
 	var copyErr error
 	err = raw.Control(func(fd uintptr) { c.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	err = cmp.Or(err, copyErr)
@@ -64,8 +74,8 @@ func (c *Conn) MoveTo(p *Poller) error {
 	return c.TCPConn.Close()
 }
 
-// Watch makes the Poller call readable in each turn in which there is something to read, until Unwatch.
-// That function must not wait for anything, since it holds up every other connection of the Poller.
+// Watch makes the Poller call readable in each round in which there is something to read, until Unwatch. The function
+// must not block, because it would delay every other connection of the Poller.
 func (c *Conn) Watch(readable func()) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -76,19 +86,19 @@ func (c *Conn) Watch(readable func()) error {
 	return c.poller.setInterest(c, c.interest|unix.EPOLLIN)
 }
 
-// Unwatch ends what Watch began. It is for the function that Watch was given.
+// Unwatch stops the calls that Watch began. It is meant to be called from the readable function.
 func (c *Conn) Unwatch() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_ = c.poller.setInterest(c, c.interest&^unix.EPOLLIN) // fails only if the poller has stopped
+	_ = c.poller.setInterest(c, c.interest&^unix.EPOLLIN) // This fails only if the poller has stopped.
 }
 
-// handle acts on the events of one turn.
+// handle acts on the connection's epoll events of one round: it wakes Drain, calls readable, or both.
 func (c *Conn) handle(events uint32) {
 	const broken = unix.EPOLLHUP | unix.EPOLLERR
 	c.mu.Lock()
 	if c.interest&unix.EPOLLOUT != 0 && events&(unix.EPOLLOUT|broken) != 0 {
-		_ = c.poller.setInterest(c, c.interest&^unix.EPOLLOUT) // fails only if the poller has stopped
+		_ = c.poller.setInterest(c, c.interest&^unix.EPOLLOUT) // This fails only if the poller has stopped.
 		c.wakeDrain()
 	}
 	canRead := c.interest&unix.EPOLLIN != 0 && events&(unix.EPOLLIN|broken) != 0
@@ -109,6 +119,7 @@ func (c *Conn) wakeDrain() {
 	}
 }
 
+// Read reads what has arrived. After MoveTo it returns ErrWouldBlock instead of blocking.
 func (c *Conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.poller == nil {
@@ -127,6 +138,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Write sends p. After MoveTo it accepts all of p without blocking, or fails with ErrBacklogFull.
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.poller == nil {
@@ -176,7 +188,8 @@ func (c *Conn) Drain(ctx context.Context, deadline time.Time) error {
 	}
 }
 
-// sendBacklog reports whether all of the backlog has gone. If not, the poller will wake Drain when more can.
+// sendBacklog gives the kernel as much of the backlog as it takes, and reports whether that was all. If not, the poller
+// will wake Drain when the socket has room.
 func (c *Conn) sendBacklog() (done bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -198,7 +211,7 @@ func (c *Conn) sendBacklog() (done bool, err error) {
 	return false, c.poller.setInterest(c, c.interest|unix.EPOLLOUT)
 }
 
-// Close drops the backlog. The kernel still sends what it has taken.
+// Close closes the socket and drops the backlog. The kernel still sends the bytes that it has taken.
 func (c *Conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -209,13 +222,13 @@ func (c *Conn) Close() error {
 	if c.poller == nil {
 		return c.TCPConn.Close()
 	}
-	_ = c.poller.setInterest(c, 0) // fails only if the poller has stopped
+	_ = c.poller.setInterest(c, 0) // This fails only if the poller has stopped.
 	c.wakeDrain()
 	c.backlog = nil
 	return unix.Close(c.fd)
 }
 
-// SetLinger is net.TCPConn's, for seconds that are not negative.
+// SetLinger is like net.TCPConn.SetLinger, but seconds must not be negative.
 func (c *Conn) SetLinger(seconds int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,8 +1,17 @@
-// Package poll serves thousands of sockets from one thread, in turns.
+// Package poll serves thousands of sockets from one thread, in rounds.
 //
-// Go's own poller wakes a thread and a goroutine for every message that arrives. Each wake-up costs more than parsing
-// a request does. A Poller looks at all its sockets at once, handles those that have data, and then sleeps for a moment,
-// during which an arrival wakes nobody. journal/wait-once.md has the measurements.
+// Go's own poller wakes a thread and a goroutine for every message that arrives, and each wake-up costs more than
+// parsing a request. In one round, a Poller instead checks all its sockets at once and handles those that have data. It
+// then sleeps briefly, and data that arrives meanwhile wakes nothing. journal/wait-once.md has the measurements.
+//
+// Invariants:
+//   - Read and Write never block on a connection that has moved to a Poller, and its backlog of unsent bytes is
+//     bounded.
+//   - A connection's readable function is called by one thread at a time, and data that arrives while the connection is
+//     not watched is reported at the next Watch.
+//   - A closed connection never uses its file descriptor again, since another socket may have that number by then.
+//
+// poll.go has the Poller and its rounds, conn.go has the connection, and syscall.go has the non-blocking system calls.
 package poll
 
 import (
@@ -17,33 +26,40 @@ import (
 )
 
 const (
-	// socketsPerThread is how many ready sockets one thread handles in a turn. A longer list is shared out.
+	// socketsPerThread is how many ready sockets one thread handles in a round. A longer list is divided among several
+	// goroutines.
 	socketsPerThread = 32
-	socketsPerTurn   = 16 * socketsPerThread
+	// socketsPerRound is the most ready sockets that one round takes from epoll.
+	socketsPerRound = 16 * socketsPerThread
 	// idleWaitMs is how soon an idle Poller notices that its context has ended.
 	idleWaitMs = 500
 )
 
 // A Poller tells its connections when they can be read or written.
 type Poller struct {
+	// spacing is the least time between the starts of two rounds, unless the first of them was full.
 	spacing time.Duration
-	turn    func(handleSockets func())
+	// runRound wraps each round: see Start.
+	runRound func(handleSockets func())
 
-	mu    sync.RWMutex
-	epoll int             // is -1 once the Poller has stopped
-	conns map[int32]*Conn // by file descriptor
+	mu sync.RWMutex
+	// epoll is the epoll file descriptor, or -1 once the Poller has stopped.
+	epoll int
+	// conns holds the connections that epoll watches, by file descriptor.
+	conns map[int32]*Conn
 }
 
 // Start returns a Poller that runs until ctx ends.
 //
-// Turns begin at least spacing apart, so data that arrives at an idle Poller does not wait at all.
-// For each turn the Poller calls turn, which must call handleSockets once, and may do its own work around that.
-func Start(ctx context.Context, spacing time.Duration, turn func(handleSockets func())) (*Poller, error) {
+// Rounds begin at least spacing apart, unless more sockets are ready than one round takes. Data that arrives at an idle
+// Poller does not wait at all. For each round the Poller calls runRound, which must call handleSockets once, and may do
+// its own work before and after.
+func Start(ctx context.Context, spacing time.Duration, runRound func(handleSockets func())) (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a poller for sockets: %w", err)
 	}
-	p := &Poller{spacing: spacing, turn: turn, epoll: epoll, conns: map[int32]*Conn{}}
+	p := &Poller{spacing: spacing, runRound: runRound, epoll: epoll, conns: map[int32]*Conn{}}
 	go p.run(ctx)
 	return p, nil
 }
@@ -53,19 +69,20 @@ var Shared = sync.OnceValues(func() (*Poller, error) {
 	return Start(context.Background(), 0, func(handleSockets func()) { handleSockets() })
 })
 
+// run makes rounds until ctx ends.
 func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
-	events := make([]unix.EpollEvent, socketsPerTurn)
+	events := make([]unix.EpollEvent, socketsPerRound)
 	var ready []unix.EpollEvent
 	handleSockets := func() { p.handleInParallel(ready) }
 	for ctx.Err() == nil {
-		count, _ := unix.EpollWait(p.epoll, events, idleWaitMs) // fails only when a signal interrupts it
+		count, _ := unix.EpollWait(p.epoll, events, idleWaitMs) // EpollWait fails only when a signal interrupts it.
 		if count <= 0 {
 			continue
 		}
 		began := time.Now()
 		ready = events[:count]
-		p.turn(handleSockets)
+		p.runRound(handleSockets)
 		if count < len(events) {
 			sleep(p.spacing - time.Since(began))
 		}
@@ -87,6 +104,7 @@ func (p *Poller) stop() {
 	p.epoll = -1
 }
 
+// handleInParallel handles one round's events, with one goroutine for each socketsPerThread of them.
 func (p *Poller) handleInParallel(events []unix.EpollEvent) {
 	if len(events) <= socketsPerThread {
 		p.handle(events)
@@ -110,7 +128,7 @@ func (p *Poller) handle(events []unix.EpollEvent) {
 	}
 }
 
-// setInterest changes the events for which the Poller watches a connection. The caller has the connection's lock.
+// setInterest changes the events for which the Poller watches a connection. The caller holds c.mu.
 func (p *Poller) setInterest(c *Conn, events uint32) error {
 	if events == c.interest {
 		return nil
@@ -119,7 +137,8 @@ func (p *Poller) setInterest(c *Conn, events uint32) error {
 	defer p.mu.Unlock()
 	operation := unix.EPOLL_CTL_MOD
 	switch {
-	case events == 0: // Epoll reports a hang-up even to an empty interest, and would do so without end.
+	case events == 0:
+		// The socket must be removed, because epoll reports a hang-up endlessly even if no events are asked for.
 		operation = unix.EPOLL_CTL_DEL
 		delete(p.conns, int32(c.fd))
 	case c.interest == 0:

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// patience is how long a test waits for something that must happen.
-const patience = 20 * time.Second
+// testTimeout is how long a test waits for something that must happen.
+const testTimeout = 20 * time.Second
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -31,21 +31,21 @@ func await[T any](t *testing.T, what string, events <-chan T) T {
 	select {
 	case event := <-events:
 		return event
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatalf("waited in vain for %s", what)
 		panic("unreachable")
 	}
 }
 
-// start returns a Poller, and the count of its turns.
+// start returns a Poller, and a counter of its rounds.
 func start(t *testing.T) (*Poller, *atomic.Int64) {
-	turns := new(atomic.Int64)
+	rounds := new(atomic.Int64)
 	p, err := Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) {
-		turns.Add(1)
+		rounds.Add(1)
 		handleSockets()
 	})
 	must(t, err)
-	return p, turns
+	return p, rounds
 }
 
 // connect returns a connection that has moved to p, and its other end.
@@ -56,7 +56,7 @@ func connect(t *testing.T, p *Poller) (*Conn, net.Conn) {
 	peer, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	t.Cleanup(func() { peer.Close() })
-	must(t, peer.SetDeadline(time.Now().Add(patience)))
+	must(t, peer.SetDeadline(time.Now().Add(testTimeout)))
 	accepted, err := listener.Accept()
 	must(t, err)
 	c := NewConn(accepted.(*net.TCPConn))
@@ -77,11 +77,11 @@ func fill(t *testing.T, c *Conn) (written []byte) {
 	return written
 }
 
-// There are more sockets than one turn takes, and each turn reads only a part of what a socket has.
+// There are more sockets than one round takes, and each round reads only a part of what a socket has.
 func TestEverySocketIsReadToItsEndByOneThreadAtATime(t *testing.T) {
 	const text = "more than one read takes"
 	p, _ := start(t)
-	received := make(chan string, socketsPerTurn+socketsPerThread)
+	received := make(chan string, socketsPerRound+socketsPerThread)
 	var watchers []func()
 	for range cap(received) {
 		c, peer := connect(t, p)
@@ -90,9 +90,9 @@ func TestEverySocketIsReadToItsEndByOneThreadAtATime(t *testing.T) {
 		must(t, peer.Close())
 		var got []byte
 		read := func() {
-			var room [5]byte
-			n, err := c.Read(room[:])
-			got = append(got, room[:n]...)
+			var buffer [5]byte
+			n, err := c.Read(buffer[:])
+			got = append(got, buffer[:n]...)
 			if err == io.EOF {
 				c.Unwatch()
 				received <- string(got)
@@ -115,9 +115,9 @@ func TestDataThatArrivesWhileNobodyWatchesIsNotMissed(t *testing.T) {
 	p, _ := start(t)
 	c, peer := connect(t, p)
 	readable := make(chan struct{}, 1)
-	room := make([]byte, 16)
+	buffer := make([]byte, 16)
 	for number := range byte(200) {
-		_, err := c.Read(room)
+		_, err := c.Read(buffer)
 		if err != ErrWouldBlock {
 			t.Fatalf("reading an empty socket returned %v", err)
 		}
@@ -127,16 +127,16 @@ func TestDataThatArrivesWhileNobodyWatchesIsNotMissed(t *testing.T) {
 			c.Unwatch()
 			readable <- struct{}{}
 		}))
-		await(t, "a turn", readable)
-		n, err := c.Read(room)
-		if n != 1 || room[0] != number {
-			t.Fatalf("read %v and %v in the place of %d", room[:n], err, number)
+		await(t, "a round", readable)
+		n, err := c.Read(buffer)
+		if n != 1 || buffer[0] != number {
+			t.Fatalf("read %v and %v in the place of %d", buffer[:n], err, number)
 		}
 	}
 }
 
-func TestABrokenSocketThatNobodyWatchesCostsNoTurns(t *testing.T) {
-	p, turns := start(t)
+func TestABrokenSocketThatNobodyWatchesCostsNoRounds(t *testing.T) {
+	p, rounds := start(t)
 	c, peer := connect(t, p)
 	must(t, peer.(*net.TCPConn).SetLinger(0))
 	must(t, peer.Close())
@@ -147,8 +147,8 @@ func TestABrokenSocketThatNobodyWatchesCostsNoTurns(t *testing.T) {
 	}))
 	await(t, "the reset", seen)
 	time.Sleep(50 * time.Millisecond)
-	if turns.Load() != 1 {
-		t.Errorf("the poller has had %d turns", turns.Load())
+	if rounds.Load() != 1 {
+		t.Errorf("the poller has had %d rounds", rounds.Load())
 	}
 }
 
@@ -164,7 +164,7 @@ func TestASlowPeerGetsEveryByteInOrder(t *testing.T) {
 		must(t, err)
 		_, err = c.Write([]byte("last"))
 		must(t, err)
-		must(t, c.Drain(t.Context(), time.Now().Add(patience)))
+		must(t, c.Drain(t.Context(), time.Now().Add(testTimeout)))
 		_, err = io.ReadFull(peer, got[inKernel:])
 		must(t, err)
 		if !bytes.Equal(got, append(want, "last"...)) {
@@ -248,7 +248,9 @@ func TestCloseEndsTheSocketAndLeavesItsDescriptorAlone(t *testing.T) {
 	// The descriptor's number may belong to another socket by now.
 	_, readErr := c.Read(make([]byte, 1))
 	_, writeErr := c.Write([]byte{0})
-	for _, err := range []error{readErr, writeErr, c.Watch(func() {}), c.Drain(t.Context(), time.Now()), c.SetLinger(0), c.Close()} {
+	watchErr := c.Watch(func() {})
+	drainErr := c.Drain(t.Context(), time.Now())
+	for _, err := range []error{readErr, writeErr, watchErr, drainErr, c.SetLinger(0), c.Close()} {
 		if !errors.Is(err, net.ErrClosed) {
 			t.Errorf("a closed connection returned %v", err)
 		}

@@ -7,12 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Receive and Send never block, so they do not tell Go's scheduler of their system calls. Telling it wakes the
-// scheduler's monitor thread, whenever the process has been idle, and that costs more than the call.
+// Receive and Send never block, so they use raw system calls, of which Go's scheduler is not told. An ordinary system
+// call wakes the scheduler's monitor thread whenever the process has been idle, which costs more than the call itself.
 
 // Receive reads what has arrived on a socket. It returns ErrWouldBlock if nothing has, and io.EOF at the end.
 func Receive(fd uintptr, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd,
+		uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0)
 	switch {
 	case errno == unix.EAGAIN:
 		return 0, ErrWouldBlock
@@ -27,7 +28,8 @@ func Receive(fd uintptr, p []byte) (int, error) {
 // Send writes as much to a socket as the kernel takes at once, which may be nothing.
 func Send(fd uintptr, p []byte) (int, error) {
 	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd,
+		uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 	switch {
 	case errno == unix.EAGAIN:
 		return 0, nil

@@ -6,27 +6,33 @@ import (
 	"time"
 )
 
-// origin turns times into monotonic numbers.
-var origin = time.Now()
+// clockOrigin is the moment from which buckets count time, on the monotonic clock.
+var clockOrigin = time.Now()
 
-// A bucket is a token bucket in one word: the time at which all that was spent will have been earned.
-type bucket struct{ earned atomic.Int64 }
+// A bucket is a token bucket in one atomic word. The word is the time, in nanoseconds since clockOrigin, at which the
+// rate will have paid for everything spent so far. The zero value is a full bucket.
+type bucket struct{ paidUntil atomic.Int64 }
 
+// spend charges units at a rate in units a second, however deep in debt the bucket is.
 func (b *bucket) spend(now time.Time, units, rate int64) {
-	at, cost := int64(now.Sub(origin)), units*int64(time.Second)/rate
+	at := int64(now.Sub(clockOrigin))
+	cost := units * int64(time.Second) / rate
 	for {
-		if old := b.earned.Load(); b.earned.CompareAndSwap(old, max(old, at)+cost) {
+		old := b.paidUntil.Load()
+		if b.paidUntil.CompareAndSwap(old, max(old, at)+cost) {
 			return
 		}
 	}
 }
 
-// debt returns how far spending has run ahead of the rate.
+// debt returns how far spending has run ahead of the rate. A negative debt is the time for which the bucket has been
+// full.
 func (b *bucket) debt(now time.Time) time.Duration {
-	return time.Duration(b.earned.Load()) - now.Sub(origin)
+	return time.Duration(b.paidUntil.Load()) - now.Sub(clockOrigin)
 }
 
-// take spends, unless a whole burst is spent already. So a refusal costs no allowance, and no size is too large.
+// take spends units and reports true, unless the debt has reached a whole burst. So a refused message costs no
+// allowance, and no message is too large ever to pass.
 func (b *bucket) take(now time.Time, units, rate int64) bool {
 	if b.debt(now) >= burst {
 		return false
@@ -35,8 +41,8 @@ func (b *bucket) take(now time.Time, units, rate int64) bool {
 	return true
 }
 
-// A table has a slot for every key, so it needs no lock and nobody can make it grow. Keys whose hashes collide
-// share a slot; the seed is secret, so nobody can choose whose.
+// A table maps every key to one of a fixed number of slots, so it needs no lock and no client can make it grow. Keys
+// whose hashes collide share a slot. The seed is secret, so a client cannot choose whose slot it shares.
 type table[K comparable, V any] struct {
 	seed  maphash.Seed
 	slots []V

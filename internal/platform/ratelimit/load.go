@@ -2,25 +2,32 @@ package ratelimit
 
 import "time"
 
-// An account's refusals fill a bucket, and each millisecond of its debt adds a unit to the account's load. They add
-// about 900 units at most, and are forgotten within about a second.
+// An account's refusals are charged to a bucket, and each millisecond of the bucket's debt adds one unit to the
+// account's load. Refusals add at most about 900 units, and are forgotten within about a second.
 const (
-	refusalRate  = 100                    // a second; at a lower rate, refusals leave no debt
-	forgivenDebt = 100 * time.Millisecond // of ten refusals at once
+	// refusalRate is the number of refusals a second up to which they leave no debt.
+	refusalRate = 100
+	// forgivenDebt is the debt that adds no load. It equals ten refusals at once.
+	forgivenDebt = 100 * time.Millisecond
 )
 
-// A Load is the units that a client has asked for and that have no answer yet.
+// A Load counts the units that a client has requested and that have no answer yet.
 type Load struct {
-	Account    int64 // of its address or API key, on all connections, and with its recent refusals
+	// Account is the load of the client's address or API key on all connections, including its recent refusals.
+	Account int64
+	// Connection is the load of the client's connection alone.
 	Connection int64
 }
 
-// Begin adds a message to the client's load, until End. It returns the load with that message.
+// Begin adds a message's units to the client's load, until End. It returns the load including that message.
 func (c *Client) Begin(units int64) Load {
 	if c == nil {
 		return Load{Account: units, Connection: units}
 	}
-	return Load{Account: c.account.load.Add(units) + c.account.refusedUnits(), Connection: c.conn.load.Add(units)}
+	return Load{
+		Account:    c.account.load.Add(units) + c.account.refusedUnits(),
+		Connection: c.conn.load.Add(units),
+	}
 }
 
 // End takes back what Begin added.
@@ -31,8 +38,8 @@ func (c *Client) End(units int64) {
 	}
 }
 
-// NoteRefusal is told of each message that was refused in overload. Hundreds of flooding addresses may each have as
-// little waiting as a light client has. Only their refusals tell them apart.
+// NoteRefusal records that one of the client's messages was refused in overload. Hundreds of flooding addresses may
+// each have as few units waiting as a light client has, and then only their refusals tell them apart.
 func (c *Client) NoteRefusal() {
 	if c != nil {
 		c.account.refusals.take(time.Now(), 1, refusalRate)
@@ -41,9 +48,9 @@ func (c *Client) NoteRefusal() {
 
 // refusedUnits returns what the account's recent refusals add to its load.
 func (a *account) refusedUnits() int64 {
-	wasNeverRefused := a.refusals.earned.Load() == 0
+	wasNeverRefused := a.refusals.paidUntil.Load() == 0
 	if wasNeverRefused {
-		return 0 // This spares an ordinary request a look at the clock.
+		return 0 // Returning early saves an ordinary request from reading the clock.
 	}
 	debt := a.refusals.debt(time.Now()) - forgivenDebt
 	return max(debt.Milliseconds(), 0)

@@ -19,7 +19,7 @@ func TestOnlyFrequentRefusalsAddToTheLoad(t *testing.T) {
 		{"400 a second", 4000, 2500 * time.Microsecond, 850, 950},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(origin) + time.Second) // The test's clock starts in the year 2000.
+			time.Sleep(time.Until(clockOrigin) + time.Second) // The test's clock starts in the year 2000.
 			address := new(account)
 			refused, neighbour := &Client{account: address}, &Client{account: address, conn: new(conn)}
 			for range c.count {

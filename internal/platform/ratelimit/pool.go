@@ -9,22 +9,25 @@ const (
 	// sampleSize is how many of an account's holdings are compared to find one to evict. The choice is among one
 	// account's holdings, so it need not be exact, and making room must stay cheap.
 	sampleSize = 128
-	// youth is how long a holding counts as new. An honest message or call seldom needs longer.
-	youth = time.Second
+	// gracePeriod is how long a holding counts as new, and is less likely to be evicted. An honest message or call
+	// seldom needs longer.
+	gracePeriod = time.Second
 )
 
-// A pool is something of which a node has a fixed amount, such as memory or connections.
+// A pool is a resource of which a node has a fixed amount, such as memory or connections.
 //
-// A full pool does not refuse whoever comes last. It evicts a holding of the account that has the most, so holding a
-// part of the pool keeps nobody out who asks for less.
+// A full pool does not refuse the latest client. It evicts a holding of the account that has the most, so an account
+// that holds much of the pool cannot keep out an account that asks for less.
 type pool struct {
-	capacity        int64
+	capacity int64
+	// accountCapacity is the most that one account may hold.
 	accountCapacity int64
-	// burden ranks the holdings of one account. The greatest is evicted first.
-	burden func(h *holding, now time.Time) float64
+	// evictionScore ranks the holdings of one account. The holding with the greatest score is evicted first.
+	evictionScore func(h *holding, now time.Time) float64
 
-	mu     sync.Mutex
-	used   int64
+	mu   sync.Mutex
+	used int64
+	// shares has an entry for each account that holds anything.
 	shares map[*account]*share
 }
 
@@ -42,51 +45,64 @@ type holding struct {
 
 	// The pool's lock guards these fields.
 	amount int64
-	since  time.Time     // when the amount last rose from zero
-	over   bool          // the holding was evicted or has ended, and can take no more
-	ended  chan struct{} // made by an eviction, and closed by end
+	// since is when the amount last rose from zero.
+	since time.Time
+	// closed is set once the holding has been evicted or has ended. It can then take no more.
+	closed bool
+	// ended is created by an eviction and closed by end, so that the evicting client can wait for the resource.
+	ended chan struct{}
 }
 
-func newPool(capacity, accountCapacity int64, burden func(*holding, time.Time) float64) *pool {
-	return &pool{capacity: capacity, accountCapacity: min(accountCapacity, capacity), burden: burden, shares: map[*account]*share{}}
+func newPool(capacity, accountCapacity int64, evictionScore func(*holding, time.Time) float64) *pool {
+	return &pool{
+		capacity:        capacity,
+		accountCapacity: min(accountCapacity, capacity),
+		evictionScore:   evictionScore,
+		shares:          map[*account]*share{},
+	}
 }
 
-// sizeOnceGrown is a burden by which the largest holding goes first, except that a young one counts only in part.
-func sizeOnceGrown(h *holding, now time.Time) float64 {
-	return float64(h.amount) * min(now.Sub(h.since), youth).Seconds()
+// sizeWeightedByAge is an eviction score that puts the largest holding first. A holding in its grace period counts only
+// in proportion to its age.
+func sizeWeightedByAge(h *holding, now time.Time) float64 {
+	return float64(h.amount) * min(now.Sub(h.since), gracePeriod).Seconds()
 }
 
-// silenceOrDebt is a connection's burden: how long it has sent nothing, or how far it has run ahead of its rate.
-func silenceOrDebt(h *holding, now time.Time) float64 {
-	return h.conn.pace.debt(now).Abs().Seconds()
+// idleTimeOrDebt is the eviction score of a connection: how long it has sent nothing, or how far it has run ahead of
+// its rate.
+func idleTimeOrDebt(h *holding, now time.Time) float64 {
+	return h.conn.calls.debt(now).Abs().Seconds()
 }
 
-// take adds to the holding, and returns the holdings that were evicted to make room. The caller must close their
-// connections, even if take fails. It fails if the holding is itself the next to be evicted.
+// take adds amount to the holding, and returns the holdings that were evicted to make room. The caller must close their
+// connections, even if take fails. It fails if the holding is closed, would by itself exceed the account's capacity, or
+// is the next to be evicted.
 func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 	p := h.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if h.over || h.amount+amount > p.accountCapacity {
+	if h.closed || h.amount+amount > p.accountCapacity {
 		return nil, false
 	}
 	h.add(amount)
-	for crowded := p.crowded(h.account); crowded != nil; crowded = p.crowded(h.account) {
-		victim := p.worst(crowded, h)
+	for s := p.shareToShrink(h.account); s != nil; s = p.shareToShrink(h.account) {
+		victim := p.chooseVictim(s, h)
 		if victim == h {
 			h.add(-amount)
 			return evicted, false
 		}
 		victim.add(-victim.amount)
-		victim.over = true
+		victim.closed = true
 		victim.ended = make(chan struct{})
 		evicted = append(evicted, victim)
 	}
 	return evicted, true
 }
 
-// crowded returns the share that must shrink now that the account has taken more, or nil if there is room.
-func (p *pool) crowded(taker *account) *share {
+// shareToShrink returns the share that must lose a holding now that taker has taken more, or nil if there is room. That
+// is the taker's own share if it exceeds the account's capacity, and otherwise the largest share of a pool that is over
+// capacity.
+func (p *pool) shareToShrink(taker *account) *share {
 	largest := p.shares[taker]
 	if largest.used > p.accountCapacity {
 		return largest
@@ -102,38 +118,38 @@ func (p *pool) crowded(taker *account) *share {
 	return largest
 }
 
-// worst returns the holding of a share that has the greatest burden. A young taker is the last choice, so
-// that a large message gets past many small holdings at its own address.
-func (p *pool) worst(s *share, taker *holding) *holding {
+// chooseVictim returns the holding with the greatest eviction score in a sample of the share. A taker in its grace
+// period is the last choice, so that a large message gets past many small holdings at its own address.
+func (p *pool) chooseVictim(s *share, taker *holding) *holding {
 	now := time.Now()
-	worst, greatest := taker, -1.0
+	victim, greatest := taker, -1.0
 	sampled := 0
-	for h := range s.holdings { // A map is read from a random place.
-		spared := h == taker && now.Sub(h.since) < youth
-		if burden := p.burden(h, now); burden > greatest && !spared {
-			worst, greatest = h, burden
+	for h := range s.holdings { // Iteration over a map starts at a random place, which makes this a sample.
+		spared := h == taker && now.Sub(h.since) < gracePeriod
+		if score := p.evictionScore(h, now); score > greatest && !spared {
+			victim, greatest = h, score
 		}
 		sampled++
 		if sampled == sampleSize {
 			break
 		}
 	}
-	return worst
+	return victim
 }
 
-// give returns a part of what take took.
-func (h *holding) give(amount int64) {
+// release returns a part of the holding to the pool.
+func (h *holding) release(amount int64) {
 	h.pool.mu.Lock()
 	defer h.pool.mu.Unlock()
 	h.add(-min(amount, h.amount))
 }
 
-// end returns all that the holding has, for good.
+// end returns the whole holding to the pool, and closes the holding. It may be called more than once.
 func (h *holding) end() {
 	h.pool.mu.Lock()
 	defer h.pool.mu.Unlock()
 	h.add(-h.amount)
-	h.over = true
+	h.closed = true
 	if h.ended != nil {
 		select {
 		case <-h.ended:
@@ -143,7 +159,7 @@ func (h *holding) end() {
 	}
 }
 
-// add changes the holding, its share and its pool together. The caller has the pool's lock.
+// add changes the amounts of the holding, its share and its pool together. The caller holds the pool's lock.
 func (h *holding) add(amount int64) {
 	if amount == 0 {
 		return

@@ -9,16 +9,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// serveBatches returns a gateway that is connected to a sequencer, and the batches that the sequencer is given.
-// The sequencer stops reading whenever the test does.
-func serveBatches(t *testing.T, gatherFor time.Duration) (*Transport, <-chan []any) {
+// serveBatches returns a gateway that is connected to a sequencer, and a channel with the batches of messages that the
+// sequencer receives. The channel is unbuffered, so the sequencer stops reading whenever the test does.
+func serveBatches(t *testing.T, coalesceFor time.Duration) (*Transport, <-chan []any) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	network := create(t, listener.Addr().String())
-	sequencer := join(t, network, "sequencer")
-	sequencer.CoalesceReads(gatherFor)
+	network := createNetwork(t, listener.Addr().String())
+	sequencer := newTransport(t, network, "sequencer")
+	sequencer.CoalesceReads(coalesceFor)
 	batches := make(chan []any)
 	go sequencer.Serve(listener, func(_ string, messages []any) {
 		select {
@@ -26,7 +26,7 @@ func serveBatches(t *testing.T, gatherFor time.Duration) (*Transport, <-chan []a
 		case <-sequencer.ctx.Done():
 		}
 	})
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	awaitLink(gateway, "sequencer", nil)
 	return gateway, batches
 }
@@ -82,7 +82,11 @@ func TestABatchIsBounded(t *testing.T) {
 	for _, size := range []int{0, batchBytes / 16} {
 		gateway, batches := serveBatches(t, 0)
 		count := uint64(0)
-		for count < 4*batchMessages && gateway.SendNow("sequencer", &protocol.Submit{Frame: count, Requests: make([]byte, size)}) {
+		for count < 4*batchMessages {
+			inKernel := gateway.SendNow("sequencer", &protocol.Submit{Frame: count, Requests: make([]byte, size)})
+			if !inKernel {
+				break
+			}
 			count++
 		}
 		for _, batch := range expectFrames(t, batches, 0, count) {
@@ -105,9 +109,9 @@ func TestWholeMessagesAreDeliveredWhileTheNextIsStillOnItsWay(t *testing.T) {
 	}
 }
 
-func TestGatherDeliversAStreamInFewBatchesAndStillWakesForOneMessage(t *testing.T) {
-	const gatherFor, count = 100 * time.Millisecond, 300
-	gateway, batches := serveBatches(t, gatherFor)
+func TestCoalescedReadsDeliverAStreamInFewBatchesAndStillWakeForOneMessage(t *testing.T) {
+	const coalesceFor, count = 100 * time.Millisecond, 300
+	gateway, batches := serveBatches(t, coalesceFor)
 	began := time.Now()
 	go func() {
 		for frame := range uint64(count) {
@@ -116,13 +120,14 @@ func TestGatherDeliversAStreamInFewBatchesAndStillWakesForOneMessage(t *testing.
 		}
 	}()
 	taken := expectFrames(t, batches, 0, count)
-	// The bound grows with the time taken, so a busy machine cannot break it. A rest may bring several reads.
-	periods := int(time.Since(began)/gatherFor) + 1
+	// The bound grows with the time taken, so a busy machine cannot break it. One sleep may be followed by several
+	// reads.
+	periods := int(time.Since(began)/coalesceFor) + 1
 	if len(taken) > 4*periods {
 		t.Errorf("%d batches came in %d periods", len(taken), periods)
 	}
 
-	time.Sleep(2 * gatherFor)
+	time.Sleep(2 * coalesceFor)
 	gateway.Send("sequencer", &protocol.Submit{Frame: count})
 	expectFrames(t, batches, count, count+1)
 }

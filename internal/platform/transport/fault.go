@@ -8,16 +8,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// A Fault is a network failure for tests to inject. The zero value is none.
+// A Fault is a network failure for tests to inject. The zero value means no failure.
 type Fault struct {
-	Block []config.Role `json:"block"` // nothing passes to or from these roles, and nothing says so
-	Delay config.Role   `json:"delay"` // what this role sends arrives Ms late
-	Ms    int           `json:"ms"`
+	// Block lists the roles to and from which all traffic is dropped silently.
+	Block []config.Role `json:"block"`
+	// Delay is the role whose messages arrive Ms milliseconds late.
+	Delay config.Role `json:"delay"`
+	Ms    int         `json:"ms"`
 }
 
-// Inject replaces the fault in force.
-func (m *Transport) Inject(f Fault) { m.faults.Store(&f) }
+// Inject replaces the current fault.
+func (t *Transport) Inject(f Fault) { t.faults.Store(&f) }
 
+// faults holds the current Fault, which is nil until the first Inject.
 type faults struct{ atomic.Pointer[Fault] }
 
 func (f *faults) blocks(role config.Role) bool {
@@ -32,13 +35,14 @@ func (f *faults) delay(role config.Role) time.Duration {
 	return 0
 }
 
-// A delayLine applies faults to one inbound connection. Once it has delayed a message, all later ones queue
-// behind it, to keep their order.
-type delayLine struct {
+// A faultFilter applies the current fault to the messages of one inbound connection. Once it has delayed a message, all
+// later messages pass through its queue too, so that they keep their order.
+type faultFilter struct {
 	faults  *faults
 	role    config.Role
 	deliver func([]any)
-	queue   chan delayed
+	// queue is nil until the first message is delayed.
+	queue chan delayed
 }
 
 type delayed struct {
@@ -46,7 +50,8 @@ type delayed struct {
 	message any
 }
 
-func (d *delayLine) pass(messages []any) {
+// forward drops, delivers or delays messages, as the current fault requires.
+func (d *faultFilter) forward(messages []any) {
 	switch {
 	case d.faults.blocks(d.role):
 		return
@@ -62,7 +67,8 @@ func (d *delayLine) pass(messages []any) {
 	}
 }
 
-func (d *delayLine) drain() {
+// drain delivers each queued message when its delay is over. It polls, because the fault may change meanwhile.
+func (d *faultFilter) drain() {
 	for next := range d.queue {
 		for time.Since(next.arrived) < d.faults.delay(d.role) {
 			time.Sleep(2 * time.Millisecond)
@@ -71,7 +77,7 @@ func (d *delayLine) drain() {
 	}
 }
 
-func (d *delayLine) close() {
+func (d *faultFilter) close() {
 	if d.queue != nil {
 		close(d.queue)
 	}

@@ -9,82 +9,90 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// Nobody dials a gateway. It dials every sequencer, and each answers over that connection. So a sequencer needs to know
-// nothing of a gateway beforehand, and keeps nothing for one that is not connected.
+// No node dials a gateway. A gateway dials every sequencer, and each sequencer answers over that connection. So a
+// sequencer needs no prior knowledge of a gateway, and keeps no state for a gateway that is not connected.
 
-// removalCheck is how often a connected gateway is looked up among the removed ones.
-const removalCheck = 250 * time.Millisecond
+// removalCheckInterval is how often a sequencer checks whether a connected gateway has been removed from the network.
+const removalCheckInterval = 250 * time.Millisecond
 
-// gatewayKeepAlive finds a connection that the sequencer has lost, as in a partition or a power cut. An idle gateway
-// writes nothing, so it would not notice otherwise. No probe is sent while the sequencer's heartbeats arrive.
+// gatewayKeepAlive lets a gateway detect a connection that the sequencer has lost, as in a partition or a power cut. An
+// idle gateway writes nothing, and so would not notice otherwise. No probe is sent while the sequencer's heartbeats
+// arrive.
 var gatewayKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 1}
 
-// A gatewayLink is a link over a connection that a gateway has dialled. It ends with that connection.
+// A gatewayLink is a sequencer's link to a gateway, over the connection that the gateway dialled. The link ends with
+// that connection.
 type gatewayLink struct {
 	link
 	end context.CancelFunc
 }
 
-// DialSequencers keeps a gateway connected to every sequencer until Close, and calls deliver with what they send, as
-// Serve does. It must come before the first Send.
-func (m *Transport) DialSequencers(deliver Deliver) {
-	for _, name := range m.network.Names(config.Sequencer) {
-		l := m.links[name]
+// DialSequencers keeps a gateway connected to every sequencer until Close. It calls deliver with the sequencers'
+// messages, as Serve does. Call it before the first Send.
+func (t *Transport) DialSequencers(deliver Deliver) {
+	for _, name := range t.network.Names(config.Sequencer) {
+		l := t.links[name]
 		l.deliver = deliver
 		l.start.Do(l.open)
 	}
 }
 
 // Gateways returns the names of the gateways that are connected to this node, in no order.
-func (m *Transport) Gateways() (names []string) {
-	for name := range m.gateways.Range {
+func (t *Transport) Gateways() (names []string) {
+	for name := range t.gateways.Range {
 		names = append(names, name.(string))
 	}
 	return names
 }
 
-// linkTo returns nil for a gateway that is not connected.
-func (m *Transport) linkTo(name string) *link {
-	if l := m.links[name]; l != nil {
+// linkTo returns the link to a node, or nil if the node is unknown or is a gateway that is not connected.
+func (t *Transport) linkTo(name string) *link {
+	if l := t.links[name]; l != nil {
 		return l
 	}
-	if connected, ok := m.gateways.Load(name); ok {
+	if connected, ok := t.gateways.Load(name); ok {
 		return &connected.(*gatewayLink).link
 	}
 	return nil
 }
 
-// serveGateway carries messages both ways until the connection ends, the gateway dials anew, or it is removed.
-func (m *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver Deliver) error {
-	if m.self.Role != config.Sequencer {
+// serveGateway carries messages both ways until the connection ends, the gateway dials again, or the gateway is
+// removed.
+func (t *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver Deliver) error {
+	if t.self.Role != config.Sequencer {
 		return fmt.Errorf("%s is a gateway, and may speak only to sequencers", gateway.Name)
 	}
-	if err := giveUpOnSilence("", "", conn.strands[0].socket().raw); err != nil {
+	if err := setTCPTimeouts("", "", conn.stripes[0].socket().raw); err != nil {
 		return err
 	}
 
-	ctx, end := context.WithCancel(m.ctx)
+	ctx, end := context.WithCancel(t.ctx)
 	defer end()
-	l := &gatewayLink{link{mesh: m, peer: gateway, queue: make(chan any, queueLength), deliver: deliver}, end}
-	l.start.Do(func() {}) // Send must not dial it.
-	if older, replaced := m.gateways.Swap(gateway.Name, l); replaced {
+	l := &gatewayLink{
+		link: link{transport: t, peer: gateway, queue: make(chan any, queueLength), deliver: deliver},
+		end:  end,
+	}
+	l.start.Do(func() {}) // Using up the Once keeps Send from dialling the gateway.
+	older, replaced := t.gateways.Swap(gateway.Name, l)
+	if replaced {
 		older.(*gatewayLink).end()
 	}
-	defer m.gateways.CompareAndDelete(gateway.Name, l)
+	defer t.gateways.CompareAndDelete(gateway.Name, l)
 	go l.endAtRemoval(ctx)
-	return l.pump(ctx, conn)
+	return l.serveConn(ctx, conn)
 }
 
+// endAtRemoval ends the link once its gateway has been removed from the network. It returns early if ctx ends.
 func (l *gatewayLink) endAtRemoval(ctx context.Context) {
-	ticker := time.NewTicker(removalCheck)
+	ticker := time.NewTicker(removalCheckInterval)
 	defer ticker.Stop()
-	for !l.mesh.network.IsRemoved(l.peer.Name) {
+	for !l.transport.network.IsRemoved(l.peer.Name) {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 	}
-	l.mesh.log.Warn("closing the connection of a gateway that has been removed", "peer", l.peer.Name)
+	l.transport.log.Warn("closing the connection of a gateway that has been removed", "peer", l.peer.Name)
 	l.end()
 }

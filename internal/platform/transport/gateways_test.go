@@ -15,7 +15,7 @@ func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	sequencer.Send(added.Name, &protocol.Answer{Frame: 1}) // It is not connected, so this is dropped.
+	sequencer.Send(added.Name, &protocol.Answer{Frame: 1}) // The gateway is not connected, so this message is dropped.
 
 	reloaded, err := config.Load(network.Dir)
 	if err != nil {
@@ -44,7 +44,7 @@ func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *test
 	}
 
 	gateway.Close()
-	<-inbox // the hangup
+	<-inbox // This message is the Disconnected.
 	for deadline := time.Now().Add(time.Minute); len(sequencer.Gateways()) > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the gateway still has a link")

@@ -12,34 +12,45 @@ import (
 )
 
 const (
-	queueLength = 1024 // messages; each protocol bounds its own bytes in flight
-	writeBytes  = 256 << 10
-	// Send leaves a message above smallBytes to the link's goroutine, since to encrypt it takes longer than to wake that.
-	smallBytes    = 64 << 10
-	redialRest    = 25 * time.Millisecond
+	// queueLength is how many messages may wait for one link. Each protocol bounds its own bytes in flight.
+	queueLength = 1024
+	// writeBytes is the size at which a batch of queued messages is written, and the unit of other bulk writes.
+	writeBytes = 256 << 10
+	// smallBytes is the largest payload that Send writes on its caller's goroutine. Encrypting a larger one takes
+	// longer than waking the link's goroutine.
+	smallBytes = 64 << 10
+	// redialDelay is the wait between two attempts to reach a peer.
+	redialDelay = 25 * time.Millisecond
+	// redialsToWarn is the number of consecutive failed attempts at which a warning is logged.
 	redialsToWarn = 40
 )
 
-// A link is the way out to one peer. It is dialled at the first Send or SendNow, unless the peer is a gateway.
+// A link sends messages to one peer. It is dialled at the first Send or SendNow, unless the peer is a gateway.
 type link struct {
-	mesh  *Transport
-	peer  config.Node
+	transport *Transport
+	peer      config.Node
+	// start runs open once.
 	start sync.Once
+	// queue holds the messages that Send has left to the link's goroutine.
 	queue chan any
-	// queued counts the messages in queue, and those that have been taken from it but not yet written.
+	// queued counts the messages in queue, plus those that have been taken from queue but not yet written. While it is
+	// above zero, Send must not write directly, or a message would overtake an earlier one.
 	queued atomic.Int32
-	// deliver takes what the peer sends back. It is nil unless one end is a gateway.
+	// deliver receives the messages that the peer sends back. It is nil unless one end of the link is a gateway.
 	deliver Deliver
 
-	// mu keeps the bytes of different messages apart. It is never held while waiting for the peer.
-	mu    sync.Mutex
-	conn  *stripedConn // is nil while the link is down
-	frame bytes.Buffer // is where write encodes
+	// mu keeps the bytes of different messages from interleaving. It is never held while waiting for the peer.
+	mu sync.Mutex
+	// conn is nil while the link is down.
+	conn *stripedConn
+	// encoded is the buffer in which write encodes a message.
+	encoded bytes.Buffer
 }
 
-// Send sends a message to a node, or drops it.
-func (m *Transport) Send(to string, message any) {
-	l := m.openLink(to)
+// Send sends a message to a node without blocking. It drops the message if the node is unreachable or its queue is
+// full. The message may be queued, so the caller must not change it afterwards.
+func (t *Transport) Send(to string, message any) {
+	l := t.openLink(to)
 	if l == nil || l.writeIfFree(message) {
 		return
 	}
@@ -58,8 +69,8 @@ func (m *Transport) Send(to string, message any) {
 // full, if a fault cuts the link, or if the link is down, as it is until the first Send or SendNow has had it dialled.
 //
 // SendNow keeps no reference to the message.
-func (m *Transport) SendNow(to string, message any) bool {
-	l := m.openLink(to)
+func (t *Transport) SendNow(to string, message any) bool {
+	l := t.openLink(to)
 	if l == nil {
 		return false
 	}
@@ -72,17 +83,19 @@ func (m *Transport) SendNow(to string, message any) bool {
 	return l.conn.waitingBytes() == 0
 }
 
-// openLink returns the link to a node, and has it dialled. It returns nil if there is none, or a fault cuts it.
-func (m *Transport) openLink(to string) *link {
-	l := m.linkTo(to)
-	if l == nil || m.faults.blocks(l.peer.Role) {
+// openLink returns the link to a node, and starts dialling it if need be. It returns nil if there is no such link, or
+// if a fault blocks it.
+func (t *Transport) openLink(to string) *link {
+	l := t.linkTo(to)
+	if l == nil || t.faults.blocks(l.peer.Role) {
 		return nil
 	}
 	l.start.Do(l.open)
 	return l
 }
 
-// writeIfFree writes a small message on the caller's goroutine, if no other is before it. It reports whether it did.
+// writeIfFree writes a small message on the caller's goroutine, if the link is up and no earlier message is waiting. It
+// reports whether it wrote the message.
 func (l *link) writeIfFree(message any) bool {
 	if l.queued.Load() > 0 || protocol.PayloadBytes(message) > smallBytes {
 		return false
@@ -96,54 +109,58 @@ func (l *link) writeIfFree(message any) bool {
 	return true
 }
 
-// write sends a message, and closes a connection that fails. The caller holds mu.
+// write sends a message, and closes the connection if that fails. The caller holds l.mu.
 func (l *link) write(message any) {
-	l.frame.Reset()
-	writeMessage(&l.frame, message)
-	_, err := l.conn.Write(l.frame.Bytes())
+	l.encoded.Reset()
+	writeMessage(&l.encoded, message)
+	_, err := l.conn.Write(l.encoded.Bytes())
 	if err != nil {
 		l.conn.close()
 	}
 }
 
+// open starts the link's goroutine.
 func (l *link) open() {
 	l.queue = make(chan any, queueLength)
 	go l.run()
 }
 
+// run dials the peer and serves the connection, again and again, until the Transport is closed.
 func (l *link) run() {
-	m := l.mesh
-	for failures := 1; m.ctx.Err() == nil; failures++ {
-		conn, err := m.dial(m.ctx, l.peer, hello{})
+	t := l.transport
+	for failures := 1; t.ctx.Err() == nil; failures++ {
+		conn, err := t.dial(t.ctx, l.peer, hello{})
 		if err == nil {
 			connected := time.Now()
-			err = l.pump(m.ctx, conn)
-			if time.Since(connected) > time.Second { // TLS reports a rejected certificate only after the dial has succeeded.
+			err = l.serveConn(t.ctx, conn)
+			// TLS reports a rejected certificate only after the dial has succeeded, so a short-lived connection
+			// counts as a failure.
+			if time.Since(connected) > time.Second {
 				failures = 0
 			}
 		}
 		if failures == redialsToWarn {
-			m.log.Warn("cannot reach a peer", "peer", l.peer.Name, "error", err)
+			t.log.Warn("cannot reach a peer", "peer", l.peer.Name, "error", err)
 		}
-		time.Sleep(redialRest)
-		for range len(l.queue) { // stale by now
+		time.Sleep(redialDelay)
+		for range len(l.queue) { // The messages that were queued meanwhile are stale.
 			<-l.queue
 			l.queued.Add(-1)
 		}
 	}
 }
 
-// pump writes the queue until the connection fails.
-func (l *link) pump(ctx context.Context, conn *stripedConn) error {
+// serveConn writes queued messages to conn until the connection fails or ctx ends.
+func (l *link) serveConn(ctx context.Context, conn *stripedConn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, conn.close)
-	for _, s := range conn.strands {
+	for _, s := range conn.stripes {
 		s.socket().stopBlocking()
 	}
 	l.setConnection(conn)
 	defer l.setConnection(nil)
-	for _, s := range conn.strands {
+	for _, s := range conn.stripes {
 		go func() { cancel(l.read(conn, s)) }()
 	}
 	var batch bytes.Buffer
@@ -157,19 +174,19 @@ func (l *link) pump(ctx context.Context, conn *stripedConn) error {
 				return err
 			}
 		}
-		// This wait leaves a slow peer's messages in the queue, which is bounded.
-		for _, s := range conn.strands {
+		// Waiting here leaves a slow peer's messages in the queue, which is bounded, and not in the backlog.
+		for _, s := range conn.stripes {
 			s.socket().awaitDrained()
 		}
 	}
 }
 
-// read returns when the connection is gone.
+// read delivers the peer's messages, if the link is two-way, and returns when the stripe has failed or closed.
 func (l *link) read(conn *stripedConn, s stripe) error {
 	if l.deliver != nil {
-		return l.mesh.receive(conn, l.peer, l.deliver)
+		return l.transport.receive(conn, l.peer, l.deliver)
 	}
-	_, err := s.in.Peek(1) // This peer never writes.
+	_, err := s.in.Peek(1) // The peer of a one-way link never writes, so Peek only detects the end.
 	return err
 }
 
@@ -179,7 +196,7 @@ func (l *link) setConnection(conn *stripedConn) {
 	l.conn = conn
 }
 
-// writeBatch writes a message together with those that are queued behind it.
+// writeBatch writes first, together with the messages that are queued behind it, up to about writeBytes.
 func (l *link) writeBatch(batch *bytes.Buffer, first any) error {
 	batch.Reset()
 	writeMessage(batch, first)

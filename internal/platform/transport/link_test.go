@@ -28,7 +28,7 @@ func numbered(number uint64) *protocol.Submit {
 	return &protocol.Submit{Frame: number, Requests: bytes.Repeat([]byte{byte(number)}, numberedBytes)}
 }
 
-// An inbox holds nothing, so its node stops reading whenever the test does.
+// An inbox is an unbuffered channel of received messages, so its node stops reading whenever the test does.
 type inbox chan any
 
 // next returns the number of the next message, and checks its content.
@@ -54,7 +54,7 @@ func serveInbox(t *testing.T, network *config.Network, name string) (*Transport,
 		t.Fatal(err)
 	}
 	setAddress(network, name, listener.Addr().String())
-	m := join(t, network, name)
+	m := newTransport(t, network, name)
 	in := make(inbox)
 	go m.Serve(listener, func(_ string, messages []any) {
 		for _, message := range messages {
@@ -67,8 +67,8 @@ func serveInbox(t *testing.T, network *config.Network, name string) (*Transport,
 	return m, in
 }
 
-// awaitLink has a link dialled, and returns its socket once that is another than the old one. It takes away the limit
-// on a peer's silence, since a test that stops a reader cannot say how soon a busy machine lets it go on.
+// awaitLink starts dialling a link, and returns the link's socket once it differs from old. It turns off TCP's user
+// timeout, because a test that stops a reader cannot know how soon a busy machine lets it go on.
 func awaitLink(m *Transport, to string, old *socket) *socket {
 	l := m.links[to]
 	l.start.Do(l.open)
@@ -76,7 +76,7 @@ func awaitLink(m *Transport, to string, old *socket) *socket {
 		l.mu.Lock()
 		var current *socket
 		if l.conn != nil {
-			current = l.conn.strands[0].socket()
+			current = l.conn.stripes[0].socket()
 		}
 		l.mu.Unlock()
 		if current != nil && current != old {
@@ -102,10 +102,10 @@ func fillBacklog(t *testing.T, m *Transport, to string, s *socket) (sent uint64)
 }
 
 func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
-	network := create(t, "127.0.0.1:1")
+	network := createNetwork(t, "127.0.0.1:1")
 	_, stopped := serveInbox(t, network, "sequencer")
 	_, healthy := serveInbox(t, network, "replica")
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	socket := awaitLink(gateway, "sequencer", nil)
 	awaitLink(gateway, "replica", nil)
 
@@ -136,9 +136,9 @@ func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
 }
 
 func TestSendStillDropsWhatAStoppedReaderLeavesInTheQueue(t *testing.T) {
-	network := create(t, "127.0.0.1:1")
+	network := createNetwork(t, "127.0.0.1:1")
 	serveInbox(t, network, "sequencer")
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	socket := awaitLink(gateway, "sequencer", nil)
 	message := numbered(0)
 	for range 10 {
@@ -158,9 +158,9 @@ func TestSendAndSendNowEachKeepTheirOrderOnOneLink(t *testing.T) {
 		window      = 150 // messages of each kind in flight: too few for any to be dropped
 		firstQueued = 1 << 40
 	)
-	network := create(t, "127.0.0.1:1")
+	network := createNetwork(t, "127.0.0.1:1")
 	_, in := serveInbox(t, network, "sequencer")
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	awaitLink(gateway, "sequencer", nil).SetWriteBuffer(128 << 10) // A small buffer is often full.
 
 	nextInstant, nextQueued := uint64(0), uint64(firstQueued)
@@ -190,9 +190,9 @@ func TestSendAndSendNowEachKeepTheirOrderOnOneLink(t *testing.T) {
 }
 
 func TestSendNowStartsAfreshAfterARedial(t *testing.T) {
-	network := create(t, "127.0.0.1:1")
+	network := createNetwork(t, "127.0.0.1:1")
 	sequencer, in := serveInbox(t, network, "sequencer")
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	old := awaitLink(gateway, "sequencer", nil)
 	sent := fillBacklog(t, gateway, "sequencer", old)
 
@@ -217,9 +217,9 @@ func TestSendNowStartsAfreshAfterARedial(t *testing.T) {
 
 func TestSendNowDropsAMessageWithoutEncodingIt(t *testing.T) {
 	const unencodable = "Encoding this would panic."
-	network := create(t, "127.0.0.1:1")
+	network := createNetwork(t, "127.0.0.1:1")
 	_, in := serveInbox(t, network, "sequencer")
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	if gateway.SendNow("replica", unencodable) {
 		t.Error("a link that is down took a message")
 	}
@@ -237,7 +237,7 @@ func TestSendNowDropsAMessageWithoutEncodingIt(t *testing.T) {
 // The parent reads nothing until the child is dead. One child dies right after its first message. The other first fills
 // its socket, so that most of its messages have yet to leave its kernel.
 func TestWhatSendNowConfirmedOutlivesTheProcess(t *testing.T) {
-	const variable = "MESH_TEST_CHILD"
+	const variable = "TRANSPORT_TEST_CHILD"
 	for name, limit := range map[string]uint64{"one": 1, "all": 10_000} {
 		t.Run(name, func(t *testing.T) {
 			directory, address, isChild := strings.Cut(os.Getenv(variable), "\n")
@@ -245,7 +245,7 @@ func TestWhatSendNowConfirmedOutlivesTheProcess(t *testing.T) {
 				sendAndDie(t, directory, address, limit)
 			}
 
-			network := create(t, "127.0.0.1:1")
+			network := createNetwork(t, "127.0.0.1:1")
 			_, in := serveInbox(t, network, "sequencer")
 			child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 			child.Env = append(os.Environ(), variable+"="+network.Dir+"\n"+network.Locate("sequencer").Peer)
@@ -277,7 +277,7 @@ func sendAndDie(t *testing.T, directory, address string, limit uint64) {
 	// A loaded network would take its addresses from the file.
 	network := &config.Network{Dir: directory, Genesis: loaded.Genesis, Topology: loaded.Topology}
 	setAddress(network, "sequencer", address)
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	awaitLink(gateway, "sequencer", nil)
 	confirmed := uint64(0)
 	for confirmed < limit && gateway.SendNow("sequencer", numbered(confirmed)) {
@@ -289,21 +289,21 @@ func sendAndDie(t *testing.T, directory, address string, limit uint64) {
 }
 
 func BenchmarkSendNow(b *testing.B) {
-	network := create(b, "127.0.0.1:1")
+	network := createNetwork(b, "127.0.0.1:1")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer listener.Close()
 	setAddress(network, "sequencer", listener.Addr().String())
-	settings := join(b, network, "sequencer").tls
+	settings := newTransport(b, network, "sequencer").tls
 	go func() { // This reader neither decrypts nor decodes, so the allocations are the sender's.
 		conn, err := listener.Accept()
 		if err == nil && tls.Server(conn, settings).Handshake() == nil {
 			io.Copy(io.Discard, conn)
 		}
 	}()
-	gateway := join(b, network, "gateway")
+	gateway := newTransport(b, network, "gateway")
 	awaitLink(gateway, "sequencer", nil)
 	message := numbered(0)
 	confirmed := 0

@@ -15,15 +15,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// peerLimits count connections until their handshake ends. A stranger's costs a goroutine until it times out or is
-// evicted. A host's nodes open one for each peer, or eight between replicas, and dial a dead peer 40 times a second.
+// peerLimits bound the connections whose TLS handshake has not finished. Each costs a goroutine until it times out or
+// is evicted. The limits allow for the nodes of one host, which open one connection to each peer, or eight between
+// replicas, and which redial a dead peer 40 times a second.
 var peerLimits = config.Limits{Connections: 2048, AddressConnections: 1024}
 
-// handshakeCores is the processor time that all who have yet to show a certificate may use together.
+// handshakeCores is how many cores the TLS handshakes of all unauthenticated clients may use together.
 const handshakeCores = 0.5
 
-// Deliver takes the messages that have come from a peer, in order. The peer is not read until it returns.
-// It may keep the messages, but not the slice.
+// Deliver receives the messages of one peer, in order. The peer's connection is not read until the function returns.
+// The function may keep the messages, but not the slice.
 type Deliver func(from string, messages []any)
 
 // A batch of messages is delivered when nothing more has arrived, or when it has reached one of these bounds.
@@ -32,146 +33,166 @@ const (
 	batchBytes    = 512 << 10
 )
 
-// Serve accepts peers until Close. It calls deliver on one goroutine for each link, of which a peer that has just redialled has two.
-func (m *Transport) Serve(listener net.Listener, deliver Deliver) {
-	gate := ratelimit.NewPortGuard(peerLimits, nil)
-	gate.Schedule(fairqueue.NewScheduler(handshakeCores))
-	listener = gate.Listen(listener)
-	context.AfterFunc(m.ctx, func() { listener.Close() })
-	for m.ctx.Err() == nil {
+// Serve accepts peers until Close. It calls deliver on one goroutine for each connection. A peer that has just
+// redialled has two connections for a moment, so calls for one peer can overlap.
+func (t *Transport) Serve(listener net.Listener, deliver Deliver) {
+	guard := ratelimit.NewPortGuard(peerLimits, nil)
+	guard.Schedule(fairqueue.NewScheduler(handshakeCores))
+	listener = guard.Listen(listener)
+	context.AfterFunc(t.ctx, func() { listener.Close() })
+	for t.ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
-			time.Sleep(10 * time.Millisecond) // out of descriptors, perhaps
+			time.Sleep(10 * time.Millisecond) // The process may be out of file descriptors.
 			continue
 		}
 		go func() {
 			defer conn.Close()
-			defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-			if err := m.welcome(tls.Server(newSocket(conn), m.tls), deliver); err != nil && !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
-				m.log.Debug("connection ended", "from", conn.RemoteAddr(), "error", err)
+			defer context.AfterFunc(t.ctx, func() { conn.Close() })()
+			err := t.authenticateAndServe(tls.Server(newSocket(conn), t.tls), deliver)
+			if err != nil && !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
+				t.log.Debug("connection ended", "from", conn.RemoteAddr(), "error", err)
 			}
 		}()
 	}
 }
 
-func (m *Transport) welcome(conn *tls.Conn, deliver Deliver) error {
+// authenticateAndServe completes the TLS handshake of an accepted stripe, reads its hello and identifies the peer. It
+// returns when the stripe's connection has been served or abandoned.
+func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
 	ratelimit.Trust(conn.NetConn().(*socket).tcpConn)
-	in := newFrameReader(conn)
-	in.limit = smallFrameBytes
+	in := newEnvelopeReader(conn)
+	in.limit = smallEnvelopeBytes
 	var h hello
 	if err := in.decode(&h); err != nil {
 		return err
 	}
 	conn.SetDeadline(time.Time{})
-	peer, err := m.identity.Recognize(conn.ConnectionState().PeerCertificates[0])
+	peer, err := t.identity.Recognize(conn.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return err
 	}
 	var serve func(*stripedConn) error
 	switch {
 	case h.Transfer != "":
-		serve = func(b *stripedConn) error { return m.serveTransfer(b, peer, h) }
-	case peer.Name == config.OperatorName || peer.Name == m.self.Name:
+		serve = func(conn *stripedConn) error { return t.serveTransfer(conn, peer, h) }
+	case peer.Name == config.OperatorName || peer.Name == t.self.Name:
 		return fmt.Errorf("%q is not a peer of this node", peer.Name)
 	case peer.Role == config.Gateway:
-		serve = func(b *stripedConn) error { return m.serveGateway(b, peer, deliver) }
+		serve = func(conn *stripedConn) error { return t.serveGateway(conn, peer, deliver) }
 	default:
-		serve = func(b *stripedConn) error { return m.receive(b, peer, deliver) }
+		serve = func(conn *stripedConn) error { return t.receive(conn, peer, deliver) }
 	}
-	return m.gather(peer, h, stripe{conn, in.in}, serve)
+	return t.assemble(peer, h, stripe{conn, in.in}, serve)
 }
 
-// A looseBraid waits for the rest of its strands.
-type looseBraid struct {
+// A partialConn is an accepted connection that is waiting for the rest of its stripes.
+type partialConn struct {
 	stripedConn
+	// missing is how many stripes have yet to arrive.
 	missing int
-	over    chan struct{} // closed when it has been served, or given up
+	// done is closed when the connection has been served or abandoned.
+	done chan struct{}
 }
 
-type looseKey struct {
-	peer  string
-	braid uint64
+type partialKey struct {
+	peer   string
+	connID uint64
 }
 
-// gather adds a strand to its braid, and returns when that is over. The last strand to come serves it.
-func (m *Transport) gather(peer config.Node, h hello, s stripe, serve func(*stripedConn) error) error {
-	key, count := looseKey{peer.Name, h.Braid}, m.strandsTo(peer)
-	m.mu.Lock()
-	b := m.loose[key]
-	if int(h.Strand) >= count || b != nil && b.strands[h.Strand].conn != nil {
-		m.mu.Unlock()
+// assemble adds a stripe to its connection, and returns when that connection has been served or abandoned. The
+// goroutine of the last stripe to arrive calls serve.
+func (t *Transport) assemble(peer config.Node, h hello, s stripe, serve func(*stripedConn) error) error {
+	key := partialKey{peer.Name, h.ConnID}
+	count := t.stripesTo(peer)
+	t.mu.Lock()
+	conn := t.partial[key]
+	inRange := int(h.Stripe) < count
+	isDuplicate := inRange && conn != nil && conn.stripes[h.Stripe].conn != nil
+	if !inRange || isDuplicate {
+		t.mu.Unlock()
 		return fmt.Errorf("%s has one connection too many", peer.Name)
 	}
-	if b == nil {
-		b = &looseBraid{stripedConn{strands: make([]stripe, count)}, count, make(chan struct{})}
-		m.loose[key] = b
-		defer time.AfterFunc(handshakeTimeout, func() { m.giveUp(key, b) }).Stop()
+	if conn == nil {
+		conn = &partialConn{stripedConn{stripes: make([]stripe, count)}, count, make(chan struct{})}
+		t.partial[key] = conn
+		abandonment := time.AfterFunc(handshakeTimeout, func() { t.abandon(key, conn) })
+		defer abandonment.Stop()
 	}
-	b.strands[h.Strand] = s
-	if b.missing--; b.missing > 0 {
-		m.mu.Unlock()
-		<-b.over
+	conn.stripes[h.Stripe] = s
+	conn.missing--
+	if conn.missing > 0 {
+		t.mu.Unlock()
+		<-conn.done
 		return nil
 	}
-	delete(m.loose, key)
-	m.mu.Unlock()
-	defer close(b.over)
-	return serve(&b.stripedConn)
+	delete(t.partial, key)
+	t.mu.Unlock()
+	defer close(conn.done)
+	return serve(&conn.stripedConn)
 }
 
-func (m *Transport) giveUp(key looseKey, b *looseBraid) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.loose[key] == b {
-		delete(m.loose, key)
-		close(b.over)
+// abandon releases the stripes of a connection, unless the connection has become complete meanwhile.
+func (t *Transport) abandon(key partialKey, conn *partialConn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.partial[key] == conn {
+		delete(t.partial, key)
+		close(conn.done)
 	}
 }
 
-// receive delivers a peer's messages until the connection ends, or a newer one of that peer replaces it.
-func (m *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver) error {
-	m.mu.Lock()
-	older := m.inbound[peer.Name]
-	m.inbound[peer.Name] = conn
-	m.mu.Unlock()
+// receive delivers a peer's messages until the connection ends, or a newer connection of that peer replaces it. Unless
+// it was replaced, its last delivery is a protocol.Disconnected.
+func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver) error {
+	t.mu.Lock()
+	older := t.inbound[peer.Name]
+	t.inbound[peer.Name] = conn
+	t.mu.Unlock()
 	if older != nil {
 		older.setDeadline(time.Now())
 	}
-	line := delayLine{faults: &m.faults, role: peer.Role, deliver: func(messages []any) { deliver(peer.Name, messages) }}
+	filter := faultFilter{
+		faults:  &t.faults,
+		role:    peer.Role,
+		deliver: func(messages []any) { deliver(peer.Name, messages) },
+	}
 	var batch []any
 	var bytes int
 	deliverBatch := func() {
 		if len(batch) > 0 {
-			line.pass(batch)
+			filter.forward(batch)
 			clear(batch)
-			batch, bytes = batch[:0], 0
+			batch = batch[:0]
+			bytes = 0
 		}
 	}
-	for _, s := range conn.strands {
-		s.socket().beforeWaiting = m.beforeWaiting(s.socket(), deliverBatch)
+	for _, s := range conn.stripes {
+		s.socket().beforeWaiting = t.beforeWaiting(s.socket(), deliverBatch)
 	}
 	defer func() {
 		deliverBatch()
-		m.mu.Lock()
-		current := m.inbound[peer.Name] == conn
+		t.mu.Lock()
+		current := t.inbound[peer.Name] == conn
 		if current {
-			delete(m.inbound, peer.Name)
+			delete(t.inbound, peer.Name)
 		}
-		m.mu.Unlock()
+		t.mu.Unlock()
 		if current {
-			line.pass([]any{&protocol.Disconnected{}})
+			filter.forward([]any{&protocol.Disconnected{}})
 		}
-		line.close()
+		filter.close()
 	}()
-	in := newFrameReader(conn)
-	if m.self.Role == config.Sequencer && (peer.Role == config.Gateway || peer.Role == config.ChainRole) {
-		in.limit = smallFrameBytes
+	in := newEnvelopeReader(conn)
+	isGatewayOrChain := peer.Role == config.Gateway || peer.Role == config.ChainRole
+	if t.self.Role == config.Sequencer && isGatewayOrChain {
+		in.limit = smallEnvelopeBytes
 	}
-	allowed := func(route *protocol.Route) bool { return route.Allows(peer.Role, m.self.Role) }
+	allowed := func(route *protocol.Route) bool { return route.Allows(peer.Role, t.self.Role) }
 	for {
 		message, err := in.message(allowed)
 		if err != nil {
@@ -185,19 +206,20 @@ func (m *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 	}
 }
 
-// beforeWaiting returns what a socket does when it has been read to the end.
-func (m *Transport) beforeWaiting(s *socket, deliverBatch func()) func() {
-	if m.gatherFor == 0 {
+// beforeWaiting returns the function that a socket calls when it has nothing left to read. That function delivers the
+// batch. With CoalesceReads, it also sleeps for the rest of the period if the connection is busy.
+func (t *Transport) beforeWaiting(s *socket, deliverBatch func()) func() {
+	if t.coalesceFor == 0 {
 		return deliverBatch
 	}
 	var lastWaitBegan time.Time
 	return func() {
 		now := time.Now()
 		deliverBatch()
-		isBusy := now.Sub(lastWaitBegan) < m.gatherFor
-		hasKeptUp := time.Since(now) < m.gatherFor
+		isBusy := now.Sub(lastWaitBegan) < t.coalesceFor
+		hasKeptUp := time.Since(now) < t.coalesceFor
 		if isBusy && hasKeptUp {
-			s.rest(m.gatherFor - time.Since(now))
+			s.sleepWithoutWakeUps(t.coalesceFor - time.Since(now))
 		}
 		lastWaitBegan = time.Now()
 	}

@@ -14,7 +14,7 @@ import (
 // backlogBytes is how much may wait behind a full socket before SendNow drops messages.
 const backlogBytes = 4 << 20
 
-// A tcpConn is a *net.TCPConn, or one that a limit.Gate has accepted.
+// A tcpConn is a *net.TCPConn, or a connection that a ratelimit.PortGuard has accepted.
 type tcpConn interface {
 	net.Conn
 	syscall.Conn
@@ -30,43 +30,53 @@ type socket struct {
 	tcpConn
 	raw      syscall.RawConn
 	receiver systemCall
-	// beforeWaiting, if set, is called by Read when all that had arrived has been read.
+	// beforeWaiting is optional. Read calls it when everything that has arrived has been read.
 	beforeWaiting func()
-	emptied       bool // the last read did not fill its buffer
+	// emptied is set if the last read did not fill its buffer, so that another read would find nothing.
+	emptied bool
 
-	mu          sync.Mutex // is never held while waiting for the peer
+	// mu guards the fields below. It is never held while waiting for the peer.
+	mu          sync.Mutex
 	nonBlocking bool
 	sender      systemCall
-	unsent      []byte
-	waiting     int           // counts the bytes in unsent, and those that drain has taken but not yet written
-	drained     chan struct{} // is closed when drain ends, and nil while it does not run
+	// unsent holds the bytes that Write has collected, and that neither flush nor drain has taken.
+	unsent []byte
+	// waiting counts the bytes in unsent, plus those that drain has taken but not yet written.
+	waiting int
+	// drained is closed when drain ends. It is nil while drain is not running.
+	drained chan struct{}
 }
 
-// A systemCall holds the arguments and results of a system call, since a closure over them would be allocated each time.
+// A systemCall holds the arguments and results of a system call, because a closure over them would be allocated for
+// each call.
 type systemCall struct {
 	data  []byte
 	count int
 	err   error
-	once  func(fd uintptr)
+	// once makes the call, for syscall.RawConn.Control.
+	once func(fd uintptr)
+	// retry makes the call and reports whether it did not block, for syscall.RawConn.Read.
 	retry func(fd uintptr) (done bool)
 }
 
-func (t *systemCall) bind(call func(fd uintptr, p []byte) (int, error)) {
-	t.once = func(fd uintptr) { t.count, t.err = call(fd, t.data) }
-	t.retry = func(fd uintptr) bool {
-		t.once(fd)
-		return t.err != poll.ErrWouldBlock
+// bind creates once and retry for the given system call.
+func (c *systemCall) bind(call func(fd uintptr, p []byte) (int, error)) {
+	c.once = func(fd uintptr) { c.count, c.err = call(fd, c.data) }
+	c.retry = func(fd uintptr) bool {
+		c.once(fd)
+		return c.err != poll.ErrWouldBlock
 	}
 }
 
 func newSocket(conn net.Conn) *socket {
 	s := &socket{tcpConn: conn.(tcpConn)}
-	s.raw, _ = s.SyscallConn() // fails only for a nil connection
+	s.raw, _ = s.SyscallConn() // SyscallConn fails only for a nil connection.
 	s.receiver.bind(poll.Receive)
 	s.sender.bind(poll.Send)
 	return s
 }
 
+// Read reads from the connection, and calls beforeWaiting before it blocks.
 func (s *socket) Read(p []byte) (int, error) {
 	if s.beforeWaiting == nil {
 		return s.tcpConn.Read(p)
@@ -89,13 +99,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	return r.count, r.err
 }
 
-// rest sleeps, and meanwhile keeps the data that arrives from waking this process.
-func (s *socket) rest(d time.Duration) {
+// sleepWithoutWakeUps sleeps for d. Meanwhile arriving data does not wake the process, unless it reaches writeBytes.
+func (s *socket) sleepWithoutWakeUps(d time.Duration) {
 	setLowWater(s.raw, writeBytes)
 	time.Sleep(d)
 	setLowWater(s.raw, 1)
 }
 
+// stopBlocking makes every later Write collect its bytes for flush.
 func (s *socket) stopBlocking() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,7 +125,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// flush gives the kernel what Write has collected.
+// flush gives the kernel what Write has collected, without blocking, and starts drain for whatever the kernel does not
+// take. It does nothing while drain is running.
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -142,7 +154,7 @@ func (s *socket) waitingBytes() int {
 	return s.waiting
 }
 
-// drain writes the backlog, and waits for the peer as long as that takes. It closes a connection that fails.
+// drain writes the backlog, and waits for the peer as long as that takes. It closes the connection if a write fails.
 func (s *socket) drain() {
 	for backlog := s.takeBacklog(); len(backlog) > 0; backlog = s.takeBacklog() {
 		for piece := range slices.Chunk(backlog, writeBytes) {
@@ -158,7 +170,7 @@ func (s *socket) drain() {
 	}
 }
 
-// takeBacklog empties unsent. If that was empty already, it marks the end of drain.
+// takeBacklog empties unsent and returns its bytes. If there are none, it records that drain has ended.
 func (s *socket) takeBacklog() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -13,32 +13,36 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// A transfer that moves nothing for this long has failed for its reader. Its writer waits as long for each strand.
-const transferSilence = 5 * time.Second
+// transferIdleTimeout is how long the reader of a transfer waits for data before it fails. The writer waits that long
+// times the number of stripes.
+const transferIdleTimeout = 5 * time.Second
 
-// A Transfer writes something too large for a message. It runs on its own goroutine, and decides from the asker's
+// A Transfer writes data that is too large for a message. It runs on its own goroutine, and decides from the asker's
 // role or name whether to answer. The operator has a name and no role.
 type Transfer func(asker config.Node, argument []byte, w io.Writer) error
 
-// ErrForbidden is for a Transfer to return when the asker has no business with it.
+// ErrForbidden is what a Transfer returns to an asker that may not have the data.
 var ErrForbidden = errors.New("not allowed for this role")
 
-// Offer lets peers Fetch name.
-func (m *Transport) Offer(name string, transfer Transfer) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.offers[name] = transfer
+// Offer registers a transfer, which peers can then Fetch by name.
+func (t *Transport) Offer(name string, transfer Transfer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.offers[name] = transfer
 }
 
-// Fetch asks a peer for a transfer, on connections of its own, and gives it to read. The reader returns io.EOF
-// only if the peer's Transfer succeeded; otherwise it returns the peer's error.
-func (m *Transport) Fetch(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
-	peer := m.links[from].peer
-	conn, err := m.dial(ctx, peer, hello{Transfer: name, Argument: argument})
+// Fetch asks a peer for a transfer, on a connection of its own, and passes the stream to read. The stream ends with
+// io.EOF only if the peer's Transfer succeeded. Otherwise it ends with the peer's error.
+func (t *Transport) Fetch(
+	ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error,
+) error {
+	peer := t.links[from].peer
+	conn, err := t.dial(ctx, peer, hello{Transfer: name, Argument: argument})
 	if err == nil {
 		defer conn.close()
 		defer context.AfterFunc(ctx, conn.close)()
-		err = read(bufio.NewReaderSize(&chunkReader{frames: newFrameReader(watched{conn, m, peer.Role})}, writeBytes))
+		chunks := &chunkReader{envelopes: newEnvelopeReader(idleTimeoutConn{conn, t, peer.Role})}
+		err = read(bufio.NewReaderSize(chunks, writeBytes))
 	}
 	if err != nil {
 		return fmt.Errorf("fetch %s from %s: %w", name, from, err)
@@ -46,15 +50,17 @@ func (m *Transport) Fetch(ctx context.Context, from, name string, argument []byt
 	return nil
 }
 
-func (m *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) error {
-	m.mu.Lock()
-	transfer := m.offers[h.Transfer]
-	m.mu.Unlock()
-	out := &chunkWriter{conn: watched{conn, m, peer.Role}}
+// serveTransfer runs the transfer that the hello names, and then tells the peer whether it succeeded.
+func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) error {
+	t.mu.Lock()
+	transfer := t.offers[h.Transfer]
+	t.mu.Unlock()
+	out := &chunkWriter{conn: idleTimeoutConn{conn, t, peer.Role}}
 	err := errors.New("this node does not offer that")
 	if transfer != nil {
 		buffered := bufio.NewWriterSize(out, writeBytes)
-		if err = transfer(peer, h.Argument, buffered); err == nil {
+		err = transfer(peer, h.Argument, buffered)
+		if err == nil {
 			err = buffered.Flush()
 		}
 	}
@@ -64,13 +70,15 @@ func (m *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) 
 	return out.chunk(chunkEnd, nil)
 }
 
-// The tags of a transfer's frames.
+// A transfer is a sequence of chunks, each in an envelope with one of these tags. The last chunk is chunkEnd, or
+// chunkFailed with the text of the error.
 const (
 	chunkData = iota
 	chunkEnd
 	chunkFailed
 )
 
+// A chunkWriter sends what is written to it as data chunks of at most writeBytes.
 type chunkWriter struct {
 	conn   io.Writer
 	buffer []byte
@@ -79,30 +87,36 @@ type chunkWriter struct {
 func (w *chunkWriter) Write(p []byte) (n int, err error) {
 	for n < len(p) && err == nil {
 		piece := p[n:min(len(p), n+writeBytes)]
-		n, err = n+len(piece), w.chunk(chunkData, piece)
+		n += len(piece)
+		err = w.chunk(chunkData, piece)
 	}
 	return n, err
 }
 
 func (w *chunkWriter) chunk(tag byte, p []byte) error {
-	w.buffer = appendFrame(w.buffer[:0], tag, rlp.RawValue(p))
+	w.buffer = appendEnvelope(w.buffer[:0], tag, rlp.RawValue(p))
 	_, err := w.conn.Write(w.buffer)
 	return err
 }
 
+// A chunkReader turns the chunks of a transfer back into a stream.
 type chunkReader struct {
-	frames *frameReader
-	err    error
+	envelopes *envelopeReader
+	// err is set when the transfer has ended, and every later Read returns it.
+	err error
 }
 
 func (r *chunkReader) Read(p []byte) (int, error) {
-	for body := &r.frames.body; r.err == nil; {
+	body := &r.envelopes.body
+	for r.err == nil {
 		if body.Len() > 0 {
 			return body.Read(p)
 		}
-		switch tag, err := r.frames.next(); {
+		tag, err := r.envelopes.next()
+		switch {
 		case err != nil:
-			r.err = fmt.Errorf("the transfer broke off: %v", err) // not wrapped, since it may be io.EOF
+			// The cause is not wrapped, because io.EOF would look like success.
+			r.err = fmt.Errorf("the transfer broke off: %v", err)
 		case tag == chunkEnd:
 			r.err = io.EOF
 		case tag != chunkData:
@@ -112,24 +126,27 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 	return 0, r.err
 }
 
-// watched fails a transfer that has fallen silent or that a fault cuts.
-type watched struct {
-	conn *stripedConn
-	mesh *Transport
-	role config.Role
+// An idleTimeoutConn fails a transfer that makes no progress, or that a fault blocks.
+type idleTimeoutConn struct {
+	conn      *stripedConn
+	transport *Transport
+	role      config.Role
 }
 
-func (w watched) Read(p []byte) (int, error) { return w.do(w.conn.Read, p, transferSilence) }
-
-// Write may wait on one strand while a slow reader empties all the others.
-func (w watched) Write(p []byte) (int, error) {
-	return w.do(w.conn.Write, p, transferSilence*time.Duration(len(w.conn.strands)))
+func (w idleTimeoutConn) Read(p []byte) (int, error) {
+	return w.do(w.conn.Read, p, transferIdleTimeout)
 }
 
-func (w watched) do(op func([]byte) (int, error), p []byte, patience time.Duration) (int, error) {
-	if w.mesh.faults.blocks(w.role) {
+// Write allows one timeout for each stripe, because it may wait on one stripe while a slow reader empties all the
+// others.
+func (w idleTimeoutConn) Write(p []byte) (int, error) {
+	return w.do(w.conn.Write, p, transferIdleTimeout*time.Duration(len(w.conn.stripes)))
+}
+
+func (w idleTimeoutConn) do(op func([]byte) (int, error), p []byte, timeout time.Duration) (int, error) {
+	if w.transport.faults.blocks(w.role) {
 		return 0, errors.New("cut off by a fault")
 	}
-	w.conn.setDeadline(time.Now().Add(patience))
+	w.conn.setDeadline(time.Now().Add(timeout))
 	return op(p)
 }

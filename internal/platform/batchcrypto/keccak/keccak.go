@@ -1,5 +1,9 @@
-// Package keccak computes Ethereum's Keccak-256 of eight messages at a time, in the lanes of AVX-512 or AVX2. On
-// other processors, or with the build tag purego, go-ethereum hashes them one by one. The sums are the same either way.
+// Package keccak computes Ethereum's Keccak-256 of eight messages at a time, in the SIMD lanes of AVX-512 or AVX2. On
+// other processors, or with the build tag purego, go-ethereum hashes the messages one by one. Every backend gives the
+// same hashes.
+//
+// keccak.go pads the messages and assigns them to lanes. The permute files have the Keccak permutation for each
+// backend.
 package keccak
 
 import (
@@ -11,54 +15,63 @@ import (
 )
 
 const (
+	// lanes is how many messages are hashed at once.
 	lanes = 8
-	rate  = 136 // bytes in a block
+	// rate is the size of a block of Keccak-256, in bytes.
+	rate = 136
 )
 
-// A path is a way to hash.
-type path uint8
+// A backend is an implementation of the hash.
+type backend uint8
 
 const (
-	byLibrary path = iota
-	byAVX2
-	byAVX512
+	backendLibrary backend = iota
+	backendAVX2
+	backendAVX512
 )
 
-// using is the fastest path that this processor has. Only tests change it.
-var using = paths()[0]
+// activeBackend is the fastest backend that this processor supports. Only tests change it.
+var activeBackend = availableBackends()[0]
 
-// A state is eight sponges, by word and then by lane.
+// A state holds the states of eight Keccak sponges, indexed by word and then by lane.
 type state [25][lanes]uint64
 
-// A lane works through one message, and then takes the next, so a long message holds up no other.
+// A lane hashes one message and then takes the next, so a long message does not delay the other lanes.
 type lane struct {
-	message int    // its number
-	buffer  []byte // the message, padded
-	unread  []byte // the end of buffer; empty while the lane is idle
+	// message is the index of the lane's message.
+	message int
+	// buffer is the padded message.
+	buffer []byte
+	// unread is the part of buffer that has yet to be absorbed. It is empty while the lane is idle.
+	unread []byte
 }
 
+// sponges is the memory of one call of SumAll.
 type sponges struct {
-	state *state // apart, because the heap aligns it to cache lines only if it has no pointers
+	// state is allocated separately, because the heap aligns an object to cache lines only if it has no pointers.
+	state *state
 	lanes [lanes]lane
 }
 
 var pool = sync.Pool{New: func() any { return &sponges{state: new(state)} }}
 
-// SumAll sets sums[i] to the hash of what message(i, b) appends to b, which is empty and must not be kept.
-// It asks for each message once, in order.
+// SumAll sets sums[i] to the hash of message i. It gets that message by calling message(i, b), which must append it to
+// the empty buffer b, return the result, and not keep b. SumAll asks for each message once, in order.
 func SumAll(sums []common.Hash, message func(i int, b []byte) []byte) {
 	s := pool.Get().(*sponges)
-	if using != byLibrary {
+	if activeBackend != backendLibrary {
 		s.sumAll(sums, message)
 	} else {
-		for l, i := &s.lanes[0], 0; i < len(sums); i++ {
+		l := &s.lanes[0]
+		for i := range sums {
 			l.buffer = message(i, l.buffer[:0])
 			sums[i] = crypto.Keccak256Hash(l.buffer)
 		}
 	}
-	pool.Put(s) // not deferred: if message panics, lanes are left busy
+	pool.Put(s) // Put is not deferred, because a panic in message would leave lanes busy for the next user.
 }
 
+// sumAll is SumAll for the SIMD backends. Each step absorbs one block in every lane that has a message.
 func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 	for started, finished := 0, 0; finished < len(sums); {
 		var blocks [lanes]*[rate]byte // nil for an idle lane
@@ -68,15 +81,17 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 			if len(l.unread) > 0 {
 				continuing |= 1 << i
 			} else if started < len(sums) {
-				l.message, l.buffer = started, pad(message(started, l.buffer[:0]))
+				l.message = started
+				l.buffer = pad(message(started, l.buffer[:0]))
 				l.unread = l.buffer
 				started++
 			} else {
 				continue
 			}
-			blocks[i], l.unread = (*[rate]byte)(l.unread), l.unread[rate:]
+			blocks[i] = (*[rate]byte)(l.unread)
+			l.unread = l.unread[rate:]
 		}
-		if using == byAVX512 {
+		if activeBackend == backendAVX512 {
 			absorbAVX512(s.state, &blocks, continuing)
 		} else {
 			s.state.absorbAVX2(&blocks, continuing)
@@ -90,7 +105,7 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 	}
 }
 
-// absorbAVX2 is absorbAVX512, for four lanes at a time.
+// absorbAVX2 does what absorbAVX512 does, for four lanes at a time.
 func (s *state) absorbAVX2(blocks *[lanes]*[rate]byte, continuing uint8) {
 	for lane, block := range blocks {
 		if block == nil {
@@ -102,12 +117,14 @@ func (s *state) absorbAVX2(blocks *[lanes]*[rate]byte, continuing uint8) {
 		s.mixIn(lane, block)
 	}
 	for first := 0; first < lanes; first += 4 {
-		if [4]*[rate]byte(blocks[first:]) != [4]*[rate]byte{} {
+		anyLaneIsBusy := [4]*[rate]byte(blocks[first:]) != [4]*[rate]byte{}
+		if anyLaneIsBusy {
 			permuteAVX2(s, first)
 		}
 	}
 }
 
+// pad appends the original Keccak padding, which Ethereum uses and which differs from that of SHA-3.
 func pad(message []byte) []byte {
 	var zeros [rate]byte
 	padded := append(message, zeros[len(message)%rate:]...)
@@ -122,12 +139,14 @@ func (s *state) reset(lane int) {
 	}
 }
 
+// mixIn XORs a block into one lane's sponge.
 func (s *state) mixIn(lane int, block *[rate]byte) {
 	for word := range rate / 8 {
 		s[word][lane] ^= binary.LittleEndian.Uint64(block[8*word : 8*word+8])
 	}
 }
 
+// squeeze reads the hash from one lane's sponge.
 func (s *state) squeeze(lane int, sum *common.Hash) {
 	for word := range common.HashLength / 8 {
 		binary.LittleEndian.PutUint64(sum[8*word:], s[word][lane])

@@ -9,14 +9,14 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-func (p path) String() string {
-	return [...]string{byLibrary: "library", byAVX2: "AVX2", byAVX512: "AVX-512"}[p]
+func (b backend) String() string {
+	return [...]string{backendLibrary: "library", backendAVX2: "AVX2", backendAVX512: "AVX-512"}[b]
 }
 
-// onEveryPath calls f with each path that this processor has in use.
-func onEveryPath(f func()) {
-	defer func(was path) { using = was }(using)
-	for _, using = range paths() {
+// onEveryBackend calls f once for each backend that this processor supports, with that backend active.
+func onEveryBackend(f func()) {
+	defer func(was backend) { activeBackend = was }(activeBackend)
+	for _, activeBackend = range availableBackends() {
 		f()
 	}
 }
@@ -32,7 +32,8 @@ func compare(t *testing.T, messages [][]byte) {
 	})
 	for i, m := range messages {
 		if want := crypto.Keccak256Hash(m); sums[i] != want {
-			t.Fatalf("%v: message %d of %d, with %d bytes: got %v, want %v", using, i, len(messages), len(m), sums[i], want)
+			t.Fatalf("%v: message %d of %d, with %d bytes: got %v, want %v",
+				activeBackend, i, len(messages), len(m), sums[i], want)
 		}
 	}
 }
@@ -41,7 +42,7 @@ func TestAgreesWithGoEthereum(t *testing.T) {
 	source, noise := rand.NewChaCha8([32]byte{}), make([]byte, 1<<18)
 	source.Read(noise)
 	random := rand.New(source)
-	onEveryPath(func() {
+	onEveryBackend(func() {
 		var messages [][]byte
 		for size := range 5 * rate {
 			messages = append(messages, noise[size:][:size])
@@ -65,14 +66,14 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 			n := min(int(cut), len(data))
 			messages, data = append(messages, data[:n]), data[n:]
 		}
-		onEveryPath(func() { compare(t, messages) })
+		onEveryBackend(func() { compare(t, messages) })
 	})
 }
 
 func BenchmarkSumAll(b *testing.B) {
-	onEveryPath(func() {
+	onEveryBackend(func() {
 		for _, c := range []struct{ messages, bytes int }{{1, 64}, {64, 64}, {64, 450}} {
-			b.Run(fmt.Sprintf("%v/%dx%d", using, c.messages, c.bytes), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%v/%dx%d", activeBackend, c.messages, c.bytes), func(b *testing.B) {
 				sums, message := make([]common.Hash, c.messages), make([]byte, c.bytes)
 				for b.Loop() {
 					SumAll(sums, func(_ int, b []byte) []byte { return append(b, message...) })

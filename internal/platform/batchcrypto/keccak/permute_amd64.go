@@ -4,17 +4,19 @@ package keccak
 
 import "golang.org/x/sys/cpu"
 
-// paths returns those that this processor has, the fastest first.
-func paths() (all []path) {
+// availableBackends returns the backends that this processor supports, the fastest first.
+func availableBackends() (all []backend) {
 	if cpu.X86.HasAVX512F {
-		all = append(all, byAVX512)
+		all = append(all, backendAVX512)
 	}
 	if cpu.X86.HasAVX2 {
-		all = append(all, byAVX2)
+		all = append(all, backendAVX2)
 	}
-	return append(all, byLibrary)
+	return append(all, backendLibrary)
 }
 
+// roundConstants are those of the ι step of Keccak-f[1600].
+//
 //lint:ignore U1000 The assembly reads them.
 var roundConstants = [24]uint64{
 	0x0000000000000001, 0x0000000000008082, 0x800000000000808a, 0x8000000080008000,
@@ -30,7 +32,7 @@ var roundConstants = [24]uint64{
 //go:noescape
 func absorbAVX512(s *state, blocks *[lanes]*[rate]byte, continuing uint8)
 
-// permuteAVX2 permutes four lanes, from the first, which is 0 or 4.
+// permuteAVX2 permutes the four lanes that start at first, which is 0 or 4.
 //
 //go:noescape
 func permuteAVX2(s *state, first int)

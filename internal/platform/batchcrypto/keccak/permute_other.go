@@ -2,8 +2,8 @@
 
 package keccak
 
-// With no lanes, SumAll never reaches the permutations.
-func paths() []path { return []path{byLibrary} }
+// availableBackends returns only the library, so SumAll never calls the stubs below.
+func availableBackends() []backend { return []backend{backendLibrary} }
 
 func absorbAVX512(*state, *[lanes]*[rate]byte, uint8) { panic("no lanes") }
 func permuteAVX2(*state, int)                         { panic("no lanes") }

@@ -1,48 +1,56 @@
 package secp256k1
 
-// An affine is one point in each lane.
+// An affine holds one point in each lane, in affine coordinates.
 type affine struct{ x, y element }
 
-// A jacobian is the point (x/z², y/z³) in each lane.
+// A jacobian holds the point (x/z², y/z³) in each lane.
 //
-// A lane in which z is 0 has failed. Both formulas multiply z by something, so it stays failed. Neither uses the 7 of
-// y² = x³ + 7, so both also hold on the curve that scaling maps ours to. That lets points with the same z be added as
-// if they were affine, as long as the result's z is multiplied by theirs in the end.
+// A lane in which z is 0 has failed. Doubling and addition only multiply z, so a failed lane stays failed. Neither
+// formula uses the 7 of y² = x³ + 7, so both also hold on any curve to which a scale maps secp256k1. Points that share
+// a z can therefore be added as if they were affine, provided that the result's z is multiplied by the shared z at the
+// end.
 type jacobian struct {
 	affine
-	z     element
-	ratio element // what the last addition multiplied z by
+	z element
+	// ratio is the factor by which the last addition multiplied z.
+	ratio element
 }
 
-func (p *jacobian) set(q *affine) { p.affine, p.z = *q, one }
+// set sets p to the affine point q.
+func (p *jacobian) set(q *affine) {
+	p.affine = *q
+	p.z = one
+}
 
-// double is right for every point, as none has y = 0.
+// double doubles p. The formula is right for every point, because no point of the curve has y = 0.
 func (p *jacobian) double() {
-	if using == byIFMA {
+	if activeBackend == backendIFMA {
 		doubleIFMA(p)
 	} else {
 		doubleAVX2(p)
 	}
 }
 
-// add adds q. It is wrong only where q is p or −p, and there the ratio is 0, which fails the lane.
+// add adds q to p. The formula is wrong only if q is p or −p. The ratio is then 0, which marks the lane as failed.
 func (p *jacobian) add(q *affine) {
-	if using == byIFMA {
+	if activeBackend == backendIFMA {
 		addIFMA(p, q)
 	} else {
 		addAVX2(p, q)
 	}
 }
 
-// addJacobian adds q, on the curve where that is affine. It fails the lanes that have failed in q too.
-func (p *jacobian) addJacobian(q *jacobian, room *scale) {
-	room.set(&q.z)
-	room.apply(&p.affine)
+// addJacobian adds q to p, by first scaling p to the curve on which q is affine. A lane that has failed in q fails in p
+// too.
+func (p *jacobian) addJacobian(q *jacobian, scratch *scale) {
+	scratch.set(&q.z)
+	scratch.apply(&p.affine)
 	p.add(&q.affine)
 	mul(&p.z, &p.z, &q.z)
 }
 
-// A scale maps (x, y) to (xf², yf³), which multiplies a point's z by f.
+// A scale is the map from (x, y) to (x·f², y·f³), which gives the same point in Jacobian coordinates whose z is
+// multiplied by f.
 type scale struct{ ff, fff element }
 
 func (s *scale) set(f *element) {
@@ -55,29 +63,31 @@ func (s *scale) apply(p *affine) {
 	mul(&p.y, &p.y, &s.fff)
 }
 
-// A multiple is an entry of a table: a point, with the x of λ times the point, and the y of its opposite.
+// A multiple is an entry in a table of a point's multiples. x[0] and y[0] are the point, x[1] is the x of λ times the
+// point, and y[1] is the y of the point's negation.
 type multiple struct {
 	x [2]element
 	y [2]element
 }
 
-// rescale multiplies the z of the point (x[0], y[0]) by f, and derives the other x and y. It also multiplies f by what
-// y[1] held before.
+// rescale multiplies the z of the point (x[0], y[0]) by f, and derives x[1] and y[1]. It also multiplies f by the value
+// that y[1] held before.
 func (m *multiple) rescale(f *element) {
-	if using == byIFMA {
+	if activeBackend == backendIFMA {
 		rescaleIFMA(m, f, &beta)
 	} else {
 		rescaleAVX2(m, f, &beta)
 	}
 }
 
-// oddMultiples fills table with q, 3q, 5q…, all over one z, which it leaves in w.z. It overwrites q.
-// For a point on the curve nothing fails, because its order is a large prime.
+// oddMultiples fills table with q, 3q, 5q and so on. All entries share one z, which is left in w.z. It overwrites q. No
+// addition fails for a point on the curve, because the point's order is a large prime.
 func (w *workspace) oddMultiples(table []multiple, q *affine) {
 	p, twice := &w.sum, &w.term
 	p.set(q)
 	p.double()
-	*twice, w.z = p.affine, p.z
+	*twice = p.affine
+	w.z = p.z
 	w.scale.set(&w.z)
 	w.scale.apply(q)
 	p.set(q)
@@ -85,11 +95,11 @@ func (w *workspace) oddMultiples(table []multiple, q *affine) {
 	for i := 1; i < len(table); i++ {
 		p.add(twice)
 		table[i].x[0], table[i].y[0] = p.x, p.y
-		table[i].y[1] = p.ratio // kept here until rescale
+		table[i].y[1] = p.ratio // y[1] holds the ratio until rescale.
 	}
 	mul(&w.z, &w.z, &p.z)
 
-	// Each entry is short of the last one's z by the ratios of all the additions after it.
+	// To reach the last entry's z, each entry must be scaled by the ratios of all the additions after it.
 	w.t = one
 	for i := len(table) - 1; i >= 0; i-- {
 		table[i].rescale(&w.t)

@@ -4,15 +4,15 @@ package secp256k1
 
 import "golang.org/x/sys/cpu"
 
-// paths returns those that this processor has, the fastest first.
-func paths() (all []path) {
+// availableBackends returns the backends that this processor supports, the fastest first.
+func availableBackends() (all []backend) {
 	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA {
-		all = append(all, byIFMA)
+		all = append(all, backendIFMA)
 	}
 	if cpu.X86.HasAVX2 && cpu.X86.HasFMA {
-		all = append(all, byAVX2)
+		all = append(all, backendAVX2)
 	}
-	return append(all, byLibrary)
+	return append(all, backendLibrary)
 }
 
 // mul sets z to x·y.
@@ -32,12 +32,18 @@ func subtract(z *element, m uint64, x *element, n uint64, y *element)
 
 //go:generate go run ./generate
 
+// doubleIFMA implements jacobian.double.
+//
 //go:noescape
 func doubleIFMA(p *jacobian)
 
+// addIFMA implements jacobian.add.
+//
 //go:noescape
 func addIFMA(p *jacobian, q *affine)
 
+// rescaleIFMA implements multiple.rescale.
+//
 //go:noescape
 func rescaleIFMA(m *multiple, f, beta *element)
 
@@ -46,5 +52,7 @@ func rescaleIFMA(m *multiple, f, beta *element)
 //go:noescape
 func squareRepeatedlyIFMA(z, x *element, n int)
 
+// gatherIFMA implements element.gather.
+//
 //go:noescape
 func gatherIFMA(z *element, from *[Lanes]*uint64, stride uintptr)

@@ -43,7 +43,7 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 #define T Z31
 
 // UNLESS_IFMA hands the call to the routine for AVX2. Choosing in Go would cost every operation a second call.
-#define UNLESS_IFMA(other) CMPB ·using(SB), $const_byIFMA; JEQ 2(PC); JMP other
+#define UNLESS_IFMA(other) CMPB ·activeBackend(SB), $const_backendIFMA; JEQ 2(PC); JMP other
 
 #define ZERO(r) VPXORQ r, r, r
 #define TWICE(r) VPADDQ r, r, r

@@ -4,7 +4,7 @@
 
 package secp256k1
 
-// These do what the routines of field_amd64.go do, in the first four lanes.
+// These routines do what their namesakes in field_amd64.go do, in the first four lanes.
 
 //go:noescape
 func mulAVX2(z, x, y *element)

@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// What the generator does not write for processors with only AVX2 and FMA. The elements are those of field_amd64.s, but a
+// These are the hand-written routines for processors with only AVX2 and FMA. Elements are as in field_amd64.s, but a
 // register holds one limb of only four numbers, so lanes 4 to 7 are neither read nor written.
 
 #define FOUR(at, n) \

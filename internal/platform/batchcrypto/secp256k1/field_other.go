@@ -2,8 +2,8 @@
 
 package secp256k1
 
-// With no lanes, RecoverAll never reaches the field.
-func paths() []path { return []path{byLibrary} }
+// availableBackends returns only the library, so RecoverAll never calls the stubs below.
+func availableBackends() []backend { return []backend{backendLibrary} }
 
 func mul(_, _, _ *element)                                            { panic("no lanes") }
 func square(_, _ *element)                                            { panic("no lanes") }

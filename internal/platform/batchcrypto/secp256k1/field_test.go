@@ -7,26 +7,26 @@ import (
 	"testing"
 )
 
-func (p path) String() string {
-	return [...]string{byLibrary: "library", byAVX2: "AVX2", byIFMA: "IFMA"}[p]
+func (b backend) String() string {
+	return [...]string{backendLibrary: "library", backendAVX2: "AVX2", backendIFMA: "IFMA"}[b]
 }
 
-// onEveryPath calls f with each path that this processor has in use.
-func onEveryPath(f func()) {
-	defer func(was path) { using = was }(using)
-	for _, using = range paths() {
+// onEveryBackend calls f once for each backend that this processor supports, with that backend active.
+func onEveryBackend(f func()) {
+	defer func(previous backend) { activeBackend = previous }(activeBackend)
+	for _, activeBackend = range availableBackends() {
 		f()
 	}
 }
 
-// inLanes runs a test on each path that has lanes.
-func inLanes(t *testing.T, test func(*testing.T)) {
-	if using == byLibrary {
+// onEverySIMDBackend runs a test on each backend other than the library.
+func onEverySIMDBackend(t *testing.T, test func(*testing.T)) {
+	if activeBackend == backendLibrary {
 		t.Skip("this processor has no lanes")
 	}
-	onEveryPath(func() {
-		if using != byLibrary {
-			t.Run(using.String(), test)
+	onEveryBackend(func() {
+		if activeBackend != backendLibrary {
+			t.Run(activeBackend.String(), test)
 		}
 	})
 }
@@ -36,9 +36,9 @@ var (
 	primeLimbs = limbs{0xFFFFEFFFFFC2F, 1<<52 - 1, 1<<52 - 1, 1<<52 - 1, 1<<48 - 1}
 )
 
-// edgy draws an element whose limbs are mostly at or beside zero, p's limb, 2^48 or their bound, or are 2^51, whose
-// odd multiples are the ties when AVX2 rounds a product.
-func edgy(random *rand.Rand) (z element) {
+// edgeCaseElement draws an element whose limbs are mostly at or next to zero, p's limb, 2^48, their bound, or 2^51. Odd
+// multiples of 2^51 are the ties when AVX2 rounds a product.
+func edgeCaseElement(random *rand.Rand) (z element) {
 	for lane := range lanesInUse() {
 		kind := random.IntN(6)
 		for i, bound := range limbBounds {
@@ -60,10 +60,10 @@ func (l limbs) big() *big.Int {
 	return n
 }
 
-func TestFieldAtItsBounds(t *testing.T) { inLanes(t, fieldAtItsBounds) }
+func TestFieldAtItsBounds(t *testing.T) { onEverySIMDBackend(t, fieldAtItsBounds) }
 
 // The generated formulas must give what the same formulas give in steps, and elements within the bounds.
-func TestFormulasAtTheirBounds(t *testing.T) { inLanes(t, formulasAtTheirBounds) }
+func TestFormulasAtTheirBounds(t *testing.T) { onEverySIMDBackend(t, formulasAtTheirBounds) }
 
 func formulasAtTheirBounds(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 9))
@@ -81,8 +81,8 @@ func formulasAtTheirBounds(t *testing.T) {
 		}
 	}
 	for range 10_000 * *effort {
-		start := jacobian{affine: affine{edgy(random), edgy(random)}, z: edgy(random)}
-		q := affine{edgy(random), edgy(random)}
+		start := jacobian{affine: affine{edgeCaseElement(random), edgeCaseElement(random)}, z: edgeCaseElement(random)}
+		q := affine{edgeCaseElement(random), edgeCaseElement(random)}
 
 		got, want := start, start
 		got.double()
@@ -98,7 +98,9 @@ func formulasAtTheirBounds(t *testing.T) {
 		f, wantM, wantF := q.x, m, q.x
 		m.rescale(&f)
 		wantM.rescaleInSteps(&wantF)
-		same("rescale", slices.Concat(m.x[:], m.y[:], []element{f}), slices.Concat(wantM.x[:], wantM.y[:], []element{wantF}))
+		same("rescale",
+			slices.Concat(m.x[:], m.y[:], []element{f}),
+			slices.Concat(wantM.x[:], wantM.y[:], []element{wantF}))
 
 		new(powers).extend(&got.x, &q.x, 1, &one)
 		square(&want.x, &q.x)
@@ -124,7 +126,7 @@ func fieldAtItsBounds(t *testing.T) {
 		z = x
 	}
 	for round := range 12_000 * *effort {
-		x, y = edgy(random), edgy(random)
+		x, y = edgeCaseElement(random), edgeCaseElement(random)
 		z = x // so that each result overwrites its input
 		check("get", func(x, _ *big.Int) *big.Int { return x })
 		mul(&z, &z, &y)
@@ -134,7 +136,9 @@ func fieldAtItsBounds(t *testing.T) {
 		factors := []int64{0, 1, 64, random.Int64N(65)}
 		m, n := factors[random.IntN(4)], factors[random.IntN(4)]
 		subtract(&z, uint64(m), &z, uint64(n), &y)
-		check("subtract", func(x, y *big.Int) *big.Int { return x.Sub(x.Mul(x, big.NewInt(m)), y.Mul(y, big.NewInt(n))) })
+		check("subtract", func(x, y *big.Int) *big.Int {
+			return x.Sub(x.Mul(x, big.NewInt(m)), y.Mul(y, big.NewInt(n)))
+		})
 		if round%100 == 0 {
 			new(powers).invert(&z, &z)
 			check("invert", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Sub(p, big.NewInt(2)), p) })

@@ -10,10 +10,11 @@ import (
 // montgomerySquare is the Montgomery form of 2^256.
 var montgomerySquare = *new(fr.Element).SetBigInt(new(uint256.Int).Neg(order).ToBig())
 
-// invertAll replaces up to Lanes numbers, as readScalar gives them and none zero, by their inverses modulo n in
-// Montgomery form. It inverts only their product. It checks that inverse, and reports whether it was right.
+// invertAll replaces up to Lanes numbers by their inverses modulo n, in Montgomery form. The numbers must be plain, as
+// readScalar gives them, and not zero. It inverts only their product (Montgomery's trick). It checks that one inverse,
+// and reports whether the check passed.
 func invertAll(numbers []fr.Element) bool {
-	var before [Lanes]fr.Element // the product of the numbers before each
+	var before [Lanes]fr.Element // before[i] is the product of numbers[:i].
 	product := fr.One()
 	for i := range numbers {
 		before[i] = product
@@ -21,7 +22,8 @@ func invertAll(numbers []fr.Element) bool {
 	}
 	inverse := fr.Element(invertScalar(uint256.Int(product)))
 	inverse.Mul(&inverse, &montgomerySquare)
-	if *product.Mul(&product, &inverse) != (fr.Element{1}) {
+	product.Mul(&product, &inverse)
+	if product != (fr.Element{1}) {
 		return false
 	}
 	for i := len(numbers) - 1; i >= 0; i-- {
@@ -50,9 +52,10 @@ var signedOrder = toSigned(order)
 const orderInverse = 0x34f20099aa774ec1
 
 // invertScalar returns 1/k modulo n, for k from 1 to n − 1, by the division steps of Bernstein and Yang (2019).
-// Modulo n, f is d·k and g is e·k throughout. The steps bring g to zero, and f to 1 or −1.
+// Throughout, f = d·k and g = e·k modulo n. The steps bring g to zero and f to 1 or −1, so the inverse is d or −d.
 func invertScalar(k uint256.Int) uint256.Int {
-	f, g, d, e := signedOrder, toSigned(&k), signed{}, signed{1}
+	f, g := signedOrder, toSigned(&k)
+	d, e := signed{}, signed{1}
 	delta := 1
 	for g != (signed{}) {
 		var m matrix
@@ -71,20 +74,23 @@ func invertScalar(k uint256.Int) uint256.Int {
 	}
 	inverse := fr.Element(low)
 	var high fr.Element
-	inverse.Add(&inverse, high.SetInt64(d[4]>>8)) // whose Montgomery form is that times 2^256
+	high.SetInt64(d[4] >> 8) // The Montgomery form of this part is the part times 2^256, which is its true weight.
+	inverse.Add(&inverse, &high)
 	if f[4] < 0 {
 		inverse.Neg(&inverse)
 	}
 	return uint256.Int(inverse)
 }
 
-// A matrix has the rows that give 2^62 times the next f and g from the present ones.
+// A matrix is the effect of 62 division steps. Applied to f and g, its two rows give 2^62 times the next f and the next
+// g.
 type matrix [2]row
 
-// A row is two factors, whose sizes add up to at most 2^62.
+// A row holds two factors, whose absolute values add up to at most 2^62.
 type row struct{ first, second int64 }
 
-// divisionSteps makes 62 steps, which depend only on the low 62 bits of f and g.
+// divisionSteps makes 62 division steps, which depend only on the low 62 bits of f and g. It returns their matrix and
+// the new delta.
 func divisionSteps(f, g uint64, delta int) (matrix, int) {
 	forF, forG := row{1, 0}, row{0, 1}
 	for left := 62; ; {
@@ -97,7 +103,8 @@ func divisionSteps(f, g uint64, delta int) (matrix, int) {
 			return matrix{forF, forG}, delta
 		}
 		if delta > 0 {
-			delta, f, g = -delta, g, -f
+			delta = -delta
+			f, g = g, -f
 			forF, forG = forG, row{-forF.first, -forF.second}
 		}
 		// Until delta is positive again, steps only add f to g. One multiple of f stands for up to six of them,
@@ -109,7 +116,7 @@ func divisionSteps(f, g uint64, delta int) (matrix, int) {
 	}
 }
 
-// apply returns (first·x + second·y + multiple·n) / 2^62, which must be whole.
+// apply returns (first·x + second·y + multiple·n) / 2^62. The division must be exact.
 func (r row) apply(x, y *signed, multiple int64) (z signed) {
 	var sum int128
 	for k := range x {
@@ -125,7 +132,9 @@ func (r row) apply(x, y *signed, multiple int64) (z signed) {
 
 // applyModulo returns (first·x + second·y) / 2^62 modulo n.
 func (r row) applyModulo(x, y *signed) signed {
-	return r.apply(x, y, -(r.first*x[0]+r.second*y[0])*orderInverse&mask62)
+	// Adding this multiple of n clears the low 62 bits, which makes the division exact.
+	multiple := -(r.first*x[0] + r.second*y[0]) * orderInverse & mask62
+	return r.apply(x, y, multiple)
 }
 
 type int128 struct {
@@ -133,6 +142,7 @@ type int128 struct {
 	high int64
 }
 
+// addProduct returns s + a·b. Mul64 is unsigned, so the high word is corrected for each negative factor.
 func (s int128) addProduct(a, b int64) int128 {
 	high, low := bits.Mul64(uint64(a), uint64(b))
 	low, carry := bits.Add64(s.low, low, 0)

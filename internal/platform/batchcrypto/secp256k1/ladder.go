@@ -10,34 +10,41 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
-// Bits in a digit. The table of R is built for each signature, and those of G once, so they can be larger.
-// Both widths must divide halfBits.
+// widthR and widthG are the bits in one digit of the scalars that multiply R and G. The table of R is built for each
+// signature, while the tables of G are built once, and so can be larger. Both widths must divide halfBits.
 const (
 	widthR = 5
 	widthG = 10
 )
 
-// A workspace is the memory of one pass. It is pooled and has only elements, because on the heap that aligns them to
-// cache lines, which matters to speed alone.
+// A workspace is the memory of one pass. It is pooled, and holds only elements, because the heap then aligns them to
+// cache lines. The alignment matters only for speed.
 type workspace struct {
-	point     affine // R, of which a pass gives only the x
-	yy        element
-	table     [1 << (widthR - 1)]multiple
-	z         element // of the table
-	sum       jacobian
-	ofG, copy jacobian
-	term      affine
-	t, zz     element
-	scale     scale
-	powers    powers
+	// point is R. At the start of a pass only its x is known.
+	point affine
+	// yy is the square of R's y, which is x³ + 7.
+	yy element
+	// table holds the odd multiples of R.
+	table [1 << (widthR - 1)]multiple
+	// z is the z that all entries of table share.
+	z element
+	// sum accumulates v·R, and finally holds the key.
+	sum jacobian
+	ofG jacobian // accumulates u·G
+	// The remaining fields are scratch memory.
+	copy   jacobian
+	term   affine
+	t, zz  element
+	scale  scale
+	powers powers
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// scalars are one scalar for each lane, in halves. The second half counts λ times.
+// scalars holds one scalar for each lane, split into two halves: the scalar is the first half plus λ times the second.
 type scalars struct {
 	halves [2][Lanes]half
-	// isSpread says that the pass is at most half full, and that the idle lanes have taken over the second halves.
+	// isSpread is set if the pass is at most half full, and the idle upper lanes have taken over the second halves.
 	// Every lane then has only a first half to add.
 	isSpread bool
 }
@@ -47,6 +54,7 @@ func (s *scalars) set(lane int, k *fr.Element) {
 	s.halves[0][lane], s.halves[1][lane] = halves[0], halves[1]
 }
 
+// spread gives the second halves of the lower lanes to the upper lanes, as their first halves.
 func (s *scalars) spread() {
 	copy(s.halves[0][lanesInUse()/2:], s.halves[1][:])
 	s.isSpread = true
@@ -60,14 +68,14 @@ func (s *scalars) parts() int {
 	return 2
 }
 
-// combine leaves u·G + v·R in w.sum, affine, and reports the lanes in which it succeeded. R has the x in w.point, and a
-// y of the given parity.
+// combine leaves u·G + v·R in w.sum, in affine coordinates, and reports the lanes in which it succeeded. R has the x in
+// w.point, and a y of the parity in oddY.
 //
-// Finding that y takes an exponentiation, and so does dividing by the last z. One exponentiation does both here. That is
-// possible because R is also (x·y², y⁴, y), of which the ladder needs only the first two, and because the z of a sum does
-// not depend on the y of its terms.
+// Finding that y takes an exponentiation, and so does dividing by the final z. One exponentiation does both here, for
+// two reasons. R is also (x·y², y⁴, y) in Jacobian coordinates, of which the ladder needs only the first two. And the z
+// of a sum does not depend on the y of its terms.
 func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]bool) {
-	prefetchBase(u)
+	prefetchMultiplesOfG(u)
 	x, y, yy := &w.point.x, &w.point.y, &w.yy
 	square(yy, x)
 	mul(yy, yy, x)
@@ -81,11 +89,13 @@ func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]b
 	mul(&w.sum.x, &w.sum.x, yy)
 	mul(&w.sum.y, &w.sum.y, yy)
 	mul(&w.sum.z, &w.sum.z, yy)
-	w.copy.affine, w.copy.z = w.sum.affine, w.sum.z
+	w.copy.affine = w.sum.affine
+	w.copy.z = w.sum.z
 	w.copy.addJacobian(&w.ofG, &w.scale)
 	z := &w.copy.z
 
-	// If y² has a root, (y²·z⁴)^((p−3)/4) is 1/(y·z²) for one of the roots. If it has none, or z is 0, no root comes out.
+	// If y² has a square root, then (y²·z⁴)^((p−3)/4) is 1/(y·z²) for one of the two roots. If y² has none, or z is 0,
+	// the y computed below does not square to y², and the lane is not finished.
 	square(&w.zz, z)
 	mul(y, yy, &w.zz)
 	mul(&w.t, y, &w.zz)
@@ -93,7 +103,7 @@ func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]b
 	mul(y, y, power)
 	mul(&w.scale.ff, y, power) // 1/z²
 	square(&w.t, y)
-	subtract(x, 0, y, 1, y)
+	subtract(x, 0, y, 1, y) // x now holds −y, the other root.
 	for lane := range lanesInUse() {
 		finished[lane] = w.t.get(lane) == yy.get(lane)
 		if isOdd := y.get(lane)[0]&1 == 1; isOdd != oddY[lane] {
@@ -133,7 +143,8 @@ func (w *workspace) multiplyR(v *scalars) {
 	mul(&w.sum.z, &w.sum.z, &w.z)
 }
 
-// multipleOfR returns, in each lane, a digit of v's first half times R, or a digit of its second half times λR.
+// multipleOfR returns, in each lane, one digit of v times R if part is 0, or times λR if part is 1. The digit starts at
+// bit at of that half of v.
 func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
 	var xs, ys [Lanes]*uint64
 	for lane := range lanesInUse() {
@@ -146,7 +157,7 @@ func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
 	return &w.term
 }
 
-// join adds λ times each of the upper lanes to its lower lane.
+// join completes a spread multiplication: it adds λ times each upper lane of p to the matching lower lane.
 func (w *workspace) join(p *jacobian) {
 	for i, coordinate := range [...]*element{&p.x, &p.y, &p.z} {
 		var upper [Lanes]*uint64
@@ -177,9 +188,9 @@ func (w *workspace) multiplyG(u *scalars) {
 	}
 }
 
-// multipleOfG returns, in each lane, what a digit of a half of u counts, times G.
+// multipleOfG returns, in each lane, G times the value of one digit of one half of u, including the digit's weight.
 func (w *workspace) multipleOfG(u *scalars, part, digit int) *affine {
-	table := &base()[digit]
+	table := &tablesOfG()[digit]
 	var xs, ys [Lanes]*uint64
 	for lane := range lanesInUse() {
 		index, sign := u.halves[part][lane].digit(uint(digit*widthG), widthG)
@@ -191,9 +202,10 @@ func (w *workspace) multipleOfG(u *scalars, part, digit int) *affine {
 	return &w.term
 }
 
-// prefetchBase asks for the multiples of G that u will need, since other work has likely pushed them out of the caches.
-func prefetchBase(u *scalars) {
-	tables := base()
+// prefetchMultiplesOfG prefetches the multiples of G that u will need, because other work has probably pushed them out
+// of the caches.
+func prefetchMultiplesOfG(u *scalars) {
+	tables := tablesOfG()
 	for part := range u.parts() {
 		for digit := range tables {
 			for lane := range lanesInUse() {
@@ -205,17 +217,20 @@ func prefetchBase(u *scalars) {
 	}
 }
 
+// digitsG is the number of digits in a half of the scalar that multiplies G.
 const digitsG = halfBits / widthG
 
-// baseTables hold the odd multiples of G, of 2^10·G, of 2^20·G…, affine, in 832 KiB.
-type baseTables [digitsG][1 << (widthG - 1)]struct {
+// multiplesOfG has one table for each digit, with the odd multiples of G, of 2^10·G, of 2^20·G and so on, in affine
+// coordinates. It takes 832 KiB.
+type multiplesOfG [digitsG][1 << (widthG - 1)]struct {
 	x limbs
 	y [2]limbs
-	_ uint64 // fills two cache lines
+	_ uint64 // This pads an entry to two cache lines.
 }
 
-var base = sync.OnceValue(func() *baseTables {
-	w, tables := new(workspace), new(baseTables)
+// tablesOfG returns the multiples of G, which it computes at its first call.
+var tablesOfG = sync.OnceValue(func() *multiplesOfG {
+	w, tables := new(workspace), new(multiplesOfG)
 	multiples := make([]multiple, len(tables[0]))
 	unit := &w.ofG
 	unit.set(&affine{
@@ -229,9 +244,10 @@ var base = sync.OnceValue(func() *baseTables {
 		w.powers.invert(&w.t, &w.z)
 		for i := range multiples {
 			m, entry := &multiples[i], &tables[digit][i]
-			m.y[1] = one // which leaves w.t as it is
+			m.y[1] = one // A factor of one makes rescale leave w.t unchanged.
 			m.rescale(&w.t)
-			entry.x, entry.y = m.x[0].limbs(0), [2]limbs{m.y[0].limbs(0), m.y[1].limbs(0)}
+			entry.x = m.x[0].limbs(0)
+			entry.y = [2]limbs{m.y[0].limbs(0), m.y[1].limbs(0)}
 		}
 		for range widthG {
 			unit.double()

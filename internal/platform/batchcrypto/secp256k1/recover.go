@@ -1,12 +1,21 @@
-// Package secp256k1 recovers public keys eight at a time in the lanes of AVX-512 IFMA, or four at a time in those of
-// AVX2 with FMA.
+// Package secp256k1 recovers public keys from signatures in SIMD lanes: eight at a time with AVX-512 IFMA, or four at a
+// time with AVX2 and FMA. One such computation for a group of signatures is called a pass.
 //
-// The answer for every input is go-ethereum's, which is libsecp256k1's. The lanes give a key only where every step
-// was an ordinary one, and never refuse a signature: whatever they do not finish goes to the library, as does
-// everything on other processors, with the build tag purego, or after UseLibraryOnly. No signature's key depends
-// on another signature.
+// Invariants:
+//   - The result for every input is that of go-ethereum, which uses libsecp256k1 ("the library").
+//   - A pass gives a key only if no step met a special case, and never declares a signature invalid. Every signature
+//     that a pass does not finish goes to the library. So does every signature on other processors, with the build tag
+//     purego, or after UseLibraryOnly.
+//   - No signature's key depends on another signature.
+//   - Nothing here takes constant time, so the package must never see a secret.
 //
-// Nothing here takes constant time, so it must never see a secret.
+// The notation is the usual one: p is the field's prime, n the group's order, G the generator, and R the point whose x
+// is a signature's r.
+//
+// Read the files from the top down. recover.go has RecoverAll and one pass, and backend.go chooses the instruction set.
+// inverse.go and scalar.go prepare the scalars u and v, and ladder.go computes u·G + v·R. curve.go has the operations
+// on points, and field.go the arithmetic modulo p. The field assembly files are written by hand, and the formulas
+// assembly files by the program in generate.
 package secp256k1
 
 import (
@@ -21,7 +30,7 @@ import (
 // Lanes is the most signatures that one pass recovers on any processor.
 const Lanes = 8
 
-// A Recovery is a signed digest, and what RecoverAll finds.
+// A Recovery is a signed digest, together with the result that RecoverAll fills in.
 type Recovery struct {
 	Digest    [32]byte
 	Signature [65]byte // r ‖ s ‖ recovery id
@@ -35,12 +44,12 @@ func RecoverAll(all []Recovery) {
 	var leftToLibrary uint64
 	for group := range slices.Chunk(all, lanesInUse()) {
 		var done [Lanes]bool
-		if using != byLibrary && len(group) >= paces[using].fewest {
-			done = pass(group)
+		if activeBackend != backendLibrary && len(group) >= batchSizes[activeBackend].minPass {
+			done = recoverPass(group)
 		}
 		for i := range group {
 			if !done[i] {
-				group[i].recoverAlone()
+				group[i].recoverWithLibrary()
 				leftToLibrary++
 			}
 		}
@@ -49,6 +58,7 @@ func RecoverAll(all []Recovery) {
 	recoveredByLibrary.Add(leftToLibrary)
 }
 
+// recoveredByAssembly and recoveredByLibrary count signatures for the node's metrics.
 var recoveredByAssembly, recoveredByLibrary atomic.Uint64
 
 // RecoveredByAssembly returns how many signatures this process has recovered with this package's assembly.
@@ -57,16 +67,20 @@ func RecoveredByAssembly() uint64 { return recoveredByAssembly.Load() }
 // RecoveredByLibrary returns how many signatures this process has given to libsecp256k1, valid or not.
 func RecoveredByLibrary() uint64 { return recoveredByLibrary.Load() }
 
-func (r *Recovery) recoverAlone() {
+// recoverWithLibrary sets Key and Valid by calling libsecp256k1.
+func (r *Recovery) recoverWithLibrary() {
 	key, err := crypto.Ecrecover(r.Digest[:], r.Signature[:])
-	if r.Key, r.Valid = [64]byte{}, err == nil; r.Valid {
+	r.Key = [64]byte{}
+	r.Valid = err == nil
+	if r.Valid {
 		r.Key = [64]byte(key[1:])
 	}
 }
 
-// pass computes (s·R − digest·G) / r for each signature, where R has r as its x, and the recovery id as the parity of
-// its y. It reports which it finished. Idle and failed lanes go through the same steps, on numbers that mean nothing.
-func pass(group []Recovery) (done [Lanes]bool) {
+// recoverPass computes the key (s·R − digest·G) / r for each signature of a group, where R has r as its x, and the
+// recovery id as the parity of its y. It reports which signatures it finished. Idle and failed lanes go through the
+// same steps, on meaningless numbers.
+func recoverPass(group []Recovery) (done [Lanes]bool) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 
@@ -84,6 +98,7 @@ func pass(group []Recovery) (done [Lanes]bool) {
 	if !invertAll(r[:len(group)]) {
 		return [Lanes]bool{}
 	}
+	// The key is u·G + v·R, where u = −digest/r and v = s/r. The array r now holds the inverses.
 	var u, v scalars
 	for i := range group {
 		var digest fr.Element
@@ -92,6 +107,7 @@ func pass(group []Recovery) (done [Lanes]bool) {
 		v.set(i, s[i].Mul(&s[i], &r[i]))
 	}
 	if len(group) <= lanesInUse()/2 {
+		// The idle upper lanes take the second half of each scalar, and so need copies of R's x.
 		u.spread()
 		v.spread()
 		for i := range lanesInUse() / 2 {
@@ -112,10 +128,10 @@ func pass(group []Recovery) (done [Lanes]bool) {
 	return done
 }
 
-// readScalar sets z to b modulo n, and reports whether b is from 1 to n − 1.
+// readScalar sets z to the 32 bytes b modulo n, and reports whether b is from 1 to n − 1.
 //
-// The words of z are the number's own, and not its Montgomery form, which would cost a multiplication each way.
-// A product of such a number and one in Montgomery form has its own words again.
+// z holds the plain number and not its Montgomery form, which would cost a multiplication each way. The product of a
+// plain number and a number in Montgomery form is plain again.
 func readScalar(z *fr.Element, b []byte) bool {
 	var k uint256.Int
 	inRange := k.SetBytes32(b).Lt(order)

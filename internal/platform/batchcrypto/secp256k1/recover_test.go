@@ -28,7 +28,8 @@ func uniform(random *rand.Rand) *big.Int {
 	return (&uint256.Int{random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64()}).ToBig()
 }
 
-// special draws a 256-bit number that is near something that matters, or is long runs of ones and zeros.
+// special draws a 256-bit number that is near a boundary case, such as 0, n or p, or that has long runs of ones and
+// zeros.
 func special(random *rand.Rand) *big.Int {
 	k, bit := new(big.Int), func() *big.Int { return new(big.Int).Lsh(big.NewInt(1), random.UintN(257)) }
 	switch random.IntN(5) {
@@ -41,7 +42,10 @@ func special(random *rand.Rand) *big.Int {
 	case 2:
 		k = times(lambda, big.NewInt(random.Int64N(65)-32))
 	default:
-		landmarks := []*big.Int{k, k, n, new(big.Int).Rsh(n, 1), prime.ToBig(), new(big.Int).Sub(prime.ToBig(), n), a1.ToBig(), a2.ToBig(), b1.ToBig()}
+		landmarks := []*big.Int{
+			k, k, n, new(big.Int).Rsh(n, 1), prime.ToBig(), new(big.Int).Sub(prime.ToBig(), n),
+			a1.ToBig(), a2.ToBig(), b1.ToBig(),
+		}
 		k = landmarks[random.IntN(len(landmarks))]
 	}
 	wrapped, _ := uint256.FromBig(new(big.Int).Add(k, big.NewInt(random.Int64N(7)-3)))
@@ -58,7 +62,8 @@ func signature(digest, r, s *big.Int, id uint) (c Recovery) {
 
 // crafted returns the signature whose recovery computes u·G + v·R, where R is k·G.
 func crafted(u, v, k *big.Int) Recovery {
-	if k = modN(k); k.Sign() == 0 {
+	k = modN(k)
+	if k.Sign() == 0 {
 		k = big.NewInt(1)
 	}
 	x, y := crypto.S256().ScalarBaseMult(k.Bytes())
@@ -70,13 +75,14 @@ func (h *half) value(at, width uint) *big.Int {
 	return new(big.Int).Lsh(big.NewInt((2*int64(index)+1)*(1-2*int64(sign))), at)
 }
 
-// A tally follows a sum of points as a multiple of one point, and notes whether an addition met an equal or opposite one.
-type tally struct {
+// A pointSum follows a sum of points as a multiple of one point, and notes whether an addition met an equal or opposite
+// point.
+type pointSum struct {
 	sum      *big.Int
 	collided bool
 }
 
-func (t *tally) add(term *big.Int) {
+func (t *pointSum) add(term *big.Int) {
 	if t.sum == nil {
 		t.sum = modN(term)
 		return
@@ -85,18 +91,18 @@ func (t *tally) add(term *big.Int) {
 	t.sum = modN(t.sum.Add(t.sum, term))
 }
 
-func (t *tally) join(other tally) {
+func (t *pointSum) join(other pointSum) {
 	t.add(other.sum)
 	t.collided = t.collided || other.collided
 }
 
-// collisions follows the additions of a pass for u·G + v·k·G, and reports which of them meet an equal or opposite point:
-// one among the multiples of G, one among those of R, or the last.
+// collisions follows the additions of a pass for u·G + v·k·G. It reports whether an addition meets an equal or opposite
+// point in each of three places: among the multiples of G, among the multiples of R, and in the final sum.
 func collisions(u, v, k *big.Int, isSpread bool) [3]bool {
 	us, vs := split(*uint256.MustFromBig(u)), split(*uint256.MustFromBig(v))
 	factors := []*big.Int{big.NewInt(1), lambda}
-	var ofG, ofR [2]tally
-	tallyOf := func(part int) int {
+	var ofG, ofR [2]pointSum
+	sumIndex := func(part int) int {
 		if isSpread {
 			return part
 		}
@@ -104,19 +110,19 @@ func collisions(u, v, k *big.Int, isSpread bool) [3]bool {
 	}
 	for _, part := range []int{1, 0} {
 		for at := uint(0); at < halfBits; at += widthG {
-			ofG[tallyOf(part)].add(times(factors[part], us[part].value(at, widthG)))
+			ofG[sumIndex(part)].add(times(factors[part], us[part].value(at, widthG)))
 		}
 	}
 	for at := halfBits - widthR; at >= 0; at -= widthR {
 		for part := range 2 {
-			ofR[tallyOf(part)].add(times(factors[part], vs[part].value(uint(at), widthR)))
+			ofR[sumIndex(part)].add(times(factors[part], vs[part].value(uint(at), widthR)))
 		}
 	}
 	if isSpread {
 		ofG[0].join(ofG[1])
 		ofR[0].join(ofR[1])
 	}
-	last := tally{sum: modN(u)}
+	last := pointSum{sum: modN(u)}
 	last.add(times(v, k))
 	return [3]bool{ofG[0].collided, ofR[0].collided, last.collided}
 }
@@ -141,7 +147,7 @@ func nearCollision(random *rand.Rand) (u, v, k *big.Int) {
 	case 5:
 		u = minus(times(v, k))
 	}
-	if v.Sign() == 0 { // No signature has that.
+	if v.Sign() == 0 { // No signature has a v of zero.
 		return nearCollision(random)
 	}
 	return u, v, k
@@ -149,6 +155,7 @@ func nearCollision(random *rand.Rand) (u, v, k *big.Int) {
 
 func colliding(random *rand.Rand) Recovery { return crafted(nearCollision(random)) }
 
+// ordinary draws a signature whose r is the x of a point on the curve.
 func ordinary(random *rand.Rand) Recovery {
 	for {
 		r := uniform(random)
@@ -158,6 +165,7 @@ func ordinary(random *rand.Rand) Recovery {
 	}
 }
 
+// kinds lists the kinds of signature that the tests draw.
 var kinds = []struct {
 	name string
 	draw func(*rand.Rand) Recovery
@@ -175,9 +183,10 @@ var kinds = []struct {
 	{"colliding", colliding},
 }
 
+// compare recovers all signatures, and checks each result against libsecp256k1.
 func compare(t *testing.T, all []Recovery) {
 	for i := range all {
-		all[i].Key[0], all[i].Valid = 1, i%2 == 0 // left from an earlier use
+		all[i].Key[0], all[i].Valid = 1, i%2 == 0 // RecoverAll must overwrite stale results.
 	}
 	RecoverAll(all)
 	for _, c := range all {
@@ -186,13 +195,14 @@ func compare(t *testing.T, all []Recovery) {
 			want = make([]byte, 65)
 		}
 		if c.Valid != (err == nil) || !bytes.Equal(c.Key[:], want[1:]) {
-			t.Fatalf("%v: digest %x, signature %x: got %x, %t, want %x, %v", using, c.Digest, c.Signature, c.Key, c.Valid, want[1:], err)
+			t.Fatalf("%v: digest %x, signature %x: got %x, %t, want %x, %v",
+				activeBackend, c.Digest, c.Signature, c.Key, c.Valid, want[1:], err)
 		}
 	}
 }
 
 // Kinds are mixed within a batch, so that a lane that spoils its neighbours is seen.
-func TestAgreesWithLibsecp256k1(t *testing.T) { inLanes(t, agreesWithLibsecp256k1) }
+func TestAgreesWithLibsecp256k1(t *testing.T) { onEverySIMDBackend(t, agreesWithLibsecp256k1) }
 
 func agreesWithLibsecp256k1(t *testing.T) {
 	for seed := range uint64(10 * *effort) {
@@ -203,7 +213,7 @@ func agreesWithLibsecp256k1(t *testing.T) {
 				all := make([]Recovery, random.IntN(41))
 				for i := range all {
 					kind := random.IntN(4)
-					if random.IntN(25) == 0 { // these are slow to make
+					if random.IntN(25) == 0 { // The last two kinds are slow to make.
 						kind = 4 + random.IntN(2)
 					}
 					all[i] = kinds[kind].draw(random)
@@ -214,8 +224,11 @@ func agreesWithLibsecp256k1(t *testing.T) {
 	}
 }
 
-// Agreement would prove nothing if the library did all the work, or if the collisions missed.
-func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) { inLanes(t, finishesOrGivesUp) }
+// Agreement with the library would prove nothing if the library did all the work, or if the crafted collisions never
+// occurred.
+func TestLanesFinishOrdinaryCasesAndGiveUpCollisions(t *testing.T) {
+	onEverySIMDBackend(t, finishesOrGivesUp)
+}
 
 func finishesOrGivesUp(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
@@ -242,17 +255,18 @@ func finishesOrGivesUp(t *testing.T) {
 				seen[isSpread][place]++
 			}
 		}
-		if done := pass(group); done != want {
+		if done := recoverPass(group); done != want {
 			t.Fatalf("finished %v, want %v, of %v", done, want, group)
 		}
 		compare(t, group)
 	}
 	if slices.Contains(seen[false][:], 0) || slices.Contains(seen[true][:], 0) {
-		t.Fatalf("some kind of collision never came up: %v in full passes, %v in half-full ones", *seen[false], *seen[true])
+		t.Fatalf("some kind of collision never came up: %v in full passes, %v in half-full ones",
+			*seen[false], *seen[true])
 	}
 }
 
-// A wrong inverse would only send signatures to the library, so agreement with that would not show it.
+// A wrong inverse would only send signatures to the library, so a comparison with the library would not reveal it.
 func TestInvertsScalars(t *testing.T) {
 	random := rand.New(rand.NewPCG(8, 8))
 	for range 50_000 * *effort {
@@ -266,9 +280,9 @@ func TestInvertsScalars(t *testing.T) {
 	}
 }
 
-func TestWithoutLanes(t *testing.T) {
-	defer func(was path) { using = was }(using)
-	using = byLibrary
+func TestLibraryBackend(t *testing.T) {
+	defer func(was backend) { activeBackend = was }(activeBackend)
+	activeBackend = backendLibrary
 	random := rand.New(rand.NewPCG(4, 4))
 	var all []Recovery
 	for _, kind := range slices.Repeat(kinds, 10) {
@@ -306,7 +320,7 @@ func FuzzAgreesWithLibsecp256k1(f *testing.F) {
 			all := slices.Repeat([]Recovery{neighbour}, int(size))
 			copy(all[lane%size].Digest[:], digest)
 			copy(all[lane%size].Signature[:], sig)
-			onEveryPath(func() { compare(t, all) })
+			onEveryBackend(func() { compare(t, all) })
 		}
 	})
 }
@@ -316,9 +330,9 @@ func BenchmarkRecoverAll(b *testing.B) {
 	for i := range all {
 		all[i] = ordinary(random)
 	}
-	onEveryPath(func() {
+	onEveryBackend(func() {
 		for _, size := range []int{1, 2, 3, 4, 6, 8, 64} {
-			b.Run(fmt.Sprint(using, "/", size), func(b *testing.B) {
+			b.Run(fmt.Sprint(activeBackend, "/", size), func(b *testing.B) {
 				b.ReportAllocs()
 				for at := 0; b.Loop(); at = (at + size) % (len(all) - size) {
 					RecoverAll(all[at : at+size])

@@ -6,8 +6,9 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// Multiplying a point by λ, a cube root of 1 modulo the group's order n, multiplies its x by beta (Gallant, Lambert
-// and Vanstone). Both a1 − b1·λ and a2 + a1·λ are 0 modulo n, and a1² + a2·b1 = n. Of the three only a2 is even.
+// These constants define the endomorphism of Gallant, Lambert and Vanstone. Multiplying a point by λ, a cube root of 1
+// modulo the group's order n, multiplies the point's x by beta. Both a1 − b1·λ and a2 + a1·λ are 0 modulo n, and a1² +
+// a2·b1 = n. Of a1, b1 and a2, only a2 is even.
 var (
 	beta = broadcast(uint256.MustFromHex("0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee"))
 
@@ -17,24 +18,26 @@ var (
 	a2    = uint256.MustFromHex("0x114ca50f7a8e2f3f657c1108d9d44cfd8")
 )
 
+// halfBits is the number of bits in each half of a split scalar.
 const halfBits = 130
 
-// A half is an odd number between −2^130 and 2^130, written so that a set bit i counts 2^i, and a clear one −2^i.
-// Any run of its bits is then an odd digit. None is zero, so every lane adds a point at every step.
+// A half is an odd number between −2^130 and 2^130, written so that a set bit i counts 2^i, and a clear bit i counts
+// −2^i. Any run of its bits is then an odd digit. No digit is zero, so every lane adds a point at every step.
 type half uint256.Int
 
 // split returns odd k1 and k2 for which k1 + k2·λ is k modulo n.
 //
-// That holds whatever c1 and c2 are. Both halves would be zero if they were k·a1/n and k·b1/n. Dividing by 2^256 in
-// place of n takes less than 1.2 from those, and rounding takes or adds at most 1. So |k1| < 2.2·(a1 + a2) and
-// |k2| < 2.2·(b1 + a1). Both are below 2^130, so it does no harm that the products wrap at 2^256.
+// The equation holds for any c1 and c2, which only decide how large the halves are. Both halves would be zero if c1 and
+// c2 were exactly k·a1/n and k·b1/n. Dividing by 2^256 instead of n lowers each by less than 1.2, and rounding changes
+// each by at most 1. So |k1| < 2.2·(a1 + a2) and |k2| < 2.2·(b1 + a1). Both bounds are below 2^130, so it does no harm
+// that the products wrap at 2^256.
 func split(k uint256.Int) [2]half {
 	var k1, k2, t uint256.Int
 	c1, c2 := highProduct(&k, a1), highProduct(&k, b1)
-	c1.AddUint64(&c1, (k[0]^c1[0]^1)&1)  // makes k1 odd
-	c2.AddUint64(&c2, (c1[0]^c2[0]^1)&1) // makes k2 odd
-	k1.Sub(&k, t.Mul(&c1, a1)).Sub(&k1, t.Mul(&c2, a2))
-	k2.Mul(&c1, b1).Sub(&k2, t.Mul(&c2, a1))
+	c1.AddUint64(&c1, (k[0]^c1[0]^1)&1)                 // makes k1 odd
+	c2.AddUint64(&c2, (c1[0]^c2[0]^1)&1)                // makes k2 odd
+	k1.Sub(&k, t.Mul(&c1, a1)).Sub(&k1, t.Mul(&c2, a2)) // k1 = k − c1·a1 − c2·a2
+	k2.Mul(&c1, b1).Sub(&k2, t.Mul(&c2, a1))            // k2 = c1·b1 − c2·a1
 	return [2]half{toHalf(&k1), toHalf(&k2)}
 }
 
@@ -47,20 +50,22 @@ func highProduct(k, m *uint256.Int) uint256.Int {
 			high, low := bits.Mul64(word, factor)
 			low, firstCarry := bits.Add64(low, carried, 0)
 			low, secondCarry := bits.Add64(low, product[i+j], 0)
-			product[i+j], carried = low, high+firstCarry+secondCarry
+			product[i+j] = low
+			carried = high + firstCarry + secondCarry
 		}
 		product[i+len(k)] = carried
 	}
 	return uint256.Int{product[4], product[5]}
 }
 
-// toHalf returns the bits v for which 2v − (2^130 − 1) is k, which is odd and in two's complement.
+// toHalf converts k, an odd number in two's complement, to a half: the bits v for which 2v − (2^130 − 1) is k.
 func toHalf(k *uint256.Int) half {
 	v := uint256.Int{2: 1 << (halfBits - 128)}
 	return half(*v.Add(&v, k).Rsh(&v, 1))
 }
 
-// digit returns what width bits, from bit at up, count in units of 2^at: 2·index + 1, negated if sign is 1.
+// digit returns the digit of width bits that starts at bit at. The digit's value is 2·index + 1, negated if sign is 1,
+// and its weight is 2^at.
 func (h *half) digit(at, width uint) (index, sign uint64) {
 	run := h[at/64]>>(at%64) | h[at/64+1]<<(64-at%64)
 	sign = ^run >> (width - 1) & 1

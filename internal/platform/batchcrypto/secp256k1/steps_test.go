@@ -1,6 +1,6 @@
 package secp256k1
 
-// These are the generated formulas with a call for each operation in the field.
+// These functions are the reference for the generated formulas. They make one call for each operation in the field.
 
 func (p *jacobian) doubleInSteps() {
 	xx, yy, xyy, t := new(element), new(element), new(element), new(element)

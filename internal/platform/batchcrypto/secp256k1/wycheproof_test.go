@@ -57,7 +57,8 @@ func loadWycheproof(t *testing.T) (vectors []wycheproofVector) {
 			valid := test.Result == "valid"
 			r, s, ok := parseStrictDER(common.FromHex(test.Sig))
 			if ok {
-				vectors = append(vectors, wycheproofVector{test.TcID, key, sha256.Sum256(common.FromHex(test.Msg)), r, s, valid})
+				digest := sha256.Sum256(common.FromHex(test.Msg))
+				vectors = append(vectors, wycheproofVector{test.TcID, key, digest, r, s, valid})
 			} else if valid {
 				t.Fatalf("the valid vector %d cannot be parsed", test.TcID)
 			}
@@ -80,18 +81,19 @@ func parseStrictDER(encoded []byte) (r, s *big.Int, ok bool) {
 	return pair.R, pair.S, err == nil && bytes.Equal(canonical, encoded) && fits(pair.R) && fits(pair.S)
 }
 
-// TestWycheproof uses recovery to verify: a signature is a key's exactly if one of the four recovery ids gives that key.
+// TestWycheproof uses recovery to verify: a signature belongs to a key exactly if one of the four recovery ids gives
+// that key.
 func TestWycheproof(t *testing.T) {
 	vectors := loadWycheproof(t)
-	onEveryPath(func() {
-		t.Run(using.String(), func(t *testing.T) {
+	onEveryBackend(func() {
+		t.Run(activeBackend.String(), func(t *testing.T) {
 			before := RecoveredByAssembly()
 			for _, vector := range vectors {
 				checkWycheproofVector(t, vector)
 			}
 			byAssembly := RecoveredByAssembly() - before
 			t.Logf("%d vectors; the assembly finished %d recoveries", len(vectors), byAssembly)
-			if (byAssembly > 0) != (using != byLibrary) {
+			if (byAssembly > 0) != (activeBackend != backendLibrary) {
 				t.Errorf("the assembly finished %d recoveries", byAssembly)
 			}
 		})
@@ -103,7 +105,7 @@ func checkWycheproofVector(t *testing.T, vector wycheproofVector) {
 	for recoveryID := range uint(4) {
 		recovery := signature(new(big.Int).SetBytes(vector.digest[:]), vector.r, vector.s, recoveryID)
 		everyLane := slices.Repeat([]Recovery{recovery}, Lanes)
-		compare(t, everyLane) // recovers, and also holds each result against libsecp256k1's
+		compare(t, everyLane) // compare recovers the keys, and checks each against libsecp256k1.
 		for lane, result := range everyLane {
 			foundKey[lane] = foundKey[lane] || result.Valid && result.Key == vector.key
 		}

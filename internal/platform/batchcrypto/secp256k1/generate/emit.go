@@ -8,22 +8,23 @@ import (
 	"strings"
 )
 
+// never is the time of the next use of a value that is no longer needed.
 const never = math.MaxInt
 
-// loopRegister holds limb k from one round of a loop to the next.
+// loopRegister returns the register that holds limb k from one round of a loop to the next.
 func (t *target) loopRegister(k int) string {
 	return t.registerName(t.registerCount - len(number{}) + k)
 }
 
 func (t *target) registerName(register int) string { return fmt.Sprint(t.registerPrefix, register) }
 
-// A constantPool is the constants of all routines.
+// A constantPool holds the constants of all routines in one file.
 type constantPool struct {
 	*target
 	words []uint64
 }
 
-// constantBytes is the room of one constant. Without broadcasts it has a copy for each lane.
+// constantBytes returns the size of one constant. On a target without broadcasts, a constant has a copy for each lane.
 func (t *target) constantBytes() int {
 	if t.broadcasts {
 		return 8
@@ -31,6 +32,7 @@ func (t *target) constantBytes() int {
 	return t.registerBytes
 }
 
+// address returns the address of the constant n, and adds n to the pool if it is new.
 func (p *constantPool) address(n uint64) string {
 	if !slices.Contains(p.words, n) {
 		p.words = append(p.words, n)
@@ -47,21 +49,31 @@ func (p *constantPool) emit(out *bytes.Buffer) {
 	fmt.Fprintf(out, "GLOBL constants<>(SB), RODATA|NOPTR, $%d\n", size)
 }
 
-// An allocator gives registers to the values of a routine, and writes its instructions. When it has no free register,
-// it takes that of the value which is needed last, and saves that value in the frame, at BX.
+// An allocator assigns registers to the values of a routine, and writes its instructions. When no register is free, it
+// evicts the value whose next use is furthest away, and spills that value to the stack frame, at BX.
 type allocator struct {
 	*target
-	code      bytes.Buffer
-	registers []*value          // what each holds
-	uses      map[*value][]int  // the steps that have yet to read each value
-	saved     map[*value]string // where a value lies outside the registers
-	frame     []*value          // what each place in the frame holds
+	code bytes.Buffer
+	// registers holds the value in each register.
+	registers []*value
+	// uses holds, for each value, the positions of the steps that have yet to read it.
+	uses map[*value][]int
+	// saved holds the location of each value that has a copy outside the allocated registers.
+	saved map[*value]string
+	// spilled holds the value in each slot of the stack frame.
+	spilled []*value
 }
 
+// emit schedules the routine, and writes its assembly to out.
 func (r *routine) emit(out *bytes.Buffer) {
-	a := &allocator{target: r.target, registers: make([]*value, r.registerCount), uses: map[*value][]int{}, saved: map[*value]string{}}
-	for home, input := range r.inputs {
-		a.saved[input] = home
+	a := &allocator{
+		target:    r.target,
+		registers: make([]*value, r.registerCount),
+		uses:      map[*value][]int{},
+		saved:     map[*value]string{},
+	}
+	for location, input := range r.inputs {
+		a.saved[input] = location
 	}
 	order := r.schedule()
 	for i, v := range order {
@@ -79,17 +91,21 @@ func (r *routine) emit(out *bytes.Buffer) {
 		a.endLoop()
 	}
 
-	fmt.Fprintf(out, "\nTEXT ·%s(SB), 0, $%d-%d\n", r.name+r.target.name, (len(a.frame)+1)*r.registerBytes, 8*len(r.arguments))
+	// The stack frame has one spare slot, so that BX can be aligned to the size of a register.
+	stackBytes := (len(a.spilled) + 1) * r.registerBytes
+	fmt.Fprintf(out, "\nTEXT ·%s(SB), 0, $%d-%d\n", r.name+r.target.name, stackBytes, 8*len(r.arguments))
 	for i, argument := range r.arguments {
 		fmt.Fprintf(out, "\tMOVQ %s+%d(FP), %s\n", argument.name, 8*i, argument.register)
 	}
-	fmt.Fprintf(out, "\tLEAQ %d(SP), BX\n\tANDQ $-%d, BX\n%s\tVZEROUPPER\n\tRET\n", r.registerBytes-1, r.registerBytes, &a.code)
+	fmt.Fprintf(out, "\tLEAQ %d(SP), BX\n\tANDQ $-%d, BX\n%s\tVZEROUPPER\n\tRET\n",
+		r.registerBytes-1, r.registerBytes, &a.code)
 }
 
 func (a *allocator) write(instruction string, operands ...string) {
 	fmt.Fprintf(&a.code, "\t%s %s\n", instruction, strings.Join(operands, ", "))
 }
 
+// beginLoop reserves the loop's registers, loads the element at SI into them, and opens the loop.
 func (a *allocator) beginLoop() {
 	a.registers = a.registers[:a.registerCount-len(number{})]
 	for k := range len(number{}) {
@@ -98,6 +114,7 @@ func (a *allocator) beginLoop() {
 	a.code.WriteString("again:\n")
 }
 
+// endLoop closes the loop, and stores the loop's registers at DI.
 func (a *allocator) endLoop() {
 	a.write("DECQ", "CX")
 	a.write("JNZ", "again")
@@ -109,62 +126,63 @@ func (a *allocator) endLoop() {
 func (a *allocator) emitStep(v *value) {
 	switch {
 	case v.isOutput():
-		a.write(a.move, a.inRegister(v.operands[0], v), v.home)
+		a.write(a.move, a.inRegister(v.operands[0], v), v.location)
 		a.markRead(v)
 	case v.multiplies():
 		a.emitMultiplication(v)
 	case v.shift > 0:
 		source := a.inRegister(v.operands[0], v)
 		a.markRead(v)
-		a.write(v.instruction, fmt.Sprint("$", v.shift), source, a.take(v, v))
+		a.write(v.instruction, fmt.Sprint("$", v.shift), source, a.allocateRegister(v, v))
 	default:
 		operands := slices.Clone(v.operands)
-		if a.target == avx2 && v.instruction == "VPADDQ" && a.place(operands[1]) == "" {
-			slices.Reverse(operands) // Only the first can stay in memory, and AVX2 is short of registers.
+		if a.target == avx2 && v.instruction == "VPADDQ" && a.registerOf(operands[1]) == "" {
+			slices.Reverse(operands) // Only the first operand can stay in memory, and AVX2 is short of registers.
 		}
 		suffix, first, second := a.sources(v, operands[0], operands[1])
 		a.markRead(v)
-		a.write(v.instruction+suffix, first, second, a.take(v, v))
+		a.write(v.instruction+suffix, first, second, a.allocateRegister(v, v))
 	}
 }
 
-// emitMultiplication adds to the register of the sum in place, if nothing else needs the sum.
+// emitMultiplication writes a multiply-add. It overwrites the addend's register if no later step needs the addend.
 func (a *allocator) emitMultiplication(v *value) {
 	first, second := v.operands[0], v.operands[1]
-	if a.place(first) != "" {
+	if a.registerOf(first) != "" {
 		first, second = second, first
 	}
 	suffix, firstSource, secondSource := a.sources(v, first, second)
 	var result string
 	if len(v.operands) == 2 {
-		result = a.take(v, v)
+		result = a.allocateRegister(v, v)
 		a.write("VPXORQ", result, result, result)
 	} else if sum := v.operands[2]; len(a.uses[sum]) == 1 {
 		result = a.inRegister(sum, v)
 		a.registers[slices.Index(a.registers, sum)] = v
 	} else {
 		source := a.inRegister(sum, v)
-		result = a.take(v, v)
+		result = a.allocateRegister(v, v)
 		a.write(a.move, source, result)
 	}
 	a.write(v.instruction+suffix, firstSource, secondSource, result)
 	a.markRead(v)
 }
 
-// sources returns the two sources of a step. The first may stay in memory, and then a constant needs the suffix.
+// sources returns the two source operands of a step. The first may stay in memory. If it is a constant that must be
+// broadcast, the instruction needs the returned suffix.
 func (a *allocator) sources(step, first, second *value) (suffix, firstSource, secondSource string) {
 	secondSource = a.inRegister(second, step)
 	switch {
-	case a.place(first) != "":
-		return "", a.place(first), secondSource
+	case a.registerOf(first) != "":
+		return "", a.registerOf(first), secondSource
 	case first.isConstant && a.broadcasts:
 		return ".BCST", a.saved[first], secondSource
 	}
 	return "", a.saved[first], secondSource
 }
 
-// place returns the register that holds v, or nothing.
-func (a *allocator) place(v *value) string {
+// registerOf returns the name of the register that holds v, or "" if there is none.
+func (a *allocator) registerOf(v *value) string {
 	if register := slices.Index(a.registers, v); register >= 0 {
 		return a.registerName(register)
 	}
@@ -174,16 +192,18 @@ func (a *allocator) place(v *value) string {
 	return ""
 }
 
+// inRegister returns the register that holds v, and loads v into one first if need be.
 func (a *allocator) inRegister(v, step *value) string {
-	if a.place(v) == "" && v.isConstant && a.broadcasts {
-		a.write("VPBROADCASTQ", a.saved[v], a.take(v, step))
+	if a.registerOf(v) == "" && v.isConstant && a.broadcasts {
+		a.write("VPBROADCASTQ", a.saved[v], a.allocateRegister(v, step))
 	}
-	if a.place(v) == "" {
-		a.write(a.move, a.saved[v], a.take(v, step))
+	if a.registerOf(v) == "" {
+		a.write(a.move, a.saved[v], a.allocateRegister(v, step))
 	}
-	return a.place(v)
+	return a.registerOf(v)
 }
 
+// markRead records that a step has read its operands.
 func (a *allocator) markRead(step *value) {
 	for _, operand := range step.operands {
 		a.uses[operand] = a.uses[operand][1:]
@@ -197,29 +217,33 @@ func (a *allocator) nextUse(v *value) int {
 	return a.uses[v][0]
 }
 
-// take gives v a register. It leaves the operands of the step in theirs, unless they have been read for the last time.
-func (a *allocator) take(v, step *value) string {
+// allocateRegister gives v a register, and spills the register's old value if that is still needed. It never evicts an
+// operand of step, unless the operand has been read for the last time.
+func (a *allocator) allocateRegister(v, step *value) string {
 	best := -1
 	for register, holder := range a.registers {
 		inUse := a.nextUse(holder) != never && slices.Contains(step.operands, holder)
-		if !inUse && (best < 0 || a.nextUse(holder) > a.nextUse(a.registers[best])) {
+		isNeededLater := best < 0 || a.nextUse(holder) > a.nextUse(a.registers[best])
+		if !inUse && isNeededLater {
 			best = register
 		}
 	}
 	if evicted := a.registers[best]; a.nextUse(evicted) != never && a.saved[evicted] == "" {
-		a.saved[evicted] = a.placeInFrame(evicted, step)
+		a.saved[evicted] = a.spillSlot(evicted, step)
 		a.write(a.move, a.registerName(best), a.saved[evicted])
 	}
 	a.registers[best] = v
 	return a.registerName(best)
 }
 
-func (a *allocator) placeInFrame(v, step *value) string {
+// spillSlot assigns v a free slot of the stack frame, and returns the slot's address.
+func (a *allocator) spillSlot(v, step *value) string {
 	isFree := func(holder *value) bool { return a.nextUse(holder) == never && !slices.Contains(step.operands, holder) }
-	i := slices.IndexFunc(a.frame, isFree)
+	i := slices.IndexFunc(a.spilled, isFree)
 	if i < 0 {
-		i, a.frame = len(a.frame), append(a.frame, nil)
+		i = len(a.spilled)
+		a.spilled = append(a.spilled, nil)
 	}
-	a.frame[i] = v
+	a.spilled[i] = v
 	return fmt.Sprintf("%d(BX)", i*a.registerBytes)
 }

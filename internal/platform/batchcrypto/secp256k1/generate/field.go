@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	limbBytes    = 64 // for eight lanes, of which AVX2 uses the first four
+	// limbBytes is the size of one limb in eight lanes, of which AVX2 uses the first four.
+	limbBytes    = 64
 	elementBytes = 5 * limbBytes
 	mask52       = 1<<52 - 1
 	mask48       = 1<<48 - 1
@@ -21,12 +22,14 @@ var (
 	elementBounds = [5]uint64{mask52, mask52, mask52, mask52, 1<<48 + 1<<8 - 1}
 )
 
-// A number is five limbs, of which limb k has the weight 2^(52k). It is an element once it has been carried.
+// A number is five limbs, of which limb k has the weight 2^(52k). After carry, a number is within the bounds of an
+// element.
 type number [5]*value
 
 // columns are a product before its reduction. Column k has the weight 2^(52k), and is nil while it is zero.
 type columns [10]*value
 
+// load returns the element that lies at an offset from the register base.
 func (r *routine) load(base string, offset int) (x number) {
 	for k := range x {
 		x[k] = r.input(limbAddress(base, offset, k), elementBounds[k])
@@ -34,6 +37,7 @@ func (r *routine) load(base string, offset int) (x number) {
 	return x
 }
 
+// store stores an element at an offset from the register base.
 func (r *routine) store(base string, offset int, x number) {
 	requireElement(x)
 	for k := range x {
@@ -62,7 +66,7 @@ func limbAddress(base string, offset, k int) string {
 func requireElement(x number) {
 	for k := range x {
 		requirePlain(x[k])
-		require(x[k].most <= elementBounds[k], "a limb may exceed the bound of an element")
+		require(x[k].upperBound <= elementBounds[k], "a limb may exceed the bound of an element")
 	}
 }
 
@@ -81,7 +85,7 @@ func (r *routine) addProduct(c columns, x, y number) columns {
 	return c
 }
 
-// square takes each product of two different limbs once, and doubles their sum.
+// square returns x². It computes each product of two different limbs once, and doubles their sum.
 func (r *routine) square(x number) (c columns) {
 	if r.target == avx2 {
 		different := r.addSplitProducts(c, x, x, func(i, j int) bool { return i < j })
@@ -95,8 +99,8 @@ func (r *routine) square(x number) (c columns) {
 	return c
 }
 
-// addToColumn adds to column k the halves that belong there, of the products of the wanted limbs i and j.
-// The low and the high halves of a long column are summed apart, so that fewer steps wait for each other.
+// addToColumn adds to column k those halves of the products x[i]·y[j] that belong there, for the wanted pairs of i and
+// j. The low and the high halves of a long column are summed separately, so that fewer steps wait for each other.
 func (r *routine) addToColumn(column *value, k int, x, y number, wanted func(i, j int) bool) *value {
 	var lows, highs [][2]*value
 	for i := range x {
@@ -133,11 +137,12 @@ func (r *routine) twice(c columns) columns {
 	return c
 }
 
-// fold moves columns 5 to 9 five columns down, times 2^260 modulo p. The multiplier reads only 52 bits of a column.
-// The other bits either join the next column before that moves, or are multiplied apart. Taking turns was fastest.
-func (r *routine) fold(c columns) number {
+// reduce turns a product into five limbs, by moving columns 5 to 9 five columns down, times 2^260 modulo p. The
+// multiplier reads only 52 bits of a column. The higher bits either join the next column before that column moves, or
+// are multiplied separately. Alternating between the two ways was fastest.
+func (r *routine) reduce(c columns) number {
 	if r.target == avx2 {
-		return r.foldDoubles(c)
+		return r.reduceDoubles(c)
 	}
 	factor := r.constant(two260)
 	moveDown := func(k int, low *value) {
@@ -159,9 +164,10 @@ func (r *routine) fold(c columns) number {
 	return number(c[:5])
 }
 
-// carry returns x as an element. The bits from 2^256 up come back at the bottom, times 2^256 modulo p.
+// carry propagates the carries of x, and returns an element. The bits from 2^256 up are added to limb 0, times 2^256
+// modulo p.
 func (r *routine) carry(x number) number {
-	x = r.madePlain(x)
+	x = r.normalize(x)
 	top := r.shiftRight(x[4], 48)
 	if r.target == avx2 {
 		x[0] = r.addSmallProduct(x[0], top, 0)
@@ -209,17 +215,17 @@ func (r *routine) negated(x number) number {
 	if r.target == avx2 {
 		return r.minus(number{}, x)
 	}
-	var most [5]uint64
+	var upperBound [5]uint64
 	for k, limb := range x {
-		most[k] = limb.most
+		upperBound[k] = limb.upperBound
 	}
-	for k, limb := range multipleOfPrime(most) {
+	for k, limb := range multipleOfPrime(upperBound) {
 		x[k] = r.subtractFrom(limb, x[k])
 	}
 	return x
 }
 
-// multipleOfPrime returns the limbs of a multiple of p, of which none is less than the given one.
+// multipleOfPrime returns the limbs of a multiple of p, each at least as large as the matching limb of least.
 func multipleOfPrime(least [5]uint64) (limbs [5]uint64) {
 	total := new(big.Int)
 	for k := 4; k >= 0; k-- {

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// The generator proves the bounds of what it writes, so that must be the assembly in use.
+// The generator proves the bounds only of its own output, so the committed assembly must equal that output.
 func TestTheAssemblyIsCurrent(t *testing.T) {
 	for target := range formulas {
 		committed, err := os.ReadFile("../" + target.file)
@@ -14,7 +14,8 @@ func TestTheAssemblyIsCurrent(t *testing.T) {
 			t.Fatal(err)
 		}
 		if !bytes.Equal(committed, assembly(target)) {
-			t.Errorf("%s is not what the generator writes; run go generate ./internal/platform/batchcrypto/secp256k1", target.file)
+			t.Errorf("%s is not what the generator writes; run go generate ./internal/platform/batchcrypto/secp256k1",
+				target.file)
 		}
 	}
 }

@@ -2,9 +2,9 @@ package main
 
 import "slices"
 
-// schedule returns the steps that the outputs need, in the order in which the target's model would start them. In each cycle the
-// model takes the earliest steps of the formula whose operands are ready, but it looks only so far ahead, because all
-// that it starts needs registers.
+// schedule returns the steps that the outputs need, in the order in which the target's model would start them. In each
+// cycle the model takes the earliest steps of the formula whose operands are ready. It looks only lookAhead steps
+// ahead, because every step that it starts needs a register.
 func (r *routine) schedule() (order []*value) {
 	waiting := r.neededSteps()
 	readyAt := map[*value]int{}
@@ -37,7 +37,8 @@ func (r *routine) schedule() (order []*value) {
 	return order
 }
 
-// neededSteps leaves out the steps on which no output depends, such as the masks of factors.
+// neededSteps returns the steps on which some output depends. It leaves out, for example, the masks of factors, which
+// the multiplier applies by itself.
 func (r *routine) neededSteps() []*value {
 	needed := map[*value]bool{}
 	for _, v := range slices.Backward(r.steps) {
@@ -49,10 +50,11 @@ func (r *routine) neededSteps() []*value {
 	return slices.DeleteFunc(slices.Clone(r.steps), func(v *value) bool { return !needed[v] })
 }
 
-// overwritesNeededInput reports whether v is an output into the place of an input that a waiting step still reads.
+// overwritesNeededInput reports whether v is an output to the location of an input that a waiting step still reads.
 func (r *routine) overwritesNeededInput(v *value, waiting []*value) bool {
 	if !v.isOutput() {
 		return false
 	}
-	return slices.ContainsFunc(waiting, func(other *value) bool { return slices.Contains(other.operands, r.inputs[v.home]) })
+	input := r.inputs[v.location]
+	return slices.ContainsFunc(waiting, func(other *value) bool { return slices.Contains(other.operands, input) })
 }

@@ -24,7 +24,12 @@ func compute(s *Scheduler, flow Flow, length time.Duration) (waited time.Duratio
 }
 
 func TestTasksStayWithinTheirShare(t *testing.T) {
-	for cores, want := range map[float64]time.Duration{2: 5 * time.Second, 1: 10 * time.Second, 0.5: 19 * time.Second, 0.1: 99 * time.Second} {
+	for cores, want := range map[float64]time.Duration{
+		2:   5 * time.Second,
+		1:   10 * time.Second,
+		0.5: 19 * time.Second,
+		0.1: 99 * time.Second,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			s, began := NewScheduler(cores), time.Now()
 			var tasks sync.WaitGroup
@@ -109,7 +114,7 @@ func TestLongCallsRunOneAtATimeAndLetShortOnesBetween(t *testing.T) {
 			t.Errorf("a short call waited %v", waited)
 		}
 		calls.Wait()
-		if place := slices.Index(finished, 2); place != 2 {
+		if position := slices.Index(finished, 2); position != 2 {
 			t.Errorf("the second client's call did not follow the one that was under way: %v", finished)
 		}
 	})

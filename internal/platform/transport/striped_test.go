@@ -15,11 +15,11 @@ import (
 // serveReplica returns the sequencer that listens, and another that can dial it.
 func serveReplica(t *testing.T) (server, replica *Transport, inbox <-chan received) {
 	network, server, inbox := serveSequencer(t)
-	return server, join(t, network, "replica"), inbox
+	return server, newTransport(t, network, "replica"), inbox
 }
 
-// Nobody reads until more has been written than one connection can hold, so the writer has to use others.
-func TestABraidSpillsOverAndKeepsItsOrder(t *testing.T) {
+// The test reads nothing until more has been written than one stripe can hold, so the writer has to use others.
+func TestAStripedConnectionSpillsOverAndKeepsItsOrder(t *testing.T) {
 	server, replica, _ := serveReplica(t)
 	content := make([]byte, 64<<20)
 	rand.Read(content)
@@ -33,16 +33,17 @@ func TestABraidSpillsOverAndKeepsItsOrder(t *testing.T) {
 	}
 	defer conn.close()
 	conn.setDeadline(time.Now().Add(time.Minute))
-	if _, err := conn.strands[1].in.Peek(1); err != nil {
+	if _, err := conn.stripes[1].in.Peek(1); err != nil {
 		t.Fatalf("nothing came on the second connection: %v", err)
 	}
-	if got, err := io.ReadAll(&chunkReader{frames: newFrameReader(conn)}); err != nil || !bytes.Equal(got, content) {
+	got, err := io.ReadAll(&chunkReader{envelopes: newEnvelopeReader(conn)})
+	if err != nil || !bytes.Equal(got, content) {
 		t.Fatalf("got %d bytes, not those that were sent: %v", len(got), err)
 	}
 }
 
 // A connection that has been idle starts slowly, so traffic that one can carry should stay on it.
-func TestABraidKeepsToOneConnectionWhileThatKeepsUp(t *testing.T) {
+func TestAStripedConnectionUsesOneStripeWhileThatKeepsUp(t *testing.T) {
 	server, replica, inbox := serveReplica(t)
 	conn, err := replica.dial(t.Context(), server.self, hello{})
 	if err != nil {
@@ -50,14 +51,15 @@ func TestABraidKeepsToOneConnectionWhileThatKeepsUp(t *testing.T) {
 	}
 	defer conn.close()
 	for range 100 {
-		if _, err := conn.Write(appendMessage(nil, &protocol.Raft{Message: make([]byte, 30<<10)})); err != nil || conn.writing != 0 {
+		_, err := conn.Write(appendMessage(nil, &protocol.Raft{Message: make([]byte, 30<<10)}))
+		if err != nil || conn.writing != 0 {
 			t.Fatalf("went to connection %d: %v", conn.writing, err)
 		}
 		<-inbox
 	}
 }
 
-// The reader may be waiting on just that one, while the writer goes on with another.
+// The reader may be waiting on the stripe that ended, while the writer goes on with another stripe.
 func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 	server, replica, inbox := serveReplica(t)
 	replica.Send("sequencer", new(protocol.Raft))
@@ -65,8 +67,8 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 	server.mu.Lock()
 	first := server.inbound["replica"]
 	server.mu.Unlock()
-	first.strands[replicaStrands/2].conn.NetConn().Close()
-	for now, began := first, time.Now(); now == first; time.Sleep(redialRest) {
+	first.stripes[replicaStripes/2].conn.NetConn().Close()
+	for now, began := first, time.Now(); now == first; time.Sleep(redialDelay) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the link was not dialled again")
 		}
@@ -76,7 +78,8 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 	}
 	replica.Send("sequencer", new(protocol.Raft))
 	got := <-inbox
-	if _, ok := got.message.(*protocol.Disconnected); ok { // unless the new braid came before the old one ended
+	// Disconnected comes first, unless the new connection arrived before the old one ended.
+	if _, ok := got.message.(*protocol.Disconnected); ok {
 		got = <-inbox
 	}
 	if _, ok := got.message.(*protocol.Raft); !ok {
@@ -84,26 +87,26 @@ func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
 	}
 }
 
-func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
+func TestStripesThatFormNoCompleteConnectionAreClosed(t *testing.T) {
 	server, replica, inbox := serveReplica(t)
 	var all []stripe
 	dial := func(from *Transport, h hello) {
-		s, err := from.dialStrand(t.Context(), server.self, h, time.Minute)
+		s, err := from.dialStripe(t.Context(), server.self, h, time.Minute)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { s.conn.Close() })
 		all = append(all, s)
 	}
-	for i := range uint8(replicaStrands - 1) {
-		dial(replica, hello{Strand: i})
+	for i := range uint8(replicaStripes - 1) {
+		dial(replica, hello{Stripe: i})
 	}
-	// None of these is the one that is missing.
-	dial(replica, hello{Strand: 3})
-	dial(replica, hello{Strand: replicaStrands})
-	dial(replica, hello{Strand: replicaStrands - 1, Braid: 1})
-	dial(join(t, server.network, "third"), hello{Strand: replicaStrands - 1})
-	dial(join(t, server.network, "gateway"), hello{Strand: 1})
+	// None of the following stripes completes that connection.
+	dial(replica, hello{Stripe: 3})
+	dial(replica, hello{Stripe: replicaStripes})
+	dial(replica, hello{Stripe: replicaStripes - 1, ConnID: 1})
+	dial(newTransport(t, server.network, "third"), hello{Stripe: replicaStripes - 1})
+	dial(newTransport(t, server.network, "gateway"), hello{Stripe: 1})
 	for i, s := range all {
 		s.conn.SetDeadline(time.Now().Add(time.Minute))
 		if _, err := s.in.ReadByte(); err != io.EOF {
@@ -112,13 +115,14 @@ func TestConnectionsThatMakeNoBraidAreClosed(t *testing.T) {
 	}
 	server.mu.Lock()
 	defer server.mu.Unlock()
-	if len(server.loose) > 0 || len(server.inbound) > 0 || len(inbox) > 0 {
-		t.Errorf("%d braids are still waiting, and %d were served", len(server.loose), len(server.inbound))
+	if len(server.partial) > 0 || len(server.inbound) > 0 || len(inbox) > 0 {
+		t.Errorf("%d connections are still waiting, and %d were served", len(server.partial), len(server.inbound))
 	}
 }
 
-func TestAPieceCannotNameAConnectionThatIsNotThere(t *testing.T) {
-	b := &stripedConn{strands: []stripe{{in: bufio.NewReader(bytes.NewReader([]byte{1, 1, 0, 0, 'a', 0, 1, 0, 0, 'b'}))}}}
+func TestASegmentCannotNameAStripeThatDoesNotExist(t *testing.T) {
+	segments := []byte{1, 1, 0, 0, 'a', 0, 1, 0, 0, 'b'} // The first header names stripe 1.
+	b := &stripedConn{stripes: []stripe{{in: bufio.NewReader(bytes.NewReader(segments))}}}
 	if got, err := io.ReadAll(b); err == nil {
 		t.Fatalf("read %q", got)
 	}

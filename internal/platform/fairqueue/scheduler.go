@@ -1,13 +1,17 @@
-// Package fairqueue keeps the work that a node does for strangers apart from the work that keeps promises.
+// Package fairqueue keeps the work that a node does for unauthenticated clients from starving the work that keeps
+// promises.
 //
-// Go's scheduler has no priorities: a thousand goroutines that serve reads leave the one that verifies legs a
-// thousandth of the process. So a goroutine that works for a stranger is a Task, and computes only during a turn,
-// which a Scheduler gives to very few tasks at once. All the others are parked.
+// Go's scheduler has no priorities: a thousand goroutines that serve reads leave a thousandth of the process to the
+// goroutine that verifies legs. So a goroutine that works for a client is a Task. A task computes only during a turn,
+// which is a permission to run that a Scheduler gives to very few tasks at once. All other tasks are parked.
 //
 // Invariants:
 //   - A task has no turn while it waits for its client, for another node, for the event loop or for a block.
-//   - Turns go by fair queuing among clients, so a client that asks for much delays mostly itself.
-//   - The nil Task needs no turns, so the same code serves callers that are not strangers.
+//   - Turns are given by fair queuing among clients, so a client that asks for much delays mostly itself.
+//   - The nil Task needs no turns, so the same code serves trusted callers.
+//
+// scheduler.go has the Scheduler and its tasks. queue.go has the fair semaphore that orders the turns. io.go wraps
+// reads, writes and HTTP handlers, so that a task gives up its turn while it waits for the network.
 package fairqueue
 
 import (
@@ -20,21 +24,27 @@ import (
 const (
 	// timeSlice is the length of a turn after which Yield lets others go first.
 	timeSlice = time.Millisecond
-	// After a turn longer than slowTurn, its client counts as slow for slowFor, and others have reservation to themselves.
-	slowTurn    = 10 * time.Millisecond
-	slowFor     = time.Second
+	// slowTurn is the length of a turn beyond which its client counts as slow.
+	slowTurn = 10 * time.Millisecond
+	// slowFor is how long a client then counts as slow.
+	slowFor = time.Second
+	// reservation is how long after a slow turn all permits are reserved for clients that are not slow.
 	reservation = 5 * time.Millisecond
-	// burst is how far a scheduler may run ahead of its share of the processor before it rests between turns.
+	// burst is how far a scheduler may run ahead of its share of the processor before it waits between turns.
 	burst = time.Second
-	// longestRest keeps one turn that the operating system stretched from closing the port for long.
-	longestRest = 500 * time.Millisecond
+	// maxThrottle bounds that wait, so that one turn that the operating system stretched cannot close the port for
+	// long.
+	maxThrottle = 500 * time.Millisecond
 )
 
 // A Scheduler gives turns to tasks.
 type Scheduler struct {
+	// cores is the tasks' share of the processor.
 	cores float64
+	// turns has one permit for each task that may run at once.
 	turns *Queue
-	long  *Queue // admits the calls of Long
+	// long bounds the calls of Long that are under way.
+	long *Queue
 
 	mu sync.Mutex
 	// paidUntil is the time at which the turns so far would have ended, had they used exactly the share.
@@ -48,20 +58,22 @@ func NewScheduler(cores float64) *Scheduler {
 	return &Scheduler{cores: cores, turns: NewQueue(atOnce), long: NewQueue(atOnce)}
 }
 
-// endTurn passes a turn on, after a rest if the tasks have used more than their share.
+// endTurn charges for a turn and releases its permit. If the tasks have run more than a burst ahead of their share, the
+// release is delayed by the excess.
 func (s *Scheduler) endTurn(turn *Permit) {
 	now := time.Now()
 	took := now.Sub(turn.since)
 
 	s.mu.Lock()
+	// A turn costs took/cores of wall time. The cost counts from paidUntil, or from the turn's start if that is later.
 	ahead := max(s.paidUntil.Sub(now), -took) + time.Duration(float64(took)/s.cores)
-	ahead = min(ahead, burst+longestRest)
+	ahead = min(ahead, burst+maxThrottle)
 	s.paidUntil = now.Add(ahead)
 	s.mu.Unlock()
 
 	passOn := func() {
 		if took > slowTurn {
-			turn.reserve()
+			turn.markSlow()
 		}
 		turn.releaseAfter(took)
 	}
@@ -72,13 +84,15 @@ func (s *Scheduler) endTurn(turn *Permit) {
 	passOn()
 }
 
-// A Task is one goroutine's work for a stranger. Only that goroutine may resume it, but any may pause or end it.
+// A Task is one goroutine's work for a client. Only that goroutine may resume the task, but any goroutine may pause or
+// end it.
 type Task struct {
 	scheduler *Scheduler
 	flow      Flow
 
-	mu    sync.Mutex
-	turn  *Permit // nil while the task is paused
+	mu sync.Mutex
+	// turn is nil while the task is paused.
+	turn  *Permit
 	ended bool
 }
 
@@ -98,8 +112,8 @@ func (t *Task) Fork() *Task {
 	return t.scheduler.NewTask(t.flow)
 }
 
-// Resume waits for a turn, unless the task has one or has ended. It cannot be cancelled, or a client could have
-// its work done outside a turn by hanging up.
+// Resume waits for a turn, unless the task has one or has ended. The wait cannot be cancelled, because a client could
+// then have its work done outside a turn by hanging up.
 func (t *Task) Resume() {
 	if t == nil {
 		return
@@ -112,8 +126,9 @@ func (t *Task) Resume() {
 	}
 }
 
-func (t *Task) beginTurn(place ticket) {
-	turn, _ := place.await(context.Background()) // fails only when its context ends
+// beginTurn waits until a queued waiter gets its permit, and makes that permit the task's turn.
+func (t *Task) beginTurn(queued waiter) {
+	turn, _ := queued.await(context.Background()) // await fails only when its context ends.
 
 	t.mu.Lock()
 	t.turn = turn
@@ -138,7 +153,7 @@ func (t *Task) Pause() {
 	}
 }
 
-// End pauses the task for good.
+// End pauses the task permanently. Later calls of Resume return at once.
 func (t *Task) End() {
 	if t == nil {
 		return
@@ -149,7 +164,8 @@ func (t *Task) End() {
 	t.Pause()
 }
 
-// Wait runs block, which waits for something and computes next to nothing, between two turns.
+// Wait gives up the turn, calls block, and waits for a new turn. The function block should wait for something, and
+// compute almost nothing.
 func (t *Task) Wait(block func()) {
 	t.Pause()
 	block()
@@ -165,7 +181,8 @@ func (t *Task) Yield() {
 	spent := t.turn != nil && time.Since(t.turn.since) >= timeSlice
 	t.mu.Unlock()
 	if spent {
-		next := t.scheduler.turns.join(t.flow) // first, so that the task goes on if nobody has a better claim
+		// The task joins the queue before it pauses, so that it continues at once if no other flow has used less time.
+		next := t.scheduler.turns.join(t.flow)
 		t.Pause()
 		t.beginTurn(next)
 	}
@@ -187,6 +204,7 @@ func Of(ctx context.Context) *Task {
 	return t
 }
 
+// flowOf returns the flow of the task that ctx carries, or the zero Flow.
 func flowOf(ctx context.Context) Flow {
 	if t := Of(ctx); t != nil {
 		return t.flow
@@ -197,8 +215,8 @@ func flowOf(ctx context.Context) Flow {
 // Wait is Task.Wait for the task of ctx.
 func Wait(ctx context.Context, block func()) { Of(ctx).Wait(block) }
 
-// Long runs work that takes many turns, and holds much memory between them. Only as many such calls are under way
-// as there are turns at once. The work must call Yield often.
+// Long runs work that takes many turns and holds much memory between them. To bound that memory, only as many calls of
+// Long are under way as there are simultaneous turns. The work must call Yield often.
 func Long(ctx context.Context, work func() error) error {
 	t := Of(ctx)
 	if t == nil {

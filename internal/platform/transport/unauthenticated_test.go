@@ -7,8 +7,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// Strangers at the peer's own address open more connections than the port allows, so some are evicted.
-func TestStrangersEvictNoPeer(t *testing.T) {
+// Unauthenticated clients at the peer's own address open more connections than the port allows, so some are evicted.
+func TestUnauthenticatedClientsEvictNoPeer(t *testing.T) {
 	defer func(before int64) { peerLimits.Connections = before }(peerLimits.Connections)
 	peerLimits.Connections = 20
 	network, _, inbox := serveSequencer(t)
@@ -19,18 +19,18 @@ func TestStrangersEvictNoPeer(t *testing.T) {
 			t.Fatalf("the sequencer got %T from %s", got.message, got.from)
 		}
 	}
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	sendFrom(gateway)
-	var strangers []net.Conn
+	var unauthenticated []net.Conn
 	for range 100 {
 		conn, err := net.Dial("tcp", network.Locate("sequencer").Peer)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		strangers = append(strangers, conn)
+		unauthenticated = append(unauthenticated, conn)
 	}
-	strangers[0].Read(make([]byte, 1)) // This returns when the oldest stranger is evicted.
+	unauthenticated[0].Read(make([]byte, 1)) // Read returns when the oldest of these connections is evicted.
 	sendFrom(gateway)
 }
 

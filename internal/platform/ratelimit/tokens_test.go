@@ -10,14 +10,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// passesOfALoneGateway returns the passes of a gateway whose address is gateway:1.
-func passesOfALoneGateway(t *testing.T) *config.NodeTokens {
+// tokensOfALoneGateway returns the node tokens of a gateway whose address is gateway:1.
+func tokensOfALoneGateway(t *testing.T) *config.NodeTokens {
 	genesis, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	genesis.Chains = genesis.Chains[:1]
 	genesis.Chains[0].Name = string(config.ChainRole)
 	for _, role := range config.Roles {
 		name := string(role)
-		topology.Nodes = append(topology.Nodes, config.Node{Name: name, Role: role, HTTP: name + ":1", Peer: name + ":2"})
+		node := config.Node{Name: name, Role: role, HTTP: name + ":1", Peer: name + ":2"}
+		topology.Nodes = append(topology.Nodes, node)
 	}
 	network, err := config.Create(t.TempDir(), genesis, topology)
 	if err != nil {
@@ -31,21 +32,21 @@ func passesOfALoneGateway(t *testing.T) *config.NodeTokens {
 }
 
 // The gateway might be removed while the WebSocket is open.
-func TestAPassEarnsAWebSocketNoAllowance(t *testing.T) {
-	UseNodeTokens(passesOfALoneGateway(t))
+func TestANodeTokenEarnsAWebSocketNoAllowance(t *testing.T) {
+	UseNodeTokens(tokensOfALoneGateway(t))
 	defer UseNodeTokens(nil)
-	gate := NewPortGuard(config.DefaultTuning().Limits, nil)
+	guard := NewPortGuard(config.DefaultTuning().Limits, nil)
 	hasAllowance := func(r *http.Request) bool {
 		AddNodeToken(r)
-		return gate.nodeClient(r, &conn{place: holding{pool: gate.connections, account: new(account)}}) != nil
+		return guard.nodeClient(r, &conn{slot: holding{pool: guard.connections, account: new(account)}}) != nil
 	}
 
 	if !hasAllowance(httptest.NewRequest(http.MethodPost, "http://gateway:1/", nil)) {
-		t.Error("a call with a pass has no allowance")
+		t.Error("a call with a node token has no allowance")
 	}
 	upgrade := httptest.NewRequest(http.MethodGet, "http://gateway:1/", nil)
 	upgrade.Header.Set("Upgrade", "websocket")
 	if hasAllowance(upgrade) {
-		t.Error("a WebSocket with a pass has a node's allowance")
+		t.Error("a WebSocket with a node token has a node's allowance")
 	}
 }

@@ -7,16 +7,18 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 )
 
-// flowSeed turns accounts and connections into the keys of flows.
+// flowSeed seeds the hashes that turn accounts and connections into a fairqueue.Flow.
 var flowSeed = maphash.MakeSeed()
 
-// Schedule makes all work for the gate's connections take turns, from their first byte. Call it before serving.
+// Schedule makes all work for the guard's connections run in the scheduler's turns, from their first byte. Call it
+// before serving.
 func (g *PortGuard) Schedule(s *fairqueue.Scheduler) {
 	g.scheduler = s
 	g.schedulesConnections = true
 }
 
-// ScheduleTasks is Schedule for a port that is itself on the way of a promise. There only NewTask's tasks take turns.
+// ScheduleTasks is Schedule for a port that is on the hot path. On such a port, only the tasks of Client.NewTask wait
+// for turns.
 func (g *PortGuard) ScheduleTasks(s *fairqueue.Scheduler) { g.scheduler = s }
 
 // NewTask returns a paused task that works for the client.
@@ -28,16 +30,18 @@ func (c *Client) NewTask() *fairqueue.Task {
 	if c.relayedConnection != "" {
 		flow.Connection = maphash.String(flowSeed, c.relayedConnection)
 	}
-	return c.gate.scheduler.NewTask(flow)
+	return c.guard.scheduler.NewTask(flow)
 }
 
 func flowOf(a *account, c *conn) fairqueue.Flow {
 	return fairqueue.Flow{Client: maphash.Comparable(flowSeed, a), Connection: maphash.Comparable(flowSeed, c)}
 }
 
+// Read gives up the connection's turn while it waits for the client.
 func (c *conn) Read(p []byte) (int, error) {
 	task := c.task.Load()
-	// With a read of one byte, net/http watches for a hangup. That goroutine then ends, and would keep the turn.
+	// net/http watches for a hangup with a read of one byte. The goroutine that makes this read ends afterwards, so it
+	// must not take a turn, which it would never give back.
 	if len(p) == 1 {
 		task.Pause()
 		return c.Conn.Read(p)
@@ -53,8 +57,9 @@ func (c *conn) CloseWrite() error {
 	return c.Conn.CloseWrite()
 }
 
-// handOver sets the connection's task aside while a handler runs, which has a task of its own.
-func (c *conn) handOver() (takeBack func()) {
+// detachTask pauses the connection's task and sets it aside while a handler runs, because the handler has a task of its
+// own. The returned function restores and resumes the task.
+func (c *conn) detachTask() (reattach func()) {
 	task := c.task.Swap(nil)
 	task.Pause()
 	return func() {

@@ -20,8 +20,11 @@ func TestABucketGivesABurstAndThenItsRate(t *testing.T) {
 }
 
 func TestAnIPv6NetworkIsOneAddress(t *testing.T) {
-	of := func(ip string) [16]byte { return subscriber(net.ParseIP(ip)) }
-	if of("2001:db8::1") != of("2001:db8::2") || of("2001:db8::1") == of("2001:db8:0:1::1") || of("10.0.0.1") == of("10.0.0.2") {
+	of := func(ip string) [16]byte { return addressKey(net.ParseIP(ip)) }
+	splitsANetwork := of("2001:db8::1") != of("2001:db8::2")
+	joinsTwoNetworks := of("2001:db8::1") == of("2001:db8:0:1::1")
+	joinsIPv4Addresses := of("10.0.0.1") == of("10.0.0.2")
+	if splitsANetwork || joinsTwoNetworks || joinsIPv4Addresses {
 		t.Fatal("addresses are grouped wrongly")
 	}
 }

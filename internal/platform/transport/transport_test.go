@@ -29,9 +29,9 @@ func serveSequencer(t *testing.T) (*config.Network, *Transport, <-chan received)
 	if err != nil {
 		t.Fatal(err)
 	}
-	network := create(t, listener.Addr().String())
+	network := createNetwork(t, listener.Addr().String())
 	inbox := make(chan received, 4*queueLength)
-	sequencer := join(t, network, "sequencer")
+	sequencer := newTransport(t, network, "sequencer")
 	go sequencer.Serve(listener, func(from string, messages []any) {
 		for _, message := range messages {
 			inbox <- received{from, message}
@@ -40,15 +40,20 @@ func serveSequencer(t *testing.T) (*config.Network, *Transport, <-chan received)
 	return network, sequencer, inbox
 }
 
-func create(t testing.TB, address string) *config.Network {
+// createNetwork creates a network with one node of each role, named after the role, and two more sequencers, all at one
+// address.
+func createNetwork(t testing.TB, address string) *config.Network {
 	g, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(config.ChainRole)
 	for _, role := range config.Roles {
-		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
+		node := config.Node{Name: string(role), Role: role, HTTP: address, Peer: address}
+		topology.Nodes = append(topology.Nodes, node)
 	}
-	topology.Nodes = append(topology.Nodes, config.Node{Name: "replica", Role: config.Sequencer, HTTP: address, Peer: address})
-	topology.Nodes = append(topology.Nodes, config.Node{Name: "third", Role: config.Sequencer, HTTP: address, Peer: address})
+	for _, name := range []string{"replica", "third"} {
+		sequencer := config.Node{Name: name, Role: config.Sequencer, HTTP: address, Peer: address}
+		topology.Nodes = append(topology.Nodes, sequencer)
+	}
 	network, err := config.Create(t.TempDir(), g, topology)
 	if err != nil {
 		t.Fatal(err)
@@ -56,7 +61,8 @@ func create(t testing.TB, address string) *config.Network {
 	return network
 }
 
-func join(t testing.TB, network *config.Network, name string) *Transport {
+// newTransport returns the Transport of a node, which is closed when the test ends.
+func newTransport(t testing.TB, network *config.Network, name string) *Transport {
 	m, err := New(network, name, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -73,7 +79,7 @@ func appendMessage(b []byte, message any) []byte {
 
 func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
 	network, _, inbox := serveSequencer(t)
-	gateway := join(t, network, "gateway")
+	gateway := newTransport(t, network, "gateway")
 	for i := range uint64(500) {
 		gateway.Send("sequencer", &protocol.Submit{Frame: i, Requests: make([]byte, i*10)})
 	}
@@ -89,9 +95,14 @@ func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
 }
 
 func TestARoleCannotSendAnothersMessages(t *testing.T) {
-	for name, message := range map[string]any{"chain": &protocol.Submit{}, "gateway": &protocol.Pong{}, "settlement": &protocol.Raft{}, "oracle": &protocol.SettlementStatus{}} {
+	for name, message := range map[string]any{
+		"chain":      &protocol.Submit{},
+		"gateway":    &protocol.Pong{},
+		"settlement": &protocol.Raft{},
+		"oracle":     &protocol.SettlementStatus{},
+	} {
 		network, _, inbox := serveSequencer(t)
-		join(t, network, name).Send("sequencer", message)
+		newTransport(t, network, name).Send("sequencer", message)
 		if _, ok := (<-inbox).message.(*protocol.Disconnected); !ok {
 			t.Errorf("a %s got %T through", name, message)
 		}
@@ -100,17 +111,17 @@ func TestARoleCannotSendAnothersMessages(t *testing.T) {
 
 func TestAGatewayCannotFillTheLogWithOneFrame(t *testing.T) {
 	network, _, inbox := serveSequencer(t)
-	join(t, network, "gateway").Send("sequencer", &protocol.Submit{Requests: make([]byte, smallFrameBytes)})
+	newTransport(t, network, "gateway").Send("sequencer", &protocol.Submit{Requests: make([]byte, smallEnvelopeBytes)})
 	if _, ok := (<-inbox).message.(*protocol.Disconnected); !ok {
 		t.Fatal("the frame got through")
 	}
 }
 
-// A node takes its peers for others, so a copy of itself would be an index out of range.
-func TestANodesOwnCertificateIsNoPeers(t *testing.T) {
+// A node assumes that every peer is another node, so a peer with the node's own name would cause an index out of range.
+func TestANodeRefusesAPeerWithItsOwnCertificate(t *testing.T) {
 	network, _, _ := serveSequencer(t)
 	self, _ := network.Node("sequencer")
-	conn, err := join(t, network, self.Name).dial(t.Context(), self, hello{})
+	conn, err := newTransport(t, network, self.Name).dial(t.Context(), self, hello{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -121,16 +132,20 @@ func TestANodesOwnCertificateIsNoPeers(t *testing.T) {
 	}
 }
 
-func TestAStrangerIsTurnedAway(t *testing.T) {
+func TestACertificateOfAnotherAuthorityIsRefused(t *testing.T) {
 	network, sequencer, _ := serveSequencer(t)
 	sequencer.Offer("secret", func(_ config.Node, _ []byte, w io.Writer) error {
-		t.Error("a stranger was served")
+		t.Error("an impostor was served")
 		return nil
 	})
-	// The stranger has a well-formed certificate with a real node's name, from another authority.
-	stranger := join(t, create(t, network.Nodes[0].Peer), "gateway")
-	stranger.tls.InsecureSkipVerify = true
-	if stranger.Fetch(t.Context(), "sequencer", "secret", nil, func(in *bufio.Reader) error { _, err := io.ReadAll(in); return err }) == nil {
+	// The impostor has a well-formed certificate with a real node's name, from another authority.
+	impostor := newTransport(t, createNetwork(t, network.Nodes[0].Peer), "gateway")
+	impostor.tls.InsecureSkipVerify = true
+	readAll := func(in *bufio.Reader) error {
+		_, err := io.ReadAll(in)
+		return err
+	}
+	if impostor.Fetch(t.Context(), "sequencer", "secret", nil, readAll) == nil {
 		t.Fatal("the fetch succeeded")
 	}
 }
@@ -138,7 +153,7 @@ func TestAStrangerIsTurnedAway(t *testing.T) {
 func TestANodeOfAnotherVersionIsTurnedAway(t *testing.T) {
 	network, _, _ := serveSequencer(t)
 	self, _ := network.Node("sequencer")
-	newer := join(t, network, "gateway")
+	newer := newTransport(t, network, "gateway")
 	newer.tls.NextProtos = []string{"keelhaul/next"}
 	if conn, err := newer.dial(t.Context(), self, hello{}); err == nil {
 		conn.close()
@@ -146,7 +161,7 @@ func TestANodeOfAnotherVersionIsTurnedAway(t *testing.T) {
 	}
 }
 
-func TestATransferEndsWithTheSendersVerdict(t *testing.T) {
+func TestATransferEndsWithTheSendersResult(t *testing.T) {
 	network, sequencer, _ := serveSequencer(t)
 	content := bytes.Repeat([]byte("keelhaul"), writeBytes/3)
 	sequencer.Offer("file", func(asker config.Node, argument []byte, w io.Writer) error {
@@ -157,7 +172,8 @@ func TestATransferEndsWithTheSendersVerdict(t *testing.T) {
 	})
 	var got []byte
 	fetch := func(argument []byte) error {
-		return join(t, network, config.OperatorName).Fetch(t.Context(), "sequencer", "file", argument, func(in *bufio.Reader) (err error) {
+		operator := newTransport(t, network, config.OperatorName)
+		return operator.Fetch(t.Context(), "sequencer", "file", argument, func(in *bufio.Reader) (err error) {
 			got, err = io.ReadAll(in)
 			return err
 		})
@@ -170,18 +186,19 @@ func TestATransferEndsWithTheSendersVerdict(t *testing.T) {
 	}
 }
 
-func FuzzFrames(f *testing.F) {
+func FuzzEnvelopes(f *testing.F) {
 	for _, route := range protocol.Routes {
-		f.Add(appendFrame(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))
+		f.Add(appendEnvelope(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))
 	}
-	f.Fuzz(func(t *testing.T, frame []byte) {
+	f.Fuzz(func(t *testing.T, envelope []byte) {
 		var message any
 		var err error
-		fuzztest.LimitAllocations(t, frame, func() {
-			message, err = newFrameReader(bytes.NewReader(frame)).message(func(*protocol.Route) bool { return true })
+		fuzztest.LimitAllocations(t, envelope, func() {
+			in := newEnvelopeReader(bytes.NewReader(envelope))
+			message, err = in.message(func(*protocol.Route) bool { return true })
 		})
-		if err == nil && !bytes.HasPrefix(frame, appendMessage(nil, message)) {
-			t.Fatal("a frame has two encodings")
+		if err == nil && !bytes.HasPrefix(envelope, appendMessage(nil, message)) {
+			t.Fatal("a message has two encodings")
 		}
 	})
 }

@@ -1,0 +1,213 @@
+// Package ratelimit bounds what one client can cost a node in connections, calls and memory. It keeps limits for each
+// connection, address, API key and sender.
+//
+// Invariants:
+//   - The package's memory is bounded, however many clients come, and small calls share no lock.
+//   - A connection that exceeds its own rate is slowed and never refused, so a client that pipelines keeps its order
+//     and loses nothing.
+//   - Nothing that a client sends spends the allowance of another address, API key or sender.
+//   - A client that holds memory or connections cannot keep other clients from getting some: see pool.
+//
+// guard.go has the PortGuard, which accepts connections and gives each request a Client; start there. client.go charges
+// a Client for calls and memory. bucket.go has the token buckets behind all rates, and pool.go shares out memory and
+// connections. tokens.go recognizes the requests of other nodes, scheduling.go connects clients to package fairqueue,
+// load.go measures clients for load shedding, and senders.go limits the promises of each sender.
+package ratelimit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+)
+
+const (
+	// UnitBytes is how many bytes of a message cost one unit, which is the cost of one call.
+	UnitBytes = 1 << 10
+	// mistakeUnits is what a mistake costs its connection, so invalid requests get a twentieth of the rate.
+	mistakeUnits = 20
+
+	// unpooledBytes is the memory that each client may hold outside any pool. It is enough for one small call and its
+	// result.
+	unpooledBytes = 96 << 10
+
+	// burst is how far an address, API key or sender may run ahead of its rate before it is refused.
+	burst = time.Second
+	// connectionBurst is how far a connection may run ahead of its rate before it is slowed.
+	connectionBurst = 250 * time.Millisecond
+)
+
+// A Client is the source of one HTTP request or one WebSocket, with its limits. The nil Client has no limits.
+type Client struct {
+	guard *PortGuard
+	conn  *conn
+	// account is the account of the client's API key or node, or else of its address.
+	account *account
+	// key is nil if the client has no API key.
+	key *keyAccount
+	// rate is the account's limit, in units a second.
+	rate int64
+	// viaNode is set if the request has a valid node token, and so has no limit on its rate.
+	viaNode bool
+
+	// relayedConnection is the value of connectionHeader, if a gateway relays the request.
+	relayedConnection string
+
+	mu sync.Mutex
+	// held is all the memory that the client holds, in bytes, including the unpooled part.
+	held int64
+	// memory holds the bytes beyond unpooledBytes.
+	memory holding
+	// relays holds the client's calls to other nodes that are under way.
+	relays holding
+	// pooled is set once memory or relays has been used. Until then, close need not lock the pools.
+	pooled bool
+	closed bool
+}
+
+func (g *PortGuard) newClient(conn *conn, account *account, memory *pool) *Client {
+	return &Client{
+		guard: g, conn: conn, account: account,
+		memory: holding{pool: memory, account: account, conn: conn},
+		relays: holding{pool: g.relays, account: account, conn: conn},
+	}
+}
+
+type clientKey struct{}
+
+// Of returns the client of a request that came through PortGuard.Serve, or nil.
+func Of(ctx context.Context) *Client {
+	c, _ := ctx.Value(clientKey{}).(*Client)
+	return c
+}
+
+// Wait slows a connection that has exceeded its rate. It returns when the connection may be read again, or when ctx has
+// ended.
+func (c *Client) Wait(ctx context.Context) {
+	wait := c.Delay()
+	if wait <= 0 {
+		return
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+}
+
+// Delay returns how long Wait would wait. A result of zero or less means no wait.
+func (c *Client) Delay() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return c.conn.calls.debt(time.Now()) - connectionBurst
+}
+
+// Admit charges the connection and the account for a message, and reports whether the account can afford it.
+func (c *Client) Admit(units int) bool {
+	if c == nil || c.viaNode {
+		return true
+	}
+	now := time.Now()
+	c.conn.calls.spend(now, int64(units), c.guard.limits.ConnectionRate)
+	return c.account.calls.take(now, int64(units), c.rate)
+}
+
+// ChargeMistake charges for something that a careful client seldom sends, such as a malformed request. Only the
+// connection pays, so that honest clients at the same address do not.
+func (c *Client) ChargeMistake() {
+	if c != nil && !c.viaNode {
+		c.conn.calls.spend(time.Now(), mistakeUnits, c.guard.limits.ConnectionRate)
+	}
+}
+
+// Hold reserves memory for the client, and reports whether it succeeded. The client keeps the memory until Release, or
+// until its request ends. If other clients are evicted to make room, Hold waits until their requests have ended, and
+// pauses the caller's task meanwhile.
+func (c *Client) Hold(task *fairqueue.Task, bytes int64) bool {
+	if c == nil {
+		return true
+	}
+	c.mu.Lock()
+	evicted, ok := c.take(&c.memory, pooledPart(c.held+bytes)-pooledPart(c.held))
+	if ok {
+		c.held += bytes
+	}
+	c.mu.Unlock()
+	c.evict(task, evicted)
+	return ok
+}
+
+// Release gives back what Hold took.
+func (c *Client) Release(bytes int64) {
+	if c == nil || bytes == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if pooled := pooledPart(c.held) - pooledPart(c.held-bytes); pooled > 0 {
+		c.memory.release(pooled)
+	}
+	c.held -= bytes
+}
+
+// pooledPart returns how many of a client's held bytes count against the pool of memory.
+func pooledPart(held int64) int64 { return max(held-unpooledBytes, 0) }
+
+// BeginRelay reports whether one more call to another node may be made for the client. It counts until EndRelay.
+func (c *Client) BeginRelay(task *fairqueue.Task) bool {
+	if c == nil {
+		return true
+	}
+	c.mu.Lock()
+	evicted, ok := c.take(&c.relays, 1)
+	c.mu.Unlock()
+	c.evict(task, evicted)
+	return ok
+}
+
+// EndRelay gives back what BeginRelay took.
+func (c *Client) EndRelay() {
+	if c != nil {
+		c.relays.release(1)
+	}
+}
+
+// take adds amount to one of the client's holdings, as holding.take does. The caller holds c.mu.
+func (c *Client) take(h *holding, amount int64) (evicted []*holding, ok bool) {
+	if c.closed || amount == 0 {
+		return nil, !c.closed
+	}
+	c.pooled = true
+	return h.take(amount)
+}
+
+// evict closes the connections of evicted holdings. It waits until their requests have ended, or the client's own
+// connection is closed.
+func (c *Client) evict(task *fairqueue.Task, evicted []*holding) {
+	if len(evicted) == 0 {
+		return
+	}
+	task.Pause() // The evicted requests need turns in order to end.
+	defer task.Resume()
+	for _, h := range evicted {
+		h.conn.abort()
+	}
+	for _, h := range evicted {
+		select {
+		case <-h.ended:
+		case <-c.conn.ctx.Done():
+		}
+	}
+}
+
+// close gives back everything that the client holds, when its request has ended.
+func (c *Client) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	if c.pooled {
+		c.memory.end()
+		c.relays.end()
+	}
+}

@@ -1,0 +1,298 @@
+package ratelimit
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
+)
+
+// maxRelays bounds the calls that a gateway has under way at other nodes for its clients. Each takes a connection.
+const maxRelays = 2048
+
+// A PortGuard enforces the limits on the clients of one port.
+type PortGuard struct {
+	limits config.Limits
+	// addresses holds the accounts of client addresses, by addressKey.
+	addresses table[[16]byte, account]
+	// nodeAccounts holds the accounts of other nodes, and of the users for whom gateways relay calls.
+	nodeAccounts table[string, account]
+	// keys holds the accounts of API keys, by the SHA-256 hash of the key.
+	keys map[common.Hash]*keyAccount
+
+	connections *pool // open connections of unauthenticated clients
+	relays      *pool // calls to other nodes that are under way for clients
+	memory      *pool // bytes held for clients' requests
+	nodeMemory  *pool // bytes held for other nodes' own requests
+
+	// scheduler shares the processor among clients. It is nil if their work is not scheduled.
+	scheduler *fairqueue.Scheduler
+	// schedulesConnections is set if all work for a connection is scheduled, from its first byte.
+	schedulesConnections bool
+}
+
+// An account holds the usage of one address, API key or node, over all its connections.
+type account struct {
+	calls, dials bucket
+	// refusals counts recent refusals in overload: see Client.NoteRefusal.
+	refusals bucket
+	// load counts the units that have no answer yet: see Client.Begin.
+	load gauge
+}
+
+// A keyAccount is the account of an API key, with the key's own rate.
+type keyAccount struct {
+	account
+	name string
+	rate int64
+}
+
+// NewPortGuard returns a guard that enforces limits and accepts the given API keys.
+func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
+	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
+	maxConnections := min(limits.Connections, descriptorsForClients())
+	g := &PortGuard{
+		limits:       limits,
+		addresses:    newTable[[16]byte, account](1 << 16),
+		nodeAccounts: newTable[string, account](1 << 16),
+		keys:         map[common.Hash]*keyAccount{},
+		connections:  newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
+		relays:       newPool(maxRelays, maxRelays, sizeWeightedByAge),
+		memory:       newPool(memory, addressMemory, sizeWeightedByAge),
+		nodeMemory:   newPool(addressMemory, addressMemory, sizeWeightedByAge),
+	}
+	for _, key := range keys {
+		g.keys[key.SHA256] = &keyAccount{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}
+	}
+	return g
+}
+
+// descriptorsForClients returns how many file descriptors clients' connections may take, which is half of the process's
+// limit. The node needs the rest for its files and its peers.
+func descriptorsForClients() int64 {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt64
+	}
+	return int64(files.Cur / 2)
+}
+
+// Listen wraps the TCP listener of a port that speaks TLS. Beyond the limits on connections, each new connection evicts
+// another. An address that asks for handshakes too often is refused.
+func (g *PortGuard) Listen(l net.Listener) net.Listener {
+	return listener{Listener: l, guard: g, limitDials: true}
+}
+
+// A listener accepts only the connections that its guard admits.
+type listener struct {
+	net.Listener
+	guard *PortGuard
+	// limitDials turns on the limit on each address's rate of new connections.
+	limitDials bool
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		raw, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if c := l.admit(raw.(*net.TCPConn)); c != nil {
+			return c, nil
+		}
+		raw.Close()
+	}
+}
+
+// admit takes a slot in the pool of connections for raw, and evicts other connections if need be. It returns nil if the
+// connection is refused.
+func (l listener) admit(raw *net.TCPConn) *conn {
+	g := l.guard
+	now := time.Now()
+	c := &conn{Conn: poll.NewConn(raw), addressKey: addressKey(raw.RemoteAddr().(*net.TCPAddr).IP)}
+	c.address = g.addresses.slot(c.addressKey)
+	if l.limitDials && !c.address.dials.take(now, 1, g.limits.AddressConnections) {
+		return nil
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.calls.spend(now, 0, 1) // Spending nothing starts the connection's idle time, which idleTimeOrDebt reads.
+	c.slot = holding{pool: g.connections, account: c.address, conn: c}
+	evicted, ok := c.slot.take(1)
+	for _, h := range evicted {
+		h.conn.abort()
+	}
+	if !ok {
+		c.cancel()
+		return nil
+	}
+	if g.schedulesConnections {
+		c.task.Store(g.scheduler.NewTask(flowOf(c.address, c)))
+	}
+	return c
+}
+
+// Trust exempts a connection from the limits of the PortGuard that accepted it. Call it once the peer has
+// authenticated.
+func Trust(accepted net.Conn) {
+	if c, ok := accepted.(*conn); ok {
+		c.slot.end()
+		c.task.Swap(nil).End()
+	}
+}
+
+// addressKey returns the part of an IP address that its owner cannot vary: all of an IPv4 address, or the first 64 bits
+// of an IPv6 address.
+func addressKey(ip net.IP) [16]byte {
+	if ip.To4() == nil {
+		ip = ip.Mask(net.CIDRMask(64, 128))
+	}
+	return [16]byte(ip.To16())
+}
+
+// A conn is a connection that a PortGuard has admitted.
+type conn struct {
+	*poll.Conn
+	addressKey [16]byte
+	// address is the account of the remote address.
+	address *account
+	// slot is the connection's holding in the pool of connections.
+	slot holding
+	// calls measures the connection against its own rate.
+	calls bucket
+	load  gauge
+	// ctx ends when the connection is closed, and ends the contexts of its requests.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// task is the task that does the TLS handshake and parses HTTP headers. It is nil while a handler runs, and if the
+	// connection is not scheduled.
+	task atomic.Pointer[fairqueue.Task]
+}
+
+func (c *conn) Close() error {
+	c.cancel()
+	c.slot.end()
+	defer c.task.Load().End()
+	return c.Conn.Close()
+}
+
+// abort closes the connection, and drops what the kernel has not yet sent. Both steps fail only if the connection is
+// closed already.
+func (c *conn) abort() {
+	_ = c.SetLinger(0)
+	_ = c.Close()
+}
+
+type connKey struct{}
+
+// Serve runs server on a TCP listener, with TLS unless settings is nil, and gives each request its Client.
+func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
+	if settings != nil {
+		l = tls.NewListener(g.Listen(l), settings)
+	} else {
+		// A plain connection costs no more than a request. A limit on dials would only let one client shut out the
+		// nodes and other clients that share its address.
+		l = listener{Listener: l, guard: g}
+	}
+	server.ReadHeaderTimeout = 10 * time.Second
+	server.ReadTimeout = 30 * time.Second
+	server.IdleTimeout = 2 * time.Minute
+	server.MaxHeaderBytes = 16 << 10
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		if secure, ok := c.(*tls.Conn); ok {
+			c = secure.NetConn()
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		context.AfterFunc(c.(*conn).ctx, cancel)
+		return context.WithValue(ctx, connKey{}, c)
+	}
+	next := g.serveInTurns(server.Handler)
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.serve(w, r, next) })
+	return server.Serve(l)
+}
+
+// serve identifies the client of a request, applies its limits, and calls next with the Client in the request's
+// context.
+func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
+	conn := r.Context().Value(connKey{}).(*conn)
+	c := g.nodeClient(r, conn)
+	if g.schedulesConnections {
+		reattach := conn.detachTask()
+		defer reattach()
+	}
+	if c == nil {
+		var known bool
+		c, known = g.publicClient(r, conn)
+		c.Wait(r.Context())
+		if !known {
+			const advice = "this API key is not known here; correct it, or send none"
+			c.refuse(w, http.StatusUnauthorized, refusal.Malformed, advice)
+			return
+		}
+	}
+	defer c.close()
+	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
+	// than a call, so it is charged like a mistake.
+	if !isRPC(r) && !c.Admit(mistakeUnits) {
+		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
+		return
+	}
+	next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientKey{}, c)))
+}
+
+// publicClient returns the client of a request that has no node token. It reports false if the request has an unknown
+// API key, and the client is then that of the address.
+func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok bool) {
+	text := apiKeyOf(r)
+	hasKey := text != "" && len(g.keys) > 0
+	if hasKey {
+		if key := g.keys[sha256.Sum256([]byte(text))]; key != nil {
+			c = g.newClient(conn, &key.account, g.memory)
+			c.key = key
+			c.rate = key.rate
+			return c, true
+		}
+	}
+	c = g.newClient(conn, conn.address, g.memory)
+	c.rate = g.limits.AddressRate
+	return c, !hasKey
+}
+
+// isRPC reports whether a request is a JSON-RPC call or opens a JSON-RPC WebSocket.
+func isRPC(r *http.Request) bool {
+	isPostOrUpgrade := r.Method == http.MethodPost || r.Header.Get("Upgrade") != ""
+	hasRPCPath := r.URL.Path == "/" || strings.HasPrefix(r.URL.Path, "/chain/")
+	return isPostOrUpgrade && hasRPCPath
+}
+
+// apiKeyOf returns the request's API key, or "". The key may be in the URL, because wallets and browsers' WebSockets
+// let their users set nothing else.
+func apiKeyOf(r *http.Request) string {
+	if key, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
+		return key
+	}
+	return r.URL.Query().Get("key")
+}
+
+// refuse answers an HTTP request with a JSON-RPC error, and charges the connection for a mistake.
+func (c *Client) refuse(w http.ResponseWriter, status int, reason refusal.Reason, message string) {
+	c.ChargeMistake()
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.WriteHeader(status)
+	fmt.Fprintf(w, `{"jsonrpc":"2.0","id":null,"error":{"code":%d,"message":%q,"data":{"reason":%q}}}`,
+		reason.Code(), message, reason.String())
+}

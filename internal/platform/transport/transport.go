@@ -1,0 +1,182 @@
+// Package transport carries the messages of package protocol between nodes, over mutual TLS.
+//
+// Invariants:
+//   - A peer is identified by the name in its certificate, and may send only what protocol.Routes allows its role.
+//   - Sending never blocks. Messages are dropped while the peer is unreachable or far behind, and the protocols above
+//     this package cope with the loss.
+//   - Messages to one peer arrive in order, except across a redial. SendNow may overtake Send, because SendNow always
+//     writes at once, while Send may leave a message to the link's goroutine.
+//   - A connection carries messages only from the node that dialled it. A gateway's connection is the exception, and
+//     carries messages both ways.
+//
+// From top to bottom, a message passes through these files:
+//   - link.go has Send, SendNow, and the queue and redialling for one peer.
+//   - envelope.go encodes and decodes messages.
+//   - striped.go spreads one stream of bytes over several TLS connections.
+//   - socket.go and sys_linux.go are the non-blocking TCP socket beneath TLS.
+//
+// transport.go dials, and serve.go accepts connections and delivers their messages. gateways.go has the two-way links
+// of gateways, transfer.go streams data that is too large for a message, and fault.go injects failures for tests.
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// version is the ALPN protocol name of every connection, so that nodes with different wire formats refuse each other.
+const version = "keelhaul/6"
+
+const (
+	// handshakeTimeout bounds the TLS handshakes and hellos of all stripes of one connection.
+	handshakeTimeout = 2 * time.Second
+	// connectTimeout bounds one TCP connect. The kernel repeats a lost SYN only after a second, so a fresh attempt is
+	// sooner.
+	connectTimeout = 500 * time.Millisecond
+)
+
+// A Transport is one node's connections to the others.
+type Transport struct {
+	network  *config.Network
+	self     config.Node
+	identity *config.Identity
+	tls      *tls.Config
+	log      *slog.Logger
+	ctx      context.Context
+	close    context.CancelFunc
+	// links has a link to each node with a peer port, by name. The map never changes after New.
+	links map[string]*link
+	// gateways holds the *gatewayLink of each connected gateway, by name.
+	gateways sync.Map
+	faults   faults
+	// coalesceFor is the period given to CoalesceReads, or zero.
+	coalesceFor time.Duration
+
+	// mu guards the three maps below.
+	mu sync.Mutex
+	// offers holds the transfers that peers may fetch, by name.
+	offers map[string]Transfer
+	// inbound holds the newest connection on which each peer sends messages, by the peer's name.
+	inbound map[string]*stripedConn
+	// partial holds the accepted connections that still lack some of their stripes.
+	partial map[partialKey]*partialConn
+}
+
+// New returns a Transport that sends and fetches under the given name, which is a node's name or config.OperatorName.
+func New(network *config.Network, name string, log *slog.Logger) (*Transport, error) {
+	identity, err := network.Identity(name)
+	if err != nil {
+		return nil, err
+	}
+	settings := identity.TLS()
+	settings.NextProtos = []string{version}
+	// Small TLS records let a browser start early, but a message is useful only when it is complete.
+	settings.DynamicRecordSizingDisabled = true
+	t := &Transport{
+		network: network, identity: identity, tls: settings, log: log,
+		links:   map[string]*link{},
+		offers:  map[string]Transfer{},
+		inbound: map[string]*stripedConn{},
+		partial: map[partialKey]*partialConn{},
+	}
+	t.self, _ = network.Node(name)
+	t.ctx, t.close = context.WithCancel(context.Background())
+	for _, peer := range network.Nodes {
+		if peer.Role.HasPeerPort() {
+			t.links[peer.Name] = &link{transport: t, peer: peer}
+		}
+	}
+	return t, nil
+}
+
+// CoalesceReads makes a busy connection sleep for up to period after each read, so that its messages are delivered in
+// batches and cost few wake-ups. It is off by default because it adds latency; turn it on for a node that is not on the
+// hot path (journal/legs-first.md). Call it before Serve.
+func (t *Transport) CoalesceReads(period time.Duration) { t.coalesceFor = period }
+
+// Close ends every connection.
+func (t *Transport) Close() { t.close() }
+
+// A hello is the first envelope on each stripe. It says what the connection is for, and which stripe this is.
+type hello struct {
+	// Transfer names the transfer that the dialler fetches. It is empty if the connection carries messages.
+	Transfer string
+	// Argument is passed to the Transfer function.
+	Argument []byte
+	// ConnID is a random number that all stripes of one connection share.
+	ConnID uint64
+	// Stripe is the index of this stripe in its connection.
+	Stripe uint8
+}
+
+// dial opens a striped connection to a peer. It dials the first stripe alone, because a peer that is down is dialled
+// many times a second. It then dials the other stripes in parallel.
+func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*stripedConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn := &stripedConn{stripes: make([]stripe, t.stripesTo(peer))}
+	errs := make([]error, len(conn.stripes))
+	h.ConnID = rand.Uint64()
+	began := time.Now()
+	conn.stripes[0], errs[0] = t.dialStripe(ctx, peer, h, connectTimeout)
+	// The first stripe has shown how near the peer is, so a lost SYN can be retried after about two such dials.
+	timeout := min(redialDelay+2*time.Since(began), connectTimeout)
+	var dialling sync.WaitGroup
+	for i := 1; i < len(conn.stripes) && errs[0] == nil; i++ {
+		h := h
+		h.Stripe = uint8(i)
+		dialling.Go(func() {
+			for {
+				conn.stripes[i], errs[i] = t.dialStripe(ctx, peer, h, timeout)
+				if !os.IsTimeout(errs[i]) || ctx.Err() != nil {
+					return
+				}
+			}
+		})
+	}
+	dialling.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		conn.close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// dialStripe opens one TLS connection and sends the hello. The timeout applies only to the TCP connect.
+func (t *Transport) dialStripe(ctx context.Context, peer config.Node, h hello, timeout time.Duration) (stripe, error) {
+	dialer := net.Dialer{Timeout: timeout, Control: setTCPTimeouts}
+	if t.stripesTo(peer) > 1 {
+		// Keep-alive is off, because one lost probe on an idle stripe would trip TCP's user timeout and end the whole
+		// connection. The peer still sends its own probes.
+		dialer.KeepAlive = -1
+	}
+	if t.self.Role == config.Gateway {
+		dialer.KeepAliveConfig = gatewayKeepAlive
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", t.network.Locate(peer.Name).Peer)
+	if err != nil {
+		return stripe{}, err
+	}
+	settings := t.tls.Clone()
+	settings.ServerName = peer.Name
+	conn := tls.Client(newSocket(raw), settings)
+	err = conn.HandshakeContext(ctx)
+	if err == nil {
+		_, err = conn.Write(appendEnvelope(nil, 0, &h))
+	}
+	if err != nil {
+		raw.Close()
+		return stripe{}, err
+	}
+	return stripe{conn, bufio.NewReader(conn)}, nil
+}
