@@ -1,19 +1,26 @@
-// Package checkpoint stores the state of a replicated machine incrementally, so that a checkpoint costs what has
-// changed since the last one, and can be taken every second.
+// Package checkpoint stores the state of a replicated state machine incrementally. A checkpoint costs only what has
+// changed since the previous one, so one can be taken every second.
 //
 // The state is split by how long its parts live:
 //
-//   - Streams are append-only logs that belong to the machine. A checkpoint appends what is new, and says from which
-//     record on each stream is still needed.
-//   - Entries of the replicated log that the machine still refers to are not stored twice. They are copied only when that
-//     log is about to drop them.
-//   - The head holds all the rest, in full, and names the ranges of the streams and the entries that belong to it.
+//   - Streams are append-only logs that belong to the state machine. A checkpoint appends the new log records to each
+//     stream, and says from which log record on the stream is still needed.
+//   - Entries of the replicated log that the state machine still refers to are not stored twice. An entry is copied
+//     only when the replicated log is about to drop it.
+//   - The head holds all the rest of the state, in full. It also names the ranges of the streams, and the entries, that
+//     belong to the checkpoint.
 //
-// Invariants:
-//   - A head is written only when everything that it names is durable, and is the only point of commit. So a power cut
-//     at any moment leaves the last checkpoint or the one before it.
+// # Invariants
+//
+//   - A head is written only when everything that it names is durable, and writing the head is what commits a
+//     checkpoint. So a power cut at any moment leaves the checkpoint that was being saved, or the previous one.
 //   - Nothing that the newest durable head names is ever pruned.
-//   - Open checks each head against what the disk really holds, and goes back to an earlier one if something is missing.
+//   - Open checks each head against what the disk really holds, and falls back to an earlier head if a part is missing.
+//
+// # Files
+//
+// checkpoint.go saves checkpoints, recovers them after a restart and reads them. transfer.go sends a checkpoint to
+// another replica. Package memlog has logs in memory for tests, and package raftlog decides when checkpoints are taken.
 package checkpoint
 
 import (
@@ -35,58 +42,69 @@ const formatVersion = 1
 // keptHeads is how many heads stay on disk, so that damage to the newest data need not cost the whole state.
 const keptHeads = 8
 
-// A EntryID names an entry of the replicated log.
+// indexBytes is the size of the index that precedes an entry's data in the log of copies.
+const indexBytes = 8
+
+// An EntryID identifies an entry of the replicated log by its index and term.
 type EntryID struct{ Index, Term uint64 }
 
-// A Log is a run of numbered records, as disk.Log offers it. One goroutine changes it while others read.
+// A Log is a sequence of numbered log records. disk.Log implements Log, and documents the methods. One goroutine
+// changes a Log while others read it.
 type Log interface {
 	First() uint64
 	Next() uint64
 	ReadInto(number uint64, buffer []byte) ([]byte, error)
 	Append(parts ...[]byte) error
 	Sync() error
-	Cut(number uint64) error
+	TruncateFrom(number uint64) error
 	Prune(number uint64) error
 	Reset(first uint64) error
 }
 
 // Logs are where a Store keeps its data.
 type Logs struct {
-	Heads, Copies Log
-	Streams       []Log
+	Heads   Log   // Heads has one log record for each checkpoint.
+	Copies  Log   // Copies has the entries that are still needed after the replicated log drops them.
+	Streams []Log // Streams are the state machine's own logs.
 }
 
 // An EntrySource reads the term and the data of an entry from the replica's own log.
 type EntrySource func(index uint64) (term uint64, data []byte, err error)
 
-// A Span is the records from First up to Next.
+// A Span is the log records from First to Next-1.
 type Span struct{ First, Next uint64 }
 
+// within reports whether log holds all of the span. The log must reach Next even if the span is empty.
 func (s Span) within(log Log) bool {
-	return s.Next <= log.Next() && (log.First() <= s.First || s.First == s.Next)
+	holdsStart := log.First() <= s.First || s.First == s.Next
+	return holdsStart && s.Next <= log.Next()
 }
 
+// A head describes one checkpoint. It is stored as formatVersion, followed by its RLP encoding.
 type head struct {
-	At      EntryID
-	Streams []Span
-	Copies  Span
-	Entries []uint64 // the indexes of those that the machine refers to, in order
-	Data    []byte
+	At      EntryID  // At is the last entry that the state includes.
+	Streams []Span   // Streams has the needed part of each stream.
+	Copies  Span     // Copies is the needed part of the log of copies.
+	Entries []uint64 // Entries has the indexes of the entries that the state refers to, in order.
+	Data    []byte   // Data is the rest of the state, as the Saver returned it.
 }
 
-// A Store holds the checkpoints of one replica. Save runs on one goroutine at a time. The rest may run beside it.
+// A Store holds the checkpoints of one replica. Calls of Save must not overlap. The other methods may run concurrently
+// with Save.
 type Store struct {
 	logs   Logs
 	source EntrySource
 
-	mu      sync.Mutex
-	head    *head                  // the newest that is durable
-	copies  map[uint64]uint64      // the record of each copied entry, by index
-	sending map[*frameWriter]*head // what each running Send has come to; while there are any, nothing is pruned
+	mu     sync.Mutex        // mu guards the fields below.
+	head   *head             // head is the newest durable head.
+	copies map[uint64]uint64 // copies maps the index of each copied entry to its number in logs.Copies.
+	// sending holds the head that each running Send has reached. Nothing is pruned while sending is not empty.
+	sending map[*chunkWriter]*head
 }
 
-// Open finds the newest checkpoint whose parts are all there, and cuts off whatever was written after it. If there is
-// none, it empties the logs, and the store holds the state before any entry. logFirst is the oldest index in source.
+// Open finds the newest checkpoint that is complete, and drops whatever was written after that checkpoint. If no
+// checkpoint is complete, Open empties the logs, and the store holds the state before any entry. logFirst is the oldest
+// index in source.
 func Open(logs Logs, source EntrySource, logFirst uint64) (*Store, error) {
 	s := &Store{logs: logs, source: source}
 	next := logs.Heads.Next()
@@ -95,7 +113,8 @@ func Open(logs Logs, source EntrySource, logFirst uint64) (*Store, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s.copies = s.findParts(h, logFirst); s.copies != nil {
+		s.copies = s.findParts(h, logFirst)
+		if s.copies != nil {
 			s.head = h
 			break
 		}
@@ -103,20 +122,24 @@ func Open(logs Logs, source EntrySource, logFirst uint64) (*Store, error) {
 	if s.head == nil {
 		return s, s.empty()
 	}
-	err := cutAt(logs.Heads, next) // first, so that no later head outlives its parts
+	// The heads are truncated first. Otherwise a crash could leave a later head, and new log records could take the
+	// numbers of its lost parts.
+	err := truncateTo(logs.Heads, next)
 	for i, stream := range logs.Streams {
-		err = cmp.Or(err, cutAt(stream, s.head.Streams[i].Next))
+		err = cmp.Or(err, truncateTo(stream, s.head.Streams[i].Next))
 	}
-	return s, cmp.Or(err, cutAt(logs.Copies, s.head.Copies.Next))
+	return s, cmp.Or(err, truncateTo(logs.Copies, s.head.Copies.Next))
 }
 
-func cutAt(log Log, next uint64) error {
+// truncateTo makes next the number of the log's next record.
+func truncateTo(log Log, next uint64) error {
 	if log.Next() == next {
 		return nil
 	}
-	return log.Cut(next)
+	return log.TruncateFrom(next)
 }
 
+// empty drops everything in the logs, and makes the store hold the state before any entry.
 func (s *Store) empty() error {
 	s.head = &head{Streams: make([]Span, len(s.logs.Streams))}
 	s.copies = map[uint64]uint64{}
@@ -148,17 +171,19 @@ func (s *Store) decodeHead(record []byte) (*head, error) {
 		return nil, fmt.Errorf("the checkpoint's head: %w", err)
 	}
 	if len(h.Streams) != len(s.logs.Streams) {
-		return nil, fmt.Errorf("the checkpoint has %d streams, and this machine %d", len(h.Streams), len(s.logs.Streams))
+		return nil, fmt.Errorf("the checkpoint has %d streams, and this machine %d",
+			len(h.Streams), len(s.logs.Streams))
 	}
 	return h, nil
 }
 
 func (h *head) encode() []byte {
-	fields, _ := rlp.EncodeToBytes(h) // has no field that can fail
+	fields, _ := rlp.EncodeToBytes(h) // A head has no field whose encoding can fail.
 	return append([]byte{formatVersion}, fields...)
 }
 
-// findParts returns where the copied entries of a head lie, or nil if any of its parts is missing.
+// findParts checks that every part of a checkpoint is on the disk. It returns the value for Store.copies, or nil if a
+// part is missing.
 func (s *Store) findParts(h *head, logFirst uint64) map[uint64]uint64 {
 	for i, span := range h.Streams {
 		if !span.within(s.logs.Streams[i]) {
@@ -177,32 +202,34 @@ func (s *Store) findParts(h *head, logFirst uint64) map[uint64]uint64 {
 		}
 		copies[binary.BigEndian.Uint64(record)] = number
 	}
-	// A log that holds the head's own entry holds the same history before it.
+	// A replicated log that holds the head's own entry has the same history before that entry.
 	term, _, err := s.source(h.At.Index)
 	sameHistory := err == nil && term == h.At.Term
 	for _, index := range h.Entries {
-		if _, copied := copies[index]; !copied && (!sameHistory || index < logFirst) {
+		_, copied := copies[index]
+		inLog := sameHistory && index >= logFirst
+		if !copied && !inLog {
 			return nil
 		}
 	}
 	return copies
 }
 
-// A Saver writes one checkpoint of a machine, on a goroutine beside it. It appends to the machine's streams. It returns the
-// head's data, and the indexes of the entries that a Reader must be able to give back, in order.
+// A Saver writes one checkpoint of a state machine, on another goroutine than the state machine's. It appends to the
+// streams. It returns the head's data, and the sorted indexes of the entries that a Reader must be able to return.
 type Saver func(streams []*Appender) (data []byte, entries []uint64, err error)
 
-// An Appender adds to one stream. It remembers its first error, which then fails the checkpoint.
+// An Appender adds log records to one stream. It remembers its first error, which then fails the checkpoint.
 type Appender struct {
 	log  Log
 	span Span
 	err  error
 }
 
-// Next returns the number that the next record will have.
+// Next returns the number that the next log record will have.
 func (a *Appender) Next() uint64 { return a.span.Next }
 
-// Append adds a record, which it does not keep.
+// Append adds a log record. The caller may reuse the slice afterwards.
 func (a *Appender) Append(record []byte) {
 	if a.err == nil {
 		a.err = a.log.Append(record)
@@ -210,11 +237,11 @@ func (a *Appender) Append(record []byte) {
 	}
 }
 
-// KeepFrom says that this checkpoint needs no record before that number.
+// KeepFrom declares that this checkpoint needs no log record before the given number.
 func (a *Appender) KeepFrom(number uint64) { a.span.First = number }
 
-// Save makes a checkpoint durable. The replicated log must be durable up to at. Afterwards it may drop its entries before
-// logFirst. After an error the store must not be used again.
+// Save makes a checkpoint durable. The replicated log must already be durable up to at. After Save, the replicated log
+// may drop its entries before logFirst. After an error, the store must not be used again.
 func (s *Store) Save(at EntryID, logFirst uint64, save Saver) error {
 	appenders := make([]*Appender, len(s.logs.Streams))
 	for i, log := range s.logs.Streams {
@@ -235,7 +262,9 @@ func (s *Store) Save(at EntryID, logFirst uint64, save Saver) error {
 	if err := s.commit(h); err != nil {
 		return err
 	}
-	sending := s.headsBeingSent() // A transfer that starts later starts from h.
+	// A running transfer may need entries that h no longer names, so those are copied too. A transfer that starts after
+	// this point starts from h.
+	sending := s.headsBeingSent()
 	for _, older := range sending {
 		if _, err := s.copyEntries(older.Entries, logFirst); err != nil {
 			return err
@@ -247,7 +276,8 @@ func (s *Store) Save(at EntryID, logFirst uint64, save Saver) error {
 	return s.prune(h)
 }
 
-// copyEntries copies those of the entries that lie before logFirst, and returns the span of the copies that they need.
+// copyEntries copies each of the entries that lies before logFirst and has no copy yet. It returns a span of
+// logs.Copies that covers every copy of the entries.
 func (s *Store) copyEntries(entries []uint64, logFirst uint64) (Span, error) {
 	first := uint64(math.MaxUint64)
 	for _, index := range entries {
@@ -270,6 +300,7 @@ func (s *Store) copyEntries(entries []uint64, logFirst uint64) (Span, error) {
 	return Span{min(first, next), next}, nil
 }
 
+// addCopy appends an entry to logs.Copies, and returns the number of the copy.
 func (s *Store) addCopy(index uint64, data []byte) (number uint64, err error) {
 	number = s.logs.Copies.Next()
 	if err := s.logs.Copies.Append(binary.BigEndian.AppendUint64(nil, index), data); err != nil {
@@ -281,6 +312,7 @@ func (s *Store) addCopy(index uint64, data []byte) (number uint64, err error) {
 	return number, nil
 }
 
+// copyOf returns the number of an entry's copy, if the entry has one.
 func (s *Store) copyOf(index uint64) (number uint64, copied bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -307,6 +339,7 @@ func (s *Store) commit(h *head) error {
 	return nil
 }
 
+// prune drops the log records that h does not need, and all but the newest keptHeads heads.
 func (s *Store) prune(h *head) error {
 	s.mu.Lock()
 	maps.DeleteFunc(s.copies, func(_, number uint64) bool { return number < h.Copies.First })
@@ -319,6 +352,7 @@ func (s *Store) prune(h *head) error {
 	return err
 }
 
+// current returns the newest durable head.
 func (s *Store) current() *head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -333,7 +367,9 @@ func (s *Store) entry(index uint64) ([]byte, error) {
 		if err == nil {
 			return data, nil
 		}
-		if number, copied = s.copyOf(index); !copied { // It may have been copied, and dropped, just now.
+		// A concurrent Save may have just copied the entry, and let the replicated log drop it.
+		number, copied = s.copyOf(index)
+		if !copied {
 			return nil, err
 		}
 	}
@@ -341,15 +377,19 @@ func (s *Store) entry(index uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record[8:], nil
+	return record[indexBytes:], nil
 }
 
-// A Reader gives a machine one checkpoint. Its methods may run on several goroutines.
+// A Reader gives a state machine one checkpoint. It may be used from several goroutines at once.
 type Reader struct {
+	// At is the last entry that the state includes.
 	At EntryID
-	// Data is what the Saver returned. It is empty if there is no checkpoint, and the machine starts afresh.
-	Data    []byte
+	// Data is what the Saver returned. Data is empty if there is no checkpoint, and the state machine then starts from
+	// its initial state.
+	Data []byte
+	// Streams has the checkpoint's part of each stream.
 	Streams []Records
+	// Entries has the indexes that the Saver returned.
 	Entries []uint64
 	// Entry returns the data of one of Entries.
 	Entry func(index uint64) ([]byte, error)
@@ -358,8 +398,8 @@ type Reader struct {
 // Records are the part of a stream that belongs to a checkpoint.
 type Records struct {
 	Span
-	// Read returns a record, in buffer if that is large enough. It also reads the records that later checkpoints append,
-	// until they are pruned.
+	// Read returns a log record, in buffer if buffer is large enough. Read can also return the log records that later
+	// checkpoints append, until they are pruned.
 	Read func(number uint64, buffer []byte) ([]byte, error)
 }
 

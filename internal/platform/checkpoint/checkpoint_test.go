@@ -20,7 +20,7 @@ const streams = 2
 type state struct {
 	at      checkpoint.EntryID
 	spans   [streams]checkpoint.Span
-	records [streams][]string // those of the spans
+	records [streams][]string // records holds the log records in each span.
 	entries []uint64
 }
 
@@ -33,23 +33,25 @@ func (s *state) data() []byte {
 
 func entryData(index uint64) []byte { return fmt.Append(nil, "entry ", index) }
 
-// A machine saves random states, and drops the entries of its replicated log behind them.
+// A machine is a state machine that saves random states, and prunes its replicated log behind them.
 type machine struct {
 	*testing.T
 	random *rand.Rand
 	disk   memlog.Disk
 	store  *checkpoint.Store
-	saved  []state // the first is the state before any entry
+	saved  []state // saved starts with the state before any entry.
 
 	logMu             sync.Mutex
 	logFirst, logNext uint64
 	term              uint64
-	keptEntries       uint64 // the most that stay in the log behind a checkpoint
+	keptEntries       uint64 // keptEntries is the most entries that stay in the log behind a checkpoint.
 }
 
 func newMachine(t *testing.T, seed uint64) *machine {
 	m := &machine{T: t, random: rand.New(rand.NewPCG(seed, 0)), disk: memlog.NewDisk(streams), saved: make([]state, 1)}
-	m.logFirst, m.logNext, m.term, m.keptEntries = 1, 1, 1, 10
+	m.logFirst, m.logNext = 1, 1
+	m.term = 1
+	m.keptEntries = 10
 	m.open()
 	return m
 }
@@ -79,7 +81,8 @@ func (m *machine) open() {
 
 func (m *machine) newest() state { return m.saved[len(m.saved)-1] }
 
-// save adds a state to saved, even if the store fails. The state refers to some new entries and most of the old ones.
+// save makes a random state, and adds it to m.saved even if the store fails. The state refers to some new entries and
+// to most of the old ones.
 func (m *machine) save() error {
 	s, firstNew := m.newest(), m.logNext
 	m.setLog(m.logFirst, m.logNext+1+m.random.Uint64N(4))
@@ -96,7 +99,8 @@ func (m *machine) save() error {
 		all := slices.Concat(s.records[i], added[i])
 		dropped := m.random.IntN(len(all)+1) * m.random.IntN(2)
 		s.records[i] = all[dropped:]
-		s.spans[i] = checkpoint.Span{First: s.spans[i].First + uint64(dropped), Next: s.spans[i].Next + uint64(len(added[i]))}
+		s.spans[i].First += uint64(dropped)
+		s.spans[i].Next += uint64(len(added[i]))
 	}
 	m.saved = append(m.saved, s)
 
@@ -125,7 +129,7 @@ func (m *machine) mustSave(times int) {
 	}
 }
 
-// identify checks that a checkpoint is one of the saved states in every part, and returns which.
+// identify checks that a checkpoint equals one of the saved states in every part, and returns that state's index.
 func (m *machine) identify(in *checkpoint.Reader) int {
 	m.Helper()
 	which := slices.IndexFunc(m.saved, func(s state) bool { return s.at == in.At })
@@ -154,7 +158,8 @@ func (m *machine) identify(in *checkpoint.Reader) int {
 	return which
 }
 
-// restart opens the store again, goes on from what it finds, and returns how many saved states were lost.
+// restart opens the store again, continues from the checkpoint that it finds, and returns how many saved states were
+// lost.
 func (m *machine) restart() (lost int) {
 	m.Helper()
 	m.open()
@@ -164,8 +169,8 @@ func (m *machine) restart() (lost int) {
 	return lost
 }
 
-// expectToGoOn checks that the store can save more, and loses none of it in a power cut.
-func (m *machine) expectToGoOn() {
+// expectUsable checks that the store can save more checkpoints, and loses none of them in a power cut.
+func (m *machine) expectUsable() {
 	m.Helper()
 	for range 3 {
 		m.mustSave(1)
@@ -176,7 +181,7 @@ func (m *machine) expectToGoOn() {
 	}
 }
 
-// openWithPowerCuts cuts the power at one change of Open after another, until an Open gets through.
+// openWithPowerCuts calls Open repeatedly, and cuts the power after one change each time, until a call finishes.
 func (m *machine) openWithPowerCuts() {
 	for err := memlog.ErrPowerCut; err != nil; {
 		m.disk.SetFuse(&memlog.Fuse{ChangesLeft: 1})
@@ -209,7 +214,7 @@ func TestAPowerCutAtAnyChangeLeavesTheLastCheckpointOrTheOneBefore(t *testing.T)
 				t.Fatalf("seed %d: a power cut after %d changes lost %d checkpoints", seed, changes, lost)
 			}
 			outcomes[lost]++
-			m.expectToGoOn()
+			m.expectUsable()
 		}
 	}
 	if outcomes[0] == 0 || outcomes[1] == 0 {
@@ -231,13 +236,13 @@ func TestDamageLeavesAWholeCheckpointOrNone(t *testing.T) {
 		case lost > 0:
 			wentBack++
 		}
-		// New records take the numbers of the lost ones. They must not complete a head that was given up.
+		// New log records take the numbers of the lost ones. They must not complete a head that Open gave up.
 		m.disk.SetFuse(&memlog.Fuse{ChangesLeft: m.random.IntN(15)})
 		for m.save() == nil {
 		}
 		m.disk.Crash(m.random)
 		m.restart()
-		m.expectToGoOn()
+		m.expectUsable()
 	}
 	if wentBack == 0 || emptied == 0 {
 		t.Fatalf("the store went back %d times, and was emptied %d times", wentBack, emptied)
@@ -300,7 +305,8 @@ func (m *machine) receive(transfer []byte, fuse *memlog.Fuse) (*machine, error) 
 	peer := newMachine(m.T, m.random.Uint64())
 	peer.saved = slices.Clone(m.saved)
 	peer.disk.SetFuse(fuse)
-	_, err := checkpoint.Receive(bufio.NewReader(bytes.NewReader(transfer)), peer.disk.Logs(), peer.entry, func(in *checkpoint.Reader) error {
+	in := bufio.NewReader(bytes.NewReader(transfer))
+	_, err := checkpoint.Receive(in, peer.disk.Logs(), peer.entry, func(in *checkpoint.Reader) error {
 		peer.identify(in)
 		return nil
 	})
@@ -344,7 +350,7 @@ func TestATransferGivesAWholeCheckpointWhileNewerOnesAreSaved(t *testing.T) {
 		if len(peer.saved) > atStart {
 			wentOn++
 		}
-		peer.expectToGoOn()
+		peer.expectUsable()
 		m.mustSave(30)
 		m.expectPruned()
 	}
@@ -353,7 +359,7 @@ func TestATransferGivesAWholeCheckpointWhileNewerOnesAreSaved(t *testing.T) {
 	}
 }
 
-func TestTransfersRunBesideTheSaver(t *testing.T) {
+func TestTransfersRunConcurrentlyWithSave(t *testing.T) {
 	m := newMachine(t, 1)
 	m.keptEntries = 2
 	m.mustSave(5)

@@ -16,28 +16,28 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
-// A machine runs operations on a file system, and crashes in some of them.
-type machine struct {
+// A crashRunner runs operations on a file system, and crashes during some of them.
+type crashRunner struct {
 	t      *rapid.T
 	fsys   *memfs.FS
 	random *rand.Rand
 	check  func(afterPowerCut *memfs.FS)
 }
 
-func newMachine(t *rapid.T, check func(afterPowerCut *memfs.FS)) *machine {
+func newCrashRunner(t *rapid.T, check func(afterPowerCut *memfs.FS)) *crashRunner {
 	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-	return &machine{t: t, fsys: memfs.New(), random: random, check: check}
+	return &crashRunner{t: t, fsys: memfs.New(), random: random, check: check}
 }
 
 // checkPowerCut checks what a power cut could leave at this moment.
-func (m *machine) checkPowerCut() {
+func (m *crashRunner) checkPowerCut() {
 	survivals := []float64{0, 0.5, 0.8}
 	m.check(m.fsys.PowerCut(survivals[m.random.IntN(len(survivals))], m.random.Uint64()))
 }
 
-// survives runs an operation, and checks a power cut before each of its changes. Now and then it really kills the
-// process or cuts the power. It then reports false, and m.fsys is what the next process finds.
-func (m *machine) survives(operation func() error) bool {
+// survives runs an operation, and checks what a power cut would leave before each of the operation's changes. Sometimes
+// it really kills the process or cuts the power. It then returns false, and m.fsys is what the next process finds.
+func (m *crashRunner) survives(operation func() error) bool {
 	const never = 1 << 30
 	crashAt := never
 	if m.random.IntN(5) == 0 {
@@ -54,7 +54,8 @@ func (m *machine) survives(operation func() error) bool {
 	return false
 }
 
-func (m *machine) crash() {
+// crash kills the process or cuts the power, at random.
+func (m *crashRunner) crash() {
 	if m.random.IntN(2) == 0 {
 		m.t.Log("the process is killed")
 		m.fsys = m.fsys.Restart()
@@ -64,15 +65,15 @@ func (m *machine) crash() {
 	m.fsys = m.fsys.PowerCut(0.5, m.random.Uint64())
 }
 
-func (m *machine) must(err error) {
+func (m *crashRunner) must(err error) {
 	if err != nil {
 		m.t.Fatal(err)
 	}
 }
 
-// content returns bytes that no other call does. A few lengths recur, and some of them end on a page's boundary,
-// so that stale bytes often lie just where new ones are expected.
-func (m *machine) content() []byte {
+// content returns random bytes. A few lengths recur, and some of those end on a page boundary, so that stale bytes
+// often lie just where new ones are expected.
+func (m *crashRunner) content() []byte {
 	const pageLessHeader = 4096 - 8
 	lengths := []int{8, 100, pageLessHeader, pageLessHeader, 5000, 4096 + pageLessHeader}
 	content := make([]byte, lengths[m.random.IntN(len(lengths))])
@@ -84,34 +85,34 @@ func (m *machine) content() []byte {
 
 // A crashingLog is a Log, and the bounds on what a crash may leave of it.
 type crashingLog struct {
-	*machine
+	*crashRunner
 	log     *disk.Log
-	lender  *disk.Log // synced only by a Cut, and often pruned
+	source  *disk.Log // source is the log that log refers to. Only TruncateFrom syncs it, and it is often pruned.
 	records map[uint64][]byte
 
-	oldest    uint64 // the records before it are durably pruned
-	wanted    uint64 // the records from it on have not been pruned
-	synced    uint64 // the records before it are durable
-	next      uint64 // the records from it on were never written, or are durably cut
-	resetting bool   // a Reset is under way, which may leave any run of the records, or none
+	oldest    uint64 // The records before oldest are durably pruned.
+	wanted    uint64 // The records from wanted on have not been pruned.
+	synced    uint64 // The records before synced are durable.
+	next      uint64 // The records from next on were never written, or are durably dropped.
+	resetting bool   // resetting is set during a Reset, which may leave any run of the records, or none.
 }
 
-func openLogs(fsys *memfs.FS) (log, lender *disk.Log, err error) {
-	if lender, err = disk.Open("node/data/lender", disk.Options{FS: fsys, SegmentBytes: 6000}); err != nil {
+func openLogs(fsys *memfs.FS) (log, source *disk.Log, err error) {
+	if source, err = disk.Open("node/data/source", disk.Options{FS: fsys, SegmentBytes: 6000}); err != nil {
 		return nil, nil, err
 	}
 	if log, err = disk.Open("node/data/log", disk.Options{FS: fsys, SegmentBytes: 10_000}); err != nil {
-		lender.Close()
+		source.Close()
 		return nil, nil, err
 	}
-	return log, lender, nil
+	return log, source, nil
 }
 
 func (c *crashingLog) checkRecovery(fsys *memfs.FS) {
-	log, lender, err := openLogs(fsys)
+	log, source, err := openLogs(fsys)
 	c.must(err)
 	defer log.Close()
-	defer lender.Close()
+	defer source.Close()
 	c.checkBounds(log)
 }
 
@@ -137,15 +138,15 @@ func (c *crashingLog) checkBounds(log *disk.Log) {
 	}
 }
 
-// open tries until Open gets through without a crash. All that it finds must be durable from then on.
+// open retries until Open finishes without a crash. Everything that Open finds must be durable from then on.
 func (c *crashingLog) open() {
 	if c.log != nil {
-		c.log.Close() // It may fail after a crash, which leaves some files closed.
-		c.lender.Close()
+		c.log.Close() // Close may fail, because a crash leaves some files closed.
+		c.source.Close()
 	}
 	for opened := false; !opened; {
 		opened = c.survives(func() (err error) {
-			c.log, c.lender, err = openLogs(c.fsys)
+			c.log, c.source, err = openLogs(c.fsys)
 			return err
 		})
 	}
@@ -173,8 +174,9 @@ func (c *crashingLog) append(t *rapid.T) {
 	}
 }
 
-// borrow appends records of which some parts are borrowed. The lender then goes on, and reuses what files it can.
-func (c *crashingLog) borrow(t *rapid.T) {
+// appendWithReferences appends records of which some parts refer to the source log. The source log then continues, and
+// recycles what files it can.
+func (c *crashingLog) appendWithReferences(t *rapid.T) {
 	for range rapid.IntRange(1, 4).Draw(t, "records") {
 		parts := make([]disk.Part, rapid.IntRange(1, 3).Draw(t, "parts"))
 		var record []byte
@@ -185,7 +187,7 @@ func (c *crashingLog) borrow(t *rapid.T) {
 		c.records[c.next] = record
 		c.next++
 		c.try(func() error {
-			if err := c.lend(parts); err != nil {
+			if err := c.appendSource(parts); err != nil {
 				return err
 			}
 			if err := c.log.AppendWithReferences(parts); err != nil {
@@ -193,25 +195,28 @@ func (c *crashingLog) borrow(t *rapid.T) {
 			}
 			switch c.random.IntN(8) {
 			case 0:
-				return c.lender.Reset(0)
-			case 1: // as a new leader replaces entries that were never committed
-				uncommitted := c.lender.Next()
-				return errors.Join(c.lender.Append(c.content()), c.lender.Append(c.content()), c.lender.Cut(uncommitted))
+				return c.source.Reset(0)
+			case 1: // Do as a new leader does when it replaces entries that were never committed.
+				uncommitted := c.source.Next()
+				return errors.Join(
+					c.source.Append(c.content()), c.source.Append(c.content()), c.source.TruncateFrom(uncommitted))
 			}
 			return nil
 		})
 	}
 }
 
-// lend gives most of the parts a place in the lender, which may have pruned it again by the end.
-func (c *crashingLog) lend(parts []disk.Part) error {
+// appendSource appends the parts to the source log, and gives most of them a Location. The source log may have pruned a
+// part again by the time that appendSource returns.
+func (c *crashingLog) appendSource(parts []disk.Part) error {
 	for i := range parts {
-		number, prefix := c.lender.Next(), []byte("prefix")
-		if err := errors.Join(c.lender.Append(prefix, parts[i].Bytes), c.lender.Prune(number-min(number, 1))); err != nil {
+		number, prefix := c.source.Next(), []byte("prefix")
+		err := errors.Join(c.source.Append(prefix, parts[i].Bytes), c.source.Prune(number-min(number, 1)))
+		if err != nil {
 			return err
 		}
 		if c.random.IntN(4) > 0 {
-			parts[i].Location = c.lender.Locate(number, prefix, parts[i].Bytes)
+			parts[i].Location = c.source.Locate(number, prefix, parts[i].Bytes)
 		}
 	}
 	return nil
@@ -223,10 +228,10 @@ func (c *crashingLog) sync(*rapid.T) {
 	}
 }
 
-func (c *crashingLog) cut(t *rapid.T) {
+func (c *crashingLog) truncate(t *rapid.T) {
 	number := rapid.Uint64Range(c.wanted, c.next).Draw(t, "number")
 	c.synced = min(c.synced, number)
-	if c.try(func() error { return c.log.Cut(number) }) {
+	if c.try(func() error { return c.log.TruncateFrom(number) }) {
 		c.next = number
 	}
 }
@@ -250,21 +255,21 @@ func (c *crashingLog) reset(t *rapid.T) {
 func TestAPowerCutKeepsWhatALogSyncedAndBringsNothingBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &crashingLog{records: map[uint64][]byte{}}
-		c.machine = newMachine(t, c.checkRecovery)
+		c.crashRunner = newCrashRunner(t, c.checkRecovery)
 		c.open()
 		t.Repeat(map[string]func(*rapid.T){
 			"append":          c.append,
 			"append and sync": func(t *rapid.T) { c.append(t); c.sync(t) },
-			"borrow":          c.borrow,
-			"borrow and sync": func(t *rapid.T) { c.borrow(t); c.sync(t) },
+			"refer":           c.appendWithReferences,
+			"refer and sync":  func(t *rapid.T) { c.appendWithReferences(t); c.sync(t) },
 			"sync":            c.sync,
-			"cut":             c.cut,
+			"truncate":        c.truncate,
 			"prune":           c.prune,
 			"reset":           c.reset,
 			"crash":           func(*rapid.T) { c.crash(); c.open() },
 			"":                func(*rapid.T) { c.checkPowerCut() },
 		})
-		c.must(errors.Join(c.log.Close(), c.lender.Close()))
+		c.must(errors.Join(c.log.Close(), c.source.Close()))
 	})
 }
 
@@ -291,17 +296,18 @@ func TestAPowerCutLeavesTheOldFileOrTheNewOne(t *testing.T) {
 	const dir, path = "node/data", "node/data/file"
 	rapid.Check(t, func(t *rapid.T) {
 		allowed := [][]byte{nil}
-		var m *machine
+		var m *crashRunner
 		read := func(fsys *memfs.FS) []byte {
 			content, err := readFile(fsys, path)
 			m.must(err)
 			if !slices.ContainsFunc(allowed, func(version []byte) bool { return bytes.Equal(version, content) }) {
-				t.Fatalf("the file has %d bytes, and is none of the %d versions that it may be", len(content), len(allowed))
+				t.Fatalf("the file has %d bytes, and is none of the %d versions that it may be",
+					len(content), len(allowed))
 			}
 			return content
 		}
-		m = newMachine(t, func(fsys *memfs.FS) { read(fsys) })
-		// A process may act on what it reads after MakeDir, so that must be durable.
+		m = newCrashRunner(t, func(fsys *memfs.FS) { read(fsys) })
+		// A process may act on what it reads after MakeDir, so what it reads must be durable.
 		start := func(*rapid.T) {
 			for started := false; !started; {
 				started = m.survives(func() error { return disk.MakeDir(m.fsys, dir) })
@@ -328,8 +334,8 @@ func TestAPowerCutLeavesARemovedTreeWholeOrGone(t *testing.T) {
 	files := []string{tree + "/a", tree + "/b", tree + "/inner/c"}
 	rapid.Check(t, func(t *rapid.T) {
 		removed := false
-		var m *machine
-		m = newMachine(t, func(fsys *memfs.FS) {
+		var m *crashRunner
+		m = newCrashRunner(t, func(fsys *memfs.FS) {
 			dirs, err := disk.ListDirs(fsys, parent)
 			m.must(err)
 			if len(dirs) == 0 {

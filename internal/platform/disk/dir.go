@@ -8,19 +8,20 @@ import (
 	"syscall"
 )
 
-// MakeDir durably makes dir and any parents that it lacks. If dir is there already, MakeDir makes its name and the
-// names in it durable, since a process that died may not have. So call it before reading what an earlier process wrote.
+// MakeDir durably makes dir and any parents that it lacks. If dir already exists, MakeDir makes its name and the names
+// in it durable, since a process that died may have left them unsynced. So call MakeDir before reading what an earlier
+// process wrote.
 func MakeDir(fsys FS, dir string) error {
 	dir = filepath.Clean(dir)
 	parent := filepath.Dir(dir)
 	err := fsys.SyncDir(dir)
 	if err == nil {
-		return ignoreForeign(fsys.SyncDir(parent))
+		return ignoreUnwritable(fsys.SyncDir(parent))
 	}
 	if !errors.Is(err, fs.ErrNotExist) || parent == dir {
 		return err
 	}
-	if err := ignoreForeign(MakeDir(fsys, parent)); err != nil {
+	if err := ignoreUnwritable(MakeDir(fsys, parent)); err != nil {
 		return err
 	}
 	if err := fsys.Mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -29,9 +30,9 @@ func MakeDir(fsys FS, dir string) error {
 	return fsys.SyncDir(parent)
 }
 
-// ignoreForeign drops the error of a directory that is closed to this process or is on a read-only file system,
-// as one above a data directory may be. No node can have changed it.
-func ignoreForeign(err error) error {
+// ignoreUnwritable drops the error of a directory that this process may not open, or that is on a read-only file
+// system. A directory above a data directory may be such a directory, and no node can have changed it.
+func ignoreUnwritable(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 		return nil
 	}
@@ -41,18 +42,19 @@ func ignoreForeign(err error) error {
 // List is ListOn for the real file system.
 func List(dir, suffix string) ([]string, error) { return ListOn(OS, dir, suffix) }
 
-// ListOn returns the paths in dir that end in suffix, in order; none if there is no dir. filepath.Glob would take dir
-// for a pattern too, and a directory that it cannot read for an empty one.
+// ListOn returns the sorted paths in dir that end in suffix, or none if dir is missing. filepath.Glob is no substitute:
+// it would treat dir as a pattern, and an unreadable directory as an empty one.
 func ListOn(fsys FS, dir, suffix string) ([]string, error) {
 	return listMatching(fsys, dir, func(entry fs.DirEntry) bool { return strings.HasSuffix(entry.Name(), suffix) })
 }
 
-// ListDirs returns the paths of the directories in dir, in order; none if there is no dir.
-// It leaves out what a crash in RemoveTree left behind.
+// ListDirs returns the sorted paths of the directories in dir, or none if dir is missing. It leaves out any tree that
+// an interrupted RemoveTree left behind.
 func ListDirs(fsys FS, dir string) ([]string, error) {
 	return listMatching(fsys, dir, func(entry fs.DirEntry) bool { return entry.IsDir() && !isRemovedTree(entry) })
 }
 
+// isRemovedTree reports whether entry is a directory that RemoveTree has renamed but not yet deleted.
 func isRemovedTree(entry fs.DirEntry) bool {
 	return entry.IsDir() && strings.HasSuffix(entry.Name(), RecycledSuffix)
 }
@@ -67,9 +69,9 @@ func listMatching(fsys FS, dir string, matches func(fs.DirEntry) bool) (paths []
 	return paths, ignoreMissing(err)
 }
 
-// RemoveTree durably removes dir, if it exists, and all that is in it. A crash leaves all of it or none. Large files
-// are given back in steps, in the background, so a Log in dir must be closed first unless it is ReadOnly.
-// Calls for the same parent directory must not overlap.
+// RemoveTree durably removes dir, if it exists, and everything in it. A crash leaves the whole tree or none of it.
+// Large files are freed in steps, in the background, so a Log in dir must be closed first unless it is ReadOnly. Calls
+// for the same parent directory must not overlap.
 func RemoveTree(fsys FS, dir string) error {
 	dir = filepath.Clean(dir)
 	parent := filepath.Dir(dir)
@@ -89,7 +91,7 @@ func freeRemovedTrees(fsys FS, parent string) error {
 	if err != nil || len(trees) == 0 {
 		return err
 	}
-	// Without this, a power cut could bring a tree back under its old name with some of its files gone.
+	// Without this sync, a power cut could bring a tree back under its old name with some of its files gone.
 	if err := fsys.SyncDir(parent); err != nil {
 		return err
 	}
@@ -101,6 +103,7 @@ func freeRemovedTrees(fsys FS, parent string) error {
 	return nil
 }
 
+// freeTree deletes dir and everything in it, without syncing.
 func freeTree(fsys FS, dir string) error {
 	entries, err := fsys.ReadDir(dir)
 	if err != nil {

@@ -26,7 +26,7 @@ func must(t interface{ Fatal(...any) }, err error) {
 	}
 }
 
-// The log is held against a slice, through every operation, reopening and damage included.
+// The log is checked against a model in memory, through every operation, including reopening and damage.
 func TestLogMatchesASlice(outer *testing.T) {
 	rapid.Check(outer, func(t *rapid.T) {
 		dir, options := outer.TempDir(), Options{SegmentBytes: 100}
@@ -34,7 +34,7 @@ func TestLogMatchesASlice(outer *testing.T) {
 		must(t, err)
 		defer func() { l.Close() }()
 		records := map[uint64][]byte{}
-		var kept, next uint64 // the records kept to next-1 must be there
+		var kept, next uint64 // The log must hold the records kept to next-1.
 		within := func() uint64 { return rapid.Uint64Range(kept, next).Draw(t, "number") }
 		reopen := func() {
 			must(t, l.Close())
@@ -45,12 +45,13 @@ func TestLogMatchesASlice(outer *testing.T) {
 			"append": func(t *rapid.T) {
 				for _, record := range rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 60), 1, 5).Draw(t, "records") {
 					must(t, l.Append(record[:len(record)/2], record[len(record)/2:]))
-					records[next], next = record, next+1
+					records[next] = record
+					next++
 				}
 			},
-			"sync":  func(t *rapid.T) { must(t, l.Sync()) },
-			"cut":   func(t *rapid.T) { next = within(); must(t, l.Cut(next)) },
-			"prune": func(t *rapid.T) { kept = within(); must(t, l.Prune(kept)) },
+			"sync":     func(t *rapid.T) { must(t, l.Sync()) },
+			"truncate": func(t *rapid.T) { next = within(); must(t, l.TruncateFrom(next)) },
+			"prune":    func(t *rapid.T) { kept = within(); must(t, l.Prune(kept)) },
 			"reset": func(t *rapid.T) {
 				next = rapid.Uint64Range(0, 50).Draw(t, "first")
 				kept = next
@@ -96,7 +97,8 @@ func TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt(outer *testing.T) {
 		must(t, err)
 		record := make([]byte, rapid.IntRange(1, 3*pageBytes+1).Draw(t, "length"))
 		rand.Read(record)
-		must(t, errors.Join(l.Append([]byte("before")), l.Append([]byte("cut")), l.Cut(1), l.Append(record), l.Append([]byte("after"))))
+		must(t, errors.Join(l.Append([]byte("before")), l.Append([]byte("cut")), l.TruncateFrom(1)))
+		must(t, errors.Join(l.Append(record), l.Append([]byte("after"))))
 		if rapid.Bool().Draw(t, "reopen") {
 			must(t, l.Close())
 			l, err = Open(dir, Options{})
@@ -111,9 +113,12 @@ func TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt(outer *testing.T) {
 		from := rapid.IntRange(0, len(record)-1).Draw(t, "from")
 		part := make([]byte, rapid.IntRange(1, len(record)-from).Draw(t, "size"))
 		err = l.ReadAt(1, part, int64(from))
-		if near := from/pageBytes <= at/pageBytes && at/pageBytes <= (from+len(part)-1)/pageBytes; near != errors.Is(err, ErrCorrupt) {
+		near := from/pageBytes <= at/pageBytes && at/pageBytes <= (from+len(part)-1)/pageBytes
+		if near != errors.Is(err, ErrCorrupt) {
 			t.Fatalf("the part shares a page with the damage: %v; error: %v", near, err)
-		} else if !near && (err != nil || !bytes.HasPrefix(record[from:], part)) {
+		}
+		readWrongly := err != nil || !bytes.HasPrefix(record[from:], part)
+		if !near && readWrongly {
 			t.Fatalf("an undamaged part was read wrongly; error: %v", err)
 		}
 	})
@@ -121,7 +126,7 @@ func TestAPartOfARecordIsRightOrRefusedWhenTheDiskGarblesIt(outer *testing.T) {
 
 func TestFileIsWholeOrRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	content := bytes.Repeat([]byte("keelhaul"), paceBytes/3)
+	content := bytes.Repeat([]byte("keelhaul"), pieceBytes/3)
 	read := func() (got []byte, err error) {
 		err = ReadFile(path, func(in *bufio.Reader) (err error) {
 			got, err = io.ReadAll(in)
@@ -169,20 +174,21 @@ func TestAReplacedFileShrinksOnlyIfNobodyElseHasIt(t *testing.T) {
 		must(t, errors.Join(err, f.Truncate(3*freeBytes), c.keep(path), os.Remove(path)))
 		shrink(OS, osFile{f})
 		info, err := f.Stat()
-		if must(t, errors.Join(err, f.Close())); info.Size() != c.size {
+		must(t, errors.Join(err, f.Close()))
+		if info.Size() != c.size {
 			t.Errorf("%s: %d bytes are left, want %d", name, info.Size(), c.size)
 		}
 	}
 }
 
-func TestAnUnhurriedWriterWaitsUntilTheLogGrowsOrTheNodeStops(t *testing.T) {
+func TestARateLimitedWriterWaitsUntilTheLogGrowsOrTheNodeStops(t *testing.T) {
 	l, err := Open(t.TempDir(), Options{Urgent: true, SegmentBytes: 1 << 20})
 	must(t, err)
 	defer l.Close()
 	ctx, stop := context.WithCancel(t.Context())
-	out, piece := l.RateLimitedWriter(ctx, io.Discard, 1), make([]byte, 2*paceBytes)
+	out, piece := l.RateLimitedWriter(ctx, io.Discard, 1), make([]byte, 2*pieceBytes)
 	out.Write(piece)
-	for _, release := range []func(){func() { must(t, l.Append(piece[:paceBytes])) }, stop} {
+	for _, release := range []func(){func() { must(t, l.Append(piece[:pieceBytes])) }, stop} {
 		written := make(chan struct{})
 		go func() {
 			out.Write(piece)
@@ -202,11 +208,13 @@ func TestOldBytesInAReusedSegmentAreNoRecord(t *testing.T) {
 	dir, options := t.TempDir(), Options{SegmentBytes: 2 * pageBytes}
 	l, err := Open(dir, options)
 	must(t, err)
-	// A client plants, where the reused file's first record will end, what would be the next one in this segment.
+	// A client plants a forged record at the offset where the recycled file's first record will end. The forgery has
+	// the number that comes next there, and the checksum of the old segment.
 	old, planted := l.last(), make([]byte, 2*pageBytes)
 	binary.LittleEndian.PutUint32(planted[pageBytes-headerBytes+4:], old.checksum(3, nil))
 	before, err := old.file.(osFile).Stat()
-	must(t, errors.Join(err, l.Append(planted), l.Append(planted), l.Prune(1), l.Append(make([]byte, pageBytes-headerBytes))))
+	must(t, errors.Join(err, l.Append(planted), l.Append(planted), l.Prune(1)))
+	must(t, l.Append(make([]byte, pageBytes-headerBytes)))
 	if after, err := l.last().file.(osFile).Stat(); err != nil || !os.SameFile(before, after) {
 		t.Fatalf("the pruned segment was not reused: %v", err)
 	}
@@ -235,7 +243,7 @@ func TestAFileIsWrittenOverOnlyIfNobodyElseHasIt(t *testing.T) {
 			return os.Open(path)
 		},
 	}
-	// Each writes text so that the file before the last is the next to be reused, and returns the newest file.
+	// Each writer stores text so that the file before the last is the next to be recycled, and returns the newest file.
 	l, err := Open(t.TempDir(), Options{SegmentBytes: 1})
 	must(t, err)
 	defer l.Close()
@@ -266,7 +274,7 @@ func TestAFileIsWrittenOverOnlyIfNobodyElseHasIt(t *testing.T) {
 	}
 }
 
-func TestALogThatStopsGrowingGivesUpItsSpares(t *testing.T) {
+func TestALogThatStopsGrowingFreesItsRecycledFiles(t *testing.T) {
 	dir := t.TempDir()
 	l, err := Open(dir, Options{SegmentBytes: 1})
 	must(t, err)
@@ -277,11 +285,12 @@ func TestALogThatStopsGrowingGivesUpItsSpares(t *testing.T) {
 	l, err = Open(dir, Options{SegmentBytes: 1})
 	must(t, errors.Join(err, l.Prune(19), l.Close()))
 	if files, _ := os.ReadDir(dir); len(files) != 4 {
-		t.Fatalf("%d files are left, want one segment and three spares", len(files))
+		t.Fatalf("%d files are left, want one segment and three recycled files", len(files))
 	}
 }
 
-// A segment from before a Reset would, after a crash, be taken for the log, and all that was synced since be dropped.
+// After a crash, a segment from before a Reset would be mistaken for the log, and every record that was synced since
+// the Reset would be dropped.
 func TestAResetLeavesNothingOfAPruneUnderWay(t *testing.T) {
 	const segments = 500
 	dir := t.TempDir()
@@ -298,7 +307,8 @@ func TestAResetLeavesNothingOfAPruneUnderWay(t *testing.T) {
 	}
 	must(t, l.Reset(2*segments))
 	left, err := filepath.Glob(filepath.Join(dir, "*.log"))
-	if must(t, errors.Join(err, <-pruned)); len(left) != 1 {
+	must(t, errors.Join(err, <-pruned))
+	if len(left) != 1 {
 		t.Fatalf("%d segments were left, want the new one alone", len(left))
 	}
 }
@@ -319,20 +329,23 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 		must(t, err)
 		defer unix.Munmap(page)
 		var resident byte
-		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&page[0])), 1, uintptr(unsafe.Pointer(&resident))); errno != 0 {
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE,
+			uintptr(unsafe.Pointer(&page[0])), 1, uintptr(unsafe.Pointer(&resident)))
+		if errno != 0 {
 			t.Skip("this system does not say what is cached:", errno)
 		}
 		return resident&1 == 1
 	}
-	l, err := Open(t.TempDir(), Options{SegmentBytes: paceBytes})
+	l, err := Open(t.TempDir(), Options{SegmentBytes: pieceBytes})
 	must(t, err)
 	defer l.Close()
-	record := bytes.Repeat([]byte{7}, paceBytes)
+	record := bytes.Repeat([]byte{7}, pieceBytes)
 	for range cachedSegments + 1 {
 		must(t, errors.Join(l.Append(record), l.Sync()))
 	}
 	oldest, probe := l.segments[0].file.(osFile).File, l.last().file.(osFile).File
-	if must(t, unix.Fadvise(int(probe.Fd()), 0, 0, unix.FADV_DONTNEED)); cached(probe) {
+	must(t, unix.Fadvise(int(probe.Fd()), 0, 0, unix.FADV_DONTNEED))
+	if cached(probe) {
 		t.Skip("this file system keeps everything in memory")
 	}
 	for deadline := time.Now().Add(time.Minute); cached(oldest); time.Sleep(time.Millisecond) {
@@ -341,7 +354,8 @@ func TestOnlyTheNewestSegmentsStayInThePageCache(t *testing.T) {
 		}
 	}
 	l.flushing.Lock()
-	if l.uncacheOne(); l.segments[1].uncached {
+	l.uncacheOne()
+	if l.segments[1].uncached {
 		t.Error("one of the newest segments was dropped")
 	}
 	l.flushing.Unlock()

@@ -16,10 +16,10 @@ import (
 // WriteFile is WriteFileOn for the real file system.
 func WriteFile(path string, write func(io.Writer) error) error { return WriteFileOn(OS, path, write) }
 
-// WriteFileOn replaces path with what write produces, and a checksum. A crash leaves the old file or the new one.
-// The old one stays beside it as a spare, for the next call to write over.
+// WriteFileOn replaces the file at path with what write produces, followed by a checksum. A crash leaves the old file
+// or the new one. The old file stays in the directory as a recycled file, which the next call overwrites.
 func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
-	f, err := openSpare(fsys, path+RecycledSuffix)
+	f, err := openRecycled(fsys, path+RecycledSuffix)
 	if err != nil {
 		return err
 	}
@@ -33,11 +33,11 @@ func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
 	return fsys.SyncDir(filepath.Dir(path))
 }
 
-// fill durably makes what write produces, and its checksum, the whole content of f.
+// fill durably replaces the content of f with what write produces, followed by its checksum.
 func fill(fsys FS, f File, write func(io.Writer) error) error {
 	sum := crc32.New(castagnoli)
 	paced := newPacedWriter(fsys, f)
-	out := bufio.NewWriterSize(io.MultiWriter(paced, sum), paceBytes)
+	out := bufio.NewWriterSize(io.MultiWriter(paced, sum), pieceBytes)
 	if err := write(out); err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func fill(fsys FS, f File, write func(io.Writer) error) error {
 	return f.Sync()
 }
 
-// Rename gives a file another name in its directory, durably.
+// Rename durably gives a file another name in the same directory.
 func Rename(from, to string) error {
 	if err := OS.Rename(from, to); err != nil {
 		return err
@@ -64,8 +64,8 @@ func Rename(from, to string) error {
 // ReadFile is ReadFileOn for the real file system.
 func ReadFile(path string, read func(*bufio.Reader) error) error { return ReadFileOn(OS, path, read) }
 
-// ReadFileOn checks all of a file that WriteFileOn wrote, and only then gives it to read. The error wraps
-// fs.ErrNotExist or ErrCorrupt if the file is missing or damaged.
+// ReadFileOn verifies the whole of a file that WriteFileOn wrote, and only then passes its content to read. The error
+// wraps fs.ErrNotExist if the file is missing, and ErrCorrupt if the file is damaged.
 func ReadFileOn(fsys FS, path string, read func(*bufio.Reader) error) error {
 	f, err := openToRead(fsys, path)
 	if err != nil {
@@ -76,61 +76,83 @@ func ReadFileOn(fsys FS, path string, read func(*bufio.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	size, sum, want := fileSize-crc32.Size, crc32.New(castagnoli), make([]byte, crc32.Size)
-	if _, err := io.CopyBuffer(sum, io.NewSectionReader(f, 0, max(0, size)), make([]byte, min(paceBytes, fileSize+1))); err != nil {
+	size := fileSize - crc32.Size
+	sum := crc32.New(castagnoli)
+	want := make([]byte, crc32.Size)
+	buffer := make([]byte, min(pieceBytes, fileSize+1)) // io.CopyBuffer panics if its buffer is empty.
+	if _, err := io.CopyBuffer(sum, io.NewSectionReader(f, 0, max(0, size)), buffer); err != nil {
 		return err
 	}
 	if _, err := f.ReadAt(want, size); err != nil || !bytes.Equal(want, sum.Sum(nil)) {
 		return fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
-	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), paceBytes))
+	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), pieceBytes))
 }
 
-// RateLimitedWriter returns a writer for a checkpoint of l, that keeps to bytesPerSecond since l needs the same disk. It
-// speeds up if l grows at more than two thirds of that, because l cannot be pruned until it is done. Once ctx has
-// ended it waits no more, so that it does not hold up a node that stops.
+// RateLimitedWriter returns a writer for a checkpoint of l. The writer keeps to bytesPerSecond, since l needs the same
+// disk. It speeds up if l grows at more than two thirds of that rate, because l cannot be pruned until the checkpoint
+// is complete. Once ctx has ended the writer no longer waits, so that it does not delay a node that is stopping.
 func (l *Log) RateLimitedWriter(ctx context.Context, out io.Writer, bytesPerSecond float64) io.Writer {
-	return &unhurried{ctx: ctx, out: out, log: l, rate: bytesPerSecond, from: l.appended.Load(), start: time.Now()}
-}
-
-type unhurried struct {
-	ctx           context.Context
-	out           io.Writer
-	log           *Log
-	rate          float64
-	from, written int64
-	start         time.Time
-}
-
-func (u *unhurried) Write(p []byte) (int, error) {
-	for u.written > paceBytes+(u.log.appended.Load()-u.from)*3/2 && float64(u.written) > u.rate*time.Since(u.start).Seconds() && u.ctx.Err() == nil {
-		time.Sleep(paceRest)
+	return &rateLimitedWriter{
+		ctx:             ctx,
+		out:             out,
+		log:             l,
+		rate:            bytesPerSecond,
+		appendedAtStart: l.appended.Load(),
+		start:           time.Now(),
 	}
-	u.written += int64(len(p))
-	return u.out.Write(p)
 }
 
-// Paced returns a writer that fills f from its start, without a burst of writes to the device.
+// A rateLimitedWriter is the writer that Log.RateLimitedWriter returns.
+type rateLimitedWriter struct {
+	ctx             context.Context
+	out             io.Writer
+	log             *Log
+	rate            float64 // rate is in bytes a second.
+	appendedAtStart int64   // appendedAtStart is the value of log.appended at start.
+	written         int64   // written counts the bytes passed to out.
+	start           time.Time
+}
+
+// mustWait reports whether the writer is ahead of both its rate and one and a half times the log's growth.
+func (w *rateLimitedWriter) mustWait() bool {
+	logGrowth := w.log.appended.Load() - w.appendedAtStart
+	aheadOfLog := w.written > pieceBytes+logGrowth*3/2
+	aheadOfRate := float64(w.written) > w.rate*time.Since(w.start).Seconds()
+	return aheadOfLog && aheadOfRate && w.ctx.Err() == nil
+}
+
+func (w *rateLimitedWriter) Write(p []byte) (int, error) {
+	for w.mustWait() {
+		time.Sleep(pieceInterval)
+	}
+	w.written += int64(len(p))
+	return w.out.Write(p)
+}
+
+// Paced returns a writer that fills f from its start, and sends the data to the device in paced pieces.
 func Paced(f *os.File) io.Writer { return newPacedWriter(OS, osFile{f}) }
 
+// A pacedWriter appends to a file, and writes back each piece as soon as the piece is complete.
 type pacedWriter struct {
 	pacer
-	file          File
-	size, written int64
-	patience      time.Duration // that is left
+	file     File
+	size     int64         // size counts the bytes written to file.
+	written  int64         // written is the offset up to which file has been written back to the device.
+	maxDelay time.Duration // maxDelay is how much longer the writer may back off, in total.
 }
 
 func newPacedWriter(fsys FS, f File) *pacedWriter {
-	return &pacedWriter{pacer: pacer{fsys: fsys}, file: f, patience: defaultPatience}
+	return &pacedWriter{pacer: pacer{fsys: fsys}, file: f, maxDelay: defaultMaxSyncDelay}
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.size)
 	w.size += int64(n)
-	for ; err == nil && w.written+paceBytes <= w.size; w.written += paceBytes {
+	for ; err == nil && w.written+pieceBytes <= w.size; w.written += pieceBytes {
 		var backedOff time.Duration
-		backedOff, err = w.writeBack(w.file, w.written, paceRest, w.patience)
-		w.patience -= backedOff
+		backedOff, err = w.writeBack(w.file, w.written, pieceInterval, w.maxDelay)
+		w.maxDelay -= backedOff
 	}
 	return n, err
 }

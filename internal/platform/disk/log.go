@@ -1,6 +1,3 @@
-// Package disk has the two things that nodes store: append-only logs and whole files. Both are checksummed, and
-// both reach the device in small paced pieces, because nodes may share it with a log whose fsync is on the way of
-// every receipt.
 package disk
 
 import (
@@ -29,69 +26,86 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// Of a log that is not urgent, only the newest segments stay in the page cache. The rest are seldom read before a restart,
-// and left to Linux they would come to many times the memory of the node itself.
+// cachedSegments is how many of the newest segments of a background log stay in the page cache. Older segments are
+// seldom read before a restart, and Linux would let them grow to many times the memory that the node itself uses.
 const cachedSegments = 8
 
-// An urgent log has this much beyond its end in the page cache.
+// cachedAhead is how many bytes beyond its end an urgent log keeps in the page cache.
 const cachedAhead = 8 << 20
 
-// minAllocation is how far the file of an empty log grows at a time.
+// minAllocation is the smallest step by which a segment file is preallocated ahead of its records.
 const minAllocation = 64 << 10
 
-// Options configure a Log. The zero value suits a log that nobody is waiting for.
+// Options configure a Log. The zero value gives a background log, which suits data that no receipt waits for.
 type Options struct {
-	FS           FS    // OS by default
-	SegmentBytes int64 // the unit of pruning; 64 MiB by default
-	Urgent       bool  // Sync writes at once, without pacing
-	KeepCached   bool  // old segments stay in the page cache, since a restart reads them all
-	ReadOnly     bool  // Open repairs nothing, and only reads work
-	// Spread slows the writeback of all that is waiting so that it takes about this long. It is for logs that
-	// several nodes append to at the same moment.
+	// FS is the file system. The default is OS.
+	FS FS
+	// SegmentBytes is the size of a segment file, which is the unit of pruning. The default is 64 MiB.
+	SegmentBytes int64
+	// Urgent makes Sync write at once, without pacing, which gives the shortest fsync. Set it only for a log that
+	// receipts wait for, since unpaced writes delay every other fsync on the device. See journal/log-has-the-disk.md.
+	Urgent bool
+	// KeepCached leaves old segments in the page cache. It costs memory, so set it only for a log that a restart reads
+	// in full. See journal/soak.md for why old segments are otherwise dropped.
+	KeepCached bool
+	// ReadOnly makes Open repair nothing. Only the methods that read may then be used.
+	ReadOnly bool
+	// Spread stretches each round of writeback to about this duration. It delays Sync, so set it only for a log that
+	// several nodes append to at the same moment, whose writes would otherwise arrive as one burst.
 	Spread time.Duration
-	// MaxSyncDelay is the most that one round of writeback is put off while the device is slow; 2.5 s by default.
+	// MaxSyncDelay is the longest that one round of writeback backs off while the device is slow. The default is 2.5 s.
 	MaxSyncDelay time.Duration
 }
 
-// A Log is a run of numbered records, First() to Next()-1, in segment files. A crash leaves a prefix of it that
-// includes all that was synced. One goroutine may change it while others read and sync.
+// A Log is a write-ahead log: a sequence of records, numbered First() to Next()-1, in segment files. A crash leaves a
+// prefix of the records that includes all that were synced. One goroutine may change a Log while others read and sync
+// it.
+//
+// The locks are taken in this order: pruning or locating, then reading, then flushing, then mu.
 type Log struct {
 	fsys     FS
 	dir      string
 	options  Options
-	buffer   []byte
-	spares   spares
-	appended atomic.Int64 // bytes, since Open
-	// syncBegun says that a Sync has begun since the last Append, so that the last page is written or on its way.
+	buffer   []byte // buffer is scratch space for writing a record.
+	recycled recycledFiles
+	appended atomic.Int64 // appended counts the bytes appended since Open.
+	// syncBegun is set if a Sync has begun since the last Append. The last page is then on the device, or on its way.
 	syncBegun atomic.Bool
-	warned    sync.Once
+	warned    sync.Once // warned limits the log to one warning about damage.
 
-	mu       sync.RWMutex
-	segments []*segment // never empty
+	mu       sync.RWMutex // mu guards segments, and the records and links of each segment.
+	segments []*segment   // segments is in order, and is never empty.
 
-	pruning  sync.Mutex   // one Prune or Reset at a time, or a crash could leave a hole; taken first
-	reading  sync.RWMutex // keeps a record in its file while it is read, and never holds up Append; taken before flushing
-	flushing sync.Mutex   // one writeback at a time; taken before mu
-	dirty    chan struct{}
+	pruning  sync.Mutex    // pruning admits one Prune or Reset at a time, or else a crash could leave a hole.
+	reading  sync.RWMutex  // reading keeps a record in its file during a read. It never blocks Append.
+	flushing sync.Mutex    // flushing admits one writeback or Sync at a time.
+	dirty    chan struct{} // dirty wakes backgroundLoop.
 
-	locating sync.Mutex // guards located; taken before reading
-	located  []byte     // the record that Locate searches
+	locating sync.Mutex // locating guards located.
+	located  []byte     // located is scratch space for the record that Locate searches.
 
-	// Guarded by flushing.
+	// These fields are guarded by flushing.
 	pacer        pacer
-	writeBackErr error // the first; the kernel does not report it again
+	writeBackErr error // writeBackErr is the first error of a writeback, which the kernel does not report again.
 }
 
-// Open opens or creates the log in dir. It checks every record, and drops the first bad one with all that follows:
-// damage cannot be told from a torn write, so the caller must assume that the log may have lost its end.
-// A new log starts at record 0; Reset starts it elsewhere.
+// Open opens or creates the log in dir. It checks every record, and drops the first bad record and all later ones.
+// Damage cannot be distinguished from a torn write, so the caller must assume that the log may have lost its end. A new
+// log starts at record 0; Reset makes it start at another number.
 func Open(dir string, options Options) (*Log, error) {
 	if options.SegmentBytes == 0 {
 		options.SegmentBytes = 64 << 20
 	}
-	options.MaxSyncDelay = cmp.Or(options.MaxSyncDelay, defaultPatience)
+	options.MaxSyncDelay = cmp.Or(options.MaxSyncDelay, defaultMaxSyncDelay)
 	fsys := cmp.Or(options.FS, OS)
-	l := &Log{fsys: fsys, dir: dir, options: options, spares: spares{fsys: fsys, dir: dir}, dirty: make(chan struct{}, 1), pacer: pacer{fsys: fsys}}
+	l := &Log{
+		fsys:     fsys,
+		dir:      dir,
+		options:  options,
+		recycled: recycledFiles{fsys: fsys, dir: dir},
+		dirty:    make(chan struct{}, 1),
+		pacer:    pacer{fsys: fsys},
+	}
 	if !options.ReadOnly {
 		if err := MakeDir(fsys, dir); err != nil {
 			return nil, err
@@ -100,23 +114,29 @@ func Open(dir string, options Options) (*Log, error) {
 	if err := l.load(); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", dir, err)
 	}
-	go func() {
-		for range l.dirty {
-			if options.Urgent {
-				l.cacheAhead()
-				continue
-			}
-			l.flushing.Lock()
-			l.trickle(options.Spread)
-			if !options.KeepCached {
-				l.uncacheOne()
-			}
-			l.flushing.Unlock()
-		}
-	}()
+	go l.backgroundLoop()
 	return l, nil
 }
 
+// backgroundLoop runs until Close. For an urgent log it fills the page cache ahead of the appends. For any other
+// log it writes back what was appended, and drops old segments from the page cache.
+func (l *Log) backgroundLoop() {
+	for range l.dirty {
+		if l.options.Urgent {
+			l.cacheAhead()
+			continue
+		}
+		l.flushing.Lock()
+		l.pacedWriteBack(l.options.Spread)
+		if !l.options.KeepCached {
+			l.uncacheOne()
+		}
+		l.flushing.Unlock()
+	}
+}
+
+// load finds the segments that continue each other without a gap. Unless the log is read-only, load removes everything
+// after them, and makes what remains durable.
 func (l *Log) load() error {
 	found, err := scanSegments(l.fsys, l.dir, l.options.ReadOnly)
 	if err != nil {
@@ -139,7 +159,7 @@ func (l *Log) load() error {
 	if err := l.removeAll(found[good:]); err != nil {
 		return err
 	}
-	if err := errors.Join(l.spares.find(), l.freeStrayLinks()); err != nil {
+	if err := errors.Join(l.recycled.find(), l.freeStrayLinks()); err != nil {
 		return err
 	}
 	if good == 0 {
@@ -151,7 +171,7 @@ func (l *Log) load() error {
 			return err
 		}
 	}
-	return l.Cut(l.Next())
+	return l.TruncateFrom(l.Next())
 }
 
 func syncAll(files []File) error {
@@ -177,17 +197,18 @@ func (l *Log) Next() uint64 {
 	return l.last().next()
 }
 
-// Size returns the bytes that the records take.
+// Size returns the bytes that the records take, including the ranges of other logs' files that they refer to.
 func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
-		bytes += s.bytes + s.borrowedBytes()
+		bytes += s.bytes + s.referencedBytes()
 	}
 	return bytes
 }
 
-// Append adds one record, made of parts. It can be read at once, and is durable after the next Sync.
+// Append adds one record, which is the concatenation of parts. The record can be read at once, and is durable after the
+// next Sync.
 func (l *Log) Append(parts ...[]byte) error {
 	s, err := l.segmentWithRoom()
 	if err != nil {
@@ -196,16 +217,16 @@ func (l *Log) Append(parts ...[]byte) error {
 	return l.store(s, record{sums: pageSums(parts...)}, parts)
 }
 
-// store writes a header and the parts at the end of s, and adds r as the record that lies there.
+// store writes a header and the parts at the end of s, and adds r to s as the description of that record.
 func (l *Log) store(s *segment, r record, parts [][]byte) error {
 	length := lengthOf(parts)
-	r.start = l.place(s, headerBytes+length)
+	r.start = l.nextStart(s, headerBytes+length)
 	r.end = r.start + headerBytes + length
 	l.allocate(s, r.end)
 
-	var flag uint32 // It goes into the checksum too, so that damage to it shows.
-	if r.borrowed != nil {
-		flag = borrowsFlag
+	var flag uint32 // The flag goes into the checksum too, so that damage to the flag is detected.
+	if r.refs != nil {
+		flag = referencesFlag
 	}
 	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(length)|flag)
 	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, s.checksum(s.next(), parts...)^flag)
@@ -213,12 +234,13 @@ func (l *Log) store(s *segment, r record, parts [][]byte) error {
 		return err
 	}
 	l.appended.Add(r.end - r.start)
-	// The first record of a segment may leave an old one to be dropped from the page cache.
-	needsTending := r.end/paceBytes > s.end()/paceBytes || r.start == 0 && !l.options.Urgent
+	completesPiece := r.end/pieceBytes > s.end()/pieceBytes
+	// A new segment may make an older one due to be dropped from the page cache.
+	mayUncache := r.start == 0 && !l.options.Urgent
 	l.mu.Lock()
 	s.add(r)
 	l.mu.Unlock()
-	if needsTending {
+	if completesPiece || mayUncache {
 		select {
 		case l.dirty <- struct{}{}:
 		default:
@@ -227,12 +249,12 @@ func (l *Log) store(s *segment, r record, parts [][]byte) error {
 	return nil
 }
 
-// segmentWithRoom returns the last segment, after adding one if that is full.
+// segmentWithRoom returns the last segment. If that segment is full, segmentWithRoom first adds a new one.
 func (l *Log) segmentWithRoom() (*segment, error) {
 	l.mu.RLock()
 	s := l.last()
 	l.mu.RUnlock()
-	if s.end()+s.borrowedBytes() < l.options.SegmentBytes {
+	if s.end()+s.referencedBytes() < l.options.SegmentBytes {
 		return s, nil
 	}
 	s, err := l.createSegment(s.next())
@@ -245,9 +267,9 @@ func (l *Log) segmentWithRoom() (*segment, error) {
 	return s, nil
 }
 
-// place returns where the next record starts. The device takes whole pages. So after a Sync, a record that does not fit
-// in the last page starts on a new one, and the last page is not written twice.
-func (l *Log) place(s *segment, size int64) int64 {
+// nextStart returns the offset at which the next record starts. The device writes whole pages. So after a Sync, a
+// record that does not fit in the last page starts on a new page, and the last page need not be written twice.
+func (l *Log) nextStart(s *segment, size int64) int64 {
 	afterSync := l.syncBegun.Swap(false)
 	fitsInLastPage := s.end()+size <= pageEnd(s.end())
 	if afterSync && !fitsInLastPage {
@@ -256,8 +278,8 @@ func (l *Log) place(s *segment, size int64) int64 {
 	return s.end()
 }
 
-// allocate makes room up to end, so that an fsync has no blocks to find. It goes further by as much as was appended since Open:
-// a busy log gets a whole segment at once, and an idle one takes next to no space.
+// allocate preallocates the file up to end, so that an fsync has no blocks to allocate. It also allocates ahead by as
+// much as was appended since Open. So a busy log gets a whole segment at once, and an idle log takes almost no space.
 func (l *Log) allocate(s *segment, end int64) {
 	if end <= s.allocated {
 		return
@@ -267,37 +289,41 @@ func (l *Log) allocate(s *segment, end int64) {
 	s.file.Preallocate(s.allocated)
 }
 
-// write puts what l.buffer holds at offset, and the parts behind it. It writes a piece at a time, because Linux may cache
-// a larger write in units of 2 MiB, which then reach the device whole, whatever the pace.
+// write writes the content of l.buffer at offset, followed by the parts. It writes one piece at a time, because Linux
+// may cache a larger write in units of 2 MiB, and each such unit reaches the device whole in spite of the pacing.
 func (l *Log) write(f File, offset int64, parts [][]byte) error {
-	pieceEnd := (offset+int64(len(l.buffer)))/paceBytes*paceBytes + paceBytes
+	pieceEnd := (offset+int64(len(l.buffer)))/pieceBytes*pieceBytes + pieceBytes
 	for _, part := range parts {
 		for {
 			room := pieceEnd - offset - int64(len(l.buffer))
 			if int64(len(part)) <= room {
 				break
 			}
-			l.buffer, part = append(l.buffer, part[:room]...), part[room:]
+			l.buffer = append(l.buffer, part[:room]...)
+			part = part[room:]
 			if _, err := f.WriteAt(l.buffer, offset); err != nil {
 				return err
 			}
-			l.buffer, offset, pieceEnd = l.buffer[:0], pieceEnd, pieceEnd+paceBytes
+			l.buffer = l.buffer[:0]
+			offset = pieceEnd
+			pieceEnd += pieceBytes
 		}
 		l.buffer = append(l.buffer, part...)
 	}
-	// To write part of a page in a reused file, Linux might first have to read it.
+	// Pad the last page with zeros. To write only part of a page of a recycled file, Linux might first have to read
+	// that page.
 	end := offset + int64(len(l.buffer))
 	l.buffer = append(l.buffer, make([]byte, pageEnd(end)-end)...)
 	_, err := f.WriteAt(l.buffer, offset)
 	return err
 }
 
-// Sync makes every record appended so far durable. After an error, nothing more may be assumed durable.
+// Sync makes every record that was appended so far durable. After an error, no further record may be assumed durable.
 func (l *Log) Sync() error {
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	if !l.options.Urgent {
-		l.trickle(l.options.Spread / 2)
+		l.pacedWriteBack(l.options.Spread / 2)
 	}
 	if l.writeBackErr != nil {
 		return l.writeBackErr
@@ -314,63 +340,72 @@ func (l *Log) Sync() error {
 				return err
 			}
 		}
-		u.synced, u.written, u.syncedLinks = u.upTo, u.upTo, links
+		u.synced = u.upTo
+		u.written = u.upTo
+		u.syncedLinks = links
 	}
 	return nil
 }
 
-type unsynced struct {
+// An unsyncedSegment is a segment that has records to sync, with its end and its files as of one moment.
+type unsyncedSegment struct {
 	*segment
 	upTo  int64
 	files []File
 }
 
-func (l *Log) unsynced() (list []unsynced) {
+// unsynced returns the segments that have records to sync, in order.
+func (l *Log) unsynced() (list []unsyncedSegment) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
 		if s.synced < s.end() {
-			list = append(list, unsynced{s, s.end(), s.files()})
+			list = append(list, unsyncedSegment{s, s.end(), s.files()})
 		}
 	}
 	return list
 }
 
-// trickle is one round of writeback. It writes the whole pieces that are waiting, so that neither Sync nor the kernel
-// later finds a burst to write.
-func (l *Log) trickle(spread time.Duration) {
-	list, pieces := l.unsynced(), time.Duration(1)
+// pacedWriteBack does one round of writeback, stretched over about spread. It writes all the complete pieces that are
+// waiting, so that neither Sync nor the kernel later has a burst to write. The caller holds l.flushing.
+func (l *Log) pacedWriteBack(spread time.Duration) {
+	list := l.unsynced()
+	pieces := time.Duration(1) // The count starts at 1, since it is used as a divisor.
 	for _, u := range list {
-		pieces += time.Duration((u.upTo - u.written) / paceBytes)
+		pieces += time.Duration((u.upTo - u.written) / pieceBytes)
 	}
-	interval, patience := max(paceRest, spread/pieces), l.options.MaxSyncDelay/pieces
-	backlogStart := l.appended.Load() - int64(pieces)*paceBytes
+	interval := max(pieceInterval, spread/pieces)
+	maxDelay := l.options.MaxSyncDelay / pieces
+	backlogStart := l.appended.Load() - int64(pieces)*pieceBytes
 	for _, u := range list {
-		for ; l.writeBackErr == nil && u.written+paceBytes <= u.upTo; u.written += paceBytes {
+		for ; l.writeBackErr == nil && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
 			if l.appended.Load()-backlogStart > maxBacklog {
-				patience = 0
+				maxDelay = 0
 			}
-			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, patience)
+			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)
 		}
 	}
 }
 
-// cacheAhead finds the memory for the next records, so that Append need not. On a virtual machine the first touch
-// of a page can take most of the time that a busy log has for it.
+// cacheAhead brings the pages for the next records into the page cache, so that Append need not wait for memory. On a
+// virtual machine, the first touch of a page can take most of the time that a busy log has for writing that page.
 func (l *Log) cacheAhead() {
 	l.mu.RLock()
-	s, size := l.last(), l.last().end()
+	s := l.last()
+	size := s.end()
 	l.mu.RUnlock()
 	var pieces errgroup.Group
 	pieces.SetLimit(4) // A replica that is catching up writes faster than one thread can follow.
-	for s.cached = max(s.cached, size+paceBytes); !s.reused && s.cached < size+cachedAhead; s.cached += paceBytes {
+	s.cached = max(s.cached, size+pieceBytes)
+	for ; !s.reused && s.cached < size+cachedAhead; s.cached += pieceBytes {
 		at := s.cached
-		pieces.Go(func() error { s.file.Cache(at, paceBytes); return nil })
+		pieces.Go(func() error { s.file.Cache(at, pieceBytes); return nil })
 	}
 	_ = pieces.Wait()
 }
 
-// uncacheOne drops an old segment from the page cache; only one, because a Sync may be waiting.
+// uncacheOne drops one old segment from the page cache. It drops no more, because a Sync may be waiting for l.flushing,
+// which the caller holds.
 func (l *Log) uncacheOne() {
 	l.mu.RLock()
 	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
@@ -383,10 +418,10 @@ func (l *Log) uncacheOne() {
 	}
 }
 
-// Read returns a record, after checking it.
+// Read returns a record, after verifying its checksums.
 func (l *Log) Read(number uint64) ([]byte, error) { return l.ReadInto(number, nil) }
 
-// ReadInto is Read, but puts the record at the start of buffer if its capacity is enough.
+// ReadInto is like Read, but puts the record at the start of buffer if buffer has the capacity.
 func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 	l.reading.RLock()
 	defer l.reading.RUnlock()
@@ -401,7 +436,7 @@ func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
-// ReadAt fills p from a record, starting at offset, after checking the pages that it lies in.
+// ReadAt fills p with the part of a record that starts at offset, after verifying the pages that the part lies in.
 func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	l.reading.RLock()
 	defer l.reading.RUnlock()
@@ -410,7 +445,8 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	if s == nil || offset < 0 || end > r.length() {
 		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
 	}
-	from, to := offset&^(pageBytes-1), min(r.length(), pageEnd(end))
+	from := offset &^ (pageBytes - 1)
+	to := min(r.length(), pageEnd(end))
 	pages := make([]byte, to-from)
 	if err := l.readPages(s, &r, number, pages, from); err != nil {
 		return err
@@ -419,7 +455,7 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	return nil
 }
 
-// readPages reads whole pages of a record, and checks them.
+// readPages reads whole pages of a record, and verifies their checksums. offset must be a multiple of pageBytes.
 func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offset int64) error {
 	if err := s.read(r, pages, offset); err != nil {
 		return err
@@ -431,7 +467,7 @@ func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offs
 	return nil
 }
 
-// find returns a record and its segment, or a nil segment.
+// find returns a record and its segment. The segment is nil if the log does not hold the record.
 func (l *Log) find(number uint64) (*segment, record) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -443,7 +479,8 @@ func (l *Log) find(number uint64) (*segment, record) {
 	return s, s.records[number-s.first]
 }
 
-// damaged also tells the operator, since the error may go only to a client; but once, since a client can repeat it.
+// damaged returns the error for a damaged record. It also logs the error for the operator, since the caller may pass
+// the error only to a client. It logs only once, since a client can repeat the read.
 func (l *Log) damaged(number uint64) error {
 	err := fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
 	l.warned.Do(func() {
@@ -452,7 +489,7 @@ func (l *Log) damaged(number uint64) error {
 	return err
 }
 
-// Len returns the length of a record, or 0 if there is none.
+// Len returns the length of a record, or 0 if the log does not hold the record.
 func (l *Log) Len(number uint64) int {
 	s, r := l.find(number)
 	if s == nil {
@@ -461,8 +498,8 @@ func (l *Log) Len(number uint64) int {
 	return int(r.length())
 }
 
-// Cut durably drops the records from number on.
-func (l *Log) Cut(number uint64) error {
+// TruncateFrom durably drops the record with the given number, and all later records.
+func (l *Log) TruncateFrom(number uint64) error {
 	if number < l.First() {
 		return l.Reset(number)
 	}
@@ -476,13 +513,13 @@ func (l *Log) Cut(number uint64) error {
 	dropped := l.segments[keep:]
 	l.segments = l.segments[:keep]
 	s := l.last()
-	s.cut(number)
+	s.truncateFrom(number)
 	s.allocated = s.end()
-	// Old bytes must not stay behind the end, where they could pass for records again.
+	// Old bytes must not stay after the end, where a later Open could mistake them for records.
 	return errors.Join(l.removeAll(dropped), s.file.Truncate(s.end()), s.file.Sync(), l.fsys.SyncDir(l.dir))
 }
 
-// Prune drops whole segments that lie before number, so some older records may stay.
+// Prune drops the segments that lie wholly before the given number, so some older records may remain.
 func (l *Log) Prune(number uint64) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
@@ -497,17 +534,17 @@ func (l *Log) Prune(number uint64) error {
 		return nil
 	}
 	l.awaitReads()
-	return l.spares.add(dropped)
+	return l.recycled.add(dropped)
 }
 
-// awaitReads returns when the reads that have already begun are over.
+// awaitReads waits for the reads that have already begun.
 func (l *Log) awaitReads() {
 	l.reading.Lock()
 	defer l.reading.Unlock()
 }
 
-// Reset durably drops every record, and numbers the next one first. A crash during the call may leave any run of the
-// old records, or an empty log with any number.
+// Reset durably drops every record, and makes first the number of the next record. A crash during the call may leave
+// any consecutive run of the old records, or an empty log that starts at any number.
 func (l *Log) Reset(first uint64) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
@@ -528,21 +565,22 @@ func (l *Log) Reset(first uint64) error {
 	return l.fsys.SyncDir(l.dir)
 }
 
-// Close releases the files, without syncing. No change may be in progress or follow.
+// Close closes the files, without syncing them. No change to the log may be in progress, or follow.
 func (l *Log) Close() (err error) {
 	close(l.dirty)
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
-	l.writeBackErr = fs.ErrClosed // One more round may be waiting.
+	l.writeBackErr = fs.ErrClosed // This stops a round of writeback that may still be waiting.
 	for _, s := range l.segments {
 		err = errors.Join(err, s.close())
 	}
 	return err
 }
 
+// last returns the segment that takes new records. The caller holds l.mu.
 func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
 
-// index returns the last segment that starts at or before number, or -1.
+// index returns the index of the last segment that starts at or before number, or -1. The caller holds l.mu.
 func (l *Log) index(number uint64) int {
 	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].first > number }) - 1
 }

@@ -11,6 +11,7 @@ import (
 // OS is the real file system.
 var OS FS = osFS{}
 
+// osFS implements FS with system calls. Its changes go through onDevice, so that Stall can block them.
 type osFS struct{}
 
 func (osFS) OpenFile(path string, flags int) (File, error) {
@@ -61,8 +62,9 @@ func (osFS) SyncDir(dir string) error {
 	return onDevice(f.Sync)
 }
 
-func (osFS) Rest(d time.Duration) { time.Sleep(d) }
+func (osFS) Sleep(d time.Duration) { time.Sleep(d) }
 
+// osFile implements File with system calls.
 type osFile struct{ *os.File }
 
 func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
@@ -85,7 +87,7 @@ func (f osFile) Truncate(size int64) error {
 	return onDevice(func() error { return f.File.Truncate(size) })
 }
 
-// Sync leaves out the file's times, which would cost a second write to the device.
+// Sync uses fdatasync, because syncing the file's times would cost a second write to the device.
 func (f osFile) Sync() error {
 	return onDevice(func() error { return os.NewSyscallError("fdatasync", unix.Fdatasync(f.fd())) })
 }
@@ -96,7 +98,7 @@ func (f osFile) LockToRead() bool {
 	}
 	held, err := f.Stat()
 	if err != nil {
-		return true // Reading will fail too, and say why.
+		return true // Reading the file will fail too, and will report the cause.
 	}
 	named, err := os.Stat(f.Name())
 	return err == nil && os.SameFile(held, named)

@@ -13,49 +13,54 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A record is its length, its checksum and its bytes. It starts where the last one ends, or else on the next page.
-// A segment's name has its first record, its salt and the format's version.
+// A stored record is a header, which has the record's length and checksum, followed by the record's bytes. A record
+// starts where the previous record ends, or else on the next page boundary. A segment's file name holds the number of
+// its first record, its salt and the version of the format.
 const (
 	headerBytes = 8
 	segmentName = "%020d.%08x.v3.log"
 	pageBytes   = 4096
 )
 
+// A segment is one file of a Log, with an index of its records in memory.
 type segment struct {
 	file    File
-	first   uint64
-	salt    uint32
+	first   uint64 // first is the number of records[0].
+	salt    uint32 // salt is random, and goes into each record's checksum.
 	records []record
-	bytes   int64 // that the records take in file, without the gaps between them
-	links   []*link
+	bytes   int64   // bytes is the space that the records take in file, without the gaps between them.
+	links   []*link // links are the files of other logs that the records refer to.
 
-	// Guarded by Log.flushing.
-	written, synced int64
-	syncedLinks     int // how many have durable names
-	uncached        bool
+	// These fields are guarded by Log.flushing.
+	written     int64 // written is the offset up to which file has been written back to the device.
+	synced      int64 // synced is the offset up to which file is durable.
+	syncedLinks int   // syncedLinks counts the links whose names are durable.
+	uncached    bool  // uncached is set once the segment has been dropped from the page cache.
 
-	allocated int64 // the size of the file; only the goroutine that changes the log uses this
-	reused    bool  // so it is in the page cache, or would have to be read
-	cached    int64 // by cacheAhead, which alone uses this
+	allocated int64 // allocated is the size of file. Only the goroutine that changes the log uses it.
+	reused    bool  // reused marks a recycled file. Its pages are cached already or would have to be read.
+	cached    int64 // cached is the offset that cacheAhead has reached. Only cacheAhead uses it.
 }
 
-// A record says where one lies in its segment.
+// A record describes where one log record lies in its segment.
 type record struct {
-	start, end int64     // with its header
-	sums       []uint32  // of each pageBytes, so that a part can be checked without reading the whole
-	borrowed   *borrowed // nil unless it has loans
+	start, end int64           // start and end are the offsets of the stored record, including its header.
+	sums       []uint32        // sums has a checksum for each pageBytes, so that a part can be verified alone.
+	refs       *referenceTable // refs is nil unless the record refers to bytes of another log.
 }
 
+// length returns the length of the record as a reader sees it.
 func (r *record) length() int64 {
-	if r.borrowed != nil {
-		return r.borrowed.length
+	if r.refs != nil {
+		return r.refs.length
 	}
 	return r.end - r.start - headerBytes
 }
 
+// next returns the number that follows the segment's last record.
 func (s *segment) next() uint64 { return s.first + uint64(len(s.records)) }
 
-// end returns where the last record ends.
+// end returns the offset at which the last record ends.
 func (s *segment) end() int64 {
 	if len(s.records) == 0 {
 		return 0
@@ -63,23 +68,25 @@ func (s *segment) end() int64 {
 	return s.records[len(s.records)-1].end
 }
 
+// add appends a record to the segment's index.
 func (s *segment) add(r record) {
 	s.records = append(s.records, r)
 	s.bytes += r.end - r.start
-	if r.borrowed != nil {
-		r.borrowed.extend()
+	if r.refs != nil {
+		r.refs.extendLinks()
 	}
 }
 
-// borrowedBytes returns how much of the lenders' files the segment keeps from being freed, leaving out their ends.
-func (s *segment) borrowedBytes() (bytes int64) {
+// referencedBytes returns the total size of the ranges of linked files that the segment's records refer to. The parts
+// of those files before and after each range are not counted.
+func (s *segment) referencedBytes() (bytes int64) {
 	for _, k := range s.links {
 		bytes += k.to - k.from
 	}
 	return bytes
 }
 
-// files returns the segment's own file, and the linked ones.
+// files returns the segment's own file, followed by its linked files.
 func (s *segment) files() []File {
 	files := []File{s.file}
 	for _, k := range s.links {
@@ -95,29 +102,31 @@ func (s *segment) close() (err error) {
 	return err
 }
 
-// cut forgets the records from number on.
-func (s *segment) cut(number uint64) {
+// truncateFrom drops the records from number on from the segment's index. It does not change the file.
+func (s *segment) truncateFrom(number uint64) {
 	kept := s.records[:min(number, s.next())-s.first]
-	s.records, s.bytes = s.records[:0], 0
+	s.records = s.records[:0]
+	s.bytes = 0
 	for _, k := range s.links {
 		k.from, k.to = 0, 0
 	}
 	for _, r := range kept {
 		s.add(r)
 	}
-	s.synced, s.written = min(s.synced, s.end()), min(s.written, s.end())
+	s.synced = min(s.synced, s.end())
+	s.written = min(s.written, s.end())
 }
 
 // read fills p from a record, starting at offset.
 func (s *segment) read(r *record, p []byte, offset int64) error {
-	if r.borrowed != nil {
-		return r.borrowed.read(s.file, r.start+headerBytes, p, offset)
+	if r.refs != nil {
+		return r.refs.read(s.file, r.start+headerBytes, p, offset)
 	}
 	_, err := s.file.ReadAt(p, r.start+headerBytes+offset)
 	return err
 }
 
-// pageEnd returns the first boundary between pages that is not before offset.
+// pageEnd rounds offset up to a page boundary.
 func pageEnd(offset int64) int64 { return (offset + pageBytes - 1) &^ (pageBytes - 1) }
 
 func lengthOf(parts [][]byte) (length int64) {
@@ -135,14 +144,16 @@ func pageSums(parts ...[]byte) []uint32 {
 		for len(part) > 0 {
 			n := min(len(part), pageBytes-at%pageBytes)
 			sums[at/pageBytes] = crc32.Update(sums[at/pageBytes], castagnoli, part[:n])
-			at, part = at+n, part[n:]
+			at += n
+			part = part[n:]
 		}
 	}
 	return sums
 }
 
-// checksum covers the record's number too, so a record in the wrong place is a bad one, and so are zeros.
-// Behind the last record of a reused file lie bytes that clients chose. Without the salt they could forge a record there.
+// checksum returns the checksum for a record's header. Its initial value depends on the record's number and is never 0,
+// so neither a misplaced record nor a run of zeros is valid. The initial value also depends on the salt: after the last
+// record of a recycled file lie bytes that clients chose, and without the salt a client could forge a record there.
 func (s *segment) checksum(number uint64, parts ...[]byte) uint32 {
 	sum := (uint32(number)+s.salt)<<1 | 1
 	for _, part := range parts {
@@ -151,10 +162,11 @@ func (s *segment) checksum(number uint64, parts ...[]byte) uint32 {
 	return sum
 }
 
+// createSegment returns an empty segment that starts at first, in a recycled file if one is available.
 func (l *Log) createSegment(first uint64) (s *segment, err error) {
 	s = &segment{first: first, salt: rand.Uint32()}
 	path := filepath.Join(l.dir, fmt.Sprintf(segmentName, s.first, s.salt))
-	if err := l.spares.reuse(path); err != nil {
+	if err := l.recycled.reuse(path); err != nil {
 		return nil, err
 	}
 	if s.file, err = l.fsys.OpenFile(path, os.O_RDWR|os.O_CREATE); err != nil {
@@ -167,7 +179,7 @@ func (l *Log) createSegment(first uint64) (s *segment, err error) {
 	return s, nil
 }
 
-// SegmentLength returns where the good records of a segment file end. It fails for any other file.
+// SegmentLength returns the offset at which the valid records of a segment file end. It fails for any other file.
 func SegmentLength(path string) (int64, error) {
 	s, err := scanSegment(OS, path, true)
 	if err != nil {
@@ -194,6 +206,7 @@ func scanSegments(fsys FS, dir string, readOnly bool) ([]*segment, error) {
 	return segments, scans.Wait()
 }
 
+// scanSegment opens one segment file and its links, and indexes its records up to the first bad one.
 func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	s = new(segment)
 	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil {
@@ -212,11 +225,12 @@ func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	return s, s.scan()
 }
 
+// scan indexes the records of the segment's file, up to the first bad one.
 func (s *segment) scan() (err error) {
 	if s.allocated, err = s.file.Size(); err != nil {
 		return err
 	}
-	in := &window{file: s.file, fileSize: s.allocated}
+	in := &scanBuffer{file: s.file, fileSize: s.allocated}
 	var buffer []byte
 	for found := true; found && err == nil; {
 		end := s.end()
@@ -229,14 +243,17 @@ func (s *segment) scan() (err error) {
 	return err
 }
 
-// scanRecord adds the segment's next record, if it lies at start. It uses buffer for a record that has loans.
-func (s *segment) scanRecord(in *window, start int64, buffer *[]byte) (found bool, err error) {
+// scanRecord adds the segment's next record to the index, if that record lies intact at start. buffer is scratch space
+// for a record with references.
+func (s *segment) scanRecord(in *scanBuffer, start int64, buffer *[]byte) (found bool, err error) {
 	header, err := in.at(start, headerBytes)
 	if header == nil {
 		return false, err
 	}
-	word, sum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
-	size, flag := headerBytes+int64(word&^borrowsFlag), word&borrowsFlag
+	word := binary.LittleEndian.Uint32(header)
+	sum := binary.LittleEndian.Uint32(header[4:])
+	size := headerBytes + int64(word&^referencesFlag)
+	flag := word & referencesFlag
 	stored, err := in.at(start, size)
 	if stored == nil || sum != s.checksum(s.next(), stored[headerBytes:])^flag {
 		return false, err
@@ -244,30 +261,35 @@ func (s *segment) scanRecord(in *window, start int64, buffer *[]byte) (found boo
 	r := record{start: start, end: start + size}
 	if flag == 0 {
 		r.sums = pageSums(stored[headerBytes:])
-	} else if intact, err := s.checkLoans(&r, stored[headerBytes:], buffer); !intact {
-		return false, err
+	} else {
+		intact, err := s.checkReferences(&r, stored[headerBytes:], buffer)
+		if !intact {
+			return false, err
+		}
 	}
 	s.add(r)
 	return true, nil
 }
 
-// A window reads a file in large steps.
-type window struct {
+// A scanBuffer serves small reads of a file from a buffer that it fills in large reads.
+type scanBuffer struct {
 	file     File
 	fileSize int64
 	offset   int64
-	bytes    []byte // of the file, from offset on
+	bytes    []byte // bytes is the content of the file from offset on.
 }
 
-// at returns bytes of the file, which are good until the next call. It returns nil if the file ends before they do.
-func (w *window) at(offset, length int64) ([]byte, error) {
+// at returns a range of the file, which is valid until the next call. It returns nil if the range goes beyond the end
+// of the file.
+func (w *scanBuffer) at(offset, length int64) ([]byte, error) {
 	if offset+length > w.fileSize {
 		return nil, nil
 	}
 	inside := offset >= w.offset && offset+length <= w.offset+int64(len(w.bytes))
 	if !inside {
-		size := int(min(max(length, paceBytes), w.fileSize-offset))
-		w.offset, w.bytes = offset, slices.Grow(w.bytes[:0], size)[:size]
+		size := int(min(max(length, pieceBytes), w.fileSize-offset))
+		w.offset = offset
+		w.bytes = slices.Grow(w.bytes[:0], size)[:size]
 		if _, err := w.file.ReadAt(w.bytes, offset); err != nil {
 			return nil, err
 		}
@@ -275,7 +297,7 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 	return w.bytes[offset-w.offset:][:length], nil
 }
 
-// removeAll goes newest first, so that a crash leaves a prefix.
+// removeAll deletes segments, newest first, so that a crash leaves a prefix of them.
 func (l *Log) removeAll(segments []*segment) error {
 	for _, s := range slices.Backward(segments) {
 		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close(), s.freeLinks(l.fsys)); err != nil {

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 )
 
-func TestAStallHoldsUpEveryChangeButNoRead(t *testing.T) {
+func TestAStallBlocksEveryChangeButNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer stall.Store(nil) // The context is of no use outside synctest.
 		open := func() *Log {

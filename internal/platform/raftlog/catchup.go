@@ -9,41 +9,44 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Raft sees only the entries that are in memory. When a follower needs older ones, raft pauses its replication and asks
-// for a snapshot to be sent. If the leader's disk still has those entries, the leader sends them instead: they are read
-// beside the event loop, one message in each tick. Raft
-// resumes by itself once the follower's acknowledgements reach the entries in memory.
+// Raft sees only the entries that are in memory. When a follower needs older entries, raft pauses replication to that
+// follower and asks for a snapshot to be sent. If the leader's disk still has the entries, the leader sends them
+// instead. They are read off the event loop, and sent in one message for each tick. Raft resumes replication by itself
+// once the follower's acknowledgements reach the entries in memory.
 
-// catchUpBytes is the size of one such message. With a tick of 5 ms that is 200 MB/s, or seven times the design load.
+// catchUpBytes is the size of one message of old entries. With a tick of 5 ms it gives 200 MB/s, which is seven times
+// the design load.
 const catchUpBytes = 1 << 20
 
-// A catchUp is the leader's state for one follower that gets old entries.
+// A catchUp is the leader's state for one follower that is being sent entries from the disk.
 type catchUp struct {
-	term    uint64
-	next    uint64    // the first entry that has not been sent
-	unacked []uint64  // the last index of each message that has no acknowledgement
-	ackedAt time.Time // when that list last shrank, or was empty
-	reading bool
+	term    uint64    // term is the leader's term when the catch-up began.
+	next    uint64    // next is the first entry that has not been sent.
+	unacked []uint64  // unacked holds the last index of each message that is not yet acknowledged.
+	ackedAt time.Time // ackedAt is when unacked last shrank, or was last empty.
+	reading bool      // reading is set while the host reads the entries from next on.
 }
 
-// needsOldEntries takes raft's request to send a follower a snapshot. It reports false if only a checkpoint can help.
-func (r *Replica) needsOldEntries(m *pb.Message) bool {
+// tryStartCatchUp handles raft's request to send a follower a snapshot, by starting to send entries from the disk. It
+// returns false if it starts no catch-up, and the follower must be sent the MsgSnap.
+func (r *Replica) tryStartCatchUp(m *pb.Message) bool {
 	p := r.peer(m.GetTo())
 	matched := p.commit
 	if r.store.holds(p.durable) {
 		matched = max(matched, p.durable.Index)
 	}
-	if matched+1 < r.store.diskFirst || matched >= pointOf(m.Snapshot).Index {
+	if matched+1 < r.store.diskFirst || matched >= snapshotID(m.Snapshot).Index {
 		return false
 	}
 	p.catchUp = &catchUp{term: m.GetTerm(), next: matched + 1, ackedAt: r.now}
 	return true
 }
 
-// sendOldEntries runs once in each tick.
+// sendOldEntries advances each catch-up by at most one read. It runs once in each tick.
 func (r *Replica) sendOldEntries() {
 	for i := range r.peers {
-		p, id := &r.peers[i], uint64(i+1)
+		p := &r.peers[i]
+		id := uint64(i + 1)
 		c := p.catchUp
 		if c == nil {
 			continue
@@ -54,60 +57,71 @@ func (r *Replica) sendOldEntries() {
 			continue
 		}
 		for len(c.unacked) > 0 && c.unacked[0] <= progress.Match {
-			c.unacked, c.ackedAt = c.unacked[1:], r.now
-		}
-		if len(c.unacked) == 0 { // The follower owes nothing, however slow the leader's disk is.
+			c.unacked = c.unacked[1:]
 			c.ackedAt = r.now
 		}
-		if !c.reading { // A follower ignores a message that begins before what it has committed.
+		// The timeout does not run while no acknowledgement is due, however slow the leader's disk is.
+		if len(c.unacked) == 0 {
+			c.ackedAt = r.now
+		}
+		// A follower ignores a message that begins before its commit index, so skip what the follower has.
+		if !c.reading {
 			c.next = max(c.next, progress.Match+1)
 		}
-		readable := min(r.applied.Index, r.durable())
+		readable := min(r.applied.Index, r.durableIndex())
 		switch {
 		case r.now.Sub(c.ackedAt) > r.catchUpTimeout():
 			r.abandonCatchUp(id)
 		case !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/catchUpBytes:
 			c.reading = true
-			r.host.ReadEntries(c.next, readable, catchUpBytes, func(entries []*pb.Entry) { r.sendRead(id, c, entries) })
+			send := func(entries []*pb.Entry) { r.sendReadEntries(id, c, entries) }
+			r.host.ReadEntries(c.next, readable, catchUpBytes, send)
 		}
 	}
 }
 
-// catchUpTimeout is how long a follower may go without acknowledging old entries, before they count as lost.
+// catchUpTimeout returns how long a follower may go without acknowledging old entries before they count as lost.
 func (r *Replica) catchUpTimeout() time.Duration { return 4 * r.ElectionTimeout }
 
-// noteRejection ends a catch-up whose entries do not fit the follower's log. Raft ignores the rejection in that state.
+// noteRejection ends a catch-up whose entries the follower has rejected. Raft itself ignores a rejection while it waits
+// for a snapshot to be delivered.
 func (r *Replica) noteRejection(m *pb.Message) {
 	c := r.peer(m.GetFrom()).catchUp
-	if c != nil && c.term == m.GetTerm() && slices.ContainsFunc(c.unacked, func(last uint64) bool { return m.GetIndex() < last }) {
+	if c == nil || c.term != m.GetTerm() {
+		return
+	}
+	if slices.ContainsFunc(c.unacked, func(last uint64) bool { return m.GetIndex() < last }) {
 		r.abandonCatchUp(m.GetFrom())
 	}
 }
 
-// abandonCatchUp lets raft probe the follower again. If that is still behind, another catch-up starts.
+// abandonCatchUp lets raft probe the follower again. If the follower is still behind, another catch-up starts.
 func (r *Replica) abandonCatchUp(id uint64) {
 	r.peer(id).catchUp = nil
 	r.raft.ReportSnapshot(id, raft.SnapshotFailure)
 }
 
-func (r *Replica) sendRead(id uint64, c *catchUp, entries []*pb.Entry) {
+// sendReadEntries sends a follower the entries that the host has read, unless the catch-up c has ended meanwhile.
+func (r *Replica) sendReadEntries(id uint64, c *catchUp, entries []*pb.Entry) {
 	if r.peer(id).catchUp != c || !r.LeadsIn(c.term) {
 		return
 	}
-	if len(entries) == 0 { // They have been pruned meanwhile.
+	if len(entries) == 0 { // The entries have been pruned meanwhile.
 		r.abandonCatchUp(id)
 		return
 	}
-	previous := r.store.point(c.next - 1)
+	previous := r.store.entryID(c.next - 1)
 	c.reading = false
 	c.next += uint64(len(entries))
 	c.unacked = append(c.unacked, c.next-1)
 	r.send(r.address(&pb.Message{
 		Type: pb.MsgApp.Enum(), From: &r.id, To: &id, Term: &c.term,
-		Index: &previous.Index, LogTerm: &previous.Term, Entries: entries, Commit: new(r.raft.BasicStatus().GetCommit()),
+		Index: &previous.Index, LogTerm: &previous.Term, Entries: entries,
+		Commit: new(r.raft.BasicStatus().GetCommit()),
 	}))
 }
 
+// progressOf returns raft's record of how much of the log a follower has.
 func (r *Replica) progressOf(follower uint64) (progress tracker.Progress) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == follower {

@@ -9,81 +9,99 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// checkpoints is the state of a replica's own checkpoints, and of fetching a peer's. One thing happens at a time.
+// checkpoints is the state of saving the replica's own checkpoints, and of fetching a peer's. At most one save or fetch
+// is in progress at a time.
 type checkpoints struct {
-	grown      int64 // the bytes applied since the last checkpoint was captured
-	capturedAt time.Time
-	captured   *captured // waits for its entries to be durable
-	saving     bool
+	// bytesSinceCapture is the size of the entries applied since capturedAt.
+	bytesSinceCapture int64
+	capturedAt        time.Time           // capturedAt is when the state machine was last asked for a checkpoint.
+	captured          *capturedCheckpoint // captured is the checkpoint that waits to be saved, or nil.
+	saving            bool                // saving is set while the host saves a checkpoint.
 
-	fetching   bool
-	fetches    int      // since this start
-	source     string   // of the last fetch
-	sourceTerm uint64   // of the invitation to that fetch
-	fetched    *fetched // waits for raft to take it
-	installed  uint64   // the index of the last checkpoint that was installed since this start
+	fetching   bool               // fetching is set while the host fetches a checkpoint.
+	fetches    int                // fetches counts the fetches since this start.
+	source     string             // source is the member that the last fetch went to.
+	sourceTerm uint64             // sourceTerm is the term of the MsgSnap that started the last fetch.
+	fetched    *fetchedCheckpoint // fetched is the checkpoint that waits for raft to accept it, or nil.
+	installed  uint64             // installed is the index of the last checkpoint installed since this start.
 }
 
-type captured struct {
+// A capturedCheckpoint is the replica's own state, waiting for the entries up to at to become durable.
+type capturedCheckpoint struct {
 	at   EntryID
 	save checkpoint.Saver
 }
 
-type fetched struct {
+// A fetchedCheckpoint is a peer's state that is stored and decoded, but not yet installed.
+type fetchedCheckpoint struct {
 	at      EntryID
 	install func()
 	since   time.Time
 }
 
-// busy reports whether the checkpoints on the disk are in use. They are also while a write that resets the log is pending,
-// since that write adopts the fetched checkpoint and removes the replica's own.
-func (r *Replica) busy() bool {
+// checkpointsBusy reports whether the checkpoints on the disk are in use. They are also in use while a write that
+// resets the log is pending, because that write adopts the fetched checkpoint and removes the replica's own.
+func (r *Replica) checkpointsBusy() bool {
 	resetting := slices.ContainsFunc(r.writes, func(w pendingWrite) bool { return w.resets })
-	return r.captured != nil || r.saving || r.awaitsState() || resetting
+	savingOwn := r.captured != nil || r.saving
+	return savingOwn || r.awaitsPeerState() || resetting
 }
 
-// awaitsState reports whether the replica is about to replace its state with a peer's.
-func (c *checkpoints) awaitsState() bool { return c.fetching || c.fetched != nil }
+// awaitsPeerState reports whether the replica is about to replace its state with a peer's.
+func (c *checkpoints) awaitsPeerState() bool { return c.fetching || c.fetched != nil }
 
-// tendCheckpoints starts whatever is due.
-func (r *Replica) tendCheckpoints() {
-	due := r.grown >= r.CheckpointBytes || r.grown > 0 && r.now.Sub(r.capturedAt) >= r.CheckpointEvery
-	if due && !r.busy() {
-		r.grown, r.capturedAt = 0, r.now
+// advanceCheckpoints captures a checkpoint if one is due, saves a captured one whose entries are durable, and discards
+// a fetched one that is no longer useful.
+func (r *Replica) advanceCheckpoints() {
+	dueByAge := r.bytesSinceCapture > 0 && r.now.Sub(r.capturedAt) >= r.CheckpointEvery
+	due := r.bytesSinceCapture >= r.CheckpointBytes || dueByAge
+	if due && !r.checkpointsBusy() {
+		r.bytesSinceCapture = 0
+		r.capturedAt = r.now
 		if at, save := r.machine.Checkpoint(); save != nil {
-			r.captured = &captured{at, save}
+			r.captured = &capturedCheckpoint{at, save}
 		}
 	}
-	// A machine applies entries as soon as any majority has them. Its checkpoint refers to this replica's own copies.
-	if c := r.captured; c != nil && r.durable() >= c.at.Index {
-		r.captured, r.saving = nil, true
+	// The state machine applies entries as soon as any majority has them, but its checkpoint refers to this replica's
+	// own copies. So the save waits until those copies are durable.
+	if c := r.captured; c != nil && r.durableIndex() >= c.at.Index {
+		r.captured = nil
+		r.saving = true
 		r.host.SaveCheckpoint(c.at, c.save)
 	}
-	if f := r.fetched; f != nil && (f.at.Index <= r.raft.BasicStatus().GetCommit() || r.now.Sub(f.since) > r.catchUpTimeout()) {
-		r.discardFetched()
+	if f := r.fetched; f != nil {
+		overtaken := f.at.Index <= r.raft.BasicStatus().GetCommit()
+		expired := r.now.Sub(f.since) > r.catchUpTimeout()
+		if overtaken || expired {
+			r.discardFetched()
+		}
 	}
 }
 
-// Saved tells the replica that its checkpoint is durable, and that the disk may have dropped the entries before logFirst.
+// Saved reports to the replica that its checkpoint is durable, and that the disk may have dropped the entries before
+// logFirst.
 func (r *Replica) Saved(logFirst uint64) {
 	r.saving = false
 	r.store.diskFirst = max(r.store.diskFirst, logFirst)
 }
 
-// needsCheckpoint reports whether a leader's MsgSnap names an entry that this replica cannot reach by its own log.
+// needsCheckpoint reports whether a leader's MsgSnap names an entry that this replica's own log does not reach.
 func (r *Replica) needsCheckpoint(m *pb.Message) bool {
-	r.drain() // Raft may have replaced entries that the store still holds.
-	s, at := r.raft.BasicStatus(), pointOf(m.Snapshot)
+	r.processReady() // Raft may have replaced entries that the store still holds.
+	s := r.raft.BasicStatus()
+	at := snapshotID(m.Snapshot)
 	return m.GetTerm() >= s.GetTerm() && at.Index > s.GetCommit() && !r.store.holds(at)
 }
 
-// answerInvitation handles such a MsgSnap. It carries no state, and is repeated until the replica has fetched some.
-// The first starts the fetch. The first after the fetch is given to raft, with the point of the fetched checkpoint.
-func (r *Replica) answerInvitation(m *pb.Message) {
-	if !r.busy() {
+// handleMsgSnap handles a MsgSnap for which needsCheckpoint is true. The message carries no state, and the leader
+// repeats it until the replica has installed a checkpoint. The first MsgSnap starts the fetch. The first one after the
+// fetch is given to raft, rewritten to name the entry of the fetched checkpoint.
+func (r *Replica) handleMsgSnap(m *pb.Message) {
+	if !r.checkpointsBusy() {
 		r.fetching = true
 		r.fetches++
-		r.source, r.sourceTerm = r.chooseSource(m), m.GetTerm()
+		r.source = r.chooseSource(m)
+		r.sourceTerm = m.GetTerm()
 		r.host.FetchCheckpoint(r.source)
 		return
 	}
@@ -91,45 +109,51 @@ func (r *Replica) answerInvitation(m *pb.Message) {
 	if f == nil || f.at.Term > m.GetTerm() {
 		return
 	}
-	// Another follower's disk may still hold a history that an override gave up. It cannot if it has an entry of this term.
-	inLeadersHistory := f.at.Term == m.GetTerm() || r.source == r.Members[m.GetFrom()-1] && r.sourceTerm == m.GetTerm()
+	// Another follower's disk may still hold a history that an override gave up. A checkpoint is known to be in the
+	// leader's history only if it ends in the leader's term, or if it came from the leader in that term.
+	fromThisLeader := r.source == r.Members[m.GetFrom()-1] && r.sourceTerm == m.GetTerm()
+	inLeadersHistory := f.at.Term == m.GetTerm() || fromThisLeader
 	if !inLeadersHistory {
 		r.discardFetched()
 		return
 	}
-	r.drain()
+	r.processReady()
 	before := r.applied
 	m.Snapshot = r.store.snapshot(f.at)
-	for _, m := range r.screen(m, false) {
-		r.pass(m)
+	for _, m := range r.filterMessage(m, false) {
+		r.stepFiltered(m)
 	}
-	r.drain()
-	if r.applied == before { // The log has come far enough by itself.
+	r.processReady()
+	if r.applied == before { // Raft ignored the snapshot, because the log has come far enough without it.
 		r.discardFetched()
 		return
 	}
 	r.Log.Info("installed a peer's checkpoint", "index", f.at.Index)
 	f.install()
-	r.fetched, r.installed, r.grown = nil, f.at.Index, 0
+	r.fetched = nil
+	r.installed = f.at.Index
+	r.bytesSinceCapture = 0
 }
 
-// chooseSource spares the leader if another follower is up to date. Every second attempt goes to the leader all the same.
-func (r *Replica) chooseSource(invitation *pb.Message) string {
+// chooseSource returns the member to fetch a checkpoint from. It prefers a follower that is up to date, to keep the
+// load off the leader. Every second fetch goes to the leader, in case that follower cannot deliver.
+func (r *Replica) chooseSource(msgSnap *pb.Message) string {
 	for i, p := range r.peers {
-		follows := p.fit && p.term == invitation.GetTerm() && uint64(i+1) != invitation.GetFrom()
+		follows := p.canLead && p.term == msgSnap.GetTerm() && uint64(i+1) != msgSnap.GetFrom()
 		if follows && r.fetches%2 == 1 {
 			return r.Members[i]
 		}
 	}
-	return r.Members[invitation.GetFrom()-1]
+	return r.Members[msgSnap.GetFrom()-1]
 }
 
-// Fetched tells the replica that a peer's checkpoint is durable beside its own, or, with a nil install, that the
+// Fetched reports to the replica that a peer's checkpoint is durable beside its own or, if install is nil, that the
 // transfer failed.
 func (r *Replica) Fetched(now time.Time, at EntryID, install func()) {
-	r.now, r.fetching = now, false
+	r.now = now
+	r.fetching = false
 	if install != nil {
-		r.fetched = &fetched{at, install, now}
+		r.fetched = &fetchedCheckpoint{at, install, now}
 	}
 }
 

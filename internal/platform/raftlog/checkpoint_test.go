@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
@@ -12,19 +11,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// A follower is replica 2 of three, with a host that counts what it is asked to do.
+// A follower is replica 2 of three. It is also its own host and state machine, and counts the calls that they receive.
 type follower struct {
 	*Replica
-	sink
+	nullHost
 	t              *testing.T
 	fetches, saves int
 	adoptions      int
-	state          EntryID // of the machine
+	state          EntryID // state is the last entry that the state machine includes.
 }
 
 func newFollower(t *testing.T) *follower {
 	f := &follower{t: t}
-	c := Config{Members: []string{"first", "follower", "third"}, Self: "follower", ElectionTimeout: time.Second, CheckpointBytes: 1, Log: slog.New(slog.DiscardHandler)}
+	c := testConfig("follower", []string{"first", "follower", "third"}, 1)
 	var err error
 	if f.Replica, err = New(time.Unix(0, 0), c, Stored{First: 1, Next: 1}, f, f); err != nil {
 		t.Fatal(err)
@@ -36,7 +35,7 @@ func (f *follower) FetchCheckpoint(string)                   { f.fetches++ }
 func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver) { f.saves++ }
 
 func (f *follower) Write(w Write) {
-	f.sink.writes++
+	f.nullHost.writes++
 	if w.Adopt {
 		f.adoptions++
 	}
@@ -49,62 +48,69 @@ func (f *follower) Checkpoint() (EntryID, checkpoint.Saver) {
 	return f.state, func([]*checkpoint.Appender) ([]byte, []uint64, error) { return nil, nil, nil }
 }
 
+// sync makes all the follower's writes durable.
 func (f *follower) sync() {
-	writes := f.sink.writes
-	f.sink.writes = 0
+	writes := f.nullHost.writes
+	f.nullHost.writes = 0
 	f.Synced(f.now, writes)
 	f.Flush(f.now)
 }
 
-func (f *follower) hear(from, term uint64, m *pb.Message, entries ...protocol.Entry) {
+// deliver gives the follower a message from a peer that leads the given term.
+func (f *follower) deliver(from, term uint64, m *pb.Message, entries ...protocol.Entry) {
 	m.From, m.To, m.Term = &from, &f.id, &term
 	message, err := proto.Marshal(m)
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	f.Receive(f.now, f.Members[from-1], &protocol.Raft{Incarnation: from, ToIncarnation: f.boot, Leading: true, Message: message, Entries: entries})
+	f.Receive(f.now, f.Members[from-1], &protocol.Raft{
+		Incarnation: from, ToIncarnation: f.incarnation, Leading: true, Message: message, Entries: entries,
+	})
 }
 
-func (f *follower) hearInvitation(from, term uint64, at EntryID) {
-	f.hear(from, term, &pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: f.store.snapshot(at)})
+func (f *follower) deliverMsgSnap(from, term uint64, at EntryID) {
+	f.deliver(from, term, &pb.Message{Type: pb.MsgSnap.Enum(), Snapshot: f.store.snapshot(at)})
 }
 
-// hearEntry gives the follower one of raft's own entries, of the leader's term.
-func (f *follower) hearEntry(from, term uint64, previous EntryID, commit uint64) {
-	f.hear(from, term, &pb.Message{Type: pb.MsgApp.Enum(), Index: &previous.Index, LogTerm: &previous.Term, Commit: &commit}, protocol.Entry{Term: term})
+// deliverEntry gives the follower an empty entry of the leader's term, like those that raft itself appends.
+func (f *follower) deliverEntry(from, term uint64, previous EntryID, commit uint64) {
+	m := &pb.Message{Type: pb.MsgApp.Enum(), Index: &previous.Index, LogTerm: &previous.Term, Commit: &commit}
+	f.deliver(from, term, m, protocol.Entry{Term: term})
 }
 
-// install leaves the follower with a peer's checkpoint in its machine, which its disk has yet to adopt.
-func (f *follower) install(at, invitedAt EntryID) {
-	f.hearInvitation(1, 1, invitedAt)
+// install leaves the follower with a peer's checkpoint in its state machine. The write that adopts the checkpoint is
+// still pending.
+func (f *follower) install(at, namedByLeader EntryID) {
+	f.deliverMsgSnap(1, 1, namedByLeader)
 	f.Fetched(f.now, at, func() { f.state = at })
-	f.hearInvitation(1, 1, invitedAt)
+	f.deliverMsgSnap(1, 1, namedByLeader)
 	f.Flush(f.now)
 	if f.fetches != 1 || f.adoptions != 1 || f.state != at {
-		f.t.Fatalf("after %d fetches and %d adoptions the machine is at %v, want %v after one of each", f.fetches, f.adoptions, f.state, at)
+		f.t.Fatalf("after %d fetches and %d adoptions the machine is at %v, want %v after one of each",
+			f.fetches, f.adoptions, f.state, at)
 	}
 }
 
-// Such a fetch would go to the directory that is about to be adopted.
+// A fetch that started earlier would write to the directory that is about to be adopted.
 func TestNoFetchStartsUntilTheLastOneIsAdopted(t *testing.T) {
-	f, invitedAt := newFollower(t), EntryID{Index: 200, Term: 1}
-	f.install(EntryID{Index: 100, Term: 1}, invitedAt)
-	f.hearInvitation(1, 1, invitedAt)
+	f, namedByLeader := newFollower(t), EntryID{Index: 200, Term: 1}
+	f.install(EntryID{Index: 100, Term: 1}, namedByLeader)
+	f.deliverMsgSnap(1, 1, namedByLeader)
 	if f.fetches != 1 {
 		t.Fatal("a second fetch started before the first was adopted")
 	}
 	f.sync()
-	f.hearInvitation(1, 1, invitedAt)
+	f.deliverMsgSnap(1, 1, namedByLeader)
 	if f.fetches != 2 {
 		t.Fatal("no second fetch started after the first was adopted")
 	}
 }
 
-// Such a checkpoint would go to the directory that is about to be removed.
+// A checkpoint that was saved earlier would go to the directory that is about to be removed.
 func TestNoCheckpointIsSavedUntilAFetchedOneIsAdopted(t *testing.T) {
 	f, at := newFollower(t), EntryID{Index: 100, Term: 1}
 	f.install(at, at)
-	f.hearEntry(1, 1, at, at.Index+1)
+	f.deliverEntry(1, 1, at, at.Index+1)
 	f.Flush(f.now)
 	if f.Applied().Index != at.Index+1 || f.saves > 0 {
 		t.Fatalf("with %v applied and nothing adopted, %d checkpoints were saved", f.Applied(), f.saves)
@@ -115,14 +121,15 @@ func TestNoCheckpointIsSavedUntilAFetchedOneIsAdopted(t *testing.T) {
 	}
 }
 
-// Raft would take the invitation for a snapshot, and skip entries that the machine has not seen.
-func TestAnInvitationToAnEntryThatWasJustReplacedStartsAFetch(t *testing.T) {
+// Without a fetch, raft would treat the MsgSnap as a real snapshot, and skip entries that the state machine has not
+// seen.
+func TestAMsgSnapForAnEntryThatWasJustReplacedStartsAFetch(t *testing.T) {
 	f := newFollower(t)
-	f.hear(3, 1, &pb.Message{Type: pb.MsgHeartbeat.Enum()})
-	f.hearEntry(1, 1, EntryID{}, 0)
+	f.deliver(3, 1, &pb.Message{Type: pb.MsgHeartbeat.Enum()})
+	f.deliverEntry(1, 1, EntryID{}, 0)
 	f.Flush(f.now)
-	f.hearEntry(3, 2, EntryID{}, 0)
-	f.hearInvitation(1, 3, EntryID{Index: 1, Term: 1})
+	f.deliverEntry(3, 2, EntryID{}, 0)
+	f.deliverMsgSnap(1, 3, EntryID{Index: 1, Term: 1})
 	f.Flush(f.now)
 	if f.fetches != 1 || f.adoptions > 0 {
 		t.Fatalf("there were %d fetches and %d adoptions, want one fetch and no adoption", f.fetches, f.adoptions)

@@ -11,8 +11,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// These tests pin what the departures in doc.go rely on. They run raft with a replica's settings, and none of its code.
-// If one fails after an upgrade of raft, the departure of the same number is no longer safe.
+// These tests check the behavior that the departures in doc.go rely on. They run raft with a Replica's settings, but
+// with none of a Replica's code. If a test fails after an upgrade of raft, the departure with the same number is no
+// longer safe.
 
 // A bareStorage is raft's own MemoryStorage, but names the three members from the start.
 type bareStorage struct{ *raft.MemoryStorage }
@@ -24,20 +25,21 @@ func (s bareStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return hardState, threeMembers(), err
 }
 
-// A bareNode is raft alone. It is told at once that what it writes is stored.
+// A bareNode is raft without a Replica. As in a Replica, raft is told at once that its writes are stored.
 type bareNode struct {
 	*raft.RawNode
 	storage bareStorage
 	applied uint64
 
-	stalled  bool          // its disk finishes no fsync
-	unsynced []*pb.Message // wait for the fsync
-	cutOff   bool          // the network loses what is sent to it
+	stalled     bool          // stalled keeps the node's disk from finishing any fsync.
+	unsynced    []*pb.Message // unsynced are the responses that wait for the fsync.
+	partitioned bool          // partitioned makes the network lose the messages to this node.
 }
 
+// A bareCluster is three bareNodes and the network between them.
 type bareCluster struct {
 	t        *testing.T
-	nodes    [4]*bareNode // by id
+	nodes    [4]*bareNode // nodes is indexed by raft ID.
 	inFlight []*pb.Message
 	lost     []*pb.Message
 }
@@ -91,7 +93,8 @@ func (c *bareCluster) drain(n *bareNode) {
 		}
 	}
 	if !n.stalled {
-		c.inFlight, n.unsynced = append(c.inFlight, n.unsynced...), nil
+		c.inFlight = append(c.inFlight, n.unsynced...)
+		n.unsynced = nil
 	}
 }
 
@@ -124,7 +127,7 @@ func (c *bareCluster) settle() {
 		}
 		m := c.inFlight[0]
 		c.inFlight = c.inFlight[1:]
-		if to := c.nodes[m.GetTo()]; to.cutOff {
+		if to := c.nodes[m.GetTo()]; to.partitioned {
 			c.lost = append(c.lost, m)
 		} else {
 			c.must(to.Step(m))
@@ -132,13 +135,13 @@ func (c *bareCluster) settle() {
 	}
 }
 
-// give passes one message to its recipient, even to one that is cut off.
-func (c *bareCluster) give(m *pb.Message) {
+// deliver passes one message to its recipient, even if the recipient is partitioned.
+func (c *bareCluster) deliver(m *pb.Message) {
 	c.must(c.nodes[m.GetTo()].Step(m))
 	c.settle()
 }
 
-// takeLost returns the lost messages of one kind, and forgets all.
+// takeLost returns the lost messages of one kind, and clears the list of lost messages.
 func (c *bareCluster) takeLost(kind pb.MessageType) []*pb.Message {
 	lost := slices.DeleteFunc(c.lost, func(m *pb.Message) bool { return m.GetType() != kind })
 	c.lost = nil
@@ -159,7 +162,8 @@ func (c *bareCluster) heartbeat() {
 
 func (c *bareCluster) wantApplied(want ...uint64) {
 	c.t.Helper()
-	if got := []uint64{c.nodes[1].applied, c.nodes[2].applied, c.nodes[3].applied}; !slices.Equal(got, want) {
+	got := []uint64{c.nodes[1].applied, c.nodes[2].applied, c.nodes[3].applied}
+	if !slices.Equal(got, want) {
 		c.t.Fatalf("the nodes have applied %v, want %v", got, want)
 	}
 }
@@ -178,16 +182,18 @@ func (c *bareCluster) wantState(id uint64, state raft.StateType, term uint64) {
 	}
 }
 
-// answerHeartbeat tells the leader that node 3, which is cut off, lives.
+// answerHeartbeat gives the leader a heartbeat response from node 3, which is partitioned.
 func (c *bareCluster) answerHeartbeat() {
-	c.give(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(1))})
+	c.deliver(&pb.Message{
+		Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(1)),
+	})
 }
 
 // newClusterWithLaggard returns a cluster whose leader has entries up to 10, and has dropped those up to 6. Node 3 has
-// only entry 1 and is cut off, and raft has just asked to send it a snapshot.
+// only entry 1 and is partitioned, and raft has just asked to send it a snapshot.
 func newClusterWithLaggard(t *testing.T) (c *bareCluster, dropped []*pb.Entry, snapshot *pb.Message) {
 	c, leader := newLedCluster(t)
-	c.nodes[3].cutOff = true
+	c.nodes[3].partitioned = true
 	c.propose(9)
 	dropped, err := leader.storage.Entries(2, 7, messageBytes)
 	c.must(err)
@@ -223,12 +229,12 @@ func TestDeparture1ALeaderCountsItselfOnlyByItsOwnAcknowledgement(t *testing.T) 
 
 func TestDeparture2RemovingAndAddingAFollowerForgetsItsProgressAndKeepsTheQuorum(t *testing.T) {
 	c, leader := newLedCluster(t)
-	leader.stalled, c.nodes[2].cutOff = true, true
+	leader.stalled, c.nodes[2].partitioned = true, true
 	c.propose(1)
 	c.wantProgress(3, tracker.StateReplicate, 2)
 
 	c.start(3, raft.NewMemoryStorage()) // Node 3 comes back with an empty disk.
-	c.nodes[3].cutOff = true
+	c.nodes[3].partitioned = true
 	leader.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))})
 	leader.stalled = false
 	c.settle()
@@ -238,7 +244,7 @@ func TestDeparture2RemovingAndAddingAFollowerForgetsItsProgressAndKeepsTheQuorum
 	c.wantProgress(3, tracker.StateProbe, 0)
 	c.wantApplied(1, 1, 0) // The forgotten acknowledgement does not count.
 
-	c.nodes[3].cutOff = false
+	c.nodes[3].partitioned = false
 	c.heartbeat()
 	c.wantApplied(2, 1, 2) // Node 3 votes again, and the log has no further entry.
 	c.wantState(1, raft.StateLeader, 1)
@@ -246,9 +252,9 @@ func TestDeparture2RemovingAndAddingAFollowerForgetsItsProgressAndKeepsTheQuorum
 
 func TestDeparture3AFollowerThatAwaitsASnapshotMayGetEntriesInstead(t *testing.T) {
 	c, dropped, _ := newClusterWithLaggard(t)
-	c.nodes[3].cutOff = false
+	c.nodes[3].partitioned = false
 	send := func(entries []*pb.Entry) {
-		c.give(&pb.Message{
+		c.deliver(&pb.Message{
 			Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(3)), Term: new(uint64(1)),
 			Index: new(entries[0].GetIndex() - 1), LogTerm: new(uint64(1)), Entries: entries, Commit: new(uint64(10)),
 		})
@@ -268,9 +274,9 @@ func TestDeparture4AFollowerMayRestoreAnotherSnapshotThanTheLeaderNamed(t *testi
 		state           tracker.StateType
 	}{{3, 3, tracker.StateSnapshot}, {8, 10, tracker.StateReplicate}} {
 		c, _, m := newClusterWithLaggard(t)
-		c.nodes[3].cutOff = false
+		c.nodes[3].partitioned = false
 		m.Snapshot.Metadata.Index = &want.restored
-		c.give(m)
+		c.deliver(m)
 		c.wantProgress(3, want.state, want.match)
 		c.wantApplied(10, 10, want.match)
 	}
@@ -278,12 +284,12 @@ func TestDeparture4AFollowerMayRestoreAnotherSnapshotThanTheLeaderNamed(t *testi
 
 func TestDeparture5AnAcknowledgementToItselfRaisesAnyNodesTerm(t *testing.T) {
 	c, _ := newLedCluster(t)
-	c.nodes[2].cutOff = true
+	c.nodes[2].partitioned = true
 	c.must(c.nodes[3].Campaign())
 	c.settle()
 	c.wantState(3, raft.StatePreCandidate, 1)
-	for id := uint64(1); id <= 3; id++ { // a leader, a follower and a candidate
-		c.give(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: &id, Term: new(uint64(7))})
+	for id := uint64(1); id <= 3; id++ { // The nodes are a leader, a follower and a candidate.
+		c.deliver(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: &id, Term: new(uint64(7))})
 		c.wantState(id, raft.StateFollower, 7)
 		if stored, _, _ := c.nodes[id].storage.InitialState(); stored.GetTerm() != 7 || stored.GetVote() != raft.None {
 			t.Fatalf("node %d has stored %v, want term 7 and no vote", id, stored)
@@ -293,7 +299,7 @@ func TestDeparture5AnAcknowledgementToItselfRaisesAnyNodesTerm(t *testing.T) {
 
 func TestDeparture6AFollowerThatIsNeverTickedVotesOnceItForgetsItsLeader(t *testing.T) {
 	c, leader := newLedCluster(t)
-	leader.cutOff = true
+	leader.partitioned = true
 	c.must(c.nodes[2].Campaign())
 	c.settle()
 	c.wantState(2, raft.StatePreCandidate, 1)
@@ -307,7 +313,7 @@ func TestDeparture6AFollowerThatIsNeverTickedVotesOnceItForgetsItsLeader(t *test
 func TestDeparture7AVoteCountsOnceAndMayComeLate(t *testing.T) {
 	c := newBareCluster(t)
 	candidate := c.nodes[1]
-	candidate.cutOff = true
+	candidate.partitioned = true
 	c.must(candidate.Campaign())
 	c.settle()
 	for _, round := range []struct {
@@ -320,14 +326,15 @@ func TestDeparture7AVoteCountsOnceAndMayComeLate(t *testing.T) {
 	} {
 		votes := c.takeLost(round.kind)
 		if len(votes) != 3 {
-			t.Fatalf("there are %d of %v, want three: the candidate's own must be a message too", len(votes), round.kind)
+			t.Fatalf("there are %d of %v, want three: the candidate's own must be a message too",
+				len(votes), round.kind)
 		}
 		peers := slices.IndexFunc(votes, func(m *pb.Message) bool { return m.GetFrom() != 1 })
-		c.give(votes[peers])
-		c.give(votes[peers])
+		c.deliver(votes[peers])
+		c.deliver(votes[peers])
 		c.wantState(1, round.before, round.termBefore)
 		for _, vote := range votes { // The last comes after the round is won, and must not count for the next.
-			c.give(vote)
+			c.deliver(vote)
 		}
 		c.wantState(1, round.after, 1)
 	}
@@ -366,16 +373,19 @@ func TestDeparture10ARefusedPreVoteMovesACandidateToTheTermOfTheRefusal(t *testi
 	for _, state := range []raft.StateType{raft.StatePreCandidate, raft.StateCandidate} {
 		c := newBareCluster(t)
 		candidate := c.nodes[1]
-		candidate.cutOff = true
+		candidate.partitioned = true
 		c.must(candidate.Campaign())
 		c.settle()
 		if state == raft.StateCandidate {
 			for _, vote := range c.takeLost(pb.MsgPreVoteResp) {
-				c.give(vote)
+				c.deliver(vote)
 			}
 		}
 		c.wantState(1, state, candidate.BasicStatus().GetTerm())
-		c.give(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(5)), Reject: new(true)})
+		c.deliver(&pb.Message{
+			Type: pb.MsgPreVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(1)),
+			Term: new(uint64(5)), Reject: new(true),
+		})
 		c.wantState(1, raft.StateFollower, 5)
 	}
 }
@@ -406,7 +416,7 @@ func TestDeparture13AHeartbeatWithoutACommitIndexOnlyConfirmsTheLeader(t *testin
 	c, _ := newLedCluster(t)
 	follower := c.nodes[2]
 	c.must(follower.ForgetLeader())
-	c.give(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1))})
+	c.deliver(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1))})
 	if s := follower.BasicStatus(); s.Lead != 1 || s.GetCommit() != 1 {
 		t.Fatalf("the follower has leader %d and commit index %d, want 1 and 1", s.Lead, s.GetCommit())
 	}

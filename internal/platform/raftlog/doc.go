@@ -1,46 +1,70 @@
-// Package raftlog is a replicated log on etcd's raft, for sequencers and for settlement. It adds what Raft leaves
-// to its user, and one thing that Raft assumes away: a disk may come back empty, old or damaged.
+// Package raftlog is a replicated log built on etcd's raft library. The sequencers use it, and so do the settlement
+// nodes. The package adds what the library leaves to its user: storage, timers and the transfer of checkpoints. It also
+// handles a fault that Raft assumes away: after a restart, a disk may be empty, out of date or damaged.
 //
-// Invariants:
-//   - A Machine sees an entry only after a majority has fsynced it.
-//   - Every start is suspect. A suspect replica's vote and acknowledgements count for nothing until it holds an
-//     entry that the others committed after it started. The exception is an election that every replica joins,
-//     which can only be won by the best log. See trust.go.
-//   - Clocks decide when things happen, never what is committed.
+// A [Replica] is deterministic: time, randomness, the disk and the network are its inputs. [Open] connects a Replica to
+// real ones, and internal/testing/sim connects it to simulated ones.
+//
+// # Invariants
+//
+//   - A [StateMachine] sees an entry only after a majority of the replicas has fsynced the entry.
+//   - A replica is suspect after every start. Its votes and acknowledgements do not count until it holds an entry that
+//     the other replicas committed after that start. The exception is an election in which every replica votes for the
+//     same candidate, because only the best log can win such an election. trust.go has the argument.
+//   - Clocks decide when things happen, but never what is committed.
 //   - The replica's goroutine never touches the disk.
 //
-// A Replica is pure: time, randomness, the disk and the network are its inputs. Open gives it real ones.
+// # Files
+//
+// Read the files in this order:
+//
+//   - replica.go defines Replica and its two interfaces, StateMachine and Host, and has the loop that drives raft.
+//   - messages.go receives and sends messages, each in an envelope that carries the sender's status.
+//   - persist.go queues writes, and holds back votes and acknowledgements until those writes are durable.
+//   - store.go is the part of the log that is in memory, which is all that raft sees.
+//   - trust.go decides when a restarted replica may count toward a quorum again.
+//   - election.go has the timers, heartbeats and transfers of leadership.
+//   - catchup.go sends a lagging follower the entries that the leader has only on disk.
+//   - checkpoint.go schedules the replica's checkpoints, and fetches a peer's when entries are not enough.
+//   - files.go stores the log, the hard state and the checkpoints in a directory.
+//   - host.go is the Host of a real node, and logger.go passes raft's log lines to that node's logger.
 //
 // # Departures from etcd raft's documented contract
 //
-// Each of these relies on how raft behaves, beyond what it documents. Each has a test of the same number in
-// contract_test.go, which uses raft alone and fails if a new version behaves otherwise.
+// Each departure relies on behavior that raft does not document. For each, contract_test.go has a test with the same
+// number, which uses raft alone and fails if a new version of raft behaves differently.
 //
-//  1. Raft is told that entries are stored before they are durable (persist.go). Only acknowledgements and votes wait for
-//     the fsync. So a leader can apply an entry that both followers hold, while its own disk is slow. This relies on raft
-//     counting the leader toward a quorum only by the MsgAppResp that the leader sends itself.
-//  2. A replica keeps its id even if it has lost its disk. So a leader removes a restarted follower and adds it again, with
-//     no entry in the log (trust.go). That is the only way to make raft forget what the follower had acknowledged. It relies
-//     on the quorum staying a majority of all members, and on the follower's progress starting from nothing.
-//  3. A leader sends MsgApp with entries that raft no longer sees, to a follower that raft wants to send a snapshot
-//     (catchup.go). It relies on raft counting that follower's acknowledgements, and resuming when they reach its own log.
-//  4. A follower gives raft a MsgSnap whose index is that of the checkpoint that it fetched, and not the one that the leader
-//     named (checkpoint.go). It relies on the leader accepting the acknowledgement of any index.
-//  5. An operator's override raises the term with a MsgAppResp that the replica sends itself (trust.go). It relies on raft
-//     adopting the higher term of any such message.
-//  6. Only leaders call Tick. Followers keep their own timer, and call ForgetLeader and Campaign (election.go). It relies on
-//     a follower that is never ticked granting a pre-vote exactly when it has forgotten its leader.
-//  7. Votes of suspect replicas are held back, and given to raft together with all the others (trust.go). It relies on raft
-//     ignoring a vote that it has counted already, and on a candidate's own vote being a message like the others.
-//  8. The commit index is never stored, so a restart takes it back to the checkpoint (store.go). It relies on raft
-//     accepting a log that goes beyond that index, and learning the index again from a leader.
-//  9. A leader reports each MsgSnap as failed when it sends it, since it is only an invitation to fetch a checkpoint
-//     (messages.go). It relies on raft asking for another after each answer to a heartbeat, and not before.
-//  10. A replica refuses a suspect candidate with a MsgPreVoteResp that raft did not make (trust.go). It relies on the
-//     candidate adopting the higher term of that refusal, whether it asked for a pre-vote or for a vote.
-//  11. There is no Bootstrap and no first snapshot: the Storage names the members, and its log begins at index 1 (store.go).
-//     It relies on raft electing a leader from empty logs, and on raft's own entries being plain and empty.
-//  12. Propose lets its caller reuse the data at once (replica.go). It relies on raft copying a proposal.
-//  13. A busy leader sends heartbeats that raft did not make, and that name no commit index (election.go). It relies on a
-//     follower keeping its own index, and on the leader accepting answers to heartbeats that it does not know of.
+//  1. Raft is told that entries are stored before they are durable (persist.go). Only acknowledgements and votes wait
+//     for the fsync. So a leader whose own disk is slow can apply an entry that both followers hold. This relies on
+//     raft counting the leader toward a quorum only by the MsgAppResp that the leader sends itself.
+//  2. A replica keeps its ID even if it has lost its disk. So a leader removes a restarted follower and adds it again,
+//     with no entry in the log (trust.go). There is no other way to make raft forget what the follower had
+//     acknowledged. This relies on the quorum staying a majority of all members, and on the follower's progress
+//     starting from nothing.
+//  3. When raft wants to send a follower a snapshot, the leader may instead send MsgApp with entries that raft no
+//     longer sees (catchup.go). This relies on raft counting that follower's acknowledgements, and on raft resuming
+//     replication when they reach the entries in memory.
+//  4. A follower gives raft a MsgSnap with the index of the checkpoint that it fetched, rather than the index that the
+//     leader named (checkpoint.go). This relies on the leader accepting the acknowledgement of any index.
+//  5. An operator's override raises the term with a MsgAppResp that the replica sends itself (trust.go). This relies on
+//     raft taking the higher term of any such message.
+//  6. Only leaders call Tick. Followers keep their own timer, and call ForgetLeader and Campaign (election.go). This
+//     relies on a follower that is never ticked granting a pre-vote exactly when it has forgotten its leader.
+//  7. The votes of suspect replicas are held back, and given to raft together with all the other votes (trust.go). This
+//     relies on raft ignoring a vote that it has counted already, and on a candidate's own vote being a message like
+//     the others.
+//  8. The commit index is never stored, so a restart takes it back to the checkpoint (store.go). This relies on raft
+//     accepting a log that goes beyond the commit index, and learning the index again from a leader.
+//  9. A leader reports each MsgSnap as failed when it sends the message, which carries no state and only asks the
+//     follower to fetch a checkpoint (messages.go). This relies on raft producing another MsgSnap after each response
+//     to a heartbeat, and not before.
+//  10. A replica refuses a suspect candidate with a MsgPreVoteResp that raft did not make (trust.go). This relies on
+//     the candidate taking the higher term of that refusal, whether it asked for a pre-vote or for a vote.
+//  11. There is no Bootstrap and no first snapshot: the Storage names the members, and its log begins at index 1
+//     (store.go). This relies on raft electing a leader from empty logs, and on raft's own entries being plain and
+//     empty.
+//  12. Propose lets its caller reuse the data at once (replica.go). This relies on raft copying a proposal.
+//  13. A busy leader sends heartbeats that raft did not make, and that name no commit index (election.go). This relies
+//     on a follower keeping its own commit index, and on the leader's raft accepting responses to heartbeats that it
+//     did not send.
 package raftlog

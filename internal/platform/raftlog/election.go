@@ -12,78 +12,98 @@ import (
 )
 
 const (
-	beatsPerElection = 10
-	beatsPerGreeting = 4 // while all is well
-	// A leader whose disk has been silent for this long, while a follower's has not, hands over.
-	slowDisk = time.Second
-	// A replica with more committed entries than this to apply could not serve at once.
-	fitBacklog = 256
+	// heartbeatsPerElection is the number of heartbeat intervals in Config.ElectionTimeout.
+	heartbeatsPerElection = 10
+	// heartbeatsPerStatus is the number of heartbeat intervals between envelopes that carry only the replica's status,
+	// while there is a leader and neither side is suspect.
+	heartbeatsPerStatus = 4
+	// slowDiskThreshold is the age of an unfinished write at which a disk counts as slow. A leader with a slow disk
+	// hands over if its followers' disks are ahead.
+	slowDiskThreshold = time.Second
+	// maxBacklog is the most entries by which a replica may lag and still be able to serve at once as leader.
+	maxBacklog = 256
 )
 
-// Only a leader ticks raft. Followers keep their own election timer, for three reasons: they can take turns
-// instead of drawing a timeout up to twice as long, they can act at once when the leader's process dies, and the
-// draws that remain come from a seed.
+// timers is the state of a replica's heartbeat and election timers.
+//
+// Only a leader ticks raft. Followers keep their own election timer, for three reasons. They can campaign in a fixed
+// order, whereas raft draws a timeout up to twice as long. They can campaign at once when the leader's process dies.
+// And the random delays that remain come from Config.Seed, so a simulation can be replayed.
 type timers struct {
-	lastTick, lastBeat time.Time
-	lastLeader         uint64
-	announced          uint64        // the commit index of the leader, which may lie far beyond this log
-	silence            time.Duration // since the leader was heard
-	campaignAt         time.Duration // of silence
-	beats, attempts    int
-	retiring           bool
+	lastTick      time.Time     // lastTick is when Tick last ran.
+	lastHeartbeat time.Time     // lastHeartbeat is when the current heartbeat interval began.
+	lastLeader    uint64        // lastLeader is the raft ID of the most recent leader, or 0.
+	leaderCommit  uint64        // leaderCommit is the leader's commit index, which may lie far beyond this log.
+	silence       time.Duration // silence is the time since the last message from the leader.
+	campaignAt    time.Duration // campaignAt is the silence at which this replica next campaigns.
+	heartbeats    int           // heartbeats counts the heartbeat intervals since the start.
+	campaigns     int           // campaigns counts this replica's campaigns since the last message from a leader.
+	retiring      bool          // retiring is set by Retire, and keeps the replica from campaigning.
 }
 
-// Tick advances the replica's timers. Call it many times in Config.Election.
+// Tick advances the replica's timers. The caller must call Tick many times in each Config.ElectionTimeout.
 func (r *Replica) Tick(now time.Time) {
-	beat := r.ElectionTimeout / beatsPerElection
-	// Time in which this process did not run says nothing about the leader.
-	elapsed := min(now.Sub(r.lastTick), beat)
-	r.now, r.lastTick, r.silence = now, now, r.silence+elapsed
+	interval := r.ElectionTimeout / heartbeatsPerElection
+	// Time in which this process did not run is no evidence against the leader, so one tick counts as at most one
+	// heartbeat interval.
+	r.silence += min(now.Sub(r.lastTick), interval)
+	r.now = now
+	r.lastTick = now
 	r.sendOldEntries()
 	s := r.raft.BasicStatus()
-	if now.Sub(r.lastBeat) >= beat {
-		r.lastBeat = now
-		r.beat(s)
+	if now.Sub(r.lastHeartbeat) >= interval {
+		r.lastHeartbeat = now
+		r.onHeartbeatInterval(s)
 	}
 	if s.RaftState == raft.StateLeader {
-		r.hearLeader(r.id)
-		r.announced = s.GetCommit()
+		r.resetElectionTimer(r.id)
+		r.leaderCommit = s.GetCommit()
 		return
 	}
-	// While it remembers a leader, raft ignores candidates. Everyone forgets before anyone campaigns.
-	if s.Lead != raft.None && r.silence >= r.ElectionTimeout-2*beat {
+	// Raft ignores candidates while it remembers a leader. So every follower forgets the leader two heartbeat intervals
+	// before the first follower campaigns.
+	if s.Lead != raft.None && r.silence >= r.ElectionTimeout-2*interval {
 		_ = r.raft.ForgetLeader()
 	}
 	if r.silence >= r.campaignAt && !r.behind() && !r.retiring {
-		r.attempts++
-		wait := r.ElectionTimeout / 4 << min(r.attempts-1, 3) // longer each time, in case votes are just slow
+		r.campaigns++
+		// The wait before the next campaign doubles from a quarter of the timeout to twice the timeout, in case the
+		// votes are merely slow.
+		wait := r.ElectionTimeout / 4 << min(r.campaigns-1, 3)
 		r.campaignAt = r.silence + wait + time.Duration(r.random.Int64N(int64(wait)))
-		r.election = election{}
+		r.tally = voteTally{}
 		_ = r.raft.Campaign()
 	}
 }
 
-func (r *Replica) beat(s raft.BasicStatus) {
-	// Under a leader, heartbeats and their responses say all that a greeting would.
-	r.beats++
-	greet := s.Lead == raft.None || !r.trusted || r.beats%beatsPerGreeting == 0
+// onHeartbeatInterval sends the replica's status to the peers that need it. On a leader it also ticks raft, which sends
+// the heartbeats, and hands over if the leader's disk is slow.
+func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
+	r.heartbeats++
+	// While there is a leader, the envelopes of heartbeats and of their responses carry the status anyway.
+	statusDue := s.Lead == raft.None || !r.trusted || r.heartbeats%heartbeatsPerStatus == 0
 	for i, p := range r.peers {
-		if id := uint64(i + 1); id != r.id && (greet || p.suspect) {
-			r.sendEnvelope(id, p.boot, nil)
+		id := uint64(i + 1)
+		needsStatus := statusDue || p.suspect
+		if id != r.id && needsStatus {
+			r.sendEnvelope(id, p.incarnation, nil)
 		}
 	}
 	if s.RaftState != raft.StateLeader {
 		return
 	}
 	r.raft.Tick()
-	othersAreFaster := r.diskIsSlow() && s.GetCommit() > r.durable()
-	if othersAreFaster && s.LeadTransferee == raft.None && r.HandOver("") == nil {
+	othersAreFaster := r.diskIsSlow() && s.GetCommit() > r.durableIndex()
+	if !othersAreFaster || s.LeadTransferee != raft.None {
+		return
+	}
+	if err := r.HandOver(""); err == nil {
 		r.Log.Warn("handing over: this disk is slow")
 	}
 }
 
-// SendHeartbeats tells the followers at once that this replica still leads, if it does. It is for a machine whose work
-// keeps Tick from running for long. It changes nothing in raft, so Machine.Apply may call it too.
+// SendHeartbeats sends each follower a heartbeat at once, if this replica leads. It is for a state machine whose work
+// keeps Tick from running for a long time. It changes nothing in raft, so StateMachine.Apply may call it too.
 func (r *Replica) SendHeartbeats() {
 	s := r.raft.BasicStatus()
 	if s.RaftState != raft.StateLeader {
@@ -97,53 +117,70 @@ func (r *Replica) SendHeartbeats() {
 	}
 }
 
-// hearLeader restarts the election timer. Followers take turns, starting with the one after the leader.
-func (r *Replica) hearLeader(id uint64) {
+// resetElectionTimer restarts the election timer after a message from the leader with the given ID. The followers'
+// timeouts are a sixteenth of Config.ElectionTimeout apart, starting with the member after the leader, so that the
+// followers do not split the vote.
+func (r *Replica) resetElectionTimer(id uint64) {
 	members := uint64(len(r.Members))
-	turn := time.Duration((r.id + members - id - 1) % members)
-	r.lastLeader, r.silence, r.attempts, r.campaignAt = id, 0, 0, r.ElectionTimeout+turn*r.ElectionTimeout/16
+	rank := time.Duration((r.id + members - id - 1) % members)
+	r.lastLeader = id
+	r.silence = 0
+	r.campaigns = 0
+	r.campaignAt = r.ElectionTimeout + rank*r.ElectionTimeout/16
 }
 
-// leaderGone acts as if the timeout had all but passed. If the leader lives, the other followers still hear it
-// and refuse the pre-vote.
-func (r *Replica) leaderGone(id uint64) {
+// expireLeader acts as if the election timeout had almost passed, if the given member is the leader. A false alarm does
+// no harm: the other followers still receive the leader's messages, and refuse the pre-vote.
+func (r *Replica) expireLeader(id uint64) {
 	if r.raft.BasicStatus().Lead == id {
 		_ = r.raft.ForgetLeader()
 		r.silence = max(r.silence, r.ElectionTimeout-r.ElectionTimeout/64)
 	}
 }
 
-// yield gives the candidate that this replica voted for the time to win.
-func (r *Replica) yield() { r.campaignAt = max(r.campaignAt, r.silence+r.ElectionTimeout/5) }
+// postponeCampaign gives the candidate that this replica voted for the time to win.
+func (r *Replica) postponeCampaign() { r.campaignAt = max(r.campaignAt, r.silence+r.ElectionTimeout/5) }
 
+// diskIsSlow reports whether the oldest pending write has waited for longer than slowDiskThreshold.
 func (r *Replica) diskIsSlow() bool {
-	return len(r.writes) > 0 && r.now.Sub(r.writes[0].since) > slowDisk
+	return len(r.writes) > 0 && r.now.Sub(r.writes[0].since) > slowDiskThreshold
 }
 
+// behind reports whether the replica's disk or state machine lags too far for the replica to serve as leader.
 func (r *Replica) behind() bool {
-	return r.diskIsSlow() || r.awaitsState() || r.raft.BasicStatus().GetCommit() > r.applied.Index+fitBacklog
+	return r.diskIsSlow() || r.awaitsPeerState() || r.raft.BasicStatus().GetCommit() > r.applied.Index+maxBacklog
 }
 
-// Current reports whether the replica has caught up, and is keeping up with a leader. Until then, the loss of
-// another replica stops service for as long as this one takes to get the rest of the log.
+// Current reports whether the replica has caught up, and is keeping up with a leader. While a replica is not current,
+// the loss of another replica stops service until this one has received the rest of the log.
 func (r *Replica) Current() bool {
-	return r.CaughtUp() && !r.behind() && r.announced <= r.applied.Index+fitBacklog && r.silence < 4*r.ElectionTimeout
+	nearLeader := r.leaderCommit <= r.applied.Index+maxBacklog
+	leaderIsRecent := r.silence < 4*r.ElectionTimeout
+	keepsUp := nearLeader && leaderIsRecent
+	return r.CaughtUp() && !r.behind() && keepsUp
 }
 
-func (r *Replica) fit() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
+// canLead reports whether a leader may hand over to this replica.
+func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
 
-// Retire is for a replica that is about to stop. It keeps trying to hand over, and reports whether the replica can
-// now go without costing an election timeout, or has nobody to wait for.
+// Retire prepares a replica to stop, and is meant to be called until it returns true. A leader tries to hand over in
+// each call. Retire returns true once the replica can stop without costing the others an election timeout, or if no
+// other replica can take over.
 func (r *Replica) Retire() bool {
 	r.retiring = true
 	s := r.raft.BasicStatus()
 	if s.RaftState == raft.StateLeader {
-		return s.LeadTransferee == raft.None && r.HandOver("") != nil
+		if s.LeadTransferee != raft.None {
+			return false
+		}
+		noSuccessor := r.HandOver("") != nil
+		return noSuccessor
 	}
 	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.ElectionTimeout
 }
 
-// HandOver starts to pass leadership to the member named, or to the best one if the name is empty.
+// HandOver starts to transfer leadership to the named member or, if the name is empty, to the ready member with the
+// longest log.
 func (r *Replica) HandOver(to string) error {
 	if r.raft.BasicStatus().RaftState != raft.StateLeader {
 		return errors.New("this replica does not lead")
@@ -153,11 +190,14 @@ func (r *Replica) HandOver(to string) error {
 	}
 	var best, match uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id != r.id && r.peer(id).fit && p.State == tracker.StateReplicate && p.Match > match && (to == "" || to == r.Members[id-1]) {
-			best, match = id, p.Match
+		ready := id != r.id && r.peer(id).canLead && p.State == tracker.StateReplicate
+		wanted := to == "" || to == r.Members[id-1]
+		if ready && wanted && p.Match > match {
+			best = id
+			match = p.Match
 		}
 	})
-	if best == raft.None || match+fitBacklog < r.store.last() {
+	if best == raft.None || match+maxBacklog < r.store.last() {
 		return errors.New("no such replica is ready to lead; wait until its /readyz answers 200")
 	}
 	r.raft.TransferLeader(best)

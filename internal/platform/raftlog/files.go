@@ -21,12 +21,12 @@ import (
 // A replica's directory holds:
 //
 //	hardstate          the term and the vote
-//	log/               the entries; each record is a term of 8 bytes, and the entry's data
+//	log/               the entries; each log record is a term of 8 bytes, and the entry's data
 //	state-N/           the checkpoints, as package checkpoint keeps them: heads/, copies/, and a log for each stream
-//	state-N/adopted    an empty file; see below
+//	state-N/adopted    an empty file that marks state-N as the replica's own
 //
-// A checkpoint that is fetched from a peer goes to the next N. It counts only once the file adopted is there, so the
-// replica never gives up its own state before it has another. state-0 needs no such file.
+// A checkpoint that is fetched from a peer goes to the next N. That directory counts only once it has the file
+// "adopted", so the replica never gives up its own state before it has another. state-0 needs no such file.
 const (
 	hardStateFile = "hardstate"
 	stateDirName  = "state-%d"
@@ -36,37 +36,43 @@ const (
 
 // Options describe the files of a replica.
 type Options struct {
-	Streams []string // names the streams of the machine's checkpoints
-	// LogBytes of the newest entries stay on the disk, for followers that are behind. Twice as much stays while
-	// a checkpoint is being sent.
+	// Streams names the streams of the state machine's checkpoints.
+	Streams []string
+	// LogBytes is the size of the newest entries that stay on the disk, for followers that are behind. Twice as much
+	// stays while a checkpoint is being sent.
 	LogBytes int64
-	// MaxSyncDelay makes the log a background writer, as in disk.Options. It is 0 for a log that receipts wait for.
+	// MaxSyncDelay, if it is not 0, makes the log a paced background writer; see disk.Options. It must be 0 for a log
+	// whose fsync receipts wait for.
 	MaxSyncDelay time.Duration
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
-// Discard on another. Anyone may read.
+// Discard run on another. The methods that only read may run on any goroutine.
 type Files struct {
 	fs      disk.FS
 	dir     string
 	options Options
 	log     *disk.Log
-	own     atomic.Pointer[stateDir]
-	fetched atomic.Pointer[stateDir]
-	senders atomic.Int32 // calls of Send that are running
+	own     atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
+	fetched atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
+	senders atomic.Int32             // senders counts the running calls of Send.
 }
 
+// A stateDir is an open directory state-N.
 type stateDir struct {
 	number int
 	logs   []*disk.Log
 	*checkpoint.Store
 }
 
-// OpenFiles takes what it can from a directory. Whatever is missing or damaged will come from the other replicas.
+// OpenFiles opens a replica's directory, and returns what is intact in it. The other replicas will supply whatever is
+// missing or damaged.
 func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stored, err error) {
 	f = &Files{fs: fsys, dir: dir, options: options}
+	// An earlier format kept the hard state in a file named "ballot".
 	if old, err := disk.ListOn(fsys, dir, "ballot"); err != nil || len(old) > 0 {
-		return nil, stored, errors.Join(err, fmt.Errorf("%s is in the format of an earlier version; run that version, or start a new network", dir))
+		return nil, stored, errors.Join(err, fmt.Errorf("%s is in the format of an earlier version; run that version, or start a new network",
+			dir))
 	}
 	own := new(stateDir)
 	if own.number, err = f.keepNewestState(); err != nil {
@@ -75,7 +81,12 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	var logs checkpoint.Logs
 	var opening errgroup.Group
 	opening.Go(func() (err error) {
-		logOptions := disk.Options{FS: fsys, SegmentBytes: f.segmentBytes(32 << 20), Urgent: options.MaxSyncDelay == 0, MaxSyncDelay: options.MaxSyncDelay}
+		logOptions := disk.Options{
+			FS:           fsys,
+			SegmentBytes: f.segmentBytes(32 << 20),
+			Urgent:       options.MaxSyncDelay == 0,
+			MaxSyncDelay: options.MaxSyncDelay,
+		}
 		f.log, err = disk.Open(filepath.Join(dir, "log"), logOptions)
 		return err
 	})
@@ -95,19 +106,22 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	err = disk.ReadFileOn(fsys, filepath.Join(dir, hardStateFile), func(in *bufio.Reader) error {
 		return binary.Read(in, binary.BigEndian, &stored.HardState)
 	})
+	// A missing or damaged hard state is tolerated, since the replica starts as suspect anyway.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		err = nil
 	}
 	return f, stored, err
 }
 
+// segmentBytes returns a segment size, up to most, that lets the log be pruned in steps of a quarter of LogBytes.
 func (f *Files) segmentBytes(most int64) int64 { return min(f.options.LogBytes/4, most) }
 
+// statePath returns the path of the directory state-number, or of a file in it.
 func (f *Files) statePath(number int, names ...string) string {
 	return filepath.Join(append([]string{f.dir, fmt.Sprintf(stateDirName, number)}, names...)...)
 }
 
-// keepNewestState returns the number of the newest state that was adopted, and removes all others.
+// keepNewestState returns the number of the newest adopted state directory, and removes all other state directories.
 func (f *Files) keepNewestState() (newest int, err error) {
 	dirs, err := disk.ListDirs(f.fs, f.dir)
 	if err != nil {
@@ -120,14 +134,15 @@ func (f *Files) keepNewestState() (newest int, err error) {
 			continue
 		}
 		numbers = append(numbers, number)
-		if err := disk.MakeDir(f.fs, dir); err != nil { // A process that died may have left the mark unsynced.
+		// MakeDir syncs the directory. A process that died may have left the file "adopted" unsynced.
+		if err := disk.MakeDir(f.fs, dir); err != nil {
 			return 0, err
 		}
-		marks, err := disk.ListOn(f.fs, dir, adoptedFile)
+		adoptedFiles, err := disk.ListOn(f.fs, dir, adoptedFile)
 		if err != nil {
 			return 0, err
 		}
-		if len(marks) > 0 {
+		if len(adoptedFiles) > 0 {
 			newest = max(newest, number)
 		}
 	}
@@ -139,6 +154,7 @@ func (f *Files) keepNewestState() (newest int, err error) {
 	return newest, err
 }
 
+// openLogs opens or creates the logs of a state directory, in parallel.
 func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
 	if err := disk.MakeDir(f.fs, f.statePath(state.number)); err != nil {
 		return logs, err
@@ -163,6 +179,7 @@ func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
 	return logs, nil
 }
 
+// remove closes and deletes a state directory.
 func (f *Files) remove(state *stateDir) error {
 	var err error
 	for _, log := range state.logs {
@@ -185,6 +202,7 @@ func (f *Files) Read(index uint64) (*pb.Entry, error) {
 	return &pb.Entry{Index: &index, Term: &term, Data: data}, nil
 }
 
+// entry is the checkpoint.EntrySource of the replica's log.
 func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 	record, err := f.log.Read(index)
 	if err != nil {
@@ -193,13 +211,13 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 	return binary.BigEndian.Uint64(record), record[termBytes:], nil
 }
 
-// Locate returns where the log holds some bytes of a committed entry, for another log to borrow. It returns the zero
-// Place if that entry is not in the log yet, or no longer.
+// Locate returns where the log holds the given bytes of a committed entry, so that another disk.Log can refer to them
+// instead of storing a copy. It returns the zero Location if the entry is not in the log yet, or no longer.
 func (f *Files) Locate(at EntryID, bytes []byte) disk.Location {
 	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
 }
 
-// Write carries out writes, and makes them durable.
+// Write carries out writes in order, and makes them durable.
 func (f *Files) Write(writes []Write) error {
 	for _, w := range writes {
 		if err := f.write(w); err != nil {
@@ -222,7 +240,7 @@ func (f *Files) write(w Write) (err error) {
 		err = f.reset(w.Reset)
 	}
 	if err == nil && len(w.Entries) > 0 && w.Entries[0].GetIndex() < f.log.Next() {
-		err = f.log.Cut(w.Entries[0].GetIndex())
+		err = f.log.TruncateFrom(w.Entries[0].GetIndex())
 	}
 	for _, entry := range w.Entries {
 		if err == nil {
@@ -232,22 +250,24 @@ func (f *Files) write(w Write) (err error) {
 	return err
 }
 
-// reset empties the log. A crash in Log.Reset may leave any run of the old entries, and one that began at next would seem
-// to continue the checkpoint. So the entries from there on go first.
+// reset empties the log, and makes next the index of the next entry. A crash in disk.Log.Reset may leave any run of the
+// old entries, and a run that began at next would seem to continue the checkpoint. So reset first removes the entries
+// from next on.
 func (f *Files) reset(next uint64) error {
 	if f.log.First() < next && next < f.log.Next() {
-		if err := f.log.Cut(next); err != nil {
+		if err := f.log.TruncateFrom(next); err != nil {
 			return err
 		}
 	}
 	return f.log.Reset(next)
 }
 
-// adopt makes the fetched checkpoint the replica's own. A crash before the log has been reset leaves a log that does not
-// continue the checkpoint, which the next start drops.
+// adopt makes the fetched checkpoint the replica's own. A crash between adopt and reset may leave a log that does not
+// continue the checkpoint, and the next start drops such a log.
 func (f *Files) adopt() error {
 	fetched := f.fetched.Load()
-	if err := disk.WriteFileOn(f.fs, f.statePath(fetched.number, adoptedFile), func(io.Writer) error { return nil }); err != nil {
+	writeNothing := func(io.Writer) error { return nil }
+	if err := disk.WriteFileOn(f.fs, f.statePath(fetched.number, adoptedFile), writeNothing); err != nil {
 		return err
 	}
 	old := f.own.Swap(fetched)
@@ -255,21 +275,22 @@ func (f *Files) adopt() error {
 	return f.remove(old)
 }
 
-// Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to be left.
+// Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to remain.
 func (f *Files) Save(at EntryID, save checkpoint.Saver) (logFirst uint64, err error) {
 	logFirst = f.firstToKeep(at, f.options.LogBytes)
 	if err := f.own.Load().Save(at, logFirst, save); err != nil {
 		return 0, err
 	}
-	// A transfer of an earlier checkpoint may need entries that this one has not copied. If the log outgrows even this
-	// margin, the peer could not go on from that checkpoint anyway.
+	// A transfer of an earlier checkpoint may need entries that the new checkpoint has not copied, so the log keeps
+	// twice as much. If the log outgrows even that margin, the peer could not continue from the earlier checkpoint
+	// anyway.
 	if f.senders.Load() > 0 {
 		return logFirst, f.log.Prune(min(logFirst, f.firstToKeep(at, 2*f.options.LogBytes)))
 	}
 	return logFirst, f.log.Prune(logFirst)
 }
 
-// firstToKeep returns where the log must begin to take no more than maxBytes, but never an entry after at.
+// firstToKeep returns the index at which the log must begin to take at most maxBytes. It does not advance past at.
 func (f *Files) firstToKeep(at EntryID, maxBytes int64) uint64 {
 	first := f.log.First()
 	for surplus := f.log.Size() - maxBytes; surplus > 0 && first < at.Index; first++ {
@@ -285,8 +306,8 @@ func (f *Files) Send(w io.Writer) error {
 	return f.own.Load().Send(w)
 }
 
-// Receive stores a peer's checkpoint beside the replica's own, as checkpoint.Receive does. A Write must then adopt it,
-// or Discard remove it.
+// Receive stores a peer's checkpoint beside the replica's own, as checkpoint.Receive does. Afterwards, either a Write
+// must adopt the checkpoint or Discard must remove it.
 func (f *Files) Receive(in *bufio.Reader, load func(*checkpoint.Reader) error) error {
 	state := &stateDir{number: f.own.Load().number + 1}
 	logs, err := f.openLogs(state)

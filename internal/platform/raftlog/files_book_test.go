@@ -28,28 +28,37 @@ var bookFiles = Options{Streams: admission.Streams, LogBytes: 4 << 10}
 // A bookLog is a sequencer's log, with the fingerprint that its book has after each entry.
 type bookLog struct {
 	genesis      *genesis.Genesis
-	entries      []*pb.Entry   // from index 1
-	fingerprints []common.Hash // from index 0
+	entries      []*pb.Entry   // entries starts at index 1.
+	fingerprints []common.Hash // fingerprints starts at index 0.
 }
 
-// newBookLog makes a promise on each of two chains in every entry. The first chain lands them, and the second never
-// does, so its legs outlive their entries. The entries are far enough apart for statements to expire.
+// newBookLog makes a promise on each of two chains in every entry. The first chain includes its legs. The second chain
+// never does, so its legs outlive their entries. The entries are far enough apart in time for statements to expire.
 func newBookLog(t *testing.T, last uint64) *bookLog {
 	l := &bookLog{genesis: genesis.Default(time.Unix(1000, 0))}
 	l.genesis.Chains = l.genesis.Chains[:2]
-	book, err := admission.Restore(l.genesis, &checkpoint.Reader{Streams: make([]checkpoint.Records, len(admission.Streams))})
+	empty := &checkpoint.Reader{Streams: make([]checkpoint.Records, len(admission.Streams))}
+	book, err := admission.Restore(l.genesis, empty)
 	if err != nil {
 		t.Fatal(err)
 	}
 	l.fingerprints = append(l.fingerprints, book.Fingerprint())
 	for index := uint64(1); index <= last; index++ {
-		view := &protocol.SettlementStatus{Height: index, Recorded: book.NextSequence - 1, Escrow: l.genesis.Escrow, Chains: make([]protocol.ChainFinality, 2)}
-		if index > 1 {
-			view.Chains[0] = protocol.ChainFinality{Final: promise.BlockNumber(index - 1), After: promise.BlockNumber(index - 2), Inclusions: []protocol.Inclusion{{Block: promise.BlockNumber(index - 1), Count: 1}}}
+		status := &protocol.SettlementStatus{
+			Height:   index,
+			Recorded: book.NextSequence - 1,
+			Escrow:   l.genesis.Escrow,
+			Chains:   make([]protocol.ChainFinality, 2),
 		}
-		entry := admission.Entry{ElapsedMs: 8000, Settlement: view}
+		if index > 1 {
+			final := promise.BlockNumber(index - 1)
+			inclusions := []protocol.Inclusion{{Block: final, Count: 1}}
+			status.Chains[0] = protocol.ChainFinality{Final: final, After: final - 1, Inclusions: inclusions}
+		}
+		entry := admission.Entry{ElapsedMs: 8000, Settlement: status}
 		for chain, first := range []uint64{index, 1} {
-			entry.Windows = append(entry.Windows, admission.BlockWindow{First: promise.BlockNumber(first), SealHeight: 1000, Healthy: true})
+			window := admission.BlockWindow{First: promise.BlockNumber(first), SealHeight: 1000, Healthy: true}
+			entry.Windows = append(entry.Windows, window)
 			entry.Frames = append(entry.Frames, transferRequest(&l.genesis.Chains[chain], byte(index)))
 		}
 		l.entries = append(l.entries, &pb.Entry{Index: new(index), Term: new(uint64(1)), Data: entry.Encode()})
@@ -64,7 +73,8 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 	return l
 }
 
-// transferRequest needs no real signature, since the book trusts the gateway for the sender.
+// transferRequest returns an encoded request for one transfer. The transfer needs no real signature, since the book
+// trusts the gateway to have recovered the sender.
 func transferRequest(chain *genesis.Chain, sender byte) []byte {
 	price := new(big.Int).SetUint64(2 * chain.BaseFee)
 	raw, _ := types.NewTx(&types.DynamicFeeTx{
@@ -92,7 +102,8 @@ func (l *bookLog) checkRestart(fsys *memfs.FS, saved, written uint64) error {
 	defer s.close()
 	at := s.stored.Checkpoint.Index
 	if at < saved || s.store.last() < written {
-		return fmt.Errorf("the checkpoint is at %d and the log ends at %d, want at least %d and %d", at, s.store.last(), saved, written)
+		return fmt.Errorf("the checkpoint is at %d and the log ends at %d, want at least %d and %d",
+			at, s.store.last(), saved, written)
 	}
 	book, err := admission.Restore(l.genesis, s.Checkpoint())
 	if err != nil {
@@ -109,15 +120,16 @@ func (l *bookLog) checkRestart(fsys *memfs.FS, saved, written uint64) error {
 	return nil
 }
 
-// A bookReplica is a sequencer's book and files. It loses power before every change to them.
+// A bookReplica is a sequencer's book and files. Before every change to the files, it checks what a power cut would
+// leave.
 type bookReplica struct {
 	t     *testing.T
 	log   *bookLog
-	files started
+	files recovered
 	book  *admission.Book
 
-	mu             sync.Mutex // for the fields below, since files are also removed in the background
-	saved, written uint64     // as reported durable
+	mu             sync.Mutex // mu guards the fields below, since files are also removed in the background.
+	saved, written uint64     // saved and written are the checkpoint and the last entry that were reported durable.
 	cuts           uint64
 	failure        error
 }

@@ -18,13 +18,13 @@ import (
 
 const dataDir = "/node"
 
-// smallFiles have three entries in a segment, and about twelve in the log, so that a few entries exercise every step.
+// smallFiles gives three entries in a segment, and about twelve in the log, so that a few entries exercise every step.
 var smallFiles = Options{Streams: []string{"short", "long"}, LogBytes: 20 << 10}
 
-// A history is the term of each entry of a log, from index 1. An entry's Point decides its data.
+// A history is the term of each entry of a log, from index 1. An entry's ID determines its data; see dataAt.
 type history []uint64
 
-func (h history) point(index uint64) EntryID {
+func (h history) entryID(index uint64) EntryID {
 	if index == 0 || index > uint64(len(h)) {
 		return EntryID{Index: index}
 	}
@@ -46,7 +46,7 @@ func (h history) shared(other history) (count uint64) {
 
 func (h history) entriesFrom(first uint64) (entries []*pb.Entry) {
 	for index := first; index <= uint64(len(h)); index++ {
-		entries = append(entries, &pb.Entry{Index: new(index), Term: new(h[index-1]), Data: dataAt(h.point(index))})
+		entries = append(entries, &pb.Entry{Index: new(index), Term: new(h[index-1]), Data: dataAt(h.entryID(index))})
 	}
 	return entries
 }
@@ -55,14 +55,17 @@ func dataAt(p EntryID) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "%04d/%04d ", p.Index, p.Term), 200)
 }
 
-// The machine of these tests adds a record to each stream for each entry. It needs the newest few of those records, the
-// newest few entries, and some entries that the log has long dropped.
+// keptRecords is how many of the newest log records of each stream a checkpoint needs. The state machine of these tests
+// adds a log record to each stream for each entry.
 var keptRecords = []uint64{2, 9}
 
+// neededEntries returns the entries that a checkpoint refers to: the newest few, and some that the log has long
+// dropped.
 func neededEntries(at EntryID) (indexes []uint64) {
 	for index := uint64(1); index <= at.Index; index++ {
 		age := at.Index - index
-		if age < 2 || age < 25 && index%4 == 0 {
+		longLived := age < 25 && index%4 == 0
+		if age < 2 || longLived {
 			indexes = append(indexes, index)
 		}
 	}
@@ -77,7 +80,7 @@ func (h history) saver(at EntryID) checkpoint.Saver {
 	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
 		for i, stream := range streams {
 			for number := stream.Next(); number < at.Index; number++ {
-				stream.Append(dataAt(h.point(number + 1)))
+				stream.Append(dataAt(h.entryID(number + 1)))
 			}
 			stream.KeepFrom(neededRecords(at, i).First)
 		}
@@ -85,22 +88,23 @@ func (h history) saver(at EntryID) checkpoint.Saver {
 	}
 }
 
-// checkCheckpoint reads all of a checkpoint, as a machine's Restore would.
+// checkCheckpoint reads all of a checkpoint, as StateMachine.Restore would, and checks it against the history.
 func (h history) checkCheckpoint(r *checkpoint.Reader) error {
-	if r.At != h.point(r.At.Index) || r.At.Index > 0 && !bytes.Equal(r.Data, dataAt(r.At)) {
+	wrongData := r.At.Index > 0 && !bytes.Equal(r.Data, dataAt(r.At))
+	if r.At != h.entryID(r.At.Index) || wrongData {
 		return fmt.Errorf("the head at %v belongs to another history", r.At)
 	}
 	for i, stream := range r.Streams {
 		for span := neededRecords(r.At, i); span.First < span.Next; span.First++ {
 			record, err := stream.Read(span.First, nil)
-			if err != nil || !bytes.Equal(record, dataAt(h.point(span.First+1))) {
+			if err != nil || !bytes.Equal(record, dataAt(h.entryID(span.First+1))) {
 				return errors.Join(fmt.Errorf("record %d of stream %d is wrong", span.First, i), err)
 			}
 		}
 	}
 	for _, index := range neededEntries(r.At) {
 		data, err := r.Entry(index)
-		if err != nil || !bytes.Equal(data, dataAt(h.point(index))) {
+		if err != nil || !bytes.Equal(data, dataAt(h.entryID(index))) {
 			return errors.Join(fmt.Errorf("the checkpoint's entry %d is wrong", index), err)
 		}
 	}
@@ -111,28 +115,28 @@ func (h history) checkCheckpoint(r *checkpoint.Reader) error {
 type contents struct {
 	hardState  HardState
 	log        history
-	logFirst   uint64 // the entries before it may be gone
+	logFirst   uint64 // logFirst is the first entry that must not have been pruned.
 	checkpoint EntryID
 }
 
-// A started is what a replica makes of its files when it starts.
-type started struct {
+// A recovered is what a replica recovers from its files when it starts.
+type recovered struct {
 	*Files
-	stored Stored
-	store  *store
-	fits   bool
+	stored    Stored
+	store     *store
+	continues bool
 }
 
-func start(fsys *memfs.FS, options Options) (s started, err error) {
+func start(fsys *memfs.FS, options Options) (s recovered, err error) {
 	if s.Files, s.stored, err = OpenFiles(fsys, dataDir, options); err != nil {
 		return s, err
 	}
-	s.store, s.fits, err = openStore(3, s.stored)
+	s.store, s.continues, err = openStore(3, s.stored)
 	return s, err
 }
 
 // close ends the goroutines of the logs.
-func (s started) close() {
+func (s recovered) close() {
 	s.log.Close()
 	for _, log := range s.own.Load().logs {
 		log.Close()
@@ -140,30 +144,34 @@ func (s started) close() {
 }
 
 // follows checks that the checkpoint and the log are both parts of one history.
-func (s started) follows(h history) error {
+func (s recovered) follows(h history) error {
 	if err := h.checkCheckpoint(s.Checkpoint()); err != nil {
 		return err
 	}
 	for index := s.store.diskFirst; index <= s.store.last(); index++ {
 		entry, err := s.Read(index)
-		want := h.point(index)
-		if err != nil || s.store.point(index) != want || !bytes.Equal(entry.Data, dataAt(want)) {
-			return errors.Join(fmt.Errorf("the log has %v beside the checkpoint at %v, want %v", s.store.point(index), s.stored.Checkpoint, want), err)
+		want := h.entryID(index)
+		if err != nil || s.store.entryID(index) != want || !bytes.Equal(entry.Data, dataAt(want)) {
+			mismatch := fmt.Errorf("the log has %v beside the checkpoint at %v, want %v",
+				s.store.entryID(index), s.stored.Checkpoint, want)
+			return errors.Join(mismatch, err)
 		}
 	}
 	return nil
 }
 
-// liesBetween checks files that lost power during a step from one content to another.
-func (s started) liesBetween(before, after contents) error {
+// liesBetween checks that files which lost power during a step hold either what they held before the step, or what the
+// step was writing.
+func (s recovered) liesBetween(before, after contents) error {
 	switch got := s.stored; {
 	case got.HardState != before.hardState && got.HardState != after.hardState:
 		return fmt.Errorf("the hard state is %v, want %v or %v", got.HardState, before.hardState, after.hardState)
 	case got.Checkpoint != before.checkpoint && got.Checkpoint != after.checkpoint:
 		return fmt.Errorf("the checkpoint is at %v, want %v or %v", got.Checkpoint, before.checkpoint, after.checkpoint)
 	case s.store.last() < before.log.shared(after.log):
-		return fmt.Errorf("the log ends at %d, and %d entries were durable", s.store.last(), before.log.shared(after.log))
-	case s.fits && got.First > max(before.logFirst, after.logFirst):
+		return fmt.Errorf("the log ends at %d, and %d entries were durable",
+			s.store.last(), before.log.shared(after.log))
+	case s.continues && got.First > max(before.logFirst, after.logFirst):
 		return fmt.Errorf("the log begins at %d, want at most %d", got.First, max(before.logFirst, after.logFirst))
 	}
 	if got := s.stored.Checkpoint; got == before.checkpoint && s.follows(before.log) == nil {
@@ -172,15 +180,16 @@ func (s started) liesBetween(before, after contents) error {
 	return s.follows(after.log)
 }
 
-// isDurable checks that a power cut takes back nothing that a start has found. The replica acts on it at once.
-func (s started) isDurable(fsys *memfs.FS) error {
+// isDurable checks that a power cut takes back nothing that a start has found, since a replica acts on that at once.
+func (s recovered) isDurable(fsys *memfs.FS) error {
 	again, err := start(fsys.PowerCut(0, 0), smallFiles)
 	if err != nil {
 		return err
 	}
 	defer again.close()
-	describe := func(s started) string {
-		return fmt.Sprintf("hard state %v, checkpoint %v and last entry %d", s.stored.HardState, s.stored.Checkpoint, s.store.last())
+	describe := func(s recovered) string {
+		return fmt.Sprintf("hard state %v, checkpoint %v and last entry %d",
+			s.stored.HardState, s.stored.Checkpoint, s.store.last())
 	}
 	if describe(again) != describe(s) {
 		return fmt.Errorf("a start found %s, and a power cut then left %s", describe(s), describe(again))
@@ -188,14 +197,14 @@ func (s started) isDurable(fsys *memfs.FS) error {
 	return nil
 }
 
-// carryOn checks that files which have lost power are fit for another write, checkpoint and power cut.
-func (s started) carryOn(fsys *memfs.FS, h history) error {
+// remainsUsable checks that files which have lost power survive another write, checkpoint and power cut.
+func (s recovered) remainsUsable(fsys *memfs.FS, h history) error {
 	const laterTerm = 99
 	last := s.store.last()
 	h = h.replace(last+1, last+2, laterTerm)
-	at := h.point(last + 1)
+	at := h.entryID(last + 1)
 	w := Write{HardState: &HardState{Term: laterTerm}, Entries: h.entriesFrom(last + 1)}
-	if !s.fits {
+	if !s.continues {
 		w.Reset = last + 1
 	}
 	if err := s.Write([]Write{w}); err != nil {
@@ -214,6 +223,7 @@ func (s started) carryOn(fsys *memfs.FS, h history) error {
 	return again.liesBetween(want, want)
 }
 
+// checkRecovery starts a replica on a file system that crashed during a step, and runs all the checks above.
 func checkRecovery(fsys *memfs.FS, before, after contents) error {
 	s, err := start(fsys, smallFiles)
 	if err != nil {
@@ -227,27 +237,27 @@ func checkRecovery(fsys *memfs.FS, before, after contents) error {
 		return err
 	}
 	if s.follows(after.log) == nil {
-		return s.carryOn(fsys, after.log)
+		return s.remainsUsable(fsys, after.log)
 	}
-	return s.carryOn(fsys, before.log)
+	return s.remainsUsable(fsys, before.log)
 }
 
-// A story drives one replica's files, and knows what they should hold.
-type story struct {
+// A scenario drives one replica's files step by step, and tracks what the files should hold.
+type scenario struct {
 	t     *testing.T
 	fsys  *memfs.FS
-	files started
+	files recovered
 
-	mu            sync.Mutex // for the fields below, since files are also removed in the background
-	name          string     // of the step
+	mu            sync.Mutex // mu guards the fields below, since files are also removed in the background.
+	name          string     // name describes the current step.
 	before, after contents
-	survivals     []float64 // there is one cut for each, in which that share of the unsynced changes survives
+	survivals     []float64 // survivals has, for each power cut, the share of unsynced changes that survive.
 	cuts          uint64
 	failure       error
 }
 
-func newStory(t *testing.T) *story {
-	s := &story{t: t, fsys: memfs.New(), survivals: []float64{0, 0.5}}
+func newScenario(t *testing.T) *scenario {
+	s := &scenario{t: t, fsys: memfs.New(), survivals: []float64{0, 0.5}}
 	s.step("open", contents{logFirst: 1}, func() (err error) {
 		if s.files, err = start(s.fsys, smallFiles); err != nil {
 			return err
@@ -261,10 +271,10 @@ func newStory(t *testing.T) *story {
 	return s
 }
 
-// cutPowerEverywhere makes the story check, before every change to the file system, what a power cut would leave.
-func (s *story) cutPowerEverywhere() { s.fsys.Observe(s.cutPower) }
+// cutPowerEverywhere makes the scenario check, before every change to the file system, what a power cut would leave.
+func (s *scenario) cutPowerEverywhere() { s.fsys.Observe(s.cutPower) }
 
-func (s *story) cutPower() {
+func (s *scenario) cutPower() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, survival := range s.survivals {
@@ -273,7 +283,8 @@ func (s *story) cutPower() {
 		}
 		s.cuts++
 		if err := checkRecovery(s.fsys.PowerCut(survival, s.cuts), s.before, s.after); err != nil {
-			s.failure = fmt.Errorf("power cut %d, in %q, which %v of the unsynced changes survive: %w", s.cuts, s.name, survival, err)
+			s.failure = fmt.Errorf("power cut %d, in %q, which %v of the unsynced changes survive: %w",
+				s.cuts, s.name, survival, err)
 		}
 	}
 	// If only the process dies, the next one finds every change, and may lose power itself.
@@ -282,13 +293,14 @@ func (s *story) cutPower() {
 	}
 }
 
-func (s *story) expect(name string, before, after contents) {
+func (s *scenario) expect(name string, before, after contents) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.name, s.before, s.after = name, before, after
 }
 
-func (s *story) step(name string, after contents, do func() error) {
+// step runs one operation, after which the files should hold after.
+func (s *scenario) step(name string, after contents, do func() error) {
 	s.t.Helper()
 	s.expect(name, s.after, after)
 	if err := do(); err != nil {
@@ -304,7 +316,7 @@ func (s *story) step(name string, after contents, do func() error) {
 }
 
 // write stores the entries from first to last, in place of any that are there.
-func (s *story) write(first, last, term uint64) {
+func (s *scenario) write(first, last, term uint64) {
 	s.t.Helper()
 	after := s.after
 	after.log = after.log.replace(first, last, term)
@@ -316,10 +328,10 @@ func (s *story) write(first, last, term uint64) {
 	s.step(fmt.Sprintf("write %d to %d", first, last), after, func() error { return s.files.Write([]Write{w}) })
 }
 
-func (s *story) save(index uint64) {
+func (s *scenario) save(index uint64) {
 	s.t.Helper()
 	after := s.after
-	after.checkpoint, after.logFirst = after.log.point(index), index
+	after.checkpoint, after.logFirst = after.log.entryID(index), index
 	s.step(fmt.Sprintf("save at %d", index), after, func() (err error) {
 		after.logFirst, err = s.files.Save(after.checkpoint, after.log.saver(after.checkpoint))
 		s.expect(s.name, after, after)
@@ -327,7 +339,7 @@ func (s *story) save(index uint64) {
 	})
 }
 
-func (s *story) transfer() []byte {
+func (s *scenario) transfer() []byte {
 	var out bytes.Buffer
 	if err := s.files.Send(&out); err != nil {
 		s.t.Fatal(err)
@@ -335,24 +347,25 @@ func (s *story) transfer() []byte {
 	return out.Bytes()
 }
 
-func (s *story) receive(peer *story) {
+func (s *scenario) receive(peer *scenario) {
 	s.t.Helper()
 	in := bufio.NewReader(bytes.NewReader(peer.transfer()))
 	s.step("receive", s.after, func() error { return s.files.Receive(in, peer.after.log.checkCheckpoint) })
 }
 
 // adopt takes the checkpoint that was received from peer, and the entries that follow it there.
-func (s *story) adopt(peer *story) {
+func (s *scenario) adopt(peer *scenario) {
 	s.t.Helper()
 	after := peer.after
 	after.logFirst = after.checkpoint.Index + 1
-	w := Write{HardState: &after.hardState, Adopt: true, Reset: after.logFirst, Entries: after.log.entriesFrom(after.logFirst)}
+	entries := after.log.entriesFrom(after.logFirst)
+	w := Write{HardState: &after.hardState, Adopt: true, Reset: after.logFirst, Entries: entries}
 	s.step("adopt", after, func() error { return s.files.Write([]Write{w}) })
 }
 
 func TestAPowerCutLosesNothingThatWasWrittenOrSaved(t *testing.T) {
 	t.Parallel()
-	s := newStory(t)
+	s := newScenario(t)
 	s.cutPowerEverywhere()
 	s.write(1, 5, 1)
 	s.save(3)
@@ -364,7 +377,7 @@ func TestAPowerCutLosesNothingThatWasWrittenOrSaved(t *testing.T) {
 		s.save(last + 9)
 	}
 	if s.after.logFirst < 20 {
-		t.Fatalf("the log still begins at %d, so the story has not tested pruning", s.after.logFirst)
+		t.Fatalf("the log still begins at %d, so the scenario has not tested pruning", s.after.logFirst)
 	}
 }
 
@@ -373,12 +386,12 @@ func TestAPowerCutLeavesTheOwnCheckpointOrThePeersWithALogThatFits(t *testing.T)
 	for name, peersCheckpoint := range map[string]uint64{"beyond the log": 20, "within the log": 4} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			peer := newStory(t)
+			peer := newScenario(t)
 			peer.write(1, 2, 1)
 			peer.write(3, peersCheckpoint+1, 2)
 			peer.save(peersCheckpoint)
 
-			s := newStory(t)
+			s := newScenario(t)
 			s.write(1, 6, 1)
 			s.save(2)
 			s.cutPowerEverywhere()
@@ -389,11 +402,11 @@ func TestAPowerCutLeavesTheOwnCheckpointOrThePeersWithALogThatFits(t *testing.T)
 	}
 }
 
-// A log that is being reset may keep any of its segments. One that begins just after the peer's checkpoint would seem to
-// continue it.
+// A crash during a reset may keep any of the log's segments. A segment that begins just after the peer's checkpoint
+// would seem to continue that checkpoint.
 func TestAPowerCutLeavesNoEntryOfAnotherHistoryBehindAnAdoptedCheckpoint(t *testing.T) {
 	t.Parallel()
-	peer, s := newStory(t), newStory(t)
+	peer, s := newScenario(t), newScenario(t)
 	peer.write(1, 3, 2)
 	peer.save(3)
 	s.write(1, 6, 1)
@@ -403,10 +416,11 @@ func TestAPowerCutLeavesNoEntryOfAnotherHistoryBehindAnAdoptedCheckpoint(t *test
 	s.adopt(peer)
 }
 
-// A start removes the state that was replaced, perhaps on the word of a mark that its killed predecessor never synced.
+// A start removes the state directory that was replaced. It may do so because of a file "adopted" that the killed
+// process before it never synced.
 func TestAPowerCutWhileAStartFinishesAnAdoptionLeavesACheckpoint(t *testing.T) {
 	t.Parallel()
-	peer, s := newStory(t), newStory(t)
+	peer, s := newScenario(t), newScenario(t)
 	peer.write(1, 3, 1)
 	peer.save(3)
 	s.write(1, 1, 1)
@@ -419,8 +433,8 @@ func TestAPowerCutWhileAStartFinishesAnAdoptionLeavesACheckpoint(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	const changesOfTheMark = 8 // at most; they come first
-	for _, killed := range kills[:changesOfTheMark] {
+	const changesToAdopt = 8 // Writing the file "adopted" takes at most the first 8 changes.
+	for _, killed := range kills[:changesToAdopt] {
 		cuts := copiesBeforeChanges(killed, func() *memfs.FS { return killed.PowerCut(0, 0) }, func() {
 			restarted, err := start(killed, smallFiles)
 			if err != nil {
@@ -454,7 +468,7 @@ func copiesBeforeChanges(fsys *memfs.FS, takeCopy func() *memfs.FS, run func()) 
 
 func TestAFetchThatFailsOrIsDiscardedLeavesTheOwnStateAndTheNextFetchAlone(t *testing.T) {
 	t.Parallel()
-	peer, s := newStory(t), newStory(t)
+	peer, s := newScenario(t), newScenario(t)
 	peer.write(1, 4, 1)
 	peer.save(3)
 	s.receive(peer)
@@ -477,7 +491,7 @@ func TestAFetchThatFailsOrIsDiscardedLeavesTheOwnStateAndTheNextFetchAlone(t *te
 	s.adopt(peer)
 }
 
-// A slowLink lets something else happen when it is given certain data.
+// A slowLink is a buffer that calls meanwhile before it accepts a write that equals at.
 type slowLink struct {
 	bytes.Buffer
 	at        []byte
@@ -493,10 +507,10 @@ func (l *slowLink) Write(p []byte) (int, error) {
 
 func TestTheLogKeepsTheEntriesThatATransferHasYetToSend(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newStory(t), newStory(t)
+	sender, receiver := newScenario(t), newScenario(t)
 	sender.write(1, 19, 1)
 	sender.save(14) // It names the entries 4, 8, 12, 13 and 14.
-	link := &slowLink{at: dataAt(sender.after.log.point(4)), meanwhile: func() {
+	link := &slowLink{at: dataAt(sender.after.log.entryID(4)), meanwhile: func() {
 		sender.write(20, 27, 1)
 		sender.save(27)
 	}}
@@ -511,17 +525,18 @@ func TestTheLogKeepsTheEntriesThatATransferHasYetToSend(t *testing.T) {
 	}
 }
 
-func TestWriteSaveSendAndReceiveRunBesideEachOther(t *testing.T) {
+func TestWriteSaveSendAndReceiveRunConcurrently(t *testing.T) {
 	t.Parallel()
 	const last, step = 300, 3
 	h := history{}.replace(1, last, 1)
-	sender, receiver := newStory(t), newStory(t)
+	sender, receiver := newScenario(t), newScenario(t)
 	for durable := uint64(0); durable < last; durable += step {
 		var work errgroup.Group
-		work.Go(func() error { return sender.files.Write([]Write{{Entries: h[:durable+step].entriesFrom(durable + 1)}}) })
+		entries := h[:durable+step].entriesFrom(durable + 1)
+		work.Go(func() error { return sender.files.Write([]Write{{Entries: entries}}) })
 		work.Go(func() (err error) {
 			for index := max(durable, step) - step + 1; index <= durable && err == nil; index++ {
-				_, err = sender.files.Save(h.point(index), h.saver(h.point(index)))
+				_, err = sender.files.Save(h.entryID(index), h.saver(h.entryID(index)))
 			}
 			return err
 		})

@@ -22,13 +22,16 @@ import (
 )
 
 const (
+	// checkpointTransfer is the name under which the transport offers a replica's checkpoint to its peers.
 	checkpointTransfer = "checkpoint"
-	fetchBackoff       = 100 * time.Millisecond
-	// stalledDisk is the length of an fsync that is worth a line in the log.
-	stalledDisk = 250 * time.Millisecond
+	// fetchBackoff is the delay after a failed fetch of a checkpoint.
+	fetchBackoff = 100 * time.Millisecond
+	// stalledDiskThreshold is the duration of a write and its fsync above which the host logs a warning.
+	stalledDiskThreshold = 250 * time.Millisecond
 )
 
-// A nodeHost gives a replica the files in a node's data directory, and the node's links to its peers.
+// A nodeHost is the Host of a real node. It gives a replica the files in the node's data directory, and the node's
+// connections to its peers.
 type nodeHost struct {
 	*node.Node
 	replica *Replica
@@ -37,16 +40,17 @@ type nodeHost struct {
 
 	fsyncs, saves prometheus.Observer
 
-	mu     sync.Mutex
-	queue  []Write // bounded by the entries in flight
-	queued chan struct{}
+	mu     sync.Mutex    // mu guards queue.
+	queue  []Write       // queue holds the writes for the next fsync. The entries in flight bound its size.
+	queued chan struct{} // queued wakes writeLoop.
 
-	// checkpointJobs run one after the other. There is at most a removal, and a save or a fetch behind it.
+	// checkpointJobs run one after the other. The channel holds at most a removal, and a save or a fetch behind the
+	// removal, so sending to it never blocks.
 	checkpointJobs chan func()
 }
 
-// Open restores machine from n's disk, and returns a replica among the nodes of n's role. It fills in the members, the
-// seed and the logger of c. The caller passes the loop's Receive, Tick and Flush on to the replica.
+// Open restores machine from n's disk, and returns a replica whose peers are the nodes with n's role. Open fills in
+// Members, Self, Seed and Log of c. The caller must pass its event loop's Receive, Tick and Flush on to the replica.
 func Open(n *node.Node, c Config, options Options, machine StateMachine) (*Replica, error) {
 	began := time.Now()
 	files, stored, err := OpenFiles(disk.OS, n.DataDir, options)
@@ -67,15 +71,23 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMac
 	install()
 
 	h := &nodeHost{
-		Node: n, machine: machine, files: files, queued: make(chan struct{}, 1), checkpointJobs: make(chan func(), 2),
-		fsyncs: n.Latency("keelhaul_log_fsync_seconds", "Time to write and fsync one group of log entries."),
-		saves:  n.Latency("keelhaul_log_checkpoint_seconds", "Time to save one checkpoint."),
+		Node:           n,
+		machine:        machine,
+		files:          files,
+		queued:         make(chan struct{}, 1),
+		checkpointJobs: make(chan func(), 2),
+		fsyncs:         n.Latency("keelhaul_log_fsync_seconds", "Time to write and fsync one group of log entries."),
+		saves:          n.Latency("keelhaul_log_checkpoint_seconds", "Time to save one checkpoint."),
 	}
-	c.Members, c.Self, c.Seed, c.Log = n.Net.Names(n.Role), n.Name, rand.Uint64(), n.Logger
+	c.Members = n.Net.Names(n.Role)
+	c.Self = n.Name
+	c.Seed = rand.Uint64()
+	c.Log = n.Logger
 	if h.replica, err = New(time.Now(), c, stored, h, machine); err != nil {
 		return nil, err
 	}
-	n.Logger.Info("log loaded, and suspect until caught up", "checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
+	n.Logger.Info("log loaded, and suspect until caught up",
+		"checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
 		"restoring", time.Since(opened).Round(time.Millisecond))
 	n.Transport.Offer(checkpointTransfer, func(asker config.Node, _ []byte, w io.Writer) error {
 		if asker.Role != n.Role {
@@ -92,16 +104,18 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMac
 	return h.replica, nil
 }
 
+// Send implements Host.
 func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) }
 
+// Write implements Host.
 func (h *nodeHost) Write(w Write) {
 	h.mu.Lock()
 	h.queue = append(h.queue, w)
 	h.mu.Unlock()
 	select {
 	case h.queued <- struct{}{}:
-		// A follower goes on to apply earlier entries, for which nobody waits. So this thread starts the write, and
-		// the applying moves to the thread that has yet to wake up.
+		// A follower's next task is to apply earlier entries, for which no client waits. Yielding lets this thread
+		// start the write at once, and moves the applying to a thread that has yet to wake up.
 		if h.replica != nil && h.replica.Leader() != h.Name {
 			runtime.Gosched()
 		}
@@ -109,7 +123,7 @@ func (h *nodeHost) Write(w Write) {
 	}
 }
 
-// writeLoop gives all that queued up during one fsync to the next.
+// writeLoop does group commit: all the writes that are queued during one fsync share the next fsync.
 func (h *nodeHost) writeLoop() {
 	for range h.queued {
 		h.mu.Lock()
@@ -126,24 +140,27 @@ func (h *nodeHost) writeLoop() {
 		}
 		took := time.Since(start)
 		h.fsyncs.Observe(took.Seconds())
-		if took > stalledDisk {
-			h.Logger.Warn("the log's disk stood still", "for", took)
+		if took > stalledDiskThreshold {
+			h.Logger.Warn("the log's disk stalled", "for", took)
 		}
 		h.Do(func(now time.Time) { h.replica.Synced(now, len(writes)) })
 	}
 }
 
+// failDisk stops the node after a write has failed.
 func (h *nodeHost) failDisk(err error) {
-	h.Fail(fmt.Errorf("the log cannot be written, so this replica stops; free or replace the disk and start it again: %w", err))
+	h.Fail(fmt.Errorf("the log cannot be written, so this replica stops; free or replace the disk and start it again: %w",
+		err))
 }
 
+// ReadEntries implements Host.
 func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
 	go func() {
 		var entries []*pb.Entry
 		for index := first; index <= last && maxBytes > 0; index++ {
 			entry, err := h.files.Read(index)
 			if errors.Is(err, disk.ErrCorrupt) {
-				h.Fail(err) // The next start cuts the log at the damage.
+				h.Fail(err) // The next start truncates the log at the damage.
 			}
 			if err != nil {
 				break
@@ -155,6 +172,7 @@ func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb
 	}()
 }
 
+// SaveCheckpoint implements Host.
 func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver) {
 	h.checkpointJobs <- func() {
 		start := time.Now()
@@ -168,6 +186,7 @@ func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver) {
 	}
 }
 
+// FetchCheckpoint implements Host.
 func (h *nodeHost) FetchCheckpoint(from string) {
 	h.checkpointJobs <- func() {
 		h.Logger.Info("fetching a checkpoint", "from", from)
@@ -177,7 +196,8 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 		var received, restored time.Time
 		err := h.Transport.Fetch(context.Background(), from, checkpointTransfer, nil, func(in *bufio.Reader) error {
 			return h.files.Receive(in, func(r *checkpoint.Reader) (err error) {
-				at, received = r.At, time.Now()
+				at = r.At
+				received = time.Now()
 				install, err = h.machine.Restore(r)
 				restored = time.Now()
 				return err
@@ -188,13 +208,16 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 			install = nil
 			time.Sleep(fetchBackoff)
 		} else {
-			h.Logger.Info("fetched a checkpoint", "index", at.Index, "receiving", received.Sub(began).Round(time.Millisecond),
-				"restoring", restored.Sub(received).Round(time.Millisecond), "syncing", time.Since(restored).Round(time.Millisecond))
+			h.Logger.Info("fetched a checkpoint", "index", at.Index,
+				"receiving", received.Sub(began).Round(time.Millisecond),
+				"restoring", restored.Sub(received).Round(time.Millisecond),
+				"syncing", time.Since(restored).Round(time.Millisecond))
 		}
 		h.Post(func(now time.Time) { h.replica.Fetched(now, at, install) })
 	}
 }
 
+// DiscardFetched implements Host.
 func (h *nodeHost) DiscardFetched() {
 	h.checkpointJobs <- func() {
 		if err := h.files.Discard(); err != nil {

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
@@ -11,31 +10,33 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-const storedBytes = 8 << 10 // of each old entry
+// storedBytes is the size of each old entry.
+const storedBytes = 8 << 10
 
 var storedData = make([]byte, storedBytes)
 
-// An elected is replica 1 of three or more. It has just restarted and won term 2. Its old entries are on the disk alone.
-type elected struct {
+// A testLeader is replica 1 of three or more. It has just restarted and won term 2. Its old entries are only on the
+// disk.
+type testLeader struct {
 	*Replica
 	t    *testing.T
-	host *recorder
+	host *recordingHost
 }
 
-// A recorder is a host with a log of term 1. It notes what the replica reads and sends.
-type recorder struct {
-	sink
-	readBytes   int                 // by ReadEntries
-	reads       []func()            // that have yet to finish
-	invitations int                 // to fetch a checkpoint
-	ends        map[string][]uint64 // by peer, the last index of each message with entries
+// A recordingHost is a host whose disk has a log of term 1. It records what the replica reads and sends.
+type recordingHost struct {
+	nullHost
+	readBytes int                 // readBytes counts the bytes that ReadEntries was asked for.
+	reads     []func()            // reads are the calls of ReadEntries that have yet to finish.
+	msgSnaps  int                 // msgSnaps counts the MsgSnap messages that were sent.
+	ends      map[string][]uint64 // ends holds, for each peer, the last index of each message with entries.
 }
 
-func (h *recorder) Read(index uint64) (*pb.Entry, error) {
+func (h *recordingHost) Read(index uint64) (*pb.Entry, error) {
 	return &pb.Entry{Index: &index, Term: new(uint64(1)), Data: storedData}, nil
 }
 
-func (h *recorder) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
+func (h *recordingHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
 	var entries []*pb.Entry
 	for index := first; index <= last && len(entries)*storedBytes < maxBytes; index++ {
 		entry, _ := h.Read(index)
@@ -45,28 +46,29 @@ func (h *recorder) ReadEntries(first, last uint64, maxBytes int, done func([]*pb
 	h.reads = append(h.reads, func() { done(entries) })
 }
 
-func (h *recorder) Send(to string, message any) {
+func (h *recordingHost) Send(to string, message any) {
 	m := new(pb.Message)
 	if err := proto.Unmarshal(message.(*protocol.Raft).Message, m); err != nil {
 		panic(err)
 	}
 	if m.GetType() == pb.MsgSnap {
-		h.invitations++
+		h.msgSnaps++
 	}
 	if entries := message.(*protocol.Raft).Entries; len(entries) > 0 {
 		h.ends[to] = append(h.ends[to], m.GetIndex()+uint64(len(entries)))
 	}
 }
 
-func elect(t *testing.T, next uint64, more ...string) elected {
-	host := &recorder{ends: map[string][]uint64{}}
-	c := Config{Members: append([]string{"leader", "second", "third"}, more...), Self: "leader", ElectionTimeout: time.Second, CheckpointBytes: 1 << 40, Log: slog.New(slog.DiscardHandler)}
+// elect returns a leader whose old entries are 1 to next-1. more names any members beyond the first three.
+func elect(t *testing.T, next uint64, more ...string) testLeader {
+	host := &recordingHost{ends: map[string][]uint64{}}
+	c := testConfig("leader", append([]string{"leader", "second", "third"}, more...), 1<<40)
 	stored := Stored{Checkpoint: EntryID{Index: next - 1, Term: 1}, First: 1, Next: next, Read: host.Read}
 	r, err := New(time.Unix(0, 0), c, stored, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
-	e := elected{r, t, host}
+	e := testLeader{r, t, host}
 	for i, name := range c.Members[1:] {
 		r.Receive(r.now, name, &protocol.Raft{Incarnation: uint64(i + 2)})
 	}
@@ -76,14 +78,14 @@ func elect(t *testing.T, next uint64, more ...string) elected {
 	e.flush()
 	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
 		for i := range c.Members[1:] {
-			e.hear(uint64(i+2), 0, &pb.Message{Type: &kind})
+			e.deliver(uint64(i+2), 0, &pb.Message{Type: &kind})
 		}
 	}
 	return e
 }
 
 // flush finishes all reads and writes.
-func (e elected) flush() {
+func (e testLeader) flush() {
 	reads := e.host.reads
 	e.host.reads = nil
 	for _, finish := range reads {
@@ -96,37 +98,39 @@ func (e elected) flush() {
 	}
 }
 
-// hear gives the leader a message from a follower whose disk holds the old entries up to durable.
-func (e elected) hear(from, durable uint64, m *pb.Message) {
+// deliver gives the leader a message from a follower whose disk holds the old entries up to durable.
+func (e testLeader) deliver(from, durable uint64, m *pb.Message) {
 	m.From, m.To, m.Term = &from, &e.id, new(uint64(2))
 	message, err := proto.Marshal(m)
 	if err != nil {
 		e.t.Fatal(err)
 	}
-	e.Receive(e.now, e.Members[from-1], &protocol.Raft{Incarnation: from, ToIncarnation: e.boot, DurableIndex: durable, DurableTerm: 1, Message: message})
+	e.Receive(e.now, e.Members[from-1], &protocol.Raft{
+		Incarnation: from, ToIncarnation: e.incarnation, DurableIndex: durable, DurableTerm: 1, Message: message,
+	})
 	e.flush()
 }
 
-func (e elected) acknowledge(from, index uint64) {
-	e.hear(from, index, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &index})
+func (e testLeader) acknowledge(from, index uint64) {
+	e.deliver(from, index, &pb.Message{Type: pb.MsgAppResp.Enum(), Index: &index})
 }
 
-// rejectProbe tells the leader that a follower's log ends at an old entry.
-func (e elected) rejectProbe(from, last uint64) {
+// rejectProbe makes a follower reject the leader's probe, with the hint that its log ends at the old entry last.
+func (e testLeader) rejectProbe(from, last uint64) {
 	probed := e.progressOf(from).Next - 1
-	e.hear(from, last, &pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: &probed, RejectHint: &last})
+	e.deliver(from, last, &pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: &probed, RejectHint: &last})
 	e.host.ends[e.Members[from-1]] = nil
 }
 
 const tick = 5 * time.Millisecond
 
-func (e elected) tick() {
+func (e testLeader) tick() {
 	e.Tick(e.now.Add(tick))
 	e.flush()
 }
 
 // sent returns the last entry that a follower has been sent, or 0.
-func (e elected) sent(to uint64) uint64 {
+func (e testLeader) sent(to uint64) uint64 {
 	ends := e.host.ends[e.Members[to-1]]
 	if len(ends) == 0 {
 		return 0
@@ -165,7 +169,7 @@ func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
 	}
 }
 
-func TestProposalsDoNotHurryAFollowerThatIsBehind(t *testing.T) {
+func TestProposalsDoNotSpeedUpACatchUp(t *testing.T) {
 	e := elect(t, 2000)
 	e.acknowledge(2, e.Last().Index)
 	e.rejectProbe(3, 1)
@@ -193,7 +197,8 @@ func TestAFollowerThatTheQuorumNeedsGoesFromOldEntriesToNewOnes(t *testing.T) {
 		e.acknowledge(3, e.sent(3))
 	}
 	if !e.Leading() || e.Pending() > 0 {
-		t.Fatalf("the follower got %d entries of %d, and the leader has applied %d", e.sent(3), e.Last().Index, e.Applied().Index)
+		t.Fatalf("the follower got %d entries of %d, and the leader has applied %d",
+			e.sent(3), e.Last().Index, e.Applied().Index)
 	}
 }
 
@@ -225,7 +230,7 @@ func TestOldEntriesThatAreLostAreSentAgain(t *testing.T) {
 	for range e.catchUpTimeout()/tick + 2 {
 		e.host.ends["third"] = nil
 		e.tick()
-		e.hear(3, acked, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+		e.deliver(3, acked, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
 	}
 	e.tick()
 	if want := acked + catchUpBytes/storedBytes; e.sent(3) != want {
@@ -233,16 +238,17 @@ func TestOldEntriesThatAreLostAreSentAgain(t *testing.T) {
 	}
 }
 
-func TestALeaderInvitesAFollowerToFetchOnlyIfItsDiskLacksTheEntries(t *testing.T) {
+func TestALeaderSendsMsgSnapOnlyIfItsDiskLacksTheEntries(t *testing.T) {
 	const logFirst = 1000
-	for last, wantInvitation := range map[uint64]bool{logFirst - 2: true, logFirst - 1: false} {
+	for last, wantMsgSnap := range map[uint64]bool{logFirst - 2: true, logFirst - 1: false} {
 		e := elect(t, 2000)
 		e.Saved(logFirst)
 		e.rejectProbe(3, last)
 		e.tick()
-		invited, fed := e.host.invitations > 0, e.sent(3) > 0
-		if invited != wantInvitation || fed == wantInvitation {
-			t.Errorf("a follower with %d entries: invited is %v, and sent entries is %v", last, invited, fed)
+		sentMsgSnap, sentEntries := e.host.msgSnaps > 0, e.sent(3) > 0
+		if sentMsgSnap != wantMsgSnap || sentEntries == wantMsgSnap {
+			t.Errorf("a follower with %d entries: sent MsgSnap is %v, and sent entries is %v",
+				last, sentMsgSnap, sentEntries)
 		}
 	}
 }
@@ -255,7 +261,7 @@ func TestASlowReadOfOldEntriesIsAwaitedAndNotRepeated(t *testing.T) {
 	e.host.reads = nil
 	for range 2 * e.catchUpTimeout() / tick {
 		e.tick()
-		e.hear(3, 1, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+		e.deliver(3, 1, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
 	}
 	if e.host.readBytes > catchUpBytes {
 		t.Fatalf("the leader asked for %d bytes from a disk that has not finished its first read", e.host.readBytes)

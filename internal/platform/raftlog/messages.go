@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// Receive takes a message from a peer. It ignores all but protocol.Raft and protocol.Hangup.
+// Receive handles a message from a peer. It ignores every type but protocol.Raft and protocol.Disconnected.
 func (r *Replica) Receive(now time.Time, from string, message any) {
 	id := uint64(slices.Index(r.Members, from) + 1)
 	if id == 0 || id == r.id {
@@ -21,72 +21,101 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	r.now = now
 	switch message := message.(type) {
 	case *protocol.Disconnected:
-		r.peer(id).fit = false
-		r.leaderGone(id)
+		r.peer(id).canLead = false
+		r.expireLeader(id)
 	case *protocol.Raft:
-		r.meet(id, message)
-		m := new(pb.Message)
-		if len(message.Message) > 0 && message.ToIncarnation == r.boot && proto.Unmarshal(message.Message, m) == nil && m.GetFrom() == id {
-			for i, e := range message.Entries {
-				m.Entries = append(m.Entries, &pb.Entry{Index: new(m.GetIndex() + 1 + uint64(i)), Term: new(e.Term), Data: e.Data})
-			}
+		r.updatePeer(id, message)
+		if m := r.decode(id, message); m != nil {
 			r.step(m, message.Suspect && !message.ForceTrusted)
 		}
 		if !message.Leading {
-			r.leaderGone(id)
+			r.expireLeader(id)
 		}
 	}
 }
 
+// decode returns the raft message in an envelope from the given peer. It returns nil if the envelope has no message, or
+// one that is malformed, names another sender, or was made for an earlier incarnation of this replica.
+func (r *Replica) decode(from uint64, envelope *protocol.Raft) *pb.Message {
+	if len(envelope.Message) == 0 || envelope.ToIncarnation != r.incarnation {
+		return nil
+	}
+	m := new(pb.Message)
+	if err := proto.Unmarshal(envelope.Message, m); err != nil || m.GetFrom() != from {
+		return nil
+	}
+	for i, e := range envelope.Entries {
+		index := m.GetIndex() + 1 + uint64(i)
+		m.Entries = append(m.Entries, &pb.Entry{Index: new(index), Term: new(e.Term), Data: e.Data})
+	}
+	return m
+}
+
+// step handles a raft message, as far as the trust rules allow. suspect says whether the sender is suspect.
 func (r *Replica) step(m *pb.Message, suspect bool) {
-	for _, m := range r.screen(m, suspect) {
+	for _, m := range r.filterMessage(m, suspect) {
 		if m.GetType() == pb.MsgSnap && r.needsCheckpoint(m) {
-			r.answerInvitation(m)
+			r.handleMsgSnap(m)
 		} else {
-			r.pass(m)
+			r.stepFiltered(m)
 		}
 	}
 }
 
-// pass gives raft a peer's message, and notes whether it came from the leader.
-func (r *Replica) pass(m *pb.Message) {
+// stepFiltered gives raft a message that filterMessage has let through. If the message came from the leader,
+// stepFiltered also restarts the election timer.
+func (r *Replica) stepFiltered(m *pb.Message) {
 	r.stepRaft(m)
 	if m.GetType() == pb.MsgAppResp && m.GetReject() {
 		r.noteRejection(m)
 	}
-	if s := r.raft.BasicStatus(); s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm() && m.GetType() != pb.MsgPreVote {
-		r.hearLeader(s.Lead)
-		if m.GetType() == pb.MsgApp { // A heartbeat tells of no more than this log holds.
-			r.announced = m.GetCommit()
+	s := r.raft.BasicStatus()
+	fromLeader := s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm()
+	if fromLeader && m.GetType() != pb.MsgPreVote {
+		r.resetElectionTimer(s.Lead)
+		if m.GetType() == pb.MsgApp { // The commit index in a heartbeat is capped at what this log holds.
+			r.leaderCommit = m.GetCommit()
 		}
 	}
 }
 
-// An addressed message is bound to the start of the peer that it was made for.
+// An addressed message is bound to the incarnation of the peer that it was made for. Any other incarnation ignores the
+// message.
 type addressed struct {
 	*pb.Message
-	toBoot uint64
+	toIncarnation uint64
 }
 
-func (r *Replica) address(m *pb.Message) addressed { return addressed{m, r.peer(m.GetTo()).boot} }
+// address binds a message to the current incarnation of its recipient.
+func (r *Replica) address(m *pb.Message) addressed {
+	return addressed{m, r.peer(m.GetTo()).incarnation}
+}
 
+// send sends a raft message to a peer, unless the trust rules forbid it or the message can be left out.
 func (r *Replica) send(m addressed) {
-	cleared := r.peer(m.GetTo()).cleared(m.GetTerm())
+	mayReplicate := r.peer(m.GetTo()).mayReplicate(m.GetTerm())
 	if m.GetType() == pb.MsgSnap {
-		if cleared && r.needsOldEntries(m.Message) {
+		if mayReplicate && r.tryStartCatchUp(m.Message) {
 			return
 		}
-		// The message is only an invitation to fetch a checkpoint. This makes raft repeat it until that is done.
+		// The MsgSnap only asks the follower to fetch a checkpoint. Reporting a failure makes raft repeat the message
+		// until the follower has done so.
 		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	}
-	if isReplication(m.Message) && !cleared {
+	if isReplication(m.Message) && !mayReplicate {
 		return
 	}
-	if p := r.peer(m.GetTo()); m.GetType() == pb.MsgApp && len(m.Entries) > 0 {
-		p.fedAt = r.now
-	} else if m.GetType() == pb.MsgApp && r.now.Sub(p.fedAt) < r.ElectionTimeout/beatsPerElection/2 {
-		return // News of a commit can go with the next entry or heartbeat, which halves the messages under load.
+	if m.GetType() == pb.MsgApp {
+		p := r.peer(m.GetTo())
+		halfHeartbeat := r.ElectionTimeout / heartbeatsPerElection / 2
+		if len(m.Entries) > 0 {
+			p.entriesSentAt = r.now
+		} else if r.now.Sub(p.entriesSentAt) < halfHeartbeat {
+			// The commit index can wait for the next entry or heartbeat, which halves the messages under load.
+			return
+		}
 	}
+	// The entries travel in the envelope, outside the protobuf encoding.
 	entries := make([]protocol.Entry, len(m.Entries))
 	for i, e := range m.Entries {
 		entries[i] = protocol.Entry{Term: e.GetTerm(), Data: e.Data}
@@ -96,16 +125,18 @@ func (r *Replica) send(m addressed) {
 	if err != nil {
 		panic(fmt.Sprintf("encode %v: %v", m.GetType(), err))
 	}
-	r.sendEnvelope(m.GetTo(), m.toBoot, encoded, entries...)
+	r.sendEnvelope(m.GetTo(), m.toIncarnation, encoded, entries...)
 }
 
-func (r *Replica) sendEnvelope(to, toBoot uint64, message []byte, entries ...protocol.Entry) {
+// sendEnvelope sends a peer this replica's status, together with an encoded raft message if message is not empty.
+func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
-	durable := r.store.point(r.durable())
+	durable := r.store.entryID(r.durableIndex())
 	r.host.Send(r.Members[to-1], &protocol.Raft{
-		Incarnation: r.boot, ToIncarnation: toBoot, Suspect: !r.trusted, ForceTrusted: r.vouched,
-		CanLead: r.fit(), Leading: s.RaftState == raft.StateLeader,
-		Term: s.GetTerm(), Commit: s.GetCommit(), DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed,
+		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForceTrusted: r.forceTrusted,
+		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
+		Term: s.GetTerm(), Commit: s.GetCommit(),
+		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed,
 		Message: message, Entries: entries,
 	})
 }

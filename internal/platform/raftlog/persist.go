@@ -6,31 +6,35 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A pendingWrite holds back what may be said only once the write is durable.
+// A pendingWrite is a write that is not yet durable, with the responses that must wait for it.
 type pendingWrite struct {
-	since     time.Time
-	first     uint64 // the lowest entry that it changes, or 0
-	resets    bool   // it drops the whole log
-	responses []addressed
+	since     time.Time   // since is when the write was queued.
+	first     uint64      // first is the lowest index that the write changes, or 0 if it changes no entry.
+	resets    bool        // resets says that the write drops the whole log.
+	responses []addressed // responses are the votes and acknowledgements to send after the fsync.
 }
 
-// persist puts entries in the store at once, so that they can be applied as soon as any majority has them, with
-// or without this disk. Only the votes and acknowledgements wait for the fsync.
+// persist handles raft's request to store entries, a hard state or a snapshot. It puts entries in the store at once, so
+// that they can be applied as soon as any majority has them, with or without this replica's disk. Only votes and
+// acknowledgements wait for the fsync.
 func (r *Replica) persist(m *pb.Message) {
 	w := Write{Entries: m.Entries}
-	if hardState := (HardState{m.GetTerm(), m.GetVote()}); m.Term != nil && hardState != r.store.hardState {
-		r.store.hardState, w.HardState = hardState, &hardState
+	hardState := HardState{m.GetTerm(), m.GetVote()}
+	if m.Term != nil && hardState != r.store.hardState {
+		r.store.hardState = hardState
+		w.HardState = &hardState
 	}
 	if m.Snapshot != nil {
-		r.applied = pointOf(m.Snapshot)
+		r.applied = snapshotID(m.Snapshot)
 		r.store.reset(r.applied)
-		w.Adopt, w.Reset = true, r.applied.Index+1
+		w.Adopt = true
+		w.Reset = r.applied.Index + 1
 		if !r.trusted {
-			r.marker = 0
+			r.barrierIndex = 0
 		}
 	}
 	r.store.append(m.Entries)
-	r.findMarker(m.Entries)
+	r.findOwnBarrier(m.Entries)
 	var responses []addressed
 	for _, response := range m.Responses {
 		if response.GetType() == pb.MsgStorageAppendResp {
@@ -42,6 +46,8 @@ func (r *Replica) persist(m *pb.Message) {
 	r.write(w, responses)
 }
 
+// write queues w at the host, and holds back responses until w and all earlier writes are durable. An empty w is not
+// queued, but its responses still wait for the earlier writes.
 func (r *Replica) write(w Write, responses []addressed) {
 	switch {
 	case w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0:
@@ -59,7 +65,7 @@ func (r *Replica) write(w Write, responses []addressed) {
 	}
 }
 
-// Synced tells the replica that its oldest count writes are durable.
+// Synced reports to the replica that its oldest count writes are durable.
 func (r *Replica) Synced(now time.Time, count int) {
 	r.now = now
 	done := r.writes[:count]
@@ -69,8 +75,8 @@ func (r *Replica) Synced(now time.Time, count int) {
 	}
 }
 
-// durable returns the index up to which the disk agrees with the store.
-func (r *Replica) durable() uint64 {
+// durableIndex returns the index up to which the disk agrees with the store.
+func (r *Replica) durableIndex() uint64 {
 	index := r.store.last()
 	for _, w := range r.writes {
 		if w.first > 0 {
@@ -80,14 +86,15 @@ func (r *Replica) durable() uint64 {
 	return index
 }
 
+// respond delivers votes and acknowledgements whose writes are durable, including those addressed to this replica.
 func (r *Replica) respond(responses []addressed) {
 	for _, response := range responses {
 		if response.GetTo() == r.id {
-			r.step(response.Message, !r.votes())
+			r.step(response.Message, !r.ownVoteCounts())
 			continue
 		}
 		if isVote(response.Message) && !response.GetReject() {
-			r.yield()
+			r.postponeCampaign()
 		}
 		r.send(response)
 	}

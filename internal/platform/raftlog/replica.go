@@ -16,94 +16,114 @@ import (
 
 // A StateMachine is the state that a log replicates.
 type StateMachine interface {
-	// Apply takes each committed proposal once, in order. It may keep data, but not change it.
+	// Apply receives each committed proposal once, in order. Apply may keep data, but must not change it.
 	Apply(at EntryID, data []byte)
-	// Checkpoint captures the state at once. A machine that holds entries back names the last one that its state includes;
-	// after a restart it gets the later ones again. save is nil if there is nothing new. Otherwise it is called once, on
-	// another goroutine, while Apply goes on.
+	// Checkpoint captures the state without blocking. A state machine that defers some entries returns the last entry
+	// that its state includes, and receives the later ones again after a restart. save is nil if nothing has changed.
+	// Otherwise save is called once, on another goroutine, while calls of Apply continue.
 	Checkpoint() (at EntryID, save checkpoint.Saver)
-	// Restore decodes a checkpoint, on another goroutine and without touching the state. If install is then
-	// called, it replaces the state, between two calls of Apply.
+	// Restore decodes a checkpoint, on another goroutine and without touching the state. The replica may then call
+	// install, between two calls of Apply, to replace the state with the decoded one.
 	Restore(*checkpoint.Reader) (install func(), err error)
 }
 
-// A Host is the world around a Replica. No method blocks, or calls the replica before it returns.
+// A Host gives a Replica its disk and its network. No method may block, or call the replica before it returns.
 type Host interface {
 	protocol.Sender
-	// Write queues w behind earlier writes, and calls Synced when it is durable.
+	// Write queues w behind earlier writes, and calls Replica.Synced when w is durable.
 	Write(w Write)
 	// ReadEntries reads about maxBytes of the durable entries from first to last, and passes them to done on the
-	// replica's goroutine. It passes none if the first has been pruned.
+	// replica's goroutine. It passes no entries if the first has been pruned.
 	ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry))
-	// SaveCheckpoint stores a checkpoint, prunes the log behind it, and calls Saved.
+	// SaveCheckpoint stores a checkpoint, prunes the log behind the checkpoint, and calls Replica.Saved.
 	SaveCheckpoint(at EntryID, save checkpoint.Saver)
-	// FetchCheckpoint stores a member's checkpoint beside the replica's own, passes it to Machine.Restore, and calls Fetched.
+	// FetchCheckpoint stores another member's checkpoint beside the replica's own, passes it to StateMachine.Restore,
+	// and calls Replica.Fetched.
 	FetchCheckpoint(from string)
-	// DiscardFetched removes that checkpoint. Otherwise a Write adopts it.
+	// DiscardFetched removes the fetched checkpoint. A fetched checkpoint is either discarded, or adopted by a Write.
 	DiscardFetched()
-	// Wake asks for another Flush.
+	// Wake asks the host to call Replica.Flush again soon.
 	Wake()
-	// Fail stops the replica for good.
+	// Fail stops the replica permanently.
 	Fail(err error)
 }
 
 // Config describes one replica.
 type Config struct {
-	Members         []string // an odd number, in the same order on every replica
-	Self            string
-	ElectionTimeout time.Duration // of silence before a follower looks for a new leader
+	// Members names the replicas. Their number must be odd, and their order the same on every replica.
+	Members []string
+	// Self is this replica's name in Members.
+	Self string
+	// ElectionTimeout is how long a follower goes without a message from the leader before it campaigns.
+	ElectionTimeout time.Duration
 
-	// A checkpoint is taken when the last is CheckpointEvery old, or the log has grown by CheckpointBytes since.
+	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or
+	// when CheckpointBytes of entries have been applied since.
 	CheckpointEvery time.Duration
 	CheckpointBytes int64
 
-	MemoryBytes int    // of the newest entries stay in memory, for followers that are a little behind
-	ApplyBytes  uint64 // in one Flush, so that a replica with a backlog still answers its peers; 128 KiB by default
-	Seed        uint64 // different at every start
-	Log         *slog.Logger
+	// MemoryBytes is the size of the newest entries that stay in memory, for followers that are a little behind.
+	MemoryBytes int
+	// ApplyBytes bounds the entries that one Flush applies, so that a replica with a backlog still responds to its
+	// peers. The default is 128 KiB.
+	ApplyBytes uint64
+	// Seed determines the incarnation and the random election delays. It must be different at every start.
+	Seed uint64
+	// Log receives the replica's log lines, and raft's.
+	Log *slog.Logger
 }
 
 const (
+	// messageBytes bounds the entries in one message that raft makes.
 	messageBytes = 256 << 10
-	// A follower gets at most this much in each round trip, its fsync included. See journal/catching-up.md.
+	// inflightBytes bounds the entries that a follower receives in one round trip, which includes the follower's fsync.
+	// See journal/catching-up.md.
 	inflightBytes = 8 << 20
 )
 
 // A Replica is one member of the log. Its methods must run on one goroutine.
 type Replica struct {
 	Config
-	id      uint64
+	id      uint64 // id is the replica's raft ID: its index in Members, plus one.
 	host    Host
 	machine StateMachine
 	raft    *raft.RawNode
 	store   *store
 	random  *rand.Rand
-	now     time.Time
+	now     time.Time // now is the latest time that the caller has passed in.
 
 	trust
 	timers
 	checkpoints
 
-	writes  []pendingWrite
-	toApply []*pb.Message
-	applied EntryID
+	writes  []pendingWrite // writes are queued at the host and not yet durable, oldest first.
+	toApply []*pb.Message  // toApply holds the committed entries that wait for the next Flush.
+	applied EntryID        // applied is the last entry that was applied.
 }
 
-// New starts a replica on what its disk holds. The machine is already at stored.Checkpoint.
+// New starts a replica from what its disk holds. The caller must already have restored machine to stored.Checkpoint.
 func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine) (*Replica, error) {
-	r := &Replica{Config: c, id: uint64(slices.Index(c.Members, c.Self) + 1), host: host, machine: machine, now: now, applied: stored.Checkpoint}
+	r := &Replica{
+		Config:  c,
+		id:      uint64(slices.Index(c.Members, c.Self) + 1),
+		host:    host,
+		machine: machine,
+		now:     now,
+		applied: stored.Checkpoint,
+	}
 	r.random = rand.New(rand.NewPCG(c.Seed, r.id))
-	r.trust = trust{boot: r.random.Uint64() | 1, peers: make([]peer, len(c.Members))}
+	// The incarnation is made odd so that it is never 0, which stands for an unknown incarnation.
+	r.trust = trust{incarnation: r.random.Uint64() | 1, peers: make([]peer, len(c.Members))}
 	r.lastTick = now
-	r.hearLeader(0)
+	r.resetElectionTimer(0)
 	r.capturedAt = now
 
-	var fits bool
+	var continues bool
 	var err error
-	if r.store, fits, err = openStore(len(c.Members), stored); err != nil {
+	if r.store, continues, err = openStore(len(c.Members), stored); err != nil {
 		return nil, err
 	}
-	if !fits {
+	if !continues {
 		r.write(Write{Reset: stored.Checkpoint.Index + 1}, nil)
 	}
 	config := raftConfig(r.id, r.store)
@@ -114,25 +134,27 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 	return r, err
 }
 
-// raftConfig has the settings that the departures in doc.go are tested with.
+// raftConfig returns raft's settings. contract_test.go tests the departures in doc.go with these same settings.
 func raftConfig(id uint64, storage raft.Storage) *raft.Config {
 	return &raft.Config{
 		ID: id, Storage: storage,
-		HeartbeatTick: 1, ElectionTick: 2 * beatsPerElection, CheckQuorum: true, PreVote: true,
+		HeartbeatTick: 1, ElectionTick: 2 * heartbeatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
 	}
 }
 
-// Leading reports whether this replica leads and has applied all that earlier leaders committed. The answer may be
-// out of date: only a commit proves that it still leads.
+// Leading reports whether this replica is a trusted leader that has applied everything that earlier leaders committed,
+// and is not transferring leadership. The result may be out of date: only a commit proves that the replica still leads.
 func (r *Replica) Leading() bool {
 	s := r.raft.BasicStatus()
-	return s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None && r.applied.Term == s.GetTerm() && r.trusted
+	staysLeader := s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None
+	appliedEarlierTerms := r.applied.Term == s.GetTerm()
+	return staysLeader && appliedEarlierTerms && r.trusted
 }
 
-// LeadsIn reports whether this replica is the leader of that term, as far as it knows. Unlike Leading, it stays true
-// during a hand-over. Once it has been true and then false for a term, it is never true for that term again.
+// LeadsIn reports whether this replica believes that it is the leader of the given term. Unlike Leading, LeadsIn stays
+// true during a transfer of leadership. Once it has turned false for a term, it is never true for that term again.
 func (r *Replica) LeadsIn(term uint64) bool {
 	s := r.raft.BasicStatus()
 	return s.RaftState == raft.StateLeader && s.GetTerm() == term
@@ -141,7 +163,7 @@ func (r *Replica) LeadsIn(term uint64) bool {
 // Term returns the newest term that this replica knows.
 func (r *Replica) Term() uint64 { return r.raft.BasicStatus().GetTerm() }
 
-// Leader returns the name of the leader, or "".
+// Leader returns the name of the leader, or "" if this replica knows of none.
 func (r *Replica) Leader() string {
 	if id := r.raft.BasicStatus().Lead; id != raft.None {
 		return r.Members[id-1]
@@ -149,30 +171,32 @@ func (r *Replica) Leader() string {
 	return ""
 }
 
-// CaughtUp reports whether the machine has applied an entry that was committed after this replica started.
-func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.marker }
+// CaughtUp reports whether the state machine has applied an entry that was committed after this replica started.
+func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.barrierIndex }
 
-// Applied returns the last entry that was applied or, within Machine.Apply, the one that is being applied.
+// Applied returns the last entry that was applied or, within StateMachine.Apply, the entry that is being applied.
 func (r *Replica) Applied() EntryID { return r.applied }
 
-// Last returns the end of the log. Of two logs, the one that ends in the later term, or else further on, is better.
-func (r *Replica) Last() EntryID { return r.store.point(r.store.last()) }
+// Last returns the last entry of the log. Of two logs, the better one ends in the later term or, if the terms are
+// equal, at the higher index.
+func (r *Replica) Last() EntryID { return r.store.entryID(r.store.last()) }
 
-// Pending returns how many entries the log holds that the machine has not seen.
+// Pending returns how many entries of the log the state machine has not seen.
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
 
-// Propose appends a copy of data, if this replica leads. If the replica goes on leading in this term, the
-// machine will see it; otherwise it may or may not. The caller bounds Pending.
+// Propose appends a copy of data to the log if this replica leads, and reports whether it did. If the replica remains
+// the leader in this term, the state machine will see the entry; otherwise the entry may or may not be committed. The
+// caller must keep Pending bounded. Propose may overwrite one byte of the spare capacity of data.
 func (r *Replica) Propose(data []byte) bool {
 	ok := r.Leading() && r.raft.Propose(append(data, proposalEntry)) == nil
-	r.drain()
+	r.processReady()
 	return ok
 }
 
-// Flush sends, writes and applies whatever the calls before it have made ready.
+// Flush sends, writes and applies whatever earlier calls have made ready.
 func (r *Replica) Flush(now time.Time) {
 	r.now = now
-	r.drain()
+	r.processReady()
 	batches := r.toApply
 	r.toApply = nil
 	for _, batch := range batches {
@@ -184,46 +208,53 @@ func (r *Replica) Flush(now time.Time) {
 		}
 	}
 	if len(batches) > 0 {
-		r.drain()
+		r.processReady()
 	}
 	if len(r.toApply) > 0 {
 		r.host.Wake()
 	}
-	r.store.evict(min(r.applied.Index, r.durable()), r.MemoryBytes)
-	r.tendCheckpoints()
+	r.store.evict(min(r.applied.Index, r.durableIndex()), r.MemoryBytes)
+	r.advanceCheckpoints()
 }
 
-// stepRaft gives raft a message. Raft refuses only what a peer should not send.
+// stepRaft gives raft a message. An error is only logged, since raft refuses only messages that no peer should send.
 func (r *Replica) stepRaft(m *pb.Message) {
 	if err := r.raft.Step(m); err != nil {
 		r.Log.Debug("raft refused a message", "type", m.GetType(), "from", m.GetFrom(), "error", err)
 	}
 }
 
-// The last byte of an entry says whose it is. Raft's own entries are empty.
+// The last byte of an entry's data gives the entry's kind. The entries that raft itself appends have no data.
 const (
-	proposalEntry byte = iota
-	markerEntry
+	proposalEntry byte = iota // A proposalEntry holds data for the state machine.
+	barrierEntry              // A barrierEntry is a recovery barrier; see trust.go.
 )
 
-// ProposalOf returns what was proposed in an entry, from the data that the log stores for it.
+// ProposalOf returns the data that was proposed, given the data that the log stores for the entry.
 func ProposalOf(stored []byte) []byte { return slices.Clip(stored[:len(stored)-1]) }
 
+// apply passes one committed entry to the state machine or, if the entry is a recovery barrier, to the trust logic.
 func (r *Replica) apply(entry *pb.Entry) {
-	if entry.GetIndex() <= r.applied.Index { // overtaken by a fetched checkpoint
+	if entry.GetIndex() <= r.applied.Index { // A fetched checkpoint already includes the entry.
 		return
 	}
 	r.applied = EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	r.grown += int64(sizeOf(entry))
-	if boot, ok := markerOf(entry); ok {
-		r.markerCommitted(boot, entry.GetTerm())
+	r.bytesSinceCapture += int64(sizeOf(entry))
+	if incarnation, ok := decodeBarrier(entry); ok {
+		r.barrierCommitted(incarnation, entry.GetTerm())
 	} else if len(entry.Data) > 0 {
 		r.machine.Apply(r.applied, ProposalOf(entry.Data))
 	}
 }
 
-func (r *Replica) drain() {
-	for r.proposeMarkers(); r.raft.HasReady(); r.proposeMarkers() {
+// processReady takes all of raft's pending output. It sends the messages, starts the writes, and queues the committed
+// entries for Flush.
+func (r *Replica) processReady() {
+	for {
+		r.proposeBarriers()
+		if !r.raft.HasReady() {
+			break
+		}
 		ready := r.raft.Ready()
 		if ready.SoftState != nil && ready.Lead != raft.None {
 			r.Log.Info("new leader", "leader", r.Leader(), "term", r.Term())

@@ -13,51 +13,70 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// A sink is a host and a machine that keep nothing. Replicas together are tested in internal/testing/sim.
-type sink struct {
+// A nullHost is a Host and a StateMachine that keep nothing, and only count writes. Several replicas together are
+// tested in internal/testing/sim.
+type nullHost struct {
 	Host
 	StateMachine
 	writes int
 }
 
-func (s *sink) Write(Write)         { s.writes++ }
-func (*sink) Send(string, any)      {}
-func (*sink) Wake()                 {}
-func (*sink) Apply(EntryID, []byte) {}
+func (s *nullHost) Write(Write)         { s.writes++ }
+func (*nullHost) Send(string, any)      {}
+func (*nullHost) Wake()                 {}
+func (*nullHost) Apply(EntryID, []byte) {}
 
-func (*sink) Checkpoint() (EntryID, checkpoint.Saver) { return EntryID{}, nil }
+func (*nullHost) Checkpoint() (EntryID, checkpoint.Saver) { return EntryID{}, nil }
+
+// testConfig returns the configuration of a replica that logs nothing.
+func testConfig(self string, members []string, checkpointBytes int64) Config {
+	return Config{
+		Members:         members,
+		Self:            self,
+		ElectionTimeout: time.Second,
+		CheckpointBytes: checkpointBytes,
+		Log:             slog.New(slog.DiscardHandler),
+	}
+}
 
 func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
-	const commit = 4 * fitBacklog
-	now, host := time.Unix(0, 0), new(sink)
-	c := Config{Members: []string{"leader", "follower", "other"}, Self: "follower", ElectionTimeout: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	const commit = 4 * maxBacklog
+	now, host := time.Unix(0, 0), new(nullHost)
+	c := testConfig("follower", []string{"leader", "follower", "other"}, 1<<30)
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
 	}
-	entry := protocol.Entry{Term: 1, Data: append(binary.BigEndian.AppendUint64(nil, r.boot), markerEntry)}
+	entry := protocol.Entry{Term: 1, Data: append(binary.BigEndian.AppendUint64(nil, r.incarnation), barrierEntry)}
 	for last := range uint64(commit) {
 		message, err := proto.Marshal(&pb.Message{
-			Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: &r.id, Term: &entry.Term, Index: &last, LogTerm: new(min(last, 1)), Commit: new(uint64(commit)),
+			Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: &r.id, Term: &entry.Term,
+			Index: &last, LogTerm: new(min(last, 1)), Commit: new(uint64(commit)),
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.Receive(now, "leader", &protocol.Raft{Incarnation: 1, ToIncarnation: r.boot, Leading: true, Message: message, Entries: []protocol.Entry{entry}})
+		r.Receive(now, "leader", &protocol.Raft{
+			Incarnation: 1, ToIncarnation: r.incarnation, Leading: true,
+			Message: message, Entries: []protocol.Entry{entry},
+		})
 		r.Flush(now)
 		r.Synced(now, host.writes)
 		r.Flush(now)
-		host.writes, entry.Data = 0, []byte{proposalEntry}
-		if near := last+1+fitBacklog >= commit; !r.CaughtUp() || r.Current() != near {
-			t.Fatalf("with %d of %d entries, caught up is %v and current is %v", last+1, commit, r.CaughtUp(), r.Current())
+		host.writes = 0
+		entry.Data = []byte{proposalEntry}
+		if near := last+1+maxBacklog >= commit; !r.CaughtUp() || r.Current() != near {
+			t.Fatalf("with %d of %d entries, caught up is %v and current is %v",
+				last+1, commit, r.CaughtUp(), r.Current())
 		}
 	}
 }
 
-// A peer that installs a checkpoint never sees the marker inside it, and would stay suspect for ever.
-func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
-	now, host := time.Unix(0, 0), new(sink)
-	c := Config{Members: []string{"leader", "suspect", "other"}, Self: "leader", ElectionTimeout: time.Second, CheckpointBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+// A peer that installs a checkpoint never sees the recovery barrier inside that checkpoint. Without a new barrier, the
+// peer would stay suspect for ever.
+func TestALeaderProposesANewBarrierAfterASuspectPeerInstallsACheckpoint(t *testing.T) {
+	now, host := time.Unix(0, 0), new(nullHost)
+	c := testConfig("leader", []string{"leader", "suspect", "other"}, 1<<30)
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
@@ -70,11 +89,14 @@ func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 		}
 	}
 	answer := func(from uint64, kind pb.MessageType) {
-		message, err := proto.Marshal(&pb.Message{Type: &kind, From: &from, To: &r.id, Term: new(uint64(1)), Index: new(r.Last().Index)})
+		m := &pb.Message{Type: &kind, From: &from, To: &r.id, Term: new(uint64(1)), Index: new(r.Last().Index)}
+		message, err := proto.Marshal(m)
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.Receive(now, c.Members[from-1], &protocol.Raft{Incarnation: from, ToIncarnation: r.boot, Suspect: from == 2, Message: message})
+		r.Receive(now, c.Members[from-1], &protocol.Raft{
+			Incarnation: from, ToIncarnation: r.incarnation, Suspect: from == 2, Message: message,
+		})
 		settle()
 	}
 	r.Receive(now, "suspect", &protocol.Raft{Incarnation: 2, Suspect: true})
@@ -89,7 +111,7 @@ func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 	}
 	answer(3, pb.MsgAppResp)
 	if !r.Leading() || r.Pending() != 0 {
-		t.Fatalf("leading is %v with %d entries pending, want the first markers applied", r.Leading(), r.Pending())
+		t.Fatalf("leading is %v with %d entries pending, want the first barriers applied", r.Leading(), r.Pending())
 	}
 
 	at := r.Applied()
@@ -97,9 +119,9 @@ func TestALeaderMarksASuspectPeerAgainAfterItInstallsACheckpoint(t *testing.T) {
 	settle()
 	after, err := r.store.Entries(at.Index+1, r.Last().Index+1, messageBytes)
 	if err != nil || len(after) != 1 {
-		t.Fatalf("%d entries follow the checkpoint, want one marker; error: %v", len(after), err)
+		t.Fatalf("%d entries follow the checkpoint, want one barrier; error: %v", len(after), err)
 	}
-	if boot, _ := markerOf(after[0]); boot != 2 {
-		t.Fatalf("the marker is for boot %d, want the suspect peer's", boot)
+	if incarnation, _ := decodeBarrier(after[0]); incarnation != 2 {
+		t.Fatalf("the barrier is for incarnation %d, want the suspect peer's", incarnation)
 	}
 }

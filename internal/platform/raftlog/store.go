@@ -10,50 +10,56 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// A EntryID names an entry of the log.
+// An EntryID identifies an entry of the log by its index and term.
 type EntryID = checkpoint.EntryID
 
-// A HardState is the replica's term, and whom it voted for in it.
+// A HardState is the replica's term, and the raft ID that the replica voted for in that term.
 type HardState struct{ Term, Vote uint64 }
 
-// Stored is what a disk holds at a start. The parts need not fit each other.
+// Stored is what a disk holds when a replica starts. After a crash or damage, the parts may be inconsistent with each
+// other.
 type Stored struct {
 	HardState   HardState
 	Checkpoint  EntryID
-	First, Next uint64 // the entries First to Next-1
-	// Read returns one of those entries. New calls it, and does not keep it.
+	First, Next uint64 // First and Next bound the log: it holds the entries First to Next-1.
+	// Read returns one of the log's entries. New calls Read, and does not keep it.
 	Read func(index uint64) (*pb.Entry, error)
 }
 
-// A Write is one step for the disk, in the order of its fields. Zero fields do nothing.
+// A Write is one change to the disk. Its fields take effect in order, and a zero field does nothing.
 type Write struct {
-	HardState *HardState
-	Adopt     bool        // make the fetched checkpoint the replica's own
-	Reset     uint64      // drop every entry; the next will have this index
-	Entries   []*pb.Entry // replace the log from the first one's index on
+	HardState *HardState  // HardState replaces the stored hard state.
+	Adopt     bool        // Adopt replaces the replica's own checkpoint with the fetched one.
+	Reset     uint64      // Reset drops every entry, and is the index of the next one.
+	Entries   []*pb.Entry // Entries replace the log from the first one's index on.
 }
 
-// entryOverhead is added to the size of each entry, so that tiny ones count too.
+// entryOverhead is added to the size of each entry, so that tiny entries count toward the limits too.
 const entryOverhead = 64
 
 func sizeOf(entry *pb.Entry) int { return len(entry.Data) + entryOverhead }
 
-// A store is raft's Storage. It is all in memory: every entry that is not yet both durable and applied, and the newest of
-// the others. To raft, the log begins there. Older entries are on the disk alone, and catchup.go sends them.
+// A store implements raft.Storage in memory. It holds every entry that is not yet both durable and applied, and the
+// newest of the other entries. To raft, the log begins at the first of these. Older entries are only on the disk, and
+// catchup.go sends them.
 type store struct {
 	members   *pb.ConfState
 	hardState HardState
 
-	first   uint64 // the index of entries[0]
+	first   uint64 // first is the index of entries[0].
 	entries []*pb.Entry
-	bytes   int
+	bytes   int // bytes is the sum of sizeOf over entries.
 
-	diskFirst uint64    // the oldest entry on the disk that can be sent to a follower
-	terms     []EntryID // the first known entry of each term; it reaches back to before first and diskFirst
+	// diskFirst is the oldest entry on the disk that can be sent to a follower.
+	diskFirst uint64
+	// terms holds the first known entry of each term. It reaches back to before both first and diskFirst, because a
+	// message with entries must name the term of the entry that precedes them.
+	terms []EntryID
 }
 
-// openStore also reports whether the stored entries continue the stored checkpoint. If not, they are left out.
-func openStore(members int, stored Stored) (s *store, fits bool, err error) {
+// openStore loads the entries that follow the stored checkpoint. continues reports whether the stored log continues
+// that checkpoint. If the log does not, the store leaves out all of its entries.
+func openStore(members int, stored Stored) (s *store, continues bool, err error) {
 	s = &store{members: new(pb.ConfState), hardState: stored.HardState}
 	for id := range uint64(members) {
 		s.members.Voters = append(s.members.Voters, id+1)
@@ -67,31 +73,38 @@ func openStore(members int, stored Stored) (s *store, fits bool, err error) {
 	}
 	c := stored.Checkpoint
 	s.reset(c)
-	fits = stored.First == c.Index+1
+	continues = stored.First == c.Index+1
 	holdsCheckpoint := stored.First > 0 && stored.First <= c.Index && c.Index < stored.Next
 	if holdsCheckpoint && read(c.Index).GetTerm() == c.Term {
-		fits, s.diskFirst, s.terms = true, stored.First+1, nil
+		continues = true
+		// The term of the entry before the first stored one is unknown, so the first stored one cannot be sent.
+		s.diskFirst = stored.First + 1
+		s.terms = nil
+		// A binary search finds where each term ends, so that few of the old entries are read.
 		for index := stored.First; index <= c.Index && err == nil; {
 			term := read(index).GetTerm()
 			s.terms = append(s.terms, EntryID{Index: index, Term: term})
-			index += uint64(sort.Search(int(c.Index+1-index), func(i int) bool { return read(index+uint64(i)).GetTerm() != term }))
+			inLaterTerm := func(i int) bool { return read(index+uint64(i)).GetTerm() != term }
+			index += uint64(sort.Search(int(c.Index+1-index), inLaterTerm))
 		}
 	}
-	for index := c.Index + 1; fits && index < stored.Next && err == nil; index++ {
+	for index := c.Index + 1; continues && index < stored.Next && err == nil; index++ {
 		if entry := read(index); err == nil {
 			s.append([]*pb.Entry{entry})
 		}
 	}
-	if last := s.point(s.last()); last.Term > s.hardState.Term {
+	// A hard state that was lost or is out of date must not put the replica in a term before that of its own log.
+	if last := s.entryID(s.last()); last.Term > s.hardState.Term {
 		s.hardState = HardState{Term: last.Term}
 	}
-	return s, fits, err
+	return s, continues, err
 }
 
+// last returns the index of the last entry of the log.
 func (s *store) last() uint64 { return s.first + uint64(len(s.entries)) - 1 }
 
-// point returns an entry's Point, whose term is zero if it is not known.
-func (s *store) point(index uint64) EntryID {
+// entryID returns the ID of the entry at index. The term is 0 if the store does not know it.
+func (s *store) entryID(index uint64) EntryID {
 	after := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].Index > index })
 	if after == 0 || index > s.last() {
 		return EntryID{Index: index}
@@ -99,14 +112,19 @@ func (s *store) point(index uint64) EntryID {
 	return EntryID{Index: index, Term: s.terms[after-1].Term}
 }
 
-// holds reports whether the log has that very entry, and so all before it.
-func (s *store) holds(p EntryID) bool { return p.Term > 0 && s.point(p.Index) == p }
+// holds reports whether the log has the entry with that index and term, and therefore the same history before it.
+func (s *store) holds(p EntryID) bool { return p.Term > 0 && s.entryID(p.Index) == p }
 
+// reset drops every entry, and makes the log continue after at.
 func (s *store) reset(at EntryID) {
-	s.first, s.entries, s.bytes = at.Index+1, nil, 0
-	s.diskFirst, s.terms = at.Index+1, []EntryID{at}
+	s.first = at.Index + 1
+	s.entries = nil
+	s.bytes = 0
+	s.diskFirst = at.Index + 1
+	s.terms = []EntryID{at}
 }
 
+// append replaces the log from the index of the first given entry on.
 func (s *store) append(entries []*pb.Entry) {
 	if len(entries) == 0 {
 		return
@@ -127,7 +145,7 @@ func (s *store) append(entries []*pb.Entry) {
 	}
 }
 
-// evict drops entries up to index from memory, while they take more than maxBytes.
+// evict drops the oldest entries from memory, but none after index, until the rest take at most maxBytes.
 func (s *store) evict(index uint64, maxBytes int) {
 	for s.bytes > maxBytes && s.first <= index {
 		s.bytes -= sizeOf(s.entries[0])
@@ -137,25 +155,34 @@ func (s *store) evict(index uint64, maxBytes int) {
 	}
 }
 
+// snapshot returns a raft snapshot that names an entry and has no data.
 func (s *store) snapshot(at EntryID) *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: s.members, Index: &at.Index, Term: &at.Term}}
 }
 
-func pointOf(snapshot *pb.Snapshot) EntryID {
+// snapshotID returns the entry that a snapshot names.
+func snapshotID(snapshot *pb.Snapshot) EntryID {
 	return EntryID{Index: snapshot.GetMetadata().GetIndex(), Term: snapshot.GetMetadata().GetTerm()}
 }
 
-// InitialState takes nothing after the checkpoint as committed: a leader will say what is.
+// InitialState implements raft.Storage. It treats nothing after the checkpoint as committed, since a leader will send
+// the commit index.
 func (s *store) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.hardState.Term), Vote: new(s.hardState.Vote), Commit: new(s.first - 1)}, s.members, nil
+	hardState := &pb.HardState{Term: new(s.hardState.Term), Vote: new(s.hardState.Vote), Commit: new(s.first - 1)}
+	return hardState, s.members, nil
 }
 
+// FirstIndex implements raft.Storage.
 func (s *store) FirstIndex() (uint64, error) { return s.first, nil }
-func (s *store) LastIndex() (uint64, error)  { return s.last(), nil }
 
-// Snapshot names the entry before the first in memory. It has no data: see Replica.needsOldEntries.
-func (s *store) Snapshot() (*pb.Snapshot, error) { return s.snapshot(s.point(s.first - 1)), nil }
+// LastIndex implements raft.Storage.
+func (s *store) LastIndex() (uint64, error) { return s.last(), nil }
 
+// Snapshot implements raft.Storage. The snapshot names the entry before the first one in memory, and has no data. See
+// Replica.tryStartCatchUp for what a follower receives instead.
+func (s *store) Snapshot() (*pb.Snapshot, error) { return s.snapshot(s.entryID(s.first - 1)), nil }
+
+// Term implements raft.Storage.
 func (s *store) Term(index uint64) (uint64, error) {
 	switch {
 	case index+1 < s.first:
@@ -163,9 +190,10 @@ func (s *store) Term(index uint64) (uint64, error) {
 	case index > s.last():
 		return 0, raft.ErrUnavailable
 	}
-	return s.point(index).Term, nil
+	return s.entryID(index).Term, nil
 }
 
+// Entries implements raft.Storage. It returns at least one entry of a range that is not empty, whatever maxBytes is.
 func (s *store) Entries(from, to, maxBytes uint64) ([]*pb.Entry, error) {
 	if from < s.first {
 		return nil, raft.ErrCompacted

@@ -12,202 +12,252 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// A replica that starts may have forgotten entries that it acknowledged and votes that it gave, and cannot tell.
-// So each start has a random boot number, and is suspect until it has been through this:
+// trust is the state with which a replica decides whose votes and acknowledgements count, its own included.
 //
-//  1. The leader hears of the new boot. It forgets what that replica acknowledged, stops talking to it, and
-//     proposes a marker: an entry that holds the boot number.
-//  2. The others commit the marker. That proves the leader current as of a time after the start, and it ends any
-//     election that a forgotten vote could still have decided, since no majority would now take that candidate's log.
-//  3. The leader brings the replica up to date. Its acknowledgements below the marker concern entries that are
-//     committed already, and those above show that it holds the marker. With the marker on its disk, it is trusted.
+// A replica that starts may have forgotten entries that it acknowledged and votes that it gave, and cannot detect the
+// loss. So each start draws a random number, the incarnation, and the replica is suspect until these steps are done:
 //
-// With too few trusted replicas nothing can be committed. Then the votes of suspect ones count, but only all
-// together: an election that every replica joins is won by the best surviving log, in a term above all that survive.
+//  1. The leader learns of the new incarnation. The leader forgets what the replica acknowledged, stops replicating to
+//     it, and proposes a recovery barrier: an entry that holds the incarnation.
+//  2. The other replicas commit the barrier. The commit proves that the leader was still current at some time after the
+//     start. It also ends any election that a forgotten vote could still have decided, because no majority would now
+//     accept that candidate's log.
+//  3. The leader brings the replica up to date. The replica's acknowledgements below the barrier concern entries that
+//     are committed already, and those above show that it holds the barrier. Once the committed barrier is on its disk,
+//     the replica is trusted.
 //
-// Replicas keep their raft ids for ever, and no configuration change is ever in the log.
+// With too few trusted replicas, nothing can be committed. The votes of suspect replicas then count, but only if the
+// vote is unanimous. Such an election is won by the best surviving log, in a term above every surviving term.
+//
+// Replicas keep their raft IDs for ever, and the log never holds a configuration change.
 type trust struct {
-	boot     uint64
-	trusted  bool
-	marker   uint64 // the index of this boot's marker, once the log holds it
-	vouched  bool   // an operator has overridden the wait
-	peers    []peer // by raft id, this replica included
-	election election
+	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
+	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
+	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
+	forceTrusted bool      // forceTrusted is set by an operator's override.
+	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
+	tally        voteTally // tally collects the votes of this replica's current campaign.
 }
 
+// A peer is what this replica knows about one incarnation of a member.
 type peer struct {
-	boot         uint64
-	suspect, fit bool
-	term, commit uint64 // these four are as its last message had them
-	durable      EntryID
-	installed    uint64
-	catchUp      *catchUp
-	fedAt        time.Time // when it was last sent entries
-	vouched      bool
-	marked       EntryID // the peer's marker, as this replica proposed it while leading, or an entry before it
-	clearedIn    uint64  // the term in which that marker was committed, or that every replica voted for
+	incarnation  uint64 // incarnation is 0 until the peer's first message arrives.
+	suspect      bool   // suspect stays set until the peer reports that it is trusted.
+	forceTrusted bool   // forceTrusted is set once the peer reports an operator's override.
+
+	// These fields hold the status in the peer's latest envelope.
+	canLead      bool    // canLead says that the peer is ready to lead. A disconnection clears it.
+	term, commit uint64  // term and commit are the peer's term and commit index.
+	durable      EntryID // durable is the last entry on the peer's disk.
+	installed    uint64  // installed is the index of the last fetched checkpoint that the peer installed.
+
+	// These fields are used while this replica leads.
+	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
+	entriesSentAt time.Time // entriesSentAt is when the peer was last sent entries.
+	barrier       EntryID   // barrier is the barrier that this replica proposed for the peer, or an entry before it.
+	// mayReplicateIn is the term in which the peer's barrier was committed, or in which the vote was unanimous. The
+	// leader of that term may replicate to the peer even while the peer is suspect.
+	mayReplicateIn uint64
 }
 
-// cleared reports whether the leader of term may replicate to the peer.
-func (p *peer) cleared(term uint64) bool {
-	return p.boot != 0 && (!p.suspect || p.vouched || p.clearedIn == term)
+// mayReplicate reports whether the leader of term may replicate to the peer, and count the peer's acknowledgements.
+func (p *peer) mayReplicate(term uint64) bool {
+	if p.incarnation == 0 {
+		return false
+	}
+	return !p.suspect || p.forceTrusted || p.mayReplicateIn == term
 }
 
-// An election collects the votes for one round of this replica's campaign.
-type election struct {
+// A voteTally collects the votes that were granted in one round, pre-vote or vote, of this replica's campaign.
+type voteTally struct {
 	kind   pb.MessageType
 	term   uint64
-	grants []*pb.Message // by raft id
+	grants []*pb.Message // grants is indexed by raft ID minus one, and is nil where no vote has arrived.
 }
 
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
-func (r *Replica) votes() bool { return r.trusted || r.vouched }
+// ownVoteCounts reports whether this replica's vote counts without waiting for a unanimous election.
+func (r *Replica) ownVoteCounts() bool { return r.trusted || r.forceTrusted }
 
-// meet notes what an envelope says of its sender.
-func (r *Replica) meet(id uint64, envelope *protocol.Raft) {
+// updatePeer records the status that an envelope gives of its sender. If the sender has restarted, updatePeer first
+// forgets everything about the earlier incarnation.
+func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p := r.peer(id)
-	if p.boot != envelope.Incarnation {
-		r.drain() // What was made for the old boot must not reach the new one.
-		*p = peer{boot: envelope.Incarnation, suspect: true}
-		r.election = election{}
+	if p.incarnation != envelope.Incarnation {
+		r.processReady() // Messages that were made for the old incarnation must not reach the new one.
+		*p = peer{incarnation: envelope.Incarnation, suspect: true}
+		r.tally = voteTally{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
-			// Raft can forget a follower's progress only by removing and adding it. Doing so here, outside the
-			// log, is safe: of an odd number less one, a majority is as many as before.
+			// Raft forgets a follower's progress only if the follower is removed and added. Doing so outside the log is
+			// safe because the quorum does not shrink: a majority of 2n is n+1, as is a majority of 2n+1.
 			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
 			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &id})
-			r.drain()
+			r.processReady()
 		}
 	}
-	p.suspect, p.vouched, p.fit = p.suspect && envelope.Suspect, p.vouched || envelope.ForceTrusted, envelope.CanLead
-	p.term, p.commit = envelope.Term, envelope.Commit
+	p.suspect = p.suspect && envelope.Suspect
+	p.forceTrusted = p.forceTrusted || envelope.ForceTrusted
+	p.canLead = envelope.CanLead
+	p.term = envelope.Term
+	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
 }
 
-// screen returns what raft may see in place of m: nothing, m, or m with votes that were held back.
-func (r *Replica) screen(m *pb.Message, suspect bool) []*pb.Message {
+// filterMessage returns the messages that raft may see in place of m: none, m alone, or m with votes that were held
+// back. suspect says whether the sender of m is suspect.
+func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 	term := r.Term()
-	switch kind := m.GetType(); {
+	kind := m.GetType()
+	requestsVote := kind == pb.MsgVote || kind == pb.MsgPreVote
+	extendsLog := kind == pb.MsgApp || kind == pb.MsgSnap
+	switch {
 	case isVote(m) && !m.GetReject():
 		return r.countVote(m, suspect)
-	case (kind == pb.MsgVote || kind == pb.MsgPreVote) && suspect && m.GetTerm() <= term:
-		// It may have won this very term before it forgot. The refusal tells it to try a later one.
-		r.send(r.address(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}))
+	case requestsVote && suspect && m.GetTerm() <= term:
+		// The candidate may have won this very term and then forgotten. The refusal makes it try a later term.
+		refusal := &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}
+		r.send(r.address(refusal))
 		return nil
 	case kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp:
-		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).cleared(term) {
+		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).mayReplicate(term) {
 			return nil
 		}
-	case (kind == pb.MsgApp || kind == pb.MsgSnap) && m.GetTerm() >= term && r.contradictsApplied(m):
+	case extendsLog && m.GetTerm() >= term && r.contradictsApplied(m):
 		r.host.Fail(fmt.Errorf("this disk holds a history that the other replicas gave up; keep a copy, empty the data directory and start again"))
 		return nil
 	}
 	return []*pb.Message{m}
 }
 
+// countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if neither the
+// voter nor this replica is suspect. Any other vote is held back until every replica has granted its vote.
 func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
-	e := &r.election
+	e := &r.tally
 	if e.kind != m.GetType() || e.term != m.GetTerm() {
-		*e = election{kind: m.GetType(), term: m.GetTerm(), grants: make([]*pb.Message, len(r.peers))}
+		*e = voteTally{kind: m.GetType(), term: m.GetTerm(), grants: make([]*pb.Message, len(r.peers))}
 	}
 	e.grants[m.GetFrom()-1] = m
-	for _, grant := range e.grants {
-		if grant == nil && (suspect || !r.votes()) {
+	unanimous := !slices.Contains(e.grants, nil)
+	if !unanimous {
+		if suspect || !r.ownVoteCounts() {
 			return nil
-		} else if grant == nil {
-			return []*pb.Message{m}
 		}
+		return []*pb.Message{m}
 	}
 	if e.kind == pb.MsgVoteResp {
 		for i := range r.peers {
-			r.peers[i].clearedIn = e.term
+			r.peers[i].mayReplicateIn = e.term
 		}
 	}
 	return e.grants
 }
 
-// contradictsApplied finds a leader whose log differs from what this replica saw committed. Raft would not look, and
-// would acknowledge the leader's entries as its own. It happens only after an override, or after a majority of
-// disks went back in time.
+// contradictsApplied reports whether a leader's message shows a log that differs from what this replica has applied.
+// Raft does not compare entries below its commit index, and would acknowledge the leader's entries as its own. A
+// contradiction arises only after an override, or after a majority of the disks went back to an earlier state.
 func (r *Replica) contradictsApplied(m *pb.Message) bool {
 	differs := func(index, term uint64) bool {
-		return index == r.applied.Index && term != r.applied.Term || index < r.applied.Index && term > r.applied.Term
+		if index == r.applied.Index {
+			return term != r.applied.Term
+		}
+		return index < r.applied.Index && term > r.applied.Term // Terms never fall along a log.
 	}
 	if at := m.GetSnapshot().GetMetadata(); at != nil {
 		return differs(at.GetIndex(), at.GetTerm())
 	}
-	return differs(m.GetIndex(), m.GetLogTerm()) || slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })
+	entryDiffers := func(e *pb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) }
+	return differs(m.GetIndex(), m.GetLogTerm()) || slices.ContainsFunc(m.Entries, entryDiffers)
 }
 
-// proposeMarkers runs whenever something may have changed, and does nothing but on a leader with suspect peers.
-func (r *Replica) proposeMarkers() {
+// proposeBarriers makes a leader propose a recovery barrier for each suspect replica, itself included, that has none in
+// this term. It runs whenever anything may have changed, and usually does nothing.
+func (r *Replica) proposeBarriers() {
 	s := r.raft.BasicStatus()
 	if s.RaftState != raft.StateLeader {
 		return
 	}
 	self := r.peer(r.id)
-	self.boot, self.suspect = r.boot, !r.trusted
+	self.incarnation = r.incarnation
+	self.suspect = !r.trusted
 	for i := range r.peers {
-		// A marker inside a checkpoint is never seen by a replica that installs that checkpoint.
 		p := &r.peers[i]
-		marked := p.marked.Term == s.GetTerm() && p.marked.Index > p.installed
-		if p.boot != 0 && p.suspect && !marked && r.raft.Propose(append(binary.BigEndian.AppendUint64(nil, p.boot), markerEntry)) == nil {
-			p.marked = EntryID{Index: r.store.last() + 1, Term: s.GetTerm()}
+		// A replica that installs a checkpoint never sees a barrier inside that checkpoint, and needs a new one.
+		hasBarrier := p.barrier.Term == s.GetTerm() && p.barrier.Index > p.installed
+		if p.incarnation == 0 || !p.suspect || hasBarrier {
+			continue
+		}
+		data := append(binary.BigEndian.AppendUint64(nil, p.incarnation), barrierEntry)
+		if err := r.raft.Propose(data); err == nil {
+			p.barrier = EntryID{Index: r.store.last() + 1, Term: s.GetTerm()}
 		}
 	}
 }
 
-func markerOf(entry *pb.Entry) (boot uint64, ok bool) {
-	if len(entry.Data) != 9 || entry.Data[8] != markerEntry {
+// incarnationBytes is the size of the incarnation in a recovery barrier. The entry's kind follows, in one byte.
+const incarnationBytes = 8
+
+// decodeBarrier returns the incarnation in a recovery barrier. ok is false for any other entry.
+func decodeBarrier(entry *pb.Entry) (incarnation uint64, ok bool) {
+	if len(entry.Data) != incarnationBytes+1 || entry.Data[incarnationBytes] != barrierEntry {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(entry.Data), true
 }
 
-func (r *Replica) markerCommitted(boot, term uint64) {
+// barrierCommitted lets the leader of term replicate to the peer with the given incarnation.
+func (r *Replica) barrierCommitted(incarnation, term uint64) {
 	for i := range r.peers {
-		if r.peers[i].boot == boot {
-			r.peers[i].clearedIn = max(r.peers[i].clearedIn, term)
+		if r.peers[i].incarnation == incarnation {
+			r.peers[i].mayReplicateIn = max(r.peers[i].mayReplicateIn, term)
 		}
 	}
 }
 
-// findMarker watches the entries on their way into the log, so that trust need not wait until all are applied.
-func (r *Replica) findMarker(entries []*pb.Entry) {
+// findOwnBarrier looks for this incarnation's barrier among entries that are being appended. Looking at this stage lets
+// the replica become trusted before it has applied all the entries in front of the barrier.
+func (r *Replica) findOwnBarrier(entries []*pb.Entry) {
 	if r.trusted || len(entries) == 0 {
 		return
 	}
-	if entries[0].GetIndex() <= r.marker {
-		r.marker = 0 // overwritten
+	if entries[0].GetIndex() <= r.barrierIndex {
+		r.barrierIndex = 0 // The new entries overwrite the barrier.
 	}
 	for _, entry := range entries {
-		if boot, ok := markerOf(entry); ok && boot == r.boot && r.marker == 0 {
-			r.marker = entry.GetIndex()
+		if incarnation, ok := decodeBarrier(entry); ok && incarnation == r.incarnation && r.barrierIndex == 0 {
+			r.barrierIndex = entry.GetIndex()
 		}
 	}
 }
 
+// checkTrust makes the replica trusted once its barrier is both committed and on its own disk.
 func (r *Replica) checkTrust() {
-	if !r.trusted && r.marker > 0 && r.raft.BasicStatus().GetCommit() >= r.marker && r.durable() >= r.marker {
+	if r.trusted || r.barrierIndex == 0 {
+		return
+	}
+	committed := r.raft.BasicStatus().GetCommit() >= r.barrierIndex
+	if committed && r.durableIndex() >= r.barrierIndex {
 		r.trusted = true
-		r.Log.Info("caught up, and trusted from here on", "index", r.marker)
+		r.Log.Info("caught up, and trusted from here on", "index", r.barrierIndex)
 	}
 }
 
-// Override makes this replica vote as if its disk were trusted, and moves it to a term of at least term. It is
-// for an operator who accepts that committed entries may be lost.
+// Override makes this replica vote as if its disk were trusted, and raises its term to at least term. Override is for
+// an operator who accepts that committed entries may be lost.
 func (r *Replica) Override(term uint64) {
-	r.vouched = true
+	r.forceTrusted = true
 	if term > r.Term() {
 		r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
 	}
 }
 
+// isVote reports whether m grants or refuses a vote or a pre-vote.
 func isVote(m *pb.Message) bool {
 	return m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp
 }
 
+// isReplication reports whether m is one of the messages with which a leader replicates its log.
 func isReplication(m *pb.Message) bool {
 	return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgSnap
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// noInode is what a directory's entries give for a missing name. It is the root's number, which has no name.
+// noInode is the value that a directory's entries give for a missing name. It is also the root's number, which is safe
+// because the root is in no directory.
 const noInode = 0
 
 // find returns the inode at path. The caller holds m.mu.
@@ -51,6 +52,7 @@ func (m *FS) changeName(path string, apply func(dir *inode, name string) error) 
 	})
 }
 
+// create makes an empty file or directory at path.
 func (m *FS) create(path string, isDir bool) error {
 	return m.changeName(path, func(dir *inode, name string) error {
 		if _, err := m.find(path); err == nil {
@@ -58,7 +60,7 @@ func (m *FS) create(path string, isDir bool) error {
 		}
 		number := len(m.inodes)
 		m.inodes = append(m.inodes, newInode(isDir))
-		dir.take(func(s *state) { s.entries[name] = number })
+		dir.applyStep(func(s *state) { s.entries[name] = number })
 		return nil
 	})
 }
@@ -88,9 +90,10 @@ func (m *FS) Mkdir(dir string) error { return m.create(dir, true) }
 // Rename gives a file or a directory another name in the same directory.
 func (m *FS) Rename(from, to string) error { return m.move(from, to, false) }
 
-// Exchange swaps two files of one directory, or is Rename if the second is missing.
+// Exchange swaps two files of one directory, or acts as Rename if the second file is missing.
 func (m *FS) Exchange(from, to string) error { return m.move(from, to, true) }
 
+// move renames or exchanges in a single step, so that a power cut keeps the whole operation or none of it.
 func (m *FS) move(from, to string, exchange bool) error {
 	if filepath.Dir(from) != filepath.Dir(to) {
 		return pathError(to, syscall.EXDEV)
@@ -104,9 +107,9 @@ func (m *FS) move(from, to string, exchange bool) error {
 		if replaced != noInode && m.inodes[replaced].isDir {
 			return pathError(to, syscall.EEXIST)
 		}
-		dir.take(func(s *state) {
+		dir.applyStep(func(s *state) {
 			if s.entries[fromName] != moved {
-				return // The step that gave it this name was dropped.
+				return // A power cut dropped the step that gave the inode its old name.
 			}
 			other := s.entries[toName]
 			delete(s.entries, fromName)
@@ -119,7 +122,7 @@ func (m *FS) move(from, to string, exchange bool) error {
 	})
 }
 
-// Link gives a file one more name.
+// Link makes a hard link to a file.
 func (m *FS) Link(from, to string) error {
 	return m.changeName(to, func(dir *inode, name string) error {
 		n, err := m.find(from)
@@ -130,7 +133,7 @@ func (m *FS) Link(from, to string) error {
 			return pathError(to, syscall.EEXIST)
 		}
 		number := slices.Index(m.inodes, n)
-		dir.take(func(s *state) { s.entries[name] = number })
+		dir.applyStep(func(s *state) { s.entries[name] = number })
 		return nil
 	})
 }
@@ -145,7 +148,7 @@ func (m *FS) Remove(path string) error {
 		if len(m.inodes[number].current.entries) > 0 {
 			return pathError(path, syscall.ENOTEMPTY)
 		}
-		dir.take(func(s *state) {
+		dir.applyStep(func(s *state) {
 			if s.entries[name] == number {
 				delete(s.entries, name)
 			}
@@ -179,6 +182,7 @@ func (m *FS) ReadDir(dir string) (entries []fs.DirEntry, err error) {
 	return entries, nil
 }
 
+// A dirEntry implements fs.DirEntry, apart from Info.
 type dirEntry struct {
 	name  string
 	isDir bool

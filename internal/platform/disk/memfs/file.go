@@ -6,7 +6,7 @@ import (
 	"syscall"
 )
 
-// A file is an open file. Its fields are guarded by fsys.mu.
+// A file implements disk.File. Its fields are guarded by fsys.mu.
 type file struct {
 	fsys     *FS
 	inode    *inode
@@ -14,7 +14,7 @@ type file struct {
 	readOnly bool
 
 	closed           bool
-	reading, writing bool // the locks that it holds
+	reading, writing bool // reading and writing say which locks this open file holds.
 }
 
 func (f *file) Name() string { return f.path }
@@ -45,7 +45,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// WriteAt takes one step for each page. The step holds the whole page, as the kernel would write it.
+// WriteAt records one step for each page. The step holds the whole page, as the kernel would write it.
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.change(func() {
 		for n < len(p) {
@@ -53,7 +53,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 			written := f.inode.current.copyOfPage(at / pageBytes)
 			n += copy(written[at%pageBytes:], p[n:])
 			end := offset + int64(n)
-			f.inode.take(func(s *state) {
+			f.inode.applyStep(func(s *state) {
 				s.pages[at/pageBytes] = written
 				s.size = max(s.size, end)
 			})
@@ -64,7 +64,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 
 func (f *file) Truncate(size int64) error {
 	return f.change(func() {
-		f.inode.take(func(s *state) { s.truncate(size) })
+		f.inode.applyStep(func(s *state) { s.truncate(size) })
 	})
 }
 
@@ -72,10 +72,11 @@ func (f *file) Sync() error { return f.change(f.inode.sync) }
 
 func (f *file) Preallocate(size int64) {
 	_ = f.change(func() { // A hint has no error.
-		f.inode.take(func(s *state) { s.size = max(s.size, size) })
+		f.inode.applyStep(func(s *state) { s.size = max(s.size, size) })
 	})
 }
 
+// change runs apply as one change of the file system, if the file is open for writing.
 func (f *file) change(apply func()) error {
 	return f.fsys.change(func() error {
 		if f.readOnly {
@@ -103,7 +104,8 @@ func (f *file) LockToRead() bool {
 func (f *file) LockToWrite(names int) bool {
 	f.fsys.mu.Lock()
 	defer f.fsys.mu.Unlock()
-	lockedByOthers := f.inode.readers > 0 || f.inode.writing && !f.writing
+	otherWriter := f.inode.writing && !f.writing
+	lockedByOthers := f.inode.readers > 0 || otherWriter
 	if lockedByOthers || f.names() > names {
 		return false
 	}
@@ -111,6 +113,7 @@ func (f *file) LockToWrite(names int) bool {
 	return true
 }
 
+// names returns the number of hard links to the file.
 func (f *file) names() (count int) {
 	for _, dir := range f.fsys.inodes {
 		for _, number := range dir.current.entries {
@@ -145,7 +148,7 @@ func (f *file) checkOpen() error {
 	return nil
 }
 
-// The other hints do nothing: any unsynced page may reach the device at any time anyway.
+// Cache, Uncache and WriteBack do nothing, because the model lets any unsynced page reach the device at any time.
 
 func (*file) Cache(offset, bytes int64)           {}
 func (*file) Uncache()                            {}

@@ -14,8 +14,8 @@ type page [pageBytes]byte
 // A state is the content of a file or of a directory.
 type state struct {
 	size    int64
-	pages   map[int64]*page // by index; a missing page is all zeros
-	entries map[string]int  // the number of each name's inode
+	pages   map[int64]*page // pages holds a file's pages by index. A missing page is all zeros.
+	entries map[string]int  // entries maps each name in a directory to an inode number.
 }
 
 func (s state) clone() state {
@@ -39,18 +39,19 @@ func (s *state) truncate(size int64) {
 	s.size = size
 }
 
-// A step is the unit that a power cut keeps or drops. It must make sense even if earlier steps were dropped.
+// A step is the unit of change that a power cut keeps or drops. A step must make sense even if earlier steps were
+// dropped.
 type step func(*state)
 
 // An inode is a file or a directory.
 type inode struct {
 	isDir    bool
-	current  state
-	synced   state
-	unsynced []step // lead from synced to current
+	current  state  // current is what reads see.
+	synced   state  // synced is what every power cut keeps.
+	unsynced []step // unsynced are the steps that lead from synced to current.
 
-	readers int  // open files that hold LockToRead
-	writing bool // an open file holds LockToWrite
+	readers int  // readers counts the open files that hold LockToRead.
+	writing bool // writing is set while an open file holds LockToWrite.
 }
 
 func newInode(isDir bool) *inode {
@@ -61,7 +62,8 @@ func newInode(isDir bool) *inode {
 	return &inode{isDir: isDir, current: empty, synced: empty.clone()}
 }
 
-func (n *inode) take(s step) {
+// applyStep applies a step to the current state, and remembers the step as unsynced.
+func (n *inode) applyStep(s step) {
 	s(&n.current)
 	n.unsynced = append(n.unsynced, s)
 }
@@ -73,6 +75,7 @@ func (n *inode) sync() {
 	n.unsynced = nil
 }
 
+// afterPowerCut returns a copy of the inode that has the synced state, and each unsynced step that survives.
 func (n *inode) afterPowerCut(survives func() bool) *inode {
 	left := n.synced.clone()
 	for _, s := range n.unsynced {
@@ -83,6 +86,12 @@ func (n *inode) afterPowerCut(survives func() bool) *inode {
 	return &inode{isDir: n.isDir, current: left, synced: left.clone()}
 }
 
+// afterRestart returns a copy of the inode that has the same states and steps, and no locks.
 func (n *inode) afterRestart() *inode {
-	return &inode{isDir: n.isDir, current: n.current.clone(), synced: n.synced.clone(), unsynced: slices.Clone(n.unsynced)}
+	return &inode{
+		isDir:    n.isDir,
+		current:  n.current.clone(),
+		synced:   n.synced.clone(),
+		unsynced: slices.Clone(n.unsynced),
+	}
 }

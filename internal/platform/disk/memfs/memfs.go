@@ -1,11 +1,15 @@
-// Package memfs is a disk.FS in memory that can lose power, for tests.
+// Package memfs is an in-memory disk.FS that simulates power cuts, for tests.
 //
-// It promises no more than POSIX does. A file's Sync makes its content and size durable, but not its name. SyncDir
-// makes the names in one directory durable. A power cut keeps any subset of all other changes, in whatever order they
-// were made. It does not tear a page of 4 KiB, nor a single rename or exchange.
+// An FS guarantees no more than POSIX does. A file's Sync makes its content and size durable, but not its name. SyncDir
+// makes the names in one directory durable. A power cut keeps any subset of all other changes, regardless of the order
+// in which they were made. A power cut never tears a page of 4 KiB, a rename or an exchange.
 //
-// A test can go two ways. It can stop the code with CrashAt, and carry on with the result of PowerCut or Restart. Or
-// it can Observe every change, and check the result of a PowerCut each time, while the code runs on undisturbed.
+// A test can use an FS in two ways. It can stop the code under test with CrashAt, and continue with the result of
+// PowerCut or Restart. Or it can Observe every change, and check the result of a PowerCut each time, while the code
+// under test runs undisturbed.
+//
+// memfs.go has the controls for tests. inode.go has the model: each file or directory is a synced state and a list of
+// unsynced steps. file.go and dir.go express the operations of disk.File and disk.FS as such steps.
 package memfs
 
 import (
@@ -17,16 +21,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// ErrCrashed is the error of every change from the one that CrashAt chose.
+// ErrCrashed is the error of the change that CrashAt chose, and of every later change.
 var ErrCrashed = errors.New("the machine has crashed")
 
-// An FS is a file system with an empty root directory at first. A relative path starts at the root.
-// Its methods may be called concurrently.
+// An FS is a file system in memory. A relative path starts at the root. The methods may be called concurrently.
 type FS struct {
 	mu       sync.Mutex
-	inodes   []*inode // by number; the root comes first
-	changes  int      // how many have been tried
-	crashAt  int      // the first change that fails, counted from 1; 0 for none
+	inodes   []*inode // inodes is indexed by inode number. The root is number 0.
+	changes  int      // changes counts the changes that have been attempted.
+	crashAt  int      // crashAt is the first change that fails, counted from 1, or 0 for none.
 	observer func()
 }
 
@@ -35,15 +38,16 @@ var _ disk.FS = (*FS)(nil)
 // New returns an empty file system.
 func New() *FS { return &FS{inodes: []*inode{newInode(true)}} }
 
-// CrashAt makes the n-th change from now fail with ErrCrashed, counted from 1, and all later ones too.
-// A change is a write, a truncation, a sync, or an operation on a name. Reads go on working.
+// CrashAt makes the n-th change from now, counted from 1, and all later changes fail with ErrCrashed. A change is a
+// write, a truncation, a sync, or an operation on a name. Reads continue to work.
 func (m *FS) CrashAt(n int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.crashAt = m.changes + n
 }
 
-// Observe has observer called before each change, on the goroutine that makes it. The observer may call PowerCut.
+// Observe makes m call observer before each change, on the goroutine that makes the change. The observer may call
+// PowerCut.
 func (m *FS) Observe(observer func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -58,8 +62,8 @@ func (m *FS) PowerCut(survival float64, seed uint64) *FS {
 	return m.copyInodes(func(n *inode) *inode { return n.afterPowerCut(survives) })
 }
 
-// Restart returns what the next process would find if this one were killed now, and does not change m.
-// It has every change, but those that were not synced can still be lost in a PowerCut.
+// Restart returns what the next process would find if this one were killed now, and does not change m. The result has
+// every change, but the unsynced changes can still be lost in a PowerCut.
 func (m *FS) Restart() *FS { return m.copyInodes((*inode).afterRestart) }
 
 func (m *FS) copyInodes(copyOne func(*inode) *inode) *FS {
@@ -72,8 +76,8 @@ func (m *FS) copyInodes(copyOne func(*inode) *inode) *FS {
 	return copied
 }
 
-// Rest does not wait, since there is no device to share.
-func (m *FS) Rest(time.Duration) {}
+// Sleep does not wait, since there is no device to share.
+func (m *FS) Sleep(time.Duration) {}
 
 // change runs apply under the lock, unless the machine has crashed.
 func (m *FS) change(apply func() error) error {

@@ -32,7 +32,7 @@ func writePages(t *testing.T, m *FS, path, letters string) disk.File {
 	return f
 }
 
-// describe gives the name of each file in the root, and the first byte of each of its pages.
+// describe returns the name of each file in the root, and the first byte of each of the file's pages.
 func describe(t *testing.T, m *FS) string {
 	paths, err := disk.ListOn(m, ".", "")
 	must(t, err)
@@ -56,13 +56,34 @@ func TestAPowerCutLeavesAnySubsetOfWhatWasNotSynced(t *testing.T) {
 		change func(m *FS)
 		want   []string
 	}{
-		"pages":        {func(m *FS) { writePages(t, m, "a", "XY") }, []string{"a=XY b=z", "a=Xy b=z", "a=xY b=z", "a=xy b=z"}},
-		"synced pages": {func(m *FS) { must(t, writePages(t, m, "a", "XY").Sync()) }, []string{"a=XY b=z"}},
-		"truncation":   {func(m *FS) { must(t, writePages(t, m, "a", "").Truncate(1)) }, []string{"a=x b=z", "a=xy b=z"}},
-		"synced file":  {func(m *FS) { must(t, writePages(t, m, "c", "w").Sync()) }, []string{"a=xy b=z", "a=xy b=z c=w"}},
-		"synced name":  {func(m *FS) { writePages(t, m, "c", "w"); must(t, m.SyncDir(".")) }, []string{"a=xy b=z c=", "a=xy b=z c=w"}},
-		"exchange":     {func(m *FS) { must(t, m.Exchange("a", "b")) }, []string{"a=xy b=z", "a=z b=xy"}},
-		"two names":    {func(m *FS) { must(t, m.Rename("a", "c"), m.Remove("b")) }, []string{"a=xy", "a=xy b=z", "b=z c=xy", "c=xy"}},
+		"pages": {
+			func(m *FS) { writePages(t, m, "a", "XY") },
+			[]string{"a=XY b=z", "a=Xy b=z", "a=xY b=z", "a=xy b=z"},
+		},
+		"synced pages": {
+			func(m *FS) { must(t, writePages(t, m, "a", "XY").Sync()) },
+			[]string{"a=XY b=z"},
+		},
+		"truncation": {
+			func(m *FS) { must(t, writePages(t, m, "a", "").Truncate(1)) },
+			[]string{"a=x b=z", "a=xy b=z"},
+		},
+		"synced file": {
+			func(m *FS) { must(t, writePages(t, m, "c", "w").Sync()) },
+			[]string{"a=xy b=z", "a=xy b=z c=w"},
+		},
+		"synced name": {
+			func(m *FS) { writePages(t, m, "c", "w"); must(t, m.SyncDir(".")) },
+			[]string{"a=xy b=z c=", "a=xy b=z c=w"},
+		},
+		"exchange": {
+			func(m *FS) { must(t, m.Exchange("a", "b")) },
+			[]string{"a=xy b=z", "a=z b=xy"},
+		},
+		"two names": {
+			func(m *FS) { must(t, m.Rename("a", "c"), m.Remove("b")) },
+			[]string{"a=xy", "a=xy b=z", "b=z c=xy", "c=xy"},
+		},
 	} {
 		m := New()
 		must(t, writePages(t, m, "a", "xy").Sync(), writePages(t, m, "b", "z").Sync(), m.SyncDir("."))

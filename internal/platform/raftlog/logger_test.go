@@ -9,8 +9,9 @@ import (
 
 func TestRaftsLogGoesToTheNodesLogWithinABound(t *testing.T) {
 	var out strings.Builder
-	now, host := time.Unix(0, 0), new(sink)
-	c := Config{Members: []string{"alone", "second", "third"}, Self: "alone", ElectionTimeout: time.Second, Log: slog.New(slog.NewTextHandler(&out, nil))}
+	now, host := time.Unix(0, 0), new(nullHost)
+	c := testConfig("alone", []string{"alone", "second", "third"}, 0)
+	c.Log = slog.New(slog.NewTextHandler(&out, nil))
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
 	if err != nil {
 		t.Fatal(err)
@@ -27,6 +28,6 @@ func TestRaftsLogGoesToTheNodesLogWithinABound(t *testing.T) {
 		r.Flush(now.Add(time.Minute))
 	}
 	if !strings.Contains(out.String(), "is starting a new election") {
-		t.Fatalf("the log tells of no election:\n%s", &out)
+		t.Fatalf("the log mentions no election:\n%s", &out)
 	}
 }

@@ -14,25 +14,26 @@ import (
 	"time"
 )
 
-// A watchedFS is the real file system, but it notes what is written, only notes rests, and lets a test play the device.
+// A watchedFS wraps the real file system. It counts the pages that are written, adds up sleeps instead of sleeping, and
+// lets a test supply the device's response to WriteBack.
 type watchedFS struct {
 	FS
 	writeBack func() error
 
 	mu         sync.Mutex
-	rested     time.Duration
+	slept      time.Duration
 	dirtyPages map[int64]bool
-	pages      int // that syncs have written
+	pages      int // pages counts the pages that syncs have written.
 }
 
 func newWatchedFS(writeBack func() error) *watchedFS {
 	return &watchedFS{FS: OS, writeBack: writeBack, dirtyPages: map[int64]bool{}}
 }
 
-func (w *watchedFS) Rest(d time.Duration) {
+func (w *watchedFS) Sleep(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.rested += d
+	w.slept += d
 }
 
 func (w *watchedFS) OpenFile(path string, flags int) (File, error) {
@@ -64,7 +65,7 @@ func TestASyncWritesNoMorePagesThanItsRecordNeeds(t *testing.T) {
 	fsys, dir := newWatchedFS(nil), t.TempDir()
 	l, err := Open(dir, Options{FS: fsys, Urgent: true})
 	must(t, err)
-	lengths := []int{10, 10, 5000, 4000, 100, 27_000, pageBytes - headerBytes - 3, 0, 3 * paceBytes, 13_500}
+	lengths := []int{10, 10, 5000, 4000, 100, 27_000, pageBytes - headerBytes - 3, 0, 3 * pieceBytes, 13_500}
 	for i, length := range lengths {
 		fsys.pages = 0
 		must(t, errors.Join(l.Append(bytes.Repeat([]byte{byte(i)}, length)), l.Sync()))
@@ -101,18 +102,18 @@ func TestALogTakesSpaceInProportionToWhatItHolds(t *testing.T) {
 	}
 }
 
-// backgroundWriters each write so many pieces, and make them durable.
+// backgroundWriters each write the given number of pieces, and make them durable.
 var backgroundWriters = map[string]func(fsys FS, dir string, pieces int) error{
 	"log": func(fsys FS, dir string, pieces int) error {
 		l, err := Open(dir, Options{FS: fsys})
 		if err != nil {
 			return err
 		}
-		return errors.Join(l.Append(make([]byte, pieces*paceBytes)), l.Sync(), l.Close())
+		return errors.Join(l.Append(make([]byte, pieces*pieceBytes)), l.Sync(), l.Close())
 	},
 	"file": func(fsys FS, dir string, pieces int) error {
 		return WriteFileOn(fsys, filepath.Join(dir, "file"), func(w io.Writer) error {
-			_, err := w.Write(make([]byte, pieces*paceBytes))
+			_, err := w.Write(make([]byte, pieces*pieceBytes))
 			return err
 		})
 	},
@@ -123,18 +124,18 @@ func TestBackgroundWritersYieldToASlowDeviceButNotForLong(t *testing.T) {
 	for name, write := range backgroundWriters {
 		fsys := newWatchedFS(func() error { time.Sleep(2 * slowPiece); return nil })
 		must(t, write(fsys, t.TempDir(), pieces))
-		if fsys.rested <= pieces*paceRest || fsys.rested > defaultPatience+pieces*paceRest {
-			t.Errorf("the %s rested for %s", name, fsys.rested)
+		if fsys.slept <= pieces*pieceInterval || fsys.slept > defaultMaxSyncDelay+pieces*pieceInterval {
+			t.Errorf("the %s slept for %s", name, fsys.slept)
 		}
 	}
 }
 
 func TestALogWithALargeBacklogDoesNotBackOff(t *testing.T) {
-	const pieces = maxBacklog/paceBytes + 1
+	const pieces = maxBacklog/pieceBytes + 1
 	fsys := newWatchedFS(func() error { time.Sleep(slowPiece + time.Millisecond); return nil })
 	must(t, backgroundWriters["log"](fsys, t.TempDir(), pieces))
-	if fsys.rested > pieces*paceRest {
-		t.Errorf("it rested for %s", fsys.rested)
+	if fsys.slept > pieces*pieceInterval {
+		t.Errorf("it slept for %s", fsys.slept)
 	}
 }
 
@@ -152,7 +153,8 @@ func TestAnErrorInWritebackIsNotLost(t *testing.T) {
 	}
 }
 
-// every calls do at that interval until the deadline, with the times of the turns that are due.
+// every calls do at the given interval until the deadline. It passes do the times of all the calls that have become due
+// since the previous one.
 func every(interval time.Duration, deadline time.Time, do func(due []time.Time)) {
 	for next := time.Now(); next.Before(deadline); {
 		time.Sleep(time.Until(next))
@@ -164,8 +166,8 @@ func every(interval time.Duration, deadline time.Time, do func(due []time.Time))
 	}
 }
 
-// A slowDevice is a model of a disk that has only so much bandwidth, and serves its writers in turn.
-// It makes nothing durable.
+// A slowDevice is a model of a disk that has limited bandwidth, and serves its writers in order of arrival. It makes
+// nothing durable.
 type slowDevice struct {
 	FS
 	bytesPerSecond func() float64
@@ -174,7 +176,7 @@ type slowDevice struct {
 	freeAt time.Time
 }
 
-// enqueue returns when the device will have written so many more bytes.
+// enqueue queues a write of the given size, and returns when the device will have finished that write.
 func (d *slowDevice) enqueue(bytes int64) time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -214,9 +216,10 @@ func (f *slowFile) Sync() error {
 	return nil
 }
 
-// BenchmarkSharedDevice does for 16 s what a whole network does to one disk at 40,000 requests a second: three logs write
-// 27 MB/s each, and twelve other writers 72 MB/s together. The disk takes 300 MB/s, but less from 4 s to 12 s.
-// The benchmark reports how long the entries of those seconds waited to be durable, and how long the other writers did.
+// BenchmarkSharedDevice puts on one disk, for 16 s, the load of a whole network at 40,000 requests a second: three
+// urgent logs write 27 MB/s each, and twelve background writers 72 MB/s together. The disk's bandwidth is 300 MB/s, but
+// lower from 4 s to 12 s. The benchmark reports how long the urgent and the background writes of those seconds waited
+// to be durable.
 func BenchmarkSharedDevice(b *testing.B) {
 	for _, megabytes := range []float64{300, 180, 150, 130} {
 		b.Run(fmt.Sprint(megabytes, "MBps"), func(b *testing.B) { shareDevice(b, megabytes*1e6) })

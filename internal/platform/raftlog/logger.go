@@ -7,23 +7,26 @@ import (
 	"time"
 )
 
-// raftLinesPerMinute bounds what raft adds to the node's log. A replica that is cut off campaigns for ever.
+// raftLinesPerMinute bounds the lines that raft adds to the node's log. Without a bound, a partitioned replica would
+// fill that log, because it campaigns for ever.
 const raftLinesPerMinute = 200
 
-// A raftLogger is raft's Logger. It passes raft's account of elections and replication on to the node's log.
+// A raftLogger implements raft.Logger. It passes raft's lines about elections and replication to the node's logger.
 type raftLogger struct {
 	replica *Replica
-	minute  time.Time // when the count began
-	lines   int
+	minute  time.Time // minute is when the current count of lines began.
+	lines   int       // lines counts the lines since then, including the dropped ones.
 }
 
+// logf logs one line, unless the limit for this minute has been reached.
 func (l *raftLogger) logf(level slog.Level, format string, args ...any) {
 	r := l.replica
 	if !r.Log.Enabled(context.Background(), level) {
 		return
 	}
 	if r.now.Sub(l.minute) >= time.Minute {
-		l.minute, l.lines = r.now, 0
+		l.minute = r.now
+		l.lines = 0
 	}
 	l.lines++
 	switch {
