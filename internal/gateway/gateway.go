@@ -82,9 +82,9 @@ func (g *gateway) Flush(now time.Time) {
 func (g *gateway) chargeSenders(now time.Time, results []forwarder.Result[ticket]) {
 	for i := range results {
 		r := &results[i]
-		if r.Ticket.ask == protocol.KindPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
+		if r.Tag.ask == protocol.KindPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
 			g.newest = r.Outcome.Number
-			g.senders.Charge(now, r.Ticket.sender)
+			g.senders.Charge(now, r.Tag.sender)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func (g *gateway) chargeSenders(now time.Time, results []forwarder.Result[ticket
 func (g *gateway) reply(answered time.Time, results []forwarder.Result[ticket]) {
 	reader := outcomeReader{genesis: g.genesis}
 	for i := range results {
-		t := &results[i].Ticket
+		t := &results[i].Tag
 		result, err := reader.read(t.ask, &results[i].Outcome, results[i].Batches)
 		if t.ask == protocol.KindPromise {
 			g.metrics.count(err)

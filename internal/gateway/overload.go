@@ -171,10 +171,10 @@ func (g *gateway) release(results []forwarder.Result[ticket]) {
 	var ended, answered int64
 	for i := range results {
 		r := &results[i]
-		ended += r.Ticket.units
+		ended += r.Tag.units
 		hasExpired := r.Outcome.Refusal == refusal.Unavailable || r.Outcome.Refusal == refusal.OutcomeUnknown
 		if !hasExpired {
-			answered += r.Ticket.units
+			answered += r.Tag.units
 		}
 	}
 	g.door.noteAnswers(answered)

@@ -119,7 +119,7 @@ func (c *crowd) answer(result *tally) {
 		first.load -= first.units
 		result.served += first.units
 		result.longestWait = max(result.longestWait, c.now.Sub(first.since))
-		results = append(results, forwarder.Result[ticket]{Ticket: ticket{units: first.units}})
+		results = append(results, forwarder.Result[ticket]{Tag: ticket{units: first.units}})
 	}
 	c.release(results)
 }
@@ -226,8 +226,8 @@ func TestRequestsThatExpireDoNotShrinkTheRoom(t *testing.T) {
 	for range 10 * burstReviews {
 		c.door.enter(1000)
 		c.release([]forwarder.Result[ticket]{
-			{Ticket: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.Unavailable}},
-			{Ticket: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.OutcomeUnknown}},
+			{Tag: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.Unavailable}},
+			{Tag: ticket{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.OutcomeUnknown}},
 		})
 		c.now = c.now.Add(reviewEvery)
 		c.door.review(c.now, 0, noneDeferred)

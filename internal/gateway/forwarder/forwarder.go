@@ -82,7 +82,7 @@ type flight[T any] struct {
 // A Result ends a request, with the leader's outcome or with one of two refusals of the gateway's own:
 // Unavailable for a request that was never sent, and OutcomeUnknown for one that was.
 type Result[T any] struct {
-	Ticket  T
+	Tag     T
 	Outcome protocol.Outcome
 	Batches []protocol.SignedBatch // that Outcome.Batch indexes
 }

@@ -41,10 +41,10 @@ func (r *rig) Send(to string, message any) { r.sent = append(r.sent, packet{to, 
 
 func (r *rig) flush() {
 	for _, result := range r.Flush(r.now) {
-		if _, again := r.results[result.Ticket]; again {
-			panic(fmt.Sprint("a second result for ", result.Ticket))
+		if _, again := r.results[result.Tag]; again {
+			panic(fmt.Sprint("a second result for ", result.Tag))
 		}
-		r.results[result.Ticket] = result.Outcome
+		r.results[result.Tag] = result.Outcome
 	}
 }
 

@@ -34,7 +34,7 @@ func (g *gatewayNode) copyDisk() func() { return func() {} }
 
 func (g *gatewayNode) Flush(now time.Time) {
 	for _, result := range g.Forwarder.Flush(now) {
-		g.clients.answered(result.Ticket, &result.Outcome, receiptOf(&result))
+		g.clients.answered(result.Tag, &result.Outcome, receiptOf(&result))
 	}
 }
 
