@@ -37,5 +37,5 @@ func (a *api) sendAccounts(asker config.Node, argument []byte, w io.Writer) erro
 	if snapshot == nil {
 		return errors.New("that block is not yet known to be final")
 	}
-	return rlp.Encode(w, snapshot.Pieces(pieceRows))
+	return rlp.Encode(w, snapshot.Chunks(pieceRows))
 }

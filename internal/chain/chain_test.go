@@ -77,19 +77,19 @@ func TestALateLegIsDroppedAndTheSendersNextIsVoid(t *testing.T) {
 
 func TestAPongWaitsForItsMark(t *testing.T) {
 	r := newReadyRig(t)
-	r.ping("a", protocol.Cursor{Block: 2, Count: 1})
+	r.ping("a", protocol.Cursor{Block: 2, Next: 1})
 	r.legs(1, 0, alice.pay(0), alice.pay(1))
 	_, pongs := drain[protocol.Pong](r)
 	want(t, "early pongs", len(pongs), 0)
 	r.legs(2, 0, alice.pay(2))
 	to, pongs := drain[protocol.Pong](r)
-	if len(to) != 1 || to[0] != "a" || pongs[0].Sequence != 200 || !slices.Equal(pongs[0].Held, []protocol.Cursor{{Block: 1, Count: 2}, {Block: 2, Count: 1}}) {
+	if len(to) != 1 || to[0] != "a" || pongs[0].Sequence != 200 || !slices.Equal(pongs[0].Held, []protocol.Cursor{{Block: 1, Next: 2}, {Block: 2, Next: 1}}) {
 		t.Fatalf("got %v to %v", pongs, to)
 	}
 }
 
 func TestTheChainChangesItsSource(t *testing.T) {
-	ahead := protocol.Cursor{Block: 1, Count: 1}
+	ahead := protocol.Cursor{Block: 1, Next: 1}
 	for name, c := range map[string]struct {
 		story func(*rig)
 		pulls string
@@ -132,7 +132,7 @@ func TestTheChainPrefersTheLeader(t *testing.T) {
 	})
 	t.Run("and moves its stream back after a gap, without leaving the source", func(t *testing.T) {
 		r := newReadyRig(t)
-		afterGap := &protocol.Legs{After: protocol.Cursor{Block: 1, Count: 1}, Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)}}
+		afterGap := &protocol.Legs{After: protocol.Cursor{Block: 1, Next: 1}, Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)}}
 		r.deliver("a", afterGap)
 		want(t, "pulls", r.pulls(), "pull a")
 		r.run(rewindEvery - tick)
@@ -150,9 +150,9 @@ func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
 	r := newReadyRig(t)
 	for beat := range promise.Position(10) {
 		r.legs(1, beat, alice.pay(uint64(beat)))
-		r.ping("b", protocol.Cursor{Block: 1, Count: beat + 1})
-		r.ping("a", protocol.Cursor{Block: 1, Count: 30 + 3*beat})
-		r.ping("c", protocol.Cursor{Block: 1, Count: 30 + 3*beat})
+		r.ping("b", protocol.Cursor{Block: 1, Next: beat + 1})
+		r.ping("a", protocol.Cursor{Block: 1, Next: 30 + 3*beat})
+		r.ping("c", protocol.Cursor{Block: 1, Next: 30 + 3*beat})
 		if r.run(25 * time.Millisecond); r.feed.source.name != "b" {
 			break
 		}
@@ -163,7 +163,7 @@ func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
 func TestASlowAnswerToAPullBringsNoStorm(t *testing.T) {
 	r := newReadyRig(t)
 	for range 4 * time.Second / (25 * time.Millisecond) {
-		r.pingAll(protocol.Cursor{Block: 9, Count: 1})
+		r.pingAll(protocol.Cursor{Block: 9, Next: 1})
 		r.run(25 * time.Millisecond)
 	}
 	if r.Counts.Pulls < 4 || r.Counts.Pulls > 10 {
@@ -178,7 +178,7 @@ func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
 	r.ping("c", protocol.Cursor{})                                                // is cut off from its leader
 	r.deliver("a", &protocol.Ping{SentMs: uint64(genesisTime.UnixMilli()) + 100}) // lay in the socket
 	r.run(tick)
-	r.ping("a", protocol.Cursor{Block: 1, Count: 1})
+	r.ping("a", protocol.Cursor{Block: 1, Next: 1})
 	r.run(tick)
 	want(t, "sealed", r.sealed(), 0)
 	r.legs(1, 0, alice.pay(0))
@@ -196,7 +196,7 @@ func TestTheChainDoesNotSealRightAfterStandingStill(t *testing.T) {
 			r.run(6 * tick)
 			want(t, "sealed with legs in the sockets", r.sealed(), 0)
 			r.legs(1, 0, alice.pay(0))
-			r.pingAll(protocol.Cursor{Block: 1, Count: 1})
+			r.pingAll(protocol.Cursor{Block: 1, Next: 1})
 			r.run(tick)
 			want(t, "sealed once it has caught up", r.sealed(), 1)
 			wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
@@ -213,7 +213,7 @@ func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
 
 func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
 	legs := func(block promise.BlockNumber, first promise.Position, leading bool) *protocol.Legs {
-		after := protocol.Cursor{Block: block, Count: first}
+		after := protocol.Cursor{Block: block, Next: first}
 		return &protocol.Legs{After: after, Block: block, First: first, Sequence: promise.Sequence(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
 	}
 	apart := func() []any {
@@ -332,7 +332,7 @@ func TestARestartFromAnyCheckpointGivesTheSameState(t *testing.T) {
 					at = protocol.Cursor{Block: at.Block + promise.BlockNumber(skip)}
 				}
 				nonce := min(r.state.accounts.Get(alice.address).Nonce, 10)
-				r.legs(at.Block, at.Count, txs[nonce+rapid.Uint64Range(0, 1).Draw(rt, "gap")], txs[nonce+1])
+				r.legs(at.Block, at.Next, txs[nonce+rapid.Uint64Range(0, 1).Draw(rt, "gap")], txs[nonce+1])
 			},
 			"seal": func(*rapid.T) { r.state.seal(r.Append) },
 			"final": func(rt *rapid.T) {

@@ -43,7 +43,7 @@ func joinLegs(messages []any) (joined []any) {
 }
 
 func continues(legs, earlier *protocol.Legs) bool {
-	start := protocol.Cursor{Block: legs.Block, Count: legs.First}
+	start := protocol.Cursor{Block: legs.Block, Next: legs.First}
 	return start == earlier.End() && legs.After == start && legs.Leading == earlier.Leading
 }
 

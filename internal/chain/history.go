@@ -126,7 +126,7 @@ func (h *history) add(record uint64) error {
 	if e.resume = record + 1; len(h.open) > 0 {
 		e.resume = h.open[0].pieces[0].record
 	}
-	if e.pieces[0].start.Count > 0 { // Pruning took this block's first runs, so history starts after it.
+	if e.pieces[0].start.Next > 0 { // Pruning took this block's first runs, so history starts after it.
 		h.blocks, h.bytes = nil, 0
 		return nil
 	}

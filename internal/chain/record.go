@@ -29,7 +29,7 @@ type head struct {
 func (h head) appendTo(b []byte) []byte {
 	b = append(b, h.kind)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.start.Block))
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(h.start.Count)), h.hashes)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(h.start.Next)), h.hashes)
 }
 
 // size returns where the rest begins.
@@ -38,7 +38,7 @@ func (h head) size() int { return headBytes + int(h.hashes)*common.HashLength }
 func readHead(in *wire.Reader) (h head) {
 	if b := in.Take(headBytes); b != nil {
 		h.kind, h.start.Block = b[0], promise.BlockNumber(binary.BigEndian.Uint64(b[1:]))
-		h.start.Count, h.hashes = promise.Position(binary.BigEndian.Uint32(b[9:])), binary.BigEndian.Uint32(b[13:])
+		h.start.Next, h.hashes = promise.Position(binary.BigEndian.Uint32(b[9:])), binary.BigEndian.Uint32(b[13:])
 	}
 	return h
 }
@@ -90,7 +90,7 @@ func decodeRun(record []byte) (*run, error) {
 // encodeSeal returns the seal of a block whose first inRuns positions lie in earlier records.
 func encodeSeal(header *protocol.Header, inRuns promise.Position, hashes []common.Hash) []byte {
 	rest, _ := rlp.EncodeToBytes(header) // has no field that can fail
-	b := head{sealRecord, protocol.Cursor{Block: header.Number, Count: inRuns}, uint32(len(hashes))}.appendTo(nil)
+	b := head{sealRecord, protocol.Cursor{Block: header.Number, Next: inRuns}, uint32(len(hashes))}.appendTo(nil)
 	for i := range hashes {
 		b = append(b, hashes[i][:]...)
 	}

@@ -115,7 +115,7 @@ type landed struct {
 func (a *api) transactions(e *entry, first, last promise.Position) iter.Seq2[*landed, error] {
 	return func(yield func(*landed, error) bool) {
 		for _, p := range e.pieces {
-			if p.hashes == 0 || p.start.Count+promise.Position(p.hashes) <= first || p.start.Count > last {
+			if p.hashes == 0 || p.start.Next+promise.Position(p.hashes) <= first || p.start.Next > last {
 				continue
 			}
 			r, err := a.history.bodies(e, p)
@@ -126,7 +126,7 @@ func (a *api) transactions(e *entry, first, last promise.Position) iter.Seq2[*la
 			gas := r.gasBefore
 			var parsed ethtx.Tx
 			for i, leg := range r.legs {
-				position := r.start.Count + promise.Position(i)
+				position := r.start.Next + promise.Position(i)
 				if position > last {
 					return
 				}

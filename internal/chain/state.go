@@ -95,7 +95,7 @@ func (s *State) Cursor() protocol.Cursor {
 }
 
 func (b *block) end() protocol.Cursor {
-	return protocol.Cursor{Block: b.Header.Number, Count: promise.Position(len(b.Hashes))}
+	return protocol.Cursor{Block: b.Header.Number, Next: promise.Position(len(b.Hashes))}
 }
 
 func (s *State) rules() *genesis.Chain { return &s.genesis.Chains[s.chain] }
@@ -222,7 +222,7 @@ func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 
 func (s *State) endRun(b *block, r *run, record uint64) {
 	b.Header.StateDigest = r.digest
-	if r.start.Count == 0 {
+	if r.start.Next == 0 {
 		b.first, s.open = record, append(s.open, b)
 		b.Hashes = slices.Grow(b.Hashes, len(s.head().Hashes)) // It will likely be about as full as the last.
 	}
@@ -239,7 +239,7 @@ func (s *State) seal(write func(record []byte) uint64) {
 	}
 	b.Header.ParentHash, b.Header.TxRoot = parent.hash, protocol.TxRoot(b.Hashes)
 	b.hash, s.sealed = b.Header.Hash(), append(s.sealed, b)
-	b.resume = write(encodeSeal(&b.Header, b.end().Count, nil)) + 1
+	b.resume = write(encodeSeal(&b.Header, b.end().Next, nil)) + 1
 	if len(s.open) > 0 {
 		b.resume = s.open[0].first
 	}

@@ -180,7 +180,7 @@ func (c *cluster) deliver(l letter) {
 	switch m := l.message.(type) {
 	case *protocol.Legs:
 		c.held = slices.DeleteFunc(c.held, func(held protocol.Cursor) bool { return held.Block == m.Block })
-		c.held = append(c.held, protocol.Cursor{Block: m.Block, Count: m.First + promise.Position(len(m.Txs))})
+		c.held = append(c.held, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
 	case *protocol.Ping:
 		chain := g.ChainByName(l.to)
 		pong := &protocol.Pong{ID: m.ID, ChainMs: uint64(nowMs), Sealed: g.BlockAt(chain, nowMs)}
@@ -261,7 +261,7 @@ func (c *cluster) promisedBlocks() (blocks []promise.BlockNumber) {
 // were sent. They must have left before the block sealed.
 func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 	c.t.Helper()
-	want := protocol.Cursor{Block: block, Count: promise.Position(c.frames)}
+	want := protocol.Cursor{Block: block, Next: promise.Position(c.frames)}
 	for _, r := range c.replicas {
 		if mark := r.book.CommitCursor(0); !r.gone && mark != want {
 			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, mark, want)

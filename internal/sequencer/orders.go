@@ -78,7 +78,7 @@ func (s *Sequencer) planOverride(gates []admission.BlockWindow) *admission.Overr
 
 func (s *Sequencer) fetchAccounts() {
 	for chain := range s.chains {
-		if block, wanted := s.book.Wanted(chain); wanted && s.serving.fetched[chain] != block {
+		if block, wanted := s.book.AccountsWanted(chain); wanted && s.serving.fetched[chain] != block {
 			s.serving.fetched[chain] = block
 			s.host.FetchAccounts(chain, block)
 		}

@@ -268,7 +268,7 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	if gate := r.gate(0, 0); gate.First != open+1 || gate.Healthy {
 		t.Fatalf("with a slot's work unacknowledged, the gate is %+v; block %d was open", gate, open)
 	}
-	r.answerPings(protocol.Cursor{Block: open, Count: 2})
+	r.answerPings(protocol.Cursor{Block: open, Next: 2})
 	if gate := r.gate(0, 0); gate.First != open || !gate.Healthy {
 		t.Fatalf("with every leg acknowledged, the gate is %+v; block %d was open", gate, open)
 	}

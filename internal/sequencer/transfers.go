@@ -63,7 +63,7 @@ func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) erro
 	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
 		err := h.Call(context.Background(), func() {
 			chain := h.Net.Genesis.ChainByName(asker.Name)
-			if current = h.sequencer.Replica.Current() && !h.sequencer.book.Adopting(chain); current {
+			if current = h.sequencer.Replica.Current() && !h.sequencer.book.ImportingAccounts(chain); current {
 				block, snapshot = h.sequencer.book.FinalAccounts(chain)
 			}
 		})

@@ -134,8 +134,8 @@ func (s *Snapshot) Write(w io.Writer) error {
 	return err
 }
 
-// Pieces is Write into one or more parts of at most that many accounts, each of which Merge can read.
-func (s *Snapshot) Pieces(accounts uint32) (pieces [][]byte) {
+// Chunks is Write into one or more parts of at most that many accounts, each of which Merge can read.
+func (s *Snapshot) Chunks(accounts uint32) (pieces [][]byte) {
 	startPiece := func(left int) {
 		pieces = append(pieces, binary.AppendUvarint(nil, uint64(min(left, int(accounts)))))
 	}

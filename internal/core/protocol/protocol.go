@@ -178,12 +178,12 @@ type SignedBatch struct {
 // A Cursor is a place in a chain's stream of legs: Count legs of Block, and everything before them.
 type Cursor struct {
 	Block promise.BlockNumber
-	Count promise.Position
+	Next  promise.Position
 }
 
 // Compare orders cursors along the stream.
 func (c Cursor) Compare(d Cursor) int {
-	return cmp.Or(cmp.Compare(c.Block, d.Block), cmp.Compare(c.Count, d.Count))
+	return cmp.Or(cmp.Compare(c.Block, d.Block), cmp.Compare(c.Next, d.Next))
 }
 
 // Ping goes from every caught-up sequencer to every chain, many times a second. The chain answers once its own
@@ -326,7 +326,7 @@ type ChainFinality struct {
 // A Inclusion says which positions of a final block hold a transaction: the first Count, less the Voids.
 type Inclusion struct {
 	Block promise.BlockNumber
-	Count promise.Position
+	End   promise.Position
 	Voids []promise.Position
 }
 
@@ -342,7 +342,7 @@ type ForwardedAction struct {
 
 // End returns where a chain's stream stands after these legs.
 func (l *Legs) End() Cursor {
-	return Cursor{Block: l.Block, Count: l.First + promise.Position(len(l.Txs))}
+	return Cursor{Block: l.Block, Next: l.First + promise.Position(len(l.Txs))}
 }
 
 // PayloadBytes returns about how large a message is, for those that can be large. For the others it returns 0.

@@ -75,8 +75,8 @@ func (f *fold) takeRollups(b *record.Block) {
 		if t.Final = r; r.Count() == 0 {
 			continue
 		}
-		landing := protocol.Inclusion{Block: r.Header.Number, Count: promise.Position(r.Count())}
-		for position := range landing.Count {
+		landing := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count())}
+		for position := range landing.End {
 			if r.At(position) == (common.Hash{}) {
 				landing.Voids = append(landing.Voids, position)
 			}

@@ -53,7 +53,7 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.WantVerdict(moved, 2, 0b11)
 	g.EndBlocksUntil(8)
 	wantBooks(g, books{escrow: 940, bond: 2000, alice: 60})
-	if got, want := g.View().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, Count: 2, Voids: []promise.Position{1}}}; !reflect.DeepEqual(got, want) {
+	if got, want := g.View().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("Quay's landings are %v, want %v", got, want)
 	}
 }

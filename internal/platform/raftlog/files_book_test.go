@@ -52,7 +52,7 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 		}
 		if index > 1 {
 			final := promise.BlockNumber(index - 1)
-			inclusions := []protocol.Inclusion{{Block: final, Count: 1}}
+			inclusions := []protocol.Inclusion{{Block: final, End: 1}}
 			status.Chains[0] = protocol.ChainFinality{Final: final, After: final - 1, Inclusions: inclusions}
 		}
 		entry := admission.Entry{ElapsedMs: 8000, Settlement: status}

@@ -66,7 +66,7 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 				final := (ms+3000-uint64(i%2)*1000)/2000 - 1
 				entry.Settlement.Chains[i].Final = promise.BlockNumber(final)
 				if count := promise.Position(counts[[2]uint64{uint64(i), final}]); count > 0 {
-					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: promise.BlockNumber(final), Count: count}}
+					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: promise.BlockNumber(final), End: count}}
 				}
 			}
 		}

@@ -252,7 +252,7 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 
 	onCredit := spend{from: 2, value: genesis.Ether(1)}
 	r.refused(refusal.InsufficientFunds, r.request(onCredit))
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
 	r.at(r.promised(onCredit).Legs[0], 6, 0)
 }
 
@@ -276,7 +276,7 @@ func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 	halted := r.promised(spend{chain: quay, from: 3})
 	r.refused(refusal.CollateralExhausted, r.request(spend{chain: quay, from: 4}))
 
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 3})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 3})
 	for r.Height < halted.Deadline {
 		if reserved := r.Reserved(); reserved.Uint64() != plainPenalty {
 			t.Fatalf("%s reserved at height %d", reserved.Dec(), r.Height)
@@ -295,13 +295,13 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r.promised(spend{from: 2})
 	r.gates[ferrow].First = 6
 	r.promised(spend{from: 2, nonce: 1})
-	r.gates[ferrow] = BlockWindow{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Count: 1}}}
+	r.gates[ferrow] = BlockWindow{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Next: 1}}}
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, nonce: 2}))
 	r.promised(spend{from: 1, nonce: 1}, spend{chain: quay, from: 2})
 
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, to: 1}))
-	r.finalize(ferrow, protocol.Inclusion{Block: 6, Count: 2, Voids: []promise.Position{0}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 6, End: 2, Voids: []promise.Position{0}})
 	r.promised(spend{from: 2, to: 1}, spend{from: 1, nonce: 2})
 
 	r.gates[ferrow].First = 0
@@ -311,7 +311,7 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	r := newRig(t)
 	first := r.promised(spend{from: 1})
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
 	r.apply(Entry{ElapsedMs: 60_000})
 	r.save(0)
 	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: first.RequestID}))
@@ -339,7 +339,7 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 3, Voids: []promise.Position{1}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 3, Voids: []promise.Position{1}})
 	r.adopt(3, 2) // too soon: block 7 may yet hold a lost promise
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.view.Chains[ferrow].Final = 7
@@ -360,7 +360,7 @@ func (r *rig) adopt(senders ...byte) {
 	for _, sender := range senders {
 		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
 	}
-	pieces := table.Snapshot().Pieces(1)
+	pieces := table.Snapshot().Chunks(1)
 	for i, piece := range pieces {
 		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
 		r.refused(refusal.Unavailable, &protocol.Request{Kind: protocol.KindNonce, Chain: ferrow})
@@ -374,7 +374,7 @@ func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{last, 0}}})
 	c := &r.view.Chains[ferrow]
 	for c.Final = last; len(c.Inclusions) < protocol.MaxInclusions; {
-		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: promise.BlockNumber(last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions))), Count: 1})
+		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: promise.BlockNumber(last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions))), End: 1})
 	}
 	r.apply(Entry{Settlement: &r.view})
 	r.adopt(bytes.Repeat([]byte{1}, last-first+1)...)
@@ -406,7 +406,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			c.Final = max(c.Final+1, 5)
 			r.gates[chain].First = max(r.gates[chain].First, c.Final+1)
 			if count := counts[place{chain, c.Final}]; count > 0 {
-				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, Count: promise.Position(count - missed(count))})
+				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, End: promise.Position(count - missed(count))})
 			}
 			r.view.Height, r.view.Recorded = r.view.Height+1, r.NextSequence-1
 			both(Entry{Settlement: &r.view, ElapsedMs: 9000})

@@ -79,7 +79,7 @@ func TestLargePenaltiesHaveAQuarterOfTheBudgetAndNeedAHealthyChain(t *testing.T)
 	r.offers(ferrow, 0)
 	r.offers(quay, topLarge)
 
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 325})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 325})
 	r.apply(Entry{ElapsedMs: largeTurnoverMs})
 	r.sells("large penalties after those were honored", r.buyAll(largePrice, ferrow), 25)
 }
@@ -88,8 +88,8 @@ func TestALossCountsAgainstOnlyItsChainUntilThatHasBeenHealthyForLong(t *testing
 	r := newBudgetRig(t)
 	r.sells("bundles", r.buyAll(ordinaryPrice, ferrow, quay), 300)
 	r.gates[ferrow].Healthy = false
-	r.finalize(quay, protocol.Inclusion{Block: 5, Count: 300})
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 110, Voids: []promise.Position{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
+	r.finalize(quay, protocol.Inclusion{Block: 5, End: 300})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 110, Voids: []promise.Position{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
 	for range 20 {
 		r.settleView()
 	}
@@ -129,7 +129,7 @@ func TestPenaltiesPaidAtTheDeadlineStayInTheBudget(t *testing.T) {
 		r.settleView()
 	}
 	r.sells("penalties while the block is not final", r.buyAll(ordinaryPrice, ferrow), 0)
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 300})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 300})
 	r.sells("penalties once it has become final too late", r.buyAll(ordinaryPrice, ferrow), 0)
 }
 

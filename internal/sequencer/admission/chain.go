@@ -144,7 +144,7 @@ func (c *chain) pass(gate *BlockWindow) {
 		if b.Number > max(gate.Known, c.Final) && b.Number <= gate.Due {
 			var held promise.Position
 			if i := slices.IndexFunc(gate.Held, func(h protocol.Cursor) bool { return h.Block == b.Number }); i >= 0 {
-				held = gate.Held[i].Count
+				held = gate.Held[i].Next
 			}
 			c.doubtFrom(b, held)
 		}
@@ -171,11 +171,11 @@ func (c *chain) settle(view *protocol.ChainFinality, height uint64) {
 			continue
 		}
 		b := c.block(landing.Block)
-		if b == nil || landing.Count > b.legs.count { // Someone else has written there: see Override.
+		if b == nil || landing.End > b.legs.count { // Someone else has written there: see Override.
 			tail, _ := c.tail()
 			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, tail)
 		} else {
-			b.Landed, b.Voids = landing.Count, landing.Voids
+			b.Landed, b.Voids = landing.End, landing.Voids
 		}
 	}
 	for _, b := range c.blocks {

@@ -52,7 +52,7 @@ func (h *history) oneIn(n int) bool { return h.random.IntN(n) == 0 }
 // step applies one entry, or the few of an adoption, and checks the answers against the model.
 func (h *history) step() {
 	for chain := range h.chains {
-		if _, wanted := h.Wanted(chain); wanted {
+		if _, wanted := h.AccountsWanted(chain); wanted {
 			h.apply(Entry{AccountsChunk: &AccountsChunk{Chain: uint8(chain), First: true, Last: true, Accounts: []byte{0}}})
 			h.nonces[chain] = nil
 		}
@@ -139,11 +139,11 @@ func (h *history) land(chain int, b *block) protocol.Inclusion {
 	if h.nonces[chain] == nil {
 		h.nonces[chain] = map[common.Address]uint64{}
 	}
-	landing, faulty := protocol.Inclusion{Block: b.Number, Count: b.legs.count}, h.oneIn(4)
+	landing, faulty := protocol.Inclusion{Block: b.Number, End: b.legs.count}, h.oneIn(4)
 	if faulty {
-		landing.Count = promise.Position(1 + h.random.Uint32N(uint32(landing.Count)))
+		landing.End = promise.Position(1 + h.random.Uint32N(uint32(landing.End)))
 	}
-	for position := range landing.Count {
+	for position := range landing.End {
 		l := b.legs.at(position)
 		var tx ethtx.Tx
 		if err := tx.Parse(l.raw); err != nil {
@@ -188,7 +188,7 @@ func (r *rig) allLegs(chain, maxBytes int) (blocks []protocol.Legs) {
 			r.Fatalf("the legs from position %d of block %d leave a gap", m.First, m.Block)
 		}
 		joined.Txs, joined.Sequence = append(joined.Txs, m.Txs...), m.Sequence
-		after = protocol.Cursor{Block: m.Block, Count: promise.Position(len(joined.Txs))}
+		after = protocol.Cursor{Block: m.Block, Next: promise.Position(len(joined.Txs))}
 	}
 	return blocks
 }

@@ -20,9 +20,9 @@ const rulesVersion = 4
 // An Entry is one step of the sequencers' log: requests, and all that the leader knew of the world when it ordered
 // them. Nothing else enters a decision.
 type Entry struct {
-	ElapsedMs uint64 // on the leader's monotonic clock since its last entry
-	Stale     bool   // the view of settlement is too old to set deadlines by
-	Windows   Gates  // by chain; empty in an entry that only says what is Decided
+	ElapsedMs uint64       // on the leader's monotonic clock since its last entry
+	Stale     bool         // the view of settlement is too old to set deadlines by
+	Windows   BlockWindows // by chain; empty in an entry that only says what is Decided
 
 	// Decided is the index up to which earlier entries are decided as the log stands.
 	Decided uint64
@@ -49,11 +49,11 @@ type BlockWindow struct {
 	Held       []protocol.Cursor
 }
 
-// Gates are most of an entry's header, so they are decoded without reflection.
-type Gates []BlockWindow
+// BlockWindows are most of an entry's header, so they are decoded without reflection.
+type BlockWindows []BlockWindow
 
 // DecodeRLP reads what RLP makes of a list of Gate.
-func (g *Gates) DecodeRLP(in *rlp.Stream) error {
+func (g *BlockWindows) DecodeRLP(in *rlp.Stream) error {
 	raw, err := in.Raw()
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (g *Gates) DecodeRLP(in *rlp.Stream) error {
 	if err != nil || count > genesis.MaxChains {
 		return wire.ErrMalformed
 	}
-	*g = make(Gates, count)
+	*g = make(BlockWindows, count)
 	for i := range *g {
 		var fields []byte
 		fields, list, err = rlp.SplitList(list)
@@ -115,7 +115,7 @@ func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
 	if listErr != nil || blockErr != nil || countErr != nil || count > math.MaxUint32 || len(fields) > 0 {
 		return cursor, nil, wire.ErrMalformed
 	}
-	return protocol.Cursor{Block: promise.BlockNumber(block), Count: promise.Position(count)}, rest, nil
+	return protocol.Cursor{Block: promise.BlockNumber(block), Next: promise.Position(count)}, rest, nil
 }
 
 // An Override is an operator's decision to go on although promises may have been lost. It steps over every

@@ -13,7 +13,7 @@ import (
 )
 
 func FuzzGatesDecodeAsByReflection(f *testing.F) {
-	held := []protocol.Cursor{{Block: 7, Count: math.MaxUint32}, {Block: 300}}
+	held := []protocol.Cursor{{Block: 7, Next: math.MaxUint32}, {Block: 300}}
 	for _, gates := range [][]BlockWindow{nil, {{}}, {{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}}} {
 		encoded, _ := rlp.EncodeToBytes(gates)
 		f.Add(encoded)
@@ -24,7 +24,7 @@ func FuzzGatesDecodeAsByReflection(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var got Gates
+		var got BlockWindows
 		var want []BlockWindow
 		err := rlp.DecodeBytes(data, &got)
 		wellFormed := rlp.DecodeBytes(data, &want) == nil && len(want) <= genesis.MaxChains

@@ -27,9 +27,9 @@ func FuzzEntry(f *testing.F) {
 		r := busyRig(t)
 		fuzztest.LimitAllocations(t, frame, func() {
 			_, _ = DecodeEntry(frame)
-			r.gates[ferrow] = BlockWindow{First: promise.BlockNumber(first), SealHeight: first, Known: promise.BlockNumber(known), Due: promise.BlockNumber(due), Held: []protocol.Cursor{{Block: 5, Count: promise.Position(held)}}}
+			r.gates[ferrow] = BlockWindow{First: promise.BlockNumber(first), SealHeight: first, Known: promise.BlockNumber(known), Due: promise.BlockNumber(due), Held: []protocol.Cursor{{Block: 5, Next: promise.Position(held)}}}
 			r.apply(Entry{Frames: [][]byte{frame}})
-			r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: promise.Position(landed)})
+			r.finalize(ferrow, protocol.Inclusion{Block: 5, End: promise.Position(landed)})
 		})
 		before := r.Fingerprint()
 		r.save(0)
@@ -49,7 +49,7 @@ func FuzzCheckpoint(f *testing.F) {
 		f.Add(in.Data, r.join(in.Streams[accountsStream]), r.join(in.Streams[statementsStream]), r.log[2])
 	}
 	addSeed()
-	r.finalize(ferrow, protocol.Inclusion{Block: 5, Count: 2, Voids: []promise.Position{0}})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 2, Voids: []promise.Position{0}})
 	addSeed()
 	r.promised(spend{from: 3})
 	head := r.captureHead()

@@ -74,7 +74,7 @@ func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
 	for _, block := range c.blocks {
 		var first promise.Position
 		if block.Number == after.Block {
-			first = after.Count
+			first = after.Next
 		}
 		if block.Number >= after.Block && block.Number > c.Final && first < block.legs.count {
 			legs += uint64(block.legs.count - first)
@@ -91,7 +91,7 @@ func (b *Book) CommitCursor(chain int) protocol.Cursor {
 		return protocol.Cursor{}
 	}
 	last := blocks[len(blocks)-1]
-	return protocol.Cursor{Block: last.Number, Count: last.legs.count}
+	return protocol.Cursor{Block: last.Number, Next: last.legs.count}
 }
 
 // Legs returns about maxBytes of a chain's legs after a cursor, all of one block, or nil if there are none.
@@ -100,7 +100,7 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 	for _, block := range c.blocks {
 		m := protocol.Legs{After: after, Block: block.Number}
 		if block.Number == after.Block {
-			m.First = after.Count
+			m.First = after.Next
 		}
 		if block.Number < after.Block || block.Number <= c.Final || m.First >= block.legs.count {
 			continue
@@ -144,10 +144,10 @@ func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *ac
 	return 0, nil
 }
 
-// Adopting reports whether the book has given up a chain's accounts, and waits for the chain's own.
-func (b *Book) Adopting(chain int) bool { return b.chains[chain].Adopting }
+// ImportingAccounts reports whether the book has given up a chain's accounts, and waits for the chain's own.
+func (b *Book) ImportingAccounts(chain int) bool { return b.chains[chain].Adopting }
 
-// Wanted reports whether it is time for an Adoption, and returns the block that must be final in it.
-func (b *Book) Wanted(chain int) (block promise.BlockNumber, wanted bool) {
+// AccountsWanted reports whether it is time for an Adoption, and returns the block that must be final in it.
+func (b *Book) AccountsWanted(chain int) (block promise.BlockNumber, wanted bool) {
 	return b.chains[chain].Closed, b.chains[chain].readyToAdopt()
 }

@@ -117,12 +117,12 @@ func (j *judge) checkOrder(all []*promised) {
 			epoch = p.receipt.Batch.Epoch
 		}
 		for k, leg := range p.Legs {
-			at, end := protocol.Cursor{Block: leg.BlockNumber, Count: leg.Position}, ends[leg.ChainID]
+			at, end := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}, ends[leg.ChainID]
 			follows := slices.ContainsFunc(p.Legs[:k], func(l promise.Leg) bool { return l.ChainID == leg.ChainID })
 			if at.Compare(end) < 0 || follows && at != end {
 				j.violate(InOrder, "promise %d has position %v, after %v", p.Sequence, at, end)
 			}
-			ends[leg.ChainID] = protocol.Cursor{Block: at.Block, Count: at.Count + 1}
+			ends[leg.ChainID] = protocol.Cursor{Block: at.Block, Next: at.Next + 1}
 		}
 	}
 }

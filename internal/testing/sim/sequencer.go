@@ -109,7 +109,7 @@ func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
 		}
 		snapshot := state.AccountsAfter(block)
 		if snapshot != nil {
-			pieces = snapshot.Pieces(uint32(1 + s.random.IntN(16)))
+			pieces = snapshot.Chunks(uint32(1 + s.random.IntN(16)))
 			s.note("accounts adopted")
 		}
 		return snapshot != nil
