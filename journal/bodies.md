@@ -1,14 +1,27 @@
 # Ordering digests instead of bodies
 
-**Problem.** The leader takes in every body and sends it out twice. At 200,000 requests a second that is 130 MB/s in and
-400 out, with the answers and some of the chains' legs, on machines whose tunnels give about that much.
+We tried having gateways send request bodies to all sequencers, so that the leader replicates only digests. The design
+gained nothing at the target load and cost CPU, so we removed it, and the leader replicates whole entries. This decision
+still holds, and [a second trial](scale.md#ordering-digests-again) on a later version came to the same choice.
 
-**The design** (commit `bc83917`, `spread_bodies = true`; since removed). A gateway sends each frame to all sequencers. The leader
-sends its followers the entry with a SHA-256 in place of each frame, and they put it together again before they fsync. A follower
-that lacks a frame after 20 ms drops the message, and gets whole entries for 2 s. The log and its safety are untouched.
+## The problem
 
-**Measured** on 8-core virtual machines, one for each sequencer and gateway, with steady.json's traffic for 20 or 30 s (60 at the first
-rate). Each pair ran back to back on the same machines; which one led was left to chance. Every audit was clean.
+The leader receives every body and sends it out twice. At 200,000 requests a second the leader receives 130 MB/s and
+sends 400 MB/s, including the answers and some of the chains' legs. The network tunnels of our machines carry only about
+that much.
+
+## The design that we tried
+
+The design is in commit `bc83917`, behind `spread_bodies = true`, and has since been removed. A gateway sends each frame
+to all sequencers. The leader sends its followers the entry with a SHA-256 digest in place of each frame, and each
+follower reassembles the entry before it fsyncs. A follower that still lacks a frame after 20 ms drops the message, and
+receives whole entries for the next 2 s. The log and its safety are unchanged.
+
+## Measurements
+
+Each sequencer and each gateway had its own 8-core virtual machine. The load was steady.json's traffic for 20 or 30 s,
+and for 60 s at the first rate. The two runs of each pair ran back to back on the same machines, and which machine led
+was left to chance. Every audit was clean. "Plain" means that the leader replicates whole entries.
 
 | requests a second, gateways | plain: p50, and p99 of the worst 10 s | digests | sequencers' cores |
 | --- | --- | --- | --- |
@@ -22,16 +35,18 @@ rate). Each pair ran back to back on the same machines; which one led was left t
 | 200,000, 4, with rarer checkpoints, as in the next row | 84, 530; 93% served | 26, 1,851; 92% served | 6.2, 6.7 |
 | 200,000, 16, 30 million accounts | 28, 236; **all served** | 33, 272; 93% served | |
 
-It halves what the leader sends (244 to 118 MB/s at 120,000), and has a gateway send each body three times.
+The design halves what the leader sends (from 244 to 118 MB/s at 120,000 requests a second), but a gateway sends each
+body three times.
 
-**Choice: plain.** Digests win a few milliseconds around 80,000, in all three runs, but by less than the machines vary. They gain
-nothing at the target load, cost a quarter more CPU on the sequencers, and make a follower's acknowledgement wait for the slowest
-gateway's link. At 200,000 they move the wall and do not remove it: each replica still takes in and fsyncs every body, and the followers, which also feed
-the chains, are then as busy as the leader. A bare TCP echo between two of the machines had a p99 of 7 to 9 ms at that load, and
-a receipt needs three such round trips.
+## The choice: whole entries
 
-**What would remove it** is to keep bodies off the sequencers altogether, on stores that scale out and from which the chains pull.
-Admission would then trust a gateway's summary of each transaction, and a promise would need two durable writes in turn. We did not
-build that.
+Digests won a few milliseconds around 80,000 requests a second in all three runs, but by less than the machines vary.
+They gain nothing at the target load, and they cost a quarter more CPU on the sequencers. They also make a follower's
+acknowledgement wait for the slowest gateway's link. At 200,000 a second, digests move the bottleneck but do not remove
+it. Each replica still receives and fsyncs every body, and the followers, which also send legs to the chains, are then
+as busy as the leader. At that load a bare TCP echo between two of the machines had a p99 of 7 to 9 ms, and a receipt
+needs three such round trips.
 
-[A second trial](scale.md#ordering-digests-again), on a later version, came to the same choice.
+**To remove the bottleneck**, bodies would have to stay off the sequencers altogether, on stores that scale out and from
+which the chains pull. Admission would then have to trust a gateway's summary of each transaction, and a promise would
+need two durable writes, one after the other. We did not build that.

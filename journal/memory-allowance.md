@@ -1,39 +1,50 @@
 # Who gets the memory
 
-**Problem.** A node had one allowance of 1,024 MiB, of which an address could take a quarter, and it refused whoever came
-when that was gone. An independent audit filled it from five addresses with 14 MB of unfinished messages, or with idle
-subscriptions. Every call but a small promise then failed, and the oracles stood still. Connections had the same flaw.
-And a gateway was one address at the other nodes, so one user could spend its allowance there for all.
+Each connection has a small amount of memory of its own, and when the shared pool is full, a node evicts from the
+address that holds the most. Nodes identify themselves to each other's public ports with a signed node token. These
+decisions still hold.
 
-`TestHoardersShutNobodyOut` hoards in six ways, from five addresses of which one is the nodes' own. All six failed before.
+## The problem
 
-**The cause** is "first come, first served" for something that can be held. A smaller share for each address, or a shorter
-timeout, only changes how many addresses it takes.
+A node had one memory allowance of 1,024 MiB for its clients, of which one address could take a quarter. When the
+allowance was used up, the node refused whoever came next. An independent audit filled the allowance from five
+addresses, with 14 MB of unfinished messages or with idle subscriptions. Every call except a small request for a promise
+then failed, and the oracles stalled. The limit on connections had the same flaw. In addition, the other nodes saw a
+gateway as one address, so one user could use up the gateway's allowance at those nodes for all users.
 
-**Options.**
+`TestHoardersShutNobodyOut` hoards resources in six ways, from five addresses, one of which is the nodes' own. All six
+cases failed on the old code.
+
+**The cause** is that a resource which can be held was given out first come, first served. A smaller share for each
+address, or a shorter timeout, would only change how many addresses an attacker needs.
+
+## The options
 
 | option | chosen | why |
 | --- | --- | --- |
 | A second pool for small calls | no | Slow small calls fill it. |
 | 96 KiB that belong to each connection | yes | A small call shares nothing, and takes no shared lock. The limit on connections bounds the sum. |
-| A full pool evicts from the address that has most | yes | One mechanism serves memory, connections and relayed calls. |
-| Charge for values when they are parsed | yes | A comma booked 80 bytes that nobody used yet. |
+| A full pool evicts from the address that holds the most | yes | One mechanism serves memory, connections and relayed calls. |
+| Charge for values when they are parsed | yes | Before, each comma was charged 80 bytes that were not in use yet. |
 | Charge an idle subscription nothing | no | Its 384 KiB also bound how many subscriptions poll the oracles. |
-| Know the nodes by their addresses | no | On one machine, or behind NAT, a stranger has the same. |
+| Know the nodes by their addresses | no | On one machine, or behind NAT, an unauthenticated client has the same address. |
 | A shared secret for the nodes | no | It is one more file to ship, and a hostile chain could use it at settlement. |
 | The nodes' HTTP over the peer ports | no | Oracles have none. |
-| A pass, signed with the node's key for one receiver | yes | It needs no new file, and is checked once. |
+| A node token, signed with the node's key for one receiver | yes | It needs no new file, and is checked once. |
 
-Within an address, the largest holding goes first. One that is younger than a second counts in part, and never evicts
-itself. So a large honest message gets past thousands of small holdings at its own address. Size times age, without that
-second as a bound, was the first version. By arithmetic it would evict an honest subscription of an hour before a hoarder's 48 MiB of a second.
+Within an address, the largest holding is evicted first. A holding that is younger than a second counts only in part,
+and never evicts itself. So a large honest message gets past thousands of small holdings at its own address. The first
+version ranked holdings by size times age, without the cap of one second on the age. By our calculation, that version
+would evict an honest subscription that is an hour old before a hoarder's 48 MiB that is a second old.
 
-A plain HTTP port no longer limits how often an address dials. The limit let a stranger shut out its whole address, and a
-connection without TLS costs about as much as a request.
+A plain HTTP port no longer limits how often an address may dial. That limit let one unauthenticated client shut out its
+whole address, and a connection without TLS costs only about as much as a request.
 
-**Measured** at one gateway with the load test's limits, on 32 shared cores, in one run. The hoarders are on five addresses,
-and each comes back 200 ms after it is cut off. For 3 s an honest client asks in turn for `keelhaul_network`, `eth_chainId`,
-a subscription and a call of 2 MiB, each on a new connection.
+## Measurements
+
+We measured one gateway with the load test's limits, on 32 shared cores, in one run. The hoarders are on five addresses,
+and each hoarder comes back 200 ms after it is cut off. For 3 s, an honest client repeatedly makes four calls, each on a
+new connection: `keelhaul_network`, `eth_chainId`, a subscription and a call of 2 MiB.
 
 | hoarders | failed, at a fresh address | failed, at a hoarder's address | slowest, ms |
 | --- | --- | --- | --- |
@@ -43,12 +54,17 @@ a subscription and a call of 2 MiB, each on a new connection.
 | 8,000 with 100 KiB unfinished | 0 of 444 | 32 of 360 | 125 |
 | 12,000 idle WebSockets | 0 of 36 | 0 of 32 | 128 |
 
-The gateway's resident memory reached 2.8 GiB. The 32 were evictions; which calls they hit was not recorded.
+The gateway's resident memory reached 2.8 GiB. The 32 failures were evictions, and we did not record which calls they
+hit.
 
-**What failed.** In the first such run, a call took 9 s beside the slow relayed calls, and then the gateway accepted no
-connection for two minutes. Go's HTTP client goes on dialling when its call is cancelled, so each evicted call to the
-paused chain kept a file descriptor. Now the dial ends with the call, and both symptoms are gone.
+## What failed
 
-**Open.** A flood of resent wallet transactions can still get new ones from the *same* address refused, as in failure 33 of
-[the last check](runs/final.md). That is shedding, which weighs by address. The public `address_rate` keeps one address far
-below overload, but the probe was not run again.
+In the first such run, a call took 9 s beside the slow relayed calls, and then the gateway accepted no connection for
+two minutes. Go's HTTP client goes on dialling after its call is cancelled, so each evicted call to the paused chain
+kept a file descriptor. Now the dial ends with the call, and both symptoms are gone.
+
+## What is left open
+
+A flood of resent wallet transactions can still get new transactions from the *same* address refused, as in failure 33
+of [the last check of the first version](runs/final.md). The cause is load shedding, which weighs clients by address.
+The `address_rate` for public networks keeps one address far below overload, but we did not run that probe again.

@@ -1,7 +1,10 @@
 # What was taken from other designs
 
-We read about commitment games, multi-chain commitments and preconfirmations before designing. None of the systems
-was run or measured by us. We found none that signs a position, makes it durable first and pays when it is wrong.
+Before designing Keelhaul, we read about commitment games, multi-chain commitments and preconfirmations. This file lists
+what we took from each system and what we left, and those choices still hold. We did not run or measure any of the
+systems.
+
+We found no system that signs a position, makes the promise durable first, and pays when the promise is broken.
 
 | from | taken | left, and why |
 | --- | --- | --- |
@@ -17,10 +20,16 @@ was run or measured by us. We found none that signs a position, makes it durable
 | op-conductor | one promiser on Raft | replicating only whole blocks, so promises of the open block die with the leader |
 | Sunlight, Tessera | one signature over a batch's root | batching by timer |
 
-**Multi-chain commitments.** We found proposals for synchronous commitments, and no implemented receipt that names
-several chains. Atomic inclusion cannot be forced on chains that seal by themselves. So Keelhaul promises it and
-prices it: one statement for all legs, one verdict, the whole penalty if any leg misses. One sequence over all chains
-gives the other half of "synchronous": two bundles stand in the same order on every chain that they share.
+## Multi-chain commitments
 
-**Penalty farming** was the attack that shaped most rules. Whoever sees a lag before the sequencer can buy penalties
-at a tenth of their value. Hence the gate that closes on delay, the recovering sender, and the exposure caps.
+We found proposals for synchronous commitments across chains, but no implemented receipt that names several chains.
+Atomic inclusion cannot be forced on chains that seal their blocks independently. So Keelhaul promises atomic inclusion
+and puts a price on failure: there is one statement for all legs and one verdict, and the whole penalty is paid if any
+leg misses. A single sequence over all chains gives the other half of "synchronous": two bundles are in the same order
+on every chain that they share.
+
+## Penalty farming
+
+Penalty farming was the attack that shaped most rules. Whoever sees a chain lag before the sequencer does can buy
+promises that will break, for a tenth of their penalties. That is why a chain's block window closes when its delay
+grows, why a sender is refused with `sender_recovering` after a missed leg, and why exposure is capped.
