@@ -25,8 +25,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.Stale(), f.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(f.Methods()))
-	f.Measure(n.Metrics)
-	return f.Beside(ctx, n, idle{}, func(ctx context.Context) error { return follow(ctx, f, n.Net, n.Logger) })
+	f.RegisterMetrics(n.Metrics)
+	return f.RunWithNode(ctx, n, idle{}, func(ctx context.Context) error { return follow(ctx, f, n.Net, n.Logger) })
 }
 
 // follow stays with one member for as long as it has news.
@@ -36,7 +36,7 @@ func follow(ctx context.Context, f *verdictstore.Store, network *config.Network,
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
 		before, askedAt := f.Head().Height, time.Now()
-		greeting, err := f.Pull(ctx, verdictstore.OverHTTP(network.Locate(members[i]).URL()), patience)
+		greeting, err := f.Pull(ctx, verdictstore.HTTPSource(network.Locate(members[i]).URL()), patience)
 		if errors.Is(err, verdictstore.ErrDisk) {
 			return err
 		}

@@ -89,7 +89,7 @@ func (d *desk) submit(ctx context.Context, action *record.Action) error {
 		}
 		fairqueue.Wait(ctx, func() {
 			select {
-			case <-head.Passed:
+			case <-head.Superseded:
 			case <-ctx.Done():
 			}
 		})

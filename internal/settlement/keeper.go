@@ -42,10 +42,10 @@ func newKeeper(n *node.Node, follower *verdictstore.Store, log *raftlog.Files, p
 	return &keeper{Store: follower, node: n, log: log, peers: peers, cuts: make(chan *PendingBlock, verdictstore.MaxLag), stopped: make(chan struct{})}
 }
 
-// Keep holds up the loop only when the queue is full, as while the log is replayed: after a power cut, the log
+// WriteBlock holds up the loop only when the queue is full, as while the log is replayed: after a power cut, the log
 // may be the only place that has those blocks. During a fetch, a cut that is dropped is fetched too.
-func (k *keeper) Keep(cut *PendingBlock) {
-	defer k.Skip(cut.Number)
+func (k *keeper) WriteBlock(cut *PendingBlock) {
+	defer k.SkipTo(cut.Number)
 	if cut.Number <= k.Head().Height || k.fetching.Load() && len(k.cuts) == cap(k.cuts) {
 		return
 	}
@@ -55,14 +55,14 @@ func (k *keeper) Keep(cut *PendingBlock) {
 	}
 }
 
-func (k *keeper) Skip(height uint64) { k.height.Store(height) }
+func (k *keeper) SkipTo(height uint64) { k.height.Store(height) }
 
-func (k *keeper) View() *protocol.SettlementStatus { return k.Head().SettlementStatus }
+func (k *keeper) SettlementStatus() *protocol.SettlementStatus { return k.Head().SettlementStatus }
 
-func (k *keeper) Secure(height uint64) error {
+func (k *keeper) WaitDurable(height uint64) error {
 	for head := k.Head(); head.Height < height; head = k.Head() {
 		select {
-		case <-head.Passed:
+		case <-head.Superseded:
 		case <-k.stopped:
 			return node.ErrStopped
 		}
@@ -70,14 +70,14 @@ func (k *keeper) Secure(height uint64) error {
 	return k.Sync()
 }
 
-func (k *keeper) Obtain(height uint64) error {
+func (k *keeper) FetchDurable(height uint64) error {
 	if !k.running.Load() {
 		return nil
 	}
 	k.wanted.Store(height)
 	for head := k.Head(); head.Height < height; head = k.Head() {
 		select {
-		case <-head.Passed:
+		case <-head.Superseded:
 		case <-time.After(obtainPatience):
 			return errors.New("the blocks behind the checkpoint do not arrive")
 		}
@@ -118,7 +118,7 @@ func (k *keeper) add(cut *PendingBlock) error {
 	copies := make([]recordstore.Copy, len(cut.origins))
 	for i, o := range cut.origins {
 		copies[i] = o.Copy
-		copies[i].Place = k.log.Locate(o.entry, o.BytesIn(b))
+		copies[i].Location = k.log.Locate(o.entry, o.BytesIn(b))
 	}
 	return k.Add(b, copies...)
 }

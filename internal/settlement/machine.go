@@ -70,26 +70,26 @@ type origin struct {
 	entry            raftlog.EntryID
 }
 
-// A Keeper turns cuts into the record, off the loop.
-type Keeper interface {
-	// Keep takes each cut in order. After a restart, it may be given some again.
-	Keep(cut *PendingBlock)
-	// Skip says that the cuts up to height will not be given, and must come from other members.
-	Skip(height uint64)
-	// Secure waits until the record is durable up to height. It is called off the loop.
-	Secure(height uint64) error
-	// Obtain is Secure for a peer's checkpoint, whose blocks have to be fetched. It may give up. At a start, when
+// A BlockWriter turns cuts into the record, off the loop.
+type BlockWriter interface {
+	// WriteBlock takes each cut in order. After a restart, it may be given some again.
+	WriteBlock(cut *PendingBlock)
+	// SkipTo says that the cuts up to height will not be given, and must come from other members.
+	SkipTo(height uint64)
+	// WaitDurable waits until the record is durable up to height. It is called off the loop.
+	WaitDurable(height uint64) error
+	// FetchDurable is Secure for a peer's checkpoint, whose blocks have to be fetched. It may give up. At a start, when
 	// the checkpoint is the member's own, it does nothing.
-	Obtain(height uint64) error
-	// View returns the game after the last block that was kept, with all its landings.
-	View() *protocol.SettlementStatus
+	FetchDurable(height uint64) error
+	// SettlementStatus returns the game after the last block that was kept, with all its landings.
+	SettlementStatus() *protocol.SettlementStatus
 }
 
 // A Machine is the replicated state: the end of the record, and the block in the making.
 type Machine struct {
 	state
 	genesis *genesis.Genesis
-	keeper  Keeper
+	keeper  BlockWriter
 	actions map[common.Hash]bool // of the open block
 	last    raftlog.EntryID      // the last entry that was applied
 	applied uint64               // entries, since this process started
@@ -118,7 +118,7 @@ type chainEnd struct {
 }
 
 // NewMachine returns the state at the genesis.
-func NewMachine(g *genesis.Genesis, keeper Keeper) *Machine {
+func NewMachine(g *genesis.Genesis, keeper BlockWriter) *Machine {
 	m := &Machine{genesis: g, keeper: keeper, actions: map[common.Hash]bool{}, partialOrigins: make([][]origin, len(g.Chains))}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {
@@ -238,7 +238,7 @@ func (m *Machine) cut(timeMs uint64) {
 	m.Open, m.Hashes = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}, 0
 	clear(m.actions)
 	m.markCut()
-	m.keeper.Keep(cut)
+	m.keeper.WriteBlock(cut)
 }
 
 // markCut notes the state for the next checkpoint.
@@ -254,7 +254,7 @@ func (m *Machine) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	}
 	s := m.atCut
 	return m.cutEntry, func([]*checkpoint.Appender) ([]byte, []uint64, error) {
-		if err := m.keeper.Secure(s.Height); err != nil {
+		if err := m.keeper.WaitDurable(s.Height); err != nil {
 			return nil, nil, err
 		}
 		data, err := rlp.EncodeToBytes(&s)
@@ -275,7 +275,7 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		return nil, fmt.Errorf("settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it", s.Version, len(s.Chains))
 	}
 	// With a checkpoint, a member says that it holds all that came before. That has to be true of the blocks too.
-	if err := m.keeper.Obtain(s.Height); err != nil {
+	if err := m.keeper.FetchDurable(s.Height); err != nil {
 		return nil, err
 	}
 	return func() {
@@ -283,6 +283,6 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		clear(m.partialOrigins)
 		clear(m.actions)
 		m.markCut()
-		m.keeper.Skip(s.Height)
+		m.keeper.SkipTo(s.Height)
 	}, nil
 }

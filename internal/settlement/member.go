@@ -99,7 +99,7 @@ func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 // Flush applies what is committed, and on the leader starts the next entry.
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
-	folded, height := m.machine.keeper.View().Height, m.machine.Height
+	folded, height := m.machine.keeper.SettlementStatus().Height, m.machine.Height
 	m.ready = m.log.CaughtUp() && (folded >= height || m.ready && folded+verdictstore.MaxLag >= height)
 	if !m.log.Leading() {
 		if height != m.height {
@@ -221,7 +221,7 @@ func (m *Member) draftPieces() (pieces []piece) {
 
 // view adds what the machine holds to the fold's view, and leaves out the landings that the asker knows.
 func (m *Member) view(known []promise.BlockNumber) *protocol.SettlementStatus {
-	view := *m.machine.keeper.View()
+	view := *m.machine.keeper.SettlementStatus()
 	view.Accepted, view.Chains = m.machine.next()-1, slices.Clone(view.Chains)
 	for chain := range view.Chains {
 		c := &view.Chains[chain]

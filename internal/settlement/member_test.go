@@ -65,13 +65,13 @@ func (l rigLog) Flush(time.Time) {
 	l.pending = nil
 }
 
-func (r *rig) Send(_ string, message any)       { r.sent = append(r.sent, message) }
-func (r *rig) Skip(uint64)                      {}
-func (r *rig) Secure(uint64) error              { return nil }
-func (r *rig) Obtain(uint64) error              { return nil }
-func (r *rig) View() *protocol.SettlementStatus { return &r.view }
+func (r *rig) Send(_ string, message any)                   { r.sent = append(r.sent, message) }
+func (r *rig) SkipTo(uint64)                                {}
+func (r *rig) WaitDurable(uint64) error                     { return nil }
+func (r *rig) FetchDurable(uint64) error                    { return nil }
+func (r *rig) SettlementStatus() *protocol.SettlementStatus { return &r.view }
 
-func (r *rig) Keep(cut *PendingBlock) {
+func (r *rig) WriteBlock(cut *PendingBlock) {
 	if r.cuts = append(r.cuts, cut); !r.stuck {
 		r.view.Height = cut.Number
 	}

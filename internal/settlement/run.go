@@ -71,13 +71,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	methods := follower.Methods()
 	maps.Copy(methods, desk.methods())
 	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))
-	follower.ServeFeed(n.Mux)
-	follower.Measure(n.Metrics)
+	follower.ServeRecord(n.Mux)
+	follower.RegisterMetrics(n.Metrics)
 	n.Gauge("keelhaul_settlement_leader", "1 if this member leads.", nil, node.OneIf(log.Leading))
 	n.Gauge("keelhaul_settlement_backlog_blocks", "Blocks that are cut, and that this member has yet to store and judge.", nil,
 		func() float64 { return max(0, float64(member.height)-float64(follower.Head().Height)) })
 	offerTransfers(n, follower)
-	return follower.Beside(ctx, n, gate{member, follower}, keeper.run)
+	return follower.RunWithNode(ctx, n, gate{member, follower}, keeper.run)
 }
 
 // A gate lets the follower answer exactly while the member is ready.
@@ -97,7 +97,7 @@ func offerTransfers(n *node.Node, follower *verdictstore.Store) {
 		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {
 			return transport.ErrForbidden
 		}
-		return follower.Feed(w, from)
+		return follower.WriteStream(w, from)
 	})
 	n.Transport.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
 		var span struct{ From, To promise.BlockNumber }

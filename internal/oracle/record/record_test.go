@@ -54,7 +54,7 @@ func TestNoByteOfABlockCanChangeUnnoticed(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(blockAt(f, 1, 2).Bytes[headerSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = ReadFrame(bufio.NewReader(bytes.NewReader(body)))
+		_, _ = ReadChunk(bufio.NewReader(bytes.NewReader(body)))
 		sum := sha256.Sum256(body)
 		b, err := Decode(slices.Concat([]byte{Version}, make([]byte, headerSize-1-sha256.Size), sum[:], body))
 		if err != nil {

@@ -16,8 +16,8 @@ const (
 	trustedBytes  = 16 << 20 // how much a frame's length alone can make a reader allocate
 )
 
-// WriteFrame writes p with its length. Feeds and archive files are runs of frames.
-func WriteFrame(w io.Writer, p []byte) error {
+// WriteChunk writes p with its length. Feeds and archive files are runs of frames.
+func WriteChunk(w io.Writer, p []byte) error {
 	if _, err := w.Write(wire.AppendUint(nil, uint64(len(p)))); err != nil {
 		return err
 	}
@@ -25,8 +25,8 @@ func WriteFrame(w io.Writer, p []byte) error {
 	return err
 }
 
-// ReadFrame reads what WriteFrame wrote. It returns io.EOF only between frames.
-func ReadFrame(r *bufio.Reader) ([]byte, error) {
+// ReadChunk reads what WriteFrame wrote. It returns io.EOF only between frames.
+func ReadChunk(r *bufio.Reader) ([]byte, error) {
 	length, err := binary.ReadUvarint(r)
 	if err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 type Copy struct {
 	Rollup         int // its index in the block, or OfStatements
 	Offset, Length int // within those hashes or statements
-	Place          disk.Location
+	Location       disk.Location
 }
 
 // OfStatements is the Rollup of a Copy of statements.
@@ -32,7 +32,7 @@ func splitAtCopies(b *record.Block, copies []Copy) (parts []disk.Part) {
 	inOrder := func(x, y Copy) int { return x.startIn(b) - y.startIn(b) }
 	at := 0
 	for _, c := range slices.SortedFunc(slices.Values(copies), inOrder) {
-		parts = append(parts, disk.Part{Bytes: b.Bytes[at:c.startIn(b)]}, disk.Part{Bytes: c.BytesIn(b), Location: c.Place})
+		parts = append(parts, disk.Part{Bytes: b.Bytes[at:c.startIn(b)]}, disk.Part{Bytes: c.BytesIn(b), Location: c.Location})
 		at = c.startIn(b) + c.Length
 	}
 	return append(parts, disk.Part{Bytes: b.Bytes[at:]})

@@ -70,7 +70,7 @@ func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, record
 		return nil, 0, nil
 	}
 	place, recordedAt := uint64(sequence-s.indexes[i].First), s.first+uint64(i)
-	marks := s.indexes[i].Marks[place/record.StatementsPerOffset:]
+	marks := s.indexes[i].StatementOffsets[place/record.StatementsPerOffset:]
 	run, err := s.read(recordedAt, marks[0], marks[1]-marks[0])
 	if err != nil {
 		return nil, 0, err
@@ -99,7 +99,7 @@ func (s *Store) Statements(sequence promise.Sequence, most uint64) (body *record
 	x, recordedAt := &s.indexes[i], s.first+uint64(i)
 	start := uint64(max(sequence, x.First) - x.First)
 	end := min(start+most, x.Count)
-	from, to := x.Marks[start/record.StatementsPerOffset], x.Marks[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
+	from, to := x.StatementOffsets[start/record.StatementsPerOffset], x.StatementOffsets[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
 	run, err := s.read(recordedAt, from, to-from)
 	if err != nil {
 		return nil, 0, err

@@ -36,13 +36,13 @@ type Store struct {
 }
 
 type index struct {
-	TimeMs  uint64
-	First   promise.Sequence
-	Count   uint64
-	Size    uint32 // of the block
-	Marks   []uint32
-	Rollups []rollup
-	Retired []record.Verdict
+	TimeMs           uint64
+	First            promise.Sequence
+	Count            uint64
+	Size             uint32 // of the block
+	StatementOffsets []uint32
+	Rollups          []rollup
+	Retired          []record.Verdict
 
 	start uint32 // of the block within the log's record
 }
@@ -117,7 +117,7 @@ func (s *Store) Append(b *record.Block, ruling *record.BlockVerdicts, copies ...
 	if b.Number != s.log.Next() {
 		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
 	}
-	x := index{TimeMs: b.TimeMs, First: b.First, Count: b.Count, Size: uint32(len(b.Bytes)), Marks: b.StatementOffsets, Retired: ruling.Retired}
+	x := index{TimeMs: b.TimeMs, First: b.First, Count: b.Count, Size: uint32(len(b.Bytes)), StatementOffsets: b.StatementOffsets, Retired: ruling.Retired}
 	for i := range b.Rollups {
 		r := &b.Rollups[i]
 		x.Rollups = append(x.Rollups, rollup{r.Header.ChainID, r.Header.Number, b.Number, b.HashOffsets[i], r.Count()})

@@ -98,7 +98,7 @@ func (s *State) checkMove(m *record.OperatorTx) (done bool, err error) {
 	switch {
 	case !m.SignedBy(s.Genesis, s.genesis.Operator):
 		return false, refusal.BadSignature.Because("a move is signed by the operator, %s", s.genesis.Operator)
-	case m.Digest(s.Genesis) == s.LastMove:
+	case m.Digest(s.Genesis) == s.LastOperatorTx:
 		return true, nil
 	case m.Nonce != s.Nonce:
 		return false, refusal.Malformed.Because("the operator's next move has nonce %d, not %d", s.Nonce, m.Nonce)
@@ -167,7 +167,7 @@ func (f *fold) takeConflict(proof *record.Conflict) {
 }
 
 func (f *fold) takeMove(m *record.OperatorTx) {
-	f.Nonce, f.LastMove = f.Nonce+1, m.Digest(f.Genesis)
+	f.Nonce, f.LastOperatorTx = f.Nonce+1, m.Digest(f.Genesis)
 	switch m.Kind {
 	case record.DepositEscrow:
 		f.Ledger.DepositEscrow(m.Amount)

@@ -17,8 +17,8 @@ import (
 // slashShare is one over the part of the genesis bond that one pair of conflicting batches costs.
 const slashShare = 100
 
-// Accepts reports why b cannot be the next block, if it cannot.
-func (s *State) Accepts(b *record.Block) error {
+// CheckNextBlock reports why b cannot be the next block, if it cannot.
+func (s *State) CheckNextBlock(b *record.Block) error {
 	if b.Number != s.Height+1 || b.ParentHash != s.Hash {
 		return fmt.Errorf("block %d with parent %s does not follow block %d, %s", b.Number, b.ParentHash, s.Height, s.Hash)
 	}
@@ -40,7 +40,7 @@ func (s *State) Accepts(b *record.Block) error {
 // ApplyBlock advances the state by b. The history holds the blocks before b, at least to the horizon, and is not asked
 // about later ones. If it fails to answer, the state is spoilt and must be restored from a checkpoint.
 func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdicts, error) {
-	if err := s.Accepts(b); err != nil {
+	if err := s.CheckNextBlock(b); err != nil {
 		return nil, err
 	}
 	s.Height, s.Hash, s.Recorded = b.Number, b.Hash, b.First+promise.Sequence(b.Count)-1
@@ -81,7 +81,7 @@ func (f *fold) takeRollups(b *record.Block) {
 				landing.Voids = append(landing.Voids, position)
 			}
 		}
-		t.Landings = append(t.Landings[max(0, len(t.Landings)+1-protocol.MaxInclusions):], landing)
+		t.Inclusions = append(t.Inclusions[max(0, len(t.Inclusions)+1-protocol.MaxInclusions):], landing)
 	}
 }
 

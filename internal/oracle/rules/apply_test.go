@@ -38,9 +38,9 @@ func wantCheck(g *rulestest.Game, a *record.Action, wantDone bool, want error) {
 
 func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	kept := g.Log(g.Promise(10, 6, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
-	voided := g.Log(g.Promise(20, 6, g.Leg(rulestest.Ferrow, 1, 1, 3), g.Leg(rulestest.Quay, 1, 1, 4)))
-	moved := g.Log(g.Promise(40, 6, g.Leg(rulestest.Ferrow, 1, 2, 5), g.Leg(rulestest.Quay, 1, 2, 6)))
+	kept := g.AddStatement(g.Promise(10, 6, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
+	voided := g.AddStatement(g.Promise(20, 6, g.Leg(rulestest.Ferrow, 1, 1, 3), g.Leg(rulestest.Quay, 1, 1, 4)))
+	moved := g.AddStatement(g.Promise(40, 6, g.Leg(rulestest.Ferrow, 1, 2, 5), g.Leg(rulestest.Quay, 1, 2, 6)))
 	g.Seal(rulestest.Ferrow, 1, 3, 9, 5)
 	g.EndBlock()
 	g.WantVerdict(kept, 0, 0)
@@ -53,15 +53,15 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.WantVerdict(moved, 2, 0b11)
 	g.EndBlocksUntil(8)
 	wantBooks(g, books{escrow: 940, bond: 2000, alice: 60})
-	if got, want := g.View().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}}}; !reflect.DeepEqual(got, want) {
+	if got, want := g.SettlementStatus().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("Quay's landings are %v, want %v", got, want)
 	}
 }
 
 func TestAHaltedChainIsPaidForAtTheDeadlineEvenIfTheLegLandsLater(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	late := g.Log(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
-	justInTime := g.Log(g.Promise(10, 4, g.Leg(rulestest.Quay, 1, 1, 3)))
+	late := g.AddStatement(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1), g.Leg(rulestest.Quay, 1, 0, 2)))
+	justInTime := g.AddStatement(g.Promise(10, 4, g.Leg(rulestest.Quay, 1, 1, 3)))
 	g.Seal(rulestest.Ferrow, 1)
 	g.EndBlocksUntil(2)
 	g.WantVerdict(late, 0, 0)
@@ -77,9 +77,9 @@ func TestALateStatementIsJudgedOnEvidenceWithinTheHorizon(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	g.Seal(rulestest.Ferrow, 1, 2)
 	g.EndBlocksUntil(15)
-	within := g.Log(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	within := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
 	g.EndBlock()
-	beyond := g.Log(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 2)))
+	beyond := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 2)))
 	g.EndBlock()
 	g.WantVerdict(within, 16, 0)
 	g.WantVerdict(beyond, 17, 1)
@@ -94,7 +94,7 @@ func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 				g.Seal(rulestest.Ferrow)
 				for g.Height < 50 {
 					if g.Height+1 == statementAt {
-						g.Log(p)
+						g.AddStatement(p)
 					}
 					if g.Height+1 >= claimAt && g.Height%2 != claimAt%2 {
 						g.EndBlock(g.ClaimOf(p), g.ClaimOf(p))
@@ -138,7 +138,7 @@ func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
 
 func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	recorded := g.Log(g.Promise(900, 4, g.Leg(rulestest.Quay, 1, 0, 1)))
+	recorded := g.AddStatement(g.Promise(900, 4, g.Leg(rulestest.Quay, 1, 0, 1)))
 	hidden := g.Promise(2500, 1, g.Leg(rulestest.Ferrow, 1, 0, 2))
 	g.EndBlock(g.ClaimOf(hidden))
 	wantCheck(g, g.ClaimOf(recorded), true, nil)
@@ -152,7 +152,7 @@ func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T
 
 func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	first := g.Log(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	first := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
 	second := g.Promise(30, 5, g.Leg(rulestest.Ferrow, 1, 0, 2))
 	honest := g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 3))
 	wantCheck(g, g.ConflictOf(first, first), false, refusal.NoConflict)
@@ -176,9 +176,9 @@ func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
 	wantCheck(g, g.OperatorTxOf(record.Withdraw, 1001, common.Address{}), false, refusal.Malformed)
 	withdrawal := g.OperatorTxOf(record.Withdraw, 1000, common.Address{})
 	hidden := g.Promise(100, 11, g.Leg(rulestest.Ferrow, 1, 0, 1))
-	g.Log(g.Promise(200, 20, g.Leg(rulestest.Quay, 1, 0, 2)))
+	g.AddStatement(g.Promise(200, 20, g.Leg(rulestest.Quay, 1, 0, 2)))
 	g.EndBlock(withdrawal, withdrawal)
-	if backing := g.View().Escrow; !backing.IsZero() {
+	if backing := g.SettlementStatus().Escrow; !backing.IsZero() {
 		t.Fatalf("%v of an announced withdrawal still backs promises", backing)
 	}
 	g.EndBlocksUntil(15)
@@ -224,7 +224,7 @@ func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
 	for range 3 {
 		p := g.Promise(0, 0, g.Leg(rulestest.Ferrow, 0, math.MaxUint32, 0))
 		p.Penalty.SetAllOne()
-		g.Log(p)
+		g.AddStatement(p)
 	}
 	forever := g.Promise(1, math.MaxUint64, promise.Leg{ChainID: 1, BlockNumber: math.MaxUint64})
 	forever.Sequence = math.MaxUint64
@@ -242,11 +242,11 @@ func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
 
 func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	p := g.Log(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	p := g.AddStatement(g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 0, 1)))
 	hidden := g.Promise(10, 3, g.Leg(rulestest.Ferrow, 1, 1, 2))
 	g.EndBlock(g.ClaimOf(hidden))
 	g.EndBlocksUntil(30)
-	g.Log(hidden)
+	g.AddStatement(hidden)
 	g.EndBlock()
 	must(t, g.Store.Prune(g.OldestNeeded(), 0, 0))
 	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); !errors.Is(err, refusal.Pruned) {
@@ -264,7 +264,7 @@ func BenchmarkFold(b *testing.B) {
 		b.StopTimer()
 		for i := range promise.Position(40_000) {
 			legs := []promise.Leg{g.Leg(rulestest.Ferrow, promise.BlockNumber(g.Height+4), i, 1), g.Leg(rulestest.Quay, promise.BlockNumber(g.Height+3), i/3, 1)}
-			g.Log(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
+			g.AddStatement(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
 		}
 		g.Seal(rulestest.Ferrow, slices.Repeat([]byte{1}, 40_000)...)
 		g.Seal(rulestest.Quay, slices.Repeat([]byte{1}, 13_334)...)

@@ -21,9 +21,9 @@ func tempDir(t *rapid.T) string {
 	return dir
 }
 
-func newLiar(t *rapid.T) (l *rulestest.Liar, blocks int) {
+func newLiar(t *rapid.T) (l *rulestest.RandomPlayer, blocks int) {
 	draw := func(n int) int { return rapid.IntRange(0, n-1).Draw(t, "") }
-	return &rulestest.Liar{Game: rulestest.NewGame(t, rulestest.SmallGenesis(), tempDir(t)), Draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
+	return &rulestest.RandomPlayer{Game: rulestest.NewGame(t, rulestest.SmallGenesis(), tempDir(t)), Draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
 }
 
 func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
@@ -57,7 +57,7 @@ func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 	})
 }
 
-func wantEveryPenaltyPaidOrOwedOnce(l *rulestest.Liar) {
+func wantEveryPenaltyPaidOrOwedOnce(l *rulestest.RandomPlayer) {
 	if l.Pending > 0 || !l.Ledger.Reserved.IsZero() || !l.Ledger.Unbacked.IsZero() {
 		l.T.Fatalf("after every deadline, %d promises are open, and the totals are %+v", l.Pending, l.Ledger.Totals)
 	}
@@ -102,7 +102,7 @@ func announces(ruling *record.BlockVerdicts, v *record.Verdict) bool {
 func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l, blocks := newLiar(t)
-		frugal, store := rules.NewState(l.Rules), rulestest.NewStore(t, tempDir(t))
+		frugal, store := rules.NewState(l.Config), rulestest.NewStore(t, tempDir(t))
 		for range blocks {
 			l.PlayBlock()
 			b, err := record.Decode(l.Blocks[l.Height-1].Bytes)
@@ -114,7 +114,7 @@ func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
 			if !bytes.Equal(frugal.Checkpoint(), l.Checkpoint()) {
 				t.Fatalf("the states differ after block %d", l.Height)
 			}
-			frugal, err = rules.Restore(l.Rules, frugal.Checkpoint())
+			frugal, err = rules.Restore(l.Config, frugal.Checkpoint())
 			must(t, err)
 		}
 	})

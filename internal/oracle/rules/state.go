@@ -63,9 +63,9 @@ type saved struct {
 	Tracked []*tracked // in the order of their arrival
 	Slashes []slash    // that wait for their victims to be paid
 
-	Signers  []signer
-	Nonce    uint64      // of the operator's next move
-	LastMove common.Hash // the digest of its last
+	Signers        []signer
+	Nonce          uint64      // of the operator's next move
+	LastOperatorTx common.Hash // the digest of its last
 
 	Tally
 }
@@ -78,8 +78,8 @@ type Tally struct {
 
 // A tip is the end of one chain.
 type tip struct {
-	Final    record.Rollup // whole, so that it outlives pruning
-	Landings []protocol.Inclusion
+	Final      record.Rollup // whole, so that it outlives pruning
+	Inclusions []protocol.Inclusion
 }
 
 // A tracked promise is one that is remembered by its hash, because a search of the promise log within the horizon
@@ -164,13 +164,13 @@ func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 	return newState(g, c.State, c.Slashed), nil
 }
 
-// View returns what sequencers and chains need to know, with all the landings. It shares nothing that changes.
-func (s *State) View() *protocol.SettlementStatus {
+// SettlementStatus returns what sequencers and chains need to know, with all the landings. It shares nothing that changes.
+func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
 	view := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header
-		view.Chains = append(view.Chains, protocol.ChainFinality{Final: header.Number, FinalHash: header.Hash(), Inclusions: slices.Clone(s.Chains[i].Landings)})
+		view.Chains = append(view.Chains, protocol.ChainFinality{Final: header.Number, FinalHash: header.Hash(), Inclusions: slices.Clone(s.Chains[i].Inclusions)})
 	}
 	for _, signer := range s.Signers {
 		if signer.LastDeadline == active {

@@ -68,7 +68,7 @@ func (a ArchiveFile) read(yield func(*record.Block) error) error {
 }
 
 func readBlock(r *bufio.Reader) (*record.Block, error) {
-	frame, err := record.ReadFrame(r)
+	frame, err := record.ReadChunk(r)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func writeArchiveFile(store *recordstore.Store, dir string, first, last uint64) 
 		for size := 0; size < archiveBytes && file.Last < last; file.Last++ {
 			b, err := store.Block(file.Last + 1)
 			if err == nil {
-				err = record.WriteFrame(w, b.Bytes)
+				err = record.WriteChunk(w, b.Bytes)
 			}
 			if err != nil {
 				return err

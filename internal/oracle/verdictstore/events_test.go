@@ -64,7 +64,7 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 			if i%3 == 0 {
 				p.Beneficiary = rulestest.Reporter
 			}
-			logged = append(logged, g.Log(p))
+			logged = append(logged, g.AddStatement(p))
 		}
 	}
 	log(2500)

@@ -14,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 )
 
-// A Greeting opens a feed, in which one follower passes the record to another. Blocks follow, up to Height.
-type Greeting struct {
+// A StreamHeader opens a feed, in which one follower passes the record to another. Blocks follow, up to Height.
+type StreamHeader struct {
 	Height uint64
 	Ready  bool // the sender has caught up with settlement
 	// Rebuild is not 0 if the block that was asked for is pruned. Then a checkpoint at Height comes first, the
@@ -26,9 +26,9 @@ type Greeting struct {
 // A Source opens a feed that starts at a block, and gives it to read.
 type Source func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error
 
-// Feed writes the record from a block on. Even a follower that is not ready may feed: its blocks are final.
-func (f *Store) Feed(w io.Writer, from uint64) error {
-	greeting, checkpoint := Greeting{Ready: f.Ready()}, []byte(nil)
+// WriteStream writes the record from a block on. Even a follower that is not ready may feed: its blocks are final.
+func (f *Store) WriteStream(w io.Writer, from uint64) error {
+	greeting, checkpoint := StreamHeader{Ready: f.Ready()}, []byte(nil)
 	from = max(from, 1)
 	err := f.inspect(func(s *rules.State) error {
 		greeting.Height = s.Height
@@ -38,10 +38,10 @@ func (f *Store) Feed(w io.Writer, from uint64) error {
 		return nil
 	})
 	if err == nil {
-		err = record.WriteFrame(w, record.Encode(&greeting))
+		err = record.WriteChunk(w, record.Encode(&greeting))
 	}
 	if err == nil && checkpoint != nil {
-		err = record.WriteFrame(w, checkpoint)
+		err = record.WriteChunk(w, checkpoint)
 	}
 	for number := from; err == nil && number <= greeting.Height; number++ {
 		err = f.feedBlock(w, number, checkpoint != nil)
@@ -52,7 +52,7 @@ func (f *Store) Feed(w io.Writer, from uint64) error {
 func (f *Store) feedBlock(w io.Writer, number uint64, withRuling bool) error {
 	encoded, err := f.store.Encoded(number)
 	if err == nil {
-		err = record.WriteFrame(w, encoded)
+		err = record.WriteChunk(w, encoded)
 	}
 	if err != nil || !withRuling {
 		return err
@@ -61,13 +61,13 @@ func (f *Store) feedBlock(w io.Writer, number uint64, withRuling bool) error {
 	if err != nil {
 		return err
 	}
-	return record.WriteFrame(w, record.Encode(ruling))
+	return record.WriteChunk(w, record.Encode(ruling))
 }
 
 // Pull takes what a source has beyond the follower's head, and gives up when the source is silent for patience.
 // A follower that turns out to be more than MaxLag behind stops being ready. Unless the error wraps ErrDisk, it is
 // the source's fault, and another may be tried.
-func (f *Store) Pull(ctx context.Context, source Source, patience time.Duration) (greeting Greeting, err error) {
+func (f *Store) Pull(ctx context.Context, source Source, patience time.Duration) (greeting StreamHeader, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(patience, cancel)
@@ -98,7 +98,7 @@ func (f *Store) Pull(ctx context.Context, source Source, patience time.Duration)
 }
 
 // rebuild replaces everything with a checkpoint and the blocks behind it. After a failure the follower is empty.
-func (f *Store) rebuild(in feed, greeting Greeting) error {
+func (f *Store) rebuild(in feed, greeting StreamHeader) error {
 	checkpoint, err := in.frame()
 	if err != nil {
 		return err
@@ -164,7 +164,7 @@ type feed struct {
 func (in feed) frame() ([]byte, error) {
 	in.silence.Reset(in.patience)
 	defer in.silence.Stop()
-	return record.ReadFrame(in.reader)
+	return record.ReadChunk(in.reader)
 }
 
 func (in feed) decode(into any) error {

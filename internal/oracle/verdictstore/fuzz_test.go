@@ -21,13 +21,13 @@ import (
 // shortGame ends with promises open, claimed and in conflict.
 func shortGame(f *testing.F) (g *rulestest.Game, frames []byte) {
 	g = rulestest.NewGame(f, rulestest.SmallGenesis(), f.TempDir())
-	logged, hidden := g.Log(g.Promise(10, 4, g.Leg(rulestest.Ferrow, 2, 0, 1))), g.Promise(5000, 2, g.Leg(rulestest.Ferrow, 2, 0, 2))
+	logged, hidden := g.AddStatement(g.Promise(10, 4, g.Leg(rulestest.Ferrow, 2, 0, 1))), g.Promise(5000, 2, g.Leg(rulestest.Ferrow, 2, 0, 2))
 	g.Seal(rulestest.Ferrow, 1, 0)
 	g.EndBlock(g.ConflictOf(logged, hidden))
 	g.EndBlock(g.OperatorTxOf(record.Withdraw, 5, rulestest.Alice))
 	var out bytes.Buffer
 	for _, b := range g.Blocks {
-		must(f, record.WriteFrame(&out, b.Bytes))
+		must(f, record.WriteChunk(&out, b.Bytes))
 	}
 	return g, out.Bytes()
 }
@@ -38,12 +38,12 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(g.Checkpoint())
 	f.Fuzz(func(t *testing.T, image []byte) {
 		fuzztest.LimitAllocations(t, image, func() {
-			s, err := rules.Restore(g.Rules, image)
+			s, err := rules.Restore(g.Config, image)
 			for i := 0; err == nil && i < 4; i++ {
 				var b *record.Block
 				if b, err = record.Seal(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
 					_, err = s.ApplyBlock(b, g.Store)
-					s.View()
+					s.SettlementStatus()
 				}
 			}
 		})
@@ -54,9 +54,9 @@ func FuzzFeed(f *testing.F) {
 	g, frames := shortGame(f)
 	for _, rebuild := range []uint64{0, 1} {
 		var feed bytes.Buffer
-		must(f, record.WriteFrame(&feed, record.Encode(&Greeting{Height: g.Height, Rebuild: rebuild})))
+		must(f, record.WriteChunk(&feed, record.Encode(&StreamHeader{Height: g.Height, Rebuild: rebuild})))
 		if rebuild > 0 {
-			must(f, record.WriteFrame(&feed, g.Checkpoint()))
+			must(f, record.WriteChunk(&feed, g.Checkpoint()))
 		}
 		f.Add(append(feed.Bytes(), frames...))
 	}
@@ -82,7 +82,7 @@ func FuzzArchive(f *testing.F) {
 			return err
 		}))
 		fuzztest.LimitAllocations(t, content, func() {
-			state, _, err := Replay{Genesis: g.Rules, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
+			state, _, err := Replay{Genesis: g.Config, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
 			if bytes.Equal(content, frames) && (err != nil || state.Digest != g.Digest) {
 				t.Fatalf("the intact archive gives %v", err)
 			}

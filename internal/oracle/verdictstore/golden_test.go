@@ -57,13 +57,13 @@ func goldenLine(b *record.Block, ruling *record.BlockVerdicts) string {
 
 func writeGolden(t *testing.T) {
 	g := rulestest.PlayedGame(t, goldenRecord.Last)
-	genesis, err := json.MarshalIndent(g.Rules, "", "  ")
+	genesis, err := json.MarshalIndent(g.Config, "", "  ")
 	must(t, err)
 	var digests []byte
 	must(t, disk.WriteFile(goldenRecord.Path, func(w io.Writer) error {
 		for i, b := range g.Blocks {
 			digests = fmt.Appendln(digests, goldenLine(b, g.Verdicts[i]))
-			must(t, record.WriteFrame(w, b.Bytes))
+			must(t, record.WriteChunk(w, b.Bytes))
 		}
 		return nil
 	}))
@@ -82,7 +82,7 @@ func FuzzFold(f *testing.F) {
 	store := rulestest.NewStore(f, f.TempDir())
 	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
 		state := rules.NewState(rulestest.SmallGenesis())
-		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.Accepts(b) == nil {
+		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.CheckNextBlock(b) == nil {
 			_, err = state.ApplyBlock(b, store)
 			must(t, err)
 		}

@@ -24,8 +24,8 @@ func PollWait(g *genesis.Genesis) time.Duration {
 	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
 }
 
-// ServeFeed offers the record to anyone, at GET /record/v1?from=N.
-func (f *Store) ServeFeed(mux *http.ServeMux) {
+// ServeRecord offers the record to anyone, at GET /record/v1?from=N.
+func (f *Store) ServeRecord(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+feedPath, func(w http.ResponseWriter, r *http.Request) {
 		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
 		if err != nil {
@@ -35,7 +35,7 @@ func (f *Store) ServeFeed(mux *http.ServeMux) {
 		if head := f.Head(); head.Height < from {
 			fairqueue.Wait(r.Context(), func() {
 				select {
-				case <-head.Passed:
+				case <-head.Superseded:
 				case <-time.After(PollWait(f.genesis)):
 				case <-r.Context().Done():
 				}
@@ -46,7 +46,7 @@ func (f *Store) ServeFeed(mux *http.ServeMux) {
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		if f.Feed(impatient{w}, from) != nil {
+		if f.WriteStream(impatient{w}, from) != nil {
 			panic(http.ErrAbortHandler) // so that the reader sees a broken answer, not a short one
 		}
 	})
@@ -62,8 +62,8 @@ func (w impatient) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// OverHTTP returns the feed of the node at url.
-func OverHTTP(url string) Source {
+// HTTPSource returns the feed of the node at url.
+func HTTPSource(url string) Source {
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?from=%d", url, feedPath, from), nil)
 		if err != nil {

@@ -7,9 +7,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// Beside runs the node while work keeps the follower up to date. When either ends it ends the other, and closes
+// RunWithNode runs the node while work keeps the follower up to date. When either ends it ends the other, and closes
 // the follower.
-func (f *Store) Beside(ctx context.Context, n *node.Node, actor node.Actor, work func(context.Context) error) error {
+func (f *Store) RunWithNode(ctx context.Context, n *node.Node, actor node.Actor, work func(context.Context) error) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan struct{})
 	go func() {

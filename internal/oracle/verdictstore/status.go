@@ -21,8 +21,8 @@ func (f *Store) Status() map[string]any {
 	}
 }
 
-// Measure registers the follower's metrics.
-func (f *Store) Measure(metrics promauto.Factory) {
+// RegisterMetrics registers the follower's metrics.
+func (f *Store) RegisterMetrics(metrics promauto.Factory) {
 	gauge := func(name, help string, value func(*Head) float64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_" + name, Help: help}, func() float64 { return value(f.Head()) })
 	}

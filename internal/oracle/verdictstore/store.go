@@ -69,7 +69,7 @@ type Head struct {
 	Hash, Digest common.Hash
 	rules.Tally
 	Collateral ledger.Totals
-	Passed     chan struct{} // closed when there is another Head
+	Superseded chan struct{} // closed when there is another Head
 }
 
 // Open opens a node's follower in dir. If what it finds there does not add up, it starts again from nothing.
@@ -128,15 +128,15 @@ func (f *Store) ConfirmHead(at time.Time) {
 
 func (f *Store) publish() {
 	s := f.state
-	head := &Head{s.View(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{})}
+	head := &Head{s.SettlementStatus(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{})}
 	if old := f.head.Swap(head); old != nil {
-		close(old.Passed)
+		close(old.Superseded)
 	}
 }
 
 // Add folds and stores the next block, as recordstore.Store.Append does.
 func (f *Store) Add(b *record.Block, copies ...recordstore.Copy) error {
-	if err := f.state.Accepts(b); err != nil {
+	if err := f.state.CheckNextBlock(b); err != nil {
 		return err
 	}
 	err := f.fold(b, copies)

@@ -26,7 +26,7 @@ func bulkyGame(t *testing.T) *rulestest.Game {
 	g := rulestest.PlayedGame(t, 40)
 	g.Seal(rulestest.Quay, 7)
 	for g.Height < 130 {
-		g.Log(g.Promise(1, g.Height+4, g.Leg(rulestest.Ferrow, g.Headers[rulestest.Ferrow].Number+2, 0, 1)))
+		g.AddStatement(g.Promise(1, g.Height+4, g.Leg(rulestest.Ferrow, g.Headers[rulestest.Ferrow].Number+2, 0, 1)))
 		g.Seal(rulestest.Ferrow, bytes.Repeat([]byte{1}, 1000)...)
 		g.EndBlock()
 	}
@@ -35,7 +35,7 @@ func bulkyGame(t *testing.T) *rulestest.Game {
 
 func openFollower(t *testing.T, g *rulestest.Game, dir string, retainMiB int64) *Store {
 	t.Helper()
-	network := &config.Network{Genesis: g.Rules, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Tuning.RetainMiB = retainMiB
 	f, err := Open(t.Context(), network, "oracle-1", dir, slog.New(slog.DiscardHandler))
 	must(t, err)
@@ -55,7 +55,7 @@ func fill(t *testing.T, g *rulestest.Game, dir string, retainMiB int64, height u
 func feedOf(f *Store, spoil func([]byte) []byte) Source {
 	return func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
 		var feed bytes.Buffer
-		if err := f.Feed(&feed, from); err != nil {
+		if err := f.WriteStream(&feed, from); err != nil {
 			return err
 		}
 		return read(bufio.NewReader(bytes.NewReader(spoil(feed.Bytes()))))
@@ -179,7 +179,7 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 	members := []string{short, long, filepath.Join(short, "wiped")}
 	replay := func(archive string, to, wantFrom uint64) {
 		t.Helper()
-		state, from, err := Replay{g.Rules, members, archive, to}.Run(t.Context())
+		state, from, err := Replay{g.Config, members, archive, to}.Run(t.Context())
 		must(t, err)
 		if to = min(to, g.Height); state.Height != to || state.Digest != g.Verdicts[to-1].Digest || from != wantFrom {
 			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s", from, state.Height, state.Digest, wantFrom, to, g.Verdicts[to-1].Digest)
@@ -198,11 +198,11 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 	replay("", math.MaxUint64, 91)
 	replay(archive, math.MaxUint64, 0)
 	replay(archive, 50, 0)
-	if _, _, err := (Replay{g.Rules, members, "", 50}).Run(t.Context()); err == nil {
+	if _, _, err := (Replay{g.Config, members, "", 50}).Run(t.Context()); err == nil {
 		t.Fatal("a pruned block was replayed without an archive")
 	}
 	damaged := spoilFile(t, filepath.Join(archive, "*.blocks"))
-	if _, _, err := (Replay{g.Rules, members, archive, math.MaxUint64}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), damaged) {
+	if _, _, err := (Replay{g.Config, members, archive, math.MaxUint64}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), damaged) {
 		t.Fatalf("the error does not name the damaged file: %v", err)
 	}
 }

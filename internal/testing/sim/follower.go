@@ -52,7 +52,7 @@ func (f *follower) resume() {
 	for _, b := range f.store.blocks[f.state.Height:] {
 		f.fold(b.Block)
 	}
-	f.view = f.state.View()
+	f.view = f.state.SettlementStatus()
 }
 
 func (f *follower) fold(b *record.Block) ruled {
@@ -67,7 +67,7 @@ func (f *follower) add(b *record.Block) {
 		return
 	}
 	f.store.blocks = append(f.store.blocks, f.fold(b))
-	if f.view = f.state.View(); chance(f.owner.random, 10) {
+	if f.view = f.state.SettlementStatus(); chance(f.owner.random, 10) {
 		f.store.synced, f.store.checkpoint = len(f.store.blocks), f.state.Checkpoint()
 	}
 }

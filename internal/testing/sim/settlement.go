@@ -16,7 +16,7 @@ const memberElection = 500 * time.Millisecond
 // errWouldBlock stands in for waiting. The host tries the checkpoint again.
 var errWouldBlock = errors.New("the record has not reached the checkpoint")
 
-// A memberNode is a settlement member, with its settlement.Keeper.
+// A memberNode is a settlement member, with its settlement.BlockWriter.
 type memberNode struct {
 	*replica
 	follower
@@ -38,7 +38,7 @@ func (m *memberNode) boot() shell.Actor {
 
 func (m *memberNode) ready() bool { return m.core.Ready() }
 
-func (m *memberNode) Keep(cut *settlement.PendingBlock) {
+func (m *memberNode) WriteBlock(cut *settlement.PendingBlock) {
 	m.cuts, m.height = append(m.cuts, cut), cut.Number
 	m.after(m.diskDelay(), func() {
 		cut := m.cuts[0]
@@ -48,11 +48,11 @@ func (m *memberNode) Keep(cut *settlement.PendingBlock) {
 	})
 }
 
-func (m *memberNode) Skip(height uint64) { m.height = height }
+func (m *memberNode) SkipTo(height uint64) { m.height = height }
 
-func (m *memberNode) View() *protocol.SettlementStatus { return m.view }
+func (m *memberNode) SettlementStatus() *protocol.SettlementStatus { return m.view }
 
-func (m *memberNode) Secure(height uint64) error {
+func (m *memberNode) WaitDurable(height uint64) error {
 	if m.state.Height < height {
 		return errWouldBlock
 	}
@@ -60,12 +60,12 @@ func (m *memberNode) Secure(height uint64) error {
 	return nil
 }
 
-func (m *memberNode) Obtain(height uint64) error {
+func (m *memberNode) FetchDurable(height uint64) error {
 	if m.core == nil {
 		return nil
 	}
 	m.wanted = height
-	return m.Secure(height)
+	return m.WaitDurable(height)
 }
 
 // fillRecord fetches the blocks that the log no longer gives.

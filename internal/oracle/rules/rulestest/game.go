@@ -59,7 +59,7 @@ func Must(t Tester, err error) {
 // A Game writes a record block by block, and folds it.
 type Game struct {
 	*rules.State
-	Rules    *genesis.Genesis
+	Config   *genesis.Genesis
 	T        Tester
 	Store    *recordstore.Store
 	Body     record.Body
@@ -69,7 +69,7 @@ type Game struct {
 }
 
 func NewGame(t Tester, g *genesis.Genesis, dir string) *Game {
-	game := &Game{State: rules.NewState(g), Rules: g, T: t, Store: NewStore(t, dir), Body: record.Body{First: 1}}
+	game := &Game{State: rules.NewState(g), Config: g, T: t, Store: NewStore(t, dir), Body: record.Body{First: 1}}
 	for chain := range g.Chains {
 		game.Headers = append(game.Headers, protocol.GenesisHeader(g, chain))
 	}
@@ -87,7 +87,7 @@ func NewStore(t Tester, dir string) *recordstore.Store {
 func TxOf(n byte) common.Hash { return common.Hash{n} }
 
 func (g *Game) Leg(chain int, block promise.BlockNumber, position promise.Position, tx byte) promise.Leg {
-	return promise.Leg{ChainID: g.Rules.Chains[chain].ChainID, BlockNumber: block, Position: position, TxHash: TxOf(tx)}
+	return promise.Leg{ChainID: g.Config.Chains[chain].ChainID, BlockNumber: block, Position: position, TxHash: TxOf(tx)}
 }
 
 // Promise makes one with the log's next sequence number, and does not record it.
@@ -95,7 +95,7 @@ func (g *Game) Promise(penalty, deadline uint64, legs ...promise.Leg) *promise.P
 	return &promise.Promise{Sequence: g.Body.First + promise.Sequence(g.Body.Count), Beneficiary: Alice, Penalty: *uint256.NewInt(penalty), Deadline: deadline, Legs: legs}
 }
 
-func (g *Game) Log(p *promise.Promise) *promise.Promise {
+func (g *Game) AddStatement(p *promise.Promise) *promise.Promise {
 	g.Body.Statements, g.Body.Count = wire.AppendStatement(g.Body.Statements, p), g.Body.Count+1
 	return p
 }
@@ -114,7 +114,7 @@ func (g *Game) Seal(chain int, txs ...byte) {
 func (g *Game) Receipt(p *promise.Promise, key *ecdsa.PrivateKey) *promise.Receipt {
 	r := &promise.Receipt{Promise: *p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
 	var err error
-	r.Signature, err = g.Rules.Domain().Sign(r.Batch, key)
+	r.Signature, err = g.Config.Domain().Sign(r.Batch, key)
 	Must(g.T, err)
 	return r
 }

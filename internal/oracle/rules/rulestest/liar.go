@@ -10,15 +10,15 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Liar plays an operator who promises, hides, repeats and contradicts at random, and clients who answer in kind.
-type Liar struct {
+// A RandomPlayer plays an operator who promises, hides, repeats and contradicts at random, and clients who answer in kind.
+type RandomPlayer struct {
 	*Game
 	Draw      func(n int) int // from 0 to n-1
 	Made      []*promise.Promise
 	Deposited uint64
 }
 
-func (l *Liar) newPromise() *promise.Promise {
+func (l *RandomPlayer) newPromise() *promise.Promise {
 	p := l.Promise(uint64(l.Draw(400)), max(l.Height+uint64(l.Draw(25)), 3)-3)
 	p.Beneficiary = common.Address{byte(l.Draw(3))}
 	for range 1 + l.Draw(2) {
@@ -29,7 +29,7 @@ func (l *Liar) newPromise() *promise.Promise {
 	return p
 }
 
-func (l *Liar) oldPromise() *promise.Promise {
+func (l *RandomPlayer) oldPromise() *promise.Promise {
 	if len(l.Made) == 0 {
 		return l.newPromise()
 	}
@@ -37,16 +37,16 @@ func (l *Liar) oldPromise() *promise.Promise {
 }
 
 // PlayBlock makes and cuts one block.
-func (l *Liar) PlayBlock() *record.BlockVerdicts {
+func (l *RandomPlayer) PlayBlock() *record.BlockVerdicts {
 	var actions []*record.Action
 	var move *record.OperatorTx
 	for range l.Draw(6) {
 		switch l.Draw(9) {
 		case 0, 1:
-			l.Log(l.newPromise())
+			l.AddStatement(l.newPromise())
 		case 2: // The statement of what may have been claimed first.
 			if p := l.oldPromise(); p.Sequence == l.Body.First+promise.Sequence(l.Body.Count) {
-				l.Log(p)
+				l.AddStatement(p)
 			}
 		case 3, 4:
 			l.Seal(l.Draw(2), []byte{byte(l.Draw(3)), byte(l.Draw(3))}[:l.Draw(3)]...)
@@ -70,7 +70,7 @@ func (l *Liar) PlayBlock() *record.BlockVerdicts {
 
 // PlayedGame returns a seeded history with every kind of event.
 func PlayedGame(t *testing.T, blocks uint64) *Game {
-	l := &Liar{Game: SmallGame(t), Draw: rand.New(rand.NewPCG(1, 2)).IntN}
+	l := &RandomPlayer{Game: SmallGame(t), Draw: rand.New(rand.NewPCG(1, 2)).IntN}
 	l.EndBlock(l.OperatorTxOf(record.AddSigner, 0, AddressOf(UnlistedKey)))
 	for l.Height < blocks {
 		if l.PlayBlock(); l.Height == 60 {
