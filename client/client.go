@@ -1,8 +1,8 @@
-// Package client asks Keelhaul's gateways for promises, and follows them to their verdicts. The program in example/
-// shows how.
+// Package client asks Keelhaul's gateways for promises, and follows the promises to their verdicts. The program in
+// example/ shows the whole sequence, and docs/concepts.md defines the terms.
 //
-// A receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway dies,
-// falls silent or cannot tell the outcome, the Client sends the same call to the next, for up to ten seconds.
+// Every receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway fails,
+// stays silent or cannot tell the outcome, the Client sends the same call to the next gateway, for up to ten seconds.
 package client
 
 import (
@@ -20,26 +20,34 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Client is safe for concurrent use, and needs no closing. Concurrent calls have no order; a Pipeline has.
+// A Client calls the gateways of one network. It is safe for concurrent use, and does not need to be closed. Concurrent
+// calls may arrive in any order, so use a Pipeline for transactions whose order matters.
 type Client struct {
-	// Record is read through the gateways. To be paid without them, replace it before the first call.
+	// Record reads the settlement record through the gateways. To claim promises without depending on the operator's
+	// gateways, replace it with NewRecord before the first call.
 	*Record
 
-	gateways    *endpoints
-	network     atomic.Pointer[Network]
-	askedMs     atomic.Int64                // for network; by the wall clock, which goes on while a machine sleeps
-	suggestions atomic.Pointer[suggestions] // nil if they must be asked for
-	renewals    singleflight.Group
+	gateways *endpoints
+	// network is the latest result of keelhaul_network.
+	network atomic.Pointer[Network]
+	// networkFetchedMs is the Unix time at which network was requested. It is on the wall clock, because the monotonic
+	// clock stops while a machine sleeps.
+	networkFetchedMs atomic.Int64
+	// suggestions holds the suggested gas prices. It is nil when they must be fetched.
+	suggestions atomic.Pointer[suggestions]
+	// fetches lets concurrent callers share one fetch of the network or of the suggestions.
+	fetches singleflight.Group
 }
 
-// Dial learns the network from the first of the gateways that answers. A URL is like http://host:port, and may end
-// in ?key=API_KEY. If the operator lists its gateways, the Client goes on to the others when these fail.
+// Dial fetches the description of the network from the first of the gateways that answers. A URL has the form
+// http://host:port, and may end in ?key=API_KEY. If the operator lists its gateways, the Client fails over to those
+// when the given gateways fail.
 func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("name at least one gateway")
 	}
 	c := newClient(gateways)
-	if err := c.refresh(ctx); err != nil {
+	if err := c.refreshNetwork(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -50,29 +58,37 @@ func newClient(urls []string) *Client {
 	return &Client{Record: &Record{gateways}, gateways: gateways}
 }
 
-// Network returns the network as the gateways last described it. Do not change it. To trust no gateway, check each
-// receipt with a Network of your own too.
+// Network returns the network as the gateways last described it. The caller must not modify the result. To avoid
+// trusting the gateways, also check each receipt with a Network that you have filled in yourself.
 func (c *Client) Network() *Network { return c.network.Load() }
 
-// networkLife is how long a list of signers is believed. A key that has left the list binds for another 30 s. A
-// gateway's list may be 10 s old, and the call that follows may take 10 more.
-const networkLife = 10 * time.Second
+// networkTTL is how long the client trusts a list of signers. A key that has left the list still binds the operator for
+// 30 s. Of those 30 s, a gateway's copy of the list may use up 10 s, networkTTL 10 s, and the call that follows 10 s.
+const networkTTL = 10 * time.Second
 
-// renew comes before a receipt is asked for, so that none is accepted from a retired key, and a failure loses none.
-func (c *Client) renew(ctx context.Context) error {
-	if time.Since(time.UnixMilli(c.askedMs.Load())).Abs() < networkLife {
+// refreshNetworkIfStale fetches the network again if the client's copy is older than networkTTL. It is called before a
+// receipt is requested, so that no receipt is accepted from a retired key, and so that a failure here cannot lose a
+// receipt.
+func (c *Client) refreshNetworkIfStale(ctx context.Context) error {
+	if time.Since(time.UnixMilli(c.networkFetchedMs.Load())).Abs() < networkTTL {
 		return nil
 	}
+	// Other callers may share the fetch, so it must not end with this caller's context.
+	fetched := c.fetches.DoChan("network", func() (any, error) {
+		return nil, c.refreshNetwork(context.WithoutCancel(ctx))
+	})
 	select {
-	case shared := <-c.renewals.DoChan("network", func() (any, error) { return nil, c.refresh(context.WithoutCancel(ctx)) }):
+	case shared := <-fetched:
 		return shared.Err
 	case <-ctx.Done():
 		return fmt.Errorf("%w: gave up on keelhaul_network (%w)", ErrUnavailable, ctx.Err())
 	}
 }
 
-func (c *Client) refresh(ctx context.Context) error {
-	n, asked := new(Network), time.Now()
+// refreshNetwork fetches the network, and with it the gateways that the operator lists.
+func (c *Client) refreshNetwork(ctx context.Context) error {
+	requested := time.Now()
+	n := new(Network)
 	if err := c.gateways.read(ctx, n, "keelhaul_network"); err != nil {
 		return err
 	}
@@ -81,20 +97,24 @@ func (c *Client) refresh(ctx context.Context) error {
 	}
 	c.network.Store(n)
 	c.gateways.setListed(n.Gateways)
-	c.askedMs.Store(asked.UnixMilli())
+	c.networkFetchedMs.Store(requested.UnixMilli())
 	return nil
 }
 
-// A Slot is a chain's open block.
+// A Slot describes a chain's open block, which is the block that new requests are promised for, and its prices.
 type Slot struct {
 	ChainID   uint64
 	OpenBlock promise.BlockNumber
 	GasLeft   uint64
 	Accepting bool
 
-	MinGasPrice       uint64   // in wei; a request that is large, or is for a busy recipient, may have to offer more
-	SuggestedGasPrice uint64   // in wei; it leaves room for the price to rise
-	MaxPenalty        *big.Int // in wei: the largest on offer now
+	// MinGasPrice is the lowest price on offer, in wei. A request that is large, or that is for a busy recipient, may
+	// have to offer more.
+	MinGasPrice uint64
+	// SuggestedGasPrice is a price in wei that leaves room for the minimum to rise.
+	SuggestedGasPrice uint64
+	// MaxPenalty is the largest penalty that is on offer now, in wei.
+	MaxPenalty *big.Int
 }
 
 // Slots returns each chain's open block.
@@ -108,16 +128,23 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 	err = c.gateways.read(ctx, &in, "keelhaul_slots")
 	for _, s := range in {
 		slots = append(slots, Slot{
-			ChainID: uint64(s.ChainID), OpenBlock: promise.BlockNumber(s.OpenBlock), GasLeft: uint64(s.GasLeft), Accepting: s.Accepting,
-			MinGasPrice: uint64(s.MinGasPrice), SuggestedGasPrice: uint64(s.SuggestedGasPrice), MaxPenalty: s.MaxPenalty.ToInt(),
+			ChainID:           uint64(s.ChainID),
+			OpenBlock:         promise.BlockNumber(s.OpenBlock),
+			GasLeft:           uint64(s.GasLeft),
+			Accepting:         s.Accepting,
+			MinGasPrice:       uint64(s.MinGasPrice),
+			SuggestedGasPrice: uint64(s.SuggestedGasPrice),
+			MaxPenalty:        s.MaxPenalty.ToInt(),
 		})
 	}
 	return slots, err
 }
 
-// Nonce returns an address's next nonce on the chain with that name, counting its open promises.
+// Nonce returns the next nonce of an address on the chain with that name. Transactions that are promised and not yet
+// included count as used.
 func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
 	var nonce hexutil.Uint64
-	err := c.gateways.call(ctx, method{path: "chain/" + chain, name: "eth_getTransactionCount", ifUnanswered: ErrUnavailable}, &nonce, address, "pending")
+	m := method{path: "chain/" + chain, name: "eth_getTransactionCount", ifUnanswered: ErrUnavailable}
+	err := c.gateways.call(ctx, m, &nonce, address, "pending")
 	return uint64(nonce), err
 }

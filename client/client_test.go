@@ -29,27 +29,37 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const dead = "http://127.0.0.1:1"
+const deadURL = "http://127.0.0.1:1"
 
 var (
 	key = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("sequencer")))
-	// The chains are at block 500. Settlement has lost 100 s in an outage, and so is at 900.
+	// The chains are at block 500. Settlement has lost 100 s in an outage, and so is at block 900.
 	started = time.Now().Add(-1000 * time.Second).Truncate(time.Millisecond)
 	network = Network{
-		Domain: promise.Domain{ChainID: 9}, Signers: []common.Address{crypto.PubkeyToAddress(key.PublicKey)},
-		PenaltyMultiple: 10, MaxPenalty: big.NewInt(1e18), Chains: []Chain{{Name: "ferrow", ChainID: 1, BaseFee: 1e8}, {ChainID: 2, BaseFee: 1e8}},
+		Domain:          promise.Domain{ChainID: 9},
+		Signers:         []common.Address{crypto.PubkeyToAddress(key.PublicKey)},
+		PenaltyMultiple: 10, MaxPenalty: big.NewInt(1e18),
+		Chains:      []Chain{{Name: "ferrow", ChainID: 1, BaseFee: 1e8}, {ChainID: 2, BaseFee: 1e8}},
 		GenesisTime: started, Slot: 2 * time.Second, GraceBlocks: 30, ClaimWindow: 300,
 		SettlementBlock: time.Second, Settlement: SettlementHead{Number: 800, Time: started.Add(900 * time.Second)},
 	}
-	// The first pays its fee cap of 1 gwei, and the second the base fee plus a tip: 0.3 gwei.
-	txs = []*types.Transaction{txtest.Transfer(1, 0), txtest.Transfer(2, 0, func(tx *types.DynamicFeeTx) { tx.GasTipCap = big.NewInt(2e8) })}
+	// The first transaction pays its fee cap of 1 gwei. The second pays the base fee plus a tip, which is 0.3 gwei.
+	txs = []*types.Transaction{
+		txtest.Transfer(1, 0),
+		txtest.Transfer(2, 0, func(tx *types.DynamicFeeTx) { tx.GasTipCap = big.NewInt(2e8) }),
+	}
 )
 
-// receipt returns a well-signed receipt for txs, after any changes.
+// receipt returns a correctly signed receipt for txs, whose promise has been modified by changes.
 func receipt(changes ...func(*promise.Promise)) *promise.Receipt {
 	p := promise.Promise{
-		RequestID: promise.RequestID([]common.Hash{txs[0].Hash(), txs[1].Hash()}, common.Hash{}), Beneficiary: txtest.Sender,
-		Deadline: 932, Legs: []promise.Leg{{ChainID: 1, BlockNumber: 501, TxHash: txs[0].Hash()}, {ChainID: 2, BlockNumber: 501, TxHash: txs[1].Hash()}},
+		RequestID:   promise.RequestID([]common.Hash{txs[0].Hash(), txs[1].Hash()}, common.Hash{}),
+		Beneficiary: txtest.Sender,
+		Deadline:    932,
+		Legs: []promise.Leg{
+			{ChainID: 1, BlockNumber: 501, TxHash: txs[0].Hash()},
+			{ChainID: 2, BlockNumber: 501, TxHash: txs[1].Hash()},
+		},
 	}
 	p.Penalty.SetUint64(10 * 21_000 * 1.3e9)
 	for _, change := range changes {
@@ -62,19 +72,25 @@ func receipt(changes ...func(*promise.Promise)) *promise.Receipt {
 
 type object = map[string]any
 
-// described is network, as a gateway tells it.
-var described = object{
-	"domain": network.Domain, "signers": network.Signers, "penaltyMultiple": "0xa", "maxPenalty": hexutil.Uint64(1e18),
-	"genesisTimeMs": hexutil.Uint64(started.UnixMilli()), "slotMs": "0x7d0", "settlementBlockMs": "0x3e8", "graceBlocks": "0x1e", "claimWindow": "0x12c",
-	"chains":     []object{{"chainId": "0x1", "baseFee": hexutil.Uint64(1e8)}, {"chainId": "0x2", "baseFee": hexutil.Uint64(1e8)}},
+// networkJSON is network as keelhaul_network returns it.
+var networkJSON = object{
+	"domain": network.Domain, "signers": network.Signers,
+	"penaltyMultiple": "0xa", "maxPenalty": hexutil.Uint64(1e18),
+	"genesisTimeMs": hexutil.Uint64(started.UnixMilli()),
+	"slotMs":        "0x7d0", "settlementBlockMs": "0x3e8",
+	"graceBlocks": "0x1e", "claimWindow": "0x12c",
+	"chains": []object{
+		{"chainId": "0x1", "baseFee": hexutil.Uint64(1e8)},
+		{"chainId": "0x2", "baseFee": hexutil.Uint64(1e8)},
+	},
 	"settlement": object{"number": "0x320", "timeMs": hexutil.Uint64(network.Settlement.Time.UnixMilli())},
 }
 
-// gateway answers one method from a script.
+// gateway starts a gateway that answers one method from a script, and returns its URL.
 func gateway(t *testing.T, method string, script ...any) string {
 	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"keelhaul_network": func(context.Context, jsonrpc.Params) (any, error) {
-			return described, nil
+			return networkJSON, nil
 		},
 		method: scripted(script...),
 	}))
@@ -82,7 +98,8 @@ func gateway(t *testing.T, method string, script ...any) string {
 	return server.URL
 }
 
-// scripted answers with each of script in turn, and then with the last for ever. A nil is silence.
+// scripted returns a method that answers with each item of script in turn, and then repeats the last item. For a nil
+// item the method never answers.
 func scripted(script ...any) jsonrpc.Method {
 	var calls atomic.Int32
 	return func(ctx context.Context, _ jsonrpc.Params) (any, error) {
@@ -95,10 +112,11 @@ func scripted(script ...any) jsonrpc.Method {
 	}
 }
 
+// clientOf returns a client that has just fetched network.
 func clientOf(urls ...string) *Client {
 	c := newClient(urls)
 	c.network.Store(&network)
-	c.askedMs.Store(time.Now().UnixMilli())
+	c.networkFetchedMs.Store(time.Now().UnixMilli())
 	return c
 }
 
@@ -114,15 +132,24 @@ func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 		"late deadline":    func(p *promise.Promise) { p.Deadline = 963 },
 		"early deadline":   func(p *promise.Promise) { p.Deadline = 901 },
 		"endless deadline": func(p *promise.Promise) { p.Deadline = math.MaxUint64 },
-		"distant block":    func(p *promise.Promise) { p.Legs[1].BlockNumber, p.Deadline = 601, 1132 },
-		"past blocks":      func(p *promise.Promise) { p.Legs[0].BlockNumber, p.Legs[1].BlockNumber, p.Deadline = 301, 301, 532 },
+		"distant block": func(p *promise.Promise) {
+			p.Legs[1].BlockNumber = 601
+			p.Deadline = 1132
+		},
+		"past blocks": func(p *promise.Promise) {
+			p.Legs[0].BlockNumber = 301
+			p.Legs[1].BlockNumber = 301
+			p.Deadline = 532
+		},
 	} {
-		if _, err := clientOf(gateway(t, "keelhaul_promise", receipt(change))).Promise(t.Context(), txs, Options{}); !errors.Is(err, promise.ErrInvalidReceipt) {
+		c := clientOf(gateway(t, "keelhaul_promise", receipt(change)))
+		if _, err := c.Promise(t.Context(), txs, Options{}); !errors.Is(err, promise.ErrInvalidReceipt) {
 			t.Errorf("with the wrong %s: %v", name, err)
 		}
 	}
 	capped := network
-	if capped.MaxPenalty = big.NewInt(5); capped.Penalty(txs).Int64() != 5 {
+	capped.MaxPenalty = big.NewInt(5)
+	if capped.Penalty(txs).Int64() != 5 {
 		t.Error("the penalty is not capped")
 	}
 }
@@ -143,7 +170,9 @@ func TestTheVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	n := network
-	n.Domain, n.Signers, n.Settlement = vectors.Domain, vectors.Signers, SettlementHead{Time: started}
+	n.Domain = vectors.Domain
+	n.Signers = vectors.Signers
+	n.Settlement = SettlementHead{Time: started}
 	for i := range uint64(6) {
 		n.Chains = append(n.Chains, Chain{ChainID: n.Domain.ChainID + 1 + i, BaseFee: 1e8})
 	}
@@ -164,7 +193,8 @@ func TestTheVectors(t *testing.T) {
 }
 
 func TestAnOutageOfSettlementDoesNotMakeADeadlineUnfair(t *testing.T) {
-	c, before := clientOf(gateway(t, "keelhaul_promise", receipt())), network
+	c := clientOf(gateway(t, "keelhaul_promise", receipt()))
+	before := network
 	before.Settlement = SettlementHead{Time: started}
 	c.network.Store(&before)
 	if _, err := c.Promise(t.Context(), txs, Options{}); err != nil {
@@ -172,17 +202,24 @@ func TestAnOutageOfSettlementDoesNotMakeADeadlineUnfair(t *testing.T) {
 	}
 }
 
-func TestARefusalBehindAnOpenCallIsAskedAgain(t *testing.T) {
-	calls := []*rpcCall{{err: &Error{Reason: ErrBlockFull}}, {err: &Error{Reason: ErrUnavailable}}, {}, {err: &Error{Reason: ErrNonceTooHigh}}}
-	if open := (method{ifUnanswered: ErrOutcomeUnknown}).toSendAgain(calls); !slices.Equal(open, []*rpcCall{calls[1], calls[3]}) {
-		t.Fatalf("%d calls are open", len(open))
+func TestARefusalBehindAnUnfinishedCallIsSentAgain(t *testing.T) {
+	calls := []*rpcCall{
+		{err: &Error{Reason: ErrBlockFull}},
+		{err: &Error{Reason: ErrUnavailable}},
+		{},
+		{err: &Error{Reason: ErrNonceTooHigh}},
+	}
+	again := method{ifUnanswered: ErrOutcomeUnknown}.toSendAgain(calls)
+	if !slices.Equal(again, []*rpcCall{calls[1], calls[3]}) {
+		t.Fatalf("%d calls are sent again", len(again))
 	}
 }
 
-func TestANewSignerIsLearntAndAStrangerIsNot(t *testing.T) {
+func TestANewSignerIsAcceptedAndAnUnknownOneIsNot(t *testing.T) {
 	forged := receipt()
 	forged.Batch.Epoch++
-	c, before := clientOf(gateway(t, "keelhaul_getReceipt", receipt(), forged)), network
+	c := clientOf(gateway(t, "keelhaul_getReceipt", receipt(), forged))
+	before := network
 	before.Signers = []common.Address{{1}}
 	c.network.Store(&before)
 	for _, want := range []error{nil, promise.ErrInvalidReceipt} {
@@ -192,12 +229,14 @@ func TestANewSignerIsLearntAndAStrangerIsNot(t *testing.T) {
 	}
 }
 
-func TestAReceiptThatCannotBeCheckedYetLeavesDoubt(t *testing.T) {
+func TestAReceiptThatCannotBeCheckedYetHasAnUnknownOutcome(t *testing.T) {
 	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_network": scripted(refusal.RateLimited, described), "keelhaul_promise": scripted(receipt()),
+		"keelhaul_network": scripted(refusal.RateLimited, networkJSON),
+		"keelhaul_promise": scripted(receipt()),
 	}))
 	defer server.Close()
-	c, before := clientOf(server.URL), network
+	c := clientOf(server.URL)
+	before := network
 	before.Signers = []common.Address{{1}}
 	c.network.Store(&before)
 	for _, want := range []error{ErrOutcomeUnknown, nil} {
@@ -208,23 +247,25 @@ func TestAReceiptThatCannotBeCheckedYetLeavesDoubt(t *testing.T) {
 }
 
 func TestARetiredSignerIsForgotten(t *testing.T) {
-	rotated := maps.Clone(described)
+	rotated := maps.Clone(networkJSON)
 	rotated["signers"] = []common.Address{{1}}
 	for name, c := range map[string]struct {
 		network any
 		want    error
 	}{
-		"still listed": {described, nil},
-		"retired":      {rotated, promise.ErrInvalidReceipt},
-		"nobody says":  {refusal.RateLimited, ErrRateLimited},
+		"still listed":                     {networkJSON, nil},
+		"retired":                          {rotated, promise.ErrInvalidReceipt},
+		"no gateway describes the network": {refusal.RateLimited, ErrRateLimited},
 	} {
 		server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-			"keelhaul_network": scripted(c.network), "keelhaul_promise": scripted(receipt()), "keelhaul_getReceipt": scripted(receipt()),
+			"keelhaul_network":    scripted(c.network),
+			"keelhaul_promise":    scripted(receipt()),
+			"keelhaul_getReceipt": scripted(receipt()),
 		}))
 		t.Cleanup(server.Close)
 		aged := func() *Client {
 			client := clientOf(server.URL)
-			client.askedMs.Add(-networkLife.Milliseconds())
+			client.networkFetchedMs.Add(-networkTTL.Milliseconds())
 			return client
 		}
 		if _, err := aged().Promise(t.Context(), txs, Options{}); !errors.Is(err, c.want) {
@@ -237,21 +278,43 @@ func TestARetiredSignerIsForgotten(t *testing.T) {
 }
 
 func TestRetries(t *testing.T) {
-	says := func(script ...any) string { return gateway(t, "keelhaul_promise", script...) }
-	crashing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	answering := func(script ...any) string { return gateway(t, "keelhaul_promise", script...) }
+	crashing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		panic(http.ErrAbortHandler)
+	}))
 	t.Cleanup(crashing.Close)
 	for name, c := range map[string]struct {
 		gateways []string
 		want     error
 	}{
-		"past every failure":      {[]string{dead, crashing.URL, says(nil), says(refusal.Unavailable), says(refusal.OutcomeUnknown, nil), says(receipt())}, nil},
-		"a refusal is final":      {[]string{says(refusal.BlockFull), says(receipt())}, ErrBlockFull},
-		"so is overload":          {[]string{dead, says(refusal.Overloaded, receipt())}, ErrOverloaded},
-		"but not after doubt":     {[]string{says(refusal.OutcomeUnknown, refusal.Overloaded, receipt())}, nil},
-		"never sent":              {[]string{dead}, ErrUnavailable},
-		"doubt is not forgotten":  {[]string{says(refusal.OutcomeUnknown, refusal.Unavailable)}, ErrOutcomeUnknown},
-		"a crash leaves doubt":    {[]string{crashing.URL, says(refusal.Overloaded)}, ErrOutcomeUnknown},
-		"a refusal settles doubt": {[]string{crashing.URL, says(refusal.NonceTooLow)}, ErrNonceTooLow},
+		"every kind of failure is retried": {
+			[]string{
+				deadURL, crashing.URL, answering(nil), answering(refusal.Unavailable),
+				answering(refusal.OutcomeUnknown, nil), answering(receipt()),
+			},
+			nil,
+		},
+		"a refusal is final": {
+			[]string{answering(refusal.BlockFull), answering(receipt())}, ErrBlockFull,
+		},
+		"overload is final": {
+			[]string{deadURL, answering(refusal.Overloaded, receipt())}, ErrOverloaded,
+		},
+		"overload after an unknown outcome is retried": {
+			[]string{answering(refusal.OutcomeUnknown, refusal.Overloaded, receipt())}, nil,
+		},
+		"never sent": {
+			[]string{deadURL}, ErrUnavailable,
+		},
+		"an unknown outcome is remembered": {
+			[]string{answering(refusal.OutcomeUnknown, refusal.Unavailable)}, ErrOutcomeUnknown,
+		},
+		"a crash leaves the outcome unknown": {
+			[]string{crashing.URL, answering(refusal.Overloaded)}, ErrOutcomeUnknown,
+		},
+		"a refusal resolves an unknown outcome": {
+			[]string{crashing.URL, answering(refusal.NonceTooLow)}, ErrNonceTooLow,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -264,10 +327,18 @@ func TestRetries(t *testing.T) {
 
 func TestWaitVerdict(t *testing.T) {
 	c := clientOf(gateway(t, "keelhaul_getVerdict",
-		object{"status": "unknown", "paid": "0x0", "missedLegs": []string{}, "settlementBlock": nil}, refusal.Unavailable, object{"status": "pending"},
-		object{"status": "broken", "paid": "0x10", "missedLegs": []string{"0x1"}, "settlementBlock": "0x20"}, object{"status": "pending"}))
-	if v, err := c.WaitVerdict(t.Context(), receipt()); err != nil || v.Status != Broken || v.Paid.Int64() != 16 || !slices.Equal(v.MissedLegs, []int{1}) || v.SettlementBlock != 32 {
-		t.Errorf("got %+v, %v", v, err)
+		object{"status": "unknown", "paid": "0x0", "missedLegs": []string{}, "settlementBlock": nil},
+		refusal.Unavailable,
+		object{"status": "pending"},
+		object{"status": "broken", "paid": "0x10", "missedLegs": []string{"0x1"}, "settlementBlock": "0x20"},
+		object{"status": "pending"}))
+	v, err := c.WaitVerdict(t.Context(), receipt())
+	if err != nil {
+		t.Fatal(err)
+	}
+	isPaid := v.Status == Broken && v.Paid.Int64() == 16
+	if !isPaid || !slices.Equal(v.MissedLegs, []int{1}) || v.SettlementBlock != 32 {
+		t.Errorf("got %+v", v)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()

@@ -1,26 +1,29 @@
 package client
 
-// A Reason is why a call failed, as in error.data.reason. Look for one with errors.Is. After any but
-// ErrOutcomeUnknown, nothing was reserved for the attempt that it answers.
+// A Reason says why a call failed. It is the value of error.data.reason in the JSON-RPC error. Test for a Reason with
+// errors.Is. After any reason but ErrOutcomeUnknown, the attempt that was refused has reserved nothing.
 type Reason string
 
+// Error returns the reason as the API spells it.
 func (r Reason) Error() string { return string(r) }
 
-// The request is wrong, and will be refused again.
+// These reasons mean that the request is wrong, and will be refused again.
 const (
-	ErrMalformed      Reason = "malformed"
-	ErrBadSignature   Reason = "bad_signature"
-	ErrUnknownChain   Reason = "unknown_chain"
-	ErrTooLarge       Reason = "too_large"
-	ErrFeeTooLow      Reason = "fee_too_low"
-	ErrGasTooLow      Reason = "gas_too_low"
-	ErrUnsupported    Reason = "unsupported"
-	ErrInvalidReceipt Reason = "invalid_receipt" // of a claim; a receipt that fails this client's checks is promise.ErrInvalidReceipt
+	ErrMalformed    Reason = "malformed"
+	ErrBadSignature Reason = "bad_signature"
+	ErrUnknownChain Reason = "unknown_chain"
+	ErrTooLarge     Reason = "too_large"
+	ErrFeeTooLow    Reason = "fee_too_low"
+	ErrGasTooLow    Reason = "gas_too_low"
+	ErrUnsupported  Reason = "unsupported"
+	// ErrInvalidReceipt is settlement's refusal of a claim. A receipt that fails this client's own checks gives
+	// promise.ErrInvalidReceipt instead.
+	ErrInvalidReceipt Reason = "invalid_receipt"
 	ErrClaimExpired   Reason = "claim_expired"
 	ErrNoConflict     Reason = "no_conflict"
 )
 
-// The request cannot be promised as things stand.
+// These reasons mean that the request cannot be promised in the present state of the network.
 const (
 	ErrNonceTooLow         Reason = "nonce_too_low"
 	ErrNonceTooHigh        Reason = "nonce_too_high"
@@ -35,8 +38,8 @@ const (
 	ErrPenaltyTooLow       Reason = "penalty_too_low"
 )
 
-// The service could not answer. After ErrOutcomeUnknown the request may have been promised: send it again,
-// unchanged, to find out.
+// These reasons mean that the service could not answer. After ErrOutcomeUnknown, the request may have been promised.
+// To find out, send the request again unchanged.
 const (
 	ErrRateLimited    Reason = "rate_limited"
 	ErrOverloaded     Reason = "overloaded"
@@ -45,16 +48,24 @@ const (
 	ErrPruned         Reason = "pruned"
 )
 
-// An Error is a gateway's refusal, with its particulars. Get it with errors.As.
+// An Error is a gateway's refusal, with its details. Get it with errors.As.
 type Error struct {
-	Code    int    // JSON-RPC's
-	Message string // says what to do next
+	// Code is the JSON-RPC error code.
+	Code int
+	// Message says what went wrong and what to do next.
+	Message string
 	Reason  Reason
 
-	ChainID       uint64 // the chain that ExpectedNonce or MinGasPrice is for
-	ExpectedNonce uint64 // with ErrNonceTooLow and ErrNonceTooHigh: the nonce that the chain needs next
-	MinGasPrice   uint64 // with ErrUnderpriced: what this request had to offer for each gas, in wei
+	// ChainID names the chain that ExpectedNonce or MinGasPrice applies to.
+	ChainID uint64
+	// ExpectedNonce is the nonce that the chain needs next. It is set with ErrNonceTooLow and ErrNonceTooHigh.
+	ExpectedNonce uint64
+	// MinGasPrice is the gas price, in wei, that this request had to offer. It is set with ErrUnderpriced.
+	MinGasPrice uint64
 }
 
+// Error returns the gateway's message.
 func (e *Error) Error() string { return e.Message }
+
+// Unwrap returns the Reason, so that errors.Is finds it.
 func (e *Error) Unwrap() error { return e.Reason }

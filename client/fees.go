@@ -10,38 +10,41 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 )
 
-// DefaultMaxGasPrice is the MaxGasPrice of a Call that sets none, in wei. At that price a plain transfer costs
-// 0.021 ether.
+// DefaultMaxGasPrice is the MaxGasPrice, in wei, of a Call that sets none. At that price a plain transfer costs 0.021
+// ether.
 const DefaultMaxGasPrice = 1000 * params.GWei
 
-// raisedPriceLife is how long a suggestion above the base fee is followed. It bounds how long a client overpays
-// after a chain has calmed down.
-const raisedPriceLife = 2 * time.Second
+// raisedPriceTTL is how long the client follows a suggested price that is above the base fee. It bounds how long the
+// client overpays after congestion has ended.
+const raisedPriceTTL = 2 * time.Second
 
 // suggestions are the gas prices that the gateways last suggested.
 type suggestions struct {
-	prices map[uint64]uint64 // by chain id
-	asked  time.Time
+	prices  map[uint64]uint64 // by chain ID
+	fetched time.Time
 }
 
-// suggestedPrice returns the gas price to offer on a chain. A suggestion of the base fee is followed until a
-// request is underpriced, so a client of uncongested chains asks only once.
+// suggestedPrice returns the gas price to offer on a chain. If the gateways suggest the base fee, the client follows
+// that suggestion until a request is refused as underpriced. So a client of uncongested chains fetches suggestions only
+// once.
 func (c *Client) suggestedPrice(ctx context.Context, chain Chain) uint64 {
 	known := c.suggestions.Load()
-	outdated := known != nil && known.prices[chain.ChainID] > chain.BaseFee && time.Since(known.asked) >= raisedPriceLife
+	isRaised := known != nil && known.prices[chain.ChainID] > chain.BaseFee
+	outdated := isRaised && time.Since(known.fetched) >= raisedPriceTTL
 	if known == nil || outdated {
-		shared, _, _ := c.renewals.Do("suggestions", func() (any, error) { return c.askForSuggestions(ctx), nil })
+		shared, _, _ := c.fetches.Do("suggestions", func() (any, error) { return c.fetchSuggestions(ctx), nil })
 		known = shared.(*suggestions)
 	}
 	return max(chain.BaseFee, known.prices[chain.ChainID])
 }
 
-// askForSuggestions never fails. Without an answer the client offers base fees, and learns prices from refusals.
-func (c *Client) askForSuggestions(ctx context.Context) *suggestions {
+// fetchSuggestions fetches and stores the suggested prices. It never fails: if no gateway answers, the client offers
+// base fees, and learns the prices from refusals.
+func (c *Client) fetchSuggestions(ctx context.Context) *suggestions {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	slots, _ := c.Slots(ctx)
-	fresh := &suggestions{prices: map[uint64]uint64{}, asked: time.Now()}
+	fresh := &suggestions{prices: map[uint64]uint64{}, fetched: time.Now()}
 	for _, slot := range slots {
 		fresh.prices[slot.ChainID] = slot.SuggestedGasPrice
 	}
@@ -51,7 +54,8 @@ func (c *Client) askForSuggestions(ctx context.Context) *suggestions {
 
 func (c *Call) maxGasPrice() uint64 { return cmp.Or(c.MaxGasPrice, DefaultMaxGasPrice) }
 
-// fees returns a call's tip and fee cap. A call that sets no tip offers at least floor, up to its MaxGasPrice.
+// fees returns the tip and the fee cap of a call. A call that sets no tip offers the suggested price or floor,
+// whichever is higher, but at most its MaxGasPrice.
 func (c *Client) fees(ctx context.Context, call Call, chain Chain, floor uint64) (tip, feeCap *big.Int) {
 	if call.Tip != nil {
 		return call.Tip, new(big.Int).Add(call.Tip, new(big.Int).SetUint64(chain.BaseFee))
@@ -60,15 +64,17 @@ func (c *Client) fees(ctx context.Context, call Call, chain Chain, floor uint64)
 	return new(big.Int).SetUint64(price - min(price, chain.BaseFee)), new(big.Int).SetUint64(price)
 }
 
-// withHeadroom returns what to offer after a refusal that asked for price, which may rise further meanwhile.
+// withHeadroom returns what to offer after a refusal that demanded price. It adds half, because the price may rise
+// further before the request arrives again.
 func withHeadroom(price uint64) uint64 {
 	return max(price, price+price/2) // The sum may overflow.
 }
 
-// toSignAgain returns the requests that were underpriced and may pay more, with those that were refused only for
-// the nonces that these left unused. It raises floors, by chain id, to what the refusals asked.
+// toSignAgain returns the requests that were underpriced and may pay more, and the requests that were refused only
+// because the former left a gap in the nonces. It raises floors, the lowest price to offer for each chain ID, to what
+// the refusals demanded plus headroom.
 func toSignAgain(requests []*Future, floors map[uint64]uint64) (again []*Future) {
-	hasGap := map[uint64]bool{} // by chain id
+	hasGap := map[uint64]bool{} // by chain ID
 	for _, future := range requests {
 		refusal, refused := errors.AsType[*Error](future.err)
 		switch {
@@ -88,7 +94,8 @@ func toSignAgain(requests []*Future, floors map[uint64]uint64) (again []*Future)
 	return again
 }
 
-// mayPay reports whether the request offered less than price on that chain, and every call that did may offer it.
+// mayPay reports whether some calls of the request offered less than price on that chain, and all of those calls are
+// allowed to offer price.
 func (f *Future) mayPay(chainID, price uint64) bool {
 	offeredLess := false
 	for i, tx := range f.request.Txs {

@@ -23,16 +23,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const baseFee = 1e8 // of both of network's chains
+// baseFee is the base fee of both chains of network.
+const baseFee = 1e8
 
-// A market is a gateway for one sender on Ferrow, which checks nonces and prices.
+// A market is a fake gateway for one sender on Ferrow, which checks nonces and prices.
 type market struct {
-	mu        sync.Mutex
-	minimum   func(nonce uint64) uint64
-	suggested uint64 // zero makes keelhaul_slots fail
-	quotes    int    // how often it was called
-	offered   []*types.Transaction
-	promised  []*types.Transaction
+	mu      sync.Mutex
+	minimum func(nonce uint64) uint64
+	// suggested is the suggested price. Zero makes keelhaul_slots fail.
+	suggested uint64
+	// quotes counts the calls of keelhaul_slots.
+	quotes   int
+	offered  []*types.Transaction
+	promised []*types.Transaction
 }
 
 func flat(price uint64) func(uint64) uint64 { return func(uint64) uint64 { return price } }
@@ -62,7 +65,8 @@ func (m *market) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if refusal == nil {
 			answers = append(answers, object{"id": call.ID, "result": result})
 		} else {
-			answers = append(answers, object{"id": call.ID, "error": object{"code": -32003, "message": "refused", "data": refusal}})
+			failure := object{"code": -32003, "message": "refused", "data": refusal}
+			answers = append(answers, object{"id": call.ID, "error": failure})
 		}
 	}
 	json.NewEncoder(w).Encode(answers)
@@ -73,7 +77,9 @@ func (m *market) slots() (result any, refusal object) {
 	if m.suggested == 0 {
 		return nil, object{"reason": ErrRateLimited}
 	}
-	return []object{{"chainId": "0x1", "minGasPrice": "0x7", "suggestedGasPrice": hexutil.Uint64(m.suggested), "maxPenalty": "0x9"}}, nil
+	return []object{{
+		"chainId": "0x1", "minGasPrice": "0x7", "suggestedGasPrice": hexutil.Uint64(m.suggested), "maxPenalty": "0x9",
+	}}, nil
 }
 
 func (m *market) promise(param json.RawMessage) (result any, refusal object) {
@@ -91,7 +97,8 @@ func (m *market) promise(param json.RawMessage) (result any, refusal object) {
 	}
 	m.promised = append(m.promised, tx)
 	return receipt(func(p *promise.Promise) {
-		p.RequestID, p.Beneficiary = promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{}), crypto.PubkeyToAddress(key.PublicKey)
+		p.RequestID = promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
+		p.Beneficiary = crypto.PubkeyToAddress(key.PublicKey)
 		p.Legs = []promise.Leg{{ChainID: 1, BlockNumber: 501, TxHash: tx.Hash()}}
 		p.Penalty.SetUint64(10 * tx.Gas() * pricePaid(tx))
 	}), nil
@@ -114,14 +121,15 @@ func (m *market) pipeline(t *testing.T) *Pipeline {
 	return clientOf(server.URL).Pipeline(t.Context(), key)
 }
 
-// sendTogether sends a request for each call, all in one batch. Each call's value is its index.
+// sendTogether sends a request for each call, all in one JSON-RPC batch. The value of each call is its index.
 func sendTogether(p *Pipeline, calls ...Call) (errs []error) {
 	p.mu.Lock()
-	p.running = true // so that Send only queues
+	p.running = true // This makes Send only queue the requests.
 	p.mu.Unlock()
 	var futures []*Future
 	for i, call := range calls {
-		call.Chain, call.Value = "ferrow", big.NewInt(int64(i))
+		call.Chain = "ferrow"
+		call.Value = big.NewInt(int64(i))
 		futures = append(futures, p.Send(Options{}, call))
 	}
 	p.run()
@@ -142,25 +150,43 @@ func TestRepricing(t *testing.T) {
 		errs      []error
 		paid      []uint64
 	}{
-		"an uncongested chain costs the base fee": {flat(baseFee), baseFee, []Call{{}}, []error{nil}, []uint64{baseFee}},
-		"the suggestion is followed":              {flat(gwei), 4 * gwei, []Call{{}}, []error{nil}, []uint64{4 * gwei}},
-		"but not above the ceiling":               {flat(gwei), 4 * gwei, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei}},
-		"a refusal is enough without one":         {flat(2 * gwei), 0, []Call{{}}, []error{nil}, []uint64{3 * gwei}},
-		"those behind a refusal follow in order":  {risesAtNonce1, baseFee, []Call{{}, {}, {}}, []error{nil, nil, nil}, []uint64{baseFee, 3 * gwei, 3 * gwei}},
+		"an uncongested chain costs the base fee": {
+			flat(baseFee), baseFee, []Call{{}}, []error{nil}, []uint64{baseFee},
+		},
+		"the suggestion is followed": {
+			flat(gwei), 4 * gwei, []Call{{}}, []error{nil}, []uint64{4 * gwei},
+		},
+		"a suggestion is capped at the ceiling": {
+			flat(gwei), 4 * gwei, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei},
+		},
+		"a refusal sets the price if there is no suggestion": {
+			flat(2 * gwei), 0, []Call{{}}, []error{nil}, []uint64{3 * gwei},
+		},
+		"requests behind a refusal follow in order": {
+			risesAtNonce1, baseFee, []Call{{}, {}, {}}, []error{nil, nil, nil}, []uint64{baseFee, 3 * gwei, 3 * gwei},
+		},
 		"a price that keeps rising is followed": {
-			func(nonce uint64) uint64 { return 2 * gwei << nonce }, baseFee, []Call{{}, {}, {}}, []error{nil, nil, nil}, []uint64{3 * gwei, 6 * gwei, 12 * gwei},
+			func(nonce uint64) uint64 { return 2 * gwei << nonce }, baseFee, []Call{{}, {}, {}},
+			[]error{nil, nil, nil}, []uint64{3 * gwei, 6 * gwei, 12 * gwei},
 		},
 		"a tip is kept behind a refusal": {
-			flat(2 * gwei), baseFee, []Call{{}, {Tip: big.NewInt(2*gwei - baseFee)}}, []error{nil, nil}, []uint64{3 * gwei, 2 * gwei},
+			flat(2 * gwei), baseFee, []Call{{}, {Tip: big.NewInt(2*gwei - baseFee)}},
+			[]error{nil, nil}, []uint64{3 * gwei, 2 * gwei},
 		},
 		"a tip is never raised": {
-			flat(2 * gwei), 4 * gwei, []Call{{Tip: new(big.Int)}, {}}, []error{ErrUnderpriced, ErrNonceTooHigh}, nil,
+			flat(2 * gwei), 4 * gwei, []Call{{Tip: new(big.Int)}, {}},
+			[]error{ErrUnderpriced, ErrNonceTooHigh}, nil,
 		},
-		"headroom stops at the ceiling": {flat(2 * gwei), baseFee, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei}},
+		"headroom stops at the ceiling": {
+			flat(2 * gwei), baseFee, []Call{{MaxGasPrice: 2 * gwei}}, []error{nil}, []uint64{2 * gwei},
+		},
 		"a price above the ceiling is not paid": {
-			flat(2 * gwei), baseFee, []Call{{}, {MaxGasPrice: 2*gwei - 1}, {}}, []error{nil, ErrUnderpriced, ErrNonceTooHigh}, []uint64{3 * gwei},
+			flat(2 * gwei), baseFee, []Call{{}, {MaxGasPrice: 2*gwei - 1}, {}},
+			[]error{nil, ErrUnderpriced, ErrNonceTooHigh}, []uint64{3 * gwei},
 		},
-		"nor one above the default ceiling": {flat(DefaultMaxGasPrice + 1), baseFee, []Call{{}}, []error{ErrUnderpriced}, nil},
+		"a price above the default ceiling is not paid": {
+			flat(DefaultMaxGasPrice + 1), baseFee, []Call{{}}, []error{ErrUnderpriced}, nil,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := &market{minimum: c.minimum, suggested: c.suggested}
@@ -170,7 +196,7 @@ func TestRepricing(t *testing.T) {
 			}
 			for _, tx := range m.offered {
 				if tx.Nonce() != tx.Value().Uint64() {
-					t.Errorf("call %d was signed with nonce %d, so it could land twice", tx.Value(), tx.Nonce())
+					t.Errorf("call %d was signed with nonce %d, so it could be included twice", tx.Value(), tx.Nonce())
 				}
 			}
 		})
@@ -196,24 +222,25 @@ func TestSuggestionsAreAskedForOnlyWhenTheyMayBeWrong(t *testing.T) {
 	sendAfter := func(age time.Duration, wantPrice uint64, wantQuotes int) {
 		t.Helper()
 		if known := p.client.suggestions.Load(); known != nil {
-			known.asked = time.Now().Add(-age)
+			known.fetched = time.Now().Add(-age)
 		}
 		if err := sendTogether(p, Call{})[0]; err != nil {
 			t.Fatal(err)
 		}
 		price := pricePaid(m.promised[len(m.promised)-1])
 		if price != wantPrice || m.quotes != wantQuotes {
-			t.Fatalf("paid %d after %d calls of keelhaul_slots, want %d after %d", price, m.quotes, wantPrice, wantQuotes)
+			t.Fatalf("paid %d after %d calls of keelhaul_slots, want %d after %d",
+				price, m.quotes, wantPrice, wantQuotes)
 		}
 	}
-	const brandNew = -time.Hour // however slow the machine is
+	const brandNew = -time.Hour // An age below zero stays fresh, however slow the machine is.
 	sendAfter(0, baseFee, 1)
 	sendAfter(time.Hour, baseFee, 1)
 	m.minimum, m.suggested = flat(params.GWei), 5*params.GWei
 	sendAfter(brandNew, 5*params.GWei, 2)
 	m.minimum, m.suggested = flat(baseFee), baseFee
 	sendAfter(brandNew, 5*params.GWei, 2)
-	sendAfter(raisedPriceLife, baseFee, 3)
+	sendAfter(raisedPriceTTL, baseFee, 3)
 }
 
 func TestTheDefaultGasCoversTheFloor(t *testing.T) {

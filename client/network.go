@@ -13,21 +13,32 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Network holds the rules by which receipts are checked. Amounts are in wei.
+// A Network holds the rules that receipts are checked against. It is the result of keelhaul_network. Amounts are in
+// wei.
 type Network struct {
-	Domain          promise.Domain
-	Signers         []common.Address
-	GenesisTime     time.Time
-	Slot            time.Duration
+	// Domain ties signatures to this network.
+	Domain promise.Domain
+	// Signers are the keys whose signatures bind the operator.
+	Signers []common.Address
+	// GenesisTime is the time from which all block times are counted.
+	GenesisTime time.Time
+	// Slot is the time between two blocks of a chain.
+	Slot time.Duration
+	// PenaltyMultiple is how many times its fees a broken promise pays, up to MaxPenalty.
 	PenaltyMultiple uint64
 	MaxPenalty      *big.Int
-	GraceBlocks     uint64
-	ClaimWindow     uint64
-	Chains          []Chain
-	Gateways        []string // their URLs, if the operator lists them
+	// GraceBlocks is the number of settlement blocks between the seal of a promise's last block and its deadline.
+	GraceBlocks uint64
+	// ClaimWindow is for how many settlement blocks after its deadline a promise can be claimed.
+	ClaimWindow uint64
+	Chains      []Chain
+	// Gateways holds the URLs of the gateways, if the operator lists them.
+	Gateways []string
 
+	// SettlementBlock is the time between two settlement blocks.
 	SettlementBlock time.Duration
-	// Settlement is a recent block, from which Check reckons deadlines. If it is zero, only a late one is caught.
+	// Settlement is a recent settlement block, from which Check estimates a fair deadline. If Settlement is zero, Check
+	// catches a deadline that is too late, but not one that is too early.
 	Settlement SettlementHead
 }
 
@@ -38,7 +49,7 @@ type Chain struct {
 	Offset                     time.Duration
 }
 
-// A SettlementHead is a settlement block, with the time at which it was cut.
+// A SettlementHead is the number and the timestamp of a settlement block.
 type SettlementHead struct {
 	Number uint64
 	Time   time.Time
@@ -49,7 +60,7 @@ func (n *Network) Chain(name string) (Chain, bool) {
 	return n.find(func(c Chain) bool { return c.Name == name })
 }
 
-// ChainByID finds a chain by its id.
+// ChainByID finds a chain by its ID.
 func (n *Network) ChainByID(id uint64) (Chain, bool) {
 	return n.find(func(c Chain) bool { return c.ChainID == id })
 }
@@ -94,21 +105,31 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	}
 	millis := func(ms hexutil.Uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
 	*n = Network{
-		Domain: in.Domain, Signers: in.Signers, Gateways: in.Gateways,
-		GenesisTime: time.UnixMilli(int64(in.GenesisTimeMs)), Slot: millis(in.SlotMs), SettlementBlock: millis(in.SettlementBlockMs),
-		PenaltyMultiple: uint64(in.PenaltyMultiple), MaxPenalty: in.MaxPenalty.ToInt(),
-		GraceBlocks: uint64(in.GraceBlocks), ClaimWindow: uint64(in.ClaimWindow),
+		Domain:          in.Domain,
+		Signers:         in.Signers,
+		Gateways:        in.Gateways,
+		GenesisTime:     time.UnixMilli(int64(in.GenesisTimeMs)),
+		Slot:            millis(in.SlotMs),
+		SettlementBlock: millis(in.SettlementBlockMs),
+		PenaltyMultiple: uint64(in.PenaltyMultiple),
+		MaxPenalty:      in.MaxPenalty.ToInt(),
+		GraceBlocks:     uint64(in.GraceBlocks),
+		ClaimWindow:     uint64(in.ClaimWindow),
 	}
 	if in.Settlement != nil {
 		n.Settlement = SettlementHead{uint64(in.Settlement.Number), time.UnixMilli(int64(in.Settlement.TimeMs))}
 	}
 	for _, chain := range in.Chains {
 		n.Chains = append(n.Chains, Chain{
-			Name: chain.Name, ChainID: uint64(chain.ChainID), GasLimit: uint64(chain.GasLimit), BaseFee: uint64(chain.BaseFee), Offset: millis(chain.OffsetMs),
+			Name:     chain.Name,
+			ChainID:  uint64(chain.ChainID),
+			GasLimit: uint64(chain.GasLimit),
+			BaseFee:  uint64(chain.BaseFee),
+			Offset:   millis(chain.OffsetMs),
 		})
 	}
 	if len(n.Chains) == 0 || n.SettlementBlock <= 0 {
-		return errors.New("it has no chains, or no settlementBlockMs")
+		return errors.New("the network has no chains, or no settlementBlockMs")
 	}
 	return nil
 }

@@ -19,44 +19,56 @@ import (
 )
 
 const (
-	maxQueued     = 16_384  // requests
-	maxBatch      = 256     // requests: as many as a gateway forwards in one frame
-	maxBatchBytes = 2 << 20 // of call data; one more request still fits in a gateway's message
+	// maxQueued is the most requests that may wait in a Pipeline.
+	maxQueued = 16_384
+	// maxBatch is the most requests in one JSON-RPC batch. It equals the most that a gateway forwards in one frame.
+	maxBatch = 256
+	// maxBatchBytes is the amount of call data at which a JSON-RPC batch is full. It is low enough that the request
+	// that exceeds it still fits into the largest message that a gateway accepts.
+	maxBatchBytes = 2 << 20
 )
 
 // A Call is a transaction that still lacks its nonce and signature.
 type Call struct {
-	Chain string // its name
+	// Chain is the name of the chain, such as "ferrow".
+	Chain string
 	To    common.Address
-	Value *big.Int // in wei
+	// Value is in wei.
+	Value *big.Int
 	Data  []byte
-	Gas   uint64 // by default, the least that is valid, EIP-7623's floor included
+	// Gas is the gas limit. Zero means the lowest valid limit, which includes the floor of EIP-7623.
+	Gas uint64
 
-	// Tip is in wei for each gas, on top of the base fee. A call with a Tip pays exactly that, and is never repriced.
-	// Without one it pays what the network suggests or demands. A tip above the minimum price buys a higher
-	// penalty, not a better position.
+	// Tip is the price per gas on top of the base fee, in wei. A call with a Tip pays exactly that, and is never
+	// repriced. A call without a Tip pays what the network suggests or demands. A tip above the minimum price buys a
+	// higher penalty, not a better position.
 	Tip *big.Int
-	// MaxGasPrice is the most that a call without a Tip pays for each gas, in wei. Zero means DefaultMaxGasPrice.
+	// MaxGasPrice is the highest price per gas that a call without a Tip pays, in wei. Zero means DefaultMaxGasPrice.
 	MaxGasPrice uint64
 }
 
-// A Pipeline numbers, signs and sends one key's requests, in the order of Send. Whatever gathers while one batch is
-// under way goes in the next. Nothing else should use the key meanwhile.
+// A Pipeline assigns nonces to the requests of one key, signs them, and sends them in the order of Send. Requests that
+// are queued while one JSON-RPC batch is under way are sent together in the next. Nothing else should use the key while
+// the Pipeline does.
 //
-// A request that is underpriced is signed again at a higher price, and sent again with those behind it on its chains.
-// Requests on other chains may pass it meanwhile. A call keeps its nonce, so at most one of its signatures can land.
+// A request that is refused as underpriced is signed again at a higher price, and is sent again together with the later
+// requests on its chains. Requests on other chains may overtake it meanwhile. A call keeps its nonce, so at most one of
+// its signatures can be included in a block.
 //
-// No call is ever signed with a second nonce, since a gateway may still hold the first signature and both could land.
-// So when a request is refused for good, those right behind it on its chains end in ErrNonceTooHigh, and it is for
-// the caller to send them again. After any failure the Pipeline goes on from the nonce that the network expects.
+// No call is ever signed with a second nonce, because a gateway may still hold the first signature and both could be
+// included. So when a request is finally refused, the requests right behind it on its chains end in ErrNonceTooHigh,
+// and the caller must send them again. After any failure, the Pipeline continues from the nonce that the network
+// expects.
 type Pipeline struct {
 	client *Client
 	ctx    context.Context
 	key    *ecdsa.PrivateKey
-	nonces map[uint64]uint64 // by chain id; only run uses it
+	// nonces holds the next nonce for each chain ID. Only the goroutine of run uses it.
+	nonces map[uint64]uint64
 
-	mu      sync.Mutex
-	queue   []*Future
+	mu    sync.Mutex
+	queue []*Future
+	// running is true while a goroutine is in run.
 	running bool
 }
 
@@ -65,7 +77,7 @@ func (c *Client) Pipeline(ctx context.Context, key *ecdsa.PrivateKey) *Pipeline 
 	return &Pipeline{client: c, ctx: ctx, key: key, nonces: map[uint64]uint64{}}
 }
 
-// A Future is a request on its way.
+// A Future is a request that has been queued, and will end in a receipt or an error.
 type Future struct {
 	calls   []Call
 	request Request
@@ -74,19 +86,20 @@ type Future struct {
 	done    chan struct{}
 }
 
-// Wait returns the receipt, checked as by Client.Promise.
+// Wait waits for the request to end, and returns its receipt, which has been checked as by Client.Promise.
 func (f *Future) Wait() (*promise.Receipt, error) {
 	<-f.done
 	return f.receipt, f.err
 }
 
-// Txs waits, and returns what was signed last. After ErrOutcomeUnknown, give it to Client.Promise with the same options.
+// Txs waits for the request to end, and returns its transactions as they were last signed. After ErrOutcomeUnknown,
+// pass them to Client.Promise with the same options to learn the outcome.
 func (f *Future) Txs() []*types.Transaction {
 	<-f.done
 	return f.request.Txs
 }
 
-// Send queues a request for one promise over 1 to 16 calls, and returns at once.
+// Send queues a request for one promise that covers 1 to 16 calls, and returns at once.
 func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 	future := &Future{calls: slices.Clone(calls), request: Request{Options: options}, done: make(chan struct{})}
 	p.mu.Lock()
@@ -96,28 +109,33 @@ func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 		close(future.done)
 		return future
 	}
-	if p.queue = append(p.queue, future); !p.running {
+	p.queue = append(p.queue, future)
+	if !p.running {
 		p.running = true
 		go p.run()
 	}
 	return future
 }
 
+// run signs and sends the queued requests, one JSON-RPC batch at a time, until the queue is empty.
 func (p *Pipeline) run() {
-	for batch := p.take(); len(batch) > 0; batch = p.take() {
+	for batch := p.takeBatch(); len(batch) > 0; batch = p.takeBatch() {
 		var signed []*Future
-		var silence error // One wait for a nonce is enough for the whole batch.
+		// If no gateway tells a nonce, the rest of the batch fails with the same error, and does not wait again.
+		var outage error
 		for _, future := range batch {
-			if future.err = silence; future.err == nil {
-				future.request.Txs, future.err = p.sign(future.calls)
+			if outage != nil {
+				future.err = outage
+				continue
 			}
+			future.request.Txs, future.err = p.sign(future.calls)
 			if future.err == nil {
 				signed = append(signed, future)
 			} else if isTransient(future.err) {
-				silence = future.err
+				outage = future.err
 			}
 		}
-		p.promise(signed)
+		p.promiseWithRepricing(signed)
 		for _, future := range batch {
 			if future.err != nil {
 				clear(p.nonces)
@@ -127,10 +145,10 @@ func (p *Pipeline) run() {
 	}
 }
 
-// promise asks for promises until no request is underpriced that may pay more. Each round raises a floor by half, so
-// the calls' MaxGasPrice bounds the number of rounds.
-func (p *Pipeline) promise(requests []*Future) {
-	floors := map[uint64]uint64{} // the least to offer, by chain id
+// promiseWithRepricing asks for promises until no request is left that is underpriced and may pay more. Each round
+// raises the price floor of a chain by half, so the MaxGasPrice of the calls bounds the number of rounds.
+func (p *Pipeline) promiseWithRepricing(requests []*Future) {
+	floors := map[uint64]uint64{} // the lowest price to offer, by chain ID
 	for len(requests) > 0 {
 		p.client.promiseAll(p.ctx, requests)
 		requests = toSignAgain(requests, floors)
@@ -155,7 +173,9 @@ func (p *Pipeline) signAgain(future *Future, floors map[uint64]uint64) {
 	}
 }
 
-func (p *Pipeline) take() (batch []*Future) {
+// takeBatch removes the next JSON-RPC batch of requests from the queue. If the queue is empty, it records that run has
+// ended.
+func (p *Pipeline) takeBatch() (batch []*Future) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	count := 0
@@ -164,17 +184,20 @@ func (p *Pipeline) take() (batch []*Future) {
 			size += len(call.Data)
 		}
 	}
-	batch, p.queue, p.running = p.queue[:count], p.queue[count:], count > 0
+	batch = p.queue[:count]
+	p.queue = p.queue[count:]
+	p.running = count > 0
 	return batch
 }
 
-// sign takes a nonce for each call, or for none.
+// sign signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails.
 func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 	taken := map[uint64]uint64{}
 	for _, call := range calls {
 		chain, ok := p.client.Network().Chain(call.Chain)
 		if !ok {
-			return nil, fmt.Errorf("%w: %q is none of %s", ErrUnknownChain, call.Chain, p.client.Network().chainNames())
+			names := p.client.Network().chainNames()
+			return nil, fmt.Errorf("%w: %q is none of %s", ErrUnknownChain, call.Chain, names)
 		}
 		if _, known := p.nonces[chain.ChainID]; !known {
 			next, err := p.client.Nonce(p.ctx, chain.Name, crypto.PubkeyToAddress(p.key.PublicKey))
@@ -187,7 +210,8 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 		if err != nil {
 			return nil, err
 		}
-		txs, taken[chain.ChainID] = append(txs, tx), taken[chain.ChainID]+1
+		txs = append(txs, tx)
+		taken[chain.ChainID]++
 	}
 	for chainID, count := range taken {
 		p.nonces[chainID] += count
@@ -197,7 +221,8 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 
 func (p *Pipeline) signCall(call Call, chain Chain, nonce, priceFloor uint64) (*types.Transaction, error) {
 	tip, feeCap := p.client.fees(p.ctx, call, chain, priceFloor)
-	return types.SignNewTx(p.key, types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID)), &types.DynamicFeeTx{
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID))
+	return types.SignNewTx(p.key, signer, &types.DynamicFeeTx{
 		Nonce: nonce, To: &call.To, Value: call.Value, Data: call.Data,
 		Gas: cmp.Or(call.Gas, minGas(call.Data)), GasTipCap: tip, GasFeeCap: feeCap,
 	})

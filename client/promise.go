@@ -16,21 +16,26 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Options narrow a request. The zero value asks for the defaults.
+// Options restrict the promise that a request accepts. The zero value asks for the defaults.
 type Options struct {
-	MaxBlocksAhead uint64      // 1 accepts only the first block that is still open
-	MinPenalty     *big.Int    // in wei
-	Salt           common.Hash // a new one asks afresh for transactions whose promise broke
+	// MaxBlocksAhead is how many of each chain's next open blocks the request accepts. With 1, it accepts only the
+	// first block that is still open. Zero means the default, which is 3.
+	MaxBlocksAhead uint64
+	// MinPenalty is the lowest penalty that the request accepts, in wei.
+	MinPenalty *big.Int
+	// Salt is part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken.
+	Salt common.Hash
 }
 
-// A Request is what a receipt has to answer.
+// A Request is what the client asked for. Network.Check checks a receipt against it.
 type Request struct {
 	Txs []*types.Transaction
 	Options
-	Answered time.Time // when the receipt came; zero if that is not known
+	// Answered is the time at which the receipt arrived, or zero if that is not known.
+	Answered time.Time
 }
 
-// Promise asks for one promise over 1 to 16 signed transactions, and checks the receipt with Network.Check. The
+// Promise asks for one promise that covers 1 to 16 signed transactions, and checks the receipt with Network.Check. The
 // same transactions and salt get the same promise for at least a minute.
 func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options Options) (*promise.Receipt, error) {
 	f := &Future{request: Request{Txs: txs, Options: options}}
@@ -38,27 +43,34 @@ func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options 
 	return f.receipt, f.err
 }
 
-// promiseAll asks in order, and gives each request a receipt or an error.
+// promiseAll sends the requests in order, as one JSON-RPC batch, and sets the receipt or the error of each.
 func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
-	var calls []*rpcCall
-	var asked []*Future
-	stale := c.renew(ctx)
-	for _, f := range requests {
-		if f.err = stale; stale != nil {
-			continue
+	if err := c.refreshNetworkIfStale(ctx); err != nil {
+		for _, f := range requests {
+			f.err = err
 		}
-		var param any
-		if param, f.err = f.request.param(); f.err == nil {
-			calls, asked = append(calls, &rpcCall{params: []any{param}, result: new(promise.Receipt)}), append(asked, f)
+		return
+	}
+	var calls []*rpcCall
+	var sent []*Future // sent[i] is the request of calls[i].
+	for _, f := range requests {
+		param, err := f.request.param()
+		f.err = err
+		if err == nil {
+			calls = append(calls, &rpcCall{params: []any{param}, result: new(promise.Receipt)})
+			sent = append(sent, f)
 		}
 	}
 	if len(calls) > 0 {
 		c.gateways.callAll(ctx, method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown}, calls)
 	}
-	now, check := time.Now(), c.checker(ctx, ErrOutcomeUnknown)
-	for i, f := range asked {
+	now := time.Now()
+	check := c.receiptChecker(ctx, ErrOutcomeUnknown)
+	for i, f := range sent {
 		receipt := calls[i].result.(*promise.Receipt)
-		if f.request.Answered, f.err = now, calls[i].err; f.err == nil {
+		f.request.Answered = now
+		f.err = calls[i].err
+		if f.err == nil {
 			f.err = check(receipt, func(n *Network) error { return n.Check(receipt, f.request) })
 		}
 		if f.err == nil {
@@ -67,6 +79,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	}
 }
 
+// param returns the request as the parameter of keelhaul_promise.
 func (r *Request) param() (any, error) {
 	param := struct {
 		Txs            []hexutil.Bytes `json:"txs"`
@@ -84,37 +97,46 @@ func (r *Request) param() (any, error) {
 	return param, nil
 }
 
-// GetReceipt returns the verified receipt of a recent request, or nil if there is none. See promise.RequestID.
+// GetReceipt returns the verified receipt of a recent request, or nil if there is none. The function promise.RequestID
+// computes the ID.
 func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promise.Receipt, error) {
-	if err := c.renew(ctx); err != nil {
+	if err := c.refreshNetworkIfStale(ctx); err != nil {
 		return nil, err
 	}
 	var receipt *promise.Receipt
 	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID); err != nil || receipt == nil {
 		return nil, err
 	}
-	if err := c.checker(ctx, ErrUnavailable)(receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {
+	check := c.receiptChecker(ctx, ErrUnavailable)
+	if err := check(receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {
 		return nil, err
 	}
 	return receipt, nil
 }
 
-// checker returns a function that checks receipts. It asks for the network again, once, if the fault may be with what
-// it knows: the signers change when a key is rotated, and settlement's height falls behind the clock in an outage.
-// If nobody answers, the receipt may be good, so the error is doubt.
-func (c *Client) checker(ctx context.Context, doubt Reason) func(*promise.Receipt, func(*Network) error) error {
-	refresh := sync.OnceValue(func() error { return c.refresh(ctx) })
+// receiptChecker returns a function that checks receipts against the client's copy of the network. If a check may have
+// failed because that copy is out of date, the function fetches the network again, at most once for all receipts. The
+// copy goes out of date when a signing key is rotated, and when an outage leaves the height of settlement behind the
+// clock. If no gateway describes the network, the receipt may still be good, so the error is ifUnanswered.
+func (c *Client) receiptChecker(
+	ctx context.Context,
+	ifUnanswered Reason,
+) func(*promise.Receipt, func(*Network) error) error {
+	refresh := sync.OnceValue(func() error { return c.refreshNetwork(ctx) })
 	return func(r *promise.Receipt, check func(*Network) error) error {
 		n := c.Network()
 		err := check(n)
 		if err == nil {
 			return nil
 		}
-		if signer, _ := n.Domain.Signer(r.Batch, r.Signature); !errors.Is(err, errUntimely) && slices.Contains(n.Signers, signer) {
+		signer, _ := n.Domain.Signer(r.Batch, r.Signature)
+		mayBeOutOfDate := errors.Is(err, errUnfairTimes) || !slices.Contains(n.Signers, signer)
+		if !mayBeOutOfDate {
 			return err
 		}
 		if failure := refresh(); failure != nil {
-			return fmt.Errorf("%w: a receipt came, but cannot be checked (%v) until keelhaul_network answers (%v)", doubt, err, failure)
+			return fmt.Errorf("%w: a receipt came, but cannot be checked (%v) until keelhaul_network answers (%v)",
+				ifUnanswered, err, failure)
 		}
 		return check(c.Network())
 	}

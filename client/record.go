@@ -10,10 +10,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Record is the settlement record, as gateways or settlement members show it.
+// A Record gives access to the settlement record, which is the settlement chain's published blocks, through gateways or
+// settlement members.
 type Record struct{ nodes *endpoints }
 
-// NewRecord reads the record at one or more nodes. Settlement members need nothing that the operator runs.
+// NewRecord returns a Record that calls one or more nodes. With the URLs of settlement members, it depends on nothing
+// that the operator runs.
 func NewRecord(url string, more ...string) *Record {
 	return &Record{newEndpoints(append([]string{url}, more...))}
 }
@@ -27,7 +29,7 @@ func (r *Record) Balance(ctx context.Context, address common.Address) (*big.Int,
 	return balance.ToInt(), nil
 }
 
-// Collateral is the operator's accounts after a settlement block, in wei. Escrow includes Reserved.
+// Collateral holds the operator's balances after a settlement block, in wei. Escrow includes Reserved.
 type Collateral struct {
 	Escrow, Reserved, Bond, Burned, Debt *big.Int
 	SettlementBlock                      uint64
@@ -42,16 +44,24 @@ func (r *Record) Collateral(ctx context.Context) (Collateral, error) {
 	if err := r.nodes.read(ctx, &in, "keelhaul_collateral"); err != nil {
 		return Collateral{}, err
 	}
-	return Collateral{in.Escrow.ToInt(), in.Reserved.ToInt(), in.Bond.ToInt(), in.Burned.ToInt(), in.Debt.ToInt(), uint64(in.SettlementBlock)}, nil
+	return Collateral{
+		Escrow:          in.Escrow.ToInt(),
+		Reserved:        in.Reserved.ToInt(),
+		Bond:            in.Bond.ToInt(),
+		Burned:          in.Burned.ToInt(),
+		Debt:            in.Debt.ToInt(),
+		SettlementBlock: uint64(in.SettlementBlock),
+	}, nil
 }
 
-// Claim returns once the promise is in the settlement record, whether or not the operator had published it.
+// Claim submits a receipt to settlement, so that its promise is judged even if the operator has not published it. Claim
+// returns once the promise is in the record.
 func (r *Record) Claim(ctx context.Context, receipt *promise.Receipt) error {
 	return r.nodes.write(ctx, nil, "keelhaul_claim", receipt)
 }
 
-// ReportConflict records that two receipts give one position or sequence number to different promises. That
-// slashes the operator's bond, and pays a part of it to reporter.
+// ReportConflict submits two receipts that give the same position or sequence number to different promises. The
+// conflict slashes the operator's bond, and a part of the bond is paid to reporter.
 func (r *Record) ReportConflict(ctx context.Context, a, b *promise.Receipt, reporter common.Address) error {
 	return r.nodes.write(ctx, nil, "keelhaul_reportConflict", a, b, reporter)
 }

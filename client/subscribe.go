@@ -13,13 +13,16 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Filter narrows a subscription. The zero value asks for all that is still to come.
+// A Filter restricts a subscription. The zero value asks for all future events.
 type Filter struct {
-	From        uint64          // a sequence number for promises, a settlement block for verdicts; both start at 1
-	Beneficiary *common.Address // nil for all
+	// From is where to start: a sequence number for promises, and a settlement block for verdicts. Both are counted
+	// from 1.
+	From uint64
+	// Beneficiary, if it is not nil, selects the promises of one beneficiary.
+	Beneficiary *common.Address
 }
 
-// A Recorded is a promise as it entered the record.
+// A Recorded is a promise, with the settlement block in which it entered the record.
 type Recorded struct {
 	Promise         promise.Promise
 	SettlementBlock uint64
@@ -31,7 +34,8 @@ func (r *Recorded) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return err
 	}
-	if r.SettlementBlock, err = hexutil.DecodeUint64(string(v.GetStringBytes("settlementBlock"))); err != nil {
+	r.SettlementBlock, err = hexutil.DecodeUint64(string(v.GetStringBytes("settlementBlock")))
+	if err != nil {
 		return err
 	}
 	return r.Promise.FromJSON(v)
@@ -55,22 +59,26 @@ func (j *Judged) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &in); err != nil {
 		return err
 	}
-	j.Sequence, j.PromiseHash, j.Beneficiary = promise.Sequence(in.Sequence), in.PromiseHash, in.Beneficiary
+	j.Sequence = promise.Sequence(in.Sequence)
+	j.PromiseHash = in.PromiseHash
+	j.Beneficiary = in.Beneficiary
 	return j.Verdict.UnmarshalJSON(text)
 }
 
-// Promises yields the promise log in order, as it enters the record. See Verdicts.
+// Promises yields the promises in the order in which they enter the record. It reads, fails over and ends as Verdicts
+// does.
 func (r *Record) Promises(ctx context.Context, filter Filter) iter.Seq2[Recorded, error] {
 	return subscribe[Recorded](ctx, r, "promises", filter)
 }
 
-// Verdicts yields verdicts as they are reached. It reads at the pace of the loop over it, and neither skips nor
-// repeats one when it moves to another node. It waits through outages, and ends only with an error: ErrPruned if the
-// loop has fallen too far behind, or that of ctx.
+// Verdicts yields verdicts as the oracles reach them. It reads only as fast as the caller's loop runs, and neither
+// skips nor repeats a verdict when it fails over to another node. It waits through outages, and ends only with an
+// error, such as ErrPruned if the loop has fallen too far behind, or the error of ctx.
 func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, error] {
 	return subscribe[Judged](ctx, r, "verdicts", filter)
 }
 
+// subscribe polls keelhaul_getEvents. Each page carries the cursor of the next page, which every node understands.
 func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filter) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		var cursor any = struct {
@@ -84,9 +92,11 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 				Next  json.RawMessage
 				More  bool
 			}
-			switch err := r.nodes.read(ctx, &page, "keelhaul_getEvents", topic, cursor); {
+			err := r.nodes.read(ctx, &page, "keelhaul_getEvents", topic, cursor)
+			switch {
 			case isTransient(err):
-				page.Items, page.More = nil, false
+				page.Items = nil
+				page.More = false
 			case err != nil:
 				yield(nothing, err)
 				return
@@ -99,7 +109,7 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 				}
 			}
 			if !page.More {
-				rpcclient.Sleep(ctx, recordPoll)
+				rpcclient.Sleep(ctx, recordPollInterval)
 			}
 		}
 		yield(nothing, ctx.Err())

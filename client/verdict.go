@@ -15,28 +15,37 @@ import (
 )
 
 const (
-	recordPoll = 200 * time.Millisecond
-	// An honest promise is in the record after a settlement block or two. Claiming it anyway does no harm.
-	claimAfter = 3 * time.Second
+	// recordPollInterval is the pause between two reads of the record that found nothing new.
+	recordPollInterval = 200 * time.Millisecond
+	// claimDelay is how long WaitVerdict lets a promise stay out of the record before it claims the promise. An honest
+	// operator publishes a promise within a settlement block or two, and claiming a published promise does no harm.
+	claimDelay = 3 * time.Second
 )
 
-// A Status is how far a promise has come.
+// A Status says how far a promise has come toward its verdict.
 type Status string
 
-// The four statuses.
+// A promise goes from Unknown to Pending, and then to Honored or Broken.
 const (
-	Unknown Status = "unknown" // not in the record yet; if it stays so, Claim it
+	// Unknown means that the promise is not in the record yet. If it stays Unknown, call Record.Claim.
+	Unknown Status = "unknown"
+	// Pending means that the promise is in the record and has no verdict yet.
 	Pending Status = "pending"
+	// Honored means that every leg was final at its position by the deadline.
 	Honored Status = "honored"
-	Broken  Status = "broken"
+	// Broken means that a leg was missed, so that the beneficiary is owed the penalty.
+	Broken Status = "broken"
 )
 
-// A Verdict is the oracle's word on a promise.
+// A Verdict is the oracle's judgment of a promise.
 type Verdict struct {
-	Status          Status
-	Paid            *big.Int // in wei; zero unless Broken
-	MissedLegs      []int
-	SettlementBlock uint64 // where it was judged; zero until then
+	Status Status
+	// Paid is what the beneficiary received, in wei. It is zero unless the promise is Broken.
+	Paid *big.Int
+	// MissedLegs holds the indexes of the legs that were not included as promised.
+	MissedLegs []int
+	// SettlementBlock is the block at which the promise was judged, or zero until then.
+	SettlementBlock uint64
 }
 
 // UnmarshalJSON reads the result of keelhaul_getVerdict.
@@ -60,23 +69,29 @@ func (v *Verdict) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// Verdict returns the promise's verdict as it stands.
+// Verdict returns the present status of the receipt's promise, without waiting for it to be judged.
 func (r *Record) Verdict(ctx context.Context, receipt *promise.Receipt) (v Verdict, err error) {
-	err = r.nodes.read(ctx, &v, "keelhaul_getVerdict", hexutil.Uint64(receipt.Promise.Sequence), receipt.Promise.Hash())
+	p := &receipt.Promise
+	err = r.nodes.read(ctx, &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
 	return v, err
 }
 
-// WaitVerdict waits, also through outages, until the promise is Honored or Broken, or ctx ends. It claims a promise
-// that stays out of the record for three seconds.
+// WaitVerdict waits until the promise is Honored or Broken, or ctx ends. It also waits through outages. If the promise
+// stays out of the record for three seconds, WaitVerdict claims it.
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
-	for claimAt, claimed := time.Now().Add(claimAfter), false; ; {
+	claimAt := time.Now().Add(claimDelay)
+	claimed := false
+	for {
 		v, err := r.Verdict(ctx, receipt)
-		// An operator could also hide a promise behind a sequence number that is long pruned.
+		// An operator could hide a promise by giving it a sequence number that was pruned long ago. So ErrPruned is
+		// final only after the promise has been claimed.
 		pruned := errors.Is(err, ErrPruned)
+		failed := err != nil && !isTransient(err) && !pruned
 		switch {
-		case v.Status == Honored, v.Status == Broken, err != nil && !isTransient(err) && !pruned:
+		case v.Status == Honored, v.Status == Broken, failed:
 			return v, err
 		case v.Status == Pending, time.Now().Before(claimAt):
+			// There is no need to claim the promise yet.
 		case pruned && claimed:
 			return v, err
 		default:
@@ -84,9 +99,11 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 			if refused != nil && !isTransient(refused) {
 				return v, errors.Join(err, refused)
 			}
-			claimAt, claimed = time.Now().Add(claimAfter), refused == nil
+			claimAt = time.Now().Add(claimDelay)
+			claimed = refused == nil
 		}
-		if rpcclient.Sleep(ctx, recordPoll); ctx.Err() != nil {
+		rpcclient.Sleep(ctx, recordPollInterval)
+		if ctx.Err() != nil {
 			return v, fmt.Errorf("promise %d has no verdict yet: %w", receipt.Promise.Sequence, ctx.Err())
 		}
 	}

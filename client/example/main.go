@@ -52,13 +52,14 @@ func trade(ctx context.Context, gateways []string, pool common.Address) error {
 		fmt.Println("promise", receipt.Promise.Sequence, "is", verdict.Status)
 	}
 
-	// A subscription gives a back office the same verdicts, from any settlement block on.
+	// A subscription delivers the same verdicts without the receipts, starting at any settlement block.
 	seen := 0
 	for judged, err := range c.Verdicts(ctx, client.Filter{From: c.Network().Settlement.Number, Beneficiary: &maker}) {
 		if err != nil {
 			return err
 		}
-		if seen++; seen == len(swaps) {
+		seen++
+		if seen == len(swaps) {
 			fmt.Println("all", seen, "were judged by settlement block", judged.SettlementBlock)
 			break
 		}

@@ -19,34 +19,48 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// Limits on one client: an HTTP request or a WebSocket.
+// These constants limit one HTTP request or one WebSocket.
 const (
-	maxUnwritten   = 16 * MaxBatch // calls; about a second of all that one connection can send
-	maxRunning     = 128           // Methods
-	maxResultBytes = 64 << 20      // of Methods' results that wait to be written
-	maxParamBytes  = 1 << 20       // of one call of a Method; the largest transaction takes about a quarter of it
-	writeTimeout   = 10 * time.Second
+	// maxUnwritten is the most calls that may have started without their answers being written. It is about as many as
+	// one connection can send in a second.
+	maxUnwritten = 16 * MaxBatch
+	// maxRunning is the most Methods that may run at once.
+	maxRunning = 128
+	// maxResultBytes is the most bytes of results of Methods that may wait to be written.
+	maxResultBytes = 64 << 20
+	// maxParamBytes limits the parameters of one call of a Method. The largest transaction takes about a quarter of it.
+	maxParamBytes = 1 << 20
+	// writeTimeout is how long a client may take to accept one write.
+	writeTimeout = 10 * time.Second
 )
 
 const (
-	callsPerWorker = 8         // fewer are not worth a goroutine
-	maxPooledBytes = 256 << 10 // one large message must not keep its buffers alive
+	// callsPerWorker is the fewest calls whose preparation is worth a goroutine.
+	callsPerWorker = 8
+	// maxPooledBytes is the size of the largest buffer that is reused, so that one large message does not keep its
+	// memory alive.
+	maxPooledBytes = 256 << 10
 )
 
 var parsers fastjson.ParserPool
 
-// A dispatcher starts the calls of one client.
+// A dispatcher starts the calls of one HTTP request or one WebSocket, within the limits of its client.
 type dispatcher struct {
-	server    *Server
-	ctx       context.Context
-	client    *ratelimit.Client
-	task      *fairqueue.Task // of the goroutine that dispatches; nil at a gateway
-	done      func(*message)
-	unwritten atomic.Int64  // calls that have started, and whose answers are not written
+	server *Server
+	ctx    context.Context
+	client *ratelimit.Client
+	// task belongs to the goroutine that dispatches. It is nil on a gateway, which has no fair scheduler.
+	task *fairqueue.Task
+	// done receives each message after its last reply. It must not block.
+	done func(*message)
+	// unwritten counts the calls that have started and whose answers are not written yet.
+	unwritten atomic.Int64
 	roomMade  chan struct{} // wakes makeRoom
-	running   chan struct{}
-	held      atomic.Int64 // the sum of its messages' held
-	unread    atomic.Int64 // calls of a WebSocket that are answered and not yet written
+	// running is a semaphore with one item for each running Method.
+	running chan struct{}
+	held    atomic.Int64 // the sum of its messages' held
+	// unread counts the calls of a WebSocket that have their reply and are queued for writing.
+	unread atomic.Int64
 }
 
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
@@ -55,7 +69,8 @@ func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispat
 		done: done, roomMade: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
 }
 
-// dispatch starts a message's calls in order, and keeps nothing of text. It waits while the client is at a limit.
+// dispatch starts the calls of a message in order, and keeps no reference to text. It waits while the client is at one
+// of its limits.
 func (d *dispatcher) dispatch(text []byte) error {
 	if d.task != nil && d.ctx.Err() != nil { // The client left while its message waited for a turn.
 		return d.ctx.Err()
@@ -114,7 +129,10 @@ func (d *dispatcher) start(m *message, text []byte) error {
 	for i := range m.calls {
 		c := &m.calls[i]
 		start := c.start
-		c.message, c.method, c.params, c.start = m, nil, nil, nil
+		c.message = m
+		c.method = nil
+		c.params = nil
+		c.start = nil
 		if c.err != nil {
 			c.reply(nil, c.err)
 		} else {
@@ -141,7 +159,8 @@ func (d *dispatcher) makeRoom(m *message) error {
 	return nil
 }
 
-// written frees the room that a message took.
+// written is called when the answer to a message has been written. It frees the capacity and the memory that the
+// message took.
 func (d *dispatcher) written(m *message) {
 	calls := int64(len(m.calls))
 	wasFull := d.unwritten.Add(-calls)+calls > maxUnwritten
@@ -158,6 +177,7 @@ func (d *dispatcher) written(m *message) {
 	}
 }
 
+// prepareAll prepares the calls of a message, in parallel if there are enough of them.
 func (d *dispatcher) prepareAll(calls []call) {
 	onlyCopiesParams := len(d.server.Ordered) == 0
 	if onlyCopiesParams || len(calls) < 2*callsPerWorker {
@@ -170,15 +190,20 @@ func (d *dispatcher) prepareAll(calls []call) {
 	var workers sync.WaitGroup
 	for range min(len(calls)/callsPerWorker, runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
-			for n := int(taken.Add(1)); n <= len(calls); n = int(taken.Add(1)) {
-				d.prepare(&calls[n-1])
+			for {
+				next := int(taken.Add(1)) - 1
+				if next >= len(calls) {
+					return
+				}
+				d.prepare(&calls[next])
 			}
 		})
 	}
 	workers.Wait()
 }
 
-// prepare gives a call its start, or an error.
+// prepare finds the method of a call, and sets the call's start or its error. For an Ordered method, it runs the first
+// step.
 func (d *dispatcher) prepare(c *call) {
 	if c.err != nil {
 		return
@@ -189,7 +214,8 @@ func (d *dispatcher) prepare(c *call) {
 	}
 	method, ok := d.server.Methods[string(c.method)]
 	if !ok {
-		c.err = &Error{Code: CodeNoMethod, Message: fmt.Sprintf("the method %.64s does not exist here; check its name and the URL", c.method)}
+		text := fmt.Sprintf("the method %.64s does not exist here; check its name and the URL", c.method)
+		c.err = &Error{Code: CodeNoMethod, Message: text}
 		return
 	}
 	params := make(Params, len(c.params))
@@ -217,10 +243,12 @@ func (d *dispatcher) prepare(c *call) {
 
 // run calls a Method, and encodes its result at once to learn its size.
 func (d *dispatcher) run(m *message, method Method, params Params) (result any, err error) {
-	defer func() { // As net/http would: no stranger's input may end the node.
+	// No input from a client may crash the node, so a panic is recovered, as net/http would do.
+	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("a method panicked", "cause", cause, "stack", string(debug.Stack()))
-			result, err = nil, &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
+			result = nil
+			err = &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
 		}
 	}()
 	running := int64(methodBytes)
@@ -238,7 +266,8 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 		return nil, refusal.Unavailable
 	}
 	ctx := fairqueue.With(d.ctx, task)
-	if result, err = method(ctx, params); err != nil {
+	result, err = method(ctx, params)
+	if err != nil {
 		return nil, err
 	}
 	if stream, ok := result.(*Stream); ok {
@@ -246,14 +275,16 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 	}
 	text, ok := result.(Encoded)
 	if !ok {
-		if text, err = json.Marshal(result); err != nil {
+		text, err = json.Marshal(result)
+		if err != nil {
 			return nil, err
 		}
 	}
 	size := int64(len(text))
 	if d.held.Add(size) > maxResultBytes || !d.client.Hold(task, size) {
 		d.held.Add(-size)
-		return nil, refusal.Overloaded.Because("too many results wait for this client, which should ask for less at once")
+		return nil, refusal.Overloaded.Because(
+			"too many results wait for this client, which should ask for less at once")
 	}
 	m.held.Add(size)
 	return text, nil

@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The codes of JSON-RPC itself. Package refusal has Keelhaul's own.
+// These error codes are defined by JSON-RPC itself. Package refusal has Keelhaul's own codes.
 const (
 	CodeParse          = -32700
 	CodeInvalidRequest = -32600
@@ -37,7 +37,7 @@ func tooLarge(format string, args ...any) *Error {
 	return newError(refusal.TooLarge.Code(), refusal.TooLarge, format, args...)
 }
 
-// errorObject returns what a client is told of a method's error.
+// errorObject converts a method's error into the error object that the client receives.
 func errorObject(err error) Error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return *e
@@ -58,7 +58,8 @@ func errorObject(err error) Error {
 	return object
 }
 
-// bareRefusals holds the error object of each reason that comes with no detail. In overload most answers are one.
+// bareRefusals holds the encoded error object of each reason that has no details. In overload, most answers are one of
+// these objects.
 var bareRefusals = func() (objects [refusal.Count][]byte) {
 	for reason := range refusal.Count {
 		objects[reason] = appendErrorObject(nil, errorObject(reason))
@@ -66,6 +67,7 @@ var bareRefusals = func() (objects [refusal.Count][]byte) {
 	return objects
 }()
 
+// appendError appends the encoded error object for err.
 func appendError(b []byte, err error) []byte {
 	if reason, isBare := err.(refusal.Reason); isBare && reason < refusal.Count {
 		return append(b, bareRefusals[reason]...)
@@ -73,7 +75,8 @@ func appendError(b []byte, err error) []byte {
 	return appendErrorObject(b, errorObject(err))
 }
 
-// appendErrorObject is written by hand because in a rush there are as many refusals as receipts.
+// appendErrorObject appends e as JSON. It avoids encoding/json for the object, because in overload there are as many
+// refusals as receipts.
 func appendErrorObject(b []byte, e Error) []byte {
 	b = strconv.AppendInt(append(b, `{"code":`...), int64(e.Code), 10)
 	b = appendString(append(b, `,"message":`...), e.Message)
@@ -93,6 +96,6 @@ func appendErrorObject(b []byte, e Error) []byte {
 }
 
 func appendString(b []byte, s string) []byte {
-	quoted, _ := json.Marshal(s) // cannot fail for a string
+	quoted, _ := json.Marshal(s) // Encoding a string cannot fail.
 	return append(b, quoted...)
 }

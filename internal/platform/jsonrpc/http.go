@@ -23,7 +23,8 @@ func release(b *bytes.Buffer) {
 	}
 }
 
-// ServeHTTP answers pages of any origin, because no method trusts a cookie or the caller's address.
+// ServeHTTP serves a POST request or a WebSocket. It allows web pages of any origin, because no method trusts a cookie
+// or the caller's address.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Access-Control-Allow-Origin", "*")
@@ -50,9 +51,10 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: ratelimit.Of(r.Context()), task: fairqueue.Of(r.Context())}
 	if _, err := body.ReadFrom(&in); err != nil {
 		in.client.Admit(int(in.size / ratelimit.UnitBytes))
-		// To keep the connection, net/http would wait for the rest of the body, and the client would hold its memory meanwhile.
+		// The connection is closed, because to reuse it net/http would wait for the rest of the body, and the client
+		// would keep its memory meanwhile.
 		w.Header().Set("Connection", "close")
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // fails only if the client is gone
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // This fails only if the client is gone.
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			respond(w, http.StatusRequestEntityTooLarge, failure(tooLarge("send at most %d MiB at once", MaxMessageBytes>>20)))
 		} else if errors.Is(err, errCrowded) {
@@ -79,6 +81,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	panic(http.ErrAbortHandler)
 }
 
+// respond writes the answer to a message as an HTTP response.
 func respond(w http.ResponseWriter, status int, m *message) {
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer release(buffer)
@@ -90,7 +93,7 @@ func respond(w http.ResponseWriter, status int, m *message) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
 	w.WriteHeader(status)
-	// These fail only when the client is gone, and then there is nobody to tell.
+	// These two calls fail only if the client is gone, and then the error cannot be reported to anyone.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, _ = w.Write(answer)
 }

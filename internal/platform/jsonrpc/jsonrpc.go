@@ -1,8 +1,10 @@
-// Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket, and calls it over HTTP.
+// Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket, and makes the calls that one node sends to another. The
+// portable part of the calling side is in package rpcclient.
 //
-// The calls of one batch, and of one WebSocket, start in the order sent, and none waits for an earlier answer.
-// Answering never blocks. A client that does not read is itself no longer read, so it costs a bounded amount of memory
-// and delays nobody else.
+// A message is one call or one batch of calls. The calls of one batch, and of one WebSocket, start in the order in
+// which they were sent, and no call waits for an earlier answer. Replying to a call never blocks. The server stops
+// reading from a client that does not read its answers, so such a client costs a bounded amount of memory and delays
+// nobody else.
 package jsonrpc
 
 import (
@@ -23,7 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Limits on one message, which is a call or a batch.
+// These constants limit the size of one message.
 const (
 	// MaxBatch is the most calls in one message.
 	MaxBatch = rpcclient.MaxBatch
@@ -31,27 +33,27 @@ const (
 	MaxMessageBytes = 16 << 20
 )
 
-// A Method answers a call on a goroutine of its own. Its result goes through encoding/json.
-// It runs in a turn of package fairqueue, so it must wrap whatever it waits for in fair.Wait.
+// A Method answers a call on a goroutine of its own. Its result is encoded with encoding/json. A Method runs as a task
+// of package fairqueue, so it must wrap anything that it waits for in fairqueue.Wait.
 type Method func(ctx context.Context, p Params) (any, error)
 
 // Methods holds methods by name.
 type Methods map[string]Method
 
-// An Ordered method answers in two steps, and needs no goroutine. The first is this function, which does whatever
-// depends on no other call: those of a batch run in parallel. It may not keep params. The second is the Start
-// that it returns.
+// An Ordered method answers a call in two steps, and needs no goroutine. The first step is this function, which does
+// the work that depends on no other call, and which runs in parallel for the calls of a batch. The function must not
+// keep params after it returns. The second step is the Start that the function returns.
 type Ordered func(ctx context.Context, params []*fastjson.Value) (Start, error)
 
-// A Start is called once, in the order in which the calls were sent. It sees to it that reply is called once,
-// sooner or later, on any goroutine.
+// A Start is the second step of an Ordered method. It is called once, in the order in which the calls were sent. It
+// must arrange for reply to be called exactly once, at any time and on any goroutine.
 type Start func(reply Reply)
 
-// A Reply answers a call, and never blocks. The result is encoded later, so it must not change. One with a method
-// AppendJSON([]byte) []byte is spared encoding/json.
+// A Reply answers a call, and never blocks. The result is encoded later, so it must not be modified afterwards. A
+// result that has a method AppendJSON([]byte) []byte is encoded by that method instead of encoding/json.
 type Reply func(result any, err error)
 
-// A Server is an http.Handler. Its fields do not change once it serves.
+// A Server is an http.Handler for a set of methods. Its fields must not be modified once it serves.
 type Server struct {
 	Methods Methods
 	Ordered map[string]Ordered
@@ -59,29 +61,30 @@ type Server struct {
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller
 
-	// LoadShedder, if set, is asked about each message that has Ordered calls.
+	// LoadShedder, if set, decides about each message that has Ordered calls.
 	LoadShedder LoadShedder
-	// Written, if set, is told how long each message took from its last reply until it was written.
+	// Written, if set, is called for each message with the time from its last reply until its answer was written.
 	Written func(time.Duration)
 }
 
-// A LoadShedder decides which messages a Server takes on in overload.
+// A LoadShedder decides which messages a Server accepts in overload.
 type LoadShedder interface {
-	// Admit reserves room for a message of that many units and Ordered calls, or reports false. The calls are then
-	// refused as overloaded, before any work and all together, so that a batch is left with no holes.
+	// Admit reserves capacity for a message of that many rate-limit units and Ordered calls, or reports false. In that
+	// case the calls are refused as overloaded, before any work is done. They are refused all together, so that no gap
+	// appears in the nonces of a batch.
 	Admit(load ratelimit.Load, units int64, calls int) bool
 	// Started ends the reservation, once the message's calls have started.
 	Started(units int64)
 }
 
-// Handler serves methods that need no order.
+// Handler returns a Server for methods whose calls need no order.
 func Handler(methods Methods) http.Handler { return &Server{Methods: methods} }
 
 // Params are the positional parameters of a call.
 type Params []json.RawMessage
 
-// Bind decodes the parameters into the variables that targets point to. A parameter may be absent or null only if
-// its variable is itself a pointer, which then stays nil.
+// Bind decodes the parameters into the variables that targets point to. A parameter may be absent or null only if its
+// variable is itself a pointer, which then stays nil.
 func (p Params) Bind(targets ...any) error {
 	if len(p) > len(targets) {
 		return refusal.Malformed.Because("the method takes at most %d parameters, not %d", len(targets), len(p))
@@ -91,16 +94,20 @@ func (p Params) Bind(targets ...any) error {
 			if reflect.TypeOf(target).Elem().Kind() != reflect.Pointer {
 				return refusal.Malformed.Because("parameter %d is missing", i+1)
 			}
-		} else if err := json.Unmarshal(p[i], target); errors.Is(err, promise.ErrInvalidReceipt) {
+			continue
+		}
+		err := json.Unmarshal(p[i], target)
+		if errors.Is(err, promise.ErrInvalidReceipt) {
 			return refusal.InvalidReceipt.Because("parameter %d: %.200s", i+1, err)
-		} else if err != nil {
+		}
+		if err != nil {
 			return refusal.Malformed.Because("parameter %d: %.200s", i+1, err)
 		}
 	}
 	return nil
 }
 
-// Any returns the parameters as Call takes them, to pass a call on unchanged.
+// Any returns the parameters in the form that Call takes, so that a call can be relayed unchanged.
 func (p Params) Any() []any {
 	params := make([]any, len(p))
 	for i := range p {
@@ -109,7 +116,8 @@ func (p Params) Any() []any {
 	return params
 }
 
-// Bytes decodes a parameter of an Ordered method that is a string of 0x-hex, into new memory.
+// Bytes decodes a parameter of an Ordered method that is a hex string with the prefix 0x. The result is newly
+// allocated, so the method may keep it.
 func Bytes(v *fastjson.Value) (data []byte, ok bool) {
 	text := v.GetStringBytes()
 	if len(text) < 2 || string(text[:2]) != "0x" {

@@ -59,7 +59,8 @@ func post(handler http.Handler, body string) *httptest.ResponseRecorder {
 }
 
 func dial(t *testing.T, url string) *websocket.Conn {
-	ws, _, err := websocket.Dial(t.Context(), url, &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://wallet.example"}}})
+	options := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://wallet.example"}}}
+	ws, _, err := websocket.Dial(t.Context(), url, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,13 +101,15 @@ func summary(v *fastjson.Value) string {
 		return batch(parts...)
 	}
 	if v.Exists("error") {
-		return fmt.Sprint(v.Get("id"), " ", v.Get("error", "code"), " ", string(v.GetStringBytes("error", "data", "reason")))
+		reason := string(v.GetStringBytes("error", "data", "reason"))
+		return fmt.Sprint(v.Get("id"), " ", v.Get("error", "code"), " ", reason)
 	}
 	return fmt.Sprint(v.Get("id"), " ", v.Get("result"))
 }
 
 const notification = `{"jsonrpc":"2.0","method":"full"}`
 
+// exchanges pairs each message with the summary of the answer that it must get.
 var exchanges = [][2]string{
 	{call(1, "repeat", `[2,"ab"]`), `1 "abab"`},
 	{call(`"a\"\u0001"`, "repeat", `[2]`), `"a\"\u0001" 2`},
@@ -135,7 +138,8 @@ var exchanges = [][2]string{
 	{strings.Repeat("[", 1000), `null -32602 too_large`},
 	{call(1, "nothing", batch(slices.Repeat([]string{"0"}, 300_000)...)), `null -32602 too_large`},
 	{batch(slices.Repeat([]string{notification}, 1001)...), `null -32602 too_large`},
-	{batch(notification, call(1, "nothing", `[]`), "7", call(2, "full", `[]`)), `[1 null,null -32600 malformed,2 -32003 block_full]`},
+	{batch(notification, call(1, "nothing", `[]`), "7", call(2, "full", `[]`)),
+		`[1 null,null -32600 malformed,2 -32003 block_full]`},
 }
 
 func TestAnswersOverBothTransports(t *testing.T) {
@@ -157,19 +161,22 @@ func TestHTTP(t *testing.T) {
 	for _, c := range []struct {
 		verb, body string
 		status     int
-		says       string
+		contains   string
 	}{
 		{http.MethodPost, notification, http.StatusNoContent, ""},
 		{http.MethodPost, batch(notification, notification), http.StatusNoContent, ""},
 		{http.MethodPost, strings.Repeat(" ", jsonrpc.MaxMessageBytes+1), http.StatusRequestEntityTooLarge, "too_large"},
-		{http.MethodPost, call(1, "nonce", `[]`), http.StatusOK, `"data":{"reason":"nonce_too_high","chainId":"0x11","expectedNonce":"0x0"}`},
-		{http.MethodPost, batch(slices.Repeat([]string{call(1, "repeat", `[65000,"abcd"]`)}, 300)...), http.StatusOK, "overloaded"},
+		{http.MethodPost, call(1, "nonce", `[]`), http.StatusOK,
+			`"data":{"reason":"nonce_too_high","chainId":"0x11","expectedNonce":"0x0"}`},
+		{http.MethodPost, batch(slices.Repeat([]string{call(1, "repeat", `[65000,"abcd"]`)}, 300)...),
+			http.StatusOK, "overloaded"},
 		{http.MethodGet, "", http.StatusMethodNotAllowed, "POST"},
 		{http.MethodOptions, "", http.StatusNoContent, ""},
 	} {
 		w := httptest.NewRecorder()
 		handler.ServeHTTP(w, httptest.NewRequest(c.verb, "/", strings.NewReader(c.body)))
-		if w.Code != c.status || !strings.Contains(w.Body.String(), c.says) || w.Header().Get("Access-Control-Allow-Origin") != "*" {
+		allowsAnyOrigin := w.Header().Get("Access-Control-Allow-Origin") == "*"
+		if w.Code != c.status || !strings.Contains(w.Body.String(), c.contains) || !allowsAnyOrigin {
 			t.Errorf("%s %.80s got %d %v %.200s", c.verb, c.body, w.Code, w.Header(), w.Body)
 		}
 	}
@@ -180,7 +187,7 @@ func TestOrderedCallsStartInOrderWithoutWaiting(t *testing.T) {
 	const singles, total = 500, 500 + jsonrpc.MaxBatch
 	var mu sync.Mutex
 	var replies []func()
-	ws := dial(t, serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"next": func(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+	next := func(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 		n := params[0].GetInt()
 		if n%100 == 0 {
 			time.Sleep(time.Millisecond) // Later calls of the batch are prepared sooner.
@@ -189,18 +196,21 @@ func TestOrderedCallsStartInOrderWithoutWaiting(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			place := len(replies)
-			if replies = append(replies, func() { reply(place, nil) }); len(replies) == total {
+			replies = append(replies, func() { reply(place, nil) })
+			if len(replies) == total {
 				for _, reply := range slices.Backward(replies) {
 					reply()
 				}
 			}
 		}, nil
-	}}}))
+	}
+	ws := dial(t, serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"next": next}}))
 	var calls []string
 	for n := range total {
 		calls = append(calls, call(n, "next", fmt.Sprintf("[%d]", n)))
 	}
-	for _, text := range slices.Concat(calls[:singles/2], []string{batch(calls[singles/2 : total-singles/2]...)}, calls[total-singles/2:]) {
+	largestBatch := batch(calls[singles/2 : total-singles/2]...)
+	for _, text := range slices.Concat(calls[:singles/2], []string{largestBatch}, calls[total-singles/2:]) {
 		send(t, ws, text)
 	}
 	for answered := 0; answered < total; {
@@ -209,7 +219,8 @@ func TestOrderedCallsStartInOrderWithoutWaiting(t *testing.T) {
 			answers = all
 		}
 		for _, answer := range answers {
-			if answered++; !answer.Exists("result") || answer.GetInt("id") != answer.GetInt("result") {
+			answered++
+			if !answer.Exists("result") || answer.GetInt("id") != answer.GetInt("result") {
 				t.Fatalf("out of order: %s", answer)
 			}
 		}
@@ -219,19 +230,22 @@ func TestOrderedCallsStartInOrderWithoutWaiting(t *testing.T) {
 func TestAClientThatDoesNotReadIsNotReadAndBlocksNobody(t *testing.T) {
 	var started atomic.Int64
 	bulk := strings.Repeat("a", 10_000)
-	url := serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"bulk": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
+	replyInBulk := func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 		return func(reply jsonrpc.Reply) {
 			reply(bulk, nil)
 			started.Add(1)
 		}, nil
-	}}})
-	deaf, flood := dial(t, url), []byte(batch(slices.Repeat([]string{call(1, "bulk", `[]`)}, 100)...))
+	}
+	url := serve(t, &jsonrpc.Server{Ordered: map[string]jsonrpc.Ordered{"bulk": replyInBulk}})
+	nonReader := dial(t, url)
+	flood := []byte(batch(slices.Repeat([]string{call(1, "bulk", `[]`)}, 100)...))
 	go func() {
-		for deaf.Write(t.Context(), websocket.MessageText, flood) == nil {
+		for nonReader.Write(t.Context(), websocket.MessageText, flood) == nil {
 		}
 	}()
 	for last := int64(0); last == 0 || started.Load() > last; time.Sleep(300 * time.Millisecond) {
-		if last = started.Load(); last > 30_000 {
+		last = started.Load()
+		if last > 30_000 {
 			t.Fatalf("%d calls have started, and no answer was read", last)
 		}
 	}
@@ -247,46 +261,57 @@ func TestCallReturnsTheRefusal(t *testing.T) {
 	}
 }
 
-func TestGroupGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
+// callAny calls the first of urls that gives a conclusive answer. It moves on only after a failure.
+func callAny(t *testing.T, urls []string, method string, params ...any) error {
+	return jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(urls...)).Call(t.Context(), nil, method, params...)
+}
+
+func TestAHedgedCallGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 	var asked atomic.Int32
-	paused := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+	neverAnswer := func(ctx context.Context, _ jsonrpc.Params) (any, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
-	}}))
+	}
+	paused := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": neverAnswer}))
 	unready := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) {
 		asked.Add(1)
 		return nil, refusal.Unavailable
 	}}))
 	const dead = "http://127.0.0.1:1"
-	if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(dead, unready)).Call(t.Context(), nil, "repeat", 1); !jsonrpc.Inconclusive(err) || asked.Load() != 1 {
+	err := callAny(t, []string{dead, unready}, "repeat", 1)
+	if !jsonrpc.Inconclusive(err) || asked.Load() != 1 {
 		t.Fatalf("after %d calls: %v", asked.Load(), err)
 	}
 	damaged := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) {
 		return nil, errors.New("damaged data")
 	}}))
-	if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(damaged, dead)).Call(t.Context(), nil, "repeat", 1); jsonrpc.Inconclusive(err) || err == nil {
+	err = callAny(t, []string{damaged, dead}, "repeat", 1)
+	if jsonrpc.Inconclusive(err) || err == nil {
 		t.Fatalf("the only answer, an internal error, came back as %v", err)
 	}
-	group := jsonrpc.NewHedgedCaller(10*time.Millisecond, rpcclient.Fixed(paused, dead, unready, damaged, serve(t, jsonrpc.Handler(methods))))
+	working := serve(t, jsonrpc.Handler(methods))
+	caller := jsonrpc.NewHedgedCaller(10*time.Millisecond, rpcclient.Fixed(paused, dead, unready, damaged, working))
 	var result string
-	if err := group.Call(t.Context(), &result, "repeat", 2, "a"); err != nil || result != "aa" {
+	if err := caller.Call(t.Context(), &result, "repeat", 2, "a"); err != nil || result != "aa" {
 		t.Fatalf("got %q, %v", result, err)
 	}
-	if err := group.Call(t.Context(), nil, "repeat"); !errors.Is(err, refusal.Malformed) || jsonrpc.Inconclusive(err) {
+	if err := caller.Call(t.Context(), nil, "repeat"); !errors.Is(err, refusal.Malformed) || jsonrpc.Inconclusive(err) {
 		t.Fatalf("a refusal came back as %v", err)
 	}
 }
 
-func TestGroupGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
+func TestAHedgedCallGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
 	for _, reason := range []refusal.Reason{refusal.Overloaded, refusal.RateLimited, refusal.Pruned} {
-		refusing := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) { return nil, reason }}))
-		if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(refusing, serve(t, jsonrpc.Handler(methods)))).Call(t.Context(), nil, "repeat", 2, "a"); err != nil {
-			t.Errorf("one server's refusal was the group's: %v", err)
+		refusing := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": failing(reason)}))
+		working := serve(t, jsonrpc.Handler(methods))
+		if err := callAny(t, []string{refusing, working}, "repeat", 2, "a"); err != nil {
+			t.Errorf("one server's refusal ended the call: %v", err)
 		}
-		if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(refusing, refusing)).Call(t.Context(), nil, "repeat"); !errors.Is(err, reason) {
+		if err := callAny(t, []string{refusing, refusing}, "repeat"); !errors.Is(err, reason) {
 			t.Errorf("got %v, want %v", err, reason)
 		}
-		if err := jsonrpc.NewHedgedCaller(time.Hour, rpcclient.Fixed(refusing, "http://127.0.0.1:1")).Call(t.Context(), nil, "repeat"); jsonrpc.Inconclusive(err) == (reason == refusal.Pruned) {
+		err := callAny(t, []string{refusing, "http://127.0.0.1:1"}, "repeat")
+		if jsonrpc.Inconclusive(err) == (reason == refusal.Pruned) {
 			t.Errorf("beside a server that did not answer: %v", err)
 		}
 	}
@@ -298,11 +323,14 @@ func FuzzServer(f *testing.F) {
 			f.Add(exchange[0])
 		}
 	}
-	handler := jsonrpc.Handler(jsonrpc.Methods{"nothing": methods["nothing"], "claim": methods["claim"], "full": methods["full"]})
+	handler := jsonrpc.Handler(jsonrpc.Methods{
+		"nothing": methods["nothing"], "claim": methods["claim"], "full": methods["full"],
+	})
 	f.Fuzz(func(t *testing.T, text string) {
 		var answer []byte
 		fuzztest.LimitAllocations(t, []byte(text), func() { answer, _ = io.ReadAll(post(handler, text).Body) })
-		if len(answer) > 0 && !json.Valid(answer) || strings.Contains(string(answer), "through a bug") {
+		isMalformed := len(answer) > 0 && !json.Valid(answer)
+		if isMalformed || strings.Contains(string(answer), "through a bug") {
 			t.Fatalf("answered %s", answer)
 		}
 		if len(answer) == 0 && !json.Valid([]byte(text)) {

@@ -17,25 +17,31 @@ const maxIDBytes = 256
 
 // A message is one call or one batch, from its arrival until its answer is written.
 type message struct {
-	calls           []call
-	batch           bool
-	isLight         bool // see dispatchAtOnce
-	needsValidation bool // see parse
+	calls   []call
+	batch   bool
+	isLight bool // see dispatchAtOnce
+	// needsValidation is set if parse has left the validation of the text to validateSingleCall.
+	needsValidation bool
 	client          *ratelimit.Client
-	load            int64        // what it adds to its client's, until its last reply
-	waiting         atomic.Int32 // calls without a reply
-	held            atomic.Int64 // bytes of encoded results
-	forAnswers      int64        // bytes that its client holds for its answers; see holdAnswers
-	subscribed      atomic.Bool  // its answer carries the id of a subscription
-	answered        time.Time
-	done            func(*message) // called after the last reply
+	// load is what the message adds to its client's load until the last reply, in rate-limit units.
+	load       int64
+	waiting    atomic.Int32 // calls without a reply
+	held       atomic.Int64 // bytes of encoded results
+	forAnswers int64        // bytes that its client holds for its answers; see holdAnswers
+	// subscribed is set if the answer carries the ID of a new subscription.
+	subscribed atomic.Bool
+	// answered is the time of the last reply.
+	answered time.Time
+	// done is called after the last reply.
+	done func(*message)
 }
 
+// A call is one call of a message, with its result or its error once it has been replied to.
 type call struct {
 	message *message
-	id      []byte // nil for a notification
+	id      []byte // It is nil for a notification, which gets no answer.
 
-	// These two point into a parser, and are dropped when the call starts.
+	// method and params point into a parser's memory, and so are cleared when the call starts.
 	method []byte
 	params []*fastjson.Value
 
@@ -51,16 +57,17 @@ func failure(err error) *message { return &message{calls: []call{{id: null, err:
 
 var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch")
 
-// parse reads a message that rpcclient.CountValues has let through. A call that is not well formed has its err set.
+// parse parses text, which must have passed rpcclient.CountValues. A call that is malformed has its err set.
 //
-// The parser alone lets bad numbers and escapes through, so the text must also be validated. For a single call, parse
-// leaves that to validateSingleCall.
+// The parser accepts malformed numbers and escapes, so the text must also be validated. For a single call, parse leaves
+// the validation to validateSingleCall.
 func parse(parser *fastjson.Parser, text []byte) *message {
 	root, err := parser.ParseBytes(text)
 	if err != nil {
 		return failure(errNotJSON)
 	}
-	m, items := &message{batch: root.Type() == fastjson.TypeArray}, []*fastjson.Value{root}
+	m := &message{batch: root.Type() == fastjson.TypeArray}
+	items := []*fastjson.Value{root}
 	if m.batch && fastjson.ValidateBytes(text) != nil {
 		return failure(errNotJSON)
 	}
@@ -81,8 +88,8 @@ func parse(parser *fastjson.Parser, text []byte) *message {
 	return m
 }
 
-// validateSingleCall fails the message's one call if the text is not JSON. If the door has refused the call, only the
-// id must be valid, since nothing else is used. That makes a refusal cheaper; see journal/overload.md.
+// validateSingleCall fails the message's only call if text is not JSON. If the load shedder has refused the call, only
+// the ID must be valid, because nothing else is used. That makes a refusal cheaper; see journal/overload.md.
 func (m *message) validateSingleCall(text []byte) {
 	c := &m.calls[0]
 	if c.err == refusal.Overloaded && fastjson.ValidateBytes(c.id) == nil {
@@ -97,15 +104,21 @@ func (m *message) validateSingleCall(text []byte) {
 	}
 }
 
+// read takes the ID, the method and the parameters from a parsed call, and returns an error if the call is malformed.
 func (c *call) read(v *fastjson.Value) error {
 	if id := v.Get("id"); id != nil {
-		c.id = id.MarshalTo(nil) // before Type, which would undo a string's escapes
-		if t := id.Type(); t != fastjson.TypeString && t != fastjson.TypeNumber && t != fastjson.TypeNull || len(c.id) > maxIDBytes {
+		// The ID is copied before Type is called, because Type unescapes a string in place.
+		c.id = id.MarshalTo(nil)
+		t := id.Type()
+		hasValidType := t == fastjson.TypeString || t == fastjson.TypeNumber || t == fastjson.TypeNull
+		if !hasValidType || len(c.id) > maxIDBytes {
 			c.id = null
-			return newError(CodeInvalidRequest, refusal.Malformed, "make the id a number or a string, of at most %d bytes", maxIDBytes)
+			return newError(CodeInvalidRequest, refusal.Malformed,
+				"make the id a number or a string, of at most %d bytes", maxIDBytes)
 		}
 	}
-	if c.method = v.GetStringBytes("method"); len(c.method) == 0 || string(v.GetStringBytes("jsonrpc")) != "2.0" {
+	c.method = v.GetStringBytes("method")
+	if len(c.method) == 0 || string(v.GetStringBytes("jsonrpc")) != "2.0" {
 		if c.id == nil {
 			c.id = null
 		}
@@ -119,8 +132,11 @@ func (c *call) read(v *fastjson.Value) error {
 	return nil
 }
 
+// reply is the call's Reply. The last reply of a message passes the message on to be written.
 func (c *call) reply(result any, err error) {
-	if c.result, c.err = result, err; err != nil && mistaken(err) {
+	c.result = result
+	c.err = err
+	if err != nil && mistaken(err) {
 		c.message.client.ChargeMistake()
 	}
 	if m := c.message; m.waiting.Add(-1) == 0 {
@@ -130,13 +146,15 @@ func (c *call) reply(result any, err error) {
 	}
 }
 
-// appendAnswer appends nothing if the message held only notifications.
+// appendAnswer appends the answer to the message. It appends nothing if the message held only notifications.
 func (m *message) appendAnswer(b []byte) []byte {
-	start, separator := len(b), byte('[')
+	start := len(b)
+	separator := byte('[')
 	for i := range m.calls {
 		if c := &m.calls[i]; c.id != nil {
 			if m.batch {
-				b, separator = append(b, separator), ','
+				b = append(b, separator)
+				separator = ','
 			}
 			b = c.appendAnswer(b)
 		}
@@ -147,6 +165,7 @@ func (m *message) appendAnswer(b []byte) []byte {
 	return b
 }
 
+// An appender is a result that encodes itself.
 type appender interface{ AppendJSON([]byte) []byte }
 
 // Encoded is a result that is valid JSON already, and so skips encoding/json when it is sent or received.

@@ -17,28 +17,37 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
 
-// A socket is one WebSocket. Its connection lies with a poller, so reading and writing it never wait.
+// A socket is one WebSocket. Its connection is registered with a poller, so reads and writes never block.
 //
-// A light connection of a server with its own Poller needs no goroutine at all. The poller's thread reads and starts
-// each call, and whoever replies writes the answer. All that might wait or take long goes to the socket's goroutines.
+// On a server with its own Poller, small Ordered calls involve no goroutine. The poller's thread reads and starts each
+// call, and the goroutine that replies writes the answer. Anything that might wait or take long is handed to the
+// socket's own goroutines.
 type socket struct {
 	*dispatcher
-	conn   net.Conn   // perhaps TLS
-	tcp    *poll.Conn // beneath conn
+	// conn carries the WebSocket frames. It may be a TLS connection.
+	conn net.Conn
+	// tcp is the TCP connection beneath conn.
+	tcp    *poll.Conn
 	hangUp context.CancelFunc
 
-	input    input
-	handOver chan struct{} // from the poller to the goroutine that reads
+	input input
+	// handOver passes the ownership of input from the poller to the socket's reading goroutine.
+	handOver chan struct{}
 
-	writing sync.Mutex // keeps frames whole, and is held while the client is slow to take them
+	// writing keeps WebSocket frames from being interleaved. It stays locked while a slow client accepts a write.
+	writing sync.Mutex
 
-	mu            sync.Mutex
-	answered      []*message // bounded by maxUnwritten
-	hasWork       bool       // for writeAnswers: there are answers, or the connection has a backlog
-	hasWriter     bool       // a goroutine is in writeAnswers
+	mu sync.Mutex
+	// answered is the queue of writeAnswers. Its length is bounded by maxUnwritten.
+	answered []*message
+	// hasWork is set if there are answers in the queue, or unsent bytes in the connection's backlog.
+	hasWork bool
+	// hasWriter is set while a goroutine is in writeAnswers.
+	hasWriter     bool
 	subscriptions map[string]*subscription
 }
 
+// serveSocket upgrades a request to a WebSocket, and serves the WebSocket until it ends.
 func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	var conn net.Conn
 	var buffered *bufio.ReadWriter
@@ -52,10 +61,11 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	k := &socket{conn: conn, hangUp: cancel, handOver: make(chan struct{}, 1), subscriptions: map[string]*subscription{}}
 	defer func() { _ = k.conn.Close() }()
 	if err != nil {
-		return // The library has told the client.
+		return // UpgradeHTTP has sent the error to the client.
 	}
 	k.dispatcher = s.newDispatcher(context.WithValue(ctx, socketKey{}, k), k.answer)
 	k.input.memory = intake{client: k.client, task: k.task}
+	// The client may have sent WebSocket frames together with its handshake.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))
 	if k.moveToPoller() == nil {
@@ -63,7 +73,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// moveToPoller takes the connection from Go's poller.
+// moveToPoller moves the connection from the Go runtime's network poller to the server's Poller, or to the shared one.
 func (k *socket) moveToPoller() (err error) {
 	poller := k.server.Poller
 	if poller == nil {
@@ -82,7 +92,7 @@ func (k *socket) moveToPoller() (err error) {
 		k.tcp = movable(conn)
 	}
 	if k.tcp == nil {
-		return errors.New("a WebSocket over TLS must come through a limit.Gate")
+		return errors.New("a WebSocket over TLS must come through a ratelimit.PortGuard")
 	}
 	return k.tcp.MoveTo(poller)
 }

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	readBytes = freeBytes // in one read
+	// readBytes is the size of one read.
+	readBytes = freeBytes
 	// In one turn, the poller's thread spends at most this many steps on a connection. A step is a read, a frame or a call.
 	stepsOnPoller = 16
 	// Only readsOnPoller of those may be reads, because a client can make TLS renew its keys 16 times within one.
@@ -27,20 +28,28 @@ const (
 
 var errNeedsGoroutine = errors.New("the next step could hold up the poller")
 
-// input is what a socket has read and not yet dispatched. Either the poller or the socket's goroutine owns it.
+// An input holds what a socket has read and not yet dispatched. At any time it is owned either by the poller or by the
+// socket's reading goroutine.
 type input struct {
-	buffer *bytes.Buffer // is nil while the socket has nothing unhandled
-	reads  int           // in this turn of the poller
+	// buffer holds the bytes that have been read and not yet decoded. It is nil while the socket is idle.
+	buffer *bytes.Buffer
+	// reads counts the reads since the poller last found the connection readable.
+	reads int
 
-	fragmented bool   // a message has begun, and its last frame has not come
-	message    []byte // a message's payload so far; it may point into buffer
-	complete   bool   // message is whole, and waits to be dispatched
+	// fragmented is set if a message has begun and its last WebSocket frame has not arrived.
+	fragmented bool
+	// message is the payload of the current message so far. It may point into buffer.
+	message []byte
+	// complete is set if message is whole and waits to be dispatched.
+	complete bool
 
-	memory   intake      // charges for buffer and message, when they are large
-	deadline *time.Timer // hangs up if a message that holds memory is not completed
+	memory intake // charges for buffer and message, when they are large
+	// deadline disconnects the client if it does not finish a message that is charged for memory.
+	deadline *time.Timer
 }
 
-// readUntilEnd is the socket's own goroutine. It reads until nothing is left, and then lends the socket to the poller.
+// readUntilEnd is the socket's reading goroutine. It reads until no more has arrived, hands the socket to the poller,
+// and waits until the poller hands the socket back.
 func (k *socket) readUntilEnd() {
 	for {
 		k.task.Resume()
@@ -50,19 +59,20 @@ func (k *socket) readUntilEnd() {
 			k.dropInput()
 			return
 		}
-		// The input of a large message is never lent, so that this goroutine can drop it when the socket ends.
-		lendsInput := k.server.Poller != nil && k.task == nil && k.input.memory.held == 0
-		if lendsInput && !k.awaitHandOver(k.readOnPoller) {
+		// The poller never gets the input of a large message, so that this goroutine can free it when the socket ends.
+		pollerReads := k.server.Poller != nil && k.task == nil && k.input.memory.held == 0
+		if pollerReads && !k.awaitHandOver(k.readOnPoller) {
 			return
 		}
-		if !lendsInput && !k.awaitHandOver(k.wakeReader) {
+		if !pollerReads && !k.awaitHandOver(k.wakeReader) {
 			k.dropInput()
 			return
 		}
 	}
 }
 
-// awaitHandOver has the poller call readable until that calls wakeReader. It reports false if the socket ends first.
+// awaitHandOver makes the poller call readable whenever the connection is readable, and waits until readable calls
+// wakeReader. It reports false if the socket ends first.
 func (k *socket) awaitHandOver(readable func()) bool {
 	if k.tcp.Watch(readable) != nil {
 		return false
@@ -81,13 +91,14 @@ func (k *socket) wakeReader() {
 	k.handOver <- struct{}{}
 }
 
-// dropInput charges for an unfinished message, and frees it. A call that has no reply yet keeps the socket in memory,
-// when its client no longer pays for that.
+// dropInput counts an unfinished message against the client's rate limit, and frees the message. Otherwise a call that
+// has no reply yet would keep the message in memory, although the client is no longer charged for it.
 func (k *socket) dropInput() {
 	k.client.Admit(int(k.input.memory.size / ratelimit.UnitBytes))
 	k.input = input{}
 }
 
+// readOnGoroutine takes steps, no faster than the connection's rate limit allows, until a step fails or would block.
 func (k *socket) readOnGoroutine() error {
 	for k.ctx.Err() == nil {
 		if k.client.Delay() > 0 {
@@ -102,9 +113,11 @@ func (k *socket) readOnGoroutine() error {
 	return k.ctx.Err()
 }
 
-// readOnPoller does what is quick, and hands the socket to its goroutine for anything else, errors included.
+// readOnPoller takes the steps that are quick, on the poller's thread. For anything else, errors included, it hands the
+// socket to the reading goroutine.
 func (k *socket) readOnPoller() {
-	defer func() { // As net/http would: no stranger's input may end the node.
+	// No input from a client may crash the node, so a panic is recovered, as net/http would do.
+	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("reading a WebSocket panicked", "cause", cause, "stack", string(debug.Stack()))
 			k.tcp.Unwatch()
@@ -123,8 +136,8 @@ func (k *socket) readOnPoller() {
 	}
 }
 
-// step dispatches a message, or else takes a frame, or else reads. With onPoller it waits for nothing, and if it
-// returns errNeedsGoroutine it can be repeated on the socket's goroutine.
+// step does the first of these that is possible: dispatch a message, decode a WebSocket frame, or read. With onPoller
+// it never waits. If it returns errNeedsGoroutine, the step can be repeated on the reading goroutine.
 func (k *socket) step(onPoller bool) error {
 	in := &k.input
 	if in.complete {
@@ -161,14 +174,15 @@ func (k *socket) step(onPoller bool) error {
 	return k.takeFrame(header, payload)
 }
 
-// takeFrame acts on a frame that is well formed. Only a message of one frame may be taken on the poller.
+// takeFrame handles a well-formed WebSocket frame. On the poller's thread, it may be called only for a frame that is a
+// whole message.
 func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 	in := &k.input
 	switch {
 	case header.OpCode == ws.OpClose:
 		return k.close(statusInReply(payload))
 	case header.OpCode == ws.OpPing:
-		k.client.ChargeMistake() // Any number of control frames could come between two messages.
+		k.client.ChargeMistake() // Otherwise a client could send any number of control frames for free.
 		return k.writeControl(ws.NewPongFrame(payload))
 	case header.OpCode == ws.OpPong:
 		k.client.ChargeMistake()
@@ -177,7 +191,7 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 		in.complete = true
 	default:
 		if len(payload) < ratelimit.UnitBytes && !header.Fin {
-			k.client.Admit(1) // Likewise, any number of empty fragments.
+			k.client.Admit(1) // Otherwise a client could send any number of empty fragments for free.
 		}
 		in.message = append(in.message, payload...)
 		in.fragmented = !header.Fin
@@ -199,10 +213,12 @@ func statusInReply(payload []byte) ws.StatusCode {
 	return status
 }
 
+// dispatchMessage dispatches the complete message, and prepares the input for the next message.
 func (k *socket) dispatchMessage(onPoller bool) (err error) {
 	in := &k.input
 	if in.deadline != nil {
-		in.deadline.Stop() // The message has arrived. If its calls now wait for room, that is not the client's delay.
+		// The message has arrived. If its calls now wait for capacity, the client is not to blame for the delay.
+		in.deadline.Stop()
 	}
 	if onPoller {
 		err = k.dispatchAtOnce(in.message)
@@ -216,19 +232,19 @@ func (k *socket) dispatchMessage(onPoller bool) (err error) {
 	in.complete = false
 	if in.deadline != nil {
 		in.deadline = nil
-		in.buffer = bytes.NewBuffer(slices.Clone(in.buffer.Bytes())) // The large buffer is no longer paid for.
+		in.buffer = bytes.NewBuffer(slices.Clone(in.buffer.Bytes())) // The large buffer is no longer charged.
 	}
 	in.memory.release()
 	return nil
 }
 
-// readMore adds to the buffer, or returns poll.ErrWouldBlock.
+// readMore reads from the connection into the buffer. It returns poll.ErrWouldBlock if nothing has arrived.
 func (k *socket) readMore(onPoller bool) error {
 	in := &k.input
 	if in.buffer == nil {
 		in.buffer = buffers.Get().(*bytes.Buffer)
 	}
-	// All that is here belongs to one message, since no whole frame is left.
+	// The buffer holds no whole WebSocket frame, so all the input belongs to one message.
 	size := int64(in.buffer.Len() + len(in.message))
 	in.reads++
 	if onPoller && (size > freeBytes || in.reads > readsOnPoller) {
@@ -243,11 +259,11 @@ func (k *socket) readMore(onPoller bool) error {
 	}
 
 	in.buffer.Grow(readBytes)
-	room := in.buffer.AvailableBuffer()[:readBytes]
-	n, err := k.conn.Read(room)
-	in.buffer.Write(room[:n])
+	unused := in.buffer.AvailableBuffer()[:readBytes]
+	n, err := k.conn.Read(unused)
+	in.buffer.Write(unused[:n])
 	if n > 0 {
-		return nil // An error comes again with the next read.
+		return nil // If there was also an error, the next read returns it again.
 	}
 	if in.buffer.Len() == 0 && in.deadline == nil {
 		release(in.buffer)
@@ -256,7 +272,7 @@ func (k *socket) readMore(onPoller bool) error {
 	return err
 }
 
-// close tells the client why the WebSocket ends, and returns an error that ends it.
+// close sends a close frame with that status, and returns an error that ends the socket.
 func (k *socket) close(status ws.StatusCode) error {
 	return cmp.Or(k.writeControl(ws.NewCloseFrame(ws.NewCloseFrameBody(status, ""))), net.ErrClosed)
 }

@@ -96,20 +96,23 @@ func scripted(t *testing.T, method Ordered, pieces ...[]byte) (*socket, *script)
 	return k, conn
 }
 
-// A reading is what a server makes of a client's bytes.
-type reading struct {
+// A decoded holds what a server decodes from a client's bytes.
+type decoded struct {
 	messages, pongs []string
-	status          uint16 // of the server's close frame, or 0 if there is none
+	status          uint16 // It is the status of the server's close frame, or 0 if there is none.
 }
 
-// readByTheBook follows RFC 6455 through all of a client's bytes at once. It shares no code with the socket.
-func readByTheBook(data []byte) (r reading) {
+// referenceRead decodes all of a client's bytes at once, following RFC 6455. It shares no code with the socket.
+func referenceRead(data []byte) (r decoded) {
 	const protocolError, tooBig = 1002, 1009
 	var message []byte
 	fragmented := false
 	for len(data) >= 2 {
-		isFinal, reserved, code := data[0]&0x80 != 0, data[0]&0x70, data[0]&0x0f
-		isMasked, length := data[1]&0x80 != 0, uint64(data[1]&0x7f)
+		isFinal := data[0]&0x80 != 0
+		reserved := data[0] & 0x70
+		code := data[0] & 0x0f
+		isMasked := data[1]&0x80 != 0
+		length := uint64(data[1] & 0x7f)
 		lengthBytes := map[uint64]int{126: 2, 127: 8}[length]
 		headerBytes := 2 + lengthBytes
 		if isMasked {
@@ -122,9 +125,13 @@ func readByTheBook(data []byte) (r reading) {
 			length = binary.BigEndian.Uint64(append(make([]byte, 8-lengthBytes), data[2:2+lengthBytes]...))
 		}
 		isControl := code >= 8 && code <= 10 && isFinal && length <= 125
-		isData := fragmented && code == 0 || !fragmented && (code == 1 || code == 2)
+		continuesMessage := fragmented && code == 0
+		beginsMessage := !fragmented && (code == 1 || code == 2)
+		isData := continuesMessage || beginsMessage
+		hasValidHeader := isMasked && reserved == 0 && length < 1<<63
+		hasValidCode := isControl || isData
 		switch {
-		case !isMasked || reserved != 0 || length >= 1<<63 || !isControl && !isData:
+		case !hasValidHeader || !hasValidCode:
 			r.status = protocolError
 			return r
 		case isData && uint64(len(message))+length > MaxMessageBytes:
@@ -140,21 +147,23 @@ func readByTheBook(data []byte) (r reading) {
 		data = data[headerBytes+len(payload):]
 		switch {
 		case code == 8:
-			r.status = closeByTheBook(payload)
+			r.status = referenceCloseStatus(payload)
 			return r
 		case code == 9:
 			r.pongs = append(r.pongs, string(payload))
 		case isData && isFinal:
 			r.messages = append(r.messages, string(message)+string(payload))
-			message, fragmented = nil, false
+			message = nil
+			fragmented = false
 		case isData:
-			message, fragmented = append(message, payload...), true
+			message = append(message, payload...)
+			fragmented = true
 		}
 	}
 	return r
 }
 
-func closeByTheBook(payload []byte) uint16 {
+func referenceCloseStatus(payload []byte) uint16 {
 	if len(payload) == 0 {
 		return 1000
 	}
@@ -162,14 +171,15 @@ func closeByTheBook(payload []byte) uint16 {
 		return 1002
 	}
 	status := binary.BigEndian.Uint16(payload)
-	if status >= 1000 && status <= 1003 || status >= 1007 && status <= 1011 || status >= 3000 && status <= 4999 {
+	between := func(low, high uint16) bool { return low <= status && status <= high }
+	if between(1000, 1003) || between(1007, 1011) || between(3000, 4999) {
 		return status
 	}
 	return 1002
 }
 
 // readBySteps takes each step on the poller if that is allowed, and otherwise as the socket's goroutine would.
-func readBySteps(t *testing.T, pieces [][]byte, hasPoller bool) (r reading) {
+func readBySteps(t *testing.T, pieces [][]byte, hasPoller bool) (r decoded) {
 	k, conn := scripted(t, echo, pieces...)
 	for {
 		if k.input.complete {
@@ -183,8 +193,8 @@ func readBySteps(t *testing.T, pieces [][]byte, hasPoller bool) (r reading) {
 		if err == errNeedsGoroutine {
 			err = k.step(false)
 		}
-		hasMore := err == nil || err == poll.ErrWouldBlock && len(conn.pieces) > 0
-		if !hasMore {
+		moreWillArrive := err == poll.ErrWouldBlock && len(conn.pieces) > 0
+		if err != nil && !moreWillArrive {
 			break
 		}
 	}
@@ -212,11 +222,12 @@ func split(data, sizes []byte) (pieces [][]byte) {
 	return append(pieces, data)
 }
 
-func checkAgainstTheBook(t *testing.T, data, sizes []byte) {
-	want := readByTheBook(data)
+func checkAgainstReference(t *testing.T, data, sizes []byte) {
+	want := referenceRead(data)
 	for _, hasPoller := range []bool{true, false} {
 		got := readBySteps(t, split(data, sizes), hasPoller)
-		if !slices.Equal(got.messages, want.messages) || !slices.Equal(got.pongs, want.pongs) || got.status != want.status {
+		samePayloads := slices.Equal(got.messages, want.messages) && slices.Equal(got.pongs, want.pongs)
+		if !samePayloads || got.status != want.status {
 			t.Fatalf("with a poller: %t\n got %.100v\nwant %.100v", hasPoller, got, want)
 		}
 	}
@@ -227,8 +238,10 @@ func FuzzSocket(f *testing.F) {
 	begin, end := clientFrame(ws.OpText, false, call[:9]), clientFrame(ws.OpContinuation, true, call[9:])
 	closing := func(payload string) []byte { return clientFrame(ws.OpClose, true, payload) }
 	for _, frames := range [][][]byte{
-		{textFrame(call), textFrame(""), clientFrame(ws.OpBinary, true, call), textFrame(echoCall(2, strings.Repeat("b", 200)))},
-		{begin, ping, clientFrame(ws.OpContinuation, false, ""), clientFrame(ws.OpPong, true, "pong"), end, textFrame(call)},
+		{textFrame(call), textFrame(""), clientFrame(ws.OpBinary, true, call),
+			textFrame(echoCall(2, strings.Repeat("b", 200)))},
+		{begin, ping, clientFrame(ws.OpContinuation, false, ""), clientFrame(ws.OpPong, true, "pong"),
+			end, textFrame(call)},
 		{begin, end, begin, end, ping},
 		{textFrame(echoCall(1, strings.Repeat("c", 70_000))), textFrame(call), ping},
 		{begin, textFrame(call)},
@@ -252,11 +265,11 @@ func FuzzSocket(f *testing.F) {
 			f.Add(slices.Concat(frames...), sizes)
 		}
 	}
-	f.Fuzz(checkAgainstTheBook)
+	f.Fuzz(checkAgainstReference)
 }
 
 func TestAPingDoesNotCountTowardsTheLargestMessage(t *testing.T) {
-	checkAgainstTheBook(t, slices.Concat(
+	checkAgainstReference(t, slices.Concat(
 		clientFrame(ws.OpText, false, strings.Repeat(" ", MaxMessageBytes-1)),
 		clientFrame(ws.OpPing, true, "ping"),
 		clientFrame(ws.OpContinuation, true, "0"),
@@ -269,7 +282,8 @@ func TestNoAnswerFollowsACloseFrame(t *testing.T) {
 		later := func(context.Context, []*fastjson.Value) (Start, error) {
 			return func(reply Reply) { replies = append(replies, reply) }, nil
 		}
-		k, conn := scripted(t, later, textFrame(echoCall(1, "light")), textFrame(echoCall(2, "")), clientFrame(ws.OpClose, true, ""))
+		k, conn := scripted(t, later,
+			textFrame(echoCall(1, "light")), textFrame(echoCall(2, "")), clientFrame(ws.OpClose, true, ""))
 		for len(replies) == 0 {
 			k.step(true)
 		}
@@ -290,19 +304,19 @@ func TestOnlyTheArrivalOfALargeMessageHasADeadline(t *testing.T) {
 		time.Sleep(2 * messageTimeout)
 		return echo(ctx, params)
 	}
-	for missing, isHungUp := range []bool{false, true} {
+	for missing, isDisconnected := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			k, _ := scripted(t, slow, large[:len(large)-missing])
 			k.readOnGoroutine()
 			time.Sleep(2 * messageTimeout)
-			if (k.ctx.Err() != nil) != isHungUp {
+			if (k.ctx.Err() != nil) != isDisconnected {
 				t.Errorf("with %d bytes missing, the socket's error is %v", missing, k.ctx.Err())
 			}
 		})
 	}
 }
 
-func TestThePollerLeavesAllThatIsNotLightToTheGoroutine(t *testing.T) {
+func TestThePollerLeavesAllButSmallOrderedCallsToTheGoroutine(t *testing.T) {
 	call := echoCall(1, "a")
 	manyCalls := "[" + strings.Repeat(call+",", fewCalls) + call + "]"
 	for name, pieces := range map[string][][]byte{
@@ -324,7 +338,7 @@ func TestThePollerLeavesAllThatIsNotLightToTheGoroutine(t *testing.T) {
 	k, conn := scripted(t, echo, textFrame(call))
 	k.readOnPoller()
 	if len(k.handOver) > 0 || len(conn.frames()) != 1 {
-		t.Error("the poller did not answer a light call by itself")
+		t.Error("the poller did not answer a small call by itself")
 	}
 
 	k, conn = scripted(t, echo, bytes.Repeat(textFrame(call), stepsOnPoller))

@@ -35,7 +35,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// A port is one way of serving WebSockets behind a gate.
+// A port is one way of serving WebSockets behind a port guard.
 type port struct {
 	hasPoller, hasTLS, hasTurns bool
 
@@ -68,18 +68,18 @@ func (p *port) serve(t *testing.T, limits config.Limits, method Ordered) {
 		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) { handleSockets() })
 		must(t, err)
 	}
-	gate := ratelimit.NewPortGuard(limits, nil)
+	guard := ratelimit.NewPortGuard(limits, nil)
 	if p.hasTurns {
-		gate.Schedule(fairqueue.NewScheduler(1))
+		guard.Schedule(fairqueue.NewScheduler(1))
 	}
 	var settings *tls.Config
 	if p.hasTLS {
-		lender := httptest.NewTLSServer(nil)
-		lender.Close()
-		settings = &tls.Config{Certificates: lender.TLS.Certificates}
+		certificateSource := httptest.NewTLSServer(nil)
+		certificateSource.Close()
+		settings = &tls.Config{Certificates: certificateSource.TLS.Certificates}
 	}
 	web := &http.Server{Handler: server}
-	go gate.Serve(web, listener, settings)
+	go guard.Serve(web, listener, settings)
 	t.Cleanup(func() { web.Close() })
 }
 
@@ -100,7 +100,7 @@ func (c *cork) Write(p []byte) (int, error) {
 
 type client struct {
 	t    *testing.T
-	conn net.Conn // perhaps TLS
+	conn net.Conn // It may be a TLS connection.
 	tcp  *cork
 	in   *bufio.Reader
 }
@@ -134,7 +134,8 @@ func (c *client) send(data []byte) {
 
 // pack returns the bytes that sending each piece by itself would put on the wire.
 func (c *client) pack(pieces ...[]byte) []byte {
-	c.tcp.isHolding, c.tcp.held = true, nil
+	c.tcp.isHolding = true
+	c.tcp.held = nil
 	for _, piece := range pieces {
 		c.send(piece)
 	}
@@ -193,7 +194,8 @@ func TestFramesMayArriveWithTheHandshakeOrByteByByte(t *testing.T) {
 		c.expectEchoes(1, letters)
 
 		call := echoCall(0, letters(0))
-		for _, b := range c.pack(second[3:], clientFrame(ws.OpText, false, call[:7]), clientFrame(ws.OpContinuation, true, call[7:])) {
+		begin, end := clientFrame(ws.OpText, false, call[:7]), clientFrame(ws.OpContinuation, true, call[7:])
+		for _, b := range c.pack(second[3:], begin, end) {
 			_, err := c.tcp.Write([]byte{b})
 			must(t, err)
 			time.Sleep(200 * time.Microsecond)
@@ -238,7 +240,7 @@ func TestEveryCallOfABurstStartsInOrderAndIsAnswered(t *testing.T) {
 	})
 }
 
-// The calls come one by one, so that each is light, and their answers are far more than the kernel takes.
+// The calls arrive one by one, so that each is dispatched inline. Their answers are far more than the kernel accepts.
 func TestASlowReaderGetsWholeAnswersAndHoldsUpNobody(t *testing.T) {
 	const count = 400
 	bulk := func(id int) string { return strings.Repeat(letters(id)[:1], 20_000+id%2*id*300) }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// flushBytes is how many bytes of answers share one write, at most, if more are waiting.
+	// flushBytes is the amount of answers at which one write is sent, although more answers are waiting.
 	flushBytes = 64 << 10
 	// pieceBytes is the most that a connection is given at once. What the kernel does not take of it is copied to the
 	// backlog, for which no client is charged.
@@ -63,10 +63,11 @@ func (k *socket) writeAtOnce(m *message) bool {
 	return true
 }
 
-// appendAnswerFrame adds a message's answer as one frame, unless the message held only notifications.
+// appendAnswerFrame appends the answer to a message as one WebSocket frame, unless the message held only notifications.
 func appendAnswerFrame(frames *bytes.Buffer, m *message) {
-	const largestReceipt = 4 << 10 // nearly
-	frames.Grow(largestReceipt)
+	// Nearly every receipt fits into receiptBytes, so the answer is usually encoded in place.
+	const receiptBytes = 4 << 10
+	frames.Grow(receiptBytes)
 	frame := m.appendAnswer(frames.AvailableBuffer()[:maxFrameHeader])
 	text := frame[maxFrameHeader:]
 	if len(text) > 0 {
@@ -86,7 +87,7 @@ func (k *socket) leaveToWriter(messages ...*message) {
 	}
 }
 
-// takeAnswers empties the queue. If there is no work, it marks the end of writeAnswers.
+// takeAnswers empties the queue. If there is no work, it records that writeAnswers is about to return.
 func (k *socket) takeAnswers() (messages []*message, hasWork bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -97,6 +98,7 @@ func (k *socket) takeAnswers() (messages []*message, hasWork bool) {
 	return messages, hasWork
 }
 
+// writeAnswers is the socket's writing goroutine. It runs only while there is something to write.
 func (k *socket) writeAnswers() {
 	task := k.task.Fork()
 	for {
@@ -139,7 +141,7 @@ func (k *socket) writeTogether(task *fairqueue.Task, messages []*message) error 
 	}
 }
 
-// writeControl writes a pong or a close, on the goroutine that reads.
+// writeControl writes a pong or a close frame. It is called on the reading goroutine.
 func (k *socket) writeControl(frame ws.Frame) error {
 	k.task.Pause()
 	defer k.task.Resume()
@@ -151,7 +153,8 @@ func (k *socket) writeControl(frame ws.Frame) error {
 	return k.writeAndWait(ws.MustCompileFrame(frame))
 }
 
-// writeAndWait returns when the kernel has the connection's backlog and these frames. The caller holds k.writing.
+// writeAndWait returns when the kernel has accepted the connection's backlog and then frames. The caller must hold
+// k.writing.
 func (k *socket) writeAndWait(frames []byte) error {
 	if k.ctx.Err() != nil {
 		return k.ctx.Err()

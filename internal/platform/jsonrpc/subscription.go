@@ -15,33 +15,40 @@ import (
 const (
 	// StreamBytes is about how much one call of a Stream's Next may return.
 	StreamBytes = 128 << 10
-	streamCost  = 3 * StreamBytes // the results as they came, as they were split, and in their frames
-	maxStreams  = 64              // on one WebSocket
+	// streamCost is the memory that a client is charged for one subscription. The results exist three times: as they
+	// arrived, as they were split, and in their WebSocket frames.
+	streamCost = 3 * StreamBytes
+	// maxStreams is the most subscriptions on one WebSocket.
+	maxStreams = 64
 )
 
 var errTooManyStreams = refusal.Overloaded.Because("this client has too many subscriptions")
 
-// A Stream is a result that makes its Method a subscription, as in eth_subscribe: the client gets an id, and then a
-// notification for each result of Next.
-//
-// Next is not called again until its last results are written, so nothing queues for a slow reader. Its error ends
-// the subscription, and reaches the client as a last notification, with "error" in place of "result".
+// A Stream is a result that turns its Method into a subscription, as in eth_subscribe. The client receives an ID, and
+// then a notification for each result of Next.
 type Stream struct {
-	Notification string // the notifications' method
-	Next         func(context.Context) ([]json.RawMessage, error)
+	// Notification is the method name in the notifications.
+	Notification string
+	// Next returns the next results. It is not called again until these are written, so nothing queues up for a slow
+	// reader. An error ends the subscription, and reaches the client as a last notification with "error" in place of
+	// "result".
+	Next func(context.Context) ([]json.RawMessage, error)
 }
 
+// A subscription is a Stream that a WebSocket has subscribed to.
 type subscription struct {
 	*Stream
-	id     string
-	answer *message // the one that carries id, until that is written
+	id string
+	// answer is the message whose answer carries id. It is set to nil once that answer is written.
+	answer *message
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
+// socketKey is the context key of the *socket on which a call arrived.
 type socketKey struct{}
 
-// subscribe registers a stream, which starts once m is written.
+// subscribe registers a stream, which starts once the answer to m is written.
 func subscribe(ctx context.Context, m *message, stream *Stream) (id string, err error) {
 	k, ok := ctx.Value(socketKey{}).(*socket)
 	if !ok {
@@ -87,7 +94,7 @@ func (k *socket) unsubscribe(id string) bool {
 	return ok
 }
 
-// startStreams starts the subscriptions whose ids m has taken to the client.
+// startStreams starts the subscriptions whose IDs the answer to m has delivered to the client.
 func (k *socket) startStreams(m *message) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -99,6 +106,7 @@ func (k *socket) startStreams(m *message) {
 	}
 }
 
+// stream sends the notifications of a subscription until the subscription ends.
 func (k *socket) stream(s *subscription) {
 	defer k.unsubscribe(s.id)
 	task := k.client.NewTask()
@@ -109,10 +117,11 @@ func (k *socket) stream(s *subscription) {
 		task.Pause()
 		member := "result"
 		if err != nil {
-			member, results = "error", []json.RawMessage{appendError(nil, err)}
+			member = "error"
+			results = []json.RawMessage{appendError(nil, err)}
 		}
 		if k.notify(s, member, results) != nil {
-			k.hangUp() // perhaps in the middle of a frame
+			k.hangUp() // The write may have stopped in the middle of a WebSocket frame.
 			return
 		}
 		if err != nil {
@@ -121,9 +130,11 @@ func (k *socket) stream(s *subscription) {
 	}
 }
 
+// notify writes one notification for each value. The name of the value's JSON member is "result" or "error".
 func (k *socket) notify(s *subscription, member string, values []json.RawMessage) error {
 	const closing = "}}"
-	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,%q:`, s.Notification, s.id, member)
+	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,%q:`,
+		s.Notification, s.id, member)
 	size := 0
 	for _, value := range values {
 		size += maxFrameHeader + len(opening) + len(value) + len(closing)

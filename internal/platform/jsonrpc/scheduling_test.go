@@ -17,15 +17,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// serveInTurns serves methods with one turn at a time, and returns the address.
+// serveInTurns serves methods with a fair scheduler that runs one task at a time, and returns the address.
 func serveInTurns(t *testing.T, methods Methods) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	gate, server := ratelimit.NewPortGuard(config.DefaultLimits(), nil), &http.Server{Handler: Handler(methods)}
-	gate.Schedule(fairqueue.NewScheduler(1))
-	go gate.Serve(server, listener, nil)
+	guard := ratelimit.NewPortGuard(config.DefaultLimits(), nil)
+	server := &http.Server{Handler: Handler(methods)}
+	guard.Schedule(fairqueue.NewScheduler(1))
+	go guard.Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String()
 }
@@ -62,6 +63,7 @@ func TestNoStalledClientHoldsTheTurn(t *testing.T) {
 		},
 	})
 	const opening = "POST / HTTP/1.1\r\nHost: node\r\n"
+	const chunked = opening + "Transfer-Encoding: chunked\r\n\r\n"
 	const upgrade = "GET / HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
 	call := func(method string) string { return `{"jsonrpc":"2.0","id":1,"method":"` + method + `"}` }
@@ -69,16 +71,17 @@ func TestNoStalledClientHoldsTheTurn(t *testing.T) {
 		return fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", opening, len(body), body)
 	}
 	frame := func(text string) string { return string([]byte{0x81, 0x80 + byte(len(text)), 0, 0, 0, 0}) + text }
+	tooManyWaits := "[" + strings.Repeat(call("wait")+",", maxRunning) + call("wait") + "]"
 	for name, sent := range map[string]string{
 		"half a header":                   opening,
 		"a line that fills the buffer":    opening + strings.Repeat("x", 4095),
 		"half a body":                     opening + "Content-Length: 100\r\n\r\n{",
-		"half a chunk's length":           opening + "Transfer-Encoding: chunked\r\n\r\n" + strings.Repeat("0", 4095),
+		"half a chunk's length":           chunked + strings.Repeat("0", 4095),
 		"a body that no handler reads":    "PUT / HTTP/1.1\r\nHost: node\r\nContent-Length: 100\r\n\r\n{",
 		"an idle connection":              post(call("small")),
 		"an unread answer":                post(call("large")),
 		"a call that waits":               post(call("wait")),
-		"more waiting calls than may run": post("[" + strings.Repeat(call("wait")+",", maxRunning) + call("wait") + "]"),
+		"more waiting calls than may run": post(tooManyWaits),
 		"an idle WebSocket":               upgrade,
 		"half a frame":                    upgrade + frame(call("small"))[:10],
 		"an unread frame":                 upgrade + frame(call("large")),

@@ -14,27 +14,36 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// What a client is taken to hold of a node's memory.
+// These constants estimate how much of a node's memory a client uses. The client is charged for that memory.
 const (
-	freeBytes     = 16 << 10 // a message up to this size costs no more than its connection does
-	messageCopies = 3        // a buffer that doubles, and the parser's
-	valueBytes    = 80       // in the parser
-	freeValues    = 256      // a message with no more values than this is not charged for them
-	methodBytes   = 64 << 10 // a goroutine, and perhaps a connection to another node
-	answerBytes   = 1 << 10  // a call with its id, and its receipt or error
-	freeAnswers   = 256      // a client with no more unread answers than this is not charged for them
+	// freeBytes is the size up to which a message is not charged, because it costs no more than its connection.
+	freeBytes = 16 << 10
+	// messageCopies is the memory for each byte of a message: two bytes in a buffer that doubles, and one in the
+	// parser.
+	messageCopies = 3
+	valueBytes    = 80 // in the parser
+	// freeValues is the number of JSON values up to which a message is not charged for its values.
+	freeValues  = 256
+	methodBytes = 64 << 10 // a goroutine, and perhaps a connection to another node
+	answerBytes = 1 << 10  // a call with its id, and its receipt or error
+	// freeAnswers is the number of unread answers up to which a client is not charged for its answers.
+	freeAnswers = 256
 
-	messageTimeout = 30 * time.Second // for the rest of a message that holds memory
+	// messageTimeout is how long a client may take to finish a message once the message is charged for memory.
+	messageTimeout = 30 * time.Second
 )
 
 var errCrowded = refusal.Overloaded.Because("this address or API key has too many large messages or calls under way")
 
 // An intake charges the memory of one message to its client, as the message arrives.
 type intake struct {
-	reader io.Reader // for Read
+	// reader is the source of Read. It is nil for a WebSocket, which calls growTo itself.
+	reader io.Reader
 	client *ratelimit.Client
-	task   *fairqueue.Task // of the goroutine that reads
+	// task belongs to the goroutine that reads the message.
+	task *fairqueue.Task
 
+	// size is how many bytes of the message have arrived, and held is how many bytes the client is charged for them.
 	size, held int64
 }
 
@@ -64,7 +73,8 @@ func (in *intake) release() {
 	in.held = 0
 }
 
-// holdAnswers charges for the answers to a message, if they are many, with those that the client has not read.
+// holdAnswers charges the client for the answers to a message, if these and the answers that the client has not yet
+// read are more than freeAnswers.
 func (d *dispatcher) holdAnswers(m *message) error {
 	if d.unread.Load()+int64(len(m.calls)) <= freeAnswers {
 		return nil
@@ -77,7 +87,8 @@ func (d *dispatcher) holdAnswers(m *message) error {
 	return nil
 }
 
-// parse reads a message, and charges for its values, which take memory only from now on. The caller must release held.
+// parse parses a message, and charges the client for the parser's memory for its values. The caller must release the
+// held bytes once it is done with the parser.
 func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, held int64) {
 	values, ok := rpcclient.CountValues(text)
 	if !ok {
@@ -92,16 +103,19 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 	return parse(parser, text), held
 }
 
-// charge charges for a message, and refuses its calls before any work if the client is over its rate.
+// charge counts a message against the client's rate limit. If the client is over the limit, all the calls of the
+// message are refused before any work is done.
 func (d *dispatcher) charge(m *message, units int) {
-	if m.client = d.client; !d.client.Admit(units) {
+	m.client = d.client
+	if !d.client.Admit(units) {
 		for i := range m.calls {
 			m.calls[i].err = refusal.RateLimited
 		}
 	}
 }
 
-// shed refuses a message's Ordered calls if the server does not admit them, and otherwise adds to the client's load.
+// shed asks the LoadShedder about a message's Ordered calls. It refuses the calls if they are not admitted, and
+// otherwise adds them to the client's load.
 func (d *dispatcher) shed(m *message, units int64) {
 	ordered := func(c *call) bool { return c.err == nil && d.server.Ordered[string(c.method)] != nil }
 	count := 0
@@ -132,9 +146,11 @@ func mistaken(err error) bool {
 	if e, ok := errors.AsType[*Error](err); ok {
 		code = e.Code
 	} else if reason, ok := errors.AsType[refusal.Reason](err); ok {
-		if code = reason.Code(); reason == refusal.RateLimited || errors.Is(err, errCrowded) {
+		code = reason.Code()
+		if reason == refusal.RateLimited || errors.Is(err, errCrowded) {
 			return true
 		}
 	}
-	return code == CodeParse || code == CodeInvalidRequest || code == CodeNoMethod || code == refusal.Malformed.Code()
+	breaksProtocol := code == CodeParse || code == CodeInvalidRequest || code == CodeNoMethod
+	return breaksProtocol || code == refusal.Malformed.Code()
 }
