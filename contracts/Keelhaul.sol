@@ -7,11 +7,14 @@ import {MessageHashUtils} from "@openzeppelin/contracts/utils/cryptography/Messa
 import {Memory} from "@openzeppelin/contracts/utils/Memory.sol";
 import {RLP} from "@openzeppelin/contracts/utils/RLP.sol";
 
-/// @title Verifies a Keelhaul receipt, and what its legs pay
-/// @notice A valid receipt proves that the operator owes a penalty unless the legs land. It does not prove that they did.
+/// @title Verifies a Keelhaul receipt, and the payments that its legs make
+/// @notice A valid receipt proves that the operator owes a penalty unless the legs are included as promised. It does
+/// not prove that the legs were included.
 /// @dev Several signatures and proofs can be valid for one promise, so guard against replay by the promise's hash. A
-/// transaction whose promise broke can get another, so guard by its `txHash` if it may count only once.
+/// transaction whose promise was broken can get another promise, so guard by its `txHash` if the transaction may count
+/// only once.
 library Keelhaul {
+    /// States in which block, and at which position, one transaction will be included.
     struct Leg {
         uint64 chainId;
         uint64 blockNumber;
@@ -19,6 +22,8 @@ library Keelhaul {
         bytes32 txHash;
     }
 
+    /// Either every leg is at its position in a block that is final by settlement block `deadline`, or `beneficiary` is
+    /// paid `penalty` wei.
     struct Promise {
         uint64 sequence;
         bytes32 requestId;
@@ -28,6 +33,7 @@ library Keelhaul {
         Leg[] legs;
     }
 
+    /// A sequencer signs a batch, which is `count` consecutive promises under one Merkle root.
     struct Batch {
         uint64 epoch;
         uint64 firstSequence;
@@ -35,21 +41,22 @@ library Keelhaul {
         bytes32 root;
     }
 
+    /// Proves that a promise belongs to a signed batch.
     struct Receipt {
-        Promise statement; // `promise` in JSON, which is a reserved word here
+        Promise statement; // JSON calls this field `promise`, which is a reserved word in Solidity.
         Batch batch;
         bytes32[] proof;
         bytes signature;
     }
 
-    /// A promise has 1 to 16 legs, and a proof at most 32 hashes. Settlement would not take any other.
+    /// The promise does not have 1 to 16 legs, or the proof has more than 32 hashes. Settlement would refuse a claim.
     error MalformedReceipt();
     error SequenceOutsideBatch();
     error InvalidProof();
     error UnknownSigner(address signer);
-    /// The transaction's hash is not the leg's.
+    /// The transaction's hash differs from the leg's `txHash`.
     error WrongTransaction();
-    /// The transaction is not a legacy one with a chain id (EIP-155), nor of EIP-2930 or EIP-1559.
+    /// The transaction is none of the supported types: legacy with a chain ID (EIP-155), EIP-2930 and EIP-1559.
     error UnsupportedTransaction();
     error WrongChain();
     error WrongRecipient();
@@ -57,19 +64,24 @@ library Keelhaul {
 
     bytes1 private constant ACCESS_LIST_TYPE = 0x01; // EIP-2930
     bytes1 private constant DYNAMIC_FEE_TYPE = 0x02; // EIP-1559
-    bytes1 private constant RLP_LIST_PREFIX = 0xc0; // A legacy transaction has no type, and starts with this or more.
+    // A legacy transaction has no type byte. It is an RLP list, so its first byte is at least this prefix.
+    bytes1 private constant RLP_LIST_PREFIX = 0xc0;
     uint256 private constant ENCODED_ADDRESS_BYTES = 21;
     uint256 private constant EIP155_V_OFFSET = 35; // v = 2 * chainId + 35 + parity
 
-    bytes32 private constant DOMAIN_TYPE = keccak256("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)");
-    bytes32 private constant BATCH_TYPE = keccak256("Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)");
-    bytes32 private constant LEG_TYPE = keccak256("Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)");
+    bytes32 private constant DOMAIN_TYPE =
+        keccak256("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)");
+    bytes32 private constant BATCH_TYPE =
+        keccak256("Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)");
+    bytes32 private constant LEG_TYPE =
+        keccak256("Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)");
     bytes32 private constant PROMISE_TYPE = keccak256(
         "Promise(uint64 sequence,bytes32 requestId,address beneficiary,uint256 penalty,uint64 deadline,Leg[] legs)"
         "Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)"
     );
 
-    /// @notice Takes `domain` of `keelhaul_network`. Its chain id is settlement's, not that of the chain this runs on.
+    /// @notice Returns the EIP-712 domain separator for the `domain` that `keelhaul_network` returns. The chain ID is
+    /// the settlement chain's, and not that of the chain on which this contract runs.
     function domainSeparator(uint256 chainId, bytes32 salt) internal pure returns (bytes32) {
         return keccak256(abi.encode(DOMAIN_TYPE, keccak256("Keelhaul"), keccak256("1"), chainId, salt));
     }
@@ -83,8 +95,10 @@ library Keelhaul {
         Promise calldata p = receipt.statement;
         Batch calldata batch = receipt.batch;
         if (p.legs.length == 0 || p.legs.length > 16 || receipt.proof.length > 32) revert MalformedReceipt();
-        // Sorted pairs do not prove a leaf's index.
-        if (p.sequence < batch.firstSequence || p.sequence - batch.firstSequence >= batch.count) revert SequenceOutsideBatch();
+        // A Merkle proof with sorted pairs does not prove a leaf's index, so the range is checked separately.
+        if (p.sequence < batch.firstSequence || p.sequence - batch.firstSequence >= batch.count) {
+            revert SequenceOutsideBatch();
+        }
 
         promiseHash = hash(p);
         if (!MerkleProof.verifyCalldata(receipt.proof, batch.root, promiseHash)) revert InvalidProof();
@@ -94,20 +108,22 @@ library Keelhaul {
         if (!signers[signer]) revert UnknownSigner(signer);
     }
 
-    /// @notice Reverts unless `transaction` is the leg's, and pays `recipient` at least `minAmount` wei on `chainId`.
-    /// It says nothing of the receipt: take the leg from one that `verify` has accepted.
+    /// @notice Reverts unless `transaction` is the leg's transaction, and pays `recipient` at least `minAmount` wei on
+    /// `chainId`. This function does not check the receipt, so take the leg from a receipt that `verify` has accepted.
     /// @param transaction The signed transaction, as `eth_sendRawTransaction` takes it.
     /// @return amount The transaction's value. Tokens that its data may move do not count.
-    function verifyPayment(Leg calldata leg, bytes calldata transaction, uint64 chainId, address recipient, uint256 minAmount)
-        internal
-        pure
-        returns (uint256 amount)
-    {
+    function verifyPayment(
+        Leg calldata leg,
+        bytes calldata transaction,
+        uint64 chainId,
+        address recipient,
+        uint256 minAmount
+    ) internal pure returns (uint256 amount) {
         if (keccak256(transaction) != leg.txHash) revert WrongTransaction();
         (uint256 signedChainId, Memory.Slice to, Memory.Slice value) = decodeTransaction(transaction);
         if (leg.chainId != chainId || signedChainId != chainId) revert WrongChain();
 
-        // A contract's creation has an empty recipient, which RLP.readAddress would read as the zero address.
+        // A contract creation has an empty recipient, which RLP.readAddress would read as the zero address.
         bool hasRecipient = Memory.length(to) == ENCODED_ADDRESS_BYTES;
         if (!hasRecipient || RLP.readAddress(to) != recipient) revert WrongRecipient();
 
@@ -146,13 +162,15 @@ library Keelhaul {
         if (fields.length != count) revert UnsupportedTransaction();
     }
 
-    /// @notice The promise's EIP-712 hash, by which settlement and the oracles know it.
+    /// @notice Returns the promise's EIP-712 hash, which identifies the promise to settlement and to the oracles.
     function hash(Promise calldata p) internal pure returns (bytes32) {
         bytes32[] memory legs = new bytes32[](p.legs.length);
         for (uint256 i = 0; i < legs.length; i++) {
             legs[i] = keccak256(abi.encode(LEG_TYPE, p.legs[i]));
         }
         bytes32 legsHash = keccak256(abi.encodePacked(legs));
-        return keccak256(abi.encode(PROMISE_TYPE, p.sequence, p.requestId, p.beneficiary, p.penalty, p.deadline, legsHash));
+        return keccak256(
+            abi.encode(PROMISE_TYPE, p.sequence, p.requestId, p.beneficiary, p.penalty, p.deadline, legsHash)
+        );
     }
 }

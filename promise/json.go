@@ -15,7 +15,7 @@ import (
 // MarshalJSON returns the receipt as a gateway sends it.
 func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
-// UnmarshalJSON reads the receipt as a gateway sends it. It does not verify it.
+// UnmarshalJSON reads a receipt as a gateway sends it. It does not verify the receipt.
 func (r *Receipt) UnmarshalJSON(text []byte) error {
 	v, err := fastjson.ParseBytes(text)
 	if err != nil {
@@ -24,7 +24,8 @@ func (r *Receipt) UnmarshalJSON(text []byte) error {
 	return r.FromJSON(v)
 }
 
-// AppendJSON is MarshalJSON without allocation, for those who handle every receipt of a network.
+// AppendJSON appends what MarshalJSON returns. It avoids allocating, for programs that handle every receipt of a
+// network.
 func (r *Receipt) AppendJSON(b []byte) []byte {
 	b = r.Promise.AppendJSON(append(b, `{"promise":`...))
 	b = appendQuantity(b, `,"batch":{"epoch":`, uint64(r.Batch.Epoch))
@@ -38,7 +39,7 @@ func (r *Receipt) AppendJSON(b []byte) []byte {
 	return append(appendData(b, `],"signature":`, r.Signature[:]), '}')
 }
 
-// AppendJSON appends the promise as it stands in a receipt.
+// AppendJSON appends the promise in the form that it has inside a receipt.
 func (p *Promise) AppendJSON(b []byte) []byte {
 	b = appendQuantity(b, `{"sequence":`, uint64(p.Sequence))
 	b = appendData(b, `,"requestId":`, p.RequestID[:])
@@ -78,13 +79,14 @@ func appendData(b []byte, prefix string, data []byte) []byte {
 	return append(hex.AppendEncode(append(append(b, prefix...), `"0x`...), data), '"')
 }
 
-// FromJSON is UnmarshalJSON for a value that is already parsed. The receipt keeps nothing of v.
+// FromJSON is UnmarshalJSON for a value that is already parsed. The receipt keeps no reference to v.
 func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	var in jsonReader
 	*r = Receipt{}
 	in.promise(v.Get("promise"), &r.Promise)
 	batch := v.Get("batch")
-	r.Batch.Epoch, r.Batch.FirstSequence = Epoch(in.quantity(batch, "epoch", 64)), Sequence(in.quantity(batch, "firstSequence", 64))
+	r.Batch.Epoch = Epoch(in.quantity(batch, "epoch", 64))
+	r.Batch.FirstSequence = Sequence(in.quantity(batch, "firstSequence", 64))
 	r.Batch.Count = uint32(in.quantity(batch, "count", 32))
 	in.data(batch.Get("root"), "root", r.Batch.Root[:])
 	proof := in.list(v, "proof", MaxProofLength)
@@ -96,44 +98,49 @@ func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	return in.err
 }
 
-// FromJSON reads the promise as it stands in a receipt, and ignores any other members of v.
+// FromJSON reads the promise in the form that it has inside a receipt, and ignores any other members of v.
 func (p *Promise) FromJSON(v *fastjson.Value) error {
 	var in jsonReader
 	in.promise(v, p)
 	return in.err
 }
 
-// A jsonReader remembers the first field that it could not read.
+// A jsonReader reads fields from parsed JSON. It remembers the first field that it could not read, so that its caller
+// needs to check for an error only once.
 type jsonReader struct{ err error }
 
-func (in *jsonReader) need(ok bool, name string) {
+func (in *jsonReader) require(ok bool, name string) {
 	if !ok && in.err == nil {
 		in.err = fmt.Errorf("%w: %s is missing or malformed", ErrInvalidReceipt, name)
 	}
 }
 
 func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
-	p.Sequence, p.Deadline = Sequence(in.quantity(statement, "sequence", 64)), in.quantity(statement, "deadline", 64)
+	p.Sequence = Sequence(in.quantity(statement, "sequence", 64))
+	p.Deadline = in.quantity(statement, "deadline", 64)
 	in.data(statement.Get("requestId"), "requestId", p.RequestID[:])
 	in.data(statement.Get("beneficiary"), "beneficiary", p.Beneficiary[:])
-	in.need(p.Penalty.SetFromHex(string(statement.GetStringBytes("penalty"))) == nil, "penalty")
+	in.require(p.Penalty.SetFromHex(string(statement.GetStringBytes("penalty"))) == nil, "penalty")
 	legs := in.list(statement, "legs", MaxLegs)
 	p.Legs = make([]Leg, len(legs))
 	for i, v := range legs {
 		leg := &p.Legs[i]
-		leg.ChainID, leg.BlockNumber = in.quantity(v, "chainId", 64), BlockNumber(in.quantity(v, "blockNumber", 64))
+		leg.ChainID = in.quantity(v, "chainId", 64)
+		leg.BlockNumber = BlockNumber(in.quantity(v, "blockNumber", 64))
 		leg.Position = Position(in.quantity(v, "position", 32))
 		in.data(v.Get("txHash"), "txHash", leg.TxHash[:])
 	}
 }
 
+// quantity reads a hex number that must fit into that many bits.
 func (in *jsonReader) quantity(object *fastjson.Value, name string, bits int) uint64 {
 	var n hexutil.Uint64
 	text := object.GetStringBytes(name)
-	in.need(len(text) > 0 && n.UnmarshalText(text) == nil && n>>bits == 0, name)
+	in.require(len(text) > 0 && n.UnmarshalText(text) == nil && n>>bits == 0, name)
 	return uint64(n)
 }
 
+// data reads a hex string that must have exactly as many bytes as into.
 func (in *jsonReader) data(v *fastjson.Value, name string, into []byte) {
 	text := v.GetStringBytes()
 	ok := len(text) == 2+2*len(into) && string(text[:2]) == "0x"
@@ -141,17 +148,18 @@ func (in *jsonReader) data(v *fastjson.Value, name string, into []byte) {
 		_, err := hex.Decode(into, text[2:])
 		ok = err == nil
 	}
-	in.need(ok, name)
+	in.require(ok, name)
 }
 
+// list reads an array that may have at most limit items.
 func (in *jsonReader) list(object *fastjson.Value, name string, limit int) []*fastjson.Value {
 	v := object.Get(name)
 	items := v.GetArray()
-	in.need(v != nil && v.Type() == fastjson.TypeArray && len(items) <= limit, name)
+	in.require(v != nil && v.Type() == fastjson.TypeArray && len(items) <= limit, name)
 	return items[:min(len(items), limit)]
 }
 
-// jsonDomain is a Domain as EIP-712 libraries take it.
+// A jsonDomain is a Domain in the form that EIP-712 libraries take.
 type jsonDomain struct {
 	Name    string         `json:"name"`
 	Version string         `json:"version"`
@@ -171,7 +179,8 @@ func (d *Domain) UnmarshalJSON(text []byte) error {
 		return err
 	}
 	if in.Name != domainName || in.Version != domainVersion {
-		return fmt.Errorf("the domain is %q version %q, and this package knows only %s version %s", in.Name, in.Version, domainName, domainVersion)
+		return fmt.Errorf("the domain is %q version %q, and this package knows only %s version %s",
+			in.Name, in.Version, domainName, domainVersion)
 	}
 	*d = Domain{ChainID: uint64(in.ChainID), Salt: in.Salt}
 	return nil

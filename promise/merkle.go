@@ -6,8 +6,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// A Tree is a Merkle tree of sorted pairs, stored level by level: the leaves first and the root last.
-// An odd node at the end of a level moves up unchanged.
+// A Tree is a Merkle tree in which the two children of a node are sorted before they are hashed. The nodes are stored
+// level by level, with the leaves first and the root last. If a level has an odd number of nodes, its last node moves
+// up to the next level unchanged.
 type Tree []common.Hash
 
 // NewTree builds the tree over one or more leaves.
@@ -34,22 +35,24 @@ func TreeSize(leaves int) int {
 	return size
 }
 
-// Root returns the hash that a batch signs.
+// Root returns the root of the tree, which is the hash that a Batch carries.
 func (t Tree) Root() common.Hash { return t[len(t)-1] }
 
-// Proof returns the path of leaf i, in a tree that has that many leaves.
+// Proof returns the siblings on the path from leaf i to the root. The argument leaves is the number of leaves in t.
 func (t Tree) Proof(i, leaves int) []common.Hash {
 	proof := make([]common.Hash, 0, 8)
-	for ; leaves > 1; i, leaves, t = i/2, (leaves+1)/2, t[leaves:] {
-		if i^1 < leaves {
-			proof = append(proof, t[i^1])
+	for width := leaves; width > 1; width = (width + 1) / 2 {
+		if sibling := i ^ 1; sibling < width {
+			proof = append(proof, t[sibling])
 		}
+		t = t[width:]
+		i /= 2
 	}
 	return proof
 }
 
-// Fold returns the root that proof leads to from leaf, as OpenZeppelin's MerkleProof.processProof does.
-func Fold(leaf common.Hash, proof []common.Hash) common.Hash {
+// ProcessProof returns the root that proof leads to from leaf, as OpenZeppelin's MerkleProof.processProof does.
+func ProcessProof(leaf common.Hash, proof []common.Hash) common.Hash {
 	h := newHasher()
 	defer h.release()
 	for _, sibling := range proof {
@@ -58,6 +61,7 @@ func Fold(leaf common.Hash, proof []common.Hash) common.Hash {
 	return leaf
 }
 
+// pair pushes two nodes in ascending order.
 func (h *hasher) pair(a, b common.Hash) *hasher {
 	if bytes.Compare(a[:], b[:]) > 0 {
 		a, b = b, a

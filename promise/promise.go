@@ -1,8 +1,10 @@
-// Package promise defines what Keelhaul signs: the statement of where a request will land, the batch that
-// carries it, and the receipt that proves both. It has no I/O, so a receipt can be verified anywhere, offline.
+// Package promise defines what Keelhaul signs. A Promise states in which block and at which position each transaction
+// of a request will be included. A Batch holds the promises under one signature, and a Receipt proves that a promise
+// belongs to a signed batch. The package does no I/O, so a receipt can be verified offline, on any operating system.
+// The terms are defined in docs/concepts.md.
 //
-// A promise is known by its EIP-712 hash. The hashes of a batch are the leaves of a Merkle tree with sorted
-// pairs, and one EIP-712 signature over the root covers every receipt of the batch.
+// A promise is identified by its EIP-712 hash. The hashes of a batch's promises are the leaves of a Merkle tree with
+// sorted pairs, and one EIP-712 signature over the root covers every receipt of the batch.
 package promise
 
 import (
@@ -19,7 +21,7 @@ import (
 // MaxLegs is the most transactions that one promise covers.
 const MaxLegs = 16
 
-// A Leg says where one transaction will land.
+// A Leg states in which block, and at which position, one transaction will be included.
 type Leg struct {
 	ChainID     uint64
 	BlockNumber BlockNumber
@@ -27,15 +29,18 @@ type Leg struct {
 	TxHash      common.Hash
 }
 
-// A Promise is the statement that the oracle judges: every leg is at its position in a block that is final by
+// A Promise is the statement that the oracle judges. Either every leg is at its position in a block that is final by
 // settlement block Deadline, or Beneficiary is paid Penalty.
 type Promise struct {
-	Sequence    Sequence
-	RequestID   common.Hash
+	Sequence Sequence
+	// RequestID identifies the request that the promise answers. See the function RequestID.
+	RequestID common.Hash
+	// Beneficiary is the sender of the first leg's transaction.
 	Beneficiary common.Address
-	Penalty     uint256.Int
-	Deadline    uint64
-	Legs        []Leg
+	// Penalty is in wei.
+	Penalty  uint256.Int
+	Deadline uint64
+	Legs     []Leg
 }
 
 // A Batch is what a sequencer signs: Count consecutive promises, admitted in Epoch, under one Merkle root.
@@ -46,7 +51,8 @@ type Batch struct {
 	Root          common.Hash
 }
 
-// A Domain ties signatures to one network: settlement's chain id and the hash of the genesis file.
+// A Domain is the EIP-712 domain that ties signatures to one network. ChainID is the settlement chain's ID, and Salt is
+// the hash of the genesis file.
 type Domain struct {
 	ChainID uint64
 	Salt    common.Hash
@@ -56,18 +62,20 @@ const (
 	domainName    = "Keelhaul"
 	domainVersion = "1"
 	legType       = "Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)"
+	promiseType   = "Promise(uint64 sequence,bytes32 requestId,address beneficiary,uint256 penalty,uint64 deadline," +
+		"Leg[] legs)"
 )
 
 var (
 	legTypeHash     = hashOf(legType)
-	promiseTypeHash = hashOf("Promise(uint64 sequence,bytes32 requestId,address beneficiary,uint256 penalty,uint64 deadline,Leg[] legs)" + legType)
+	promiseTypeHash = hashOf(promiseType + legType)
 	batchTypeHash   = hashOf("Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)")
 	domainTypeHash  = hashOf("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)")
 	nameHash        = hashOf(domainName)
 	versionHash     = hashOf(domainVersion)
 )
 
-// RequestID names a request by its transactions' hashes and its salt.
+// RequestID returns the ID of a request, which is the Keccak hash of its transactions' hashes followed by its salt.
 func RequestID(txHashes []common.Hash, salt common.Hash) common.Hash {
 	h := newHasher()
 	defer h.release()
@@ -77,18 +85,21 @@ func RequestID(txHashes []common.Hash, salt common.Hash) common.Hash {
 	return h.word(salt).sum(0)
 }
 
-// Hash returns the promise's EIP-712 hashStruct, by which settlement and the oracle know it.
+// Hash returns the promise's EIP-712 hashStruct, which identifies the promise to settlement and to the oracles.
 func (p *Promise) Hash() common.Hash {
 	h := newHasher()
 	defer h.release()
 	for _, leg := range p.Legs {
 		start := len(h.buf)
-		h.word(h.leg(leg).sum(start))
+		legHash := h.leg(leg).sum(start)
+		h.word(legHash)
 	}
-	return h.promise(p, h.sum(0)).sum(0)
+	legsHash := h.sum(0)
+	return h.promise(p, legsHash).sum(0)
 }
 
-// HashAll returns the Hash of each promise, several times faster on a processor that hashes in lanes.
+// HashAll returns the Hash of each promise. On a processor with AVX2 or AVX-512 it computes several hashes at once,
+// which is several times faster than calling Hash for each promise.
 func HashAll(promises []Promise) []common.Hash {
 	legs := make([]*Leg, 0, 2*len(promises))
 	for i := range promises {
@@ -98,7 +109,8 @@ func HashAll(promises []Promise) []common.Hash {
 	}
 	legHashes := make([]common.Hash, len(legs))
 	sumAll(legHashes, func(i int, h *hasher) { h.leg(*legs[i]) })
-	hashes := make([]common.Hash, len(promises)) // first of each promise's legs, and then of the promise
+	// Each element first holds the hash of a promise's list of legs, and is then replaced by the hash of the promise.
+	hashes := make([]common.Hash, len(promises))
 	sumAll(hashes, func(i int, h *hasher) {
 		for range promises[i].Legs {
 			h.word(legHashes[0])
@@ -113,15 +125,18 @@ func HashAll(promises []Promise) []common.Hash {
 func (d Domain) Digest(b Batch) common.Hash {
 	h := newHasher()
 	defer h.release()
-	h.buf = append(h.buf, 0x19, 0x01)
-	h.word(h.word(domainTypeHash).word(nameHash).word(versionHash).uint(d.ChainID).word(d.Salt).sum(2))
-	h.word(h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(uint64(b.FirstSequence)).uint(uint64(b.Count)).word(b.Root).sum(34))
-	return h.sum(0)
+	h.word(domainTypeHash).word(nameHash).word(versionHash).uint(d.ChainID).word(d.Salt)
+	domainSeparator := h.sum(0)
+	h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(uint64(b.FirstSequence)).uint(uint64(b.Count)).word(b.Root)
+	batchHash := h.sum(0)
+	h.buf = append(h.buf, 0x19, 0x01) // EIP-712 puts this prefix before the two hashes.
+	return h.word(domainSeparator).word(batchHash).sum(0)
 }
 
 func hashOf(s string) common.Hash { return crypto.Keccak256Hash([]byte(s)) }
 
-// A hasher is a stack of 32-byte words. It is pooled, because every promise is hashed by several nodes.
+// A hasher builds the input of a hash as a stack of 32-byte words. The methods word, uint, leg and promise push words,
+// and sum pops them. Hashers are reused through a pool, because several nodes hash every promise on the hot path.
 type hasher struct {
 	buf    []byte
 	out    common.Hash
@@ -145,7 +160,8 @@ func (h *hasher) uint(n uint64) *hasher {
 }
 
 func (h *hasher) leg(leg Leg) *hasher {
-	return h.word(legTypeHash).uint(leg.ChainID).uint(uint64(leg.BlockNumber)).uint(uint64(leg.Position)).word(leg.TxHash)
+	h.word(legTypeHash).uint(leg.ChainID).uint(uint64(leg.BlockNumber))
+	return h.uint(uint64(leg.Position)).word(leg.TxHash)
 }
 
 func (h *hasher) promise(p *Promise, legs common.Hash) *hasher {
@@ -153,7 +169,8 @@ func (h *hasher) promise(p *Promise, legs common.Hash) *hasher {
 	return h.word(p.Penalty.Bytes32()).uint(p.Deadline).word(legs)
 }
 
-// sumAll sets sums[i] to the hash of the words that push(i, h) pushes. It calls push for each i in order.
+// sumAll sets sums[i] to the hash of the words that push(i, h) pushes. It calls push for each i in order, and computes
+// several hashes at once if the processor can.
 func sumAll(sums []common.Hash, push func(i int, h *hasher)) {
 	var h hasher
 	keccak.SumAll(sums, func(i int, b []byte) []byte {

@@ -63,7 +63,8 @@ func TestValidVectors(t *testing.T) {
 			hashes = append(hashes, crypto.Keccak256Hash(tx))
 		}
 		got := []common.Hash{r.Promise.Hash(), v.Domain.Digest(r.Batch), promise.RequestID(hashes, common.Hash{})}
-		if want := []common.Hash{vector.PromiseHash, vector.BatchDigest, r.Promise.RequestID}; !slices.Equal(got, want) {
+		want := []common.Hash{vector.PromiseHash, vector.BatchDigest, r.Promise.RequestID}
+		if !slices.Equal(got, want) {
 			t.Errorf("vector %d: hash, digest and request id are %v, want %v", i, got, want)
 		}
 		if got, want := r.AppendJSON(nil), bytes.Join(bytes.Fields(vector.Receipt), nil); !bytes.Equal(got, want) {
@@ -110,19 +111,23 @@ func BenchmarkTreeOf64(b *testing.B) {
 	}
 }
 
-func TestEveryLeafAndNothingElseFoldsToTheRoot(t *testing.T) {
+func TestEveryLeafAndNothingElseLeadsToTheRoot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		leaves := make([]common.Hash, rapid.IntRange(1, 300).Draw(t, "leaves"))
 		for i := range leaves {
 			leaves[i] = crypto.Keccak256Hash([]byte{byte(i), byte(i >> 8)})
 		}
-		tree, stranger := promise.NewTree(leaves), rapid.Make[common.Hash]().Draw(t, "stranger")
+		tree := promise.NewTree(leaves)
+		outsider := rapid.Make[common.Hash]().Draw(t, "outsider")
 		if len(tree) != promise.TreeSize(len(leaves)) {
 			t.Fatalf("the tree has %d nodes, and TreeSize is %d", len(tree), promise.TreeSize(len(leaves)))
 		}
 		for i, leaf := range leaves {
 			proof := tree.Proof(i, len(leaves))
-			if len(proof) > bits.Len(uint(len(leaves)-1)) || promise.Fold(leaf, proof) != tree.Root() || promise.Fold(stranger, proof) == tree.Root() {
+			isShort := len(proof) <= bits.Len(uint(len(leaves)-1))
+			provesLeaf := promise.ProcessProof(leaf, proof) == tree.Root()
+			provesOutsider := promise.ProcessProof(outsider, proof) == tree.Root()
+			if !isShort || !provesLeaf || provesOutsider {
 				t.Fatalf("leaf %d has proof %v", i, proof)
 			}
 		}
@@ -133,19 +138,23 @@ func TestSignedReceiptSurvivesJSONButNoChange(t *testing.T) {
 	key, _ := crypto.GenerateKey()
 	signers := []common.Address{crypto.PubkeyToAddress(key.PublicKey)}
 	rapid.Check(t, func(t *rapid.T) {
-		domain, p := rapid.Make[promise.Domain]().Draw(t, "domain"), rapid.Make[promise.Promise]().Draw(t, "promise")
+		domain := rapid.Make[promise.Domain]().Draw(t, "domain")
+		p := rapid.Make[promise.Promise]().Draw(t, "promise")
 		p.Legs = rapid.SliceOfN(rapid.Make[promise.Leg](), 1, promise.MaxLegs).Draw(t, "legs")
 		tree := promise.NewTree([]common.Hash{p.Hash(), {1}})
-		signed := promise.Receipt{Promise: p, Proof: tree.Proof(0, 2), Batch: promise.Batch{Epoch: 7, FirstSequence: p.Sequence, Count: 2, Root: tree.Root()}}
+		batch := promise.Batch{Epoch: 7, FirstSequence: p.Sequence, Count: 2, Root: tree.Root()}
+		signed := promise.Receipt{Promise: p, Proof: tree.Proof(0, 2), Batch: batch}
 		signed.Signature, _ = domain.Sign(signed.Batch, key)
 
 		var read promise.Receipt
 		text := signed.AppendJSON(nil)
-		if err := json.Unmarshal(text, &read); err != nil || !reflect.DeepEqual(read, signed) || read.Verify(domain, signers) != nil {
+		err := json.Unmarshal(text, &read)
+		if err != nil || !reflect.DeepEqual(read, signed) || read.Verify(domain, signers) != nil {
 			t.Fatalf("%s is read as %+v, %v", text, read, err)
 		}
 		at := rapid.IntRange(0, len(text)-1).Draw(t, "at")
-		text[at] = rapid.SampledFrom([]byte("0123456789abcdef")).Filter(func(b byte) bool { return b != text[at] }).Draw(t, "digit")
+		differs := func(b byte) bool { return b != text[at] }
+		text[at] = rapid.SampledFrom([]byte("0123456789abcdef")).Filter(differs).Draw(t, "digit")
 		if json.Unmarshal(text, &read) == nil && read.Verify(domain, signers) == nil {
 			t.Fatalf("it verifies with byte %d changed: %s", at, text)
 		}
@@ -161,7 +170,8 @@ func TestMalformedJSON(t *testing.T) {
 		{`"penalty":"0x`, `"penalty":"`}, {`"root":"0x5e`, `"root":"0x`}, {`"root":"0x5e`, `"root":"0xzz`},
 		{`"proof"`, `"poof"`}, {`"legs":[`, `"legs":[` + strings.Repeat("{},", promise.MaxLegs)},
 	} {
-		if err := new(promise.Receipt).UnmarshalJSON([]byte(strings.Replace(good, change[0], change[1], 1))); !errors.Is(err, promise.ErrInvalidReceipt) {
+		text := strings.Replace(good, change[0], change[1], 1)
+		if err := new(promise.Receipt).UnmarshalJSON([]byte(text)); !errors.Is(err, promise.ErrInvalidReceipt) {
 			t.Errorf("with %.40s: %v", change[1], err)
 		}
 	}
@@ -177,7 +187,8 @@ func FuzzReceipt(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r := new(promise.Receipt)
 		var err error
-		if fuzztest.LimitAllocations(t, text, func() { err = r.UnmarshalJSON(text) }); err != nil {
+		fuzztest.LimitAllocations(t, text, func() { err = r.UnmarshalJSON(text) })
+		if err != nil {
 			return
 		}
 		if again := decode(t, r.AppendJSON(nil)); !reflect.DeepEqual(again, r) {

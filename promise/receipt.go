@@ -17,10 +17,15 @@ var ErrInvalidReceipt = errors.New("invalid receipt")
 // MaxProofLength is enough for the largest batch that Batch.Count can describe.
 const MaxProofLength = 32
 
-// A Signature is r ‖ s ‖ v, with low s, and v 27 or 28.
+// A Signature is a secp256k1 signature in the form r, s, v. The value s must be in the lower half of the curve's order,
+// and v must be 27 or 28.
 type Signature [65]byte
 
-// A Receipt proves, alone, that a signer made a promise.
+// recoveryIDOffset is what Ethereum adds to a recovery ID of 0 or 1 to get a signature's v.
+const recoveryIDOffset = 27
+
+// A Receipt proves, without any other data, that a signer made a promise. Proof is the Merkle path from the promise's
+// hash to Batch.Root, and Signature is over the digest of Batch.
 type Receipt struct {
 	Promise   Promise
 	Batch     Batch
@@ -43,16 +48,17 @@ func (r *Receipt) Verify(d Domain, signers []common.Address) error {
 	return nil
 }
 
-// VerifyProof checks that the promise belongs to the batch. It is half of Verify, for callers who have already
-// checked the batch's signature for another receipt.
+// VerifyProof checks that the promise belongs to the batch. It is Verify without the check of the signature, for
+// callers who have already checked the batch's signature for another receipt.
 func (r *Receipt) VerifyProof() error {
-	p, b := &r.Promise, r.Batch
+	p := &r.Promise
+	b := r.Batch
 	switch {
 	case len(p.Legs) == 0 || len(p.Legs) > MaxLegs:
 		return fmt.Errorf("%w: a promise has 1 to %d legs, not %d", ErrInvalidReceipt, MaxLegs, len(p.Legs))
 	case p.Sequence < b.FirstSequence || uint64(p.Sequence-b.FirstSequence) >= uint64(b.Count):
 		return fmt.Errorf("%w: sequence %d lies outside its batch", ErrInvalidReceipt, p.Sequence)
-	case len(r.Proof) > MaxProofLength || Fold(p.Hash(), r.Proof) != b.Root:
+	case len(r.Proof) > MaxProofLength || ProcessProof(p.Hash(), r.Proof) != b.Root:
 		return fmt.Errorf("%w: the proof does not lead from the promise to the batch's root", ErrInvalidReceipt)
 	}
 	return nil
@@ -65,14 +71,18 @@ func (d Domain) Sign(b Batch, key *ecdsa.PrivateKey) (Signature, error) {
 	if err != nil {
 		return Signature{}, err
 	}
-	sig[64] += 27
+	sig[64] += recoveryIDOffset
 	return Signature(sig), nil
 }
 
-// Signer returns who signed b. Any well-formed signature has some signer: the caller checks that it is registered.
+// Signer returns the address that signed b. Every well-formed signature yields some address, so the caller must check
+// that the address is one of the network's signers.
 func (d Domain) Signer(b Batch, sig Signature) (common.Address, error) {
-	sig[64] -= 27
-	if !crypto.ValidateSignatureValues(sig[64], new(big.Int).SetBytes(sig[:32]), new(big.Int).SetBytes(sig[32:64]), true) {
+	sig[64] -= recoveryIDOffset
+	r := new(big.Int).SetBytes(sig[:32])
+	s := new(big.Int).SetBytes(sig[32:64])
+	const requireLowS = true
+	if !crypto.ValidateSignatureValues(sig[64], r, s, requireLowS) {
 		return common.Address{}, fmt.Errorf("%w: a signature needs a low s, and v 27 or 28", ErrInvalidReceipt)
 	}
 	digest := d.Digest(b)

@@ -3,7 +3,8 @@ pragma solidity ^0.8.26;
 
 import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 
-/// @notice Accepts each promised deposit once, before it has landed. A deposit is a payment to the vault on one chain.
+/// @notice Accepts each promised deposit once, before the deposit is included in a block. A deposit is a payment to the
+/// vault on one chain.
 contract Bridge {
     using Keelhaul for Keelhaul.Receipt;
     using Keelhaul for Keelhaul.Leg;
@@ -13,17 +14,23 @@ contract Bridge {
     bytes32 private immutable domain;
     uint64 private immutable depositChainId;
     address private immutable vault;
-    mapping(address => bool) private signers; // A real bridge lets its owner follow a rotation of keys.
+    mapping(address => bool) private signers; // A real bridge would let its owner update this when keys rotate.
     mapping(bytes32 txHash => uint256 amount) public deposits;
 
     error AlreadyAccepted();
 
-    constructor(uint256 settlementChainId, bytes32 salt, address[] memory known, uint64 depositChainId_, address vault_) {
+    constructor(
+        uint256 settlementChainId,
+        bytes32 salt,
+        address[] memory signers_,
+        uint64 depositChainId_,
+        address vault_
+    ) {
         domain = Keelhaul.domainSeparator(settlementChainId, salt);
         depositChainId = depositChainId_;
         vault = vault_;
-        for (uint256 i = 0; i < known.length; i++) {
-            signers[known[i]] = true;
+        for (uint256 i = 0; i < signers_.length; i++) {
+            signers[signers_[i]] = true;
         }
     }
 

@@ -3,13 +3,14 @@ pragma solidity ^0.8.26;
 
 import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 
-/// @notice Runs verification alone, and measures it, with the cold read of the signer.
+/// @notice Runs only the verification of a receipt, and measures its gas, including the cold storage read of the
+/// signer.
 contract Meter {
     mapping(address => bool) private signers;
 
-    constructor(address[] memory known) {
-        for (uint256 i = 0; i < known.length; i++) {
-            signers[known[i]] = true;
+    constructor(address[] memory signers_) {
+        for (uint256 i = 0; i < signers_.length; i++) {
+            signers[signers_[i]] = true;
         }
     }
 

@@ -7,7 +7,19 @@ import { createRequire } from 'node:module'
 import { createInterface } from 'node:readline'
 import { after, test } from 'node:test'
 import solc from 'solc'
-import { concat, createWalletClient, fromRlp, getContract, http, keccak256, publicActions, slice, toHex, toRlp, zeroAddress } from 'viem'
+import {
+  concat,
+  createWalletClient,
+  fromRlp,
+  getContract,
+  http,
+  keccak256,
+  publicActions,
+  slice,
+  toHex,
+  toRlp,
+  zeroAddress,
+} from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { foundry } from 'viem/chains'
 
@@ -24,16 +36,27 @@ function compile(...paths) {
   const input = {
     language: 'Solidity',
     sources: Object.fromEntries(paths.map((path) => [path, { content: read(path) }])),
-    settings: { evmVersion: 'cancun', optimizer: { enabled: true }, outputSelection: { '*': { '*': ['abi', 'evm.bytecode.object'] } } },
+    settings: {
+      evmVersion: 'cancun',
+      optimizer: { enabled: true },
+      outputSelection: { '*': { '*': ['abi', 'evm.bytecode.object'] } },
+    },
   }
   const output = JSON.parse(solc.compile(JSON.stringify(input), { import: (path) => ({ contents: read(path) }) }))
-  const ours = (output.errors ?? []).filter((e) => e.severity === 'error' || !e.sourceLocation?.file.startsWith('@openzeppelin'))
-  assert.deepEqual(ours.map((e) => e.formattedMessage), [])
+  const ours = (output.errors ?? []).filter(
+    (e) => e.severity === 'error' || !e.sourceLocation?.file.startsWith('@openzeppelin'),
+  )
+  assert.deepEqual(
+    ours.map((e) => e.formattedMessage),
+    [],
+  )
   return Object.assign({}, ...Object.values(output.contracts))
 }
 
 async function startAnvil() {
-  const anvil = spawn(process.execPath, [require.resolve('@foundry-rs/anvil/bin.mjs'), '--port', '0'], { stdio: ['ignore', 'pipe', 'inherit'] })
+  const anvil = spawn(process.execPath, [require.resolve('@foundry-rs/anvil/bin.mjs'), '--port', '0'], {
+    stdio: ['ignore', 'pipe', 'inherit'],
+  })
   after(() => anvil.kill())
   for await (const line of createInterface(anvil.stdout)) {
     const address = line.match(/^Listening on (.*)/)?.[1]
@@ -85,10 +108,20 @@ test('it costs the gas that the guide states', async () => {
     return meter.read.measure([forSolidity({ promise, batch, proof, signature }), domain.chainId, domain.salt])
   }
   const rows = []
-  for (const [legs, hashes] of [[1, 0], [2, 4], [2, 8], [16, 8]])
+  for (const [legs, hashes] of [
+    [1, 0],
+    [2, 4],
+    [2, 8],
+    [16, 8],
+  ])
     rows.push(`| ${legs} | ${hashes} | ${(await measure(legs, hashes)).toLocaleString('en-US')} |`)
   assert.ok(guide.includes(rows.join('\n')), `docs/integrating.md should say\n${rows.join('\n')}`)
-  for (const [legs, hashes] of [[0, 0], [17, 0], [1, 33]]) await assert.rejects(measure(legs, hashes), revertsWith('MalformedReceipt'))
+  for (const [legs, hashes] of [
+    [0, 0],
+    [17, 0],
+    [1, 33],
+  ])
+    await assert.rejects(measure(legs, hashes), revertsWith('MalformedReceipt'))
 })
 
 const depositChain = 7001
@@ -105,11 +138,18 @@ function signDeposit(type, changes) {
   return depositor.signTransaction({ ...deposit, ...fieldsByType[type], ...changes })
 }
 
-const deployBridge = (recipient = vault) => deploy('Bridge', domain.chainId, domain.salt, [signer.address], depositChain, recipient)
+const deployBridge = (recipient = vault) =>
+  deploy('Bridge', domain.chainId, domain.salt, [signer.address], depositChain, recipient)
 
-// signReceipt plays the operator, and signs for any bytes at all. So a refusal in these tests is the bridge's own.
+// signReceipt acts as the operator, and signs a promise for any bytes at all. So every refusal in these tests comes
+// from the bridge itself.
 async function signReceipt(transactions, { chainId = depositChain, sequence = 1n, requestId = keccak256('0x') } = {}) {
-  const legs = transactions.map((transaction, position) => ({ chainId: BigInt(chainId), blockNumber: 9n, position, txHash: keccak256(transaction) }))
+  const legs = transactions.map((transaction, position) => ({
+    chainId: BigInt(chainId),
+    blockNumber: 9n,
+    position,
+    txHash: keccak256(transaction),
+  }))
   const promise = { sequence, requestId, beneficiary: depositor.address, penalty: 1n, deadline: 40n, legs }
   const batch = { epoch: 1n, firstSequence: sequence, count: 1, root: hashPromise(promise) }
   return forSolidity({ promise, batch, proof: [], signature: await signer.sign({ hash: hashBatch(domain, batch) }) })
@@ -117,7 +157,11 @@ async function signReceipt(transactions, { chainId = depositChain, sequence = 1n
 
 async function assertRefused(bridge, errorName, transaction, receiptOptions) {
   const receipt = await signReceipt([transaction], receiptOptions)
-  await assert.rejects(bridge.simulate.accept([receipt, 0n, transaction]), revertsWith(errorName), `${errorName} for ${transaction}`)
+  await assert.rejects(
+    bridge.simulate.accept([receipt, 0n, transaction]),
+    revertsWith(errorName),
+    `${errorName} for ${transaction}`,
+  )
 }
 
 for (const type of Object.keys(fieldsByType)) {
@@ -129,14 +173,20 @@ for (const type of Object.keys(fieldsByType)) {
     const bundle = await signReceipt([other, deposit])
     await assert.rejects(bridge.simulate.accept([bundle, 0n, deposit]), revertsWith('WrongTransaction'))
     await assert.rejects(bridge.simulate.accept([bundle, 2n, deposit]), revertsWith('Panic'))
-    await assert.rejects(bridge.simulate.accept([{ ...bundle, batch: { ...bundle.batch, epoch: 2n } }, 1n, deposit]), revertsWith('UnknownSigner'))
+    await assert.rejects(
+      bridge.simulate.accept([{ ...bundle, batch: { ...bundle.batch, epoch: 2n } }, 1n, deposit]),
+      revertsWith('UnknownSigner'),
+    )
 
     await evm.waitForTransactionReceipt({ hash: await bridge.write.accept([bundle, 1n, deposit]) })
     assert.equal(await bridge.read.deposits([keccak256(deposit)]), value)
 
     await assert.rejects(bridge.simulate.accept([bundle, 1n, deposit]), revertsWith('AlreadyAccepted'))
     await assertRefused(bridge, 'AlreadyAccepted', deposit, { sequence: 2n })
-    await assertRefused(bridge, 'AlreadyAccepted', deposit, { sequence: 3n, requestId: keccak256(toHex('another salt')) })
+    await assertRefused(bridge, 'AlreadyAccepted', deposit, {
+      sequence: 3n,
+      requestId: keccak256(toHex('another salt')),
+    })
   })
 
   test(`a transaction of type ${type} is no deposit unless it pays the vault on its chain`, async () => {
@@ -163,7 +213,11 @@ for (const type of Object.keys(fieldsByType)) {
     await assertRefused(bridge, 'UnsupportedTransaction', encode([...fields, '0x01']))
     await assertRefused(bridge, 'WrongRecipient', encode(fields.with(toIndex, concat(['0x00', vault]))))
     await assertRefused(bridge, 'RLPInvalidEncoding', encode(fields.with(toIndex + 1, ['0x05'])))
-    await assertRefused(bridge, 'RLPInvalidEncoding', encode(fields.with(toIndex + 1, toHex(2n ** 256n + 5n, { size: 33 }))))
+    await assertRefused(
+      bridge,
+      'RLPInvalidEncoding',
+      encode(fields.with(toIndex + 1, toHex(2n ** 256n + 5n, { size: 33 }))),
+    )
   })
 }
 
@@ -184,7 +238,14 @@ test('a live receipt is accepted once', async () => {
   const maxFeePerGas = await chain.getGasPrice()
   const { domain, signers } = await keelhaul.getNetwork()
   const bridge = await deploy('Bridge', domain.chainId, domain.salt, signers, otterby, vault)
-  const deposit = await account.signTransaction({ chainId: otterby, nonce: 0, to: vault, value: 5n, gas: 21_000n, maxFeePerGas })
+  const deposit = await account.signTransaction({
+    chainId: otterby,
+    nonce: 0,
+    to: vault,
+    value: 5n,
+    gas: 21_000n,
+    maxFeePerGas
+  })
   const receipt = await keelhaul.promise({ txs: [deposit] })
   const hash = await bridge.write.accept([{ ...receipt, statement: receipt.promise }, 0n, deposit])
 

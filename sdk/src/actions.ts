@@ -5,48 +5,70 @@ import type { Network, Slot } from './network.js'
 import { type Call, Pipeline } from './pipeline.js'
 import type { Receipt } from './receipt.js'
 import { type Filter, type Judged, type Recorded, SettlementRecord, type Verdict } from './record.js'
-import { type Outcome, Rota } from './rota.js'
+import { type Outcome, EndpointPool } from './endpoint-pool.js'
 import type { Options, Request } from './verify.js'
 
 export type KeelhaulConfig = {
-  /** URLs like `http://host:port`, which may end in `?key=API_KEY`. @default the gateway of the client's transport */
+  /**
+   * The gateways to call. A URL has the form `http://host:port`, and may end in `?key=API_KEY`.
+   *
+   * @default the gateway of the client's transport
+   */
   gateways?: readonly string[]
-  /** Settlement members, for verdicts and claims that need nothing that the operator runs. @default the gateways */
+  /**
+   * The URLs of settlement members. With these, verdicts and claims depend on nothing that the operator runs.
+   *
+   * @default the gateways
+   */
   settlement?: readonly string[]
 }
 
 /**
- * Every receipt that these return has been verified offline, and every failure of a call is a `KeelhaulError`. When a
- * gateway dies, falls silent or cannot tell the outcome, the same call goes to the next, for up to ten seconds.
+ * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
+ * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
+ * next gateway, for up to ten seconds.
  */
 export type KeelhaulActions = {
-  /** The network as the gateways last described it. To trust none, also call `checkReceipt` with one of your own. */
+  /**
+   * Returns the network as the gateways last described it. To avoid trusting the gateways, also call `checkReceipt`
+   * with a `Network` that you have filled in yourself.
+   */
   getNetwork(): Promise<Network>
-  /** Each chain's open block, its prices, and the largest penalty on offer. */
+  /** Returns each chain's open block, its prices, and the largest penalty on offer. */
   getSlots(): Promise<Slot[]>
   /** Asks for one promise over signed transactions. The same request gets the same promise for at least a minute. */
   promise(request: Request): Promise<Receipt>
   /**
-   * Numbers and signs 1 to 16 calls, and asks for one promise over them. An account's requests keep the order in which
-   * they were made, so there is no need to await one before the next. One that is `underpriced` is signed again at a
-   * higher price, up to its calls' `maxGasPrice`. When one is refused for good, those right behind it on its chains end
-   * in `nonce_too_high`, and later ones go on from the nonce that the network expects.
+   * Assigns nonces to 1 to 16 calls, signs them, and asks for one promise that covers them. An account's requests keep
+   * the order in which they were made, so there is no need to await one request before making the next.
+   *
+   * A request that is refused as `underpriced` is signed again at a higher price, up to the `maxGasPrice` of its calls.
+   * When a request is finally refused, the requests right behind it on its chains end in `nonce_too_high`, and later
+   * requests continue from the nonce that the network expects.
    */
   send(parameters: Options & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
-  /** The receipt of a recent request, such as a wallet's plain transaction. See `requestId`. */
+  /** Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. */
   getReceipt(parameters: { requestId: Hash }): Promise<Receipt | null>
+  /** Returns the present status of a promise, without waiting for it to be judged. */
   getVerdict(parameters: { receipt: Receipt }): Promise<Verdict>
-  /** Waits, also through outages, until it is honored or broken. Claims a promise that stays out of the record. */
+  /**
+   * Waits until the promise is honored or broken, also through outages. If the promise stays out of the settlement
+   * record for three seconds, this method claims it.
+   */
   waitForVerdict(parameters: { receipt: Receipt; signal?: AbortSignal }): Promise<Verdict>
-  /** Returns the promise's hash once it is in the record, whether or not the operator had published it. */
+  /**
+   * Submits a receipt to settlement, so that its promise is judged even if the operator has not published it. Returns
+   * the promise's hash once the promise is in the record.
+   */
   claim(parameters: { receipt: Receipt }): Promise<Hash>
-  /** The penalties that have been paid to an address, in wei. */
+  /** Returns the penalties that have been paid to an address, in wei. */
   getBalance(parameters: { address: Address }): Promise<bigint>
-  /** The promise log in order, as it enters the record. See `watchVerdicts`. */
+  /** Yields the promises in the order in which they enter the record. It behaves as `watchVerdicts` does. */
   watchPromises(filter?: Filter): AsyncGenerator<Recorded>
   /**
-   * Verdicts as they are reached. It reads at the pace of the loop over it, neither skips nor repeats one when it moves
-   * to another node, and waits through outages. It throws `pruned` if the loop has fallen too far behind.
+   * Yields verdicts as the oracles reach them. It reads only as fast as the caller's loop runs, neither skips nor
+   * repeats a verdict when it fails over to another node, and waits through outages. It throws `pruned` if the loop has
+   * fallen too far behind.
    */
   watchVerdicts(filter?: Filter): AsyncGenerator<Judged>
 }
@@ -59,10 +81,10 @@ export type KeelhaulActions = {
  */
 export function keelhaulActions(config: KeelhaulConfig = {}) {
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
-    const rota = new Rota(config.gateways ?? [gatewayOf(client.transport.url)])
-    const gateways = new Gateways(rota)
+    const pool = new EndpointPool(config.gateways ?? [gatewayOf(client.transport.url)])
+    const gateways = new Gateways(pool)
     const fees = new Fees(gateways)
-    const record = new SettlementRecord(config.settlement ? new Rota(config.settlement) : rota)
+    const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
     const pipelines = new Map<Address, Pipeline>()
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
@@ -73,7 +95,8 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         return outcome.result
       },
       async send({ calls, account = client.account, ...options }) {
-        if (account?.type !== 'local') throw new TypeError('send needs a local account; with any other, use sendTransaction and getReceipt')
+        if (account?.type !== 'local')
+          throw new TypeError('send needs a local account; with any other, use sendTransaction and getReceipt')
         const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, account)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
@@ -90,7 +113,9 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
   }
 }
 
+/** Returns the URL of a gateway, given the URL of one of its chain endpoints. */
 function gatewayOf(transportUrl: unknown): string {
-  if (typeof transportUrl !== 'string') throw new TypeError("the client's transport is not HTTP, so give keelhaulActions the gateways")
+  if (typeof transportUrl !== 'string')
+    throw new TypeError("the client's transport is not HTTP, so give keelhaulActions the gateways")
   return transportUrl.replace(/\/chain\/[^/?]+\/?/, '/')
 }

@@ -1,7 +1,7 @@
 import type { Hex } from 'viem'
 import type { Receipt } from './receipt.js'
 
-/** Why a call failed. After any but `outcome_unknown`, nothing was reserved for the attempt that it answers. */
+/** Why a call failed. After any reason but `outcome_unknown`, the attempt that was refused has reserved nothing. */
 export type Reason =
   // The request is wrong, and will be refused again.
   | 'malformed'
@@ -14,7 +14,7 @@ export type Reason =
   | 'invalid_receipt'
   | 'claim_expired'
   | 'no_conflict'
-  // The request cannot be promised as things stand.
+  // The request cannot be promised in the present state of the network.
   | 'nonce_too_low'
   | 'nonce_too_high'
   | 'insufficient_funds'
@@ -33,16 +33,16 @@ export type Reason =
   | 'outcome_unknown'
   | 'pruned'
 
-/** A refusal, or the end of the client's patience. Its message says what to do next. */
+/** A refusal from a node, or the client's report that it has given up retrying. The message says what to do next. */
 export class KeelhaulError extends Error {
   override name = 'KeelhaulError'
   /** The chain that `expectedNonce` or `minGasPrice` is for. */
   declare chainId?: bigint
-  /** With `nonce_too_low` and `nonce_too_high`: the nonce that the chain needs next. */
+  /** The nonce that the chain needs next. It is set with `nonce_too_low` and `nonce_too_high`. */
   declare expectedNonce?: number
-  /** With `underpriced`: what this request had to offer for each gas, in wei. */
+  /** The gas price, in wei, that this request had to offer. It is set with `underpriced`. */
   declare minGasPrice?: bigint
-  /** The request's signed transactions. After `outcome_unknown`, ask for them again with the same options. */
+  /** The request's signed transactions. After `outcome_unknown`, send them again with the same options. */
   declare txs?: readonly Hex[]
 
   constructor(
@@ -54,7 +54,7 @@ export class KeelhaulError extends Error {
   }
 }
 
-/** A receipt that does not bind the operator, or is no fair answer to the request. */
+/** Reports a receipt that does not bind the operator, or that does not answer the request fairly. */
 export class InvalidReceiptError extends KeelhaulError {
   override name = 'InvalidReceiptError'
 
@@ -67,11 +67,12 @@ export class InvalidReceiptError extends KeelhaulError {
   }
 }
 
+/** Reports whether an error is a `KeelhaulError` with one of these reasons. */
 export function isReason(error: unknown, ...reasons: Reason[]): error is KeelhaulError {
   return error instanceof KeelhaulError && reasons.includes(error.reason)
 }
 
-/** Whether an error is about the service for the moment, and not about the call. */
-export function isPassing(error: unknown): boolean {
+/** Reports whether an error is about the present state of the service, and not about the call. */
+export function isTransient(error: unknown): boolean {
   return isReason(error, 'unavailable', 'outcome_unknown', 'overloaded', 'rate_limited')
 }

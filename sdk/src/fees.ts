@@ -4,23 +4,28 @@ import type { Rollup } from './network.js'
 /** The `maxGasPrice` of a call that sets none: 1,000 gwei. At that price a plain transfer costs 0.021 ether. */
 export const defaultMaxGasPrice = 1_000_000_000_000n
 
-/** How long a suggestion above the base fee is followed. It bounds how long a client overpays after a chain has calmed down. */
-const raisedPriceLifeMs = 2_000
+/**
+ * How long the client follows a suggested price that is above the base fee. This bounds how long the client overpays
+ * after congestion has ended.
+ */
+const raisedPriceTtlMs = 2_000
 
-/** What a call may say about its price. */
+/** The fields with which a call controls its price. */
 export type Pricing = {
   /**
-   * In wei for each gas, on top of the base fee. A call with a tip pays exactly that, and is never repriced. A tip above
-   * the minimum price buys a higher penalty, not a better position. @default what the network suggests or demands
+   * The price per gas on top of the base fee, in wei. A call with a tip pays exactly that, and is never repriced. A tip
+   * above the minimum price buys a higher penalty, not a better position.
+   *
+   * @default what the network suggests or demands
    */
   tip?: bigint
-  /** The most that a call without a tip pays for each gas, in wei. @default 1,000 gwei */
+  /** The highest price per gas that a call without a tip pays, in wei. @default 1,000 gwei */
   maxGasPrice?: bigint
 }
 
 /** Chooses gas prices, from the gateways' suggestions. */
 export class Fees {
-  private known?: Promise<{ prices: Map<bigint, bigint>; askedMs: number }>
+  private known?: Promise<{ prices: Map<bigint, bigint>; fetchedMs: number }>
 
   constructor(private readonly gateways: Gateways) {}
 
@@ -31,35 +36,39 @@ export class Fees {
     return wanted < maxGasPrice ? wanted : maxGasPrice
   }
 
-  /** Drops the suggestions, so that the next price asks for them again. */
+  /** Discards the suggestions, so that the next call of `price` fetches them again. */
   forget() {
     this.known = undefined
   }
 
-  /** A suggestion of the base fee is followed until a request is underpriced, so a client of uncongested chains asks only once. */
+  /**
+   * Returns the suggested price for a chain. If the gateways suggest the base fee, the client follows that suggestion
+   * until a request is refused as underpriced. So a client of uncongested chains fetches suggestions only once.
+   */
   private async suggested({ chainId, baseFee }: Rollup): Promise<bigint> {
-    this.known ??= this.ask()
+    this.known ??= this.fetchSuggestions()
     const consulted = this.known
-    const { prices, askedMs } = await consulted
+    const { prices, fetchedMs } = await consulted
     const price = max(baseFee, prices.get(chainId) ?? 0n)
-    if (price === baseFee || Math.abs(Date.now() - askedMs) < raisedPriceLifeMs) return price
-    if (!this.known || this.known === consulted) this.known = this.ask()
+    if (price === baseFee || Math.abs(Date.now() - fetchedMs) < raisedPriceTtlMs) return price
+    // Another caller may have started to fetch new suggestions meanwhile.
+    if (!this.known || this.known === consulted) this.known = this.fetchSuggestions()
     return max(baseFee, (await this.known).prices.get(chainId) ?? 0n)
   }
 
-  /** Never fails. Without an answer the client offers base fees, and learns prices from refusals. */
-  private async ask() {
+  /** Never fails: if no gateway answers, the client offers base fees, and learns the prices from refusals. */
+  private async fetchSuggestions() {
     const slots = await this.gateways.slots({ brief: true }).catch(() => [])
-    return { prices: new Map(slots.map((slot) => [slot.chainId, slot.suggestedGasPrice])), askedMs: Date.now() }
+    return { prices: new Map(slots.map((slot) => [slot.chainId, slot.suggestedGasPrice])), fetchedMs: Date.now() }
   }
 }
 
-/** Whether a call may raise its offer to that price. */
+/** Reports whether a call may raise its offer to that price. */
 export function mayPay({ tip, maxGasPrice = defaultMaxGasPrice }: Pricing, price: bigint): boolean {
   return tip === undefined && price <= maxGasPrice
 }
 
-/** What to offer after a refusal that asked for that price, which may rise further meanwhile. */
+/** Returns what to offer after a refusal that demanded that price. It adds half, because the price may rise further. */
 export function withHeadroom(price: bigint): bigint {
   return price + price / 2n
 }

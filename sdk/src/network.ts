@@ -4,7 +4,7 @@ import type { Domain, Wire } from './receipt.js'
 /** One chain. Its block n seals at `genesisTimeMs + offsetMs + n * slotMs`. */
 export type Rollup = { name: string; chainId: bigint; gasLimit: bigint; baseFee: bigint; offsetMs: bigint }
 
-/** The rules by which receipts are checked. Amounts are in wei. */
+/** The rules that receipts are checked against. Amounts are in wei. */
 export type Network = {
   domain: Domain
   signers: Address[]
@@ -16,7 +16,10 @@ export type Network = {
   graceBlocks: bigint
   claimWindow: bigint
   chains: Rollup[]
-  /** A recent settlement block, from which deadlines are reckoned. Without one, only a late deadline is caught. */
+  /**
+   * A recent settlement block, from which a fair deadline is estimated. Without it, the check catches a deadline that
+   * is too late, but not one that is too early.
+   */
   settlement: { number: bigint; timeMs: bigint } | null
 }
 
@@ -49,9 +52,9 @@ export type Slot = {
   openBlock: bigint
   gasLeft: bigint
   accepting: boolean
-  /** A request that is large, or is for a busy recipient, may have to offer more. */
+  /** The lowest price on offer. A request that is large, or is for a busy recipient, may have to offer more. */
   minGasPrice: bigint
-  /** It leaves room for the price to rise. */
+  /** A price that leaves room for the minimum to rise. */
   suggestedGasPrice: bigint
   /** The largest penalty on offer now. */
   maxPenalty: bigint

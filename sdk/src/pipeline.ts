@@ -1,29 +1,38 @@
 import { type Address, type Hex, hexToBytes, type LocalAccount } from 'viem'
-import { isPassing, isReason, KeelhaulError } from './errors.js'
+import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { type Fees, max, mayPay, type Pricing, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 import type { Receipt } from './receipt.js'
 import type { Options } from './verify.js'
 
+/** The most requests that may wait in a pipeline. */
 const maxQueued = 16_384
-/** Requests: as many as a gateway forwards in one frame. */
+/** The most requests in one JSON-RPC batch. It equals the most that a gateway forwards in one frame. */
 const maxBatch = 256
-/** Hex digits of call data. One more request still fits in a gateway's message. */
+/**
+ * The number of hex digits of call data at which a JSON-RPC batch is full. It is low enough that the request that
+ * exceeds it still fits into the largest message that a gateway accepts.
+ */
 const maxBatchData = 4 << 20
 
 /** A transaction that still lacks its nonce and signature. */
 export type Call = Pricing & {
-  /** Its name, such as 'ferrow'. */
+  /** The name of the chain, such as 'ferrow'. */
   chain: string
   to: Address
   value?: bigint
   data?: Hex
-  /** @default the least that is valid, EIP-7623's floor included */
+  /** The gas limit. @default the lowest valid limit, which includes the floor of EIP-7623 */
   gas?: bigint
 }
 
-type Queued = { calls: readonly Call[]; options: Options; resolve(receipt: Receipt): void; reject(error: unknown): void }
+type Queued = {
+  calls: readonly Call[]
+  options: Options
+  resolve(receipt: Receipt): void
+  reject(error: unknown): void
+}
 
 /** A call with its nonce, and its latest signature and price. */
 type SignedCall = { call: Call; chain: Rollup; nonce: number; price: bigint; tx: Hex }
@@ -31,12 +40,13 @@ type SignedCall = { call: Call; chain: Rollup; nonce: number; price: bigint; tx:
 type SignedRequest = Queued & { signed: SignedCall[] }
 
 /**
- * Numbers, signs and sends one account's requests in order. Whatever gathers while one batch is under way goes in the
- * next.
+ * Assigns nonces to one account's requests, signs them and sends them in order. Requests that are queued while one
+ * JSON-RPC batch is under way are sent together in the next.
  *
- * A request that is underpriced is signed again at a higher price, and sent again with those behind it on its chains.
- * Requests on other chains may pass it meanwhile. A call keeps its nonce, so at most one of its signatures can land. No
- * call is ever signed with a second nonce, since a gateway may still hold the first signature and both could land.
+ * A request that is refused as underpriced is signed again at a higher price, and is sent again together with the later
+ * requests on its chains. Requests on other chains may overtake it meanwhile. A call keeps its nonce, so at most one of
+ * its signatures can be included in a block. No call is ever signed with a second nonce, because a gateway may still
+ * hold the first signature and both could be included.
  */
 export class Pipeline {
   private readonly queue: Queued[] = []
@@ -51,7 +61,8 @@ export class Pipeline {
 
   send(calls: readonly Call[], options: Options): Promise<Receipt> {
     return new Promise((resolve, reject) => {
-      if (this.queue.length === maxQueued) throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
+      if (this.queue.length === maxQueued)
+        throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
       this.queue.push({ calls, options, resolve, reject })
       if (!this.running) queueMicrotask(() => this.run())
       this.running = true
@@ -60,7 +71,7 @@ export class Pipeline {
 
   private async run() {
     while (this.queue.length > 0) {
-      const batch = this.take()
+      const batch = this.takeBatch()
       await this.sendBatch(batch).catch((error) => {
         this.nonces.clear()
         for (const queued of batch) queued.reject(error)
@@ -69,8 +80,9 @@ export class Pipeline {
     this.running = false
   }
 
-  private take(): Queued[] {
-    let [count, size] = [0, 0]
+  private takeBatch(): Queued[] {
+    let count = 0
+    let size = 0
     for (const { calls } of this.queue) {
       if (count === maxBatch || size >= maxBatchData) break
       for (const { data = '' } of calls) size += data.length
@@ -80,33 +92,36 @@ export class Pipeline {
   }
 
   private async sendBatch(batch: Queued[]) {
-    let open: SignedRequest[] = []
+    let pending: SignedRequest[] = []
     for (const queued of batch) {
       try {
-        open.push({ ...queued, signed: await this.sign(queued.calls) })
+        pending.push({ ...queued, signed: await this.sign(queued.calls) })
       } catch (error) {
-        if (isPassing(error)) throw error // One wait for a nonce is enough for the whole batch.
+        // If no gateway tells a nonce, the whole batch fails, so that each request does not wait again.
+        if (isTransient(error)) throw error
         queued.reject(error)
       }
     }
-    // Each round raises a floor by half, so the calls' maxGasPrice bounds the number of rounds.
+    // Each round raises a chain's price floor by half, so the maxGasPrice of the calls bounds the number of rounds.
     const floors = new Map<bigint, bigint>()
-    while (open.length > 0) {
-      open = await this.ask(open, floors)
-      if (open.length > 0) this.fees.forget()
-      for (const { signed } of open) {
-        for (const [i, { call, chain, nonce }] of signed.entries()) signed[i] = await this.signCall(call, chain, nonce, floors.get(chain.chainId))
+    while (pending.length > 0) {
+      pending = await this.sendRound(pending, floors)
+      if (pending.length > 0) this.fees.forget()
+      for (const { signed } of pending) {
+        for (const [i, { call, chain, nonce }] of signed.entries())
+          signed[i] = await this.signCall(call, chain, nonce, floors.get(chain.chainId))
       }
     }
   }
 
   /**
-   * Asks for promises, and settles every request but those that it returns: the ones that were underpriced and may pay
-   * more, and those refused only for the nonces that these left unused. It raises `floors`, the least price to offer by
-   * chain id, to what the refusals asked.
+   * Asks for promises, and resolves or rejects every request that it does not return. It returns the requests that were
+   * underpriced and may pay more, and those that were refused only because the former left a gap in the nonces. It
+   * raises `floors`, the lowest price to offer for each chain ID, to what the refusals demanded plus headroom.
    */
-  private async ask(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
-    const outcomes = await this.gateways.promiseAll(requests.map(({ options, signed }) => ({ ...options, txs: signed.map(({ tx }) => tx) })))
+  private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
+    const params = requests.map(({ options, signed }) => ({ ...options, txs: signed.map(({ tx }) => tx) }))
+    const outcomes = await this.gateways.promiseAll(params)
     const again: SignedRequest[] = []
     const chainsWithGap = new Set<bigint>()
     for (const [i, outcome] of outcomes.entries()) {
@@ -130,14 +145,17 @@ export class Pipeline {
     return again
   }
 
-  /** Takes a nonce for each call, or for none. */
+  /** Signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails. */
   private async sign(calls: readonly Call[]): Promise<SignedCall[]> {
     const { chains } = await this.gateways.network()
     const nonces = new Map(this.nonces)
     const signed: SignedCall[] = []
     for (const call of calls) {
       const chain = chains.find((chain) => chain.name === call.chain)
-      if (!chain) throw new KeelhaulError('unknown_chain', `"${call.chain}" is none of ${chains.map((chain) => chain.name).join(', ')}`)
+      if (!chain) {
+        const names = chains.map((chain) => chain.name).join(', ')
+        throw new KeelhaulError('unknown_chain', `"${call.chain}" is none of ${names}`)
+      }
       const nonce = nonces.get(chain.name) ?? (await this.gateways.nonce(chain.name, this.account.address))
       signed.push(await this.signCall(call, chain, nonce))
       nonces.set(chain.name, nonce + 1)
@@ -147,21 +165,25 @@ export class Pipeline {
   }
 
   private async signCall(call: Call, chain: Rollup, nonce: number, priceFloor?: bigint): Promise<SignedCall> {
-    const { to, value, data, gas = leastGas(data) } = call
+    const { to, value, data, gas = minGas(data) } = call
     const price = await this.fees.price(call, chain, priceFloor)
     const fees = { maxFeePerGas: price, maxPriorityFeePerGas: max(0n, price - chain.baseFee) }
-    const tx = await this.account.signTransaction({ chainId: Number(chain.chainId), nonce, to, value, data, gas, ...fees })
+    const chainId = Number(chain.chainId)
+    const tx = await this.account.signTransaction({ chainId, nonce, to, value, data, gas, ...fees })
     return { call, chain, nonce, price, tx }
   }
 }
 
-/** Whether some calls offered less than that price on the chain, and all that did may offer it. */
+/** Reports whether some calls offered less than that price on the chain, and all of those may offer it. */
 function mayAllPay(signed: SignedCall[], chainId: bigint, minGasPrice: bigint): boolean {
   const tooCheap = signed.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
   return tooCheap.length > 0 && tooCheap.every(({ call }) => mayPay(call, minGasPrice))
 }
 
-/** EIP-7623's floor, which for a call with no access list is never below the intrinsic gas of EIP-2028. */
-function leastGas(data: Hex = '0x'): bigint {
+/**
+ * Returns the lowest valid gas limit. That is the floor of EIP-7623, which for a call with no access list is never
+ * below the intrinsic gas of EIP-2028.
+ */
+function minGas(data: Hex = '0x'): bigint {
   return BigInt(hexToBytes(data).reduce((gas, byte) => gas + (byte === 0 ? 10 : 40), 21_000))
 }

@@ -1,9 +1,12 @@
 import { type Address, concat, type Hash, type Hex, hashStruct, hashTypedData, keccak256, toHex, zeroHash } from 'viem'
 
-/** Where one transaction will land. */
+/** States in which block, and at which position, one transaction will be included. */
 export type Leg = { chainId: bigint; blockNumber: bigint; position: number; txHash: Hash }
 
-/** A promise: every leg is final in its place by settlement block `deadline`, or `beneficiary` is paid `penalty`. */
+/**
+ * A promise without its signature. Either every leg is at its position in a block that is final by settlement block
+ * `deadline`, or `beneficiary` is paid `penalty`.
+ */
 export type Statement = {
   sequence: bigint
   requestId: Hash
@@ -16,13 +19,13 @@ export type Statement = {
 /** What a sequencer signs: `count` consecutive promises under one Merkle root. */
 export type Batch = { epoch: bigint; firstSequence: bigint; count: number; root: Hash }
 
-/** Proof, alone, that a signer made a promise. Store it with `serializeReceipt`. */
+/** Proves, without any other data, that a signer made a promise. Store it with `serializeReceipt`. */
 export type Receipt = { promise: Statement; batch: Batch; proof: Hash[]; signature: Hex }
 
 /** The EIP-712 domain that ties signatures to one network. */
 export type Domain = { chainId: bigint; salt: Hash }
 
-/** A type as JSON-RPC has it, with hex quantities for its numbers. */
+/** The JSON-RPC form of a type, in which every number is a hex quantity. */
 export type Wire<T> = T extends bigint | number ? Hex : T extends object ? { [K in keyof T]: Wire<T[K]> } : T
 
 const types = {
@@ -48,22 +51,23 @@ const types = {
   ],
 } as const
 
-/** The name of a request, for `getReceipt`. A wallet's plain transaction has the zero salt. */
+/** Returns the ID of a request, for `getReceipt`. A wallet's plain transaction has the zero salt. */
 export function requestId(txHashes: readonly Hash[], salt: Hash = zeroHash): Hash {
   return keccak256(concat([...txHashes, salt]))
 }
 
-/** The `promiseHash`, by which settlement and the oracles know a promise. */
+/** Returns the `promiseHash`, which identifies a promise to settlement and to the oracles. */
 export function hashPromise(promise: Statement): Hash {
   return hashStruct({ types, primaryType: 'Promise', data: promise })
 }
 
-/** The digest that a sequencer signs. */
+/** Returns the EIP-712 digest that a sequencer signs. */
 export function hashBatch({ chainId, salt }: Domain, batch: Batch): Hash {
   const domain = { name: 'Keelhaul', version: '1', chainId, salt }
   return hashTypedData({ domain, types, primaryType: 'Batch', message: batch })
 }
 
+/** Reads a promise in the form that it has inside a receipt. */
 export function parseStatement(p: Wire<Statement>): Statement {
   return {
     sequence: BigInt(p.sequence),
@@ -80,7 +84,7 @@ export function parseStatement(p: Wire<Statement>): Statement {
   }
 }
 
-/** Reads a receipt as a gateway sends it. It does not verify it. */
+/** Reads a receipt as a gateway sends it. This does not verify the receipt. */
 export function parseReceipt({ promise, batch, proof, signature }: Wire<Receipt>): Receipt {
   const { epoch, firstSequence, count, root } = batch
   return {
@@ -96,6 +100,7 @@ export function serializeReceipt(receipt: Receipt): Wire<Receipt> {
   return JSON.parse(toJson(receipt))
 }
 
+/** Encodes a value as JSON, with hex quantities for its numbers. */
 export function toJson(value: unknown): string {
   return JSON.stringify(value, (_, v) => (typeof v === 'bigint' || typeof v === 'number' ? toHex(v) : v))
 }

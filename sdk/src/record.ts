@@ -1,62 +1,74 @@
 import type { Address, Hash, Hex } from 'viem'
-import { isPassing, isReason } from './errors.js'
+import { isTransient, isReason } from './errors.js'
 import { hashPromise, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
-import { type Rota, sleep } from './rota.js'
+import { type EndpointPool, sleep } from './endpoint-pool.js'
 
-const pollMs = 200
-/** An honest promise is in the record after a settlement block or two. Claiming it anyway does no harm. */
-const claimAfterMs = 3_000
+const pollIntervalMs = 200
+/**
+ * How long a promise may stay out of the record before the client claims it. An honest operator publishes a promise
+ * within a settlement block or two, and claiming a published promise does no harm.
+ */
+const claimDelayMs = 3_000
 
-/** The oracle's word on a promise. `unknown` is one that is not in the record yet. */
+/** The oracle's judgment of a promise. The status `unknown` means that the promise is not in the record yet. */
 export type Verdict = {
   status: 'unknown' | 'pending' | 'honored' | 'broken'
-  /** In wei; 0 unless broken. */
+  /** What the beneficiary received, in wei. It is 0 unless the promise is broken. */
   paid: bigint
+  /** The indexes of the legs that were not included as promised. */
   missedLegs: number[]
-  /** Where it was judged. */
+  /** The settlement block at which the promise was judged, or null until then. */
   settlementBlock: bigint | null
 }
 
-/** A promise as it entered the record. */
+/** A promise, with the settlement block in which it entered the record. */
 export type Recorded = Statement & { promiseHash: Hash; settlementBlock: bigint }
 
 /** A verdict, with the promise that it is about. */
 export type Judged = Verdict & { sequence: bigint; promiseHash: Hash; beneficiary: Address }
 
+/** Restricts a subscription. */
 export type Filter = {
-  /** A sequence number for promises, a settlement block for verdicts. By default, what is still to come. */
+  /** Where to start: a sequence number for promises, a settlement block for verdicts. @default only future events */
   from?: bigint
   beneficiary?: Address
   signal?: AbortSignal
 }
 
-/** The settlement record, as gateways or settlement members show it. */
+/** Gives access to the settlement chain's published blocks, through gateways or settlement members. */
 export class SettlementRecord {
-  constructor(private readonly rota: Rota) {}
+  constructor(private readonly pool: EndpointPool) {}
 
   async verdict({ promise }: Receipt): Promise<Verdict> {
-    return parseVerdict(await this.rota.call({ name: 'keelhaul_getVerdict' }, promise.sequence, hashPromise(promise)))
+    return parseVerdict(await this.pool.call({ name: 'keelhaul_getVerdict' }, promise.sequence, hashPromise(promise)))
   }
 
   claim(receipt: Receipt): Promise<Hash> {
-    return this.rota.call({ name: 'keelhaul_claim', writes: true }, receipt)
+    return this.pool.call({ name: 'keelhaul_claim', writes: true }, receipt)
   }
 
   async balance(address: Address): Promise<bigint> {
-    return BigInt(await this.rota.call<Hex>({ name: 'keelhaul_getBalance' }, address))
+    return BigInt(await this.pool.call<Hex>({ name: 'keelhaul_getBalance' }, address))
   }
 
   async waitForVerdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
-    for (let claimAt = Date.now() + claimAfterMs, claimed = false; ; await sleep(pollMs)) {
+    let claimAt = Date.now() + claimDelayMs
+    let claimed = false
+    for (;;) {
       signal?.throwIfAborted()
       const verdict = await this.verdict(receipt).catch((error) => {
-        // An operator could also hide a promise behind a sequence number that is long pruned.
-        if (!isPassing(error) && !(isReason(error, 'pruned') && (!claimed || Date.now() < claimAt))) throw error
+        // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
+        // final only after the promise has been claimed, and the claim has had time to take effect.
+        const claimMayHelp = !claimed || Date.now() < claimAt
+        const mayBeHidden = isReason(error, 'pruned') && claimMayHelp
+        if (!isTransient(error) && !mayBeHidden) throw error
       })
       if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
-      if (verdict?.status === 'pending' || Date.now() < claimAt) continue
-      claimed = (await this.claim(receipt).catch(unlessPassing)) !== undefined
-      claimAt = Date.now() + claimAfterMs
+      if (verdict?.status !== 'pending' && Date.now() >= claimAt) {
+        claimed = (await this.claim(receipt).catch(ignoreIfTransient)) !== undefined
+        claimAt = Date.now() + claimDelayMs
+      }
+      await sleep(pollIntervalMs)
     }
   }
 
@@ -80,18 +92,23 @@ export class SettlementRecord {
     type Page = { items: Wire<T>[]; next: object; more: boolean }
     for (let cursor: object = start; ; ) {
       signal?.throwIfAborted()
-      const page = await this.rota.call<Page>({ name: 'keelhaul_getEvents' }, topic, cursor).catch(unlessPassing)
+      const page = await this.pool.call<Page>({ name: 'keelhaul_getEvents' }, topic, cursor).catch(ignoreIfTransient)
       if (page) yield* page.items.map(parse)
-      if (!page?.more) await sleep(pollMs)
+      if (!page?.more) await sleep(pollIntervalMs)
       cursor = page?.next ?? cursor
     }
   }
 }
 
-function unlessPassing(error: unknown): undefined {
-  if (!isPassing(error)) throw error
+function ignoreIfTransient(error: unknown): undefined {
+  if (!isTransient(error)) throw error
 }
 
 function parseVerdict({ status, paid, missedLegs, settlementBlock }: Wire<Verdict>): Verdict {
-  return { status, paid: BigInt(paid), missedLegs: missedLegs.map(Number), settlementBlock: settlementBlock && BigInt(settlementBlock) }
+  return {
+    status,
+    paid: BigInt(paid),
+    missedLegs: missedLegs.map(Number),
+    settlementBlock: settlementBlock && BigInt(settlementBlock),
+  }
 }

@@ -16,32 +16,38 @@ import { InvalidReceiptError } from './errors.js'
 import type { Network, Rollup } from './network.js'
 import { hashBatch, hashPromise, type Receipt, requestId } from './receipt.js'
 
+/** Restricts the promise that a request accepts. */
 export type Options = {
-  /** 1 accepts only the first block that is still open. @default 3 */
+  /**
+   * How many of each chain's next open blocks the request accepts. With 1, it accepts only the first block that is
+   * still open.
+   *
+   * @default 3
+   */
   maxBlocksAhead?: number
-  /** In wei. */
+  /** The lowest penalty that the request accepts, in wei. */
   minPenalty?: bigint
-  /** A new one asks afresh for transactions whose promise broke. */
+  /** Part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken. */
   salt?: Hash
 }
 
-/** 1 to 16 signed transactions, for any of the chains. */
+/** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
 export type Request = Options & { txs: readonly Hex[] }
 
 const maxLegs = 16
 const maxProofLength = 32
 const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
-/** How far this machine's clock may be from the chains'. */
-const clockSlackMs = 30_000n
+/** How far this machine's clock may differ from the clocks of the chains. */
+const maxClockSkewMs = 30_000n
 
-/** Verifies offline that one of the network's signers made the promise, and returns which. */
+/** Verifies offline that one of the network's signers made the promise, and returns that signer. */
 export async function verifyReceipt(network: Pick<Network, 'domain' | 'signers'>, receipt: Receipt): Promise<Address> {
   const { promise, batch, proof, signature } = receipt
   if (promise.legs.length < 1 || promise.legs.length > maxLegs)
     throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)
   if (promise.sequence < batch.firstSequence || promise.sequence - batch.firstSequence >= batch.count)
     throw new InvalidReceiptError('proof', 'its sequence number lies outside its batch', receipt)
-  // Settlement reads no other lengths, so with them the receipt could not be claimed.
+  // Settlement refuses a longer proof or a hash of another length, so such a receipt could not be claimed.
   const wellFormed = proof.length <= maxProofLength && proof.every((sibling) => /^0x[0-9a-f]{64}$/i.test(sibling))
   if (!wellFormed || proof.reduce(hashPair, hashPromise(promise)) !== batch.root.toLowerCase())
     throw new InvalidReceiptError('proof', "the proof does not lead from the promise to the batch's root", receipt)
@@ -58,8 +64,9 @@ function hashPair(a: Hash, b: Hash): Hash {
 }
 
 /**
- * Verifies offline that the receipt binds the operator, and that it answers the request: the same legs, the first
- * sender as beneficiary, the full penalty and a fair deadline. `answeredMs` is when it came, if that is known.
+ * Verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
+ * request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
+ * deadline. `answeredMs` is the time at which the receipt arrived, if that is known.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
   await verifyReceipt(network, receipt)
@@ -83,7 +90,7 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
   const due = min(fees * network.penaltyMultiple, network.maxPenalty)
   if (promise.penalty !== due || due < (request.minPenalty ?? 0n))
     throw new InvalidReceiptError('penalty', `its penalty is ${promise.penalty} wei, of ${due} that are due`, receipt)
-  const flaw = untimely(network, promise.deadline, sealMs, request, answeredMs)
+  const flaw = findUnfairTime(network, promise.deadline, sealMs, request, answeredMs)
   if (flaw) throw new InvalidReceiptError('deadline', flaw, receipt)
 }
 
@@ -92,21 +99,24 @@ function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
   return price * (tx.gas ?? 0n)
 }
 
-/** Guards against a deadline so late that it binds to nothing, or so early that it cannot be claimed. */
-function untimely(network: Network, deadline: bigint, sealMs: bigint, options: Options, answeredMs?: number) {
-  // Time that settlement loses in an outage is not made up, so an estimate from the genesis is only an upper bound.
+/**
+ * Returns what is unfair about a promise's times, if anything is. A deadline may be so late that the promise is
+ * worthless, or so early that the promise cannot be claimed.
+ */
+function findUnfairTime(network: Network, deadline: bigint, sealMs: bigint, options: Options, answeredMs?: number) {
+  // Settlement does not make up for time lost in an outage, so an estimate from the genesis is only an upper bound.
   const known = network.settlement ?? { number: 0n, timeMs: network.genesisTimeMs }
   const heightAt = (ms: bigint) => known.number + (ms - known.timeMs) / network.settlementBlockMs
-  // The deadline is meant to be graceBlocks after the seal, and may be as many again off.
+  // An honest deadline is graceBlocks after the seal. The client allows an error of graceBlocks in either direction.
   const earliest = network.settlement ? heightAt(sealMs) : 0n
   const latest = max(heightAt(sealMs), known.number) + 2n * network.graceBlocks
   if (deadline < earliest || deadline > latest)
     return `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
   if (answeredMs === undefined) return
   const nowMs = BigInt(Math.floor(answeredMs))
-  if (sealMs - nowMs > BigInt(options.maxBlocksAhead ?? 3) * network.slotMs + clockSlackMs)
+  if (sealMs - nowMs > BigInt(options.maxBlocksAhead ?? 3) * network.slotMs + maxClockSkewMs)
     return "its last block is further ahead than was asked; if that cannot be, set this machine's clock"
-  if (network.settlement && heightAt(nowMs - clockSlackMs) > deadline + network.claimWindow / 2n)
+  if (network.settlement && heightAt(nowMs - maxClockSkewMs) > deadline + network.claimWindow / 2n)
     return "most of its claim window has passed; if it is new, set this machine's clock"
 }
 

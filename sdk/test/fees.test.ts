@@ -1,8 +1,26 @@
-import { type Call, defaultMaxGasPrice, keelhaulActions, type Network, type Reason, requestId, serializeReceipt } from '@keelhaul/sdk'
+import {
+  type Call,
+  defaultMaxGasPrice,
+  keelhaulActions,
+  type Network,
+  type Reason,
+  requestId,
+  serializeReceipt,
+} from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
-import { createClient, type Hex, http, keccak256, parseGwei, parseTransaction, toHex, zeroAddress, zeroHash } from 'viem'
+import {
+  createClient,
+  type Hex,
+  http,
+  keccak256,
+  parseGwei,
+  parseTransaction,
+  toHex,
+  zeroAddress,
+  zeroHash,
+} from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { serve, sign } from './support.js'
 
@@ -13,7 +31,7 @@ const account = privateKeyToAccount(generatePrivateKey())
 
 type Offer = { nonce: number; value: bigint; gas: bigint; price: bigint }
 
-/** A gateway for one sender on Ferrow, which checks nonces and prices. */
+/** A fake gateway for one sender on Ferrow, which checks nonces and prices. */
 class Market {
   readonly offered: Offer[] = []
   readonly promised: Offer[] = []
@@ -35,14 +53,18 @@ class Market {
 
   constructor(
     public minimum: (nonce: number) => bigint,
-    /** Without one, `keelhaul_slots` fails. */
+    /** The suggested price. If it is not set, `keelhaul_slots` fails. */
     public suggested?: bigint,
   ) {}
 
   async connect(t: TestContext) {
     const url = await serve(t, async (request, response) => {
       const answers = []
-      for (const { id, method, params } of (await json(request)) as { id: number; method: string; params: [{ txs: [Hex] }] }[])
+      for (const { id, method, params } of (await json(request)) as {
+        id: number
+        method: string
+        params: [{ txs: [Hex] }]
+      }[])
         answers.push({ id, ...(await this.answer(method, params)) })
       response.end(JSON.stringify(answers, (_, value) => (typeof value === 'bigint' ? toHex(value) : value)))
     })
@@ -57,7 +79,19 @@ class Market {
     if (method === 'keelhaul_promise') return this.promise(params[0].txs[0])
     this.quotes++
     if (!this.suggested) return refusal('rate_limited')
-    return { result: [{ chainId: 1n, openBlock: 1n, gasLeft: 2n, accepting: true, minGasPrice: 7n, suggestedGasPrice: this.suggested, maxPenalty: 9n }] }
+    return {
+      result: [
+        {
+          chainId: 1n,
+          openBlock: 1n,
+          gasLeft: 2n,
+          accepting: true,
+          minGasPrice: 7n,
+          suggestedGasPrice: this.suggested,
+          maxPenalty: 9n,
+        },
+      ],
+    }
   }
 
   private async promise(tx: Hex) {
@@ -92,23 +126,61 @@ describe('repricing', () => {
   const cases: [string, Market, Partial<Call>[], (bigint | Reason)[]][] = [
     ['an uncongested chain costs the base fee', new Market(flat(baseFee), baseFee), [{}], [baseFee]],
     ['the suggestion is followed', new Market(flat(gwei), 4n * gwei), [{}], [4n * gwei]],
-    ['but not above the ceiling', new Market(flat(gwei), 4n * gwei), [{ maxGasPrice: 2n * gwei }], [2n * gwei]],
-    ['a refusal is enough without one', new Market(flat(2n * gwei)), [{}], [3n * gwei]],
-    ['those behind a refusal follow in order', new Market((nonce) => (nonce ? 2n * gwei : baseFee), baseFee), [{}, {}, {}], [baseFee, 3n * gwei, 3n * gwei]],
-    ['a price that keeps rising is followed', new Market((nonce) => (2n * gwei) << BigInt(nonce), baseFee), [{}, {}, {}], [3n * gwei, 6n * gwei, 12n * gwei]],
-    ['a tip is kept behind a refusal', new Market(flat(2n * gwei), baseFee), [{}, { tip: 2n * gwei - baseFee }], [3n * gwei, 2n * gwei]],
-    ['a tip is never raised', new Market(flat(2n * gwei), 4n * gwei), [{ tip: 0n }, {}], ['underpriced', 'nonce_too_high']],
+    [
+      'a suggestion is capped at the ceiling',
+      new Market(flat(gwei), 4n * gwei),
+      [{ maxGasPrice: 2n * gwei }],
+      [2n * gwei],
+    ],
+    ['a refusal sets the price if there is no suggestion', new Market(flat(2n * gwei)), [{}], [3n * gwei]],
+    [
+      'requests behind a refusal follow in order',
+      new Market((nonce) => (nonce ? 2n * gwei : baseFee), baseFee),
+      [{}, {}, {}],
+      [baseFee, 3n * gwei, 3n * gwei],
+    ],
+    [
+      'a price that keeps rising is followed',
+      new Market((nonce) => (2n * gwei) << BigInt(nonce), baseFee),
+      [{}, {}, {}],
+      [3n * gwei, 6n * gwei, 12n * gwei],
+    ],
+    [
+      'a tip is kept behind a refusal',
+      new Market(flat(2n * gwei), baseFee),
+      [{}, { tip: 2n * gwei - baseFee }],
+      [3n * gwei, 2n * gwei],
+    ],
+    [
+      'a tip is never raised',
+      new Market(flat(2n * gwei), 4n * gwei),
+      [{ tip: 0n }, {}],
+      ['underpriced', 'nonce_too_high'],
+    ],
     ['headroom stops at the ceiling', new Market(flat(2n * gwei), baseFee), [{ maxGasPrice: 2n * gwei }], [2n * gwei]],
-    ['a price above the ceiling is not paid', new Market(flat(2n * gwei), baseFee), [{}, { maxGasPrice: gwei }, {}], [3n * gwei, 'underpriced', 'nonce_too_high']],
-    ['nor one above the default ceiling', new Market(flat(defaultMaxGasPrice + 1n), baseFee), [{}], ['underpriced']],
+    [
+      'a price above the ceiling is not paid',
+      new Market(flat(2n * gwei), baseFee),
+      [{}, { maxGasPrice: gwei }, {}],
+      [3n * gwei, 'underpriced', 'nonce_too_high'],
+    ],
+    [
+      'a price above the default ceiling is not paid',
+      new Market(flat(defaultMaxGasPrice + 1n), baseFee),
+      [{}],
+      ['underpriced'],
+    ],
   ]
   for (const [name, market, calls, expected] of cases)
     test(name, async (t) => {
       const { send } = await market.connect(t)
       const outcomes = await Promise.allSettled(calls.map((call, i) => send({ ...call, value: BigInt(i) })))
-      const ends = outcomes.map((outcome, i) => (outcome.status === 'fulfilled' ? market.promised[i]?.price : outcome.reason.reason))
+      const ends = outcomes.map((outcome, i) =>
+        outcome.status === 'fulfilled' ? market.promised[i]?.price : outcome.reason.reason,
+      )
       assert.deepEqual(ends, expected)
-      for (const { nonce, value } of market.offered) assert.equal(nonce, Number(value), 'a call with two nonces could land twice')
+      for (const { nonce, value } of market.offered)
+        assert.equal(nonce, Number(value), 'a call with two nonces could be included twice')
     })
 })
 
@@ -145,6 +217,14 @@ test("the default gas covers EIP-7623's floor", async (t) => {
 
 test('slots have prices', async (t) => {
   const { keelhaul } = await new Market(flat(baseFee), 8n).connect(t)
-  const slot = { chainId: 1n, openBlock: 1n, gasLeft: 2n, accepting: true, minGasPrice: 7n, suggestedGasPrice: 8n, maxPenalty: 9n }
+  const slot = {
+    chainId: 1n,
+    openBlock: 1n,
+    gasLeft: 2n,
+    accepting: true,
+    minGasPrice: 7n,
+    suggestedGasPrice: 8n,
+    maxPenalty: 9n,
+  }
   assert.deepEqual(await keelhaul.getSlots(), [slot])
 })

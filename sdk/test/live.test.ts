@@ -1,4 +1,4 @@
-// These need a network, which `go test ./e2e/wallet` starts for them.
+// These tests need a network, which `go test ./e2e/wallet` starts for them.
 import { keelhaulActions, requestId } from '@keelhaul/sdk'
 import { build } from 'esbuild'
 import assert from 'node:assert/strict'
@@ -26,14 +26,23 @@ function newClient(config = {}) {
 /** Keeps a page open until the test ends. Should the test die first, the debugging pipe closes, and Chromium with it. */
 function browse(t: TestContext, chromium: string, page: string) {
   const profile = mkdtempSync(join(tmpdir(), 'keelhaul-browser'))
-  const flags = ['--headless', '--disable-gpu', '--disable-quic', '--no-first-run', '--disable-background-networking', '--disable-component-update', '--disable-sync']
+  const flags = [
+    '--headless',
+    '--disable-gpu',
+    '--disable-quic',
+    '--no-first-run',
+    '--disable-background-networking',
+    '--disable-component-update',
+    '--disable-sync',
+  ]
   if (process.getuid?.() === 0) flags.push('--no-sandbox')
   const browser = spawn(chromium, [...flags, '--remote-debugging-pipe', `--user-data-dir=${profile}`, page], {
     detached: true,
     env: { ...process.env, TMPDIR: profile },
     stdio: ['ignore', 'ignore', 'pipe', 'pipe', 'pipe'],
   })
-  // Its children write to the profile too, so the whole group must end. They share its stderr, which closes with the last.
+  // The browser's child processes also write to the profile, so the whole process group must end. They share the
+  // browser's stderr, which closes when the last of them exits.
   browser.stderr?.resume()
   const closed = once(browser, 'close')
   t.after(async () => {
@@ -52,13 +61,22 @@ describe('against a network', { concurrency: 2 }, () => {
     const contents = `import { pay } from './wallet.js'
       pay('${gateway}', '${friend}').catch(String).then((result) => fetch('/', { method: 'POST', body: JSON.stringify(result) }))`
     const resolveDir = fileURLToPath(new URL('../examples', import.meta.url))
-    const { outputFiles } = await build({ stdin: { contents, resolveDir }, bundle: true, platform: 'browser', write: false })
+    const { outputFiles } = await build({
+      stdin: { contents, resolveDir },
+      bundle: true,
+      platform: 'browser',
+      write: false,
+    })
     if (!CHROMIUM) return t.skip('it was bundled, but there is no Chromium to run it')
 
     const result = new EventTarget()
     const page = await serve(t, async (request, response) => {
       if (request.method === 'POST') result.dispatchEvent(new MessageEvent('posted', { data: await json(request) }))
-      response.end(request.url === '/main.js' ? outputFiles[0]?.text : '<!doctype html><meta charset=utf-8><script src=main.js></script>')
+      response.end(
+        request.url === '/main.js'
+          ? outputFiles[0]?.text
+          : '<!doctype html><meta charset=utf-8><script src=main.js></script>',
+      )
     })
     browse(t, CHROMIUM, page)
     const [posted] = await once(result, 'posted', { signal: AbortSignal.timeout(120_000) })
@@ -67,7 +85,8 @@ describe('against a network', { concurrency: 2 }, () => {
 
   test('a pipeline keeps its order, gets past a refusal, and shows in both subscriptions', async () => {
     const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:1', gateway] })
-    const send = (value: bigint) => keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend, value })) })
+    const send = (value: bigint) =>
+      keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend, value })) })
     const receipts = await Promise.all(Array.from({ length: 20 }, (_, i) => send(BigInt(i))))
     await Promise.all([
       assert.rejects(send(parseEther('1000')), { reason: 'insufficient_funds' }),
@@ -89,16 +108,16 @@ describe('against a network', { concurrency: 2 }, () => {
   test('a transfer pays what a recipient in demand costs, up to its ceiling', async () => {
     const [baseFee, ceiling] = [parseGwei('0.1'), parseGwei('5')]
     /** Takes half of a new recipient's share, and sends one more transfer to it in the same batch. */
-    async function crowd(maxGasPrice: bigint) {
+    async function sendToBusyRecipient(maxGasPrice: bigint) {
       const { keelhaul, account } = newClient()
       const call = { chain: 'otterby', to: account.address }
       const first = keelhaul.send({ calls: Array(12).fill({ ...call, maxGasPrice: ceiling }) })
       const [, last] = await Promise.all([first, keelhaul.send({ calls: [{ ...call, maxGasPrice }] })])
       return last
     }
-    const { promise } = await crowd(ceiling)
+    const { promise } = await sendToBusyRecipient(ceiling)
     assert.ok(promise.penalty > 10n * 21_000n * baseFee)
-    const { chainId, minGasPrice, reason } = await crowd(baseFee).catch((error) => error)
+    const { chainId, minGasPrice, reason } = await sendToBusyRecipient(baseFee).catch((error) => error)
     const otterby = (await newClient().keelhaul.getSlots())[5]
     assert.deepEqual([reason, chainId], ['underpriced', otterby?.chainId])
     assert.ok(minGasPrice > baseFee && otterby && otterby.suggestedGasPrice > baseFee)
@@ -121,11 +140,11 @@ describe('against a network', { concurrency: 2 }, () => {
     assert.equal(await keelhaul.getBalance({ address: account.address }), 77n)
   })
 
-  test("viem's own sendTransactionSync returns the landed transaction", async () => {
+  test("viem's own sendTransactionSync returns the included transaction", async () => {
     const client = newClient()
-    const landed = await client.sendTransactionSync({ to: friend, value: 1n, chain: null })
-    const receipt = await client.keelhaul.getReceipt({ requestId: requestId([landed.transactionHash]) })
+    const included = await client.sendTransactionSync({ to: friend, value: 1n, chain: null })
+    const receipt = await client.keelhaul.getReceipt({ requestId: requestId([included.transactionHash]) })
     const [leg] = receipt?.promise.legs ?? []
-    assert.deepEqual([leg?.blockNumber, leg?.position], [landed.blockNumber, landed.transactionIndex])
+    assert.deepEqual([leg?.blockNumber, leg?.position], [included.blockNumber, included.transactionIndex])
   })
 })

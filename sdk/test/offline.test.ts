@@ -22,7 +22,7 @@ import { serve, sign } from './support.js'
 const vectors = JSON.parse(readFileSync(new URL('../../../promise/testdata/receipts.json', import.meta.url), 'utf8'))
 const signer = privateKeyToAccount(generatePrivateKey())
 const domain = { chainId: BigInt(vectors.domain.chainId), salt: vectors.domain.salt }
-// The vectors promise block 41, which is the next. Settlement has lost nothing.
+// The vectors promise block 41, which is the next block to seal. Settlement has had no outage.
 const genesisTimeMs = BigInt(Date.now() - 81_000)
 const network: Network = {
   domain,
@@ -34,7 +34,13 @@ const network: Network = {
   maxPenalty: 10n ** 18n,
   graceBlocks: 30n,
   claimWindow: 300n,
-  chains: [1n, 2n, 3n, 4n, 5n, 6n].map((i) => ({ name: `${i}`, chainId: domain.chainId + i, gasLimit: 0n, baseFee: 10n ** 8n, offsetMs: 0n })),
+  chains: [1n, 2n, 3n, 4n, 5n, 6n].map((i) => ({
+    name: `${i}`,
+    chainId: domain.chainId + i,
+    gasLimit: 0n,
+    baseFee: 10n ** 8n,
+    offsetMs: 0n,
+  })),
   settlement: { number: 80n, timeMs: genesisTimeMs + 80_000n },
 }
 const [{ txs, receipt: good }] = vectors.valid
@@ -47,7 +53,8 @@ test('the vectors', async () => {
     assert.equal(hashBatch(domain, receipt.batch), valid.batchDigest)
     assert.deepEqual(serializeReceipt(receipt), valid.receipt)
   }
-  for (const { why, receipt } of vectors.invalid) await assert.rejects(verifyReceipt(network, parseReceipt(receipt)), InvalidReceiptError, why)
+  for (const { why, receipt } of vectors.invalid)
+    await assert.rejects(verifyReceipt(network, parseReceipt(receipt)), InvalidReceiptError, why)
 })
 
 test('a signed receipt must answer the request fairly', async () => {
@@ -63,7 +70,7 @@ test('a signed receipt must answer the request fairly', async () => {
     ['deadline', { deadline: 143n }],
     ['deadline', { deadline: 81n }],
     ['deadline', { legs: inBlock(141n), deadline: 312n }],
-    ['deadline', {}, 300_000], // It comes five minutes after its block.
+    ['deadline', {}, 300_000], // The receipt arrives five minutes after its block.
   ]
   await checkReceipt(network, await sign(signer, domain, promise), { txs }, Date.now())
   for (const [flaw, change, lateMs = 0] of changes) {
@@ -72,7 +79,10 @@ test('a signed receipt must answer the request fairly', async () => {
   }
 })
 
-/** A gateway that gives each of script in turn, and then the last for ever, to all but keelhaul_network. */
+/**
+ * Starts a gateway that answers with each item of `script` in turn, and then repeats the last item. It answers
+ * `keelhaul_network` outside the script.
+ */
 function gateway(t: TestContext, ...script: (Reason | 'crash' | 'silence' | object)[]) {
   return serve(t, async (request, response) => {
     const described = JSON.parse(JSON.stringify(network, (_, v) => (typeof v === 'bigint' ? toHex(v) : v)))
@@ -80,7 +90,8 @@ function gateway(t: TestContext, ...script: (Reason | 'crash' | 'silence' | obje
     const answer = method === 'keelhaul_network' ? described : script.length > 1 ? script.shift() : script[0]
     if (answer === 'crash') response.destroy()
     else if (typeof answer === 'object') response.end(JSON.stringify([{ id, result: answer }]))
-    else if (answer !== 'silence') response.end(JSON.stringify([{ id, error: { message: answer, data: { reason: answer } } }]))
+    else if (answer !== 'silence')
+      response.end(JSON.stringify([{ id, error: { message: answer, data: { reason: answer } } }]))
   })
 }
 
@@ -91,8 +102,11 @@ async function connect(t: TestContext, ...scripts: Parameters<typeof gateway>[1]
 
 test('a retired signer is forgotten', async (t) => {
   t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
-  const [asker, looker] = [await connect(t, [good]), await connect(t, [good])]
-  const calls = [() => asker.promise({ txs }), () => looker.getReceipt({ requestId: good.promise.requestId })]
+  const [promiseClient, lookupClient] = [await connect(t, [good]), await connect(t, [good])]
+  const calls = [
+    () => promiseClient.promise({ txs }),
+    () => lookupClient.getReceipt({ requestId: good.promise.requestId }),
+  ]
   for (const call of calls) await call()
   const { signers } = network
   t.after(() => Object.assign(network, { signers }))
@@ -103,13 +117,21 @@ test('a retired signer is forgotten', async (t) => {
 
 describe('retries', { concurrency: true }, () => {
   const cases: [string, Reason | undefined, ...Parameters<typeof gateway>[1][][]][] = [
-    ['past every failure', undefined, ['crash'], ['silence'], ['unavailable'], ['outcome_unknown'], [good]],
+    [
+      'every kind of failure is retried',
+      undefined,
+      ['crash'],
+      ['silence'],
+      ['unavailable'],
+      ['outcome_unknown'],
+      [good],
+    ],
     ['a refusal is final', 'block_full', ['block_full'], [good]],
-    ['so is overload', 'overloaded', ['overloaded', good]],
-    ['but not after doubt', undefined, ['outcome_unknown', 'overloaded', good]],
+    ['overload is final', 'overloaded', ['overloaded', good]],
+    ['overload after an unknown outcome is retried', undefined, ['outcome_unknown', 'overloaded', good]],
     ['never admitted', 'unavailable', ['unavailable']],
-    ['doubt is not forgotten', 'outcome_unknown', ['crash', 'unavailable']],
-    ['a refusal settles doubt', 'nonce_too_low', ['crash'], ['nonce_too_low']],
+    ['an unknown outcome is remembered', 'outcome_unknown', ['crash', 'unavailable']],
+    ['a refusal resolves an unknown outcome', 'nonce_too_low', ['crash'], ['nonce_too_low']],
     ['a forgery is no receipt', 'invalid_receipt', [vectors.invalid[0].receipt]],
   ]
   for (const [name, reason, ...scripts] of cases)

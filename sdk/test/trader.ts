@@ -13,9 +13,14 @@ const receipts: Receipt[] = []
 
 async function send() {
   try {
-    if (receipts.push(await keelhaul.send({ calls: [{ chain: 'quay', to: account.address }] })) === 1) console.log('begun')
+    const receipt = await keelhaul.send({ calls: [{ chain: 'quay', to: account.address }] })
+    receipts.push(receipt)
+    if (receipts.length === 1) console.log('begun')
   } catch (error) {
-    assert.ok(error instanceof KeelhaulError && error.reason !== 'outcome_unknown' && error.reason !== 'invalid_receipt', error as Error)
+    assert.ok(
+      error instanceof KeelhaulError && error.reason !== 'outcome_unknown' && error.reason !== 'invalid_receipt',
+      error as Error,
+    )
   }
 }
 

@@ -21,11 +21,14 @@ const (
 	// messageCopies is the memory for each byte of a message: two bytes in a buffer that doubles, and one in the
 	// parser.
 	messageCopies = 3
-	valueBytes    = 80 // in the parser
+	// bytesPerValue is what the parser allocates for one JSON value.
+	bytesPerValue = 80
 	// freeValues is the number of JSON values up to which a message is not charged for its values.
-	freeValues  = 256
-	methodBytes = 64 << 10 // a goroutine, and perhaps a connection to another node
-	answerBytes = 1 << 10  // a call with its id, and its receipt or error
+	freeValues = 256
+	// bytesPerMethod covers the goroutine of a running Method, and perhaps its connection to another node.
+	bytesPerMethod = 64 << 10
+	// bytesPerAnswer covers a call with its ID, and its receipt or error.
+	bytesPerAnswer = 1 << 10
 	// freeAnswers is the number of unread answers up to which a client is not charged for its answers.
 	freeAnswers = 256
 
@@ -33,10 +36,12 @@ const (
 	messageTimeout = 30 * time.Second
 )
 
-var errCrowded = refusal.Overloaded.Because("this address or API key has too many large messages or calls under way")
+// errOverClientLimit refuses a call whose client has used up its allowance of memory or of relayed calls.
+var errOverClientLimit = refusal.Overloaded.Because(
+	"this address or API key has too many large messages or calls under way")
 
-// An intake charges the memory of one message to its client, as the message arrives.
-type intake struct {
+// A messageMemory charges the memory of one message to its client while the message arrives.
+type messageMemory struct {
 	// reader is the source of Read. It is nil for a WebSocket, which calls growTo itself.
 	reader io.Reader
 	client *ratelimit.Client
@@ -47,27 +52,28 @@ type intake struct {
 	size, held int64
 }
 
-func (in *intake) Read(p []byte) (int, error) {
+// Read reads more of the message, and fails if the client has no memory left for it.
+func (in *messageMemory) Read(p []byte) (int, error) {
 	n, err := in.reader.Read(p)
 	return n, cmp.Or(in.growTo(in.size+int64(n)), err)
 }
 
-// growTo notes how much of the message has arrived.
-func (in *intake) growTo(size int64) error {
+// growTo records that size bytes of the message have arrived, and charges the client for them.
+func (in *messageMemory) growTo(size int64) error {
 	in.size = max(in.size, size)
 	if in.size <= freeBytes {
 		return nil
 	}
 	more := messageCopies*in.size - in.held
 	if !in.client.Hold(in.task, more) {
-		return errCrowded
+		return errOverClientLimit
 	}
 	in.held += more
 	return nil
 }
 
-// release gives the memory back, and readies the intake for the next message.
-func (in *intake) release() {
+// release returns the memory to the client's allowance, and prepares for the next message.
+func (in *messageMemory) release() {
 	in.client.Release(in.held)
 	in.size = 0
 	in.held = 0
@@ -79,11 +85,11 @@ func (d *dispatcher) holdAnswers(m *message) error {
 	if d.unread.Load()+int64(len(m.calls)) <= freeAnswers {
 		return nil
 	}
-	bytes := int64(len(m.calls)) * answerBytes
+	bytes := int64(len(m.calls)) * bytesPerAnswer
 	if !d.client.Hold(d.task, bytes) {
-		return errCrowded
+		return errOverClientLimit
 	}
-	m.forAnswers = bytes
+	m.answerBytes = bytes
 	return nil
 }
 
@@ -92,12 +98,12 @@ func (d *dispatcher) holdAnswers(m *message) error {
 func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, held int64) {
 	values, ok := rpcclient.CountValues(text)
 	if !ok {
-		return failure(tooLarge("the message is nested too deeply or has too many values; send less at once")), 0
+		return failedMessage(tooLarge("the message is nested too deeply or has too many values; send less at once")), 0
 	}
 	if values > freeValues {
-		held = int64(values) * valueBytes
+		held = int64(values) * bytesPerValue
 		if !d.client.Hold(d.task, held) {
-			return failure(errCrowded), 0
+			return failedMessage(errOverClientLimit), 0
 		}
 	}
 	return parse(parser, text), held
@@ -140,14 +146,14 @@ func (d *dispatcher) shed(m *message, units int64) {
 	}
 }
 
-// mistaken reports whether an error is the client's own doing, and not a matter of the network's state.
-func mistaken(err error) bool {
+// isClientMistake reports whether the client caused the error, as opposed to the state of the network.
+func isClientMistake(err error) bool {
 	code := CodeInternal
 	if e, ok := errors.AsType[*Error](err); ok {
 		code = e.Code
 	} else if reason, ok := errors.AsType[refusal.Reason](err); ok {
 		code = reason.Code()
-		if reason == refusal.RateLimited || errors.Is(err, errCrowded) {
+		if reason == refusal.RateLimited || errors.Is(err, errOverClientLimit) {
 			return true
 		}
 	}

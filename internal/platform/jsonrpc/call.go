@@ -16,9 +16,9 @@ import (
 // next read. The limit is twice maxRunning, so that one HTTP request or WebSocket cannot take all the connections.
 const MaxReads = rpcclient.MaxIdleConnections
 
-// errRelayCrowded refuses a call that this node makes for a client who has too much under way. It is an *Error, as a
-// refusal from the other node would be.
-var errRelayCrowded = new(errorObject(errCrowded))
+// errRelayOverClientLimit refuses a call that this node makes for a client who has too much under way. It is an *Error,
+// as a refusal from the other node would be.
+var errRelayOverClientLimit = new(errorObject(errOverClientLimit))
 
 // nodeTransport is the transport of the calls that a node makes to other nodes.
 var nodeTransport = rpcclient.Transport(sendAsNode)
@@ -39,7 +39,7 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	client := ratelimit.Of(request.Context())
 	task := fairqueue.Of(request.Context())
 	if !client.BeginRelay(task) {
-		return nil, "", errRelayCrowded
+		return nil, "", errRelayOverClientLimit
 	}
 	defer client.EndRelay()
 	var response *http.Response
@@ -48,11 +48,12 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 		return nil, "", err
 	}
 	defer response.Body.Close()
-	in := intake{reader: io.LimitReader(task.Body(response.Body), rpcclient.MaxAnswerBytes), client: client, task: task}
+	body := io.LimitReader(task.Body(response.Body), rpcclient.MaxAnswerBytes)
+	in := messageMemory{reader: body, client: client, task: task}
 	defer in.release()
 	text, err = io.ReadAll(&in)
-	if errors.Is(err, errCrowded) {
-		return nil, "", errRelayCrowded
+	if errors.Is(err, errOverClientLimit) {
+		return nil, "", errRelayOverClientLimit
 	}
 	if err != nil {
 		return nil, "", fmt.Errorf("read the answer of %s: %w", request.URL, err)

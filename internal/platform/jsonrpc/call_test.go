@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
-// The server's queue of connections holds one and is never read, so the kernel ignores further attempts.
+// The server's accept queue holds one connection and is never read, so the kernel ignores further attempts to connect.
 func TestAnAbandonedCallStopsDialling(t *testing.T) {
 	server, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {

@@ -49,16 +49,18 @@ type dispatcher struct {
 	server *Server
 	ctx    context.Context
 	client *ratelimit.Client
-	// task belongs to the goroutine that dispatches. It is nil on a gateway, which has no fair scheduler.
+	// task belongs to the goroutine that dispatches. It is nil on a gateway, where only Methods run as tasks.
 	task *fairqueue.Task
 	// done receives each message after its last reply. It must not block.
 	done func(*message)
 	// unwritten counts the calls that have started and whose answers are not written yet.
 	unwritten atomic.Int64
-	roomMade  chan struct{} // wakes makeRoom
+	// capacityFreed wakes awaitCapacity.
+	capacityFreed chan struct{}
 	// running is a semaphore with one item for each running Method.
 	running chan struct{}
-	held    atomic.Int64 // the sum of its messages' held
+	// resultBytes is the sum of resultBytes over the messages whose answers are not written yet.
+	resultBytes atomic.Int64
 	// unread counts the calls of a WebSocket that have their reply and are queued for writing.
 	unread atomic.Int64
 }
@@ -66,7 +68,7 @@ type dispatcher struct {
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
 	return &dispatcher{server: s, ctx: ctx, client: ratelimit.Of(ctx), task: fairqueue.Of(ctx),
-		done: done, roomMade: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
+		done: done, capacityFreed: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
 }
 
 // dispatch starts the calls of a message in order, and keeps no reference to text. It waits while the client is at one
@@ -84,9 +86,9 @@ func (d *dispatcher) dispatch(text []byte) error {
 	return d.start(m, text)
 }
 
-// dispatchAtOnce is dispatch for a light message, which takes little work and no waiting to start.
-// For any other it does nothing, and returns errNeedsGoroutine.
-func (d *dispatcher) dispatchAtOnce(text []byte) error {
+// dispatchInline is dispatch for the poller's thread, which must never wait. It starts a message that has only a few
+// small Ordered calls. For any other message it does nothing, and returns errNeedsGoroutine.
+func (d *dispatcher) dispatchInline(text []byte) error {
 	values, withinLimits := rpcclient.CountValues(text)
 	if !withinLimits || values > freeValues {
 		return errNeedsGoroutine
@@ -94,7 +96,7 @@ func (d *dispatcher) dispatchAtOnce(text []byte) error {
 	parser := parsers.Get()
 	defer parsers.Put(parser)
 	m := parse(parser, text)
-	if len(m.calls) > fewCalls || d.unwritten.Load()+int64(len(m.calls)) > freeAnswers {
+	if len(m.calls) > maxInlineCalls || d.unwritten.Load()+int64(len(m.calls)) > freeAnswers {
 		return errNeedsGoroutine
 	}
 	for i := range m.calls {
@@ -102,7 +104,7 @@ func (d *dispatcher) dispatchAtOnce(text []byte) error {
 			return errNeedsGoroutine
 		}
 	}
-	m.isLight = true
+	m.isInline = true
 	return d.start(m, text)
 }
 
@@ -110,7 +112,7 @@ func (d *dispatcher) dispatchAtOnce(text []byte) error {
 func (d *dispatcher) start(m *message, text []byte) error {
 	units := max(len(m.calls), len(text)/ratelimit.UnitBytes)
 	d.charge(m, units)
-	if err := d.makeRoom(m); err != nil {
+	if err := d.awaitCapacity(m); err != nil {
 		return err
 	}
 	if err := d.holdAnswers(m); err != nil {
@@ -124,7 +126,7 @@ func (d *dispatcher) start(m *message, text []byte) error {
 		m.validateSingleCall(text)
 	}
 	m.done = d.done
-	m.waiting.Store(int32(len(m.calls)))
+	m.unanswered.Store(int32(len(m.calls)))
 	d.prepareAll(m.calls)
 	for i := range m.calls {
 		c := &m.calls[i]
@@ -142,13 +144,13 @@ func (d *dispatcher) start(m *message, text []byte) error {
 	return nil
 }
 
-// makeRoom waits until the client has read enough answers for a message to start.
-func (d *dispatcher) makeRoom(m *message) error {
+// awaitCapacity waits until the client has read enough answers for a message to start.
+func (d *dispatcher) awaitCapacity(m *message) error {
 	d.unwritten.Add(int64(len(m.calls)))
 	for d.unwritten.Load() > maxUnwritten {
 		d.task.Wait(func() {
 			select {
-			case <-d.roomMade:
+			case <-d.capacityFreed:
 			case <-d.ctx.Done():
 			}
 		})
@@ -166,12 +168,12 @@ func (d *dispatcher) written(m *message) {
 	wasFull := d.unwritten.Add(-calls)+calls > maxUnwritten
 	if wasFull {
 		select {
-		case d.roomMade <- struct{}{}:
+		case d.capacityFreed <- struct{}{}:
 		default:
 		}
 	}
-	d.held.Add(-m.held.Load())
-	d.client.Release(m.held.Load() + m.forAnswers)
+	d.resultBytes.Add(-m.resultBytes.Load())
+	d.client.Release(m.resultBytes.Load() + m.answerBytes)
 	if d.server.Written != nil {
 		d.server.Written(time.Since(m.answered))
 	}
@@ -251,12 +253,12 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 			err = &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
 		}
 	}()
-	running := int64(methodBytes)
+	running := int64(bytesPerMethod)
 	for _, param := range params {
 		running += int64(len(param))
 	}
 	if !d.client.Hold(nil, running) {
-		return nil, errCrowded
+		return nil, errOverClientLimit
 	}
 	defer d.client.Release(running)
 	task := d.client.NewTask()
@@ -281,11 +283,12 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 		}
 	}
 	size := int64(len(text))
-	if d.held.Add(size) > maxResultBytes || !d.client.Hold(task, size) {
-		d.held.Add(-size)
+	waiting := d.resultBytes.Add(size)
+	if waiting > maxResultBytes || !d.client.Hold(task, size) {
+		d.resultBytes.Add(-size)
 		return nil, refusal.Overloaded.Because(
 			"too many results wait for this client, which should ask for less at once")
 	}
-	m.held.Add(size)
+	m.resultBytes.Add(size)
 	return text, nil
 }

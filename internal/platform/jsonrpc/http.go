@@ -16,7 +16,8 @@ import (
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-func release(b *bytes.Buffer) {
+// releaseBuffer returns a buffer to the pool, unless the buffer has grown too large to keep.
+func releaseBuffer(b *bytes.Buffer) {
 	if b.Cap() <= maxPooledBytes {
 		b.Reset()
 		buffers.Put(b)
@@ -41,14 +42,18 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		header.Set("Allow", "POST, OPTIONS")
 		err := newError(CodeInvalidRequest, refusal.Malformed, "this is JSON-RPC; POST a call, or open a WebSocket")
-		respond(w, http.StatusMethodNotAllowed, failure(err))
+		respond(w, http.StatusMethodNotAllowed, failedMessage(err))
 	}
 }
 
 func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	body := buffers.Get().(*bytes.Buffer)
-	defer release(body)
-	in := intake{reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes), client: ratelimit.Of(r.Context()), task: fairqueue.Of(r.Context())}
+	defer releaseBuffer(body)
+	in := messageMemory{
+		reader: http.MaxBytesReader(w, r.Body, MaxMessageBytes),
+		client: ratelimit.Of(r.Context()),
+		task:   fairqueue.Of(r.Context()),
+	}
 	if _, err := body.ReadFrom(&in); err != nil {
 		in.client.Admit(int(in.size / ratelimit.UnitBytes))
 		// The connection is closed, because to reuse it net/http would wait for the rest of the body, and the client
@@ -56,11 +61,13 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // This fails only if the client is gone.
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			respond(w, http.StatusRequestEntityTooLarge, failure(tooLarge("send at most %d MiB at once", MaxMessageBytes>>20)))
-		} else if errors.Is(err, errCrowded) {
-			respond(w, http.StatusServiceUnavailable, failure(err))
+			err = tooLarge("send at most %d MiB at once", MaxMessageBytes>>20)
+			respond(w, http.StatusRequestEntityTooLarge, failedMessage(err))
+		} else if errors.Is(err, errOverClientLimit) {
+			respond(w, http.StatusServiceUnavailable, failedMessage(err))
 		} else {
-			respond(w, http.StatusBadRequest, failure(newError(CodeParse, refusal.Malformed, "the body was cut short; send it again")))
+			err = newError(CodeParse, refusal.Malformed, "the body was cut short; send it again")
+			respond(w, http.StatusBadRequest, failedMessage(err))
 		}
 		return
 	}
@@ -84,7 +91,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 // respond writes the answer to a message as an HTTP response.
 func respond(w http.ResponseWriter, status int, m *message) {
 	buffer := buffers.Get().(*bytes.Buffer)
-	defer release(buffer)
+	defer releaseBuffer(buffer)
 	answer := m.appendAnswer(buffer.AvailableBuffer())
 	if len(answer) == 0 {
 		w.WriteHeader(http.StatusNoContent)

@@ -17,17 +17,21 @@ const maxIDBytes = 256
 
 // A message is one call or one batch, from its arrival until its answer is written.
 type message struct {
-	calls   []call
-	batch   bool
-	isLight bool // see dispatchAtOnce
+	calls []call
+	batch bool
+	// isInline is set if dispatchInline started the message. Its answer may then be written without a goroutine.
+	isInline bool
 	// needsValidation is set if parse has left the validation of the text to validateSingleCall.
 	needsValidation bool
 	client          *ratelimit.Client
 	// load is what the message adds to its client's load until the last reply, in rate-limit units.
-	load       int64
-	waiting    atomic.Int32 // calls without a reply
-	held       atomic.Int64 // bytes of encoded results
-	forAnswers int64        // bytes that its client holds for its answers; see holdAnswers
+	load int64
+	// unanswered counts the calls that have no reply yet.
+	unanswered atomic.Int32
+	// resultBytes is the size of the encoded results of the message's Methods.
+	resultBytes atomic.Int64
+	// answerBytes is the memory that holdAnswers has charged to the client for the answers.
+	answerBytes int64
 	// subscribed is set if the answer carries the ID of a new subscription.
 	subscribed atomic.Bool
 	// answered is the time of the last reply.
@@ -52,8 +56,8 @@ type call struct {
 
 var null = []byte("null")
 
-// failure returns a message that could not be read at all.
-func failure(err error) *message { return &message{calls: []call{{id: null, err: err}}} }
+// failedMessage returns a message whose whole answer is err, for input that could not be read as calls.
+func failedMessage(err error) *message { return &message{calls: []call{{id: null, err: err}}} }
 
 var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch")
 
@@ -64,22 +68,23 @@ var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON
 func parse(parser *fastjson.Parser, text []byte) *message {
 	root, err := parser.ParseBytes(text)
 	if err != nil {
-		return failure(errNotJSON)
+		return failedMessage(errNotJSON)
 	}
 	m := &message{batch: root.Type() == fastjson.TypeArray}
 	items := []*fastjson.Value{root}
 	if m.batch && fastjson.ValidateBytes(text) != nil {
-		return failure(errNotJSON)
+		return failedMessage(errNotJSON)
 	}
 	m.needsValidation = !m.batch
 	if m.batch {
 		items = root.GetArray()
 	}
 	if len(items) == 0 {
-		return failure(newError(CodeInvalidRequest, refusal.Malformed, "the batch is empty; send at least one call"))
+		err := newError(CodeInvalidRequest, refusal.Malformed, "the batch is empty; send at least one call")
+		return failedMessage(err)
 	}
 	if len(items) > MaxBatch {
-		return failure(tooLarge("the batch has %d calls; send at most %d at once", len(items), MaxBatch))
+		return failedMessage(tooLarge("the batch has %d calls; send at most %d at once", len(items), MaxBatch))
 	}
 	m.calls = make([]call, len(items))
 	for i, item := range items {
@@ -136,10 +141,12 @@ func (c *call) read(v *fastjson.Value) error {
 func (c *call) reply(result any, err error) {
 	c.result = result
 	c.err = err
-	if err != nil && mistaken(err) {
+	if err != nil && isClientMistake(err) {
 		c.message.client.ChargeMistake()
 	}
-	if m := c.message; m.waiting.Add(-1) == 0 {
+	m := c.message
+	unanswered := m.unanswered.Add(-1)
+	if unanswered == 0 {
 		m.client.End(m.load)
 		m.answered = time.Now()
 		m.done(m)

@@ -27,8 +27,9 @@ type socket struct {
 	// conn carries the WebSocket frames. It may be a TLS connection.
 	conn net.Conn
 	// tcp is the TCP connection beneath conn.
-	tcp    *poll.Conn
-	hangUp context.CancelFunc
+	tcp *poll.Conn
+	// disconnect ends the socket, by canceling its context.
+	disconnect context.CancelFunc
 
 	input input
 	// handOver passes the ownership of input from the poller to the socket's reading goroutine.
@@ -58,13 +59,18 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	k := &socket{conn: conn, hangUp: cancel, handOver: make(chan struct{}, 1), subscriptions: map[string]*subscription{}}
+	k := &socket{
+		conn:          conn,
+		disconnect:    cancel,
+		handOver:      make(chan struct{}, 1),
+		subscriptions: map[string]*subscription{},
+	}
 	defer func() { _ = k.conn.Close() }()
 	if err != nil {
 		return // UpgradeHTTP has sent the error to the client.
 	}
-	k.dispatcher = s.newDispatcher(context.WithValue(ctx, socketKey{}, k), k.answer)
-	k.input.memory = intake{client: k.client, task: k.task}
+	k.dispatcher = s.newDispatcher(context.WithValue(ctx, socketKey{}, k), k.sendAnswer)
+	k.input.memory = messageMemory{client: k.client, task: k.task}
 	// The client may have sent WebSocket frames together with its handshake.
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))

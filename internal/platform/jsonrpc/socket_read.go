@@ -20,10 +20,12 @@ import (
 const (
 	// readBytes is the size of one read.
 	readBytes = freeBytes
-	// In one turn, the poller's thread spends at most this many steps on a connection. A step is a read, a frame or a call.
-	stepsOnPoller = 16
-	// Only readsOnPoller of those may be reads, because a client can make TLS renew its keys 16 times within one.
-	readsOnPoller = 4
+	// maxPollerSteps is the most steps that the poller's thread spends on a connection each time that the connection is
+	// readable. A step is one read, one WebSocket frame or one message.
+	maxPollerSteps = 16
+	// maxPollerReads is how many of those steps may be reads. It is low because within one read, a client can make TLS
+	// update its keys 16 times.
+	maxPollerReads = 4
 )
 
 var errNeedsGoroutine = errors.New("the next step could hold up the poller")
@@ -43,7 +45,8 @@ type input struct {
 	// complete is set if message is whole and waits to be dispatched.
 	complete bool
 
-	memory intake // charges for buffer and message, when they are large
+	// memory charges the client for buffer and message when they are large.
+	memory messageMemory
 	// deadline disconnects the client if it does not finish a message that is charged for memory.
 	deadline *time.Timer
 }
@@ -121,13 +124,13 @@ func (k *socket) readOnPoller() {
 		if cause := recover(); cause != nil {
 			slog.Error("reading a WebSocket panicked", "cause", cause, "stack", string(debug.Stack()))
 			k.tcp.Unwatch()
-			k.hangUp()
+			k.disconnect()
 		}
 	}()
 	var err error
 	if k.client.Delay() <= 0 {
 		k.input.reads = 0
-		for steps := 0; steps < stepsOnPoller && err == nil; steps++ {
+		for steps := 0; steps < maxPollerSteps && err == nil; steps++ {
 			err = k.step(true)
 		}
 	}
@@ -221,7 +224,7 @@ func (k *socket) dispatchMessage(onPoller bool) (err error) {
 		in.deadline.Stop()
 	}
 	if onPoller {
-		err = k.dispatchAtOnce(in.message)
+		err = k.dispatchInline(in.message)
 	} else {
 		err = k.dispatch(in.message)
 	}
@@ -247,7 +250,7 @@ func (k *socket) readMore(onPoller bool) error {
 	// The buffer holds no whole WebSocket frame, so all the input belongs to one message.
 	size := int64(in.buffer.Len() + len(in.message))
 	in.reads++
-	if onPoller && (size > freeBytes || in.reads > readsOnPoller) {
+	if onPoller && (size > freeBytes || in.reads > maxPollerReads) {
 		return errNeedsGoroutine
 	}
 	err := in.memory.growTo(size)
@@ -255,7 +258,7 @@ func (k *socket) readMore(onPoller bool) error {
 		return err
 	}
 	if in.memory.held > 0 && in.deadline == nil {
-		in.deadline = time.AfterFunc(messageTimeout, k.hangUp)
+		in.deadline = time.AfterFunc(messageTimeout, k.disconnect)
 	}
 
 	in.buffer.Grow(readBytes)
@@ -266,7 +269,7 @@ func (k *socket) readMore(onPoller bool) error {
 		return nil // If there was also an error, the next read returns it again.
 	}
 	if in.buffer.Len() == 0 && in.deadline == nil {
-		release(in.buffer)
+		releaseBuffer(in.buffer)
 		in.buffer = nil
 	}
 	return err

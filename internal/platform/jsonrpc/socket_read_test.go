@@ -90,9 +90,9 @@ func (s *script) frames() (frames []ws.Frame) {
 func scripted(t *testing.T, method Ordered, pieces ...[]byte) (*socket, *script) {
 	conn := &script{pieces: pieces}
 	ctx, cancel := context.WithCancel(t.Context())
-	k := &socket{conn: conn, tcp: poll.NewConn(nil), hangUp: cancel, handOver: make(chan struct{}, 1)}
+	k := &socket{conn: conn, tcp: poll.NewConn(nil), disconnect: cancel, handOver: make(chan struct{}, 1)}
 	server := &Server{Ordered: map[string]Ordered{"echo": method}}
-	k.dispatcher = server.newDispatcher(ctx, k.answer)
+	k.dispatcher = server.newDispatcher(ctx, k.sendAnswer)
 	return k, conn
 }
 
@@ -318,19 +318,19 @@ func TestOnlyTheArrivalOfALargeMessageHasADeadline(t *testing.T) {
 
 func TestThePollerLeavesAllButSmallOrderedCallsToTheGoroutine(t *testing.T) {
 	call := echoCall(1, "a")
-	manyCalls := "[" + strings.Repeat(call+",", fewCalls) + call + "]"
+	manyCalls := "[" + strings.Repeat(call+",", maxInlineCalls) + call + "]"
 	for name, pieces := range map[string][][]byte{
 		"a large message": {textFrame(echoCall(1, strings.Repeat("a", 3*freeBytes)))},
 		"many calls":      {textFrame(manyCalls)},
 		"many values":     {textFrame(strings.Replace(call, `"a"`, strings.Repeat("0,", freeValues)+"0", 1))},
-		"many reads":      split(textFrame(call), []byte{byte(len(call) / readsOnPoller)}),
+		"many reads":      split(textFrame(call), []byte{byte(len(call) / maxPollerReads)}),
 		"another method":  {textFrame(strings.Replace(call, "echo", "wait", 1))},
 		"a fragment":      {clientFrame(ws.OpText, false, call)},
 		"a ping":          {clientFrame(ws.OpPing, true, "")},
 	} {
 		k, conn := scripted(t, echo, pieces...)
 		k.readOnPoller()
-		if len(k.handOver) == 0 || k.unwritten.Load() > 0 || len(conn.frames()) > 0 || conn.reads > readsOnPoller {
+		if len(k.handOver) == 0 || k.unwritten.Load() > 0 || len(conn.frames()) > 0 || conn.reads > maxPollerReads {
 			t.Errorf("the poller kept %s", name)
 		}
 	}
@@ -341,9 +341,9 @@ func TestThePollerLeavesAllButSmallOrderedCallsToTheGoroutine(t *testing.T) {
 		t.Error("the poller did not answer a small call by itself")
 	}
 
-	k, conn = scripted(t, echo, bytes.Repeat(textFrame(call), stepsOnPoller))
+	k, conn = scripted(t, echo, bytes.Repeat(textFrame(call), maxPollerSteps))
 	k.readOnPoller()
-	if len(k.handOver) == 0 || len(conn.frames()) > stepsOnPoller/2 {
+	if len(k.handOver) == 0 || len(conn.frames()) > maxPollerSteps/2 {
 		t.Error("the poller kept many messages")
 	}
 }

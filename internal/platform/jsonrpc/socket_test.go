@@ -65,7 +65,8 @@ func (p *port) serve(t *testing.T, limits config.Limits, method Ordered) {
 	p.address = listener.Addr().String()
 	server := &Server{Ordered: map[string]Ordered{"echo": method}}
 	if p.hasPoller {
-		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, func(handleSockets func()) { handleSockets() })
+		onWake := func(handleSockets func()) { handleSockets() }
+		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, onWake)
 		must(t, err)
 	}
 	guard := ratelimit.NewPortGuard(limits, nil)
@@ -270,7 +271,7 @@ func TestASlowReaderGetsWholeAnswersAndHoldsUpNobody(t *testing.T) {
 }
 
 func TestTheLastAnswerArrivesThoughTheKernelTookOnlyAPartOfIt(t *testing.T) {
-	bulk := strings.Repeat("a", pieceBytes/2)
+	bulk := strings.Repeat("a", maxWriteBytes/2)
 	backlogs := make(chan int, 1)
 	p := port{hasPoller: true}
 	p.serve(t, config.LoadTestLimits(), func(ctx context.Context, _ []*fastjson.Value) (Start, error) {
@@ -354,7 +355,7 @@ func TestACallWithoutAReplyDoesNotKeepTheBufferOfASocketThatHasEnded(t *testing.
 		k.writing.Lock() // The pong was written under this lock, after the fragment had been stored.
 		buffer = weak.Make(&k.input.message[0])
 		k.writing.Unlock()
-		k.hangUp()
+		k.disconnect()
 		c.expectEnd()
 		runtime.GC()
 		if buffer.Value() != nil {

@@ -15,31 +15,34 @@ import (
 const (
 	// flushBytes is the amount of answers at which one write is sent, although more answers are waiting.
 	flushBytes = 64 << 10
-	// pieceBytes is the most that a connection is given at once. What the kernel does not take of it is copied to the
-	// backlog, for which no client is charged.
-	pieceBytes = poll.MaxBacklog / 2
-	// With more than fewCalls under way, a socket's answers are left to a goroutine, which writes several at once.
-	fewCalls = 8
+	// maxWriteBytes is the most that is written to a connection at once. The bytes that the kernel does not accept are
+	// copied to the connection's backlog, for which no client is charged.
+	maxWriteBytes = poll.MaxBacklog / 2
+	// maxInlineCalls is the most calls that a socket may have under way and still be served without a goroutine. With
+	// more calls, a goroutine does better, because it writes several answers at once.
+	maxInlineCalls = 8
 	// maxFrameHeader is the size of the longest header that appendFrameHeader appends.
 	maxFrameHeader = 10
 )
 
-// answer writes a message's answer, or leaves it to the socket's writing goroutine. It never waits.
-func (k *socket) answer(m *message) {
-	if m.isLight && k.unwritten.Load() <= fewCalls && k.writeAtOnce(m) {
+// sendAnswer writes the answer to a message, or queues it for the socket's writing goroutine. It never waits.
+func (k *socket) sendAnswer(m *message) {
+	mayWriteInline := m.isInline && k.unwritten.Load() <= maxInlineCalls
+	wroteInline := mayWriteInline && k.writeInline(m)
+	if wroteInline {
 		k.written(m)
 		if k.tcp.Backlog() > 0 {
-			k.leaveToWriter()
+			k.queueForWriter()
 		}
 		return
 	}
 	k.unread.Add(int64(len(m.calls)))
-	k.leaveToWriter(m)
+	k.queueForWriter(m)
 }
 
-// writeAtOnce writes an answer on the caller's goroutine. It reports false if the answer is large, or if earlier
-// ones are still being written.
-func (k *socket) writeAtOnce(m *message) bool {
+// writeInline writes an answer on the caller's goroutine. It writes nothing and reports false if the answer is large,
+// or if earlier answers are still being written.
+func (k *socket) writeInline(m *message) bool {
 	if !k.writing.TryLock() {
 		return false
 	}
@@ -48,9 +51,9 @@ func (k *socket) writeAtOnce(m *message) bool {
 		return false
 	}
 	frame := buffers.Get().(*bytes.Buffer)
-	defer release(frame)
+	defer releaseBuffer(frame)
 	appendAnswerFrame(frame, m)
-	if frame.Len() > pieceBytes {
+	if frame.Len() > maxWriteBytes {
 		return false
 	}
 	if frame.Len() == 0 || k.ctx.Err() != nil {
@@ -58,7 +61,7 @@ func (k *socket) writeAtOnce(m *message) bool {
 	}
 	_, err := k.conn.Write(frame.Bytes())
 	if err != nil {
-		k.hangUp()
+		k.disconnect()
 	}
 	return true
 }
@@ -75,8 +78,8 @@ func appendAnswerFrame(frames *bytes.Buffer, m *message) {
 	}
 }
 
-// leaveToWriter queues answers, and sees to it that a goroutine writes them and the connection's backlog.
-func (k *socket) leaveToWriter(messages ...*message) {
+// queueForWriter queues answers, and ensures that a goroutine will write them and the connection's backlog.
+func (k *socket) queueForWriter(messages ...*message) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.answered = append(k.answered, messages...)
@@ -106,8 +109,8 @@ func (k *socket) writeAnswers() {
 		if !hasWork {
 			return
 		}
-		if k.writeTogether(task, messages) != nil {
-			k.hangUp()
+		if k.writeCoalesced(task, messages) != nil {
+			k.disconnect()
 			return
 		}
 		for _, m := range messages {
@@ -120,12 +123,12 @@ func (k *socket) writeAnswers() {
 	}
 }
 
-// writeTogether writes answers with few system calls.
-func (k *socket) writeTogether(task *fairqueue.Task, messages []*message) error {
+// writeCoalesced writes answers with few system calls.
+func (k *socket) writeCoalesced(task *fairqueue.Task, messages []*message) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	frames := buffers.Get().(*bytes.Buffer)
-	defer release(frames)
+	defer releaseBuffer(frames)
 	for {
 		task.Resume()
 		for len(messages) > 0 && frames.Len() < flushBytes {
@@ -148,7 +151,8 @@ func (k *socket) writeControl(frame ws.Frame) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	if frame.Header.OpCode == ws.OpClose {
-		defer k.hangUp() // before the lock is released, since no frame may follow a close
+		// No frame may follow a close frame, so the socket must end before the lock is released.
+		defer k.disconnect()
 	}
 	return k.writeAndWait(ws.MustCompileFrame(frame))
 }
@@ -165,7 +169,7 @@ func (k *socket) writeAndWait(frames []byte) error {
 		if err != nil || len(frames) == 0 {
 			return err
 		}
-		written, err := k.conn.Write(frames[:min(len(frames), pieceBytes)])
+		written, err := k.conn.Write(frames[:min(len(frames), maxWriteBytes)])
 		if err != nil {
 			return err
 		}

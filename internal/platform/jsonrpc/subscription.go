@@ -121,7 +121,7 @@ func (k *socket) stream(s *subscription) {
 			results = []json.RawMessage{appendError(nil, err)}
 		}
 		if k.notify(s, member, results) != nil {
-			k.hangUp() // The write may have stopped in the middle of a WebSocket frame.
+			k.disconnect() // The write may have stopped in the middle of a WebSocket frame.
 			return
 		}
 		if err != nil {

@@ -51,9 +51,10 @@ func TestHedgePassesSilentAndFailedEndpointsAndRemembersTheAnswer(t *testing.T) 
 			}
 			return Outcome{Result: []byte("true")}
 		}
+		failed := func(err error) bool { return err != nil }
 		for _, want := range []time.Duration{time.Second, 0} {
 			began := time.Now()
-			outcome, _ := pool.Hedge(context.Background(), time.Second, func(err error) bool { return err != nil }, attempt)
+			outcome, _ := pool.Hedge(context.Background(), time.Second, failed, attempt)
 			took := time.Since(began)
 			if outcome == nil || string(outcome.Result) != "true" || took != want {
 				t.Fatalf("got %v after %v, want a result after %v", outcome, took, want)

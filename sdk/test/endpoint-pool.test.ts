@@ -11,7 +11,15 @@ test('a client turns to a listed gateway, with its API key, when its own has gon
     response.end('[{"id":0,"result":[]}]')
   })
 
-  const numbers = ['genesisTimeMs', 'slotMs', 'settlementBlockMs', 'penaltyMultiple', 'maxPenalty', 'graceBlocks', 'claimWindow']
+  const numbers = [
+    'genesisTimeMs',
+    'slotMs',
+    'settlementBlockMs',
+    'penaltyMultiple',
+    'maxPenalty',
+    'graceBlocks',
+    'claimWindow',
+  ]
   const network = {
     ...Object.fromEntries(numbers.map((name) => [name, '0x1'])),
     domain: { chainId: '0x9', salt: zeroHash },
@@ -21,7 +29,9 @@ test('a client turns to a listed gateway, with its API key, when its own has gon
     gateways: [added],
   }
   let gone = false
-  const first = await serve(t, (_, response) => (gone ? response.destroy() : response.end(JSON.stringify([{ id: 0, result: network }]))))
+  const first = await serve(t, (_, response) =>
+    gone ? response.destroy() : response.end(JSON.stringify([{ id: 0, result: network }])),
+  )
 
   const client = createClient({ transport: http(first) }).extend(keelhaulActions({ gateways: [`${first}?key=k`] }))
   await client.keelhaul.getNetwork()
