@@ -183,11 +183,11 @@ are described as they were made, and later entries of the journal replaced some 
     `TestOnlyAFewWholeBlocksAreRenderedAtOnce`.
 53. **The Go client called a good receipt invalid, if the receipt had a new signer and no gateway could list the signers
     at that moment.** The same reading found this. The client returned the error of its first check. *Fix:* the result
-    is `outcome_unknown`. The test was `TestAReceiptThatCannotBeCheckedYetLeavesDoubt`.
+    is `outcome_unknown`. The test was `TestAReceiptThatCannotBeCheckedYetHasAnUnknownOutcome`.
 54. **One server's `pruned` or `overloaded` was returned as the answer, though another server could have served the
     call.** The same reading found this. Any server's refusal counted for all servers. *Fix:* the next server is asked,
     so the call waits until its deadline if that server is paused. The test was
-    `TestGroupGetsPastAServerThatIsBusyOrHasPruned`.
+    `TestAHedgedCallGetsPastAServerThatIsBusyOrHasPruned`.
 55. **A gateway could serve a list of signers that was 20 s old, where the design allows for 10 s.** The same reading
     found this. The list's age counted from when the gateway fetched it. *Fix:* the age counts from the block of the
     record that the list comes from. The test is `TestAListIsAsOldAsItsRecord`.
