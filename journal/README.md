@@ -1,12 +1,226 @@
 # The journal
 
-One file for each decision: the problem, the options with their numbers, and what failed.
+The journal records how Keelhaul came to be as it is. Each file covers one decision: the problem and how we knew of it,
+every option with its numbers, why we chose one, and what failed, wrong guesses included. The logs of runs and of
+independent checks are in [runs/](runs).
 
-| about | entries |
+The journal is history. Each file opens by saying what was decided and whether that still holds, and after that opening,
+"now" means the time of the decision. Constants, identifiers and test names are those of that time. For the current
+version, read [the README](../README.md) and [the concepts and glossary](../docs/concepts.md).
+
+A few terms recur:
+
+- The *baseline* is commit `17f9d05`, the first that did the whole job. The *first version* is commit `670e5d2`.
+- The *floor* is a program that moves the same bytes along the same path as Keelhaul, and does no other work.
+- A *gap* is a time without any receipt. The *worst 10 s* is the p99 of a run's worst 10 s window.
+- *Stolen* or *withheld* cores are CPU time that a virtual machine's host gave to other tenants.
+- Names such as steady.json are [workloads](../docs/workloads.md). Names such as Quay and Ferrow are their chains.
+
+## Aims
+
+- [main-job.md](main-job.md): Keelhaul is judged by verified receipts a second, at a p99 under 15 ms, with no promise
+  broken.
+- [prior-designs.md](prior-designs.md): We took escrow, deterministic verdicts and signed Merkle roots from other
+  designs, and found none that makes a position durable before signing it and pays for a miss.
+
+## Promises
+
+- [receipt-format.md](receipt-format.md): A receipt is an EIP-712 promise with a Merkle proof, under one signature for
+  each batch.
+- [admission.md](admission.md): Requests are replicated first and decided after the commit, so a deposed leader has
+  nothing to undo.
+- [cutoff.md](cutoff.md): The election timeout is 120 ms and the cut-off 320 ms. The same file first chose 250 and
+  500 ms.
+- [late-entries.md](late-entries.md): An entry that commits too late is placed anew, so a stalled disk breaks no
+  promise.
+- [legs-first.md](legs-first.md): The leader sends legs to the chains before it signs, but does not wait for
+  acknowledgements.
+- [lag.md](lag.md): Lag is measured by a ping that a chain answers only once it holds its legs. cutoff.md later lowered
+  the limit.
+- [repeats.md](repeats.md): The signer caches recent Merkle trees for repeated requests. budgets.md later moved older
+  repeats off the hot path.
+- [prices.md](prices.md): The required fee rises with the cube of the excess load, which makes filling blocks expensive.
+- [budgets.md](budgets.md): Each chain has a budget for penalties, in two pools, and losses stay charged until the chain
+  is healthy.
+
+## Replication and recovery
+
+- [replication.md](replication.md): The sequencers embed etcd's Raft library, with our own storage and timers.
+- [suspect-disks.md](suspect-disks.md): A restarted replica is suspect, and does not count until the others have brought
+  it up to date.
+- [override.md](override.md): After the loss of a majority of disks, an override is encoded in the Raft term, and
+  accounts are imported from the chains.
+- [catching-up.md](catching-up.md): A replica is ready only near the leader's commit index. state-by-lifetime.md
+  replaced this file's snapshots of live state, its shortcut and its catch-up budget.
+- [state-by-lifetime.md](state-by-lifetime.md): Checkpoints are incremental, in files of our own and not in Pebble.
+- [braids.md](braids.md): Replicas are linked by striped connections of eight TLS connections, because one was too slow
+  for catching up.
+- [resends.md](resends.md): The leader drops the frames of ended sessions, and tells gateways which frames are only
+  late.
+- [outage.md](outage.md): The refused nonces and broken promises after an outage were not wrong answers, so no code
+  changed.
+
+## Speed
+
+- [batching.md](batching.md): Nodes send at once when idle, and otherwise after a short interval. wait-once.md replaced
+  the intervals, and state-by-lifetime.md the checkpoints.
+- [wait-once.md](wait-once.md): One thread polls a gateway's sockets, and the goroutine that delivers an event runs the
+  event loop.
+- [lanes.md](lanes.md): Senders are recovered and hashes computed in SIMD lanes, with our own assembly for AVX-512 and
+  AVX2.
+- [book.md](book.md): The book uses flat hash tables and prefetches its keys.
+- [chain-work.md](chain-work.md): Chains prefetch accounts and reuse memory, and the book cleans up after the receipts
+  are sent.
+- [runtime.md](runtime.md): Each node gets a share of the cores, and huge pages where they help. runtime-settings.md
+  removed this file's other settings.
+- [cold.md](cold.md): Nodes touched their memory ahead of use, because a host can take free memory back.
+  runtime-settings.md removed that.
+- [slack.md](slack.md): Messages ran on pooled coroutines, and background roles got long time slices.
+  runtime-settings.md removed both.
+- [runtime-settings.md](runtime-settings.md): Only huge pages, a heap ballast and a share of the cores gain enough to
+  stay.
+- [disk.md](disk.md): Background writes are rate-limited, and files are removed gradually. state-by-lifetime.md and
+  log-has-the-disk.md replaced much of this.
+- [reuse.md](reuse.md): Logs recycle their pruned files, which makes an fsync quicker. The gain in tail latency did not
+  repeat.
+- [log-has-the-disk.md](log-has-the-disk.md): Background writers back off when the disk is slow, and settlement writes
+  its data once.
+- [soak.md](soak.md): Long runs missed 15 ms mostly because the virtual machines slowed down. Old segments now leave the
+  page cache.
+- [bodies.md](bodies.md): Replicating digests instead of request bodies gained too little, so we removed it.
+- [scale.md](scale.md): On separate machines, the bottleneck is the leader's link to its followers. A second trial of
+  digests changed nothing.
+- [search.md](search.md): The bench starts a new network for each rate when it searches for the highest rate.
+- [idle.md](idle.md): Idle nodes tick less often, and small machines run the nodes without the race detector.
+
+## Users and operators
+
+- [subscriptions.md](subscriptions.md): Each subscriber has a cursor, and is served with pages from an oracle.
+- [limits.md](limits.md): A connection over its rate is slowed, and an address or key is refused. overload.md replaced
+  this file's shedding.
+- [overload.md](overload.md): A message is accepted only if it leaves as much capacity free as its client has waiting.
+- [public-ports.md](public-ports.md): All work on a public port runs in turns that a fair queue hands out, so reads
+  cannot stall a node.
+- [memory-allowance.md](memory-allowance.md): When client memory is full, a node evicts from the address that holds the
+  most.
+- [adding-gateways.md](adding-gateways.md): A second certificate authority lets an operator add and remove gateways at
+  run time.
+- [dashboard.md](dashboard.md): A gateway polls the nodes only while someone views the dashboard, and shares the result.
+- [wrong-answers.md](wrong-answers.md): A stale oracle answers only what cannot change, among other small fixes.
+- [operating.md](operating.md): The operator's guide worked on separate machines, but systemd and Docker were not tried.
+
+## Testing
+
+- [simulation.md](simulation.md): A seeded simulation drives the nodes' real logic, and found nine bugs in its first
+  runs.
+- [power-cuts.md](power-cuts.md): The storage code is tested on an in-memory file system that loses unsynced changes.
+- [bugs.md](bugs.md): This is the list of the bugs that tests, reviews and checks found in the first version, with their
+  fixes.
+
+## Runs and checks
+
+These files decide nothing. Later figures replace earlier ones, and [the page on performance](../docs/performance.md)
+has the current figures.
+
+- [runs/baseline.md](runs/baseline.md): The baseline, `17f9d05`, carried the load, but missed 15 ms by a factor of 20 to
+  100.
+- [runs/checks.md](runs/checks.md): The first four independent checks found nothing lost or unpaid, but some slow
+  recoveries and broken promises.
+- [runs/final.md](runs/final.md): The last check of the first version did not pass, and lists its 34 failures.
+- [runs/first-figures.md](runs/first-figures.md): The first version met 15 ms in some short runs on one machine, and
+  missed it in most soaks and on separate machines.
+- [runs/recovery-figures.md](runs/recovery-figures.md): With late entries and incremental checkpoints, stalls broke no
+  promise, and a restart took under 3 s.
+- [runs/check-of-stalls.md](runs/check-of-stalls.md): An independent check of that work found three rare ways in which
+  promises still break.
+- [runs/check-of-wake-ups.md](runs/check-of-wake-ups.md): An independent check of the poller and the event loop found
+  eight bugs, which were fixed.
+- [runs/check-of-overload-and-disk.md](runs/check-of-overload-and-disk.md): An independent check found three bugs in
+  overload and in removing gateways, which were fixed, and none in the disk code.
+- [runs/speed-figures.md](runs/speed-figures.md): The new hot path met its aims for memory and bytes written, and missed
+  those for latency and cores.
+- [runs/check-of-the-new-path.md](runs/check-of-the-new-path.md): An independent check of the new hot path did not pass.
+  Repeated requests can keep the network overloaded after a long stall, and 74 promises were given behind a missed leg.
+
+## Old words, for readers of old commits
+
+Old commits use private words that the code, the documents and the journal have since replaced. Some files of the
+journal keep an old word in their names, so that references to them stay valid.
+
+| old word | present term |
 | --- | --- |
-| Aims | [the main job and the number](main-job.md), [what was taken from other designs](prior-designs.md), [the baseline](runs/baseline.md), [the figures of the first version](runs/first-figures.md) |
-| Promises | [the receipt](receipt-format.md), [admission](admission.md), [repeated requests](repeats.md), [the cut-off](cutoff.md), [late entries](late-entries.md), [legs before signatures](legs-first.md), [detecting lag](lag.md), [prices](prices.md), [budgets for penalties](budgets.md) |
-| Replication | [the engine](replication.md), [suspect disks](suspect-disks.md), [catching up](catching-up.md), [state by its lifetime](state-by-lifetime.md), [braids](braids.md), [resent frames](resends.md), [after an outage](outage.md), [the override](override.md) |
-| Speed | [batching](batching.md), [lanes](lanes.md), [the book](book.md), [the work of a chain and of the book](chain-work.md), [waiting once](wait-once.md), [the runtime](runtime.md), [which of its settings stay](runtime-settings.md), [the final figures](runs/speed-figures.md), [cold memory](cold.md), [slack](slack.md), [the disk](disk.md), [reusing files](reuse.md), [the log has the disk](log-has-the-disk.md), [the soak](soak.md), [digests for bodies](bodies.md), [separate machines and the curve](scale.md), [searching for a rate](search.md), [an idle network](idle.md) |
-| Users and operators | [subscriptions and clients](subscriptions.md), [limits on clients](limits.md), [overload](overload.md), [turns on public ports](public-ports.md), [who gets the memory](memory-allowance.md), [the dashboard](dashboard.md), [wrong answers and small holes](wrong-answers.md), [the operator's guide](operating.md), [adding gateways](adding-gateways.md) |
-| Checks | [the simulation](simulation.md), [stalls and restarts, measured](runs/recovery-figures.md), [power cuts and stalls](power-cuts.md), [the independent check](runs/checks.md), [the last check](runs/final.md), [the check of stalls](runs/check-of-stalls.md), [the check of wake-ups](runs/check-of-wake-ups.md), [the check of overload and the disk](runs/check-of-overload-and-disk.md), [bugs](bugs.md) |
+| adoption (of accounts) | import of accounts; accounts chunk |
+| ballot | hard state |
+| beat, stand, standing | heartbeat |
+| boot | incarnation |
+| borrow, lender (on disk) | reference, source log |
+| braid, strand | striped connection, stripe |
+| breach | promise outcome |
+| bringer | the goroutine that delivers the event |
+| chores | cleanup |
+| cleared | may replicate |
+| condition (of a sequencer) | admin status |
+| court | evidence |
+| cut (in settlement) | pending block |
+| desk | action API |
+| door, room | load shedder, capacity |
+| doubt | stall, unconfirmed leg or unknown outcome |
+| errand | pending request |
+| feed | subscription, leg source or record endpoint |
+| fit | can lead |
+| fold | apply a block; replay |
+| frame (between nodes) | message envelope. A frame is now only a gateway's group of requests |
+| gate | block window (admission), port guard (rate limits) or readiness check (settlement) |
+| horizon, reach | look-back, max deadline lead |
+| keeper | block writer |
+| landing | inclusion |
+| line | recovery queue |
+| mark | commit cursor |
+| marker | recovery barrier |
+| mend | fix |
+| mesh | transport |
+| move | operator transaction |
+| order, obey | admin request, handle |
+| pace, path (in cryptography) | batch sizes, backend |
+| pass (a credential) | node token |
+| patience, rest | timeout, backoff, interval or delay |
+| point | entry ID |
+| ration | catch-up budget |
+| reign | leader state |
+| rota | endpoint pool |
+| rouse | wake |
+| ruling | block verdicts |
+| sighting | chain status (nodes) or observation (bench) |
+| spare (a file) | recycled file |
+| stands still | stalls |
+| stranger | unauthenticated client |
+| survey | poll |
+| ticket | frame ID |
+| turn (of a gateway) | poll round; batch of requests |
+| unhurried, trickle | rate-limited, paced writeback |
+| view | settlement status |
+| visit | public call on the event loop |
+| vouched | force-trusted |
+| warm | prefetch |
+| the way of a receipt | the hot path |
+
+## Old packages
+
+All these paths are under `internal/`. `chain`, `gateway`, `oracle`, `sequencer` and `settlement` kept their places.
+
+| old package | present package |
+| --- | --- |
+| `cold` | `platform/flatmap` |
+| `fair` | `platform/fairqueue` |
+| `lanes` | `platform/batchcrypto` |
+| `limit` | `platform/ratelimit` |
+| `mesh` | `platform/transport` |
+| `replog` | `platform/raftlog` |
+| `wallet` | `gateway/ethrpc` |
+| `config` | `platform/config` and `core/genesis` |
+| `accounts`, `ethtx`, `protocol`, `refusal`, `wire` | the same names under `core/` |
+| `checkpoint`, `disk`, `heap`, `jsonrpc`, `node`, `poll` | the same names under `platform/` |
+| `admin`, `admission` | the same names under `sequencer/` |
+| `ledger`, `record` | the same names under `oracle/` |
+| `dashboard`, `monitor` | the same names under `ops/` |
+| `audit`, `bench`, `demo`, `devnet`, `fuzztest`, `history`, `sim`, `workload` | the same names under `testing/` |

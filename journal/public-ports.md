@@ -39,8 +39,9 @@ Only the last option was built and measured.
   its turns took.
 - Rendering a whole block gives up its turn every millisecond. Such calls first pass through a second fair queue,
   because otherwise every call of a flood would hold a half-rendered block in memory.
-- The event loop publishes the tips of the chains, so reading a tip does not involve the loop. `/status` and `/metrics`
-  are snapshots that callers share. Other public calls on the event loop share one event in each millisecond.
+- A chain's event loop publishes the numbers of its latest and final blocks, so reading them does not involve the loop.
+  `/status` and `/metrics` are snapshots that callers share. Other public calls on the event loop share one event in
+  each millisecond.
 - On a gateway, requests for promises take no turns. The gateway's other methods do, and the gateway relays a chain's
   answer without decoding it.
 - A claim costs a signature check on every node that applies settlement blocks, and any fresh receipt was a valid claim

@@ -1,17 +1,30 @@
 # The figures of the first version
 
-This was the page on performance up to `670e5d2`. The current figures are in [performance](../../docs/performance.md).
+This file was the page on performance up to `670e5d2`, and describes the first version only. That version met the target
+for latency in some short runs on one quiet machine, and missed it in most soaks and on separate machines. The current
+figures are in [the page on performance](../../docs/performance.md).
 
-**The target is 40,000 receipts a second with a p99 under 15 ms in every 10 s window.** One machine has met it for a minute's run, while its
-host left it alone, but **in only one of three runs of the last commit**. **The half-hour soak has missed it in its last six runs, and separate machines in their last eleven.**
+**The target is 40,000 receipts a second with a p99 under 15 ms in every 10 s window.** One machine met the target in
+runs of a minute while its host left it alone, but **in only one of three runs of the last commit**. **The half-hour
+soak missed the target in its last six runs, and separate machines missed it in their last eleven.**
 
     keelhaul bench --workload workloads/NAME.json --dir D --seed N --report R
 
-For separate machines, see [bench.md](../../docs/bench.md). Unless it says otherwise, every run here had a clean audit, nothing broke, and three figures
-are for seeds 1, 2 and 3. All machines were virtual, and their hosts at times withheld many cores; the bench reports that as
-stolen CPU. **A** is a 32-core machine with AVX-512 IFMA, and **B** one with AVX2 only. Each has one disk of 300 to 450 MB/s.
-The last change to the nodes is `cbd2a79`, which [waits less for new memory](../cold.md) than `4b15a68`. That adds [braids](../braids.md) to `5c51ec9`, and [sends fewer copies](../resends.md#late-is-not-lost) to a slow leader. `5c51ec9` differs from `b18effb` only [when a gateway sends frames again](../resends.md), and that from `fffbab0` mainly in [how a follower catches up](../catching-up.md#a-window-too-small).
-Earlier commits lack the work on [collections and time slices](../slack.md).
+For separate machines, see [bench.md](../../docs/bench.md). Unless the text says otherwise, every run here had a clean
+audit and broke no promise, and three figures in a row are for seeds 1, 2 and 3. "Worst 10 s" is the p99 of the worst
+10 s window. All machines were virtual, and their hosts at times withheld many cores, which the bench reports as stolen
+CPU. **A** is a 32-core machine with AVX-512 IFMA, and **B** is one with AVX2 only. Each has one disk of 300 to
+450 MB/s.
+
+The commits differ as follows, newest first:
+
+- `cbd2a79` is the last change to the nodes. It [waits less for new memory](../cold.md) than `4b15a68`.
+- The latter commit adds [striped connections](../braids.md) to `5c51ec9`, and
+  [resends fewer frames](../resends.md#late-is-not-lost) to a slow leader.
+- `5c51ec9` differs from `b18effb` only [when a gateway sends frames again](../resends.md).
+- That earlier commit differs from `fffbab0` mainly in
+  [how a follower catches up](../catching-up.md#a-window-too-small).
+- Earlier commits lack the work on [garbage collections and time slices](../slack.md).
 
 ## steady.json on one machine
 
@@ -22,7 +35,7 @@ Earlier commits lack the work on [collections and time slices](../slack.md).
 | A on a slow day, at `9e93ca2` | 6.0, 6.0, 5.7 | 12.6, 11.9, 10.3 | 13.5, 13.0, 10.9 | 11.4, 11.3, 11.6 | 9.6 to 9.9 GiB |
 | A, at `b18effb` | 3.9, 4.0, 3.8 | 8.5, 8.3, 7.0 | **16.0**, 9.8, 8.3 | 9.2, 9.2, 9.1 | 9.5 to 9.7 GiB |
 | A, at `5c51ec9` | 4.0, 3.9, 4.0 | 7.5, 7.7, 7.6 | 9.9, **34**, 8.6 | 9.5, 9.1, 9.3 | 9.5 to 9.6 GiB |
-| A, at `4b15a68`, with slow memory. In the first, **which does not count**, it was suspended | 10.7, 7.8, 4.9 | **4,719**, **392**, **62** | **8,684**, **578**, **164** | 6.3, 10.2, 10.1 | 9.5 to 9.9 GiB |
+| A, at `4b15a68`, with slow memory. In the first, **which does not count**, the machine was suspended | 10.7, 7.8, 4.9 | **4,719**, **392**, **62** | **8,684**, **578**, **164** | 6.3, 10.2, 10.1 | 9.5 to 9.9 GiB |
 | the same again | 5.6, 6.1, 6.6 | **171**, **55**, **388** | **340**, **157**, **858** | 10.5, 10.5, 10.2 | 9.8 to 10.0 GiB |
 | A some hours later, at `4b15a68` | 4.8, 4.4, 4.4 | 11.0, 10.2, 8.5 | **48**, **54**, 10.9 | 10.1, 9.9, 9.9 | 9.6 to 9.8 GiB |
 | **A at `cbd2a79`**, run alternately with those | 4.9, 4.3, 4.4 | 10.6, 8.6, 10.5 | **21.5**, 9.9, **19.7** | 9.8, 9.7, 9.4 | 9.8 to 9.9 GiB |
@@ -31,24 +44,40 @@ Earlier commits lack the work on [collections and time slices](../slack.md).
 | B, the [baseline](baseline.md), run alternately with those | 63, 42, 22 | 446, 292, 78 | 553, 378, 84 | 18.0, 17.3, 17.7 | 7.4 to 8.0 GiB |
 | B on a busy host, at `fffbab0`, seeds 31 to 34 | 6.4, 8.1, 6.6, 9.1 | 11.7, **26**, 12.6, **29** | 12.3, **33**, 14.1, **37** | 12.4 to 12.9 | 9.5 to 9.8 GiB |
 
-At `cbd2a79` four seconds of 198 were over 15 ms. Both windows that missed hold A's [stall of every two minutes](../soak.md#a-stall-every-two-minutes), which the run that held did not meet.
+At `cbd2a79`, four seconds out of 198 had a p99 over 15 ms. Both windows that missed the target contain A's
+[stall of every two minutes](../soak.md#a-stall-every-two-minutes), and the run that met the target did not meet that
+stall.
 
-[The suspension](../soak.md#a-machine-that-is-suspended) broke 5,914 promises. After it A took 3 to 11 s to touch a new gibibyte, and the slowest seconds were those in which the heaps grow. In one pair of short runs `5c51ec9` had 276 ms and `4b15a68` 440.
-Before it, `4b15a68` had 7.5, 6.7 and 11.0 ms in its check's three windows with no fault.
+[The suspension](../soak.md#a-machine-that-is-suspended) broke 5,914 promises. After the suspension, A took 3 to 11 s to
+touch a new gibibyte, and the slowest seconds were those in which the heaps grow. In one pair of short runs, `5c51ec9`
+had 276 ms and `4b15a68` had 440 ms. Before the suspension, `4b15a68` had 7.5, 6.7 and 11.0 ms in the three windows of
+its check that had no fault.
 
-On its slow days A lost little time to its host, but the same code took 40% more CPU, and a loop over memory up to three times as long.
-B's misses had 4 to 8 cores stolen, and A's 16.0 had 4. We did not trace A's 34 ms, which had under half of one; that machine's [disk slowed down by itself](../soak.md#a-disk-that-slows-down) at times. The median time to the seal was 1,671 to 1,675 ms.
-The generator took 3 to 4 more cores. Its own delay is part of every figure, and is reported apart.
+On its slow days, A lost little time to its host, but the same code took 40% more CPU, and a loop over memory took up to
+three times as long. In B's misses, 4 to 8 cores were stolen, and in A's run with 16.0 ms, 4 cores were stolen. We did
+not trace A's 34 ms, in which under half of one core was stolen, but that machine's
+[disk slowed down by itself](../soak.md#a-disk-that-slows-down) at times. The median time to the seal was 1,671 to
+1,675 ms. The load generator took 3 to 4 more cores. Its own delay is part of every figure, and is also reported
+separately.
 
-**hot-blocks.json**, on A at `5c51ec9`: p99 6.1, 7.3 and 9.4 ms; 5.5, 6.6 and 6.9 for the refusals alone; worst windows 7.5, 9.1 and 11.9.
-On B: **72**, 8.3 and 8.1; **30**, 8.1 and 8.0; **97**, 8.7 and 8.3. The first lost 13 cores to its host. At `4b15a68`, on A with slow memory, the worst windows were **662, 596 and 860**.
-At `cbd2a79` p99 was 7.6, 9.0 and 10.1, and 8.2, 9.0 and 11.7 for the refusals alone; the worst windows, each with that stall, were **20.1**, 13.5 and **18.2**.
+**hot-blocks.json.** On A at `5c51ec9`, the p99 was 6.1, 7.3 and 9.4 ms. For the refusals alone it was 5.5, 6.6 and
+6.9 ms, and in the worst windows 7.5, 9.1 and 11.9 ms. On B, the p99 was **72**, 8.3 and 8.1 ms, for the refusals
+**30**, 8.1 and 8.0 ms, and in the worst windows **97**, 8.7 and 8.3 ms. B's first run lost 13 cores to its host. At
+`4b15a68`, on A with slow memory, the worst windows had **662, 596 and 860** ms. At `cbd2a79`, the p99 was 7.6, 9.0 and
+10.1 ms, and 8.2, 9.0 and 11.7 ms for the refusals alone. The worst windows, each of which contained the machine's
+stall, had **20.1**, 13.5 and **18.2** ms.
 
-**double.json**, 80,000 a second. On A at `596e817` all were served, with 15 cores, but the worst windows were **30, 36 and 20 ms**. One run at `71e02e2` had 7.9, with 12.7 cores
-for the same work; we have not shown whether the machine or the code made that difference. B is short of cores at that rate: **48 and 1,018 ms** in two runs, the second with 0.9% refused, **94** at `0a3b4de`, **35** at `9e93ca2` and **138** at `5c51ec9`. A with slow memory had **852** at `4b15a68`, and **126** at `cbd2a79`, with all served on 14.2 cores.
-Six runs at `b18effb` had **65 to 1,671**. In the worst, with 7.6 cores stolen, there was no receipt for 1.6 s, and **578 promises broke with no fault**. They were paid; we did not keep the logs.
+**double.json**, at 80,000 requests a second. On A at `596e817`, all requests were served with 15 cores, but the worst
+windows had **30, 36 and 20 ms**. One run at `71e02e2` had 7.9 ms, with 12.7 cores for the same work, and we have not
+shown whether the machine or the code made that difference. B is short of cores at that rate. It had **48 and 1,018 ms**
+in two runs, the second with 0.9% refused. B also had **94** ms at `0a3b4de`, **35** ms at `9e93ca2` and **138** ms at
+`5c51ec9`. A with slow memory had **852** ms at `4b15a68`, and **126** ms at `cbd2a79`, where all requests were served
+on 14.2 cores. Six runs at `b18effb` had **65 to 1,671** ms. In the worst of those, with 7.6 cores stolen, there was no
+receipt for 1.6 s, and **578 promises broke with no injected fault**. Their penalties were paid, and we did not keep the
+logs.
 
-**On a starved machine** none of this holds. [One series on B](final.md#every-failure-seen), at `596e817`, lost 4 to 21 cores to its host, and had medians of 23 ms and far more.
+**On a machine that is starved of cores**, none of this holds. [One series on B](final.md#every-failure-seen), at
+`596e817`, lost 4 to 21 cores to its host, and had medians of 23 ms and far more.
 
 ## soak.json
 
@@ -68,8 +97,11 @@ Six runs at `b18effb` had **65 to 1,671**. In the worst, with 7.6 cores stolen, 
 | `4b15a68`, seed 1, likewise, and with up to 9.9 cores stolen | 5.8 | **56** | **834** | 1,239 of 1,806 |
 | `cbd2a79`, seed 1, likewise, and with up to 6.8 cores stolen | 4.8 | **117** | **741** | 1,413 of 1,806 |
 
-Each run made about 72.1 million promises, with none unanswered. Only the last broke any: **591, when its disk stood still for 0.54 s**; they were paid. Only the last four refused any: 434, 14,651, 53,249 and 13,693. In the last seven the nodes took 8.9 to 11.3 cores and under 16 GiB, beside some 23 GiB of page cache.
-In the first two the machine [slowed down by itself](../soak.md), once the nodes' files had filled 35 GiB of that cache.
+Each run made about 72.1 million promises, and left no request unanswered. Only the last run broke any promises: **591,
+when its disk stalled for 0.54 s**. Their penalties were paid. Only the last four runs refused any requests: 434,
+14,651, 53,249 and 13,693. In the last seven runs, the nodes took 8.9 to 11.3 cores and under 16 GiB, beside some 23 GiB
+of page cache. In the first two runs, the machine [slowed down by itself](../soak.md) once the nodes' files had filled
+35 GiB of the page cache.
 
 | largest node | sequencer | chain | settlement | oracle | gateway |
 | --- | --- | --- | --- | --- | --- |
@@ -85,26 +117,39 @@ In the first two the machine [slowed down by itself](../soak.md), once the nodes
 | the same at the baseline, on B | 81 to 265 | 439, 387, 398 | 422, 267, 259 | |
 | until p99 is under 15 ms, s | 0.03 to 0.97 | 1.0 | 1.15 | 0.3 |
 
-About 108,000 promises were outstanding at the first kill, and every request got its receipt. Of the seconds away from faults, **one in the three runs was over 15 ms**: 18, as the isolated leader came back.
-On B the recoveries were the same, but **9, 3 and 0** such seconds were over, at up to 57 ms. Run alternately there, `5ba90d7` and `b18effb` each **missed the 2 s** on seed 1, with 12 and 6 cores stolen; on the other seeds both recovered within 1.15 s.
-At `4b15a68`, on A with slow memory, the gaps were 21 to 266 ms and nothing broke, but **five recoveries of 18 took 3 to 7 s**, and a third of all seconds were over 15 ms.
-At `cbd2a79` a kill cost 22 to 43 ms and the pause or isolation at most 264. All 18 recoveries took at most 1.15 s, and nothing broke. But **1, 5 and 3** seconds away from faults were over 15 ms: one in each run at the machine's stall, and the others at up to 21.
-[Shorter timeouts](../cutoff.md) are two settings.
+About 108,000 promises were open at the first kill, and every request got its receipt. Of the seconds that were not near
+a fault, **one in the three runs had a p99 over 15 ms**. That second had 18 ms, and came as the isolated leader
+returned. On B the recoveries were the same, but **9, 3 and 0** such seconds were over the target, at up to 57 ms. When
+`5ba90d7` and `b18effb` ran alternately on B, each **missed the limit of 2 s for recovery** on seed 1, with 12 and 6
+cores stolen. On the other seeds, both recovered within 1.15 s.
 
-**lag.json**, on B at `5c51ec9`, seed 1. The 4 s lag broke 5,166 legs on Quay, all promised as it began, and paid within 0.9 s of their seals (2.7 in an earlier run). The halted
-chain broke 13,137, paid at their deadlines. The 250 ms lag broke none.
+At `4b15a68`, on A with slow memory, the gaps were 21 to 266 ms and no promise broke. But **five recoveries out of 18
+took 3 to 7 s**, and a third of all seconds were over 15 ms. At `cbd2a79`, a kill caused a gap of 22 to 43 ms, and the
+pause or the isolation at most 264 ms. All 18 recoveries took at most 1.15 s, and no promise broke. But **1, 5 and 3**
+seconds that were not near a fault were over 15 ms. One in each run came at the machine's stall, and the others had up
+to 21 ms. [Shorter timeouts](../cutoff.md) need only two settings.
 
-**disks.json**, likewise. No fault of one node made a gap over 52 ms. When all three sequencers were killed, service resumed after 7.6 s (11.4 at `1d26c9f`); 344
-promises broke and were paid. [Rebuilding a sequencer](../catching-up.md) took 8 s on separate machines at `4b15a68`, and a restart on its own disk up to 18, or **30 when the follower that it copied from lost power**.
+**lag.json** ran on B at `5c51ec9`, with seed 1. The lag of 4 s broke 5,166 legs on the chain Quay. All of them were
+promised as the lag began, and their penalties were paid within 0.9 s of their seals (2.7 s in an earlier run). The
+halted chain broke 13,137, which were paid at their deadlines. The lag of 250 ms broke none.
 
-**overload.json**, 100,000 a second. At `5c51ec9` B refused 2.8%, at p99 162 ms; at `9e93ca2` it served all, at 71. At `2e09dcf`, on A, with the three sequencers confined to two cores in all, about half were served. Refusals had a p50 under 1 ms and a p99 of
-8, 9 and 29. On separate machines with disks held to 24 MiB/s, one run, 40,000 a second were served. Either way the first three seconds' requests waited up to 3 or 4 s;
-there was no election, and no node passed 1.5 GiB.
+**disks.json** ran under the same conditions. No fault of a single node caused a gap over 52 ms. When all three
+sequencers were killed, service resumed after 7.6 s (11.4 s at `1d26c9f`), and 344 promises broke and were paid.
+[Rebuilding a sequencer](../catching-up.md) took 8 s on separate machines at `4b15a68`. A restart on its own disk took
+up to 18 s, or **30 s when the follower from which it was copying lost power**.
+
+**overload.json** offers 100,000 requests a second. At `5c51ec9`, B refused 2.8% of them, with a p99 of 162 ms. At
+`9e93ca2`, B served all, with a p99 of 71 ms. At `2e09dcf`, on A with the three sequencers confined to two cores in all,
+about half were served. Refusals there had a p50 under 1 ms and a p99 of 8, 9 and 29 ms. In one run on separate
+machines, with disks limited to 24 MiB/s, 40,000 a second were served. In both of those setups, the requests of the
+first three seconds waited up to 3 or 4 s. There was no election, and no node exceeded 1.5 GiB.
 
 ## Separate machines
 
-8-core machines: one for each sequencer and gateway, three for the other nodes, and two to eight for the load. An fsync took 0.35 to 1.2 ms at the median, and a disk wrote 270 to 510 MB/s.
-The network goes through tunnels that use the machines' cores. A receipt needs three round trips; the table has that of a bare TCP echo beside the load.
+These runs used 8-core machines: one for each sequencer and gateway, three for the other nodes, and two to eight for the
+load. An fsync took 0.35 to 1.2 ms at the median, and a disk wrote 270 to 510 MB/s. The network goes through tunnels
+that use the machines' own cores. A receipt needs three round trips, and the table gives the round trip of a bare TCP
+echo that ran beside the load.
 
 | steady.json | round trip, ms: p50; p99 | p50, ms | p99, ms | worst 10 s, ms |
 | --- | --- | --- | --- | --- |
@@ -121,31 +166,40 @@ The network goes through tunnels that use the machines' cores. A receipt needs t
 | `06d457e`, four gateways, seed 1. With each generator on its gateway's machine, p99 was the same | 2.0; 5.9 | 11.5 | **23** | **25** |
 | `b18effb`, four gateways; in each run some machine lost 1.5 to 2 cores | 1.2; 2.7 to 5.0 | 10.6, 8.6, 9.3 | **37**, **23**, **29** | **58**, **31**, **41** |
 
-At `0a3b4de` the worst machine of each set lost about a core to its host. We did not trace the 645 and 891 ms, which were not in replication or the fsync.
-On the twelve machines of an earlier [check](final.md), which lost far less, the same commit had a p99 of 13.3 ms over 230 s, faults included.
+At `0a3b4de`, the worst machine of each set lost about a core to its host. We did not trace the 645 and 891 ms, which
+were not spent in replication or the fsync. On the twelve machines of an earlier [check](final.md), which lost far less,
+the same commit had a p99 of 13.3 ms over 230 s, faults included.
 
-A probed build just before `fffbab0` had p99 13.0 on the machines of its rows. Other rows are other sets of machines. Of eleven earlier runs, three held 15 ms in every window; of five trials at `71e02e2`, two did. The two that held each process to four cores were among the misses.
+A build with probes, from just before `fffbab0`, had a p99 of 13.0 ms on the machines of that commit's rows. The other
+rows come from other sets of machines. Of eleven earlier runs, three stayed under 15 ms in every window, and of five
+trials at `71e02e2`, two did. The two trials that limited each process to four cores were among the misses.
 
-**Distance between replicas**, on the machines of the row for `596e817`, for 25 s a run. The network's own round trip was near 2 ms already, so asking for that added nothing. A round trip is paid once.
+**Distance between replicas.** These runs took 25 s each, on the machines of the row for `596e817`. The network's own
+round trip was already near 2 ms, so asking for that round trip added no delay. A receipt pays for the round trip
+between replicas once.
 
 | round trip asked for | replication at p50, ms | p50, ms | p99, ms |
 | --- | --- | --- | --- |
 | 2 ms | 2.0, 2.2, 2.0 | 7.7, 8.2, 6.6 | 16.0, 17.4, 13.4 |
 | 10 ms | 9.2, 10.9, 9.2 | 15.5, 18.1, 16.2 | 27.9, 38.0, 29.6 |
 
-On a test network, `POST /fault` `{"delay":"sequencer","ms":N}` adds such a delay each way, but its timers overshoot by about a millisecond.
+On a test network, `POST /fault` with `{"delay":"sequencer","ms":N}` adds such a delay in each direction, but its timers
+overshoot by about a millisecond.
 
-**Latency against load**, with `--rate N` and steady.json's traffic for 20 to 60 s; one run each, and the middle of three with eight gateways.
-These and the table below are from `2e09dcf` and before.
+**Latency against load.** These runs used `--rate N` and steady.json's traffic for 20 to 60 s. Each point is one run,
+except that the point with eight gateways is the middle one of three runs. These figures and the table below are from
+`2e09dcf` and earlier commits.
 
 ![p99 against rate, for 1 to 16 gateways](first-scaling.svg)
 
-The highest rate that held 15 ms was 20,000 with one gateway, 40,000 with two and 60,000 with four. Eight missed at 80,000 (15.3, 22.0 and 33.7 ms) and sixteen at
-120,000. At `71e02e2`, on machines with a longer round trip (1.3 to 2.2 ms), **no rate held**: 60,000 came nearest, at 16.6 ms with four
-gateways and 16.9 with eight, and one gateway had 45 at 20,000. Sixteen were not tried below 120,000.
+The highest rate that stayed under 15 ms was 20,000 a second with one gateway, 40,000 with two and 60,000 with four.
+Eight gateways missed the target at 80,000 (15.3, 22.0 and 33.7 ms), and sixteen missed it at 120,000. At `71e02e2`, on
+machines with a longer round trip (1.3 to 2.2 ms), **no rate met the target**. 60,000 came nearest, at 16.6 ms with four
+gateways and 16.9 ms with eight, and one gateway had 45 ms at 20,000. We did not try sixteen gateways below 120,000.
 
-**200,000 a second, for 30 million accounts on 100,000 connections, were all served for 20 s, at p50 28 ms and p99 150**, with
-`checkpoint_mib = 16384`. Beyond 60,000 the time is in replication and the links to the leader, and not in its cores; [ordering digests](../bodies.md) did not mend that.
+**200,000 requests a second, for 30 million accounts on 100,000 connections, were all served for 20 s, with a p50 of
+28 ms and a p99 of 150 ms.** That run had `checkpoint_mib = 16384`. Beyond 60,000 a second, the time goes on replication
+and on the links to the leader, and not on the leader's cores. [Ordering digests](../bodies.md) did not fix that.
 
 | the busiest node: cores; MB/s out, in, to disk | gateway | sequencer | chain | settlement |
 | --- | --- | --- | --- | --- |
@@ -159,14 +213,21 @@ gateways and 16.9 with eight, and one gateway had 45 at 20,000. Sixteen were not
 
 ## Sizing a network
 
-For each 40,000 requests a second of this mix:
+For each 40,000 requests a second of this mix, the first version needed the following:
 
-- **Gateways:** one for each 10,000 to 20,000, with 4 cores and 2 GiB. A receipt is larger than its request, so the link out fills first.
-- **Sequencers:** 4 cores, 4 GiB, 6 GiB of disk that takes 70 MB/s beside a quick fsync, and 80 MB/s out. Keep them within 2 ms of each other, with 100 MB/s between any two for catching up.
-  Above 40,000, raise `checkpoint_mib`, the memory and the disk in proportion.
-- **Chains, settlement, oracles:** 1 core and 1 GiB each, and `retain_mib` of disk plus a fifth. Without AVX-512, chains take nearly twice the CPU.
-- On eight cores or more, the nodes of a network whose gas limits add up to 7.5 billion a second [touch their working memory at their start](../cold.md): 1.25 GiB for a sequencer, 1 for a gateway and 0.25 for the others.
+- **Gateways:** one for each 10,000 to 20,000 requests a second, with 4 cores and 2 GiB. A receipt is larger than its
+  request, so the outgoing link fills first.
+- **Sequencers:** 4 cores, 4 GiB of memory, 6 GiB of disk that can write 70 MB/s and still fsync quickly, and 80 MB/s of
+  outgoing bandwidth. Keep the sequencers within 2 ms of each other, with 100 MB/s between any two for catching up.
+  Above 40,000 a second, raise `checkpoint_mib`, the memory and the disk in proportion.
+- **Chains, settlement and oracles:** 1 core and 1 GiB each, and `retain_mib` of disk plus a fifth. Without AVX-512,
+  chains take nearly twice the CPU.
+- On a machine with eight cores or more, the nodes [touch their working memory when they start](../cold.md) if the
+  network's gas limits add up to 7.5 billion a second. A sequencer touches 1.25 GiB, a gateway 1 GiB and each other node
+  0.25 GiB.
 - Cores and memory that are not shared with other tenants matter more than any of this.
 
-The journal has the bottlenecks in turn: [batching](../batching.md), [lanes](../lanes.md), [the runtime](../runtime.md), [cold memory](../cold.md),
-[the book](../book.md), [the disk](../disk.md), [reuse](../reuse.md), [the soak](../soak.md), [slack](../slack.md), [bodies](../bodies.md) and [braids](../braids.md).
+The journal describes the bottlenecks in the order in which we met them: [batching](../batching.md),
+[cryptography](../lanes.md), [the runtime](../runtime.md), [cold memory](../cold.md), [the book](../book.md),
+[the disk](../disk.md), [reusing files](../reuse.md), [the soak](../soak.md), [slack](../slack.md),
+[digests instead of bodies](../bodies.md) and [striped connections](../braids.md).

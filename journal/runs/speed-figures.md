@@ -1,8 +1,12 @@
-# The figures after the request path was rewritten
+# The figures after the hot path was rewritten
 
-This file has every final run of the work described in [wait-once.md](../wait-once.md), [log-has-the-disk.md](../log-has-the-disk.md),
-[chain-work.md](../chain-work.md), [lanes.md](../lanes.md) and [runtime-settings.md](../runtime-settings.md). "The result" is `3b1831c`.
-The *floor* is a program that moves the same bytes along the same path, and does no work.
+This file has every final run of the work described in [wait-once.md](../wait-once.md),
+[log-has-the-disk.md](../log-has-the-disk.md), [chain-work.md](../chain-work.md), [lanes.md](../lanes.md) and
+[runtime-settings.md](../runtime-settings.md). The work met its aims for memory, for bytes written and for the soak. It
+missed its aims for latency against the floor, for cores and for double the load.
+
+"The result" is commit `3b1831c`, and `670e5d2` is the first version. The *floor* is a program that moves the same bytes
+along the same path, and does no other work.
 
 | | wanted | `670e5d2` | the result | |
 | --- | --- | --- | --- | --- |
@@ -15,10 +19,11 @@ The *floor* is a program that moves the same bytes along the same path, and does
 | double.json, p99 | 15 ms | 79 | 26 | **missed** |
 | soak.json, p99 | 15 ms | not run again | 11.5 | met |
 
-## Three versions in turn
+## Three versions, run alternately
 
-The machine was a 32-core AMD EPYC with AVX2 but no AVX-512, and with steady memory. Each round ran in the order of the table.
-In round 1 the host withheld up to 12 cores. Every run served all requests, broke no promise and had a clean audit.
+The machine was a 32-core AMD EPYC with AVX2 but no AVX-512, whose host does not take memory back. Each round ran in the
+order of the table. In round 1 the host withheld up to 12 cores. Every run served all requests, broke no promise and had
+a clean audit.
 
 | rounds 1, 2, 3 | seeds | p50, ms | p99, ms | worst 10 s | the nodes' cores | MiB | bytes a receipt |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -32,31 +37,38 @@ In round 1 the host withheld up to 12 cores. Every run served all requests, brok
 
 In the two quiet rounds of steady.json, the median fell by only 12 to 15%, and **the p99 did not clearly fall at all**.
 
-**The ratio depends on the processor**, because the floor does no work. The work was done on a machine with AVX-512 (Zen 5), where short runs
-before the last changes had a median of 2.3 to 2.7 ms beside the floor's 1.2 to 1.9, and took 7.2 cores against 9.9. That machine was not available for the final runs.
-The soak below, on a Xeon with AVX-512, had 2.0 times the floor's median and 1.3 times its p99.
+**The ratio to the floor depends on the processor**, because the floor does no computation. We did the work on a machine
+with AVX-512 (Zen 5). There, short runs before the last changes had a median of 2.3 to 2.7 ms, against the floor's 1.2
+to 1.9 ms, and took 7.2 cores, against 9.9 before the work. That machine was not available for the final runs. The soak
+below, on a Xeon with AVX-512, had 2.0 times the floor's median and 1.3 times the floor's p99.
 
 ## Why the ratios are missed
 
-- **Recovery of senders without AVX-512.** A request waited 0.8 ms for it on the EPYC, and gateways and chains took 6.4 cores there against 3.3 on the Zen 5.
-  We rewrote the AVX2 formulas, which are now at 1.6 times their [roofline](../lanes.md). That halves a pass of three or four signatures, but whole runs show no gain beyond their noise.
-- **The leader's event loop.** On the Xeon it is busy 72% of the time at 40,000 a second, so each message waits for it. It spends 0.21 cores on proposing,
-  0.18 on deciding, 0.14 on sending legs and 0.07 on cleanup. Longer spacings between entries and between a gateway's reads [gained nothing](../runtime-settings.md), nor did [shorter ones](../scale.md).
+- **Recovering senders is slow without AVX-512.** On the EPYC a request waited 0.8 ms for that step, and gateways and
+  chains took 6.4 cores, against 3.3 on the Zen 5. We rewrote the AVX2 formulas, which now take 1.6 times their
+  [roofline](../lanes.md). That halves the time for a pass of three or four signatures, but whole runs show no gain
+  beyond their noise.
+- **The leader's event loop is busy.** On the Xeon the loop is busy 72% of the time at 40,000 requests a second, so each
+  message has to wait for it. The loop spends 0.21 cores on proposing, 0.18 on deciding, 0.14 on sending legs and 0.07
+  on cleanup. Longer intervals between entries and between a gateway's poll rounds
+  [gained nothing](../runtime-settings.md), and neither did [shorter intervals](../scale.md).
 
 ## Why double.json is missed
 
-At 80,000 a second the leader's loop is busy for 70 to 80% of the time. The load and the nodes
-together take 20 of the 32 virtual cores. A trial build on the Xeon took time stamps at each step of an entry. No single step is the wall; every wait for a loop grows:
+At 80,000 requests a second, the leader's event loop is busy for 70 to 80% of the time. The load generator and the nodes
+together take 20 of the 32 virtual cores. A trial build on the Xeon took time stamps at each step of an entry. No single
+step is the bottleneck, but every wait for an event loop grows:
 
 | ms after the leader sends an entry | p50 | p99 |
 | --- | --- | --- |
 | the first follower has read it | 0.7 | 8.5 |
-| it has synced it | 2.4 | 18.1 |
-| it has sent its acknowledgement | 2.9 | 26.4 |
-| the leader's loop has that | 4.2 | 31.0 |
+| that follower has synced it | 2.4 | 18.1 |
+| that follower has sent its acknowledgement | 2.9 | 26.4 |
+| the leader's event loop has the acknowledgement | 4.2 | 31.0 |
 | the leader has applied the entry | 5.7 | 48.6 |
 
-These remedies were tried there, each by itself, in runs of 14 to 17 s. That machine's speed varies much: the unchanged code had a p50 of 10 to 22 ms and a p99 of 27 to 199 ms.
+We tried the following remedies on the Xeon, each by itself, in runs of 14 to 17 s. That machine's speed varies much:
+the unchanged code had a p50 of 10 to 22 ms and a p99 of 27 to 199 ms.
 
 | remedy | p50, ms | p99, ms | verdict |
 | --- | --- | --- | --- |
@@ -69,14 +81,17 @@ These remedies were tried there, each by itself, in runs of 14 to 17 s. That mac
 | Apply up to 32 KiB | 14.9, 14.5 | 119, 81 | No gain. |
 | The same, with entries of at most 48 KiB and 64 in flight | 30.3, 24.1 | 156, 111 | Worse: more entries cost more messages. |
 
-**Wrong guesses.** A p99 of replication near 48 ms in four runs looked like TCP's delayed acknowledgement, and then like BBR's probing. The time stamps showed neither.
+**Wrong guesses.** In four runs the p99 of replication was near 48 ms. That looked like TCP's delayed acknowledgement,
+and then like BBR's probing. The time stamps showed neither.
 
-**Not built.** Parsing an entry while it is being synced would take 0.06 cores off the leader's loop, and sending legs from another thread 0.14.
-The second brings back a wake-up that [was removed](../wait-once.md) for the sake of 40,000 a second.
+**Not built.** Parsing an entry while it is being synced would take 0.06 cores off the leader's event loop, and sending
+legs from another thread would take off 0.14 cores. The second change would bring back a wake-up that
+[we removed](../wait-once.md) for the sake of latency at 40,000 a second.
 
 ## The soak
 
-One run of soak.json, seed 373728540, on a 32-core Xeon whose host takes back free memory. All 72,005,003 requests got receipts. Nothing broke, there was no election, and the audit was clean.
+We ran soak.json once, with seed 373728540, on a 32-core Xeon whose host takes back free memory. All 72,005,003 requests
+got receipts. No promise broke, there was no election, and the audit was clean.
 
 | | p50, ms | p99, ms | worst 10 s, ms |
 | --- | --- | --- | --- |
@@ -84,16 +99,21 @@ One run of soak.json, seed 373728540, on a 32-core Xeon whose host takes back fr
 | the soak | 4.33 | 11.5 | **85.8** |
 | the floor, 30 s after | 1.99 | 8.06 | 9.3 |
 
-The slowest second of every other minute had a p99 of 58 to 157 ms. That is the period of this kind of machine's [own stall](../soak.md#a-stall-every-two-minutes); the floor's short runs met none.
-In the minutes between, the slowest second had 14 to 61 ms. The longest gap between receipts was 113 ms.
+The slowest second of every other minute had a p99 of 58 to 157 ms. That matches the period of the
+[stall that this kind of machine has by itself](../soak.md#a-stall-every-two-minutes), and the floor's short runs met no
+such stall. In the minutes between, the slowest second had a p99 of 14 to 61 ms. The longest gap between receipts was
+113 ms.
 
-The nodes took 9.3 cores. Their peaks added up to **6.7 GiB**, which is more than in one minute, since the accounts and the chains' indexes fill up.
-The largest sequencer had 898 MiB, chain 403, settlement member 295, gateway 287 and oracle 241. On disk a sequencer had 1,238 MiB, a chain 2,798 and an oracle 2,855.
-The bench reported 5,273 MiB for a settlement member, because it counted each hard link as a file; that is now fixed. By the space that the file system lost, a member took at most about 3,500.
+The nodes took 9.3 cores. Their peak memory added up to **6.7 GiB**. That is more than in a run of one minute, because
+the accounts and the chains' indexes fill up. The largest sequencer had 898 MiB, the largest chain 403, settlement
+member 295, gateway 287 and oracle 241. On disk, a sequencer had 1,238 MiB, a chain 2,798 and an oracle 2,855. The bench
+reported 5,273 MiB for a settlement member, because it counted each hard link as a separate file; that is now fixed.
+Judging by the free space that the file system lost, a member took at most about 3,500 MiB.
 
 ## Restarts and failovers
 
-restarts.json ran on the EPYC at `21a1d04`, which has the new heap. All audits were clean, and each broken promise was paid.
+restarts.json ran on the EPYC at `21a1d04`, which has the new settings for the heap. All audits were clean, and the
+penalty of each broken promise was paid.
 
 | seed | most cores withheld | own disk, ready in | empty disk | all three, ready in | broken |
 | --- | --- | --- | --- | --- | --- |
@@ -101,15 +121,20 @@ restarts.json ran on the EPYC at `21a1d04`, which has the new heap. All audits w
 | 313911576 | 15.9 | 1.4 s | 3.6 s | 1.1 s | 136 |
 | 289817210 | 1.9 | 1.3 s | 4.1 s | 1.0 s | 62 |
 
-The limits are 3 s, 6 s and 3 s. In the first run the host withheld so much that 402,089 requests were refused as `overloaded`, and the bench gave up on 38,851.
+The limits for the three times are 3 s, 6 s and 3 s. In the first run the host withheld so many cores that 402,089
+requests were refused as `overloaded`, and the bench gave up on 38,851.
 
-The result ran failover.json once (seed 556566649). A killed leader cost gaps of 25 to 31 ms, a silent one 137 and 140 ms, and nothing broke.
-It ran stalls.json once (seed 751317794). Receipts came again within 152 ms of each stall's end, and nothing broke.
+The result ran failover.json once (seed 556566649). A killed leader caused gaps of 25 to 31 ms, a silent leader caused
+gaps of 137 and 140 ms, and no promise broke. The result also ran stalls.json once (seed 751317794). Receipts came again
+within 152 ms of the end of each stall, and no promise broke.
 
 ## What removing the touching of pages costs
 
-On the Xeon, the first use of a page is slow. One run of steady.json each, with compilers running beside them, had a p99 of 13.2 ms with the touching and 20.4 ms without.
-A profile at 80,000 a second showed page faults of 16 ms on the leader's loop. In the soak, the median second had a p99 of 12.9 ms in the first minute, and of 9 to 10 ms in the next ones.
-So on such a host a new network is slower until its heaps have grown.
+On the Xeon, the first use of a page is slow. We ran steady.json once with the touching and once without it, with
+compilers running beside both runs. The p99 was 13.2 ms with the touching and 20.4 ms without it. A profile at 80,000
+requests a second showed page faults of 16 ms on the leader's event loop. In the soak, the median second had a p99 of
+12.9 ms in the first minute, and of 9 to 10 ms in the following minutes. So on such a host, a new network is slower
+until its heaps have grown.
 
-An idle network now holds 640 MiB, with the shared program counted in each of its 17 processes, and 2 MB of disk.
+An idle network now holds 640 MiB of memory, if the shared executable is counted in each of its 17 processes, and 2 MB
+of disk.

@@ -1,109 +1,0 @@
-# The check of the new path
-
-An independent check of `3b1831c`, by someone who wrote none of the code. Since [the check of stalls](check-of-stalls.md), [the path of a request](wait-once.md),
-[the log's files](log-has-the-disk.md) and [overload](overload.md) have changed, gateways can be added and removed, and senders can be recovered with AVX2.
-
-**In 40 million promises, nothing was lost, given twice or left unpaid. But the check has not passed.**
-After a long stall or outage, repeated requests can keep the network overloaded (failure 1), and the audit found one of its rules broken (failure 2).
-
-## The runs
-
-Fourteen 8-core virtual machines ran steady.json's 40,000 requests a second, and the recorder `e2e/check` with up to 1,000 more.
-The nodes lay as in [the earlier schedules](../e2e/check/schedules/machines), and four machines made the load. A *back machine* has two chains, a settlement member and perhaps an oracle.
-AVX-512 was turned off on `gateway-2`, `sequencer-2` and the second back machine, so they used AVX2 beside the others.
-The clocks were set before each run, and ended within 9 ms of each other. The hosts were busy: they withheld up to 4.4 cores of a load generator.
-
-A *loss* is a loss of power, which drops unsynced writes. Where sequencers were lost together, SIGSTOP fixed the moment, and the loss followed within 2 s, or 5 s for all nine machines.
-Each schedule was fixed before its run and played once. R and S were added after N, to isolate failure 1. Times are seconds from the load's start.
-
-| run, seed | faults | promises | broken and paid |
-| --- | --- | --- | --- |
-| M, 7401 | One sequencer at a time. The leader is killed three times, and paused for 0.09, 0.13, 0.3, 2 and 3 s. It is cut off, not heard, and deaf, for 5 s each. Its disk is held to 6 MiB/s. Loss of the leader, and of a follower. A gateway is added, and one is stopped during a failover and removed. Another is killed during a pause. | 7,269,972 | 0 |
-| N, 7402 | Loss of all sequencers five times: in the log's first lap (9.4), later (48.9, 172.8), in a stall (66.5), and on disks of 25 MiB/s (106.3). Loss of two (124.6). All are killed (140.1). Their disks stall for 2.5 s (25.2), freeze for 5 s (33.7), and take 10 operations a second for 6 s (81.6). A follower is emptied (153). | 6,254,894 | 5,297 |
-| O, 7403 | Loss of each back machine, the third after 9 s at 6 MiB/s (66.8). One is cut off for 5 s. Loss of two, of all three, and of all nine machines. A chain lags by 3 s. | 6,255,101 | 17,498 |
-| P, 7404 | With `retain_mib` 64 and `claimWindow` 10. Loss of a back machine, of one at 6 MiB/s, of one with the leader, of all three, and of all nine machines. A member is emptied. | 6,560,746 | 0 |
-| Q, 7405 | 120,000 a second, with blocks three times as large. For 40 s each sequencer has a third of a core, and for 30 s each gateway has half of one. In each period the leader is killed, and the next one is paused for 2 s. | 4,353,804 | 0 |
-| R, 7406 | All sequencers' disks freeze for 5 s (15.7), and stall for 8 s (70.3). | 4,746,840 | 0 |
-| S, 7407 | All sequencers are killed 2.3 s into a stall (42.3), and stay down for 3.5 s. Their disks stall for 6 s (57). | 4,710,652 | 736 |
-
-## What is promised
-
-These are the promises of the brief, the README and [the guarantees](../docs/guarantees.md). *Both* means the load's audit and the recorder.
-
-| promise | test | result |
-| --- | --- | --- |
-| Every receipt is honored, or paid in full and once. One missed leg breaks the whole bundle | both, all runs | held |
-| A receipt verifies, with the stated penalty. Invalid requests get none | both, all runs | held, also with AVX2 |
-| Promise order. No position or sequence number is given twice. Epochs are fenced | both, all runs | held |
-| Nothing is signed before it is durable | both; the losses in M to P | held |
-| The same request gets the same promise for 60 s | both | held: 1,388 to 3,495 repeats spanned each death in N and S. But some had to ask up to eight times (failure 1) |
-| Nothing is overcommitted. A refusal leaves no trace. The pending nonce counts every promise | both, all runs | held |
-| A sender behind a missed leg cannot buy sure penalties | audit | **failed in O, 74 times** (failure 2) |
-| Oracles and a replay reach the same verdicts | both; `keelhaul replay` on each member's disk after each run | held in 21 replays, of which 18 began at the genesis |
-| What is final never changes. Collateral is conserved | both, all runs | held |
-| A failover takes at most 3 s. One sequencer's loss breaks nothing, with a gap of at most 500 ms | both; M, Q | held: 285 ms, and 475 ms in overload |
-| A stall of all disks breaks nothing, and receipts come within 1 s of its end | both; N, R, S | held: the first came within 0.4 s. **Full service did not always follow** (failure 1) |
-| When all sequencers die, receipts that clients held are kept | recorder's `--deaths`; the audit's first receipt of each group of misses; N, S | held in eight deaths. No loss of all nine machines broke anything |
-| Service is back 3 s after all sequencers start | both; N, S | held: at most 2.5 s. After the loss of all nine machines it waited for settlement (miss 5) |
-| Overload brings quick refusals, bounded memory and no election. The heaviest client loses first | both; Q | held in Q, which served 18,000 to 47,000 a second. Refusals took 9 ms at the median, 372 ms at p99 and 3.4 s at most. Gateways peaked at 357 MiB. The only elections were the four of the faults. The recorder was refused as `overloaded` 57 times in 119,533. **Not quick in N and S** (failure 1) |
-| A chain's fault harms no other, and a lag is paid within 5 s | both; O, P | held: only the faulty machines' chains missed, and the lag was paid within 2.7 s |
-| A dead gateway, oracle or member stops nothing | both; M, O, P | held |
-| A gateway is added and removed with nothing refused | audit; M | held: no valid request of M was refused or unanswered |
-| A node on an empty disk catches up. A sequencer is ready in 3 s, or in 6 s on an empty disk | `/readyz`; M to Q | all caught up, and no node ended unasked. **Two limits were missed** (misses 3 and 4) |
-| p99 is under 15 ms | audit | **missed in every run** (miss 6) |
-
-Not exercised: the order of admission on one connection, clocks that are apart, garbled and full disks, five sequencers, overrides, rolling restarts, replaced machines,
-a removed gateway that comes back, a lying operator, budgets for penalties, subscriptions, wallets, hostile clients, and bounds over a long time. The guarantees name their tests.
-
-## What failed
-
-1. **Repeated requests can keep the network overloaded after a long stall or outage.** It happened three times in N and once in S.
-   Each time it lasted until the next fault, 10 to 13 s later, so we do not know whether it ends by itself.
-   It did not happen after R's two stalls or S's last one, which were worked off in 3 to 4 s.
-
-   | from; until | receipts that reached clients, each second | forwarded requests that ended, each second | the most attempts of one request |
-   | --- | --- | --- | --- |
-   | N, the freeze's end at 38.8; 48.9 | 12,000 on average | 115,000 to 137,000 | 8 |
-   | N, the restart at 69.4; 81.6 | nearly all, but about 700 got no answer in 10 s | 156,000 to 175,000 | 100 |
-   | N, the slow disks' end at 87.6; 100.6 | 20,000 to 26,000, once the first burst had passed | 150,000 to 180,000 | 14 |
-   | S, the restart at 45.8; 57 | mostly 15,000 to 22,000 | not looked at | not looked at |
-
-   The load gave up on 243,869 requests in N, and on 102,764 in S. The leader took in 80 to 120 MB/s, where the load needs 29.
-
-   The cause appears to be a loop. A repeat of an old promise waits to be [signed again](budgets.md#asking-again-for-old-batches), and beyond `maxLateBatches` the leader answers `outcome_unknown`.
-   On that answer a client of the load closes its connection, and at once sends all its unanswered requests to the next gateway. It thereby drops the answers that were on their way,
-   so those requests become old repeats too, and keep that queue full. Clients that hear nothing for 2 s do the same. The door sees a new connection each time.
-   As evidence, the recorder got `outcome_unknown` 967 times in N well before the gateway's own limit of 5 s, once after only 30 ms, and nearly all within these periods.
-   Of those, 869 were for promises that it already held. The load's attempts followed each other at the pace of one round trip to the leader.
-   No metric or log line counts the leader's declines, so they were inferred and not seen. An unreadable old batch gives the same answer.
-   The load's client does what [workloads.md](../docs/workloads.md) says. [Security](../docs/security.md#not-defended) admits this answer under a hostile flood, but here the clients were honest.
-2. **In O, the audit found 74 promises given behind a missed leg.** Brindle's block 42 was due at 66.7 s, and its machine lost power at about 66.84 s, after 9 s on a slow disk.
-   The audit flags what was asked for from 66.8 s on. Until the loss the chain got promises and no sender was refused as recovering, so it had been acknowledging its legs. From 66.84 s on, it got none.
-   After the restart, block 42 lacked about its last 780 legs, and block 43 all 4,150. All were paid.
-   The chain was ready 1.1 s after it had started, so it had probably sealed at `catchUpLimit`, 1 s, before it had fetched again all that its disk had lost. The same fault in P broke nothing.
-   If so, the miss was decided 5 s after those requests, and nobody could have been sure of it. But the guarantee counts from the seal, by the chain's clock, and the audit holds it to that.
-   Neither has been changed.
-
-These limits of time were missed:
-
-3. **An emptied sequencer was ready after 7.7 s** in N, where the target is 6 s. An emptied member took 11.3 s in P, where [performance](../docs/performance.md#faults) has 8 to 10 s and no target.
-4. **A sequencer on its own disk was ready after 4.4 s** in P, when it had lost power together with a back machine. The target is 3 s, and all others took at most 2.7 s.
-5. **After the loss of all nine machines, service came 4.9 s after the last sequencer had started** in O, and 3.5 s in P. Whenever two or three members lost power, they took 4.0 to 6.4 s to be ready, and their chains waited for them.
-   The 3 s are promised only for the death of the sequencers.
-6. **The median second's p99 was 40 ms in M, 31 in O, 53 in P, 41 in R and 70 in S.** Its median was 11 to 33 ms. N and Q were mostly in a fault or in overload.
-
-The check's own faults:
-
-7. **The audit reported two gaps in N and one in R.** They are the frozen and slow disks, which [it cannot see](../docs/bench.md). The recorder had been told of them beforehand, and passed.
-8. **The audit's figure for the sequencers' disk writes is not credible in three runs with losses of power:** 615, 1,032 and 371 MB/s in M, N and P, against 97 in Q. We did not look for the cause.
-9. No sequencer's loss dropped what waited in its sockets, as schedule L does. So [that known way to break a held receipt](check-of-stalls.md#the-repeat-after-the-last-fixes) was not tried again, nor was a pause of all three.
-
-## Four changes, read
-
-None can give a wrong answer or harm consensus, as far as reading shows.
-
-| change | what was looked for |
-| --- | --- |
-| `5a20a42`, `eb687f3`: heartbeats made outside raft | They carry raft's own term, only while raft leads, and pass the same check of a restarted follower as any heartbeat. A commit index of zero moves nothing. No read rests on a heartbeat. Their answers keep the leader's quorum check content, and rightly, since they are real. The price is that a leader which is short of cores now keeps the lead. |
-| `e742272`: time limits count from arrival | What the line refuses has never been forwarded, so `overloaded` is true, and its room is given back once. `unavailable` still comes only from the queue of requests that were never sent. Times of arrival can be slightly out of order, but requests expire only from the front, as joined frames need. |
-| `01f6ddf`: a refusal validates only the id | Both ways into `start` validate a single call before it is prepared. Only a call that the door has refused skips that, and its id is validated, so the answer is valid JSON. |
