@@ -208,7 +208,7 @@ requests that then expire unsent.
 
 In a run with 200 addresses and this limit, the slowest refusal took 2.7 s, and no second had a p99 above 2.6 s. Before
 the limit, waits had reached 11 s. The price is that the recovery queue cannot tell light clients from heavy ones. In
-that run the light client was refused 13 times out of 200, which had never happened before.
+that run the light client was refused 13 times out of 200, whereas without the limit it had not been refused.
 
 ## Cheaper refusals
 

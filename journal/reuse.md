@@ -13,7 +13,7 @@ be found and cleared.
 
 ## The change
 
-The code is in `internal/platform/disk/reuse.go`. A pruned segment is renamed, and is later overwritten as the newest
+The code is in `internal/platform/disk/recycle.go`. A pruned segment is renamed, and is later overwritten as the newest
 segment. A checkpoint overwrites the checkpoint before last, and the names of the two files are then exchanged. A file
 that has a reader or a second name is never reused. A log creates a file only when it has no recycled file, so the log's
 peak size stays about the same.

@@ -127,10 +127,10 @@ death, or just after it. A receipt that came after the restart counts as in flig
   [the guarantees](../../docs/guarantees.md) admit.
 - **The loss of the leader alone broke 367 promises, 1.1 s after a stall had ended.** By the checker's mistake, the
   faults of the first K came up to 20 s late from the second fault on, which is why K ran again. So the leader fell
-  silent just after its disk had been capped for 6 s and after two hand-overs, during the burst that follows a stall.
-  Its successor was elected after 194 ms, with a follower 28 entries behind, and began to serve after 500 ms. The gap
-  was 540 ms, and the chain Almsgate sealed a block 300 ms into the gap. No client had held these receipts before the
-  gap. The guarantees require that the election and delivery fit within the cut-off, and here they did not.
+  silent just after a cap on the disks of 6 s and two hand-overs, during the burst that follows a stall. Its successor
+  was elected after 194 ms, with a follower 28 entries behind, and began to serve after 500 ms. The gap was 540 ms, and
+  the chain Almsgate sealed a block 300 ms into the gap. No client had held these receipts before the gap. The
+  guarantees require that the election and delivery fit within the cut-off, and here they did not.
 
 **To aim at a checkpoint, `run.py`** now stops the sequencers, and kills them only if the checkpoint is still
 unfinished. On one of these machines the script's lookup found all three processes, and the schedule `outages` passed

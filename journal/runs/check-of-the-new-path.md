@@ -83,7 +83,7 @@ guarantees names the tests for those.
 These limits on time were missed:
 
 3. **An emptied sequencer was ready after 7.7 s** in N, where the target is 6 s. An emptied settlement member took
-   11.3 s in P. For that case [the page on performance](../../docs/performance.md#faults) gave 8 to 10 s, and no target.
+   11.3 s in P. For that case [the page on performance](../../docs/performance.md) gave 8 to 10 s, and no target.
 4. **A sequencer on its own disk was ready after 4.4 s** in P, when it had lost power together with a back machine. The
    target is 3 s, and all other restarts took at most 2.7 s.
 5. **After the loss of all nine machines, service came back 4.9 s after the last sequencer had started** in O, and 3.5 s

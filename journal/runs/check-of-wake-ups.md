@@ -1,8 +1,8 @@
 # An independent check of the poller, the event loop and joined frames
 
-An independent check examined the changes of [wait-once.md](../wait-once.md), and found eight bugs, all of which are
-fixed. In the worst of them, a client could receive another request's outcome. The check found no lost wake-up, deadlock
-or data race.
+An independent check examined the changes of [wait-once.md](../wait-once.md), found eight bugs, and made a fix for each.
+In the worst of them, a client could receive another request's outcome. The check found no lost wake-up, deadlock or
+data race.
 
 The poller, the WebSocket reader, the event loop without a goroutine of its own, and the transport's inline writes had
 come with almost no tests. The check read that code, wrote tests, and planted 42 bugs in order to see each test fail.

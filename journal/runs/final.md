@@ -87,7 +87,7 @@ for each. None of the tests below was run in this check, and they have the names
 | 28 | Bounded for ever | `workloads/soak.json` only |
 | 29 | Wallets; unauthenticated clients; the runbook | `TestUsers`, `TestAProductionNetworkIsClosedToStrangers`; no test runs the systemd units or the Docker image |
 | 33 | Promising stops after 15 s without settlement | `TestHeightStandsStillThroughAnOutageAndWaitsForTheFold` |
-| 36 | Withdrawals, retired keys, debts and slashing | [The game](../../docs/guarantees.md#the-game) has their tests |
+| 36 | Withdrawals, retired keys, debts and slashing | [The guarantees](../../docs/guarantees.md) name their tests |
 
 One checker found more guarantees that have no row here. A chain's pause outlives leaders, an unknown format is refused,
 and the record can be replayed from an archive. The list goes on with the limits on hostile clients, what the clients
