@@ -16,15 +16,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
+// adminCmd groups the operator's commands for a running network. Its subcommands receive it as their parent.
 type adminCmd struct {
 	Config string `xor:"network" required:"" type:"path" placeholder:"DIR" help:"The configuration directory, with the operator's keys."`
-	Dir    string `xor:"network" required:"" type:"path" placeholder:"D" help:"Or the directory of a local network."`
+	Dir    string `xor:"network" required:"" type:"path" placeholder:"D" help:"The directory of a local network, instead of --config."`
 
 	HandOver handOverCmd `cmd:"" help:"Pass the leadership to a sequencer that is ready."`
-	Pause    pauseCmd    `cmd:"" help:"Make no new promises on a chain. Open ones are still delivered."`
+	Pause    pauseCmd    `cmd:"" help:"Make no new promises on a chain. Promises that were already made are still delivered."`
 	Resume   pauseCmd    `cmd:"" help:"Make promises on a paused chain again."`
-	Replace  replaceCmd  `cmd:"" help:"Give a node another machine."`
-	Override overrideCmd `cmd:"" help:"Go on from the sequencers' disks that are left, although promises may be lost."`
+	Replace  replaceCmd  `cmd:"" help:"Move a node to another machine."`
+	Override overrideCmd `cmd:"" help:"Resume from the sequencers' remaining disks, although promises may be lost."`
 
 	AddGateway    addGatewayCmd    `cmd:"" help:"Add a gateway to the running network, and issue its certificate."`
 	RemoveGateway removeGatewayCmd `cmd:"" help:"Remove a gateway from the running network, and revoke its certificate."`
@@ -33,7 +34,7 @@ type adminCmd struct {
 func (c *adminCmd) configDir() string { return cmp.Or(c.Config, devnet.ConfigDir(c.Dir)) }
 
 type handOverCmd struct {
-	To string `placeholder:"NAME" help:"The sequencer (default: the one that is furthest along)."`
+	To string `placeholder:"NAME" help:"The new leader (default: the sequencer whose log is furthest along)."`
 }
 
 func (c *handOverCmd) Run(ctx context.Context, parent *adminCmd) error {
@@ -48,7 +49,7 @@ func (c *handOverCmd) Run(ctx context.Context, parent *adminCmd) error {
 	return err
 }
 
-// pauseCmd is both pause and resume.
+// pauseCmd implements both pause and resume, and tells them apart by the name of the selected command.
 type pauseCmd struct {
 	Chain string `arg:"" help:"The chain's name."`
 }
@@ -66,10 +67,10 @@ func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Cont
 }
 
 type replaceCmd struct {
-	Name     string `arg:"" help:"The node's name in network.toml. It keeps that, and its keys."`
-	Host     string `required:"" help:"The new machine."`
-	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"Its port for HTTP (default: as before)."`
-	PeerPort uint16 `placeholder:"P" help:"Its port for other nodes (default: as before)."`
+	Name     string `arg:"" help:"The node's name in network.toml. The node keeps its name and its keys."`
+	Host     string `required:"" help:"The name or IP address of the new machine."`
+	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: as before)."`
+	PeerPort uint16 `placeholder:"P" help:"The node's port for other nodes (default: as before)."`
 }
 
 func (c *replaceCmd) Run(parent *adminCmd) error {
@@ -79,14 +80,19 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 	}
 	i := slices.IndexFunc(network.Nodes, func(n config.Node) bool { return n.Name == c.Name })
 	if i < 0 || notAHost(c.Host) {
-		return fmt.Errorf("name a node of %s, and give --host as a name or an IP address without a port", config.TopologyFile)
+		return fmt.Errorf("name a node of %s, and give --host as a name or an IP address without a port",
+			config.TopologyFile)
 	}
 	node := &network.Nodes[i]
-	node.HTTP, node.Peer = c.move(node.HTTP, c.HTTPPort), c.move(node.Peer, c.PeerPort)
+	node.HTTP = c.relocate(node.HTTP, c.HTTPPort)
+	node.Peer = c.relocate(node.Peer, c.PeerPort)
 	for _, other := range network.Nodes {
 		for _, address := range []string{other.HTTP, other.Peer} {
-			if other.Name != c.Name && address != "" && (address == node.HTTP || address == node.Peer) {
-				return fmt.Errorf("%s has the address %s; choose others with --http-port and --peer-port", other.Name, address)
+			belongsToOther := other.Name != c.Name && address != ""
+			isWanted := address == node.HTTP || address == node.Peer
+			if belongsToOther && isWanted {
+				return fmt.Errorf("%s has the address %s; choose others with --http-port and --peer-port",
+					other.Name, address)
 			}
 		}
 	}
@@ -99,19 +105,20 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 	return nil
 }
 
-func (c *replaceCmd) move(address string, port uint16) string {
-	_, kept, err := net.SplitHostPort(address)
+// relocate returns address with the new host, and with the given port unless that port is 0.
+func (c *replaceCmd) relocate(address string, port uint16) string {
+	_, oldPort, err := net.SplitHostPort(address)
 	switch {
-	case err != nil: // the peer address of a gateway or an oracle, which is empty
+	case err != nil: // A gateway or an oracle has an empty peer address, which stays empty.
 		return address
 	case port == 0:
-		return net.JoinHostPort(c.Host, kept)
+		return net.JoinHostPort(c.Host, oldPort)
 	}
 	return net.JoinHostPort(c.Host, strconv.Itoa(int(port)))
 }
 
 type overrideCmd struct {
-	AcceptLostPromises bool `help:"Confirm. Lost promises still bind, and those that break are paid."`
+	AcceptLostPromises bool `help:"Confirm the override. Lost promises still bind the operator, who pays the penalty for each one that breaks."`
 }
 
 func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {

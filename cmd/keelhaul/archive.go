@@ -9,7 +9,7 @@ import (
 
 type archiveCmd struct {
 	recordFlags
-	Out string `required:"" type:"path" placeholder:"A" help:"The archive to make, or to add to."`
+	Out string `required:"" type:"path" placeholder:"A" help:"The archive's directory, which is created or extended."`
 }
 
 func (c *archiveCmd) Run(ctx context.Context) error {

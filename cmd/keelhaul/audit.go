@@ -9,7 +9,7 @@ import (
 )
 
 type auditCmd struct {
-	Histories []string `arg:"" type:"path" name:"history" help:"A history that keelhaul bench left in D/history; one for each share of the run."`
+	Histories []string `arg:"" type:"path" name:"history" help:"A history that keelhaul bench saved in D/history. Name one for each share of the run."`
 	reportFiles
 }
 
@@ -22,6 +22,7 @@ func (c *auditCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println("Auditing.")
+	// The audit cannot be cancelled, so it runs on a goroutine that an interrupt abandons.
 	done := make(chan *report.Report, 1)
 	go func() { done <- report.Of(saved.History) }()
 	select {

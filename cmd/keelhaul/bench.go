@@ -19,15 +19,15 @@ import (
 
 type benchCmd struct {
 	Workload string    `required:"" type:"path" placeholder:"F" help:"The workload file. See docs/workloads.md."`
-	Dir      string    `required:"" type:"path" placeholder:"D" help:"Where the network runs, as for up. The run's history is kept in D/history."`
+	Dir      string    `required:"" type:"path" placeholder:"D" help:"The network's directory, as for keelhaul up. The run's history is kept in D/history."`
 	Port     int       `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
-	Seed     *int64    `placeholder:"N" help:"Replaces the workload's seed."`
+	Seed     *int64    `placeholder:"N" help:"Use this random seed instead of the workload's."`
 	Rate     *float64  `placeholder:"N" help:"Scale the workload's rates and block capacities together, to a peak of N requests a second."`
-	Search   bool      `xor:"network" help:"Run the workload at one rate after another, to find the highest that holds --p99."`
-	P99      float64   `name:"p99" default:"15" placeholder:"MS" help:"With --search, the p99 to stay under in every 10 s (default: 15)."`
-	Config   string    `xor:"network" type:"path" placeholder:"C" help:"Start no network, and load the running one that this configuration directory describes."`
-	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, play share I of N of the senders. keelhaul audit joins the N histories."`
-	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same."`
+	Search   bool      `xor:"network" help:"Run the workload at one rate after another, to find the highest rate that meets --p99."`
+	P99      float64   `name:"p99" default:"15" placeholder:"MS" help:"With --search, the p99 latency, in milliseconds, to stay under in every 10 s (default: 15)."`
+	Config   string    `xor:"network" type:"path" placeholder:"C" help:"Start no network, and send the load to the running network that this configuration directory describes."`
+	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, divide the senders into N shares, and send the load of share I. keelhaul audit joins the N histories."`
+	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same time."`
 	reportFiles
 }
 
@@ -39,15 +39,20 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if c.Search {
 		return c.search(ctx, o.Workload)
 	}
-	enough := make(chan os.Signal, 1)
-	signal.Notify(enough, syscall.SIGUSR1)
-	if o.Shares == 1 { // Shares would each end at a time of their own, and their histories could not be joined.
-		o.Enough = enough
+	// SIGUSR1 ends the load early, and the run is still audited.
+	endEarly := make(chan os.Signal, 1)
+	signal.Notify(endEarly, syscall.SIGUSR1)
+	// Several shares would each end at a different time, and their histories could not be joined.
+	if o.Shares == 1 {
+		o.Enough = endEarly
 	}
 	if c.Config == "" {
 		err = c.runLocal(ctx, o)
-	} else if o.Config, err = config.Load(c.Config); err == nil {
-		err = bench.Run(ctx, o)
+	} else {
+		o.Config, err = config.Load(c.Config)
+		if err == nil {
+			err = bench.Run(ctx, o)
+		}
 	}
 	if err != nil {
 		return err
@@ -60,15 +65,20 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	return (&auditCmd{Histories: []string{o.History}, reportFiles: c.reportFiles}).Run(ctx)
 }
 
+// options checks the flags, loads the workload, and creates the directories for the reports.
 func (c *benchCmd) options() (o bench.Options, err error) {
 	o = bench.Options{Start: c.Start, Progress: os.Stdout}
-	if _, err := fmt.Sscanf(c.Share, "%d/%d", &o.Share, &o.Shares); err != nil || o.Share < 1 || o.Share > o.Shares {
+	_, err = fmt.Sscanf(c.Share, "%d/%d", &o.Share, &o.Shares)
+	if err != nil || o.Share < 1 || o.Share > o.Shares {
 		return o, errors.New("give --share as I/N, with I from 1 to N")
 	}
-	if o.Shares > 1 && (c.Config == "" || c.Start.IsZero() || c.reportFiles != reportFiles{}) {
+	suitsAShare := c.Config != "" && !c.Start.IsZero() && c.reportFiles == reportFiles{}
+	if o.Shares > 1 && !suitsAShare {
 		return o, errors.New("a share needs --config and --start, and has no --report or --html: keelhaul audit makes those from all the shares")
 	}
-	if c.Config != "" && c.Port != 0 || c.Search && !c.Start.IsZero() {
+	portWithConfig := c.Config != "" && c.Port != 0
+	startWithSearch := c.Search && !c.Start.IsZero()
+	if portWithConfig || startWithSearch {
 		return o, errors.New("leave out --port with --config, and --start with --search")
 	}
 	if o.Workload, err = loadWorkload(c.Workload, c.Rate); err != nil {
@@ -77,11 +87,13 @@ func (c *benchCmd) options() (o bench.Options, err error) {
 	if c.Seed != nil {
 		o.Workload.Seed = *c.Seed
 	}
-	o.History = filepath.Join(c.Dir, "history", fmt.Sprintf("%s-share%d", time.Now().UTC().Format("20060102-150405"), o.Share))
-	o.Share--
+	o.History = filepath.Join(c.Dir, "history",
+		fmt.Sprintf("%s-share%d", time.Now().UTC().Format("20060102-150405"), o.Share))
+	o.Share-- // The flag counts shares from 1, and package bench counts them from 0.
 	return o, c.makeDirs()
 }
 
+// loadWorkload reads a workload file. If rate is not nil, the workload is scaled to that peak rate.
 func loadWorkload(path string, rate *float64) (*workload.Workload, error) {
 	w, err := workload.Load(path)
 	if err == nil && rate != nil {
@@ -90,6 +102,7 @@ func loadWorkload(path string, rate *float64) (*workload.Workload, error) {
 	return w, err
 }
 
+// runLocal starts a local network, runs the workload against it, and stops the network.
 func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 	fmt.Printf("Starting the network in %s.\n", c.Dir)
 	o.Local, err = devnet.Up(ctx, devnet.Options{

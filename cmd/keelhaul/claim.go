@@ -9,7 +9,7 @@ import (
 
 type claimCmd struct {
 	receiptArg
-	JSON bool `help:"Print {promiseHash}."`
+	JSON bool `help:"Print the result as JSON: {promiseHash}."`
 	nodeFlags
 }
 
@@ -25,6 +25,7 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{"promiseHash": p.Hash()})
 	}
-	fmt.Printf("Promise %d, %s, is in the record. If it breaks, it is paid with nothing more to do.\n", p.Sequence, p.Hash())
+	fmt.Printf("Promise %d, %s, is in the record. If it breaks, it is paid with nothing more to do.\n", p.Sequence,
+		p.Hash())
 	return nil
 }

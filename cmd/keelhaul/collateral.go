@@ -18,9 +18,9 @@ import (
 type collateralCmd struct {
 	Show         showCollateralCmd `cmd:"" help:"Show the escrow, the bond and the signers."`
 	Deposit      depositCmd        `cmd:"" help:"Pay any debts, and add the rest to the escrow or the bond."`
-	Withdraw     withdrawCmd       `cmd:"" help:"Announce a withdrawal from the escrow. It leaves when the last claim window behind it has closed."`
+	Withdraw     withdrawCmd       `cmd:"" help:"Announce a withdrawal from the escrow. The amount leaves once no promise that it backs can be claimed any more."`
 	AddSigner    addSignerCmd      `cmd:"" help:"Register a key that signs receipts."`
-	RetireSigner retireSignerCmd   `cmd:"" help:"Retire a key that no sequencer uses any more. Its receipts so far stay good."`
+	RetireSigner retireSignerCmd   `cmd:"" help:"Retire a key that no sequencer uses any more. The receipts that the key has signed stay valid."`
 }
 
 type showCollateralCmd struct{ settlementFlags }
@@ -34,22 +34,22 @@ func (c *showCollateralCmd) Run(ctx context.Context) error {
 }
 
 type depositCmd struct {
-	moveFlags
-	Ether etherAmount `arg:"" help:"How much, such as 2.5."`
-	Bond  bool        `help:"Add to the bond."`
+	operatorTxFlags
+	Ether etherAmount `arg:"" help:"The amount of ether, such as 2.5."`
+	Bond  bool        `help:"Add to the bond instead of the escrow."`
 }
 
 func (c *depositCmd) Run(ctx context.Context) error {
-	move := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
+	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
 	if c.Bond {
-		move.Kind = record.DepositBond
+		tx.Kind = record.DepositBond
 	}
-	return c.send(ctx, move)
+	return c.send(ctx, tx)
 }
 
 type withdrawCmd struct {
-	moveFlags
-	Ether etherAmount `arg:"" help:"How much, such as 2.5."`
+	operatorTxFlags
+	Ether etherAmount `arg:"" help:"The amount of ether, such as 2.5."`
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
@@ -57,7 +57,7 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 }
 
 type addSignerCmd struct {
-	moveFlags
+	operatorTxFlags
 	Address common.Address `arg:"" help:"The key's address."`
 }
 
@@ -71,17 +71,19 @@ func (c *retireSignerCmd) Run(ctx context.Context) error {
 	return c.send(ctx, &record.OperatorTx{Kind: record.RetireSigner, Signer: c.Address})
 }
 
+// settlementFlags are the flags of every command that calls the settlement members.
 type settlementFlags struct {
 	Config string `required:"" type:"path" placeholder:"DIR" help:"The network's configuration directory."`
 }
 
-type moveFlags struct {
+// operatorTxFlags are the flags of every command that sends an operator transaction.
+type operatorTxFlags struct {
 	settlementFlags
-	Nonce *uint64 `placeholder:"N" help:"Repeat the move that had this nonce. It takes effect at most once."`
+	Nonce *uint64 `placeholder:"N" help:"Repeat the operator transaction that had this nonce. The transaction takes effect at most once."`
 }
 
-// send signs a move with the operator's key, and waits until it is in the record.
-func (f *moveFlags) send(ctx context.Context, move *record.OperatorTx) error {
+// send signs an operator transaction with the operator's key, and waits until the transaction is in the record.
+func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error {
 	s, err := f.connect()
 	if err != nil {
 		return err
@@ -94,30 +96,32 @@ func (f *moveFlags) send(ctx context.Context, move *record.OperatorTx) error {
 	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
 		return err
 	}
-	if move.Nonce = uint64(before.OperatorNonce); f.Nonce != nil {
-		move.Nonce = *f.Nonce
+	tx.Nonce = uint64(before.OperatorNonce)
+	if f.Nonce != nil {
+		tx.Nonce = *f.Nonce
 	}
-	if err := move.Sign(s.Genesis.Hash(), key); err != nil {
+	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
 		return err
 	}
-	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: move}).Encode()))
+	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 	if err != nil && jsonrpc.Inconclusive(err) {
-		return fmt.Errorf("%w\nThe move may still take effect. To be sure that it does so once, repeat this command with --nonce %d", err, move.Nonce)
+		return fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, repeat this command with --nonce %d", err, tx.Nonce)
 	}
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Move %d is in the record.\n", move.Nonce)
-	switch move.Kind {
+	fmt.Printf("Operator transaction %d is in the record.\n", tx.Nonce)
+	switch tx.Kind {
 	case record.Withdraw:
 		fmt.Printf("The amount stays liable for %d settlement blocks.\n", rules.LookbackBlocks(s.Genesis))
 	case record.RetireSigner:
-		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n", rules.LookbackBlocks(s.Genesis))
+		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n",
+			rules.LookbackBlocks(s.Genesis))
 	}
 	return s.show(ctx)
 }
 
-// settlementClient calls whichever settlement member answers.
+// A settlementClient calls whichever settlement member answers.
 type settlementClient struct {
 	*config.Network
 	members *jsonrpc.HedgedCaller
@@ -137,25 +141,28 @@ func (s *settlementClient) call(ctx context.Context, result any, method string, 
 	return s.members.Call(ctx, result, method, params...)
 }
 
+// collateral is the result of keelhaul_collateral.
 type collateral struct {
 	Escrow, Reserved, Withdrawing, Bond, Burned, Debt hexutil.Big
 	OperatorNonce, SettlementBlock                    hexutil.Uint64
 }
 
+// show prints the collateral and the signers.
 func (s *settlementClient) show(ctx context.Context) error {
 	var c collateral
 	var signers []common.Address
-	if err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners")); err != nil {
+	err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners"))
+	if err != nil {
 		return err
 	}
-	line := func(name string, wei *hexutil.Big) { fmt.Printf("%-15s %s ether\n", name, inEther(wei.ToInt())) }
+	printAmount := func(name string, wei *hexutil.Big) { fmt.Printf("%-15s %s ether\n", name, inEther(wei.ToInt())) }
 	fmt.Printf("At settlement block %d:\n", c.SettlementBlock)
-	line("escrow", &c.Escrow)
-	line("  reserved", &c.Reserved)
-	line("  withdrawing", &c.Withdrawing)
-	line("bond", &c.Bond)
-	line("burned", &c.Burned)
-	line("debt", &c.Debt)
+	printAmount("escrow", &c.Escrow)
+	printAmount("  reserved", &c.Reserved)
+	printAmount("  withdrawing", &c.Withdrawing)
+	printAmount("bond", &c.Bond)
+	printAmount("burned", &c.Burned)
+	printAmount("debt", &c.Debt)
 	for _, signer := range signers {
 		fmt.Printf("%-15s %s\n", "signer", signer)
 	}

@@ -20,7 +20,8 @@ func (c *demoCmd) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err = demo.Run(ctx, dir, os.Stdout); err != nil && ctx.Err() == nil {
+	err = demo.Run(ctx, dir, os.Stdout)
+	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w\nThe nodes' logs are kept: %s", err, devnet.LogFile(dir, "*"))
 	}
 	if c.Dir == "" {

@@ -12,8 +12,8 @@ import (
 )
 
 type addGatewayCmd struct {
-	Host     string `help:"The gateway's machine. Needed with --config."`
-	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"Its port for clients (default: the first that is free on that host)."`
+	Host     string `help:"The name or IP address of the gateway's machine. It is required with --config."`
+	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The gateway's port for clients (default: the first that is free on that host)."`
 }
 
 func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
@@ -28,11 +28,13 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return err
 	}
 	fmt.Printf("Added %s, for %s. The sequencers accept it as soon as it runs.\n", added.Name, added.URL())
-	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n", config.TopologyFile)
+	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n",
+		config.TopologyFile)
 	printInstructions([]config.Node{added})
 	return nil
 }
 
+// addLocally adds a gateway to the running local network in dir, which also starts the gateway.
 func (c *addGatewayCmd) addLocally(ctx context.Context, dir string) error {
 	if c.Host != "" || c.HTTPPort != 0 {
 		return errors.New("a local network chooses the address; leave out --host and --http-port, or use --config")
@@ -45,8 +47,8 @@ func (c *addGatewayCmd) addLocally(ctx context.Context, dir string) error {
 }
 
 type removeGatewayCmd struct {
-	Name  string `arg:"" help:"The gateway's name. No gateway can have it again."`
-	Force bool   `help:"With --config, remove it although it still runs, as when it is in other hands. The requests that it holds will fail."`
+	Name  string `arg:"" help:"The gateway's name. No other gateway can ever use this name."`
+	Force bool   `help:"With --config, remove the gateway although it still runs, for example if it is compromised. The requests that it holds will fail."`
 }
 
 func (c *removeGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
@@ -65,8 +67,8 @@ func (c *removeGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	if !c.Force && takesConnections(gateway.HTTP) {
-		return fmt.Errorf("%s still runs; stop it first, so that it answers what it has taken on, or add --force", c.Name)
+	if !c.Force && acceptsConnections(gateway.HTTP) {
+		return fmt.Errorf("%s still runs; stop it first, so that it answers the requests that it has accepted, or add --force", c.Name)
 	}
 	if err := config.RemoveGateway(parent.Config, c.Name); err != nil {
 		return err
@@ -76,7 +78,7 @@ func (c *removeGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	return nil
 }
 
-func takesConnections(address string) bool {
+func acceptsConnections(address string) bool {
 	conn, err := net.DialTimeout("tcp", address, 2*time.Second)
 	if err != nil {
 		return false

@@ -18,15 +18,15 @@ import (
 type initCmd struct {
 	Dir        string   `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
 	Gateways   []string `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
-	Sequencers []string `required:"" placeholder:"HOST" help:"A host for each sequencer. Three survive the loss of one, five of two."`
-	Chains     []string `required:"" placeholder:"HOST" help:"Hosts for the six chains, which are dealt out in turn."`
+	Sequencers []string `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
+	Chains     []string `required:"" placeholder:"HOST" help:"Hosts for the six chains, which are assigned to the hosts in turn."`
 	Settlement []string `required:"" placeholder:"HOST" help:"A host for each settlement member."`
 	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
 	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, and a load test's limits on clients, for keelhaul bench --config."`
 	Rate       *float64 `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
-	HTTPS      bool     `help:"Make the gateways serve TLS, with certificates of their own until you replace those."`
-	Testing    bool     `help:"Let anyone who can reach a node inject faults into it, and use a load test's limits on clients. Never for production."`
+	HTTPS      bool     `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
+	Testing    bool     `help:"Let anyone who can reach a node inject faults into it, and use a load test's limits on clients. Never use this in production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
@@ -68,8 +68,10 @@ func (c *initCmd) Run(context.Context) error {
 	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes}); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir, config.GenesisFile)
-	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral, and adds gateways.\n", config.OperatorName)
+	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir,
+		config.GenesisFile)
+	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral, and adds gateways.\n",
+		config.OperatorName)
 	if forLoadTests {
 		fmt.Printf("The limits on clients suit load tests. Before the public comes, delete [tuning.limits] from %s.\n", config.TopologyFile)
 	}
@@ -80,31 +82,40 @@ func (c *initCmd) Run(context.Context) error {
 	return nil
 }
 
+// notAHost reports whether host is anything but a plain host name or IP address, such as a URL or an address with a
+// port.
 func notAHost(host string) bool {
-	return host == "" || strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil
+	isIP := net.ParseIP(host) != nil // An IPv6 address contains colons.
+	hasStrayCharacters := !isIP && strings.ContainsAny(host, ":/ ")
+	return host == "" || hasStrayCharacters
 }
 
+// printInstructions prints, for each host of the given nodes, which files to copy there and which commands to run.
 func printInstructions(nodes []config.Node) {
 	const configDir, dataDir = "/etc/keelhaul", "/var/lib/keelhaul"
 	var hosts []string
-	on := map[string][]config.Node{}
+	nodesByHost := map[string][]config.Node{}
 	for _, node := range nodes {
 		host, _, _ := net.SplitHostPort(node.HTTP)
-		if on[host] = append(on[host], node); len(on[host]) == 1 {
+		nodesByHost[host] = append(nodesByHost[host], node)
+		if len(nodesByHost[host]) == 1 {
 			hosts = append(hosts, host)
 		}
 	}
 	for _, host := range hosts {
 		files := []string{config.GenesisFile, config.TopologyFile, "ca.crt"}
-		for _, node := range on[host] {
+		for _, node := range nodesByHost[host] {
 			files = append(files, "keys/"+node.Name+".*")
-			if node.HTTPS && !slices.Contains(files, config.TrustFile) { // The dashboard asks the other gateways.
+			// A gateway needs the trust file because its dashboard calls the other gateways.
+			if node.HTTPS && !slices.Contains(files, config.TrustFile) {
 				files = append(files, config.TrustFile)
 			}
 		}
-		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", configDir, host, strings.Join(files, " "))
-		for _, node := range on[host] {
-			fmt.Println("  keelhaul", strings.Join(devnet.NodeArgs(node, configDir, filepath.Join(dataDir, node.Name)), " "))
+		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", configDir, host,
+			strings.Join(files, " "))
+		for _, node := range nodesByHost[host] {
+			fmt.Println("  keelhaul",
+				strings.Join(devnet.NodeArgs(node, configDir, filepath.Join(dataDir, node.Name)), " "))
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 type keyCmd struct {
-	Signer signerKeyCmd `cmd:"" help:"Give a sequencer a new signing key. It is encrypted if KEELHAUL_PASSWORD or KEELHAUL_PASSWORD_FILE is set."`
-	API    apiKeyCmd    `cmd:"" help:"Make an API key, which has a rate of its own at the gateways."`
+	Signer signerKeyCmd `cmd:"" help:"Give a sequencer a new signing key. The key is encrypted if KEELHAUL_PASSWORD or KEELHAUL_PASSWORD_FILE is set."`
+	API    apiKeyCmd    `cmd:"" help:"Create an API key, which has its own rate limit at the gateways."`
 }
 
 type signerKeyCmd struct {
@@ -40,13 +40,14 @@ Next:
 }
 
 type apiKeyCmd struct {
-	Name string `required:"" help:"Whose key it is."`
-	Rate uint32 `required:"" placeholder:"N" help:"Calls a second at each gateway; a large call costs one for each KiB."`
+	Name string `required:"" help:"The name of the key's owner."`
+	Rate uint32 `required:"" placeholder:"N" help:"The key's limit, in calls a second at each gateway. A large call counts once for each KiB."`
 }
 
 func (c *apiKeyCmd) Run() error {
 	key := rand.Text()
-	entry, err := toml.Marshal(map[string][]config.APIKey{"api_key": {{Name: c.Name, SHA256: sha256.Sum256([]byte(key)), Rate: int64(c.Rate)}}})
+	apiKey := config.APIKey{Name: c.Name, SHA256: sha256.Sum256([]byte(key)), Rate: int64(c.Rate)}
+	entry, err := toml.Marshal(map[string][]config.APIKey{"api_key": {apiKey}})
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,9 @@
-// Command keelhaul runs every part of a Keelhaul network, and the tools that start, load and check one.
+// Command keelhaul runs every node of a Keelhaul network, and the tools that start, load and check a network.
+//
+// The command line is parsed by kong. Each command is a struct, whose fields are the command's flags and arguments, and
+// whose Run method executes the command. The cli struct in main.go lists the commands. Most commands have a file with
+// their own name; node.go runs the nodes of all five roles, and gateways.go and search.go hold parts of admin and
+// bench. receipt.go, report.go and ether.go hold what several commands share.
 package main
 
 import (
@@ -10,12 +15,12 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// cli lists the commands. Each lives in a file of its own.
+// cli lists the commands, in the order in which the help shows them.
 type cli struct {
-	Demo  demoCmd  `cmd:"" group:"Try it" help:"See a promise kept, the leader killed, and a broken promise paid."`
-	Up    upCmd    `cmd:"" group:"Try it" help:"Make or resume a local network, and run it until interrupted."`
-	Fault faultCmd `cmd:"" group:"Try it" help:"Apply a fault to a local network, and undo it."`
-	Bench benchCmd `cmd:"" group:"Try it" help:"Run a workload against a network, audit it, and report."`
+	Demo  demoCmd  `cmd:"" group:"Try it" help:"Show a promise being honored, a failover of the leader, and the payment for a broken promise."`
+	Up    upCmd    `cmd:"" group:"Try it" help:"Create or resume a local network, and run it until interrupted."`
+	Fault faultCmd `cmd:"" group:"Try it" help:"Inject a fault into a local network, and undo the fault after a while."`
+	Bench benchCmd `cmd:"" group:"Try it" help:"Run a workload against a network, audit the run, and print a report."`
 	Audit auditCmd `cmd:"" group:"Try it" help:"Check the saved history of a bench run against every guarantee."`
 
 	Send    sendCmd    `cmd:"" group:"Use it" help:"Get a promise for a transaction, or a bundle across chains."`
@@ -23,20 +28,20 @@ type cli struct {
 	Verdict verdictCmd `cmd:"" group:"Use it" help:"Show whether a promise was honored, or broken and paid."`
 	Claim   claimCmd   `cmd:"" group:"Use it" help:"Put a promise in the record, in case the operator hides it."`
 
-	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Make the configuration and keys of a network."`
-	Key        keyCmd     `cmd:"" group:"Run it on any hosts" help:"Make a new signing key for a sequencer, or an API key."`
+	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Create the configuration and keys of a network."`
+	Key        keyCmd     `cmd:"" group:"Run it on any hosts" help:"Create a new signing key for a sequencer, or an API key."`
 	Gateway    nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a gateway, which serves clients."`
 	Sequencer  nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a replica of the sequencer, which makes the promises."`
 	Chain      nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a rollup chain."`
-	Settlement nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a member of settlement, which keeps the record."`
-	Oracle     nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run an oracle, which judges the record."`
+	Settlement nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a member of the settlement chain, whose blocks are the record."`
+	Oracle     nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run an oracle, which judges the promises in the record."`
 	Node       nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a node in whichever role network.toml gives it."`
-	Status     statusCmd  `cmd:"" group:"Run it on any hosts" help:"Show how a network stands, and fail if it has a problem."`
-	Targets    targetsCmd `cmd:"" group:"Run it on any hosts" help:"List the nodes for Prometheus."`
-	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a gateway, replace a machine, or override a disaster."`
+	Status     statusCmd  `cmd:"" group:"Run it on any hosts" help:"Show the status of a network, and fail if the network has a problem."`
+	Targets    targetsCmd `cmd:"" group:"Run it on any hosts" help:"List the nodes as scrape targets for Prometheus."`
+	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a gateway, replace a machine, or resume after the loss of most sequencers' disks."`
 
-	Collateral collateralCmd `cmd:"" group:"The game" help:"Show or move the operator's collateral, and change its signers."`
-	Replay     replayCmd     `cmd:"" group:"The game" help:"Judge a stopped network's settlement record afresh."`
+	Collateral collateralCmd `cmd:"" group:"The game" help:"Show, deposit or withdraw the operator's collateral, and change the operator's signers."`
+	Replay     replayCmd     `cmd:"" group:"The game" help:"Recompute all verdicts from a stopped network's settlement record."`
 	Archive    archiveCmd    `cmd:"" group:"The game" help:"Export the settlement record as immutable, checksummed files."`
 }
 

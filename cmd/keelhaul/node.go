@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
+// roles maps each role to the function that runs a node of that role.
 var roles = map[config.Role]func(context.Context, *node.Node) error{
 	config.Gateway:    runGateway,
 	config.Sequencer:  sequencer.Run,
@@ -32,11 +33,12 @@ func runGateway(ctx context.Context, n *node.Node) error {
 	return gateway.Run(ctx, n)
 }
 
-// nodeCmd is five commands that are named after a role, and one that is named after node.AnyRole.
+// nodeCmd implements the five commands that are named after a role, and the command that is named after node.AnyRole.
+// The name of the selected command gives the role.
 type nodeCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init made."`
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init created."`
 	Name   string `required:"" help:"The node's name in network.toml."`
-	Data   string `required:"" type:"path" placeholder:"DIR" help:"Where the node keeps its state. It is made if it is missing."`
+	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
 }
 
 func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
@@ -46,7 +48,8 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	slog.SetDefault(n.Logger) // so that packages without a logger of their own name the node too
+	// With this default, the logs of packages that have no logger of their own name the node too.
+	slog.SetDefault(n.Logger)
 	n.TuneProcess()
 	n.ConfigureRecovery()
 	return roles[n.Role](ctx, n)

@@ -20,8 +20,9 @@ import (
 
 // This file holds what send, verify, verdict and claim share.
 
+// nodeFlags are the flags that say which nodes a client command calls.
 type nodeFlags struct {
-	URL []string `env:"KEELHAUL_URL" default:"http://127.0.0.1:8545" help:"One or more gateways. For verdict and claim, settlement members will do."`
+	URL []string `env:"KEELHAUL_URL" default:"http://127.0.0.1:8545" help:"The URLs of one or more gateways. For verdict and claim, settlement members work too."`
 	Dir string   `type:"path" placeholder:"D" help:"Use the gateways of the local network in D."`
 }
 
@@ -50,6 +51,7 @@ func (f nodeFlags) dial(ctx context.Context) (*client.Client, error) {
 	return c, nil
 }
 
+// receiptArg is the argument of every command that reads a receipt.
 type receiptArg struct {
 	Receipt *os.File `arg:"" optional:"" default:"-" help:"A file with the receipt as JSON (default: standard input)."`
 }
@@ -66,7 +68,7 @@ func (a receiptArg) read() (*promise.Receipt, error) {
 	return receipt, nil
 }
 
-// open returns the receipt, and the record in which to look for it.
+// open returns the receipt, and a client of the record in which to look for the receipt's promise.
 func (a receiptArg) open(nodes nodeFlags) (*promise.Receipt, *client.Record, error) {
 	urls, err := nodes.urls()
 	if err != nil {
@@ -79,13 +81,18 @@ func (a receiptArg) open(nodes nodeFlags) (*promise.Receipt, *client.Record, err
 	return receipt, client.NewRecord(urls[0], urls[1:]...), err
 }
 
+// signedTxs is a flag that lists signed transactions in 0x-hex.
 type signedTxs []signedTx
 
 type signedTx struct{ tx *types.Transaction }
 
 func (s *signedTx) UnmarshalText(text []byte) error {
 	raw, err := hexutil.Decode(string(text))
-	if s.tx = new(types.Transaction); err != nil || s.tx.UnmarshalBinary(raw) != nil {
+	s.tx = new(types.Transaction)
+	if err == nil {
+		err = s.tx.UnmarshalBinary(raw)
+	}
+	if err != nil {
 		return fmt.Errorf("%.20q… is not a signed transaction in 0x-hex", text)
 	}
 	return nil
@@ -98,11 +105,14 @@ func (s signedTxs) list() (txs []*types.Transaction) {
 	return txs
 }
 
+// describe prints the place of each leg of a promise, and the penalty that is paid if the promise breaks.
 func describe(network *client.Network, receipt *promise.Receipt) {
 	p := &receipt.Promise
 	for _, leg := range p.Legs {
 		chain, _ := network.ChainByID(leg.ChainID)
-		fmt.Printf("  %-9s block %d (seals at %s), position %d: %s\n", chain.Name, leg.BlockNumber, network.Seal(leg).Format(time.TimeOnly), leg.Position, leg.TxHash)
+		fmt.Printf("  %-9s block %d (seals at %s), position %d: %s\n", chain.Name, leg.BlockNumber,
+			network.Seal(leg).Format(time.TimeOnly), leg.Position, leg.TxHash)
 	}
-	fmt.Printf("Unless every leg is final in its place by settlement block %d, %s is paid %s ether.\n", p.Deadline, p.Beneficiary, inEther(p.Penalty.ToBig()))
+	fmt.Printf("Unless every leg is final in its place by settlement block %d, %s is paid %s ether.\n", p.Deadline,
+		p.Beneficiary, inEther(p.Penalty.ToBig()))
 }

@@ -13,12 +13,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// recordFlags find the settlement record of a network.
+// recordFlags are the flags that say where a network's settlement record is stored.
 type recordFlags struct {
 	Dir  string   `required:"" type:"path" placeholder:"D" help:"The network's directory, with its configuration in D/config."`
 	Data []string `type:"path" placeholder:"DIR" help:"Data directories of settlement members, if they are not D/data/NAME."`
 }
 
+// locate returns the network's genesis, and the data directories of its settlement members.
 func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error) {
 	network, err := config.Load(devnet.ConfigDir(f.Dir))
 	if err != nil {
@@ -35,7 +36,7 @@ func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error
 
 type replayCmd struct {
 	recordFlags
-	Archive string  `type:"path" placeholder:"A" help:"Start from the genesis with this archive, even if the network has pruned."`
+	Archive string  `type:"path" placeholder:"A" help:"Start from the genesis with this archive, even if the network has pruned its old blocks."`
 	To      *uint64 `placeholder:"N" help:"Stop at this settlement block."`
 	JSON    bool    `help:"Print the result as JSON."`
 }
@@ -61,7 +62,8 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{
-			"settlementBlock": state.Height, "digest": state.Digest, "honored": state.Honored, "broken": state.Broken, "paid": state.Paid.Dec(),
+			"settlementBlock": state.Height, "digest": state.Digest, "honored": state.Honored,
+			"broken": state.Broken, "paid": state.Paid.Dec(),
 		})
 	}
 	fmt.Printf("settlement block  %d\ndigest            %s\nhonored           %d\nbroken            %d\npaid              %s wei\n",

@@ -15,7 +15,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// search publishes the report of the highest rate that held, or else of the lowest, even if it is cut short.
+// search runs the workload at one rate after another, to find the highest rate that meets the target latency. It
+// publishes the report of that rate, or of the lowest rate tried if none met the target, even if the search is cut
+// short.
 func (c *benchCmd) search(ctx context.Context, w *workload.Workload) (err error) {
 	dir := filepath.Join(c.Dir, "search", time.Now().UTC().Format("20060102-150405"))
 	s := &report.Search{P99Ms: c.P99}
@@ -30,7 +32,8 @@ func (c *benchCmd) search(ctx context.Context, w *workload.Workload) (err error)
 		if r == nil {
 			break
 		}
-		if s.Add(r); chosen == nil || r.Rate == s.Highest {
+		s.Add(r)
+		if chosen == nil || r.Rate == s.Highest {
 			chosen = r
 		}
 	}
@@ -45,8 +48,9 @@ func (c *benchCmd) search(ctx context.Context, w *workload.Workload) (err error)
 	return errors.Join(err, c.publish(chosen))
 }
 
-// trial runs a process and a network of its own, so that it inherits neither heap nor state from the one before.
-// They take gigabytes, and are kept only if something went wrong. An unclean audit gives both a report and an error.
+// trial runs the workload at one rate, in a new process with a new network, so that the trial inherits neither heap nor
+// state from the previous one. The network's files take gigabytes, and are kept only if something went wrong. If the
+// audit finds a violation, trial returns both a report and an error.
 func (c *benchCmd) trial(ctx context.Context, dir string, seed int64, rate float64) (*report.Report, error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -54,7 +58,8 @@ func (c *benchCmd) trial(ctx context.Context, dir string, seed int64, rate float
 	}
 	bench := exec.CommandContext(ctx, self, "bench", "--workload", c.Workload, "--dir", dir, "--report", dir+".json",
 		fmt.Sprint("--port=", c.Port), fmt.Sprint("--seed=", seed), fmt.Sprint("--rate=", rate))
-	bench.Stdout, bench.Stderr = os.Stdout, os.Stderr
+	bench.Stdout = os.Stdout
+	bench.Stderr = os.Stderr
 	bench.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	bench.Cancel = func() error { return bench.Process.Signal(syscall.SIGTERM) }
 	failure := bench.Run()

@@ -18,19 +18,19 @@ import (
 )
 
 type sendCmd struct {
-	Chains []string        `arg:"" optional:"" help:"A leg for each chain that is named (default: one on the first chain)."`
-	To     *common.Address `xor:"to" placeholder:"ADDRESS" help:"Who receives each leg (default: the sender)."`
-	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"What each leg sends."`
+	Chains []string        `arg:"" optional:"" help:"The chains' names. The request gets one leg for each name (default: one leg on the first chain)."`
+	To     *common.Address `xor:"to" placeholder:"ADDRESS" help:"The recipient of each leg (default: the sender)."`
+	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"The amount of ether that each leg sends."`
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
 	Key    string          `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
 	Tx     signedTxs       `xor:"to,value,data,price" placeholder:"HEX" help:"Send transactions that are signed already."`
 
-	MaxGasPrice    gweiAmount  `xor:"price" placeholder:"GWEI" help:"The most to pay for each gas when a chain is in demand (default: 1000)."`
-	MaxBlocksAhead uint64      `placeholder:"N" help:"1 accepts only the first block that is still open (default: 3)."`
-	MinPenalty     etherAmount `placeholder:"ETHER" help:"Accept no promise that would pay less."`
-	Salt           common.Hash `placeholder:"HEX" help:"A new salt asks afresh for transactions whose promise broke."`
+	MaxGasPrice    gweiAmount  `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
+	MaxBlocksAhead uint64      `placeholder:"N" help:"How many open blocks the promise may choose from. 1 accepts only the first (default: 3)."`
+	MinPenalty     etherAmount `placeholder:"ETHER" help:"Accept no promise whose penalty is lower."`
+	Salt           common.Hash `placeholder:"HEX" help:"The request's salt. Use a new salt to get a new promise for transactions whose promise broke."`
 
-	Out  string `type:"path" placeholder:"FILE" help:"Also save the receipt."`
+	Out  string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	Wait bool   `xor:"wait" help:"Wait for the verdict too."`
 	JSON bool   `xor:"wait" help:"Print the receipt as JSON, which verify, verdict and claim read."`
 	nodeFlags
@@ -41,7 +41,7 @@ func (c *sendCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := c.ask(ctx, gateways)
+	receipt, err := c.requestPromise(ctx, gateways)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,8 @@ func (c *sendCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *sendCmd) ask(ctx context.Context, gateways *client.Client) (*promise.Receipt, error) {
+// requestPromise gets a promise for the transactions of --tx, or else for new transactions that it builds and signs.
+func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (*promise.Receipt, error) {
 	options := client.Options{MaxBlocksAhead: c.MaxBlocksAhead, MinPenalty: c.MinPenalty.wei.ToBig(), Salt: c.Salt}
 	if len(c.Tx) > 0 && len(c.Chains) > 0 {
 		return nil, errors.New("a signed transaction names its own chain; give either chains or --tx")
@@ -86,7 +87,8 @@ func (c *sendCmd) ask(ctx context.Context, gateways *client.Client) (*promise.Re
 	for _, chain := range c.Chains {
 		to := cmp.Or(c.To, new(crypto.PubkeyToAddress(key.PublicKey)))
 		calls = append(calls, client.Call{
-			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes, MaxGasPrice: c.MaxGasPrice.wei,
+			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes,
+			MaxGasPrice: c.MaxGasPrice.wei,
 		})
 	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
@@ -97,11 +99,12 @@ func (c *sendCmd) ask(ctx context.Context, gateways *client.Client) (*promise.Re
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w\nIt may have been promised. To find out without paying twice, send it again with", err)
 		for _, tx := range future.Txs() {
-			raw, _ := tx.MarshalBinary() // It was encoded before.
+			raw, _ := tx.MarshalBinary() // Encoding cannot fail, because the transaction was encoded when it was sent.
 			err = fmt.Errorf("%w --tx %#x", err, raw)
 		}
 	}
 	return receipt, err
 }
 
+// hexData is a flag that holds bytes in 0x-hex.
 type hexData struct{ hexutil.Bytes }

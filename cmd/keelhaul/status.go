@@ -15,9 +15,9 @@ import (
 
 type statusCmd struct {
 	Config string        `xor:"network" required:"" type:"path" placeholder:"DIR" help:"The configuration directory. No key is needed."`
-	Dir    string        `xor:"network" required:"" type:"path" placeholder:"D" help:"Or the directory of a local network."`
-	Wait   time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, for there to be no problem."`
-	JSON   bool          `help:"Print JSON."`
+	Dir    string        `xor:"network" required:"" type:"path" placeholder:"D" help:"The directory of a local network, instead of --config."`
+	Wait   time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, until the network has no problem."`
+	JSON   bool          `help:"Print the status as JSON."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -25,12 +25,18 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m, deadline := monitor.New(network, 2*time.Second), time.Now().Add(c.Wait)
+	m := monitor.New(network, 2*time.Second)
+	deadline := time.Now().Add(c.Wait)
 	overview := m.Poll(ctx)
-	// A rate takes two looks.
-	for overview.Traffic == nil || len(overview.Problems) > 0 && time.Now().Before(deadline) {
+	for {
+		hasRates := overview.Traffic != nil // Rates of traffic are known only after the second poll.
+		waitsForHealth := len(overview.Problems) > 0 && time.Now().Before(deadline)
+		if hasRates && !waitsForHealth {
+			break
+		}
 		time.Sleep(time.Second / 2)
-		if overview = m.Poll(ctx); ctx.Err() != nil {
+		overview = m.Poll(ctx)
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

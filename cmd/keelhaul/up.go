@@ -13,7 +13,7 @@ import (
 )
 
 type upCmd struct {
-	Dir        string `required:"" type:"path" placeholder:"D" help:"The network's directory. One that holds a network is resumed."`
+	Dir        string `required:"" type:"path" placeholder:"D" help:"The network's directory. If the directory already holds a network, that network is resumed."`
 	Port       int    `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
 	Gateways   int    `placeholder:"N" help:"How many gateways a new network has (default: 2)."`
 	Sequencers int    `placeholder:"N" help:"How many sequencers a new network has (default: 3)."`
@@ -26,7 +26,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	})
 	if err != nil {
 		if ctx.Err() != nil {
-			return nil // Interrupted while starting, and Up has stopped what it started.
+			return nil // The user interrupted the start, and Up has stopped the nodes that it had started.
 		}
 		return err
 	}
@@ -36,7 +36,8 @@ func (c *upCmd) Run(ctx context.Context) error {
 	}
 	table.Flush()
 	gateway := network.Config.Of(config.Gateway)[0].URL()
-	fmt.Printf("\nPromises are served at %s, and wallets at %[1]s/chain/%s.\n", gateway, network.Config.Genesis.Chains[0].Name)
+	fmt.Printf("\nPromises are served at %s, and wallets at %[1]s/chain/%s.\n", gateway,
+		network.Config.Genesis.Chains[0].Name)
 	fmt.Printf("The dashboard is at %s\n", gateway+dashboard.Path)
 	fmt.Printf("The nodes log to %s. Ctrl-C stops them.\n", devnet.LogFile(c.Dir, "NAME"))
 

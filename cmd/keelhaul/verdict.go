@@ -12,8 +12,8 @@ import (
 
 type verdictCmd struct {
 	receiptArg
-	Wait bool `help:"Wait until it is honored or broken, and claim it if it is not in the record."`
-	JSON bool `help:"Print {status, paid, missedLegs, settlementBlock}, with paid as a decimal string."`
+	Wait bool `help:"Wait until the promise is honored or broken, and claim the promise if it is not in the record."`
+	JSON bool `help:"Print the result as JSON: {status, paid, missedLegs, settlementBlock}, with paid as a decimal string."`
 	nodeFlags
 }
 
@@ -22,11 +22,11 @@ func (c *verdictCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ask := record.Verdict
+	getVerdict := record.Verdict
 	if c.Wait {
-		ask = record.WaitVerdict
+		getVerdict = record.WaitVerdict
 	}
-	v, err := ask(ctx, receipt)
+	v, err := getVerdict(ctx, receipt)
 	if err != nil {
 		return err
 	}
@@ -34,13 +34,19 @@ func (c *verdictCmd) Run(ctx context.Context) error {
 		fmt.Println(explain(receipt, v))
 		return nil
 	}
-	result := map[string]any{"status": v.Status, "paid": v.Paid.String(), "missedLegs": append([]int{}, v.MissedLegs...), "settlementBlock": nil}
+	result := map[string]any{
+		"status":          v.Status,
+		"paid":            v.Paid.String(),
+		"missedLegs":      append([]int{}, v.MissedLegs...),
+		"settlementBlock": nil,
+	}
 	if v.SettlementBlock > 0 {
 		result["settlementBlock"] = v.SettlementBlock
 	}
 	return json.NewEncoder(os.Stdout).Encode(result)
 }
 
+// explain returns a sentence that describes the verdict on a receipt's promise.
 func explain(receipt *promise.Receipt, v client.Verdict) string {
 	p := &receipt.Promise
 	switch v.Status {
@@ -50,7 +56,8 @@ func explain(receipt *promise.Receipt, v client.Verdict) string {
 		return fmt.Sprintf("Promise %d is broken: legs %v missed, and %s was paid %s ether in settlement block %d.",
 			p.Sequence, v.MissedLegs, p.Beneficiary, inEther(v.Paid), v.SettlementBlock)
 	case client.Pending:
-		return fmt.Sprintf("Promise %d is pending: it is in the record, and will be judged by settlement block %d.", p.Sequence, p.Deadline)
+		return fmt.Sprintf("Promise %d is pending: it is in the record, and will be judged by settlement block %d.",
+			p.Sequence, p.Deadline)
 	}
 	return fmt.Sprintf("Promise %d is unknown: it is not in the record yet. If that lasts for seconds, run keelhaul claim.", p.Sequence)
 }

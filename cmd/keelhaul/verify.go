@@ -14,10 +14,10 @@ import (
 
 type verifyCmd struct {
 	receiptArg
-	Network string      `type:"existingfile" placeholder:"FILE" help:"A saved result of keelhaul_network. With it, no node is asked."`
-	Tx      signedTxs   `placeholder:"HEX" help:"Also check that it answers these signed transactions, with a fair penalty and deadline."`
-	Salt    common.Hash `placeholder:"HEX" help:"The salt with which they were sent."`
-	JSON    bool        `help:"Print {valid, promiseHash, signer} or {valid, error}."`
+	Network string      `type:"existingfile" placeholder:"FILE" help:"A saved result of keelhaul_network. With this file, no node is called."`
+	Tx      signedTxs   `placeholder:"HEX" help:"Also check that the receipt covers these signed transactions, with a fair penalty and deadline."`
+	Salt    common.Hash `placeholder:"HEX" help:"The salt with which the transactions of --tx were sent."`
+	JSON    bool        `help:"Print the result as JSON: {valid, promiseHash, signer} or {valid, error}."`
 	nodeFlags
 }
 
@@ -29,19 +29,22 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	receipt, err := c.verify(network)
 	if err != nil {
 		if c.JSON {
-			_ = json.NewEncoder(os.Stdout).Encode(map[string]any{"valid": false, "error": err.Error()}) // The exit code says it too.
+			// An error in printing is ignored, because the exit code reports the invalid receipt too.
+			_ = json.NewEncoder(os.Stdout).Encode(map[string]any{"valid": false, "error": err.Error()})
 		}
 		return err
 	}
-	signer, _ := network.Domain.Signer(receipt.Batch, receipt.Signature) // It has been verified.
+	signer, _ := network.Domain.Signer(receipt.Batch, receipt.Signature) // The signature was verified above.
 	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(map[string]any{"valid": true, "promiseHash": receipt.Promise.Hash(), "signer": signer})
+		result := map[string]any{"valid": true, "promiseHash": receipt.Promise.Hash(), "signer": signer}
+		return json.NewEncoder(os.Stdout).Encode(result)
 	}
 	fmt.Printf("The receipt is valid: %s signed promise %d.\n", signer, receipt.Promise.Sequence)
 	describe(network, receipt)
 	return nil
 }
 
+// verify reads the receipt and checks its signature. With --tx, it also checks the receipt against the request.
 func (c *verifyCmd) verify(network *client.Network) (*promise.Receipt, error) {
 	receipt, err := c.read()
 	if err != nil {
@@ -53,6 +56,7 @@ func (c *verifyCmd) verify(network *client.Network) (*promise.Receipt, error) {
 	return receipt, receipt.Verify(network.Domain, network.Signers)
 }
 
+// network returns the network's rules and signers, from the file of --network or else from a gateway.
 func (c *verifyCmd) network(ctx context.Context) (*client.Network, error) {
 	if c.Network == "" {
 		gateways, err := c.dial(ctx)

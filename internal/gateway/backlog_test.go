@@ -22,138 +22,148 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The kinds of request that a desk's leader knows.
+// These are the kinds of request that a harness's leader distinguishes.
 const (
 	newRequest = iota
-	oldRepeat  // its outcome is deferred, and the late answer never comes
+	// The outcome of an oldRepeat is deferred, and its late answer never comes.
+	oldRepeat
 )
 
-// A desk is a gateway's door together with its Forwarder. The leader answers one frame in each tick.
-type desk struct {
+// A harness drives a gateway's load shedder together with its Forwarder. Its leader answers one frame in each tick.
+type harness struct {
 	*gateway
-	now      time.Time
-	isLed    bool
-	frames   []*protocol.Submit
-	answered int
+	now       time.Time
+	hasLeader bool
+	frames    []*protocol.Submit
+	answered  int
 }
 
-func newDesk() *desk {
-	d := &desk{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
-	d.Forwarder = forwarder.New[ticket](d, 77)
-	d.EagerFrames = 2
-	return d
+func newHarness() *harness {
+	h := &harness{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
+	h.Forwarder = forwarder.New[replyTarget](h, 77)
+	h.EagerFrames = 2
+	return h
 }
 
-func (d *desk) Send(_ string, message any) { d.frames = append(d.frames, message.(*protocol.Submit)) }
+func (h *harness) Send(_ string, message any) {
+	h.frames = append(h.frames, message.(*protocol.Submit))
+}
 
 // offer sends requests of one unit, each from a client of its own.
-func (d *desk) offer(count int, kind uint64) (refused int) {
+func (h *harness) offer(count int, kind uint64) (refused int) {
 	data := wire.AppendBytes(nil, binary.BigEndian.AppendUint64(nil, kind))
 	for range count {
-		if !d.door.reserve(ratelimit.Load{Account: 1, Connection: 1}, 1) {
+		reserved := h.shedder.reserve(ratelimit.Load{Account: 1, Connection: 1}, 1)
+		if !reserved {
 			refused++
 			continue
 		}
-		d.door.enter(1)
-		d.Submit(d.now, data, ticket{ask: protocol.KindNonce, units: 1, reply: func(any, error) {}})
-		d.Started(1)
+		h.shedder.add(1)
+		h.Submit(h.now, data, replyTarget{kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
+		h.Started(1)
 	}
 	return refused
 }
 
-func (d *desk) answerFrame() {
-	reply := answer(d.frames[0])
-	d.frames = d.frames[1:]
+func (h *harness) answerFrame() {
+	reply := answer(h.frames[0])
+	h.frames = h.frames[1:]
 	for i := range reply.Outcomes {
 		reply.Outcomes[i].Deferred = reply.Outcomes[i].Number == oldRepeat
 	}
-	d.answered += len(reply.Outcomes)
-	d.Receive(d.now, "a", reply)
+	h.answered += len(reply.Outcomes)
+	h.Receive(h.now, "a", reply)
 }
 
-// load offers perTick new requests in each tick.
-func (d *desk) load(duration time.Duration, perTick int) (refused int) {
+// load runs the gateway for the given time, and offers perTick new requests in each tick.
+func (h *harness) load(duration time.Duration, perTick int) (refused int) {
 	for range duration / tick {
-		refused += d.offer(perTick, newRequest)
-		if d.isLed {
-			d.Receive(d.now, "a", leading(1))
+		refused += h.offer(perTick, newRequest)
+		if h.hasLeader {
+			h.Receive(h.now, "a", leaderHeartbeat(1))
 		}
-		if d.isLed && len(d.frames) > 0 {
-			d.answerFrame()
+		if h.hasLeader && len(h.frames) > 0 {
+			h.answerFrame()
 		}
-		d.now = d.now.Add(tick)
-		d.Tick(d.now)
-		d.Flush(d.now)
+		h.now = h.now.Add(tick)
+		h.Tick(h.now)
+		h.Flush(h.now)
 	}
 	return refused
 }
 
-func (d *desk) wantAllRoomBack(t *testing.T) {
+// wantFullCapacity lets every request end, and checks that the backlog is empty and the capacity is full again.
+func (h *harness) wantFullCapacity(t *testing.T) {
 	t.Helper()
-	d.load(forwarder.UnknownAfter+2*time.Second, 0)
-	if backlog, room := d.door.backlog.Load(), d.door.room(); backlog != 0 || room != maxBacklog {
-		t.Fatalf("with nothing under way, the backlog is %d and the room %d", backlog, room)
+	h.load(forwarder.UnknownAfter+2*time.Second, 0)
+	if backlog, capacity := h.shedder.backlog.Load(), h.shedder.capacity(); backlog != 0 || capacity != maxBacklog {
+		t.Fatalf("with nothing under way, the backlog is %d and the capacity %d", backlog, capacity)
 	}
 }
 
-func TestTheDoorKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
-	d := newDesk()
-	refused := d.load(1200*time.Millisecond, 100)
-	d.isLed = true
-	refused += d.load(2*time.Second, 100)
-	if refused > 0 || d.Backlog() > forwarder.MaxFrameRequests {
-		t.Fatalf("through a failover, %d refused and %d waiting", refused, d.Backlog())
+func TestTheLoadShedderKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
+	h := newHarness()
+	refused := h.load(1200*time.Millisecond, 100)
+	h.hasLeader = true
+	refused += h.load(2*time.Second, 100)
+	if refused > 0 || h.Backlog() > forwarder.MaxFrameRequests {
+		t.Fatalf("through a failover, %d refused and %d waiting", refused, h.Backlog())
 	}
 
-	d.load(3*time.Second, 400)
-	d.answered = 0
+	h.load(3*time.Second, 400)
+	h.answered = 0
 	for range 100 {
-		refused += d.load(10*tick, 400)
-		if d.Backlog() > 18_750 {
-			t.Fatalf("in lasting overload, %d wait", d.Backlog())
+		refused += h.load(10*tick, 400)
+		if h.Backlog() > 18_750 {
+			t.Fatalf("in lasting overload, %d wait", h.Backlog())
 		}
 	}
-	if refused == 0 || d.answered < 1000*forwarder.MaxFrameRequests*9/10 {
-		t.Fatalf("in lasting overload, %d refused and %d served", refused, d.answered)
+	if refused == 0 || h.answered < 1000*forwarder.MaxFrameRequests*9/10 {
+		t.Fatalf("in lasting overload, %d refused and %d served", refused, h.answered)
 	}
 
-	d.load(time.Second, 100)
-	if refused := d.load(time.Second, 100); refused > 0 {
+	h.load(time.Second, 100)
+	if refused := h.load(time.Second, 100); refused > 0 {
 		t.Fatalf("%d refused after the load fell", refused)
 	}
-	d.wantAllRoomBack(t)
+	h.wantFullCapacity(t)
 }
 
-func TestRequestsThatExpireGiveTheirRoomBack(t *testing.T) {
-	d := newDesk()
-	d.isLed = true
-	d.offer(1000, oldRepeat)
-	d.load(2*time.Second, 600)
-	d.isLed = false // Now some are deferred, some are in flight, and some have never been sent.
-	d.load(time.Second, 600)
-	d.wantAllRoomBack(t)
+func TestRequestsThatExpireFreeTheirCapacity(t *testing.T) {
+	h := newHarness()
+	h.hasLeader = true
+	h.offer(1000, oldRepeat)
+	h.load(2*time.Second, 600)
+	h.hasLeader = false // Now some are deferred, some are in flight, and some have never been sent.
+	h.load(time.Second, 600)
+	h.wantFullCapacity(t)
 }
 
-// The leader answers old repeats apart from new requests, so their wait says nothing about its capacity.
+// TestRepeatsThatWaitForALateAnswerAreNotOverload holds because the leader answers repeats of old requests separately
+// from new requests, so their wait says nothing about the leader's capacity.
 func TestRepeatsThatWaitForALateAnswerAreNotOverload(t *testing.T) {
-	d := newDesk()
-	d.isLed = true
-	d.offer(2*pipelineUnits, oldRepeat)
-	if refused := d.load(forwarder.UnknownAfter, 50); refused > 0 {
+	h := newHarness()
+	h.hasLeader = true
+	h.offer(2*pipelineUnits, oldRepeat)
+	if refused := h.load(forwarder.UnknownAfter, 50); refused > 0 {
 		t.Errorf("%d of %d new requests were refused", refused, forwarder.UnknownAfter/tick*50)
 	}
-	d.wantAllRoomBack(t)
+	h.wantFullCapacity(t)
 }
 
-// A client may run only so many methods at once. Its message waits for them, and holds its reservation meanwhile.
+// TestAMessageThatWaitsForItsOwnMethodsIsNotOverload sends more slow calls than one client may run at once. The message
+// waits for those calls, and keeps its reservation meanwhile.
 func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
-	d := newDesk()
-	d.isLed = true
-	running, finish := make(chan struct{}, jsonrpc.MaxBatch), make(chan struct{})
+	h := newHarness()
+	h.hasLeader = true
+	running := make(chan struct{}, jsonrpc.MaxBatch)
+	finish := make(chan struct{})
 	server := &jsonrpc.Server{
-		LoadShedder: d.gateway,
+		LoadShedder: h.gateway,
 		Ordered: map[string]jsonrpc.Ordered{
-			"ordered": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) { return nil, refusal.BlockFull },
+			"ordered": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
+				return nil, refusal.BlockFull
+			},
 		},
 		Methods: jsonrpc.Methods{"slow": func(context.Context, jsonrpc.Params) (any, error) {
 			running <- struct{}{}
@@ -174,21 +184,22 @@ func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 	}()
 	<-running
 
-	if refused := d.load(relayTimeout, 25); refused > 0 {
+	if refused := h.load(relayTimeout, 25); refused > 0 {
 		t.Errorf("%d of others' %d requests were refused", refused, relayTimeout/tick*25)
 	}
 	close(finish)
 	<-served
-	d.wantAllRoomBack(t)
+	h.wantFullCapacity(t)
 }
 
 const tick = 5 * time.Millisecond
 
-func leading(epoch promise.Epoch) *protocol.Heartbeat {
+func leaderHeartbeat(epoch promise.Epoch) *protocol.Heartbeat {
 	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
 }
 
-func numbers(s *protocol.Submit) (all []uint64) {
+// requestNumbers returns the number with which each request in the frame ends.
+func requestNumbers(s *protocol.Submit) (all []uint64) {
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
 		data := in.Bytes()
 		all = append(all, binary.BigEndian.Uint64(data[len(data)-8:]))
@@ -199,7 +210,7 @@ func numbers(s *protocol.Submit) (all []uint64) {
 // answer gives each request its own number as the outcome.
 func answer(s *protocol.Submit) *protocol.Answer {
 	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
-	for _, n := range numbers(s) {
+	for _, n := range requestNumbers(s) {
 		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
 	}
 	return a

@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// bundleMethod is Flashbots' eth_sendBundle, as a request for a promise. The bundle's hash is the request's id.
+// bundleMethod implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
 func (g *gateway) bundleMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
@@ -38,17 +38,23 @@ func (g *gateway) bundleMethod(_ context.Context, params []*fastjson.Value) (jso
 	}, nil
 }
 
-// readBundle turns the bundle's last block, on its first transaction's chain, into maxBlocksAhead. If that block has
-// sealed, the request only looks for an earlier promise, so that sending it again stays safe.
-func readBundle(rules *genesis.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration) (r *protocol.Request, err error) {
+// readBundle turns the parameter of eth_sendBundle into a request. The last block that the bundle allows, on the chain
+// of its first transaction, becomes maxBlocksAhead. If that block has sealed, the request only looks up an earlier
+// promise, so that sending the bundle again stays safe.
+func readBundle(
+	rules *genesis.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration,
+) (r *protocol.Request, err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
 	}
-	bundle, r := params[0], &protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: genesis.DefaultBlocksAhead}
-	if r.Txs, err = readTransactions(rules, bundle.GetArray("txs")); err != nil {
+	bundle := params[0]
+	r = &protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: genesis.DefaultBlocksAhead}
+	r.Txs, err = readTransactions(rules, bundle.GetArray("txs"))
+	if err != nil {
 		return nil, err
 	}
-	chain, last := rules.ChainByID(r.Txs[0].ChainID), promise.BlockNumber(math.MaxUint64)
+	chain := rules.ChainByID(r.Txs[0].ChainID)
+	last := promise.BlockNumber(math.MaxUint64) // The maximum means that the bundle sets no limit.
 	bundle.GetObject().Visit(func(name []byte, v *fastjson.Value) {
 		if err != nil || v.Type() == fastjson.TypeNull {
 			return
@@ -60,30 +66,38 @@ func readBundle(rules *genesis.Genesis, params []*fastjson.Value, now time.Time,
 		case "replacementUuid":
 			err = refusal.Malformed.Because("a promise cannot be replaced or cancelled, so leave out replacementUuid")
 		case "minTimestamp":
-			if limit, err = readLimit(name, v); limit > uint64(now.Unix()) {
+			limit, err = readLimit(name, v)
+			if limit > uint64(now.Unix()) {
 				err = refusal.Malformed.Because("a bundle is promised at once, so send it when minTimestamp has come")
 			}
 		case "maxTimestamp":
-			if limit, err = readLimit(name, v); limit > 0 {
-				last = min(last, rules.BlockAt(chain, int64(limit)*1000+999))
+			limit, err = readLimit(name, v)
+			if limit > 0 {
+				lastMs := int64(limit)*1000 + 999 // The limit is in seconds, and includes its whole second.
+				last = min(last, rules.BlockAt(chain, lastMs))
 			}
 		case "blockNumber":
-			if limit, err = readLimit(name, v); limit > 0 {
+			limit, err = readLimit(name, v)
+			if limit > 0 {
 				last = min(last, promise.BlockNumber(limit))
 			}
-		} // The rest is about reverts, refunds and builders, and there are none of those.
+		default:
+			// The other members concern reverts, refunds and builders, none of which exist in Keelhaul.
+		}
 	})
 	switch {
 	case last <= rules.BlockAt(chain, now.UnixMilli()):
-		r = lookupOf(r)
+		r = receiptLookupFor(r)
 	case last < math.MaxUint64:
+		// closed is the newest block whose cut-off has passed. The request allows at least the block after it.
 		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
 		r.MaxBlocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
 	}
 	return r, err
 }
 
-// readLimit reads a block number or a time in seconds. Zero means none.
+// readLimit reads a block number or a time in seconds. Zero means that there is no limit. The bound of 2^48 keeps a
+// time from overflowing when it is converted to milliseconds.
 func readLimit(name []byte, v *fastjson.Value) (uint64, error) {
 	n, ok := readQuantity(v)
 	if !ok || n.BitLen() > 48 {
@@ -92,7 +106,8 @@ func readLimit(name []byte, v *fastjson.Value) (uint64, error) {
 	return n.Uint64(), nil
 }
 
-func lookupOf(r *protocol.Request) *protocol.Request {
+// receiptLookupFor returns a query for the receipt that the request r may have got earlier.
+func receiptLookupFor(r *protocol.Request) *protocol.Request {
 	hashes := make([]common.Hash, len(r.Txs))
 	for i := range r.Txs {
 		hashes[i] = crypto.Keccak256Hash(r.Txs[i].Raw)

@@ -18,8 +18,9 @@ import (
 
 func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 	genesis := genesis.Default(time.Unix(1000, 0))
-	now := time.Unix(1021, 700e6) // Block 10 has sealed, and 11 has closed.
+	now := time.Unix(1021, 700e6) // Block 10 has sealed, and the cut-off of block 11 has passed.
 	tx := txtest.Transfer(genesis.Chains[0].ChainID, 0)
+	// The table below holds the expected maxBlocksAhead, or one of these two values.
 	const malformed, lookup = -1, 0
 	for members, want := range map[string]int{
 		`"revertingTxHashes":[],"minTimestamp":1021,"maxTimestamp":0,"replacementUuid":null`: 3,
@@ -33,7 +34,8 @@ func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 		r, err := readBundle(genesis, []*fastjson.Value{param}, now, 500*time.Millisecond)
 		ok := errors.Is(err, refusal.Malformed)
 		if want == lookup {
-			ok = err == nil && r.Kind == protocol.KindReceipt && r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
+			ok = err == nil && r.Kind == protocol.KindReceipt &&
+				r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
 		} else if want > 0 {
 			ok = err == nil && r.Kind == protocol.KindPromise && r.MaxBlocksAhead == uint64(want)
 		}

@@ -9,13 +9,14 @@ import (
 )
 
 const (
-	httpDrain = time.Second
-	// lastWrites is for the answers that are on their way from the loop to their sockets.
-	lastWrites = 100 * time.Millisecond
+	// httpDrainTimeout is how long a shutdown waits for the HTTP requests that are being served.
+	httpDrainTimeout = time.Second
+	// finalWriteDelay gives the last answers time to get from the event loop to their sockets.
+	finalWriteDelay = 100 * time.Millisecond
 )
 
-// drained returns a context that ends after ctx, once the gateway has answered what it took on.
-func (g *gateway) drained(ctx context.Context) context.Context {
+// contextUntilDrained returns a context that outlives ctx until the gateway has answered the requests that it accepted.
+func (g *gateway) contextUntilDrained(ctx context.Context) context.Context {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		defer stop()
@@ -24,19 +25,26 @@ func (g *gateway) drained(ctx context.Context) context.Context {
 	return running
 }
 
-// drain refuses nothing. New connections fail, which sends their clients to another gateway. A WebSocket never runs
-// dry, so its last requests are neither forwarded nor answered, and go with their client when it closes.
+// drain finishes the accepted requests before a shutdown, and refuses none. New connections fail, which makes their
+// clients use another gateway. A WebSocket may never stop sending, so its last requests are neither forwarded nor
+// answered. Its client sends those requests to another gateway when the WebSocket closes.
 func (g *gateway) drain(ctx context.Context) {
-	finishing, cancel := context.WithTimeout(ctx, httpDrain)
+	finishing, cancel := context.WithTimeout(ctx, httpDrainTimeout)
 	defer cancel()
 	g.node.FinishHTTP(finishing)
 
 	ctx, cancel = context.WithTimeout(ctx, forwarder.UnavailableAfter)
 	defer cancel()
-	for backlog := 1; backlog > 0; time.Sleep(node.TickEvery) {
-		if g.node.Call(ctx, func() { g.closing, backlog = true, g.Backlog() }) != nil {
+	backlog := 1
+	for backlog > 0 {
+		err := g.node.Call(ctx, func() {
+			g.draining = true
+			backlog = g.Backlog()
+		})
+		if err != nil {
 			return
 		}
+		time.Sleep(node.TickEvery)
 	}
-	time.Sleep(lastWrites)
+	time.Sleep(finalWriteDelay)
 }

@@ -1,12 +1,3 @@
-// Package gateway is the front door. It holds clients' connections, checks their transactions, recovers senders
-// and forwards requests to the leading sequencer. It stores nothing, so any number can run.
-//
-// Requests reach the leader in the order in which they started, also when they are sent again after a failover.
-// A request that was ever forwarded ends in a receipt, a refusal that the log has confirmed, or outcome_unknown:
-// the gateway refuses on its own only what no sequencer has seen.
-//
-// The Forwarder is pure and runs on the node's loop. JSON runs on the connections' goroutines, and the recovery of
-// senders in the line between the two. Only a wallet's plain transaction is recovered on its connection.
 package gateway
 
 import (
@@ -29,81 +20,99 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A gateway is the node's actor, and the wallet endpoints' backend.
+// A gateway is the actor that the node's event loop drives. It is also the JSON-RPC servers' load shedder and the
+// backend of the wallet endpoints.
 type gateway struct {
-	*forwarder.Forwarder[ticket]      // on the loop only
-	closing                      bool // likewise; see drain
+	// The Forwarder, draining and newestSequence may be used only on the event loop.
+	*forwarder.Forwarder[replyTarget]
+	// draining is set during shutdown. From then on, no new request is handed to the Forwarder.
+	draining bool
+	// newestSequence is the highest sequence number that this gateway has seen in answer to a request for a promise.
+	newestSequence uint64
 
-	node    *node.Node
-	genesis *genesis.Genesis
-	metrics *metrics
-	door    door
-	line    line
-	senders *ratelimit.Senders
-	newest  uint64 // the highest promise that this gateway has seen; on the loop only
+	node     *node.Node
+	genesis  *genesis.Genesis
+	metrics  *metrics
+	shedder  loadShedder
+	recovery recoveryQueue
+	// senderLimits limits the rate of new promises for each sender's account.
+	senderLimits *ratelimit.Senders
 }
 
-// A ticket is who waits for a request. The reply is a *promise.Receipt, nil for none, or a uint64 for a nonce.
-type ticket struct {
-	ask     protocol.RequestKind
-	sender  common.Address // of the first leg
-	units   int64          // in the door's backlog
+// A replyTarget holds what the gateway needs to answer a request once the Forwarder has ended the request.
+type replyTarget struct {
+	kind protocol.RequestKind
+	// sender is the sender of the request's first leg.
+	sender common.Address
+	// units is how much the request adds to the load shedder's backlog.
+	units int64
+	// decoded is when the request's senders had been recovered. Only a metric uses it.
 	decoded time.Time
-	reply   jsonrpc.Reply
+	// reply answers the client. The result is a *promise.Receipt, nil if a lookup found none, or a uint64 nonce.
+	reply jsonrpc.Reply
 }
 
 func newGateway(n *node.Node) *gateway {
 	g := &gateway{
-		Forwarder: forwarder.New[ticket](n.Transport, rand.Uint64()), node: n, genesis: n.Net.Genesis, metrics: newMetrics(n),
-		senders: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
+		Forwarder:    forwarder.New[replyTarget](n.Transport, rand.Uint64()),
+		node:         n,
+		genesis:      n.Net.Genesis,
+		metrics:      newMetrics(n),
+		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 	}
-	g.line.pass = g.pass
+	g.recovery.onBatch = g.dispatchBatch
 	return g
 }
 
-// repliesPerGoroutine keeps the last client of a frame from waiting long while the others' receipts are written.
+// repliesPerGoroutine is how many replies one goroutine builds and writes. It is small, so that the last client of a
+// frame does not wait long for the other clients' receipts to be written.
 const repliesPerGoroutine = 16
 
-// Flush leaves the building and writing of receipts to other goroutines. The backlog's bound is also the bound on those.
+// Flush sends the frames that are due, and ends the requests that have a result. It runs on the event loop, and leaves
+// the building and writing of receipts to other goroutines. The limit on the backlog also limits their number.
 func (g *gateway) Flush(now time.Time) {
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
 		g.release(results)
 		g.chargeSenders(now, results)
-		for share := range slices.Chunk(results, repliesPerGoroutine) {
-			go g.reply(now, share)
+		for group := range slices.Chunk(results, repliesPerGoroutine) {
+			go g.sendReplies(now, group)
 		}
 	}
-	g.door.review(now, g.Backlog(), g.deferredUnits)
+	g.shedder.review(now, g.Backlog(), g.deferredUnits)
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }
 
-// chargeSenders counts each promise at most once. Sequence numbers rise, so a request that is sent again, perhaps
-// by a stranger, gets one that is no longer the newest.
-func (g *gateway) chargeSenders(now time.Time, results []forwarder.Result[ticket]) {
+// chargeSenders charges each new promise to its sender's rate limit, at most once. Anyone can send a request again, and
+// a repeat must not use up the sender's rate. Sequence numbers rise, so the promise that a repeat gets has a number no
+// higher than newestSequence.
+func (g *gateway) chargeSenders(now time.Time, results []forwarder.Result[replyTarget]) {
 	for i := range results {
 		r := &results[i]
-		if r.Tag.ask == protocol.KindPromise && r.Outcome.Refusal == refusal.None && r.Outcome.Number > g.newest {
-			g.newest = r.Outcome.Number
-			g.senders.Charge(now, r.Tag.sender)
+		isPromise := r.Tag.kind == protocol.KindPromise && r.Outcome.Refusal == refusal.None
+		if isPromise && r.Outcome.Number > g.newestSequence {
+			g.newestSequence = r.Outcome.Number
+			g.senderLimits.Charge(now, r.Tag.sender)
 		}
 	}
 }
 
-func (g *gateway) reply(answered time.Time, results []forwarder.Result[ticket]) {
+// sendReplies builds the reply for each result, and passes the reply to the client's connection.
+func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[replyTarget]) {
 	reader := outcomeReader{genesis: g.genesis}
 	for i := range results {
-		t := &results[i].Tag
-		result, err := reader.read(t.ask, &results[i].Outcome, results[i].Batches)
-		if t.ask == protocol.KindPromise {
+		target := &results[i].Tag
+		result, err := reader.read(target.kind, &results[i].Outcome, results[i].Batches)
+		if target.kind == protocol.KindPromise {
 			g.metrics.count(err)
-			g.metrics.forward.Observe(answered.Sub(t.decoded).Seconds())
+			g.metrics.forward.Observe(answered.Sub(target.decoded).Seconds())
 		}
-		t.reply(result, err)
+		target.reply(result, err)
 	}
 }
 
-// counted counts the requests for a promise that method refuses at once.
-func (g *gateway) counted(method jsonrpc.Ordered) jsonrpc.Ordered {
+// countRefusals wraps a method that requests a promise, so that the metrics count the requests that the method refuses
+// before they are enqueued.
+func (g *gateway) countRefusals(method jsonrpc.Ordered) jsonrpc.Ordered {
 	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 		start, err := method(ctx, params)
 		if err != nil {
@@ -113,22 +122,24 @@ func (g *gateway) counted(method jsonrpc.Ordered) jsonrpc.Ordered {
 	}
 }
 
-// Promise is part of wallet.Backend.
+// Promise implements ethrpc.Backend. It forwards a wallet's request without waiting for the answer.
 func (g *gateway) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
-	g.forward(r)(func(result any, err error) {
+	start := g.forward(r)
+	start(func(result any, err error) {
 		receipt, _ := result.(*promise.Receipt)
 		reply(receipt, err)
 	})
 }
 
-// Nonce is part of wallet.Backend.
+// Nonce implements ethrpc.Backend. It asks the leader for the sender's next nonce, and waits for the answer.
 func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error) {
 	task := fairqueue.Of(ctx)
 	task.Pause()
 	defer task.Resume()
 	var nonce uint64
 	answered := make(chan error, 1)
-	g.forward(&protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})(func(result any, err error) {
+	start := g.forward(&protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})
+	start(func(result any, err error) {
 		nonce, _ = result.(uint64)
 		answered <- err
 	})

@@ -35,8 +35,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A site is a real gateway, with real connections to whichever other nodes a test stands in for.
-type site struct {
+// A testNetwork is a real gateway, with real connections to whichever other nodes a test fakes.
+type testNetwork struct {
 	*config.Network
 	t   *testing.T
 	url string
@@ -49,14 +49,18 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newSite(t *testing.T, changes ...func(*config.Topology)) *site {
+func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwork {
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	genesis, hosts := genesis.Default(time.Now()), map[config.Role][]string{}
-	for role, count := range map[config.Role]int{config.Gateway: 1, config.Sequencer: 3, config.ChainRole: 6, config.Settlement: 3, config.Oracle: 2} {
+	genesis := genesis.Default(time.Now())
+	hosts := map[config.Role][]string{}
+	nodeCounts := map[config.Role]int{
+		config.Gateway: 1, config.Sequencer: 3, config.ChainRole: 6, config.Settlement: 3, config.Oracle: 2,
+	}
+	for role, count := range nodeCounts {
 		hosts[role] = slices.Repeat([]string{"127.0.0.1"}, count)
 	}
 	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: must(devnet.Place(genesis, hosts, port))}
@@ -64,12 +68,13 @@ func newSite(t *testing.T, changes ...func(*config.Topology)) *site {
 	for _, change := range changes {
 		change(&topology)
 	}
-	s := &site{Network: must(config.Create(t.TempDir(), genesis, topology)), t: t, url: topology.Nodes[0].URL()}
+	s := &testNetwork{Network: must(config.Create(t.TempDir(), genesis, topology)), t: t, url: topology.Nodes[0].URL()}
 	s.start("gateway-1", config.Gateway, Run)
 	return s
 }
 
-func (s *site) start(name string, role config.Role, run func(context.Context, *node.Node) error) (stop func()) {
+// start runs the named node with the given function, until stop is called or the test ends.
+func (s *testNetwork) start(name string, role config.Role, run func(context.Context, *node.Node) error) (stop func()) {
 	n := must(node.Open(s.Dir, name, "", role))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -83,7 +88,8 @@ func (s *site) start(name string, role config.Role, run func(context.Context, *n
 	return stop
 }
 
-func (s *site) serve(name string, methods jsonrpc.Methods) (stop func() error) {
+// serve fakes the named node with a JSON-RPC server on that node's HTTP address.
+func (s *testNetwork) serve(name string, methods jsonrpc.Methods) (stop func() error) {
 	n, _ := s.Node(name)
 	server := &http.Server{Handler: jsonrpc.Handler(methods)}
 	go server.Serve(must(net.Listen("tcp", n.HTTP)))
@@ -91,16 +97,19 @@ func (s *site) serve(name string, methods jsonrpc.Methods) (stop func() error) {
 	return server.Close
 }
 
-func (s *site) get(path string) (status int, body string) {
+func (s *testNetwork) get(path string) (status int, body string) {
 	response := must(http.Get(s.url + path))
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
 
-// lead starts a leader, and waits until the gateway follows it.
-func (s *site) lead(name string, l *leader) (stop func()) {
+// startLeader runs l as the named sequencer, and waits until the gateway follows that sequencer.
+func (s *testNetwork) startLeader(name string, l *fakeLeader) (stop func()) {
 	stop = s.start(name, config.Sequencer, func(ctx context.Context, n *node.Node) error {
-		l.node, l.key, l.nonces, l.promised = n, must(s.SigningKey(name)), map[uint64]uint64{}, map[common.Hash]promise.Promise{}
+		l.node = n
+		l.key = must(s.SigningKey(name))
+		l.nonces = map[uint64]uint64{}
+		l.promised = map[common.Hash]promise.Promise{}
 		return n.Run(ctx, l)
 	})
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(tick) {
@@ -112,10 +121,11 @@ func (s *site) lead(name string, l *leader) (stop func()) {
 	return nil
 }
 
-// A leader stands in for a sequencer. It knows the nonces of one sender.
-type leader struct {
+// A fakeLeader stands in for the leading sequencer. It tracks the nonces of one sender.
+type fakeLeader struct {
 	epoch promise.Epoch
-	mute  chan struct{} // if set, the leader signals each frame here, and answers none
+	// unanswered, if set, receives a signal for each frame, and the leader then answers no frame.
+	unanswered chan struct{}
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -123,18 +133,18 @@ type leader struct {
 	promised map[common.Hash]promise.Promise
 }
 
-func (l *leader) Flush(time.Time) {}
+func (l *fakeLeader) Flush(time.Time) {}
 
-func (l *leader) Tick(time.Time) {
+func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
 	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots})
 }
 
-func (l *leader) Receive(_ time.Time, from string, message any) {
+func (l *fakeLeader) Receive(_ time.Time, from string, message any) {
 	s, ok := message.(*protocol.Submit)
-	if !ok || l.mute != nil {
+	if !ok || l.unanswered != nil {
 		select {
-		case l.mute <- struct{}{}:
+		case l.unanswered <- struct{}{}:
 		default:
 		}
 		return
@@ -147,7 +157,8 @@ func (l *leader) Receive(_ time.Time, from string, message any) {
 	l.node.Transport.Send(from, a)
 }
 
-func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcome {
+// decide returns the outcome of one request, and adds the batch of the request's promise to the answer.
+func (l *fakeLeader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcome {
 	genesis := l.node.Net.Genesis
 	p, known := l.promised[r.ID]
 	switch {
@@ -156,23 +167,27 @@ func (l *leader) decide(r *protocol.Request, a *protocol.Answer) protocol.Outcom
 	case r.Kind == protocol.KindReceipt && !known:
 		return protocol.Outcome{}
 	case !known:
-		p = promise.Promise{Sequence: promise.Sequence(len(l.promised) + 1), RequestID: r.ID, Beneficiary: r.Txs[0].From}
+		p = promise.Promise{Sequence: promise.Sequence(len(l.promised) + 1), RequestID: r.ID,
+			Beneficiary: r.Txs[0].From}
 		p.Penalty.SetUint64(uint64(len(r.Txs)) * 10 * 21_000 * 1e9)
 		for _, tx := range r.Txs {
 			if next := l.nonces[tx.ChainID]; tx.Nonce != next {
-				return protocol.Outcome{Refusal: refusal.NonceTooHigh, Chain: uint8(genesis.ChainByID(tx.ChainID)), Number: next}
+				return protocol.Outcome{Refusal: refusal.NonceTooHigh, Chain: uint8(genesis.ChainByID(tx.ChainID)),
+					Number: next}
 			}
 			l.nonces[tx.ChainID]++
-			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1, Position: promise.Position(tx.Nonce), TxHash: tx.Hash})
+			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1,
+				Position: promise.Position(tx.Nonce), TxHash: tx.Hash})
 		}
 		l.promised[r.ID] = p
 	}
 	a.Batches = append(a.Batches, l.sign(&p))
-	return protocol.Outcome{Number: uint64(p.Sequence), Batch: uint16(len(a.Batches) - 1), Statement: wire.AppendStatement(nil, &p)}
+	return protocol.Outcome{Number: uint64(p.Sequence), Batch: uint16(len(a.Batches) - 1),
+		Statement: wire.AppendStatement(nil, &p)}
 }
 
-// sign makes p the second of a batch of three.
-func (l *leader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
+// sign signs a batch of three promises, of which p is the second.
+func (l *fakeLeader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
 	tree := promise.NewTree([]common.Hash{{1}, p.Hash(), {3}})
 	for _, hash := range tree {
 		signed.Tree = append(signed.Tree, hash[:]...)
@@ -183,25 +198,32 @@ func (l *leader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
 }
 
 func TestPromisesQueriesAndMetrics(t *testing.T) {
-	s, ctx := newSite(t), t.Context()
-	s.serve("settlement-1", jsonrpc.Methods{"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return s.Genesis.Signers, nil }})
+	s := newTestNetwork(t)
+	ctx := t.Context()
+	s.serve("settlement-1", jsonrpc.Methods{
+		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return s.Genesis.Signers, nil },
+	})
 	c := must(client.Dial(ctx, s.url))
 	if status, _ := s.get("/readyz"); status == http.StatusOK || must(c.Slots(ctx))[0].Accepting {
 		t.Error("ready or accepting with no leader")
 	}
-	s.lead("sequencer-1", &leader{epoch: 1})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
 	slot := must(c.Slots(ctx))[3]
-	isLeaders := slot.ChainID == quay && slot.OpenBlock == 9 && slot.GasLeft == 1000 && slot.Accepting
-	if status, _ := s.get("/readyz"); status != http.StatusOK || !isLeaders {
+	isFromLeader := slot.ChainID == quay && slot.OpenBlock == 9 && slot.GasLeft == 1000 && slot.Accepting
+	if status, _ := s.get("/readyz"); status != http.StatusOK || !isFromLeader {
 		t.Error("not ready, or not the leader's slots")
 	}
 
-	receipt := must(c.Promise(ctx, []*types.Transaction{txtest.Transfer(ferrow, 0), txtest.Transfer(quay, 0)}, client.Options{Salt: common.Hash{1}}))
-	if again := must(c.GetReceipt(ctx, receipt.Promise.RequestID)); again == nil || again.Promise.Hash() != receipt.Promise.Hash() || must(c.GetReceipt(ctx, common.Hash{})) != nil {
+	receipt := must(c.Promise(ctx, []*types.Transaction{txtest.Transfer(ferrow, 0), txtest.Transfer(quay, 0)},
+		client.Options{Salt: common.Hash{1}}))
+	again := must(c.GetReceipt(ctx, receipt.Promise.RequestID))
+	if again == nil || again.Promise.Hash() != receipt.Promise.Hash() || must(c.GetReceipt(ctx, common.Hash{})) != nil {
 		t.Errorf("looked up %+v", again)
 	}
 	_, err := c.Promise(ctx, []*types.Transaction{txtest.Transfer(quay, 5)}, client.Options{})
-	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != -32003 || e.Reason != client.ErrNonceTooHigh || e.ChainID != quay || e.ExpectedNonce != 1 {
+	e, ok := errors.AsType[*client.Error](err)
+	isNonceTooHigh := ok && e.Code == -32003 && e.Reason == client.ErrNonceTooHigh
+	if !isNonceTooHigh || e.ChainID != quay || e.ExpectedNonce != 1 {
 		t.Errorf("a nonce gap got %#v", err)
 	}
 	if _, err := c.Promise(ctx, nil, client.Options{}); !errors.Is(err, client.ErrMalformed) {
@@ -218,7 +240,10 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 		t.Errorf("a wallet got hash %v and nonce %d: %v", hash, nonce, err)
 	}
 	_, metrics := s.get("/metrics")
-	for _, want := range []string{`{outcome="receipt"} 2`, `{outcome="nonce_too_high"} 1`, `{outcome="malformed"} 1`, "decode_seconds_count 3", "forward_seconds_count 3"} {
+	for _, want := range []string{
+		`{outcome="receipt"} 2`, `{outcome="nonce_too_high"} 1`, `{outcome="malformed"} 1`,
+		"decode_seconds_count 3", "forward_seconds_count 3",
+	} {
 		if !strings.Contains(metrics, want+"\n") {
 			t.Errorf("the metrics lack %s", want)
 		}
@@ -227,12 +252,14 @@ func TestPromisesQueriesAndMetrics(t *testing.T) {
 
 func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 	const count = 300
-	s, heard := newSite(t), make(chan struct{}, 1)
+	s := newTestNetwork(t)
+	received := make(chan struct{}, 1)
 	var calls []string
 	for nonce := range uint64(count) {
-		calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`, nonce, bundle(quoted(txtest.Transfer(ferrow, nonce)))))
+		calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`,
+			nonce, bundle(quoted(txtest.Transfer(ferrow, nonce)))))
 	}
-	kill := s.lead("sequencer-1", &leader{epoch: 1, mute: heard})
+	kill := s.startLeader("sequencer-1", &fakeLeader{epoch: 1, unanswered: received})
 	ws, _, err := websocket.Dial(t.Context(), s.url, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -243,9 +270,9 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	<-heard
+	<-received
 	kill()
-	s.lead("sequencer-2", &leader{epoch: 2})
+	s.startLeader("sequencer-2", &fakeLeader{epoch: 2})
 	for range count {
 		var answer struct {
 			ID     uint32
@@ -255,7 +282,8 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 		if err := wsjson.Read(t.Context(), ws, &answer); err != nil || answer.Error != nil {
 			t.Fatal(err, answer.Error)
 		}
-		if err := answer.Result.Verify(s.Genesis.Domain(), s.Genesis.Signers); err != nil || uint32(answer.Result.Promise.Legs[0].Position) != answer.ID {
+		if err := answer.Result.Verify(s.Genesis.Domain(), s.Genesis.Signers); err != nil ||
+			uint32(answer.Result.Promise.Legs[0].Position) != answer.ID {
 			t.Fatalf("request %d got %+v: %v", answer.ID, answer.Result, err)
 		}
 	}
@@ -263,9 +291,10 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 
 func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	g.door.enter(maxBacklog)
+	g.shedder.add(maxBacklog)
 	answer := httptest.NewRecorder()
-	g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise"}`)))
+	g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/",
+		strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise"}`)))
 	if !strings.Contains(answer.Body.String(), `"reason":"overloaded"`) {
 		t.Fatalf("got %s", answer.Body)
 	}
@@ -288,21 +317,25 @@ func TestOnlyARefusedCallWithAValidIDIsAnsweredWithoutValidation(t *testing.T) {
 		{0, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
 	} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-		g.door.enter(c.backlog)
+		g.shedder.add(c.backlog)
 		answer := httptest.NewRecorder()
 		g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(c.text)))
 		if !strings.HasPrefix(answer.Body.String(), c.want) {
 			t.Errorf("with a backlog of %d, %s got %s", c.backlog, c.text, answer.Body)
 		}
-		if backlog := g.door.backlog.Load(); backlog != c.backlog {
+		if backlog := g.shedder.backlog.Load(); backlog != c.backlog {
 			t.Errorf("%s changed the backlog from %d to %d", c.text, c.backlog, backlog)
 		}
 	}
 }
 
 func TestRelaysGetPastPausedNodes(t *testing.T) {
-	s, ctx := newSite(t), t.Context()
-	for method, want := range map[string]refusal.Reason{"keelhaul_getBalance": refusal.Unavailable, "keelhaul_claim": refusal.OutcomeUnknown} {
+	s := newTestNetwork(t)
+	ctx := t.Context()
+	for method, want := range map[string]refusal.Reason{
+		"keelhaul_getBalance": refusal.Unavailable,
+		"keelhaul_claim":      refusal.OutcomeUnknown,
+	} {
 		if err := jsonrpc.Call(ctx, s.url, nil, method); !errors.Is(err, want) {
 			t.Errorf("with every node dead, %s got %v", method, err)
 		}
@@ -314,10 +347,13 @@ func TestRelaysGetPastPausedNodes(t *testing.T) {
 		"keelhaul_getBalance": func(_ context.Context, p jsonrpc.Params) (any, error) { return p, nil },
 		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return rotated, nil },
 	})
-	s.serve("settlement-2", jsonrpc.Methods{"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.ClaimExpired }})
+	s.serve("settlement-2", jsonrpc.Methods{
+		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.ClaimExpired },
+	})
 
 	var echo json.RawMessage
-	if err := jsonrpc.Call(ctx, s.url, &echo, "keelhaul_getBalance", "0x1", 2); err != nil || string(echo) != `["0x1",2]` {
+	if err := jsonrpc.Call(ctx, s.url, &echo, "keelhaul_getBalance", "0x1", 2); err != nil ||
+		string(echo) != `["0x1",2]` {
 		t.Errorf("relayed %s: %v", echo, err)
 	}
 	if err := jsonrpc.Call(ctx, s.url, nil, "keelhaul_claim"); !errors.Is(err, refusal.ClaimExpired) {

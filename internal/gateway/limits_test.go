@@ -24,7 +24,8 @@ import (
 )
 
 func promiseCall(nonce uint64) string {
-	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`, nonce, bundle(quoted(txtest.Transfer(ferrow, nonce))))
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`, nonce,
+		bundle(quoted(txtest.Transfer(ferrow, nonce))))
 }
 
 func batchOf(count int, call func(i uint64) string) string {
@@ -40,7 +41,7 @@ func dialerAt(ip string) *net.Dialer {
 }
 
 // postFrom returns the answer to a message on a new connection from that address, or else the error.
-func (s *site) postFrom(ip, query, message string) string {
+func (s *testNetwork) postFrom(ip, query, message string) string {
 	from := http.Client{Transport: &http.Transport{DialContext: dialerAt(ip).DialContext, DisableKeepAlives: true}}
 	response, err := from.Post(s.url+query, "application/json", strings.NewReader(message))
 	if err != nil {
@@ -51,7 +52,8 @@ func (s *site) postFrom(ip, query, message string) string {
 	return string(answer)
 }
 
-func (s *site) wantFrom(ip, query, message, part string, count int) {
+// wantFrom posts a message from the given IP address, and checks that the answer contains part exactly count times.
+func (s *testNetwork) wantFrom(ip, query, message, part string, count int) {
 	s.t.Helper()
 	if answer := s.postFrom(ip, query, message); strings.Count(answer, part) != count {
 		s.t.Fatalf("%s%s wants %s %d times, and got %.300s", ip, query, part, count, answer)
@@ -60,9 +62,10 @@ func (s *site) wantFrom(ip, query, message, part string, count int) {
 
 const slotsCall = `{"jsonrpc":"2.0","id":1,"method":"keelhaul_slots"}`
 
-// At one call a second, a batch of 500 spends an allowance for longer than any test runs.
+// TestEachAddressAndKeyHasItsOwnRate allows one call a second, so 500 calls use up an allowance for longer than any
+// test runs.
 func TestEachAddressAndKeyHasItsOwnRate(t *testing.T) {
-	s := newSite(t, func(n *config.Topology) {
+	s := newTestNetwork(t, func(n *config.Topology) {
 		n.Tuning.Limits.AddressRate = 1
 		n.APIKeys = []config.APIKey{{Name: "bridge", SHA256: sha256.Sum256([]byte("secret")), Rate: 1}}
 	})
@@ -79,12 +82,13 @@ func TestEachAddressAndKeyHasItsOwnRate(t *testing.T) {
 }
 
 func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
-	s := newSite(t, func(n *config.Topology) { n.Tuning.Limits.SenderRate = 2 })
-	s.lead("sequencer-1", &leader{epoch: 1})
+	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.SenderRate = 2 })
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
 	for range 3 {
-		s.wantFrom("127.0.0.2", "", batchOf(500, func(i uint64) string { return promiseCall(i % 2 * 1000) }), "rate_limited", 0)
+		s.wantFrom("127.0.0.2", "", batchOf(500, func(i uint64) string { return promiseCall(i % 2 * 1000) }),
+			"rate_limited", 0)
 	}
-	// A stranger has now sent the sender's first transaction 750 times, and as often one that is refused.
+	// A third party has now sent the sender's first transaction 750 times, and a refused transaction as often.
 	for nonce := uint64(1); ; nonce++ {
 		answer := s.postFrom("127.0.0.3", "", promiseCall(nonce))
 		if nonce > 1 && strings.Contains(answer, "rate_limited") {
@@ -96,10 +100,12 @@ func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
 	}
 }
 
-// Each upload takes nearly half of the address's memory, so the third must end one of the three.
+// TestOneAddressCannotTakeAllConnectionsOrMemory sends uploads that each take nearly half of the address's memory, so
+// the third upload must end one of the three.
 func TestOneAddressCannotTakeAllConnectionsOrMemory(t *testing.T) {
-	s := newSite(t, func(n *config.Topology) {
-		n.Tuning.Limits.AddressConnections, n.Tuning.Limits.AddressMemoryMiB = 40, 96
+	s := newTestNetwork(t, func(n *config.Topology) {
+		n.Tuning.Limits.AddressConnections = 40
+		n.Tuning.Limits.AddressMemoryMiB = 96
 	})
 	upload := fmt.Sprintf("POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n", jsonrpc.MaxMessageBytes)
 	upload += strings.Repeat(" ", jsonrpc.MaxMessageBytes-1)
@@ -128,9 +134,10 @@ func TestOneAddressCannotTakeAllConnectionsOrMemory(t *testing.T) {
 	}
 }
 
-// This asserts only that something takes long, which no slow machine can undo.
+// TestMistakesSlowTheirConnectionAndAreAllAnswered asserts only a lower bound on time, which a slow machine cannot
+// break.
 func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
-	s := newSite(t, func(n *config.Topology) { n.Tuning.Limits.ConnectionRate = 1000 })
+	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.ConnectionRate = 1000 })
 	ws, _, err := websocket.Dial(t.Context(), s.url, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -140,7 +147,8 @@ func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
 	for range 50 {
 		err = ws.Write(t.Context(), websocket.MessageText, []byte("garbage"))
 		_, answer, readErr := ws.Read(t.Context())
-		if err = errors.Join(err, readErr); err != nil || !strings.Contains(string(answer), refusal.Malformed.String()) {
+		err = errors.Join(err, readErr)
+		if err != nil || !strings.Contains(string(answer), refusal.Malformed.String()) {
 			t.Fatalf("got %s: %v", answer, err)
 		}
 	}
@@ -149,14 +157,15 @@ func TestMistakesSlowTheirConnectionAndAreAllAnswered(t *testing.T) {
 	}
 }
 
-// The answers are held back, so what waits, and thus who is refused, does not depend on timing.
+// TestOverloadRefusesTheHeavyAddressBeforeAnyWork holds back the answers, so that the backlog, and therefore who is
+// refused, does not depend on timing.
 func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
 	held := make(chan jsonrpc.Reply, jsonrpc.MaxBatch)
 	web := &http.Server{Handler: &jsonrpc.Server{LoadShedder: g, Ordered: map[string]jsonrpc.Ordered{
 		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 			return func(reply jsonrpc.Reply) {
-				g.door.enter(1) // as the gateway's own methods do
+				g.shedder.add(1) // The gateway's own methods do the same.
 				held <- reply
 			}, nil
 		},
@@ -165,7 +174,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go ratelimit.NewPortGuard(config.LoadTestLimits(), nil).Serve(web, listener, nil)
 	defer web.Close()
-	s := &site{t: t, url: "http://" + listener.Addr().String()}
+	s := &testNetwork{t: t, url: "http://" + listener.Addr().String()}
 	calls := func(count int, method string) string {
 		return batchOf(count, func(uint64) string { return `{"jsonrpc":"2.0","id":1,"method":"` + method + `"}` })
 	}
@@ -173,10 +182,10 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	answered := make(chan string)
 	go func() { answered <- s.postFrom("127.0.0.2", "", calls(500, "hold")) }()
 	first := <-held
-	for len(held) < 499 || g.door.backlog.Load() > 500 { // until all its calls have started
+	for len(held) < 499 || g.shedder.backlog.Load() > 500 { // Wait until all 500 calls have started.
 		time.Sleep(time.Millisecond)
 	}
-	g.door.closed.Store(maxBacklog - 500 - 250)
+	g.shedder.withheld.Store(maxBacklog - 500 - 250)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"overloaded"`, 3)
 	s.wantFrom("127.0.0.3", "", calls(125, "work"), `"reason":"block_full"`, 125)
 	first(nil, nil)
@@ -184,7 +193,8 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 		(<-held)(nil, nil)
 	}
 	<-answered
-	g.door.leave(500)
-	g.door.closed.Store(maxBacklog - 2*3) // Neither the answered nor the refused calls have left any load behind.
+	g.shedder.remove(500)
+	// This capacity admits three calls only if neither the answered nor the refused calls have left any load behind.
+	g.shedder.withheld.Store(maxBacklog - 2*3)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"block_full"`, 3)
 }

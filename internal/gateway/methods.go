@@ -15,31 +15,43 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
+// openRPC is the description of the root path's methods, which rpc.discover returns.
+//
 //go:embed openrpc.json
 var openRPC []byte
 
-// server returns the handler of the gateway's root.
+// server returns the JSON-RPC server for the gateway's root path.
 func (g *gateway) server() *jsonrpc.Server {
-	oracles, settlement := newRelay(g.node.Net, config.Oracle), newRelay(g.node.Net, config.Settlement)
-	feed := newFeed(g.node.Net)
+	oracles := newRelay(g.node.Net, config.Oracle)
+	settlement := newRelay(g.node.Net, config.Settlement)
+	events := newEventSource(g.node.Net)
 	methods := jsonrpc.Methods{
-		"keelhaul_network": networkMethod(g.node.Net, oracles, settlement), "keelhaul_slots": g.slotsMethod,
-		"keelhaul_subscribe": feed.subscribe, "keelhaul_unsubscribe": jsonrpc.Unsubscribe, "keelhaul_getEvents": feed.getEvents,
-		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) { return json.RawMessage(openRPC), p.Bind() },
+		"keelhaul_network":     networkMethod(g.node.Net, oracles, settlement),
+		"keelhaul_slots":       g.slotsMethod,
+		"keelhaul_subscribe":   events.subscribe,
+		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
+		"keelhaul_getEvents":   events.getEvents,
+		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			return json.RawMessage(openRPC), p.Bind()
+		},
 	}
-	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance", "keelhaul_collateral")
+	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance",
+		"keelhaul_collateral")
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
 	return &jsonrpc.Server{
 		Methods: methods,
 		Ordered: map[string]jsonrpc.Ordered{
-			"keelhaul_promise": g.counted(g.promiseMethod), "eth_sendBundle": g.counted(g.bundleMethod), "keelhaul_getReceipt": g.receiptMethod,
+			"keelhaul_promise":    g.countRefusals(g.promiseMethod),
+			"eth_sendBundle":      g.countRefusals(g.bundleMethod),
+			"keelhaul_getReceipt": g.receiptMethod,
 		},
 		LoadShedder: g,
 		Written:     func(took time.Duration) { g.metrics.reply.Observe(took.Seconds()) },
 	}
 }
 
+// promiseMethod implements keelhaul_promise.
 func (g *gateway) promiseMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	var r protocol.Request
 	if err := readPromiseRequest(g.genesis, params, &r); err != nil {
@@ -48,6 +60,7 @@ func (g *gateway) promiseMethod(_ context.Context, params []*fastjson.Value) (js
 	return g.forward(&r), nil
 }
 
+// receiptMethod implements keelhaul_getReceipt.
 func (g *gateway) receiptMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	if len(params) == 1 {
 		if id, ok := readHash(params[0]); ok {
@@ -57,18 +70,22 @@ func (g *gateway) receiptMethod(_ context.Context, params []*fastjson.Value) (js
 	return nil, refusal.Malformed.Because("the method takes a request id: 32 bytes of 0x-hex")
 }
 
+// slotsMethod implements keelhaul_slots, from the open slots in the leader's last heartbeat.
 func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
 	var known []protocol.OpenSlot
-	if g.node.PublicCall(ctx, func() { known = g.Slots() }) != nil {
+	if err := g.node.PublicCall(ctx, func() { known = g.Slots() }); err != nil {
 		return nil, refusal.Unavailable
 	}
 	slots := make([]map[string]any, len(g.genesis.Chains))
 	for i, chain := range g.genesis.Chains {
-		slot := protocol.OpenSlot{ // with no leader, not accepting
-			OpenBlock: g.genesis.BlockAt(i, time.Now().UnixMilli()) + 1, MinGasPrice: chain.BaseFee, SuggestedGasPrice: chain.BaseFee,
+		// If no leader is known, the chain is reported as not accepting requests.
+		slot := protocol.OpenSlot{
+			OpenBlock:         g.genesis.BlockAt(i, time.Now().UnixMilli()) + 1,
+			MinGasPrice:       chain.BaseFee,
+			SuggestedGasPrice: chain.BaseFee,
 		}
 		if i < len(known) {
 			slot = known[i]
@@ -76,8 +93,9 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 		slots[i] = map[string]any{
 			"chainId": hexutil.Uint64(chain.ChainID), "openBlock": hexutil.Uint64(slot.OpenBlock),
 			"gasLeft": hexutil.Uint64(slot.GasLeft), "accepting": slot.Accepting,
-			"minGasPrice": hexutil.Uint64(slot.MinGasPrice), "suggestedGasPrice": hexutil.Uint64(slot.SuggestedGasPrice),
-			"maxPenalty": slot.MaxPenalty.Hex(),
+			"minGasPrice":       hexutil.Uint64(slot.MinGasPrice),
+			"suggestedGasPrice": hexutil.Uint64(slot.SuggestedGasPrice),
+			"maxPenalty":        slot.MaxPenalty.Hex(),
 		}
 	}
 	return slots, nil

@@ -14,74 +14,94 @@ import (
 )
 
 const (
-	// A key that has left the list binds for another 30 s, of which the clients take 20.
-	signersLife = 10 * time.Second
-	// listPatience is for each source. Clients wait 2 s for all of them.
-	listPatience = 3 * relayPatience
+	// maxSignerListAge is the greatest age at which a list of signers counts as current. A key that has left the list
+	// still binds the operator for another 30 s, and clients may use up 20 s of that with their own copy of the list.
+	maxSignerListAge = 10 * time.Second
+	// signerSourceTimeout is how long each source of the list may take. Clients wait 2 s for all sources together.
+	signerSourceTimeout = 3 * relayHedgeDelay
 )
 
-// A settlementHead ties the game's clock to real time.
+// A settlementHead is the number and time of the newest settlement block. Deadlines are counted in settlement blocks,
+// and the head lets a client relate them to real time.
 type settlementHead struct {
 	Number hexutil.Uint64 `json:"number"`
 	TimeMs hexutil.Uint64 `json:"timeMs"`
 }
 
-// A listing is the signers and the newest settlement block, as a node told them at some time.
-type listing struct {
+// A signerList holds the registered signers and the newest settlement block, as one node reported them.
+type signerList struct {
 	signers []common.Address
-	head    *settlementHead
-	asOf    time.Time
+	head    *settlementHead // head is nil if the newest settlement block is not known.
+	asOf    time.Time       // asOf is the time from which the list's age is counted.
 }
 
-// A lister asks for the signers every time, so that a client which meets a new signer learns of it at once.
-type lister struct {
-	sources  []relay
-	patience time.Duration
-	last     atomic.Pointer[listing]
+// A signerLister fetches the signers for keelhaul_network. It asks its sources at every call, so that a client that
+// meets a new signer learns of that signer at once.
+type signerLister struct {
+	sources []relay
+	timeout time.Duration
+	// last is the most recently fetched list, which is served during a short outage of all sources.
+	last atomic.Pointer[signerList]
 }
 
-// list passes over a node whose record is old, as it may be cut off. If all are old, then settlement is down, the
-// signers stand still, and the newest is right. A short silence is bridged with the last list; an older one may hold
-// a retired key, so none is better.
-func (l *lister) list(ctx context.Context, now time.Time) (*listing, error) {
-	var newest *listing
+// list returns the current signers. It skips a source whose copy of the record is old, because that source may be cut
+// off from settlement. If every copy is old, settlement is down, the signers cannot change, and the newest copy is
+// correct.
+//
+// If no source answers, list returns the last list while that is younger than maxSignerListAge. An older list may
+// contain a retired key, so an error is safer.
+func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, error) {
+	var newest *signerList
 	for _, source := range l.sources {
-		if next := (&listing{asOf: now}); next.fetch(ctx, source, l.patience) && (newest == nil || next.cut().After(newest.cut())) {
-			if newest = next; now.Sub(next.cut()) < signersLife {
-				if next.cut().Before(now) { // Its age is that of the record.
-					next.asOf = next.cut()
-				}
-				break
+		next := &signerList{asOf: now}
+		fetched := next.fetch(ctx, source, l.timeout)
+		if !fetched {
+			continue
+		}
+		headTime := next.headTime()
+		if newest != nil && !headTime.After(newest.headTime()) {
+			continue
+		}
+		newest = next
+		if now.Sub(headTime) < maxSignerListAge {
+			if headTime.Before(now) {
+				next.asOf = headTime // The list is as old as the copy of the record that it came from.
 			}
+			break
 		}
 	}
 	if newest != nil {
 		l.last.Store(newest)
 		return newest, nil
 	}
-	if last := l.last.Load(); last != nil && now.Sub(last.asOf) < signersLife {
-		return &listing{signers: last.signers}, nil // An old head could make a fair deadline look unfair.
+	if last := l.last.Load(); last != nil && now.Sub(last.asOf) < maxSignerListAge {
+		// The head is left out, because an old head could make a fair deadline look unfair.
+		return &signerList{signers: last.signers}, nil
 	}
 	return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")
 }
 
-func (l *listing) fetch(ctx context.Context, source relay, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// fetch fills the list from one source, and reports whether the source returned the signers.
+func (l *signerList) fetch(ctx context.Context, source relay, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if source.read(ctx, &l.signers, "keelhaul_getSigners") != nil {
+	if err := source.read(ctx, &l.signers, "keelhaul_getSigners"); err != nil {
 		return false
 	}
-	_ = source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest") // Clients can do without.
+	// An error is ignored, because clients can do without the head.
+	_ = source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest")
 	return true
 }
 
-func (l *listing) cut() (at time.Time) {
+// headTime returns the time of the newest settlement block, or the zero time if that block is not known.
+func (l *signerList) headTime() (at time.Time) {
 	if l.head != nil {
 		at = time.UnixMilli(int64(l.head.TimeMs))
 	}
 	return at
 }
 
+// networkMethod returns the implementation of keelhaul_network. It tries the sources of the signers in the given order.
 func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
 	genesis := network.Genesis
 	var chains []map[string]any
@@ -91,7 +111,8 @@ func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
 			"baseFee": hexutil.Uint64(c.BaseFee), "offsetMs": hexutil.Uint64(c.OffsetMs),
 		})
 	}
-	domain, signers := genesis.Domain(), &lister{sources: sources, patience: listPatience}
+	domain := genesis.Domain()
+	signers := &signerLister{sources: sources, timeout: signerSourceTimeout}
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		if err := p.Bind(); err != nil {
 			return nil, err

@@ -17,54 +17,63 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
-// listed stands in for a node whose newest settlement block was cut at that time.
-func listed(cut time.Time, signers ...common.Address) jsonrpc.Methods {
+// signerSource fakes a node that lists the given signers, and whose newest settlement block has the time headTime.
+func signerSource(headTime time.Time, signers ...common.Address) jsonrpc.Methods {
 	return jsonrpc.Methods{
 		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return signers, nil },
 		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) {
-			return settlementHead{TimeMs: hexutil.Uint64(cut.UnixMilli())}, nil
+			return settlementHead{TimeMs: hexutil.Uint64(headTime.UnixMilli())}, nil
 		},
 	}
 }
 
+// relayTo returns a relay to the one node at url.
+func relayTo(url string) relay {
+	return relay{reads: fairqueue.NewQueue(1), nodes: jsonrpc.NewHedgedCaller(relayHedgeDelay, rpcclient.Fixed(url))}
+}
+
 func TestOldSignersAreNotServed(t *testing.T) {
-	now, retired, rotated := time.Unix(1e9, 0), common.Address{1}, common.Address{2}
-	oracle := httptest.NewServer(jsonrpc.Handler(listed(now.Add(-time.Minute), retired)))
+	now := time.Unix(1e9, 0)
+	retired := common.Address{1}
+	rotated := common.Address{2}
+	oracle := httptest.NewServer(jsonrpc.Handler(signerSource(now.Add(-time.Minute), retired)))
 	defer oracle.Close()
-	member := httptest.NewServer(jsonrpc.Handler(listed(now, rotated)))
+	member := httptest.NewServer(jsonrpc.Handler(signerSource(now, rotated)))
 	defer member.Close()
-	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewHedgedCaller(relayPatience, rpcclient.Fixed(oracle.URL))}, {reads: fairqueue.NewQueue(1), group: jsonrpc.NewHedgedCaller(relayPatience, rpcclient.Fixed(member.URL))}}}
+	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(oracle.URL), relayTo(member.URL)}}
 	wantRotated := func(when string, after time.Duration) {
-		if got, err := l.list(t.Context(), now.Add(after)); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
+		got, err := l.list(t.Context(), now.Add(after))
+		if err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 			t.Fatalf("%s: got %+v, %v", when, got, err)
 		}
 	}
-	wantRotated("while settlement stands still", time.Hour)
+	wantRotated("while settlement has stalled", time.Hour)
 	wantRotated("while the oracle is cut off", 0)
 	oracle.Close()
 	wantRotated("while the oracle is dead", 0)
 	member.Close()
-	wantRotated("in a short silence", signersLife-1)
-	if got, err := l.list(t.Context(), now.Add(signersLife)); !errors.Is(err, refusal.Unavailable) {
-		t.Fatalf("in a long silence: got %+v, %v", got, err)
+	wantRotated("in a short outage", maxSignerListAge-1)
+	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
+		t.Fatalf("in a long outage: got %+v, %v", got, err)
 	}
 }
 
 func TestAGatewayDoesNotFallBackOnTheGenesisSigners(t *testing.T) {
-	if err := jsonrpc.Call(t.Context(), newSite(t).url, nil, "keelhaul_network"); !errors.Is(err, refusal.Unavailable) {
+	err := jsonrpc.Call(t.Context(), newTestNetwork(t).url, nil, "keelhaul_network")
+	if !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func TestAListIsAsOldAsItsRecord(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	oracle := httptest.NewServer(jsonrpc.Handler(listed(now, common.Address{1})))
-	l := lister{patience: time.Minute, sources: []relay{{reads: fairqueue.NewQueue(1), group: jsonrpc.NewHedgedCaller(relayPatience, rpcclient.Fixed(oracle.URL))}}}
-	if _, err := l.list(t.Context(), now.Add(signersLife-time.Second)); err != nil {
+	oracle := httptest.NewServer(jsonrpc.Handler(signerSource(now, common.Address{1})))
+	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(oracle.URL)}}
+	if _, err := l.list(t.Context(), now.Add(maxSignerListAge-time.Second)); err != nil {
 		t.Fatal(err)
 	}
 	oracle.Close()
-	if got, err := l.list(t.Context(), now.Add(signersLife)); !errors.Is(err, refusal.Unavailable) {
+	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }

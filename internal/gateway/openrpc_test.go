@@ -14,8 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// A running server cannot list what the document has left out, so that direction is tested here. The test in
-// e2e/wallet holds the schemas against real calls.
+// TestTheOpenRPCDocumentListsEveryMethodAndError finds methods that the document leaves out, which a client of a
+// running server cannot do. A test in e2e/wallet checks the schemas against real calls.
 func TestTheOpenRPCDocumentListsEveryMethodAndError(t *testing.T) {
 	var document struct {
 		Methods    []struct{ Name string }
@@ -32,13 +32,15 @@ func TestTheOpenRPCDocumentListsEveryMethodAndError(t *testing.T) {
 		listed = append(listed, method.Name)
 	}
 	slices.Sort(served)
-	if slices.Sort(listed); !slices.Equal(served, listed) {
+	slices.Sort(listed)
+	if !slices.Equal(served, listed) {
 		t.Errorf("the gateway serves %v, and openrpc.json lists %v", served, listed)
 	}
 
 	errors := map[string]jsonrpc.Error{}
 	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
-		errors[reason.String()] = jsonrpc.Error{Code: reason.Code(), Message: reason.Error(), Data: jsonrpc.ErrorData{Reason: reason.String()}}
+		errors[reason.String()] = jsonrpc.Error{Code: reason.Code(), Message: reason.Error(),
+			Data: jsonrpc.ErrorData{Reason: reason.String()}}
 	}
 	if !maps.Equal(errors, document.Components.Errors) {
 		t.Errorf("the errors are %v, and openrpc.json has %v", errors, document.Components.Errors)

@@ -13,36 +13,39 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-var errGarbled = refusal.OutcomeUnknown.Because("the sequencer's answer could not be read")
+var errUnreadableAnswer = refusal.OutcomeUnknown.Because("the sequencer's answer could not be read")
 
-// An outcomeReader turns outcomes into what clients get. It keeps the last batch's tree, which the next outcome
-// nearly always shares.
+// An outcomeReader turns the leader's outcomes into replies for clients. It caches the Merkle tree of the last batch,
+// because the next outcome nearly always belongs to the same batch.
 type outcomeReader struct {
 	genesis *genesis.Genesis
 	batch   *protocol.SignedBatch
 	tree    promise.Tree
 }
 
-// read returns the reply for a ticket.
-func (r *outcomeReader) read(ask protocol.RequestKind, o *protocol.Outcome, batches []protocol.SignedBatch) (any, error) {
+// read returns the result or the error with which to answer a request of the given kind.
+func (r *outcomeReader) read(
+	kind protocol.RequestKind, o *protocol.Outcome, batches []protocol.SignedBatch,
+) (any, error) {
 	switch {
-	case o.Refusal == refusal.OutcomeUnknown && ask != protocol.KindPromise:
+	case o.Refusal == refusal.OutcomeUnknown && kind != protocol.KindPromise:
 		return nil, refusal.Unavailable // A query changes nothing, so it has no outcome to be unsure of.
 	case o.Refusal != refusal.None:
 		return nil, r.refusal(o)
-	case ask == protocol.KindNonce:
+	case kind == protocol.KindNonce:
 		return o.NextNonce(), nil
-	case ask == protocol.KindReceipt && len(o.Statement) == 0:
+	case kind == protocol.KindReceipt && len(o.Statement) == 0:
 		return nil, nil
 	case int(o.Batch) >= len(batches):
-		return nil, errGarbled
+		return nil, errUnreadableAnswer
 	}
 	return r.receipt(o, &batches[o.Batch])
 }
 
+// refusal returns the error for a refused request, with the details that help the client to correct the request.
 func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	if o.Refusal >= refusal.Count || int(o.Chain) >= len(r.genesis.Chains) {
-		return errGarbled
+		return errUnreadableAnswer
 	}
 	chain := &r.genesis.Chains[o.Chain]
 	switch o.Refusal {
@@ -52,15 +55,19 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
-	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering, refusal.ChainLagging:
+	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
+		refusal.ChainLagging:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
 	return o.Refusal
 }
 
+// receipt builds the receipt for an outcome's promise. The Merkle proof is derived from the batch's tree, or is taken
+// from the outcome if the batch came without its tree.
 func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatch) (*promise.Receipt, error) {
 	if signed != r.batch {
-		r.batch, r.tree = signed, slices.Grow(r.tree[:0], len(signed.Tree)/common.HashLength)
+		r.batch = signed
+		r.tree = slices.Grow(r.tree[:0], len(signed.Tree)/common.HashLength)
 		for flat := signed.Tree; len(flat) >= common.HashLength; flat = flat[common.HashLength:] {
 			r.tree = append(r.tree, common.Hash(flat))
 		}
@@ -68,16 +75,17 @@ func (r *outcomeReader) receipt(o *protocol.Outcome, signed *protocol.SignedBatc
 	receipt := &promise.Receipt{Batch: signed.Batch, Signature: signed.Signature}
 	in := wire.Reader{Rest: o.Statement}
 	in.Statement(&receipt.Promise, o.Sequence())
-	leaf, leaves := uint64(o.Sequence()-signed.Batch.FirstSequence), int(signed.Batch.Count)
+	leaf := uint64(o.Sequence() - signed.Batch.FirstSequence)
+	leaves := int(signed.Batch.Count)
 	switch {
 	case in.Err != nil || leaf >= uint64(leaves):
-		return nil, errGarbled
+		return nil, errUnreadableAnswer
 	case len(r.tree) == 0:
 		receipt.Proof = o.Proof
 	case len(r.tree) == promise.TreeSize(leaves):
 		receipt.Proof = r.tree.Proof(int(leaf), leaves)
 	default:
-		return nil, errGarbled
+		return nil, errUnreadableAnswer
 	}
 	return receipt, nil
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// readPromiseRequest reads the parameter of keelhaul_promise and applies every rule that needs neither state nor
-// cryptography.
+// readPromiseRequest reads the parameter of keelhaul_promise into r, and applies every rule that needs neither state
+// nor cryptography.
 func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
@@ -32,6 +32,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	return err
 }
 
+// readOption reads one optional member of a request into r. A null counts as absent.
 func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
 	if v.Type() == fastjson.TypeNull {
 		return nil
@@ -43,23 +44,28 @@ func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
 		if !ok || n.IsZero() {
 			return refusal.Malformed.Because("maxBlocksAhead is a hex quantity, of at least 0x1")
 		}
-		if r.MaxBlocksAhead = genesis.MaxBlocksAhead; n.LtUint64(genesis.MaxBlocksAhead) {
+		r.MaxBlocksAhead = genesis.MaxBlocksAhead
+		if n.LtUint64(genesis.MaxBlocksAhead) {
 			r.MaxBlocksAhead = n.Uint64()
 		}
 	case "minPenalty":
-		if r.MinPenalty, ok = readQuantity(v); !ok {
+		r.MinPenalty, ok = readQuantity(v)
+		if !ok {
 			return refusal.Malformed.Because("minPenalty is a hex quantity of wei")
 		}
 	case "salt":
-		if r.Salt, ok = readHash(v); !ok {
+		r.Salt, ok = readHash(v)
+		if !ok {
 			return refusal.Malformed.Because("salt is 32 bytes of 0x-hex")
 		}
-	default: // If it were ignored, a misspelt minPenalty would protect nobody.
+	default: // An unknown member is refused, because a misspelt minPenalty would otherwise be dropped silently.
 		return refusal.Malformed.Because("%.32q is not one of txs, maxBlocksAhead, minPenalty and salt", name)
 	}
 	return nil
 }
 
+// readTransactions parses a request's signed transactions, and checks each against its chain's rules. It does not
+// recover their senders.
 func readTransactions(rules *genesis.Genesis, values []*fastjson.Value) ([]ethtx.Tx, error) {
 	if len(values) == 0 {
 		return nil, refusal.Malformed.Because("txs is a list of 1 to %d signed transactions", promise.MaxLegs)
@@ -88,7 +94,7 @@ func readTransactions(rules *genesis.Genesis, values []*fastjson.Value) ([]ethtx
 	return txs, nil
 }
 
-// readQuantity also takes a whole JSON number, which can mean only one thing.
+// readQuantity reads a hex quantity. It also accepts a whole JSON number, which is unambiguous.
 func readQuantity(v *fastjson.Value) (n uint256.Int, ok bool) {
 	if v.Type() == fastjson.TypeNumber {
 		small, err := v.Uint64()
@@ -98,6 +104,7 @@ func readQuantity(v *fastjson.Value) (n uint256.Int, ok bool) {
 	return n, err == nil
 }
 
+// readHash reads exactly 32 bytes of 0x-hex.
 func readHash(v *fastjson.Value) (common.Hash, bool) {
 	data, ok := jsonrpc.Bytes(v)
 	return common.BytesToHash(data), ok && len(data) == common.HashLength

@@ -8,12 +8,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
 
-// Run runs a gateway until ctx ends.
+// Run runs a gateway until ctx ends and the gateway has drained. It serves Keelhaul's own methods at the root path, and
+// Ethereum's methods for each chain at /chain/NAME.
 func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
-	ctx = g.drained(ctx)
+	ctx = g.contextUntilDrained(ctx)
 	root := g.server()
-	root.Poller, err = poll.Start(ctx, turnSpacing, g.line.gather)
+	root.Poller, err = poll.Start(ctx, pollRoundSpacing, g.recovery.runPollRound)
 	if err != nil {
 		return err
 	}
@@ -23,7 +24,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		server.Ordered["eth_sendBundle"] = g.bundleMethod
 		server.LoadShedder = g
 		for name, method := range server.Ordered {
-			server.Ordered[name] = g.counted(method)
+			server.Ordered[name] = g.countRefusals(method)
 		}
 		n.Mux.Handle("/chain/"+chain.Name, server)
 		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)

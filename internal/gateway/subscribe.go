@@ -18,36 +18,46 @@ import (
 )
 
 const (
-	// maxPulls bounds what all readers together cost this gateway and the oracles. They take turns, a page at a time.
-	maxPulls  = 2
-	blockPoll = 50 * time.Millisecond
-	blockWait = 5 * time.Second
+	// maxPageFetches is how many pages are fetched at once. It bounds what all readers together cost this gateway and
+	// the oracles. The readers take turns, one page at a time.
+	maxPageFetches = 2
+	// blockPollInterval is how often the oracles are asked whether there is a new settlement block.
+	blockPollInterval = 50 * time.Millisecond
+	// blockPollTimeout is the longest wait for a new settlement block before a page is fetched anyway.
+	blockPollTimeout = 5 * time.Second
 )
 
-// A feed reads promises and verdicts from the record for subscribers. It keeps nothing for one but a cursor.
-type feed struct {
+// An eventSource reads promises and verdicts from the record, through the oracles, for subscribers. Between pages it
+// keeps only a cursor for each subscriber.
+type eventSource struct {
 	oracles *jsonrpc.HedgedCaller
-	pulls   *fairqueue.Queue
-	waiters singleflight.Group
+	fetches *fairqueue.Queue
+	// blockPolls lets the subscribers that wait for the same settlement block share one polling loop.
+	blockPolls singleflight.Group
 }
 
-func newFeed(net *config.Network) *feed {
-	return &feed{oracles: jsonrpc.NewHedgedCaller(relayPatience, net.URLs(config.Oracle)), pulls: fairqueue.NewQueue(maxPulls)}
+func newEventSource(net *config.Network) *eventSource {
+	return &eventSource{
+		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.URLs(config.Oracle)),
+		fetches: fairqueue.NewQueue(maxPageFetches),
+	}
 }
 
-func (f *feed) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
-	return f.pull(ctx, p.Any()...)
+// getEvents implements keelhaul_getEvents.
+func (s *eventSource) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
+	return s.fetchPage(ctx, p.Any()...)
 }
 
-func (f *feed) pull(ctx context.Context, params ...any) (page jsonrpc.Encoded, err error) {
+// fetchPage fetches one page of events from an oracle, once it is the calling client's turn.
+func (s *eventSource) fetchPage(ctx context.Context, params ...any) (page jsonrpc.Encoded, err error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	asked := false
-	err = f.pulls.Do(ctx, func() error {
-		asked = true
-		return f.oracles.Call(ctx, &page, "keelhaul_getEvents", params...)
+	called := false
+	err = s.fetches.Do(ctx, func() error {
+		called = true
+		return s.oracles.Call(ctx, &page, "keelhaul_getEvents", params...)
 	})
-	if !asked {
+	if !called {
 		return nil, refusal.Overloaded.Because("too many clients are reading the record")
 	}
 	if jsonrpc.Inconclusive(err) {
@@ -56,9 +66,10 @@ func (f *feed) pull(ctx context.Context, params ...any) (page jsonrpc.Encoded, e
 	return page, err
 }
 
-// subscribe reads the first page before it answers, so that a bad start is the call's own error.
-func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
-	text, err := f.pull(ctx, p.Any()...)
+// subscribe implements keelhaul_subscribe. It fetches the first page before it answers, so that a bad topic or cursor
+// is reported as the error of the call itself.
+func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
+	text, err := s.fetchPage(ctx, p.Any()...)
 	if err != nil {
 		return nil, err
 	}
@@ -66,34 +77,41 @@ func (f *feed) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
 		for text == nil && ctx.Err() == nil {
 			if !page.More {
-				fairqueue.Wait(ctx, func() { f.awaitBlockAfter(ctx, page.SettlementBlock) })
+				fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
-			text, err = f.pull(ctx, p[0], page.Next)
-			if errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited) {
-				page.More = false // and so wait, and go on from the same place
+			text, err = s.fetchPage(ctx, p[0], page.Next)
+			isTemporary := errors.Is(err, refusal.Unavailable) ||
+				errors.Is(err, refusal.Overloaded) ||
+				errors.Is(err, refusal.RateLimited)
+			if isTemporary {
+				page.More = false // The next iteration waits, and then continues from the same cursor.
 			} else if err != nil {
 				return nil, err
 			}
 		}
-		err, text = cmp.Or(ctx.Err(), page.Decode(text)), nil
+		err = cmp.Or(ctx.Err(), page.Decode(text))
+		text = nil
 		return page.Items, err
 	}
 	return &jsonrpc.Stream{Notification: "keelhaul_subscription", Next: next}, nil
 }
 
-// awaitBlockAfter polls once for all the subscribers that have read to the same block. It may return too early.
-func (f *feed) awaitBlockAfter(ctx context.Context, block hexutil.Uint64) {
-	cut := f.waiters.DoChan(block.String(), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), blockWait)
+// awaitBlockAfter waits until the record has a settlement block after the given one. All subscribers that wait for the
+// same block share one polling loop. The function may return before there is such a block.
+func (s *eventSource) awaitBlockAfter(ctx context.Context, block hexutil.Uint64) {
+	polled := s.blockPolls.DoChan(block.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), blockPollTimeout)
 		defer cancel()
-		for latest := new(settlementHead); latest.Number <= block && ctx.Err() == nil; {
-			time.Sleep(blockPoll)
-			_ = f.oracles.Call(ctx, latest, "keelhaul_getSettlementBlock", "latest") // an outage is just a longer wait
+		latest := new(settlementHead)
+		for latest.Number <= block && ctx.Err() == nil {
+			time.Sleep(blockPollInterval)
+			// An error is ignored, because an outage of the oracles only makes the wait longer.
+			_ = s.oracles.Call(ctx, latest, "keelhaul_getSettlementBlock", "latest")
 		}
 		return nil, nil
 	})
 	select {
-	case <-cut:
+	case <-polled:
 	case <-ctx.Done():
 	}
 }

@@ -15,10 +15,12 @@ import (
 )
 
 func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
-	s := newSite(t)
+	s := newTestNetwork(t)
 	var failed atomic.Bool
 	s.serve("oracle-2", jsonrpc.Methods{
-		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) { return settlementHead{Number: 1}, nil },
+		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) {
+			return settlementHead{Number: 1}, nil
+		},
 		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var topic string
 			var cursor api.Cursor
@@ -28,7 +30,8 @@ func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 			case *cursor.From == 6 && failed.CompareAndSwap(false, true):
 				return nil, refusal.Unavailable
 			case *cursor.From == 5, *cursor.From == 6:
-				return map[string]any{"items": []any{cursor.From}, "next": api.Cursor{From: new(*cursor.From + 1)}, "more": true}, nil
+				return map[string]any{"items": []any{cursor.From}, "next": api.Cursor{From: new(*cursor.From + 1)},
+					"more": true}, nil
 			}
 			return nil, refusal.Pruned
 		},
@@ -42,7 +45,8 @@ func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 		"0x1": {`"id":1,"error":{"code":-32001`},
 		"0x5": {`"id":1,"result":"0x`, `"result":"0x5"}}`, `"result":"0x6"}}`, `","error":{"code":-32001`},
 	} {
-		call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"keelhaul_subscribe","params":["promises",{"from":%q}]}`, from)
+		call := fmt.Appendf(nil,
+			`{"jsonrpc":"2.0","id":1,"method":"keelhaul_subscribe","params":["promises",{"from":%q}]}`, from)
 		if err := ws.Write(t.Context(), websocket.MessageText, call); err != nil {
 			t.Fatal(err)
 		}

@@ -18,25 +18,31 @@ import (
 )
 
 const (
-	codeTimeout = 4 // EIP-7966's
-	// awaitingBytes is the memory that a call is taken to hold while it waits for its block: a goroutine and a receipt.
-	awaitingBytes       = 32 << 10
-	firstPoll, lastPoll = 20 * time.Millisecond, 500 * time.Millisecond
+	// codeTimeout is the error code that EIP-7966 gives to a timeout.
+	codeTimeout = 4
+	// awaitingBytes is the memory that is charged for a call while it waits for its block: a goroutine and a receipt.
+	awaitingBytes = 32 << 10
+	// minPollInterval and maxPollInterval bound the backoff between requests for the chain's receipt.
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
 )
 
-// sendRawTransactionSync is EIP-7966's method. It always waits for the promise, so a timeout means that there is one.
+// sendRawTransactionSync implements eth_sendRawTransactionSync, of EIP-7966. It waits for the promise regardless of the
+// timeout, so a timeout error means that the transaction has a promise.
 func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	timeout := time.Duration((genesis.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
 	if len(params) == 2 {
-		timeout, params = readTimeout(params[1], timeout), params[:1]
+		timeout = readTimeout(params[1], timeout)
+		params = params[:1]
 	}
 	tx, err := e.decode(params)
 	if err != nil {
-		return nil, inWalletWords(err)
+		return nil, withGethMessage(err)
 	}
 	return func(reply jsonrpc.Reply) {
 		client := ratelimit.Of(ctx)
-		if !client.Hold(nil, awaitingBytes) {
+		held := client.Hold(nil, awaitingBytes)
+		if !held {
 			reply(nil, refusal.Overloaded)
 			return
 		}
@@ -47,12 +53,13 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 				reply(nil, err)
 				return
 			}
-			reply(e.awaitLanding(ctx, receipt, deadline))
+			reply(e.awaitInclusion(ctx, receipt, deadline))
 		})
 	}, nil
 }
 
-// readTimeout takes milliseconds as a number or a quantity. As the EIP says, any that is not valid means the longest.
+// readTimeout reads milliseconds, as a number or a hex quantity. As the EIP says, an invalid value means the longest
+// timeout.
 func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
 	ms, err := hexutil.DecodeUint64(string(v.GetStringBytes()))
 	if err != nil {
@@ -64,30 +71,38 @@ func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
 	return time.Duration(ms) * time.Millisecond
 }
 
-// awaitLanding returns the chain's receipt for the transaction, with the promise's added.
-func (e *endpoint) awaitLanding(ctx context.Context, receipt *promise.Receipt, deadline time.Time) (any, error) {
-	task := ratelimit.Of(ctx).NewTask() // so that the polls count as this client's reads
+// awaitInclusion waits until the chain has included the promised transaction. It returns the chain's transaction
+// receipt, with Keelhaul's receipt added as keelhaulReceipt.
+func (e *endpoint) awaitInclusion(ctx context.Context, receipt *promise.Receipt, deadline time.Time) (any, error) {
+	// The task makes the polls count as reads of this client.
+	task := ratelimit.Of(ctx).NewTask()
 	defer task.End()
 	ctx, cancel := context.WithDeadline(fairqueue.With(ctx, task), deadline)
 	defer cancel()
 	leg := receipt.Promise.Legs[0]
-	untilSeal := time.Until(time.UnixMilli(e.genesis.SealMs(e.chain, leg.BlockNumber)))
-	for rest, poll := untilSeal, firstPoll; ; rest, poll = poll, min(2*poll, lastPoll) {
+	// The first poll waits for the block to seal, and later polls back off.
+	delay := time.Until(time.UnixMilli(e.genesis.SealMs(e.chain, leg.BlockNumber)))
+	backoff := minPollInterval
+	for {
 		task.Pause()
 		select {
-		case <-time.After(rest):
+		case <-time.After(delay):
 		case <-ctx.Done():
-			return nil, &jsonrpc.Error{Code: codeTimeout, Data: jsonrpc.ErrorData{TxHash: leg.TxHash}, Message: fmt.Sprintf(
-				"the transaction is promised for block %d, but has not landed within the timeout; poll eth_getTransactionReceipt, or get the promise with keelhaul_getReceipt(%s)",
-				leg.BlockNumber, receipt.Promise.RequestID)}
+			message := fmt.Sprintf(
+				"the transaction is promised for block %d, but has not landed within the timeout; "+
+					"poll eth_getTransactionReceipt, or get the promise with keelhaul_getReceipt(%s)",
+				leg.BlockNumber, receipt.Promise.RequestID)
+			return nil, &jsonrpc.Error{Code: codeTimeout, Data: jsonrpc.ErrorData{TxHash: leg.TxHash}, Message: message}
 		}
-		var landed map[string]json.RawMessage
-		err := e.relays.Do(ctx, func() error {
-			return jsonrpc.Call(ctx, e.node().URL(), &landed, "eth_getTransactionReceipt", leg.TxHash)
+		var chainReceipt map[string]json.RawMessage
+		err := e.reads.Do(ctx, func() error {
+			return jsonrpc.Call(ctx, e.node().URL(), &chainReceipt, "eth_getTransactionReceipt", leg.TxHash)
 		})
-		if err == nil && landed != nil {
-			landed["keelhaulReceipt"] = receipt.AppendJSON(nil)
-			return landed, nil
+		if err == nil && chainReceipt != nil {
+			chainReceipt["keelhaulReceipt"] = receipt.AppendJSON(nil)
+			return chainReceipt, nil
 		}
+		delay = backoff
+		backoff = min(2*backoff, maxPollInterval)
 	}
 }

@@ -1,5 +1,13 @@
 // Package forwarder takes a gateway's requests to the leading sequencer, in order and through failovers. It reads no
 // clock and does no I/O, so the simulation drives the same code as a gateway does.
+//
+// Requests travel in frames, which are numbered from 0 within a session. The leader takes the frames of a session only
+// in order, and a higher session ends the lower ones (see protocol.Submit). Whenever a frame or an answer may have been
+// lost, the Forwarder starts a new session and sends every unanswered request again. Sending a request again is safe,
+// because a request that was already admitted gets the same promise.
+//
+// The leader may defer the outcome of a request that repeats an old promise, because that promise's batch must be
+// signed again. Such an outcome follows in a late answer (see protocol.Answer).
 package forwarder
 
 import (
@@ -11,118 +19,161 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// These constants limit the size of a frame, and the number of frames in flight.
 const (
+	// MaxFrameRequests is the most requests that one frame carries.
 	MaxFrameRequests = 256
-	maxFrameBytes    = 1 << 20 // but a larger request goes alone
-	eagerFrames      = 16      // with fewer in flight, a frame need not be full
-	framesPerTrip    = 8       // that are not full
-	maxFrames        = 32      // in flight, reached only with full frames
-	// Fewer are once requests could expire in the leader's queue, and a slow disk be spent on them. Not sooner: a
-	// disk that is slow for each fsync, and not for each byte, needs them all.
+	// maxFrameBytes is the most bytes that one frame carries, except that a larger request is sent alone.
+	maxFrameBytes = 1 << 20
+	// eagerFrames is the number of frames in flight from which only full frames are sent.
+	eagerFrames = 16
+	// partialFramesPerRoundTrip sets the pace of frames that are not full; see maySendPartialFrame.
+	partialFramesPerRoundTrip = 8
+	// maxFrames and minFrames are the bounds of the send window. Only full frames can fill the largest window.
+	maxFrames = 32
 	minFrames = 2
-	slowTrip  = (UnknownAfter - UnavailableAfter) * 3 / 4
-
-	leaderSilence = time.Second // 40 missed Standings
-	// To send a frame again gives up the answers on their way, so the wait for one follows the last round trip. It
-	// does not run while the leader says that it holds the frame.
-	firstPatience = 200 * time.Millisecond
-	lastPatience  = 2 * time.Second
-	patienceRatio = 4 // to that round trip, or to the last wait if it was in vain
-
-	UnavailableAfter = 3 * time.Second // the longest that a failover may delay a request
-	UnknownAfter     = 5 * time.Second
+	// slowRoundTrip (1.5 s) is the round trip above which the send window shrinks. A request that is sent at the last
+	// moment has UnknownAfter - UnavailableAfter left for its answer. Near that limit, requests risk timing out in the
+	// leader's queue, and a slow disk would be spent on them. The window does not shrink sooner, because a disk that is
+	// slow for each fsync, rather than for each byte, needs many frames in flight.
+	slowRoundTrip = (UnknownAfter - UnavailableAfter) * 3 / 4
 )
 
-// A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine. T is
-// whatever its caller knows a request by.
+// These constants are the Forwarder's timeouts.
+const (
+	// leaderTimeout is how long the leader is followed without a heartbeat. It equals 40 missed heartbeats.
+	leaderTimeout = time.Second
+
+	// minResendTimeout and maxResendTimeout bound the wait for the oldest frame's answer, after which a new session
+	// starts. A new session discards the answers that are on their way, so the timeout adapts to the last round trip.
+	minResendTimeout = 200 * time.Millisecond
+	maxResendTimeout = 2 * time.Second
+	// resendTimeoutFactor is the ratio of the resend timeout to the last round trip, or to the last timeout if that
+	// timeout expired.
+	resendTimeoutFactor = 4
+
+	// UnavailableAfter is the age at which a request that was never sent is refused as unavailable. It is the longest
+	// that a failover may delay a request.
+	UnavailableAfter = 3 * time.Second
+	// UnknownAfter is the age at which a request that was sent, and has no answer, ends with outcome_unknown.
+	UnknownAfter = 5 * time.Second
+)
+
+// A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine, and is not safe
+// for concurrent use. T is the type of the tag by which the caller identifies a request.
 //
-// Every request ends in exactly one Result. Until it has been decided, it is in flights, again or fresh, and those
-// three, read in turn, are in the order of Submit.
+// Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
+// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit. The exception
+// is a deferred request that is sent again, which goes before the requests that were in flight.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
 
 	sender protocol.Sender
-	boot   uint64
+	// incarnation distinguishes this start of the gateway from earlier ones, whose answers must be ignored.
+	incarnation uint64
 
-	leader string        // empty while none is known
-	epoch  promise.Epoch // the highest in which any was seen to lead
-	heard  time.Time
-	beat   uint64 // of the Standing heard then
-	slots  []protocol.OpenSlot
+	// leader is the name of the sequencer that is followed. It is empty while no leader is known.
+	leader string
+	// epoch is the highest epoch in which a sequencer was seen to lead; but see receiveHeartbeat for one exception.
+	epoch promise.Epoch
+	// lastHeartbeatAt, heartbeatCounter and slots are the time and the contents of the leader's last heartbeat.
+	lastHeartbeatAt  time.Time
+	heartbeatCounter uint64
+	slots            []protocol.OpenSlot
 
-	session, frame uint64
-	awaited        time.Time     // since when flights[0] has been first, with no word of it
-	patience       time.Duration // for it
-	window         int           // how many frames may be in flight
-	resized        time.Time     // when that was last decided
+	// session is the number of the current session, and nextFrame is the number of that session's next frame.
+	session, nextFrame uint64
+	// resendTimerStart is when inFlight[0] became the oldest frame, or when a heartbeat last said that the leader is
+	// working on that frame. A new session starts once resendTimeout has passed since then.
+	resendTimerStart time.Time
+	resendTimeout    time.Duration
+	// sendWindow is how many frames may be in flight, and windowResizedAt is when that number was last decided.
+	sendWindow      int
+	windowResizedAt time.Time
 
-	flights  []flight[T]  // sent in this session
-	deferred []flight[T]  // decided in this session, and waiting for a late answer; outside the window
-	again    []request[T] // sent in an earlier session, so perhaps admitted
-	fresh    []request[T] // never sent
-	count    int          // of all four
-	results  []Result[T]
+	// inFlight holds the frames that were sent in this session and have no answer, oldest first.
+	inFlight []sentFrame[T]
+	// deferred holds the requests that were decided in this session and wait for a late answer, grouped by frame.
+	// They do not count against the send window.
+	deferred []sentFrame[T]
+	// toResend holds the requests that were sent in an earlier session, and so may have been admitted.
+	toResend []request[T]
+	// unsent holds the requests that were never sent.
+	unsent []request[T]
+	// backlog is the number of requests in the four lists above.
+	backlog int
+	// results holds the Results that the next Flush returns.
+	results []Result[T]
 }
 
+// A request holds the arguments of one call to Submit.
 type request[T any] struct {
-	ticket  T
+	tag     T
 	data    []byte
 	arrived time.Time
 }
 
-// A flight is a frame without an answer.
-type flight[T any] struct {
-	frame    uint64
-	sent     time.Time
-	size     int          // how many requests it carried
-	requests []request[T] // the last of them: the others have expired
+// A sentFrame is a frame that waits for an answer.
+type sentFrame[T any] struct {
+	number uint64
+	sent   time.Time
+	// size is how many outcomes the answer must have, which includes those of expired requests.
+	size int
+	// requests holds the frame's requests that have not expired. They are always the last ones that the frame carried.
+	requests []request[T]
 }
 
-// A Result ends a request, with the leader's outcome or with one of two refusals of the gateway's own:
-// Unavailable for a request that was never sent, and OutcomeUnknown for one that was.
+// A Result ends a request, with the leader's outcome or with one of two refusals of the gateway's own: Unavailable for
+// a request that was never sent, and OutcomeUnknown for a request that was sent.
 type Result[T any] struct {
-	Tag     T
+	Tag     T // Tag is the value that was passed to Submit.
 	Outcome protocol.Outcome
-	Batches []protocol.SignedBatch // that Outcome.Batch indexes
+	Batches []protocol.SignedBatch // Batches is the list that Outcome.Batch indexes.
 }
 
-// New returns a Forwarder that knows no leader yet. boot is random for each start of the gateway.
-func New[T any](sender protocol.Sender, boot uint64) *Forwarder[T] {
-	return &Forwarder[T]{sender: sender, boot: boot, EagerFrames: eagerFrames, patience: firstPatience, window: maxFrames}
+// New returns a Forwarder that knows no leader yet. incarnation must be chosen at random for each start of the gateway.
+func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
+	return &Forwarder[T]{
+		EagerFrames:   eagerFrames,
+		sender:        sender,
+		incarnation:   incarnation,
+		resendTimeout: minResendTimeout,
+		sendWindow:    maxFrames,
+	}
 }
 
 // Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
 func (f *Forwarder[T]) Leader() (name string, epoch promise.Epoch) { return f.leader, f.epoch }
 
-// Slots returns the leader's last word on the open blocks, or nil if there is no leader.
+// Slots returns the open slots from the leader's last heartbeat, or nil if there is no leader.
 func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
 // Backlog returns how many requests have no Result yet.
-func (f *Forwarder[T]) Backlog() int { return f.count }
+func (f *Forwarder[T]) Backlog() int { return f.backlog }
 
 // SumDeferred adds up the weights of the requests that wait for a late answer.
 func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
-	for _, l := range f.deferred {
-		for i := range l.requests {
-			sum += weight(&l.requests[i].ticket)
+	for _, frame := range f.deferred {
+		for i := range frame.requests {
+			sum += weight(&frame.requests[i].tag)
 		}
 	}
 	return sum
 }
 
-// Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller bounds the backlog.
-// The request's time limits count from arrived, which is when the gateway took it on.
-func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, ticket T) {
-	f.fresh = append(f.fresh, request[T]{ticket, data, arrived})
-	f.count++
+// Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller must bound the backlog.
+// The request's time limits count from arrived, which is when the gateway accepted the request.
+func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
+	f.unsent = append(f.unsent, request[T]{tag, data, arrived})
+	f.backlog++
 }
 
-// Receive takes a message from a sequencer.
+// Receive handles a message from a sequencer.
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
-		f.receiveStanding(now, from, m)
+		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:
 		f.receiveAnswer(now, m)
 	case *protocol.Disconnected:
@@ -132,96 +183,126 @@ func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	}
 }
 
-func (f *Forwarder[T]) receiveStanding(now time.Time, from string, m *protocol.Heartbeat) {
+// receiveHeartbeat follows the sequencer that leads, and forgets a leader that has stepped down.
+func (f *Forwarder[T]) receiveHeartbeat(now time.Time, from string, m *protocol.Heartbeat) {
 	switch {
-	case m.Epoch < f.epoch && now.Sub(f.heard) < UnknownAfter: // Any longer, and every disk may have gone back.
+	case m.Epoch < f.epoch && now.Sub(f.lastHeartbeatAt) < UnknownAfter:
+		// A heartbeat of an older epoch is ignored, but not for ever. After a long time without a leader, every
+		// sequencer's disk may have been rolled back, and the older epoch may be the current one.
 	case m.Leading:
 		if m.Epoch != f.epoch {
-			f.window = maxFrames
+			f.sendWindow = maxFrames
 		}
-		if m.Epoch != f.epoch || m.Counter > f.beat+1 {
-			f.patience = firstPatience
+		// A gap in the counter means that messages were lost, and answers may have been among them.
+		if m.Epoch != f.epoch || m.Counter > f.heartbeatCounter+1 {
+			f.resendTimeout = minResendTimeout
 			f.newSession()
 		}
-		f.leader, f.epoch, f.heard, f.beat, f.slots = from, m.Epoch, now, m.Counter, m.Slots
-		if len(f.flights) > 0 && m.OldestWaiting == (protocol.FrameID{Incarnation: f.boot, Session: f.session, Frame: f.flights[0].frame}) {
-			f.awaited = now
+		f.leader = from
+		f.epoch = m.Epoch
+		f.lastHeartbeatAt = now
+		f.heartbeatCounter = m.Counter
+		f.slots = m.Slots
+		if len(f.inFlight) > 0 {
+			oldest := protocol.FrameID{Incarnation: f.incarnation, Session: f.session, Frame: f.inFlight[0].number}
+			if m.OldestWaiting == oldest {
+				f.resendTimerStart = now // The leader is working on the frame, so the frame was not lost.
+			}
 		}
 	case from == f.leader:
 		f.loseLeader()
 	}
 }
 
+// receiveAnswer ends the requests that an answer covers, and adapts the resend timeout and the send window to the round
+// trip. It ignores an answer that matches no frame of the current session.
 func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
-	if m.Incarnation != f.boot || m.Session != f.session {
+	if m.Incarnation != f.incarnation || m.Session != f.session {
 		return
 	}
 	if m.Late {
-		i := slices.IndexFunc(f.deferred, func(l flight[T]) bool { return l.frame == m.Frame && l.size == len(m.Outcomes) })
+		i := slices.IndexFunc(f.deferred, func(frame sentFrame[T]) bool {
+			return frame.number == m.Frame && frame.size == len(m.Outcomes)
+		})
 		if i >= 0 {
-			f.finishFlight(f.deferred[i], m)
+			f.finishFrame(f.deferred[i], m)
 			f.deferred = slices.Delete(f.deferred, i, i+1)
 		}
 		return
 	}
-	i, found := f.joinFlights(m.Frame, len(m.Outcomes))
+	i, found := f.joinFrames(m.Frame, len(m.Outcomes))
 	if !found {
 		return
 	}
-	f.finishFlight(f.flights[i], m)
-	trip := now.Sub(f.flights[i].sent)
+	f.finishFrame(f.inFlight[i], m)
+	roundTrip := now.Sub(f.inFlight[i].sent)
 	if i == 0 {
-		f.awaited, f.patience = now, min(max(firstPatience, patienceRatio*trip), lastPatience)
+		f.resendTimerStart = now
+		f.resendTimeout = min(max(minResendTimeout, resendTimeoutFactor*roundTrip), maxResendTimeout)
 	}
-	if trip > slowTrip {
-		f.window, f.resized = max(f.window-1, minFrames), now
-	} else if trip < slowTrip/2 || now.Sub(f.resized) >= trip { // Growing at each answer doubles it before a longer trip shows.
-		f.window, f.resized = min(f.window+1, maxFrames), now
-	}
-	f.flights = slices.Delete(f.flights, i, i+1)
+	f.resizeWindow(now, roundTrip)
+	f.inFlight = slices.Delete(f.inFlight, i, i+1)
 }
 
-// joinFlights finds the frames from first on that carried size requests together. It makes one flight of them, as the
-// leader has, and returns its index.
-func (f *Forwarder[T]) joinFlights(first uint64, size int) (index int, found bool) {
-	index = slices.IndexFunc(f.flights, func(l flight[T]) bool { return l.frame == first })
+// resizeWindow shrinks the send window by one frame after a slow round trip, and otherwise may grow it by one frame.
+// Growth at every answer doubles the window before a longer round trip can show. So from half of slowRoundTrip on, the
+// window grows only once in each round trip.
+func (f *Forwarder[T]) resizeWindow(now time.Time, roundTrip time.Duration) {
+	switch {
+	case roundTrip > slowRoundTrip:
+		f.sendWindow = max(f.sendWindow-1, minFrames)
+		f.windowResizedAt = now
+	case roundTrip < slowRoundTrip/2 || now.Sub(f.windowResizedAt) >= roundTrip:
+		f.sendWindow = min(f.sendWindow+1, maxFrames)
+		f.windowResizedAt = now
+	}
+}
+
+// joinFrames finds the consecutive frames, beginning with the number first, that together carried size requests. It
+// joins them into one element of inFlight, as the leader has joined them in its answer, and returns that element's
+// index.
+func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool) {
+	index = slices.IndexFunc(f.inFlight, func(frame sentFrame[T]) bool { return frame.number == first })
 	if index < 0 {
 		return 0, false
 	}
-	end, carried := index, 0
-	for end < len(f.flights) && carried < size && f.flights[end].frame == first+uint64(end-index) {
-		carried += f.flights[end].size
+	end := index
+	carried := 0
+	for end < len(f.inFlight) && carried < size && f.inFlight[end].number == first+uint64(end-index) {
+		carried += f.inFlight[end].size
 		end++
 	}
 	if carried != size || size == 0 {
 		return 0, false
 	}
-	// Requests expire in order, so those that are left are still the last that the joined flight carried.
-	joined := &f.flights[index]
+	// Requests expire in order, so the remaining requests are still the last ones that the joined frame carried.
+	joined := &f.inFlight[index]
 	joined.requests = slices.Grow(joined.requests, size-len(joined.requests))
-	for _, later := range f.flights[index+1 : end] {
+	for _, later := range f.inFlight[index+1 : end] {
 		joined.requests = append(joined.requests, later.requests...)
 	}
 	joined.size = size
-	f.flights = slices.Delete(f.flights, index+1, end)
+	f.inFlight = slices.Delete(f.inFlight, index+1, end)
 	return index, true
 }
 
-// finishFlight ends the requests that have not expired, except those whose outcomes are deferred.
-func (f *Forwarder[T]) finishFlight(l flight[T], m *protocol.Answer) {
-	expired := len(m.Outcomes) - len(l.requests)
-	f.results = slices.Grow(f.results, len(l.requests))
-	deferred := flight[T]{frame: l.frame}
+// finishFrame ends the frame's requests that have not expired. A request whose outcome is deferred moves to the
+// deferred list instead.
+func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
+	expired := len(m.Outcomes) - len(frame.requests)
+	f.results = slices.Grow(f.results, len(frame.requests))
+	deferred := sentFrame[T]{number: frame.number}
 	for i, outcome := range m.Outcomes {
 		if outcome.Deferred {
 			deferred.size++
 		}
 		switch {
 		case i < expired:
+			// The request has its Result already.
 		case outcome.Deferred:
-			deferred.requests = append(deferred.requests, l.requests[i-expired])
+			deferred.requests = append(deferred.requests, frame.requests[i-expired])
 		default:
-			f.finish(l.requests[i-expired], outcome, m.Batches)
+			f.finish(frame.requests[i-expired], outcome, m.Batches)
 		}
 	}
 	if len(deferred.requests) > 0 {
@@ -229,95 +310,115 @@ func (f *Forwarder[T]) finishFlight(l flight[T], m *protocol.Answer) {
 	}
 }
 
+// finish ends one request, which the caller removes from its list.
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	f.results = append(f.results, Result[T]{r.ticket, outcome, batches})
-	f.count--
+	f.results = append(f.results, Result[T]{r.tag, outcome, batches})
+	f.backlog--
 }
 
+// loseLeader forgets a leader that has stepped down or disconnected, and starts a new session.
 func (f *Forwarder[T]) loseLeader() {
-	f.leader, f.slots = "", nil
+	f.leader = ""
+	f.slots = nil
 	f.newSession()
 }
 
-// newSession gives up on every answer that is still due, and puts those requests first in line.
+// newSession stops waiting for the current session's answers, and queues the unanswered requests to be sent first.
 func (f *Forwarder[T]) newSession() {
 	var unanswered []request[T]
-	for _, l := range slices.Concat(f.deferred, f.flights) {
-		unanswered = append(unanswered, l.requests...)
+	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
+		unanswered = append(unanswered, frame.requests...)
 	}
-	f.flights, f.deferred, f.again = nil, nil, append(unanswered, f.again...)
-	f.session, f.frame = f.session+1, 0
+	f.inFlight = nil
+	f.deferred = nil
+	f.toResend = append(unanswered, f.toResend...)
+	f.session++
+	f.nextFrame = 0
 }
 
-// Tick acts on timeouts. It is called every few milliseconds.
+// Tick acts on timeouts. The caller must call it every few milliseconds.
 func (f *Forwarder[T]) Tick(now time.Time) {
-	// Silence keeps the session and the backoff. Otherwise a leader that stalls at every frame would never be heard.
-	if now.Sub(f.heard) >= leaderSilence {
-		f.leader, f.slots = "", nil
+	// A silent leader is forgotten, but the session and the resend timeout are kept. Otherwise the answers of a leader
+	// that stalls at every frame would always be discarded.
+	if now.Sub(f.lastHeartbeatAt) >= leaderTimeout {
+		f.leader = ""
+		f.slots = nil
 	}
-	if len(f.flights) > 0 && now.Sub(f.awaited) >= f.patience {
-		f.patience = min(patienceRatio*f.patience, lastPatience)
+	if len(f.inFlight) > 0 && now.Sub(f.resendTimerStart) >= f.resendTimeout {
+		f.resendTimeout = min(resendTimeoutFactor*f.resendTimeout, maxResendTimeout)
 		f.newSession()
 	}
-	for i := range f.flights {
-		f.expire(&f.flights[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
-		if len(f.flights[i].requests) > 0 {
-			break // A later frame can hold older requests, but joinFlights needs them to expire in the order sent.
+	for i := range f.inFlight {
+		f.expire(&f.inFlight[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
+		if len(f.inFlight[i].requests) > 0 {
+			// A later frame can hold older requests, but joinFrames needs requests to expire in the order sent.
+			break
 		}
 	}
 	for i := range f.deferred {
 		f.expire(&f.deferred[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 	}
-	f.deferred = slices.DeleteFunc(f.deferred, func(l flight[T]) bool { return len(l.requests) == 0 })
-	f.expire(&f.again, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
-	f.expire(&f.fresh, now.Add(-UnavailableAfter), refusal.Unavailable)
+	f.deferred = slices.DeleteFunc(f.deferred, func(frame sentFrame[T]) bool { return len(frame.requests) == 0 })
+	f.expire(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
+	f.expire(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
 }
 
-func (f *Forwarder[T]) expire(queue *[]request[T], cutoff time.Time, reason refusal.Reason) {
-	for len(*queue) > 0 && !(*queue)[0].arrived.After(cutoff) {
+// expire ends the requests at the front of queue that arrived no later than arrivedBy, with the given refusal.
+func (f *Forwarder[T]) expire(queue *[]request[T], arrivedBy time.Time, reason refusal.Reason) {
+	for len(*queue) > 0 && !(*queue)[0].arrived.After(arrivedBy) {
 		f.finish(pop(queue), protocol.Outcome{Refusal: reason}, nil)
 	}
 }
 
+// pop removes and returns the first request of queue. It clears the element, so that the request's memory can be freed.
 func pop[T any](queue *[]request[T]) (r request[T]) {
-	r, (*queue)[0] = (*queue)[0], r
+	r = (*queue)[0]
+	(*queue)[0] = request[T]{}
 	*queue = (*queue)[1:]
 	return r
 }
 
-// Flush sends what the load calls for, and hands over the Results since the last Flush. There is no timer: while
-// frames are in flight requests gather, so frames grow with the load.
+// Flush sends the frames that are due, and returns the Results since the last Flush. No timer fills the frames.
+// Instead, requests accumulate while earlier frames are in flight, so frames grow with the load.
 func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
-	for f.leader != "" && len(f.flights) < f.window {
+	for f.leader != "" && len(f.inFlight) < f.sendWindow {
 		count, bytes, full := f.measureFrame()
-		if count == 0 || !full && !f.maySendPartFrame(now) {
+		if count == 0 {
+			break
+		}
+		if !full && !f.maySendPartialFrame(now) {
 			break
 		}
 		f.sendFrame(now, count, bytes)
 	}
-	results, f.results = f.results, nil
+	results = f.results
+	f.results = nil
 	return results
 }
 
-// maySendPartFrame spreads the frames that are not full over a round trip. Otherwise, with a distant leader, all that
-// may be in flight would leave in its first part.
-func (f *Forwarder[T]) maySendPartFrame(now time.Time) bool {
-	if len(f.flights) == 0 {
+// maySendPartialFrame reports whether a frame that is not full may be sent now. It spreads such frames over a round
+// trip, which it estimates by the age of the oldest frame. Otherwise, with a distant leader, all EagerFrames frames
+// would leave early in the round trip, and later requests would wait for the rest of it.
+func (f *Forwarder[T]) maySendPartialFrame(now time.Time) bool {
+	if len(f.inFlight) == 0 {
 		return true
 	}
-	oldest, newest := f.flights[0].sent, f.flights[len(f.flights)-1].sent
-	return len(f.flights) < f.EagerFrames && now.Sub(newest) >= now.Sub(oldest)/framesPerTrip
+	oldest := f.inFlight[0].sent
+	newest := f.inFlight[len(f.inFlight)-1].sent
+	return len(f.inFlight) < f.EagerFrames && now.Sub(newest) >= now.Sub(oldest)/partialFramesPerRoundTrip
 }
 
-// measureFrame returns what the next frame would hold, and whether waiting could not add to it.
+// measureFrame returns how many requests and bytes the next frame would carry, and whether that frame would be full.
 func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
-	for _, queue := range [][]request[T]{f.again, f.fresh} {
+	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
 		for i := range queue {
 			size := len(queue[i].data)
 			if count > 0 && bytes+size > maxFrameBytes {
 				return count, bytes, true
 			}
-			if count, bytes = count+1, bytes+size; count == MaxFrameRequests {
+			count++
+			bytes += size
+			if count == MaxFrameRequests {
 				return count, bytes, true
 			}
 		}
@@ -325,31 +426,39 @@ func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
 	return count, bytes, bytes >= maxFrameBytes
 }
 
+// sendFrame sends the next count requests, which measureFrame has measured, to the leader as one frame.
 func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
 	requests := make([]request[T], count)
 	for i := range requests {
-		queue := &f.again
-		if len(f.again) == 0 {
-			queue = &f.fresh
+		queue := &f.toResend
+		if len(f.toResend) == 0 {
+			queue = &f.unsent
 		}
 		requests[i] = pop(queue)
 	}
 	data := joinData(requests, bytes)
-	if len(f.flights) == 0 {
-		f.awaited = now
+	if len(f.inFlight) == 0 {
+		f.resendTimerStart = now
 	}
-	f.flights = append(f.flights, flight[T]{f.frame, now, count, requests})
-	f.sender.Send(f.leader, &protocol.Submit{Incarnation: f.boot, Session: f.session, Frame: f.frame, Epoch: f.epoch, Requests: data})
-	f.frame++
+	f.inFlight = append(f.inFlight, sentFrame[T]{number: f.nextFrame, sent: now, size: count, requests: requests})
+	f.sender.Send(f.leader, &protocol.Submit{
+		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
+	})
+	f.nextFrame++
 }
 
-// joinData returns the encodings of requests in one slice of that many bytes. Those of one turn lie side by side
-// already, and are not copied.
+// joinData returns the encodings of requests in one slice, whose length is bytes. If the encodings already lie side by
+// side in memory, as those of one recovery batch do, they are not copied.
 func joinData[T any](requests []request[T], bytes int) []byte {
 	if first := requests[0].data; cap(first) >= bytes {
 		rest := first[:bytes]
-		for i := 0; len(rest) > 0 && len(requests[i].data) > 0 && &requests[i].data[0] == &rest[0]; i++ {
-			rest = rest[len(requests[i].data):]
+		for i := 0; len(rest) > 0; i++ {
+			next := requests[i].data
+			isAdjacent := len(next) > 0 && &next[0] == &rest[0]
+			if !isAdjacent {
+				break
+			}
+			rest = rest[len(next):]
 		}
 		if len(rest) == 0 {
 			return first[:bytes:bytes]

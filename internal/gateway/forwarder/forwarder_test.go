@@ -16,8 +16,8 @@ import (
 
 const tick = 5 * time.Millisecond
 
-// A rig drives a Forwarder whose requests are numbered from 0.
-type rig struct {
+// A harness drives a Forwarder whose requests are numbered from 0, and records the Forwarder's messages and Results.
+type harness struct {
 	*Forwarder[uint64]
 	now     time.Time
 	next    uint64
@@ -30,62 +30,65 @@ type packet struct {
 	message any
 }
 
-func newRig() *rig {
-	r := &rig{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
-	r.Forwarder = New[uint64](r, 77)
-	r.EagerFrames = 2
-	return r
+func newHarness() *harness {
+	h := &harness{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
+	h.Forwarder = New[uint64](h, 77)
+	h.EagerFrames = 2
+	return h
 }
 
-func (r *rig) Send(to string, message any) { r.sent = append(r.sent, packet{to, message}) }
+func (h *harness) Send(to string, message any) { h.sent = append(h.sent, packet{to, message}) }
 
-func (r *rig) flush() {
-	for _, result := range r.Flush(r.now) {
-		if _, again := r.results[result.Tag]; again {
+func (h *harness) flush() {
+	for _, result := range h.Flush(h.now) {
+		if _, again := h.results[result.Tag]; again {
 			panic(fmt.Sprint("a second result for ", result.Tag))
 		}
-		r.results[result.Tag] = result.Outcome
+		h.results[result.Tag] = result.Outcome
 	}
 }
 
-func (r *rig) submit(count, size int) {
+// submit submits count requests, each with size bytes of padding, and flushes.
+func (h *harness) submit(count, size int) {
 	for range count {
-		r.Submit(r.now, wire.AppendBytes(nil, binary.BigEndian.AppendUint64(make([]byte, size), r.next)), r.next)
-		r.next++
+		h.Submit(h.now, wire.AppendBytes(nil, binary.BigEndian.AppendUint64(make([]byte, size), h.next)), h.next)
+		h.next++
 	}
-	r.flush()
+	h.flush()
 }
 
-func (r *rig) receive(from string, message any) {
-	r.Receive(r.now, from, message)
-	r.flush()
+func (h *harness) receive(from string, message any) {
+	h.Receive(h.now, from, message)
+	h.flush()
 }
 
-// wait lets time pass, in which the leader, if there is one, stays in touch.
-func (r *rig) wait(d time.Duration) {
-	for end := r.now.Add(d); r.now.Before(end); {
-		r.now = r.now.Add(tick)
-		if leader, epoch := r.Leader(); leader != "" {
-			r.Receive(r.now, leader, leading(epoch))
+// wait advances the clock. If there is a leader, it sends a heartbeat in every tick.
+func (h *harness) wait(d time.Duration) {
+	for end := h.now.Add(d); h.now.Before(end); {
+		h.now = h.now.Add(tick)
+		if leader, epoch := h.Leader(); leader != "" {
+			h.Receive(h.now, leader, leaderHeartbeat(epoch))
 		}
-		r.Tick(r.now)
-		r.flush()
+		h.Tick(h.now)
+		h.flush()
 	}
 }
 
-func (r *rig) take() (frames []*protocol.Submit) {
-	for _, p := range r.sent {
+// take returns the frames that were sent since the last call.
+func (h *harness) take() (frames []*protocol.Submit) {
+	for _, p := range h.sent {
 		frames = append(frames, p.message.(*protocol.Submit))
 	}
-	r.sent = nil
+	h.sent = nil
 	return frames
 }
 
-func leading(epoch promise.Epoch) *protocol.Heartbeat {
+func leaderHeartbeat(epoch promise.Epoch) *protocol.Heartbeat {
 	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
 }
 
-func numbers(s *protocol.Submit) (all []uint64) {
+// requestNumbers returns the numbers of the frame's requests.
+func requestNumbers(s *protocol.Submit) (all []uint64) {
 	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
 		data := in.Bytes()
 		all = append(all, binary.BigEndian.Uint64(data[len(data)-8:]))
@@ -96,7 +99,7 @@ func numbers(s *protocol.Submit) (all []uint64) {
 // answer gives each request its own number as the outcome.
 func answer(s *protocol.Submit) *protocol.Answer {
 	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
-	for _, n := range numbers(s) {
+	for _, n := range requestNumbers(s) {
 		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
 	}
 	return a
@@ -106,7 +109,7 @@ func expectSizes(t *testing.T, frames []*protocol.Submit, want ...int) []*protoc
 	t.Helper()
 	var sizes []int
 	for _, frame := range frames {
-		sizes = append(sizes, len(numbers(frame)))
+		sizes = append(sizes, len(requestNumbers(frame)))
 	}
 	if !slices.Equal(sizes, want) {
 		t.Fatalf("frames of %v requests, want %v", sizes, want)
@@ -115,106 +118,122 @@ func expectSizes(t *testing.T, frames []*protocol.Submit, want ...int) []*protoc
 }
 
 func TestFramesGrowWithLoad(t *testing.T) {
-	r := newRig()
-	r.receive("a", leading(1))
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
 	for range 7 {
-		r.submit(1, 0)
+		h.submit(1, 0)
 	}
-	first := expectSizes(t, r.take(), 1, 1)
-	r.receive("a", answer(first[1]))
-	expectSizes(t, r.take(), 5)
-	r.submit(3, 400<<10)
-	r.submit(1, 2<<20)
-	expectSizes(t, r.take(), 2, 1, 1)
-	r.submit(100*MaxFrameRequests, 0)
-	expectSizes(t, r.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames-5)...)
+	first := expectSizes(t, h.take(), 1, 1)
+	h.receive("a", answer(first[1]))
+	expectSizes(t, h.take(), 5)
+	h.submit(3, 400<<10)
+	h.submit(1, 2<<20)
+	expectSizes(t, h.take(), 2, 1, 1)
+	h.submit(100*MaxFrameRequests, 0)
+	expectSizes(t, h.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames-5)...)
 }
 
-func TestDoubtStartsASessionWithAllThatIsUnanswered(t *testing.T) {
-	for name, doubt := range map[string]func(*rig){
-		"new leader":   func(r *rig) { r.receive("b", leading(3)) },
-		"new epoch":    func(r *rig) { r.receive("a", leading(3)) },
-		"no answer":    func(r *rig) { r.wait(firstPatience) },
-		"hangup":       func(r *rig) { r.receive("a", &protocol.Disconnected{}); r.receive("a", leading(2)) },
-		"stepped down": func(r *rig) { r.receive("a", &protocol.Heartbeat{Epoch: 2}); r.receive("a", leading(2)) },
+func TestAPossibleLossStartsASessionWithAllUnansweredRequests(t *testing.T) {
+	for name, disrupt := range map[string]func(*harness){
+		"new leader": func(h *harness) { h.receive("b", leaderHeartbeat(3)) },
+		"new epoch":  func(h *harness) { h.receive("a", leaderHeartbeat(3)) },
+		"no answer":  func(h *harness) { h.wait(minResendTimeout) },
+		"disconnected": func(h *harness) {
+			h.receive("a", &protocol.Disconnected{})
+			h.receive("a", leaderHeartbeat(2))
+		},
+		"stepped down": func(h *harness) {
+			h.receive("a", &protocol.Heartbeat{Epoch: 2})
+			h.receive("a", leaderHeartbeat(2))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig()
-			r.receive("a", leading(2))
-			r.submit(2, 0)
-			r.submit(1, 0)
-			old := r.take()
-			r.receive("a", answer(old[1]))
-			r.submit(1, 0)
-			r.submit(1, 0)
-			r.receive("c", leading(1))
-			r.receive("c", &protocol.Disconnected{})
-			expectSizes(t, r.take(), 1)
+			h := newHarness()
+			h.receive("a", leaderHeartbeat(2))
+			h.submit(2, 0)
+			h.submit(1, 0)
+			old := h.take()
+			h.receive("a", answer(old[1]))
+			h.submit(1, 0)
+			h.submit(1, 0)
+			h.receive("c", leaderHeartbeat(1))
+			h.receive("c", &protocol.Disconnected{})
+			expectSizes(t, h.take(), 1)
 
-			doubt(r)
-			again := expectSizes(t, r.take(), 4)[0]
-			if _, epoch := r.Leader(); again.Session <= old[0].Session || again.Frame != 0 || again.Epoch != epoch || !slices.Equal(numbers(again), []uint64{0, 1, 3, 4}) {
+			disrupt(h)
+			again := expectSizes(t, h.take(), 4)[0]
+			_, epoch := h.Leader()
+			startsNewSession := again.Session > old[0].Session && again.Frame == 0 && again.Epoch == epoch
+			if !startsNewSession || !slices.Equal(requestNumbers(again), []uint64{0, 1, 3, 4}) {
 				t.Fatalf("sent %+v", again)
 			}
-			stale, foreign := answer(again), answer(again)
-			stale.Session, foreign.Incarnation = old[0].Session, 1
-			r.receive("a", stale)
-			if r.receive("a", foreign); len(r.results) != 1 {
-				t.Fatalf("took an answer that is not for this session: %v", r.results)
+			stale := answer(again)
+			foreign := answer(again)
+			stale.Session = old[0].Session
+			foreign.Incarnation = 1
+			h.receive("a", stale)
+			h.receive("a", foreign)
+			if len(h.results) != 1 {
+				t.Fatalf("took an answer that is not for this session: %v", h.results)
 			}
 		})
 	}
 }
 
 func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
-	for _, hangup := range []bool{false, true} {
-		r := newRig()
-		r.receive("a", leading(1))
-		if r.submit(1, 0); hangup {
-			r.receive("a", &protocol.Disconnected{})
-			r.submit(1, 0)
+	for _, disconnected := range []bool{false, true} {
+		h := newHarness()
+		h.receive("a", leaderHeartbeat(1))
+		h.submit(1, 0)
+		if disconnected {
+			h.receive("a", &protocol.Disconnected{})
+			h.submit(1, 0)
 		}
-		if r.wait(UnavailableAfter - tick); len(r.results) > 0 {
-			t.Fatalf("gave up early: %v", r.results)
+		h.wait(UnavailableAfter - tick)
+		if len(h.results) > 0 {
+			t.Fatalf("gave up early: %v", h.results)
 		}
-		if r.wait(tick); hangup && r.results[1].Refusal != refusal.Unavailable {
-			t.Fatalf("the unsent request: %v", r.results)
+		h.wait(tick)
+		if disconnected && h.results[1].Refusal != refusal.Unavailable {
+			t.Fatalf("the unsent request: %v", h.results)
 		}
-		if r.wait(UnknownAfter - UnavailableAfter); r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
-			t.Fatalf("the sent request: %v", r.results)
+		h.wait(UnknownAfter - UnavailableAfter)
+		if h.results[0].Refusal != refusal.OutcomeUnknown || h.Backlog() != 0 {
+			t.Fatalf("the sent request: %v", h.results)
 		}
-		if sent := len(r.take()); sent > 4 {
+		if sent := len(h.take()); sent > 4 {
 			t.Fatalf("sent %d times, with no backoff", sent)
 		}
 	}
 }
 
 func TestASilentLeaderIsForgotten(t *testing.T) {
-	r := newRig()
-	r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, Slots: []protocol.OpenSlot{{Accepting: true}}})
-	r.Tick(r.now.Add(leaderSilence))
-	if leader, _ := r.Leader(); leader != "" || r.Slots() != nil {
-		t.Fatalf("still follows %q, with slots %v", leader, r.Slots())
+	h := newHarness()
+	h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, Slots: []protocol.OpenSlot{{Accepting: true}}})
+	h.Tick(h.now.Add(leaderTimeout))
+	if leader, _ := h.Leader(); leader != "" || h.Slots() != nil {
+		t.Fatalf("still follows %q, with slots %v", leader, h.Slots())
 	}
 }
 
-func TestALeaderThatStallsAtEveryFrameIsHeardInTheEnd(t *testing.T) {
-	r := newRig()
-	r.receive("a", leading(1))
-	for r.submit(1, 0); r.Backlog() > 0; {
-		frames := r.take()
-		for range (leaderSilence + 100*time.Millisecond) / tick {
-			r.now = r.now.Add(tick)
-			r.Tick(r.now)
-			r.flush()
+func TestALeaderThatStallsAtEveryFrameStillGetsItsAnswerThrough(t *testing.T) {
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
+	h.submit(1, 0)
+	for h.Backlog() > 0 {
+		frames := h.take()
+		for range (leaderTimeout + 100*time.Millisecond) / tick {
+			h.now = h.now.Add(tick)
+			h.Tick(h.now)
+			h.flush()
 		}
 		if len(frames) > 0 {
-			r.receive("a", answer(frames[len(frames)-1]))
+			h.receive("a", answer(frames[len(frames)-1]))
 		}
-		r.receive("a", leading(1))
+		h.receive("a", leaderHeartbeat(1))
 	}
-	if r.results[0].Refusal != refusal.None {
-		t.Fatalf("got %v", r.results[0].Refusal)
+	if h.results[0].Refusal != refusal.None {
+		t.Fatalf("got %v", h.results[0].Refusal)
 	}
 }
 
@@ -225,44 +244,52 @@ func TestOnlyAFrameThatTheLeaderHoldsIsAwaitedForLong(t *testing.T) {
 		"an old session":   func(h *protocol.FrameID) { h.Session-- },
 		"answer lost":      func(h *protocol.FrameID) { h.Frame++ },
 	} {
-		r := newRig()
-		r.receive("a", leading(1))
-		r.submit(1, 0)
-		r.submit(1, 0)
-		first, standing := r.take()[0], leading(1)
-		if standing.OldestWaiting = (protocol.FrameID{Incarnation: first.Incarnation, Session: first.Session, Frame: first.Frame}); change != nil {
-			change(&standing.OldestWaiting)
+		h := newHarness()
+		h.receive("a", leaderHeartbeat(1))
+		h.submit(1, 0)
+		h.submit(1, 0)
+		first := h.take()[0]
+		heartbeat := leaderHeartbeat(1)
+		heartbeat.OldestWaiting = protocol.FrameID{
+			Incarnation: first.Incarnation, Session: first.Session, Frame: first.Frame,
 		}
-		for range 2 * lastPatience / tick {
-			r.receive("a", standing)
-			r.wait(tick)
+		if change != nil {
+			change(&heartbeat.OldestWaiting)
 		}
-		if again := len(r.take()) > 0; again != (change != nil) {
+		for range 2 * maxResendTimeout / tick {
+			h.receive("a", heartbeat)
+			h.wait(tick)
+		}
+		if again := len(h.take()) > 0; again != (change != nil) {
 			t.Errorf("%s: sent again: %t", name, again)
 		}
-		if r.wait(firstPatience); change == nil && len(r.take()) == 0 {
+		h.wait(minResendTimeout)
+		if change == nil && len(h.take()) == 0 {
 			t.Error("it still waits, though the leader no longer holds the frame")
 		}
 	}
 }
 
-// With all frames in flight, the round trip would be longer than a request may live.
+// TestALeaderWithAVerySlowDiskStillServes uses a disk so slow that, with maxFrames in flight, the round trip would be
+// longer than UnknownAfter.
 func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 	const perFrame = 2 * UnknownAfter / maxFrames
-	r := newRig()
-	r.receive("a", leading(1))
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
 	var queue []*protocol.Submit
 	serve := func(frames int, each time.Duration) (served int) {
 		for range frames {
 			for range each / tick {
-				r.submit(MaxFrameRequests/8, 0)
-				queue = append(queue, r.take()...)
-				r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, OldestWaiting: protocol.FrameID{Incarnation: 77, Session: queue[0].Session, Frame: queue[0].Frame}})
-				r.wait(tick)
+				h.submit(MaxFrameRequests/8, 0)
+				queue = append(queue, h.take()...)
+				oldest := protocol.FrameID{Incarnation: 77, Session: queue[0].Session, Frame: queue[0].Frame}
+				h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, OldestWaiting: oldest})
+				h.wait(tick)
 			}
-			clear(r.results)
-			r.receive("a", answer(queue[0]))
-			queue, served = queue[1:], served+len(r.results)
+			clear(h.results)
+			h.receive("a", answer(queue[0]))
+			queue = queue[1:]
+			served += len(h.results)
 		}
 		return served
 	}
@@ -270,58 +297,61 @@ func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 	if served := serve(maxFrames, perFrame); served != maxFrames*MaxFrameRequests {
 		t.Errorf("%d requests were answered in time, of %d", served, maxFrames*MaxFrameRequests)
 	}
-	if serve(maxFrames+minFrames, tick); len(r.flights) != maxFrames {
-		t.Errorf("%d frames are in flight once the disk is quick again", len(r.flights))
+	serve(maxFrames+minFrames, tick)
+	if len(h.inFlight) != maxFrames {
+		t.Errorf("%d frames are in flight once the disk is quick again", len(h.inFlight))
 	}
 }
 
 func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
-	r := newRig()
-	r.receive("a", leading(1))
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
 	for range 5 {
-		r.submit(maxFrames*MaxFrameRequests, 0)
-		frames := expectSizes(t, r.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames)...)
-		r.now = r.now.Add(time.Second)
+		h.submit(maxFrames*MaxFrameRequests, 0)
+		frames := expectSizes(t, h.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames)...)
+		h.now = h.now.Add(time.Second)
 		for _, frame := range frames {
-			r.receive("a", answer(frame))
+			h.receive("a", answer(frame))
 		}
 	}
 }
 
-func TestTheWindowComesBackAfterAHiccupAndAtANewEpochButNotAtALostHeartbeat(t *testing.T) {
-	r := newRig()
-	r.receive("a", leading(1))
-	r.submit(75_000, 0)
-	round := func(trip time.Duration) (inFlight int) {
-		r.now = r.now.Add(trip)
-		for _, frame := range r.take() {
-			r.receive("a", answer(frame))
-			r.submit(MaxFrameRequests, 0)
+func TestTheSendWindowRecoversAfterAStallAndAtANewEpochButNotAtALostHeartbeat(t *testing.T) {
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
+	h.submit(75_000, 0)
+	round := func(roundTrip time.Duration) (inFlight int) {
+		h.now = h.now.Add(roundTrip)
+		for _, frame := range h.take() {
+			h.receive("a", answer(frame))
+			h.submit(MaxFrameRequests, 0)
 		}
-		return len(r.flights)
+		return len(h.inFlight)
 	}
-	if inFlight := round(2 * slowTrip); inFlight != minFrames {
-		t.Fatalf("%d frames are in flight after a hiccup", inFlight)
+	if inFlight := round(2 * slowRoundTrip); inFlight != minFrames {
+		t.Fatalf("%d frames are in flight after a stall", inFlight)
 	}
 	for range maxFrames {
-		round(slowTrip)
+		round(slowRoundTrip)
 	}
-	if len(r.flights) != maxFrames {
-		t.Fatalf("only %d frames are in flight, long after the hiccup", len(r.flights))
+	if len(h.inFlight) != maxFrames {
+		t.Fatalf("only %d frames are in flight, long after the stall", len(h.inFlight))
 	}
-	round(2 * slowTrip)
-	if r.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, Counter: 2}); len(r.flights) != minFrames {
-		t.Errorf("%d frames are in flight after a lost heartbeat", len(r.flights))
+	round(2 * slowRoundTrip)
+	h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, Counter: 2})
+	if len(h.inFlight) != minFrames {
+		t.Errorf("%d frames are in flight after a lost heartbeat", len(h.inFlight))
 	}
-	if r.receive("b", leading(2)); len(r.flights) != maxFrames {
-		t.Errorf("%d frames are in flight to a new leader", len(r.flights))
+	h.receive("b", leaderHeartbeat(2))
+	if len(h.inFlight) != maxFrames {
+		t.Errorf("%d frames are in flight to a new leader", len(h.inFlight))
 	}
 }
 
-// A world is sequencers that keep protocol.Submit's rules, behind a network that loses, repeats and reorders. Its
-// log admits requests as if their numbers were one sender's nonces.
-type world struct {
-	*rig
+// A lossyNetwork fakes sequencers that follow protocol.Submit's rules, behind a network that loses, duplicates and
+// reorders messages. The sequencers admit requests as if the requests' numbers were one sender's nonces.
+type lossyNetwork struct {
+	*harness
 	random         *rand.Rand
 	loss           float64
 	transit        []packet
@@ -330,14 +360,16 @@ type world struct {
 	admitted       uint64
 }
 
-func (w *world) leader() string { return fmt.Sprint("sequencer", w.epoch%3) }
+func (w *lossyNetwork) leader() string { return fmt.Sprint("sequencer", w.epoch%3) }
 
-func (w *world) step(t *testing.T) {
-	arriving := slices.Concat(w.transit, w.sent, []packet{{w.leader(), leading(w.epoch)}})
-	w.transit, w.sent = nil, nil
+// step delivers or disturbs every message in transit, and advances the clock by one tick.
+func (w *lossyNetwork) step(t *testing.T) {
+	arriving := slices.Concat(w.transit, w.sent, []packet{{w.leader(), leaderHeartbeat(w.epoch)}})
+	w.transit = nil
+	w.sent = nil
 	for _, p := range arriving {
 		dice := w.random.Float64()
-		if dice < w.loss { // lost, late, or repeated
+		if dice < w.loss { // The message is lost, delayed or duplicated, each with the same chance.
 			if dice > w.loss/3 {
 				w.transit = append(w.transit, p)
 			}
@@ -356,15 +388,17 @@ func (w *world) step(t *testing.T) {
 	w.flush()
 }
 
-func (w *world) admit(t *testing.T, s *protocol.Submit) {
+// admit answers a frame that is next in its session, and fails the test if a request has overtaken another.
+func (w *lossyNetwork) admit(t *testing.T, s *protocol.Submit) {
 	if s.Session > w.session {
-		w.session, w.frame = s.Session, 0
+		w.session = s.Session
+		w.frame = 0
 	}
 	if s.Session != w.session || s.Frame != w.frame {
 		return
 	}
 	w.frame++
-	for _, n := range numbers(s) {
+	for _, n := range requestNumbers(s) {
 		for ; w.admitted < n; w.admitted++ {
 			if w.results[w.admitted].Refusal == refusal.None {
 				t.Fatalf("request %d overtook %d", n, w.admitted)
@@ -381,9 +415,10 @@ func (w *world) admit(t *testing.T, s *protocol.Submit) {
 func TestOrderUnderLossAndFailover(t *testing.T) {
 	outcomes := map[refusal.Reason]int{}
 	for run := range uint64(200) {
-		seed, eager := run/2, []int{2, eagerFrames}[run%2]
+		seed := run / 2
+		eager := []int{2, eagerFrames}[run%2]
 		t.Run(fmt.Sprint("seed ", seed, " with a window of ", eager), func(t *testing.T) {
-			w := &world{rig: newRig(), random: rand.New(rand.NewPCG(seed, 0)), epoch: 1}
+			w := &lossyNetwork{harness: newHarness(), random: rand.New(rand.NewPCG(seed, 0)), epoch: 1}
 			w.EagerFrames = eager
 			for step := range 3000 {
 				if step%1500 == 0 {
@@ -391,155 +426,170 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 				}
 				if w.random.IntN(400) == 0 {
 					w.transit = append(w.transit, packet{w.leader(), &protocol.Disconnected{}})
-					w.epoch, w.session, w.frame = w.epoch+promise.Epoch(w.random.Uint64N(3))+1, 0, 0
+					w.epoch += promise.Epoch(w.random.Uint64N(3)) + 1
+					w.session = 0
+					w.frame = 0
 				}
 				w.submit(w.random.IntN(3), 0)
 				w.step(t)
 			}
-			for w.loss = 0; w.Backlog() > 0; {
+			w.loss = 0
+			for w.Backlog() > 0 {
 				w.step(t)
 			}
-			// Then no leader is known for so long that a request is never sent, and the next must not wait for it.
+			// No leader is now known until one request expires unsent. The next request must not wait for that one.
 			w.receive(w.leader(), &protocol.Disconnected{})
 			w.submit(1, 0)
 			w.wait(UnavailableAfter)
-			for w.submit(1, 0); w.Backlog() > 0; {
+			w.submit(1, 0)
+			for w.Backlog() > 0 {
 				w.step(t)
 			}
 			for n := range w.next {
 				outcome, ended := w.results[n]
-				if outcomes[outcome.Refusal]++; !ended || outcome.Refusal == refusal.None && outcome.Number != n {
+				outcomes[outcome.Refusal]++
+				hasWrongOutcome := outcome.Refusal == refusal.None && outcome.Number != n
+				if !ended || hasWrongOutcome {
 					t.Fatalf("request %d ended with %+v (%t)", n, outcome, ended)
 				}
 			}
 		})
 	}
-	if outcomes[refusal.None] < outcomes[refusal.OutcomeUnknown] || outcomes[refusal.OutcomeUnknown] == 0 || outcomes[refusal.Unavailable] == 0 {
+	if outcomes[refusal.None] < outcomes[refusal.OutcomeUnknown] || outcomes[refusal.OutcomeUnknown] == 0 ||
+		outcomes[refusal.Unavailable] == 0 {
 		t.Fatalf("the seeds no longer reach every outcome: %v", outcomes)
 	}
 }
 
 func TestADeferredOutcomeHoldsUpNeitherItsFrameNorTheWindow(t *testing.T) {
-	r := newRig()
-	r.receive("a", leading(1))
-	r.submit(3, 0)
-	frame := expectSizes(t, r.take(), 3)[0]
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
+	h.submit(3, 0)
+	frame := expectSizes(t, h.take(), 3)[0]
 	first := answer(frame)
-	late := &protocol.Answer{Incarnation: frame.Incarnation, Session: frame.Session, Frame: frame.Frame, Late: true, Outcomes: []protocol.Outcome{first.Outcomes[1]}}
+	late := &protocol.Answer{Incarnation: frame.Incarnation, Session: frame.Session, Frame: frame.Frame, Late: true,
+		Outcomes: []protocol.Outcome{first.Outcomes[1]}}
 	first.Outcomes[1] = protocol.Outcome{Deferred: true}
 
-	r.receive("a", first)
-	if len(r.results) != 2 || len(r.flights) > 0 || r.Backlog() != 1 {
-		t.Fatalf("after the first answer: results %v, backlog %d, %d in flight", r.results, r.Backlog(), len(r.flights))
+	h.receive("a", first)
+	if len(h.results) != 2 || len(h.inFlight) > 0 || h.Backlog() != 1 {
+		t.Fatalf("after the first answer: results %v, backlog %d, %d in flight", h.results, h.Backlog(),
+			len(h.inFlight))
 	}
-	r.receive("a", late)
-	r.receive("a", late)
-	if r.results[1].Number != 1 || r.Backlog() != 0 {
-		t.Fatalf("after the late answer: results %v, backlog %d", r.results, r.Backlog())
+	h.receive("a", late)
+	h.receive("a", late)
+	if h.results[1].Number != 1 || h.Backlog() != 0 {
+		t.Fatalf("after the late answer: results %v, backlog %d", h.results, h.Backlog())
 	}
 }
 
 func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
-	r := newRig()
+	h := newHarness()
 	deferAll := func(leader string) {
-		first := answer(expectSizes(t, r.take(), 1)[0])
+		first := answer(expectSizes(t, h.take(), 1)[0])
 		first.Outcomes[0] = protocol.Outcome{Deferred: true}
-		r.receive(leader, first)
+		h.receive(leader, first)
 	}
-	r.receive("a", leading(1))
-	r.submit(1, 0)
+	h.receive("a", leaderHeartbeat(1))
+	h.submit(1, 0)
 	deferAll("a")
-	r.receive("b", leading(2))
+	h.receive("b", leaderHeartbeat(2))
 	deferAll("b")
-	r.wait(UnknownAfter)
-	if r.results[0].Refusal != refusal.OutcomeUnknown || r.Backlog() != 0 {
-		t.Fatalf("results %v, backlog %d", r.results, r.Backlog())
+	h.wait(UnknownAfter)
+	if h.results[0].Refusal != refusal.OutcomeUnknown || h.Backlog() != 0 {
+		t.Fatalf("results %v, backlog %d", h.results, h.Backlog())
 	}
 }
 
 func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *testing.T) {
-	r := newRig()
-	r.EagerFrames = eagerFrames
-	r.receive("a", leading(1))
-	r.submit(2, 0)
-	r.now = r.now.Add(time.Second)
-	r.submit(3, 0)
-	r.now = r.now.Add(time.Second)
-	r.submit(1, 0)
-	frames := expectSizes(t, r.take(), 2, 3, 1)
-	r.now = r.now.Add(UnknownAfter - 2*time.Second)
-	r.awaited = r.now
-	r.Tick(r.now)
+	h := newHarness()
+	h.EagerFrames = eagerFrames
+	h.receive("a", leaderHeartbeat(1))
+	h.submit(2, 0)
+	h.now = h.now.Add(time.Second)
+	h.submit(3, 0)
+	h.now = h.now.Add(time.Second)
+	h.submit(1, 0)
+	frames := expectSizes(t, h.take(), 2, 3, 1)
+	h.now = h.now.Add(UnknownAfter - 2*time.Second)
+	h.resendTimerStart = h.now
+	h.Tick(h.now)
 
 	joined := answer(frames[0])
 	joined.Outcomes = append(joined.Outcomes, answer(frames[1]).Outcomes...)
 	tooShort := *joined
 	tooShort.Outcomes = joined.Outcomes[:4]
-	r.receive("a", &tooShort)
-	if len(r.results) != 2 || r.results[1].Refusal != refusal.OutcomeUnknown {
-		t.Fatalf("an answer that ends within a frame left the results %v", r.results)
+	h.receive("a", &tooShort)
+	if len(h.results) != 2 || h.results[1].Refusal != refusal.OutcomeUnknown {
+		t.Fatalf("an answer that ends within a frame left the results %v", h.results)
 	}
-	r.receive("a", joined)
+	h.receive("a", joined)
 	for number := uint64(2); number < 5; number++ {
-		if r.results[number].Number != number {
-			t.Errorf("request %d got %v", number, r.results[number])
+		if h.results[number].Number != number {
+			t.Errorf("request %d got %v", number, h.results[number])
 		}
 	}
-	if r.Backlog() != 1 {
-		t.Errorf("%d requests still wait, and not only the last", r.Backlog())
+	if h.Backlog() != 1 {
+		t.Errorf("%d requests still wait, and not only the last", h.Backlog())
 	}
 }
 
 func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
-	const trip, step = 40 * time.Millisecond, 250 * time.Microsecond
-	r := newRig()
-	r.EagerFrames = eagerFrames
-	r.receive("a", leading(1))
+	const roundTrip, step = 40 * time.Millisecond, 250 * time.Microsecond
+	h := newHarness()
+	h.EagerFrames = eagerFrames
+	h.receive("a", leaderHeartbeat(1))
 	var unanswered []*protocol.Submit
 	var sentAt []time.Time
-	lastSent, longestPause := r.now, time.Duration(0)
-	for elapsed := time.Duration(0); elapsed < 20*trip; elapsed += step {
-		r.now = r.now.Add(step)
-		for len(unanswered) > 0 && r.now.Sub(sentAt[0]) >= trip {
-			r.receive("a", answer(unanswered[0]))
-			unanswered, sentAt = unanswered[1:], sentAt[1:]
+	lastSent := h.now
+	longestPause := time.Duration(0)
+	for elapsed := time.Duration(0); elapsed < 20*roundTrip; elapsed += step {
+		h.now = h.now.Add(step)
+		for len(unanswered) > 0 && h.now.Sub(sentAt[0]) >= roundTrip {
+			h.receive("a", answer(unanswered[0]))
+			unanswered = unanswered[1:]
+			sentAt = sentAt[1:]
 		}
-		r.submit(1, 0)
-		for _, frame := range r.take() {
-			unanswered, sentAt = append(unanswered, frame), append(sentAt, r.now)
-			if elapsed > 5*trip {
-				longestPause = max(longestPause, r.now.Sub(lastSent))
+		h.submit(1, 0)
+		for _, frame := range h.take() {
+			unanswered = append(unanswered, frame)
+			sentAt = append(sentAt, h.now)
+			if elapsed > 5*roundTrip {
+				longestPause = max(longestPause, h.now.Sub(lastSent))
 			}
-			lastSent = r.now
+			lastSent = h.now
 		}
 	}
-	if longestPause > trip/4 {
-		t.Errorf("requests waited up to %v for a frame, in a round trip of %v", longestPause, trip)
+	if longestPause > roundTrip/4 {
+		t.Errorf("requests waited up to %v for a frame, in a round trip of %v", longestPause, roundTrip)
 	}
 }
 
-// A deferred request is sent again before an older one whose answer was lost.
+// TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder has deferred requests sent again before an
+// older request whose answer was lost.
 func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder(t *testing.T) {
-	r := newRig()
-	r.receive("a", leading(1))
-	r.submit(1, 0)
-	expiry := r.now.Add(UnknownAfter)
-	r.now = r.now.Add(time.Second)
-	r.submit(MaxFrameRequests, 0)
-	deferred := answer(expectSizes(t, r.take(), 1, MaxFrameRequests)[1])
+	h := newHarness()
+	h.receive("a", leaderHeartbeat(1))
+	h.submit(1, 0)
+	expiry := h.now.Add(UnknownAfter)
+	h.now = h.now.Add(time.Second)
+	h.submit(MaxFrameRequests, 0)
+	deferred := answer(expectSizes(t, h.take(), 1, MaxFrameRequests)[1])
 	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, MaxFrameRequests)
-	r.receive("a", deferred)
-	r.receive("b", leading(2))
-	frames := expectSizes(t, r.take(), MaxFrameRequests, 1)
+	h.receive("a", deferred)
+	h.receive("b", leaderHeartbeat(2))
+	frames := expectSizes(t, h.take(), MaxFrameRequests, 1)
 
-	r.now, r.awaited = expiry, expiry
-	r.Tick(r.now)
+	h.now = expiry
+	h.resendTimerStart = expiry
+	h.Tick(h.now)
 	joined := answer(frames[0])
 	joined.Outcomes = append(joined.Outcomes, answer(frames[1]).Outcomes...)
-	r.receive("b", joined)
-	for number := range r.next {
-		result, ended := r.results[number]
-		if !ended || result.Refusal != refusal.OutcomeUnknown && result.Number != number {
+	h.receive("b", joined)
+	for number := range h.next {
+		result, ended := h.results[number]
+		hasWrongOutcome := result.Refusal != refusal.OutcomeUnknown && result.Number != number
+		if !ended || hasWrongOutcome {
 			t.Fatalf("request %d got %+v", number, result)
 		}
 	}

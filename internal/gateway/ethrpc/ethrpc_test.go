@@ -28,8 +28,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A world stands in for the sequencers and an oracle, with one sender. Its chain's node is down.
-type world struct {
+// A fakeNetwork stands in for the sequencers and an oracle, and knows one sender. The node of its chain is down.
+type fakeNetwork struct {
 	*testing.T
 	url     string
 	chainID uint64
@@ -38,26 +38,27 @@ type world struct {
 	nonce    uint64
 	promises []promise.Promise
 	salts    []common.Hash
-	broken   uint64 // promises below this sequence number are
+	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
 }
 
-func newWorld(t *testing.T) *world {
-	g := genesis.Default(time.Now().Add(-time.Hour)) // so that every promised block is past
-	w := &world{T: t, chainID: g.Chains[0].ChainID}
+func newFakeNetwork(t *testing.T) *fakeNetwork {
+	g := genesis.Default(time.Now().Add(-time.Hour)) // Every promised block has therefore sealed.
+	w := &fakeNetwork{T: t, chainID: g.Chains[0].ChainID}
 	oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": w.verdict}))
 	t.Cleanup(oracle.Close)
 	gateway := httptest.NewServer(Server(&config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
-		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()}, {Name: "ferrow", Role: config.ChainRole, HTTP: "127.0.0.1:1"},
+		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
+		{Name: "ferrow", Role: config.ChainRole, HTTP: "127.0.0.1:1"},
 	}}}, 0, w))
 	t.Cleanup(gateway.Close)
 	w.url = gateway.URL
 	return w
 }
 
-func (w *world) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
+func (w *fakeNetwork) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	id := promise.RequestID([]common.Hash{r.Txs[0].Hash}, r.Salt) // as a sequencer derives it
+	id := promise.RequestID([]common.Hash{r.Txs[0].Hash}, r.Salt) // A sequencer derives the ID in the same way.
 	i := slices.IndexFunc(w.promises, func(p promise.Promise) bool { return p.RequestID == id })
 	switch {
 	case i >= 0:
@@ -68,20 +69,22 @@ func (w *world) Promise(r *protocol.Request, reply func(*promise.Receipt, error)
 		reply(nil, refusal.NonceTooHigh)
 		return
 	default:
-		i, w.salts = len(w.promises), append(w.salts, r.Salt)
-		w.promises = append(w.promises, promise.Promise{Sequence: promise.Sequence(i), RequestID: id, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
+		i = len(w.promises)
+		w.salts = append(w.salts, r.Salt)
+		w.promises = append(w.promises,
+			promise.Promise{Sequence: promise.Sequence(i), RequestID: id, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
 		w.nonce++
 	}
 	reply(&promise.Receipt{Promise: w.promises[i]}, nil)
 }
 
-func (w *world) Nonce(context.Context, int, common.Address) (uint64, error) {
+func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.nonce, nil
 }
 
-func (w *world) verdict(_ context.Context, p jsonrpc.Params) (any, error) {
+func (w *fakeNetwork) verdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	var sequence hexutil.Uint64
 	var hash common.Hash
 	w.mu.Lock()
@@ -92,25 +95,29 @@ func (w *world) verdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	return map[string]string{"status": "broken"}, nil
 }
 
-func (w *world) breakAll() {
+// breakAll breaks every promise made so far, which resets the sender's nonce to 0.
+func (w *fakeNetwork) breakAll() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.broken, w.nonce = uint64(len(w.promises)), 0
+	w.broken = uint64(len(w.promises))
+	w.nonce = 0
 }
 
 func sign(chainID, nonce, gas uint64) hexutil.Bytes {
 	key, _ := crypto.ToECDSA(common.Hash{31: 1}.Bytes())
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chainID))
-	raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &common.Address{}, Gas: gas, GasPrice: big.NewInt(1e9)}).MarshalBinary()
+	raw, _ := types.MustSignNewTx(key, signer,
+		&types.LegacyTx{Nonce: nonce, To: &common.Address{}, Gas: gas, GasPrice: big.NewInt(1e9)}).MarshalBinary()
 	return raw
 }
 
-// send sends nonces 0 to count-1 in one batch, and expects each one's hash.
-func (w *world) send(count uint64) {
+// send sends the nonces 0 to count-1 in one JSON-RPC batch, and expects the hash of each transaction.
+func (w *fakeNetwork) send(count uint64) {
 	w.Helper()
 	var calls []map[string]any
 	for nonce := range count {
-		calls = append(calls, map[string]any{"jsonrpc": "2.0", "id": nonce, "method": "eth_sendRawTransaction", "params": []any{sign(w.chainID, nonce, 21_000)}})
+		calls = append(calls, map[string]any{"jsonrpc": "2.0", "id": nonce, "method": "eth_sendRawTransaction",
+			"params": []any{sign(w.chainID, nonce, 21_000)}})
 	}
 	body, _ := json.Marshal(calls)
 	response, err := http.Post(w.url, "application/json", bytes.NewReader(body))
@@ -134,10 +141,10 @@ func (w *world) send(count uint64) {
 }
 
 func TestABrokenPromiseSaltsTheNext(t *testing.T) {
-	w := newWorld(t)
+	w := newFakeNetwork(t)
 	for range 3 {
 		w.send(1)
-		w.send(1) // finds the promise that stands
+		w.send(1) // The repeat finds the promise that has not broken.
 		w.breakAll()
 	}
 	if want := []common.Hash{{}, w.promises[0].Hash(), w.promises[1].Hash()}; !slices.Equal(w.salts, want) {
@@ -145,22 +152,24 @@ func TestABrokenPromiseSaltsTheNext(t *testing.T) {
 	}
 }
 
-func TestNewTransactionsDoNotOvertakeThoseThatArePromisedAfresh(t *testing.T) {
-	w := newWorld(t)
+func TestNewTransactionsDoNotOvertakeThoseThatNeedANewPromise(t *testing.T) {
+	w := newFakeNetwork(t)
 	w.send(10)
 	w.breakAll()
 	w.send(20)
 	var nonce hexutil.Uint64
-	if err := jsonrpc.Call(t.Context(), w.url, &nonce, "eth_getTransactionCount", common.Address{}, "pending"); err != nil || nonce != 20 {
+	err := jsonrpc.Call(t.Context(), w.url, &nonce, "eth_getTransactionCount", common.Address{}, "pending")
+	if err != nil || nonce != 20 {
 		t.Fatalf("the pending nonce is %d: %v", nonce, err)
 	}
 }
 
-// answering promises every transaction the block with the number of its nonce.
-type answering struct{ Backend }
+// A promisingBackend promises every transaction the block whose number equals the transaction's nonce.
+type promisingBackend struct{ Backend }
 
-func (answering) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
-	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}}}}, nil)
+func (promisingBackend) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
+	leg := promise.Leg{BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}
+	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{leg}}}, nil)
 }
 
 func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
@@ -168,13 +177,15 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 	oracle := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-released }))
 	defer oracle.Close()
 	defer close(released)
-	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(-time.Hour)), Topology: config.Topology{Nodes: []config.Node{
-		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
-	}}}, 0, answering{})
-	e.patience = time.Hour
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(-time.Hour)),
+		Topology: config.Topology{Nodes: []config.Node{
+			{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
+		}}}, 0, promisingBackend{})
+	e.verdictTimeout = time.Hour
 	answers := make(chan error, maxSending)
 	for i := range maxSending {
-		if e.send(ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err }); i < maxResending {
+		e.send(ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
+		if i < maxResending {
 			continue
 		}
 		if err := <-answers; !errors.Is(err, refusal.OutcomeUnknown) {
@@ -188,23 +199,29 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 	}
 }
 
-func TestATurnThatEndsEarlyPassesOnThoseBeforeIt(t *testing.T) {
-	all, sender := turns{last: map[common.Address]*turn{}}, common.Address{}
-	slow, quick := all.take(sender), all.take(sender)
-	all.end(sender, quick)
-	last, awaited := all.take(sender), make(chan bool)
-	go func() { awaited <- last.await() }()
-	slow.askedAgain = true
-	if all.end(sender, slow); !<-awaited {
-		t.Error("the last turn did not wait for the first")
+func TestASendWaitsForAllEarlierSendsEvenIfOneBetweenHasEnded(t *testing.T) {
+	order := sendOrder{last: map[common.Address]*pendingSend{}}
+	sender := common.Address{}
+	slow := order.begin(sender)
+	quick := order.begin(sender)
+	order.end(sender, quick)
+	last := order.begin(sender)
+	awaited := make(chan bool)
+	go func() { awaited <- last.awaitEarlier() }()
+	slow.requestedAgain = true
+	order.end(sender, slow)
+	sawRequestAgain := <-awaited
+	if !sawRequestAgain {
+		t.Error("the last send did not wait for the first")
 	}
-	if all.end(sender, last); len(all.last) > 0 || all.count > 0 {
-		t.Errorf("%d turns of %d senders are left", all.count, len(all.last))
+	order.end(sender, last)
+	if len(order.last) > 0 || order.count > 0 {
+		t.Errorf("%d sends of %d senders are left", order.count, len(order.last))
 	}
 }
 
 func TestErrorsKeepTheirReasonInWordsThatWalletsKnow(t *testing.T) {
-	w := newWorld(t)
+	w := newFakeNetwork(t)
 	w.send(1)
 	for _, c := range []struct {
 		param  any
@@ -218,7 +235,8 @@ func TestErrorsKeepTheirReasonInWordsThatWalletsKnow(t *testing.T) {
 		{"0x01", refusal.Malformed, "not a signed"},
 		{7, refusal.Malformed, "0x-hex"},
 	} {
-		if err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", c.param); !errors.Is(err, c.reason) || !strings.Contains(err.Error(), c.words) {
+		err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", c.param)
+		if !errors.Is(err, c.reason) || !strings.Contains(err.Error(), c.words) {
 			t.Errorf("got %v, want %s with %q", err, c.reason.String(), c.words)
 		}
 	}

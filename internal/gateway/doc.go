@@ -1,0 +1,51 @@
+// Package gateway serves Keelhaul's clients. A gateway holds the clients' connections, checks their transactions,
+// recovers the senders from the signatures, and forwards the requests to the leading sequencer. A gateway stores
+// nothing, so any number of gateways can run.
+//
+// # Invariants
+//
+//   - Requests reach the leader in the order in which they started, even if they are sent again after a failover.
+//   - A request that was ever forwarded ends in a receipt, in a refusal that the replicated log has confirmed, or in
+//     outcome_unknown. The gateway refuses a request by its own decision only if no sequencer has seen the request.
+//   - The backlog, which is all requests that were accepted and have not ended, never stays above maxBacklog.
+//
+// # The path of a request
+//
+// These are the steps of one keelhaul_promise call. Each step names its function and its goroutine.
+//
+//  1. Read: jsonrpc.Server, on the reading goroutine. For a small message on a WebSocket at the root path, the reading
+//     goroutine is normally the poller's, which reads all ready sockets in one poll round (recoveryQueue.runPollRound)
+//     and uses further goroutines if there are many. For an HTTP request, and for any message that could hold up the
+//     poller, the reading goroutine is the connection's own.
+//  2. Shed load: gateway.Admit, on the reading goroutine. The load shedder reserves capacity for the whole message, or
+//     refuses the message as overloaded before any transaction is decoded.
+//  3. Decode: gateway.promiseMethod and readPromiseRequest, on the reading goroutine. They apply every rule that
+//     needs neither state nor cryptography. The calls of one JSON-RPC batch may be decoded in parallel.
+//  4. Enqueue: the function that gateway.forward returns, on the reading goroutine. It adds the request to the backlog
+//     and to the recovery queue. This step fixes the order of the requests, and starts their time limits.
+//  5. Recover the senders: recoveryQueue.processBatch and recoverSenders, on the queue's worker. The worker is the
+//     poller's goroutine if few requests wait at the end of a poll round, and otherwise a goroutine that is started
+//     for the purpose. There is at most one worker, which spreads a large recovery batch over several cores.
+//  6. Limit the sender: gateway.dispatchBatch, on the queue's worker. It applies each sender's rate limit, and answers
+//     the requests that have failed so far.
+//  7. Forward: gateway.submitBatch and then gateway.Flush, on the node's event loop. The Forwarder groups the requests
+//     into frames, and sends the frames to the leader. If the event loop is idle, the queue's worker runs the loop
+//     itself, which saves a wake-up (see node.Node.Do).
+//  8. Receive the answer: Forwarder.Receive and then gateway.Flush, on the event loop. Flush removes the answered
+//     requests from the backlog, and charges each new promise to its sender's rate limit.
+//  9. Reply: gateway.sendReplies, on a new goroutine for every 16 requests. outcomeReader.read builds each receipt with
+//     its Merkle proof, and the JSON-RPC server encodes the receipt and writes it to the client.
+//
+// A wallet's eth_sendRawTransaction differs in step 3: package ethrpc decodes the transaction and recovers its sender
+// on the connection's goroutine, and then enters step 4 through gateway.Promise. Lookups of a receipt or a nonce take
+// the same path as a request for a promise, and have no sender to recover.
+//
+// # Files
+//
+//   - run.go starts the gateway, and drain.go shuts it down gracefully.
+//   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
+//   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7.
+//   - gateway.go and outcome.go are steps 8 and 9.
+//   - relay.go, network.go and subscribe.go serve the methods that oracles or settlement members answer.
+//   - metrics.go defines the Prometheus metrics.
+package gateway

@@ -1,0 +1,124 @@
+// Package ethrpc serves a gateway's /chain/NAME paths: Ethereum's JSON-RPC, for wallets that know nothing of promises.
+//
+// A transaction's hash is returned only once the transaction has a promise that is not known to be broken. The
+// transactions of one sender are admitted in the order sent, even if some of them need a new promise. The chain answers
+// every read except the pending nonce, so a transaction has no Ethereum receipt until its block is sealed.
+//
+// ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
+// eth_sendRawTransactionSync. order.go keeps each sender's transactions in order.
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// callTimeout limits a call to a chain or to the oracles.
+	callTimeout = 5 * time.Second
+	// oracleHedgeDelay is how long a call waits for one oracle before the next oracle is asked too.
+	oracleHedgeDelay = 250 * time.Millisecond
+)
+
+// relayedMethods lists the methods that are passed on to the chain's node.
+var relayedMethods = []string{
+	"eth_blockNumber", "eth_call", "eth_chainId", "eth_estimateGas", "eth_feeHistory", "eth_gasPrice", "eth_getBalance",
+	"eth_getBlockByHash", "eth_getBlockByNumber", "eth_getCode", "eth_getLogs", "eth_getTransactionByHash",
+	"eth_getTransactionReceipt", "eth_maxPriorityFeePerGas", "eth_syncing", "net_version", "web3_clientVersion",
+}
+
+// A Backend takes a wallet's requests to the sequencers. The gateway implements it.
+type Backend interface {
+	// Promise forwards a request, after all earlier requests. The request's transactions must be checked, and their
+	// senders recovered. Promise does not wait. It calls reply once, on any goroutine, with a receipt or an error.
+	Promise(request *protocol.Request, reply func(*promise.Receipt, error))
+	// Nonce returns the sender's next nonce on a chain, counting open promises.
+	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
+}
+
+// An endpoint implements Ethereum's JSON-RPC methods for one chain.
+type endpoint struct {
+	backend Backend
+	genesis *genesis.Genesis
+	// chain is the chain's index in the genesis.
+	chain int
+	// node returns the chain's node, whose address can change while the gateway runs.
+	node func() config.Node
+	// reads limits the concurrent reads from the chain's node, and shares them fairly among clients.
+	reads   *fairqueue.Queue
+	oracles *jsonrpc.HedgedCaller
+	// verdictTimeout limits the wait for an oracle's verdict. Only tests change it.
+	verdictTimeout time.Duration
+	order          sendOrder
+	// resending enforces maxResending, and oracleCalls enforces maxOracleCalls.
+	resending, oracleCalls *semaphore.Weighted
+}
+
+func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
+	return &endpoint{
+		backend:        backend,
+		genesis:        net.Genesis,
+		chain:          chain,
+		node:           func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) },
+		reads:          fairqueue.NewQueue(jsonrpc.MaxReads),
+		oracles:        jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.URLs(config.Oracle)),
+		verdictTimeout: callTimeout,
+		order:          sendOrder{last: map[common.Address]*pendingSend{}},
+		resending:      semaphore.NewWeighted(maxResending),
+		oracleCalls:    semaphore.NewWeighted(maxOracleCalls),
+	}
+}
+
+// Server returns the handler for /chain/NAME of the chain with that index.
+func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
+	e := newEndpoint(net, chain, backend)
+	methods := jsonrpc.Methods{
+		"eth_getTransactionCount": e.transactionCount,
+		"eth_accounts": func(context.Context, jsonrpc.Params) (any, error) {
+			return []common.Address{}, nil
+		},
+	}
+	for _, name := range relayedMethods {
+		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
+	}
+	return &jsonrpc.Server{Methods: methods, Ordered: map[string]jsonrpc.Ordered{
+		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
+	}}
+}
+
+// relay passes a call on to the chain's node, and returns that node's result or JSON-RPC error.
+func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var result jsonrpc.Encoded
+	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), &result, method, p.Any()...) })
+	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
+		return nil, refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
+	}
+	return result, err
+}
+
+// transactionCount implements eth_getTransactionCount. The leader answers for the tag "pending", because only the
+// leader knows the open promises. The chain answers for every other tag.
+func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var sender common.Address
+	var tag string
+	if err := p.Bind(&sender, &tag); err != nil || tag != "pending" {
+		return e.relay(ctx, "eth_getTransactionCount", p)
+	}
+	nonce, err := e.backend.Nonce(ctx, e.chain, sender)
+	return hexutil.Uint64(nonce), err
+}

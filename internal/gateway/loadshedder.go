@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+// The backlog, the capacity and a client's load are all counted in the units of package ratelimit.
+const (
+	// maxBacklog is the full capacity, and bounds a gateway's memory for requests. One client may use at least half of
+	// it, which is about 60,000 ordinary requests. That covers 3 s of a third of the design load, with a margin.
+	maxBacklog = 200_000
+
+	// targetDelay is how long the gateway may need to answer its backlog before the backlog counts as too long.
+	targetDelay = 50 * time.Millisecond
+	// pipelineUnits is the largest backlog that is allowed regardless of targetDelay. A distant leader or a slow fsync
+	// needs many requests in flight, and refusing some of them would not speed up the others.
+	pipelineUnits = 4096
+	// ordinaryUnits is how much of pipelineUnits each forwarded request justifies, so that a few large requests cannot
+	// claim the whole allowance.
+	ordinaryUnits = 2
+
+	// reviewInterval is the least time between two adjustments of the capacity.
+	reviewInterval = 50 * time.Millisecond
+	// burstReviews is how many reviews must find a backlog too long and not falling before the backlog counts as
+	// overload rather than as a burst.
+	burstReviews = 12
+)
+
+// A loadShedder decides which requests a gateway accepts. It has one rule: a message must leave as much capacity free
+// as its client has waiting. The heaviest client is therefore refused first, and leaves capacity for every lighter
+// client. A client's recent refusals count as waiting too; see ratelimit.Load.
+//
+// The capacity is maxBacklog, except in overload. Overload means that the leader answers, and yet the backlog stays too
+// long and does not fall. A failover is not overload, because at first nothing is answered, and afterwards the backlog
+// falls. See journal/overload.md.
+type loadShedder struct {
+	// backlog is the units of all requests that were accepted and have not ended, plus reserved.
+	backlog atomic.Int64
+	// reserved is the part of the backlog that messages hold until all their calls have started.
+	reserved atomic.Int64
+	// withheld is how far the capacity is below maxBacklog. Only the event loop writes it.
+	withheld atomic.Int64
+
+	// The remaining fields may be used only on the event loop.
+
+	// answered is the units that the leader has answered since lastReview.
+	answered   int64
+	lastReview time.Time
+	// fallingLimit is the longest backlog that would count as falling.
+	fallingLimit int64
+	// badReviews counts, up to burstReviews, the reviews that found the backlog too long and not falling. Each review
+	// that finds the backlog short enough subtracts one.
+	badReviews int
+	// shrinking is true from a review that reduced the capacity until a review finds the backlog short enough.
+	shrinking bool
+}
+
+// unitsOf returns how much a request of that size adds to the backlog. The size is doubled because the client sent the
+// request in hex.
+func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/ratelimit.UnitBytes)) }
+
+// weightOf returns how much a client counts as having waiting: between half and all of its IP address's load. The
+// weight grows with the connection's own part of that load. Among the clients that share an address, the heavy ones are
+// therefore refused first too.
+func weightOf(load ratelimit.Load) int64 {
+	// A connection that has 1/largePart of its address's load weighs as much as the whole address.
+	const largePart = 32
+	return (load.Account + min(largePart*load.Connection, load.Account)) / 2
+}
+
+// reserve applies the load shedder's rule to a message, which load already includes, and reports whether the message is
+// admitted. An admitted message counts in the backlog at once. Otherwise several large messages could each be given the
+// same capacity while they are decoded.
+func (s *loadShedder) reserve(load ratelimit.Load, units int64) bool {
+	needed := weightOf(load) + units
+	for {
+		backlog := s.backlog.Load()
+		if needed > s.capacity()-backlog {
+			return false
+		}
+		if s.backlog.CompareAndSwap(backlog, backlog+units) {
+			s.reserved.Add(units)
+			return true
+		}
+	}
+}
+
+// capacity returns the backlog up to which messages are admitted at present.
+func (s *loadShedder) capacity() int64 { return maxBacklog - s.withheld.Load() }
+
+// add adds a request to the backlog, and reports false instead if the backlog would exceed maxBacklog. The rule in
+// reserve normally prevents that, but a wallet's call may make further requests after the call was admitted.
+func (s *loadShedder) add(units int64) bool {
+	backlog := s.backlog.Add(units)
+	if backlog > maxBacklog {
+		s.remove(units)
+		return false
+	}
+	return true
+}
+
+// remove takes requests out of the backlog.
+func (s *loadShedder) remove(units int64) { s.backlog.Add(-units) }
+
+// recordAnswers counts the requests that the leader has answered, before they are removed from the backlog. While the
+// capacity shrinks, three quarters of the units that they free are withheld. The backlog then falls, and the remaining
+// quarter still lets light clients in.
+func (s *loadShedder) recordAnswers(units int64) {
+	s.answered += units
+	if s.shrinking {
+		s.withheld.Add(units * 3 / 4)
+	}
+}
+
+// review adjusts the capacity if reviewInterval has passed. forwarded is how many requests wait for the leader.
+//
+// The review ignores reservations, and requests that wait for a late answer. A client can make either last for seconds,
+// and refusing other clients would not shorten that time.
+func (s *loadShedder) review(now time.Time, forwarded int, deferredUnits func() int64) {
+	elapsed := now.Sub(s.lastReview)
+	if elapsed < reviewInterval {
+		return
+	}
+	backlog := s.backlog.Load() - s.reserved.Load() - deferredUnits()
+	answeredInTime := s.answered * int64(targetDelay) / int64(elapsed)
+	pipeline := min(pipelineUnits, ordinaryUnits*int64(forwarded))
+	// A backlog counts as falling if, since its peak, it has fallen by an eighth of the units that were answered.
+	s.fallingLimit -= s.answered / 8
+	switch {
+	case backlog <= max(answeredInTime, pipeline):
+		s.fallingLimit = backlog
+		s.growCapacity()
+	case s.answered == 0:
+		return // The leader is missing or has stalled, and the capacity exists to outlast such a time.
+	case backlog > s.fallingLimit:
+		s.fallingLimit = backlog
+		s.shrinkCapacity(s.backlog.Load())
+	}
+	s.answered = 0
+	s.lastReview = now
+}
+
+// growCapacity raises the capacity by a quarter, and by at least a quarter of pipelineUnits, up to maxBacklog.
+func (s *loadShedder) growCapacity() {
+	s.badReviews = max(s.badReviews-1, 0)
+	s.shrinking = false
+	growth := max(s.capacity(), pipelineUnits) / 4
+	s.withheld.Store(max(s.withheld.Load()-growth, 0))
+}
+
+// shrinkCapacity withholds at least a third of the free capacity, unless the backlog may still be a burst.
+func (s *loadShedder) shrinkCapacity(backlog int64) {
+	if s.badReviews < burstReviews {
+		s.badReviews++
+		return
+	}
+	s.shrinking = true
+	free := max(s.capacity()-backlog, 0)
+	// No client has more waiting than the whole backlog, so free capacity beyond that amount would refuse nobody.
+	kept := min(free*2/3, backlog)
+	s.withheld.Add(free - kept)
+}
+
+// Admit implements jsonrpc.LoadShedder. It reserves capacity for a message, or counts the message's calls as refused.
+func (g *gateway) Admit(load ratelimit.Load, units int64, calls int) bool {
+	admitted := g.shedder.reserve(load, units)
+	if admitted {
+		return true
+	}
+	g.metrics.outcomes[refusal.Overloaded].Add(float64(calls))
+	return false
+}
+
+// Started implements jsonrpc.LoadShedder. It ends a message's reservation, because each of the message's requests now
+// counts in the backlog by itself.
+func (g *gateway) Started(units int64) {
+	g.shedder.reserved.Add(-units)
+	g.shedder.remove(units)
+}
+
+// deferredUnits returns how much of the backlog waits for late answers.
+func (g *gateway) deferredUnits() int64 {
+	return g.SumDeferred(func(t *replyTarget) int64 { return t.units })
+}
+
+// release takes the requests that have ended out of the backlog. A request that expired does not count as answered,
+// because its end says nothing about the leader's speed.
+func (g *gateway) release(results []forwarder.Result[replyTarget]) {
+	var ended, answered int64
+	for i := range results {
+		r := &results[i]
+		ended += r.Tag.units
+		hasExpired := r.Outcome.Refusal == refusal.Unavailable || r.Outcome.Refusal == refusal.OutcomeUnknown
+		if !hasExpired {
+			answered += r.Tag.units
+		}
+	}
+	g.shedder.recordAnswers(answered)
+	g.shedder.remove(ended)
+}

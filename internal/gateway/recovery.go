@@ -1,0 +1,252 @@
+package gateway
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+// maxRecoveryBatch is the most requests whose senders are recovered together, so that a long queue reaches the leader
+// in pieces.
+const maxRecoveryBatch = 2 * forwarder.MaxFrameRequests
+
+const (
+	// pollRoundSpacing is the least time between two poll rounds. It is therefore the longest that a request waits in
+	// its socket for other requests to accumulate.
+	pollRoundSpacing = 250 * time.Microsecond
+	// maxInlineBatch is the largest recovery batch that the poller's own goroutine processes. A larger one would delay
+	// the next poll round.
+	maxInlineBatch = 12
+)
+
+// maxQueueWait is the longest that a request waits in the recovery queue. The wait counts towards
+// forwarder.UnavailableAfter and must end well before that limit, or the gateway would spend its cores on requests that
+// then expire unsent.
+const maxQueueWait = forwarder.UnavailableAfter - time.Second
+
+var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
+
+// A recoveryQueue holds requests, in order, until their senders are recovered. Recovery is cheapest for many signatures
+// at once, so the requests leave in recovery batches. At most one goroutine, the worker, processes the queue at any
+// time, which keeps the requests in order.
+type recoveryQueue struct {
+	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
+	onBatch func([]*pendingRequest)
+
+	mu      sync.Mutex
+	waiting []*pendingRequest
+	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
+	hasWorker bool
+}
+
+// A pendingRequest is a request that the gateway has accepted and not yet handed to the Forwarder.
+type pendingRequest struct {
+	replyTarget
+	request *protocol.Request
+	arrived time.Time // arrived is when the gateway accepted the request.
+	size    int       // size is an upper bound on len(data).
+	data    []byte    // data is the encoded request. It is set once the senders are recovered.
+	err     error     // err is the reason for refusing the request, if there is one.
+}
+
+func newPendingRequest(r *protocol.Request) *pendingRequest {
+	// overhead is more bytes than the encoding adds to a request, or to one of the request's transactions.
+	const overhead = 72
+	p := &pendingRequest{replyTarget: replyTarget{kind: r.Kind}, request: r, size: overhead}
+	for i := range r.Txs {
+		p.size += overhead + len(r.Txs[i].Raw)
+	}
+	p.units = unitsOf(p.size)
+	return p
+}
+
+// enqueue appends a request to the queue, and starts a worker if there is none.
+func (q *recoveryQueue) enqueue(p *pendingRequest) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, p)
+	if !q.hasWorker {
+		q.hasWorker = true
+		go q.processUntilEmpty()
+	}
+}
+
+func (q *recoveryQueue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
+}
+
+// runPollRound runs one round of the poller. Unless the queue has a worker already, the poller's goroutine becomes the
+// worker before it reads the sockets, so that the round's requests form one recovery batch. The poller's goroutine
+// processes a small batch itself, and leaves a large one to a new goroutine.
+func (q *recoveryQueue) runPollRound(readRequests func()) {
+	q.mu.Lock()
+	hadWorker := q.hasWorker
+	q.hasWorker = true
+	q.mu.Unlock()
+
+	readRequests()
+	if hadWorker {
+		return
+	}
+	if q.length() <= maxInlineBatch {
+		q.processBatch()
+	}
+	isEmpty := q.stopWorkingIfEmpty()
+	if !isEmpty {
+		go q.processUntilEmpty()
+	}
+}
+
+// processUntilEmpty processes recovery batches until the queue is empty. The caller must be the worker.
+func (q *recoveryQueue) processUntilEmpty() {
+	for {
+		isEmpty := q.stopWorkingIfEmpty()
+		if isEmpty {
+			return
+		}
+		q.processBatch()
+	}
+}
+
+// processBatch fails the requests that have waited too long, and recovers the senders of the next recovery batch. It
+// passes both groups to onBatch. The caller must be the worker.
+func (q *recoveryQueue) processBatch() {
+	overdue, batch := q.takeBatch(time.Now())
+	if len(overdue) > 0 {
+		for _, p := range overdue {
+			p.err = errWaitedTooLong
+		}
+		q.onBatch(overdue)
+	}
+	if len(batch) > 0 {
+		recoverSenders(batch)
+		q.onBatch(batch)
+	}
+}
+
+// stopWorkingIfEmpty reports whether the queue is empty. If so, the caller is no longer the worker.
+func (q *recoveryQueue) stopWorkingIfEmpty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.hasWorker = len(q.waiting) > 0
+	return !q.hasWorker
+}
+
+// takeBatch removes all requests that have waited for maxQueueWait or longer, and the next recovery batch behind them.
+func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingRequest) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	first := 0
+	for first < len(q.waiting) && now.Sub(q.waiting[first].arrived) >= maxQueueWait {
+		first++
+	}
+	end := min(len(q.waiting), first+maxRecoveryBatch)
+	overdue = q.waiting[:first:first]
+	batch = q.waiting[first:end:end]
+	q.waiting = q.waiting[end:]
+	if len(q.waiting) == 0 {
+		q.waiting = nil
+	}
+	return overdue, batch
+}
+
+// recoverSenders recovers the senders of the batch's transactions, and sets either data or err in each request. The
+// encodings lie side by side in one buffer, so that the Forwarder can send them without a copy.
+func recoverSenders(batch []*pendingRequest) {
+	// The capacities allow for two legs in each request. owners[i] is the request that contains txs[i].
+	txs := make([]*ethtx.Tx, 0, 2*len(batch))
+	owners := make([]*pendingRequest, 0, 2*len(batch))
+	size := 0
+	for _, p := range batch {
+		size += p.size
+		for i := range p.request.Txs {
+			tx := &p.request.Txs[i]
+			// Recovery sets the hash. A transaction from a wallet endpoint has been recovered already.
+			if tx.Hash == (common.Hash{}) {
+				txs = append(txs, tx)
+				owners = append(owners, p)
+			}
+		}
+	}
+	errs := make([]error, len(txs))
+	ethtx.RecoverInParallel(txs, errs)
+	for i, err := range errs {
+		owners[i].err = cmp.Or(owners[i].err, err)
+	}
+	buffer := make([]byte, 0, size)
+	for _, p := range batch {
+		if p.err == nil {
+			start := len(buffer)
+			buffer = protocol.AppendRequest(buffer, p.request)
+			p.data = buffer[start:]
+		}
+	}
+}
+
+var errSenderLimited = refusal.RateLimited.Because("this sender has had its share of promises")
+
+// dispatchBatch refuses the requests of a recovery batch that have failed, and passes the batch to the event loop.
+func (g *gateway) dispatchBatch(batch []*pendingRequest) {
+	now := time.Now()
+	for _, p := range batch {
+		if p.kind == protocol.KindPromise {
+			g.checkPromiseRequest(now, p)
+		}
+		if p.err != nil {
+			p.reply(nil, p.err)
+		}
+	}
+	g.node.Do(func(time.Time) { g.submitBatch(batch) })
+}
+
+// checkPromiseRequest applies the rate limit of the request's sender, and updates the metrics.
+func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
+	g.metrics.decode.Observe(now.Sub(p.arrived).Seconds())
+	p.sender = p.request.Txs[0].From
+	p.decoded = now
+	if p.err == nil && !g.senderLimits.Allow(now, p.sender) {
+		p.err = errSenderLimited
+	}
+	if p.err != nil {
+		g.metrics.count(p.err)
+	}
+}
+
+// submitBatch hands a recovery batch to the Forwarder, and removes the batch's failed requests from the backlog. It
+// runs on the event loop.
+func (g *gateway) submitBatch(batch []*pendingRequest) {
+	for _, p := range batch {
+		if p.err != nil {
+			g.shedder.remove(p.units)
+		} else if !g.draining {
+			g.Submit(p.arrived, p.data, p.replyTarget)
+		}
+	}
+}
+
+// forward returns the function that adds r to the backlog and to the recovery queue. The JSON-RPC server calls such
+// functions in the order in which the client sent its calls.
+func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
+	p := newPendingRequest(r)
+	return func(reply jsonrpc.Reply) {
+		added := g.shedder.add(p.units)
+		if !added {
+			g.metrics.count(refusal.Overloaded)
+			reply(nil, refusal.Overloaded)
+			return
+		}
+		p.arrived = time.Now()
+		p.reply = reply
+		g.recovery.enqueue(p)
+	}
+}

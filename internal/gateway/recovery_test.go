@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+)
+
+func nonceRequest(arrived time.Time) *pendingRequest {
+	request := newPendingRequest(&protocol.Request{Kind: protocol.KindNonce})
+	request.arrived = arrived
+	return request
+}
+
+func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
+	var passed []*pendingRequest
+	queue := recoveryQueue{onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
+	const overdue = 3 * maxRecoveryBatch
+	for range overdue {
+		// Recovery would fail on this transaction, with another reason.
+		request := newPendingRequest(&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
+		request.arrived = time.Now().Add(-maxQueueWait)
+		queue.waiting = append(queue.waiting, request)
+	}
+	queue.waiting = append(queue.waiting, nonceRequest(time.Now().Add(time.Hour)))
+
+	queue.processBatch()
+	if len(passed) != overdue+1 {
+		t.Fatalf("%d of %d requests were passed on", len(passed), overdue+1)
+	}
+	for _, request := range passed[:overdue] {
+		if !errors.Is(request.err, refusal.Overloaded) || request.data != nil {
+			t.Fatalf("an overdue request has the error %v and %d bytes to forward", request.err, len(request.data))
+		}
+	}
+	if last := passed[overdue]; last.err != nil || last.data == nil {
+		t.Fatalf("the request behind them has the error %v and %d bytes to forward", last.err, len(last.data))
+	}
+}
+
+func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
+	limits := map[refusal.Reason]time.Duration{
+		refusal.Unavailable:    forwarder.UnavailableAfter,
+		refusal.OutcomeUnknown: forwarder.UnknownAfter,
+	}
+	for reason, limit := range limits {
+		h := newHarness()
+		if reason == refusal.OutcomeUnknown {
+			h.Receive(h.now, "a", leaderHeartbeat(1))
+		}
+		request := nonceRequest(h.now.Add(-time.Second))
+		recoverSenders([]*pendingRequest{request})
+		h.submitBatch([]*pendingRequest{request})
+		h.Forwarder.Flush(h.now)
+
+		due := request.arrived.Add(limit)
+		h.Tick(due)
+		results := h.Forwarder.Flush(due)
+		if len(results) != 1 || results[0].Outcome.Refusal != reason {
+			t.Errorf("%v after the request arrived, the results are %v, want %s", limit, results, reason.String())
+		}
+	}
+}
