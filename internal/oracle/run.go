@@ -15,40 +15,50 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-const retryAfter = 50 * time.Millisecond
+// retryDelay is the pause before the oracle asks the next member.
+const retryDelay = 50 * time.Millisecond
 
-// Run is an oracle node. It needs nothing but the public HTTP port of one settlement member.
+// Run runs an oracle node. The node needs nothing but the public HTTP port of one settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	f, err := verdictstore.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
+	store, err := verdictstore.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
-	n.Status = func() (bool, map[string]any) { return f.Ready() && !f.Stale(), f.Status() }
-	n.Mux.Handle("/{$}", jsonrpc.Handler(f.Methods()))
-	f.RegisterMetrics(n.Metrics)
-	return f.RunWithNode(ctx, n, idle{}, func(ctx context.Context) error { return follow(ctx, f, n.Net, n.Logger) })
+	n.Status = func() (bool, map[string]any) { return store.Ready() && !store.Stale(), store.Status() }
+	n.Mux.Handle("/{$}", jsonrpc.Handler(store.Methods()))
+	store.RegisterMetrics(n.Metrics)
+	return store.RunWithNode(
+		ctx,
+		n,
+		idleActor{},
+		func(ctx context.Context) error { return follow(ctx, store, n.Net, n.Logger) },
+	)
 }
 
-// follow stays with one member for as long as it has news.
-func follow(ctx context.Context, f *verdictstore.Store, network *config.Network, log *slog.Logger) error {
-	patience := verdictstore.PollWait(network.Genesis) + time.Second
+// follow pulls the record into the store until ctx ends or the disk fails. It stays with one member for as long as that
+// member sends new blocks, and otherwise tries the next.
+func follow(ctx context.Context, store *verdictstore.Store, network *config.Network, log *slog.Logger) error {
+	timeout := verdictstore.PollWait(network.Genesis) + time.Second
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
-		before, askedAt := f.Head().Height, time.Now()
-		greeting, err := f.Pull(ctx, verdictstore.HTTPSource(network.Locate(members[i]).URL()), patience)
+		before := store.Head().Height
+		askedAt := time.Now()
+		header, err := store.Pull(ctx, verdictstore.HTTPSource(network.Locate(members[i]).URL()), timeout)
 		if errors.Is(err, verdictstore.ErrDisk) {
 			return err
 		}
-		memberReady := err == nil && greeting.Ready
-		caughtUp := memberReady && greeting.Height <= before+verdictstore.MaxLag
-		gotNews := memberReady && greeting.Height > before
-		// A member that is cut off from the others still answers. So once the oracle is ready, only news keeps it fresh.
-		if caughtUp && (gotNews || !f.Ready()) {
-			f.ConfirmHead(askedAt)
-			f.SetReady(true)
+		memberReady := err == nil && header.Ready
+		caughtUp := memberReady && header.Height <= before+verdictstore.MaxLag
+		gotBlocks := memberReady && header.Height > before
+		// A member that is cut off from the others still answers. So once the oracle is ready, only a new block shows
+		// that its head is current.
+		provesCurrent := gotBlocks || !store.Ready()
+		if caughtUp && provesCurrent {
+			store.ConfirmHead(askedAt)
+			store.SetReady(true)
 		}
-		if gotNews {
+		if gotBlocks {
 			continue
 		}
 		if err != nil && ctx.Err() == nil && time.Since(warned) > 10*time.Second {
@@ -56,14 +66,14 @@ func follow(ctx context.Context, f *verdictstore.Store, network *config.Network,
 			warned = time.Now()
 		}
 		i = (i + 1) % len(members)
-		time.Sleep(retryAfter)
+		time.Sleep(retryDelay)
 	}
 	return nil
 }
 
-// idle is the actor of a node that has no peers.
-type idle struct{}
+// idleActor is the actor of a node that has no peers, and so ignores every event.
+type idleActor struct{}
 
-func (idle) Receive(time.Time, string, any) {}
-func (idle) Tick(time.Time)                 {}
-func (idle) Flush(time.Time)                {}
+func (idleActor) Receive(time.Time, string, any) {}
+func (idleActor) Tick(time.Time)                 {}
+func (idleActor) Flush(time.Time)                {}

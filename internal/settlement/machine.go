@@ -1,13 +1,17 @@
-// Package settlement stands in for the L1: a replicated log whose entries are cut into the blocks of the record.
+// Package settlement stands in for the L1. It is a Raft group whose committed entries are gathered into the blocks of
+// the record.
+//
+// member.go is the leader's side, which collects statements, rollup blocks and actions into entries. machine.go is the
+// replicated state machine, which turns entries into pending blocks. blockwriter.go seals, judges and stores those
+// blocks, off the event loop. actionapi.go accepts actions from clients. Machine and Member are pure, and run.go gives
+// them a disk, a network and a verdictstore.Store.
 //
 // Invariants:
 //   - A block is made only of committed entries, so what is final never changes.
-//   - The promise log enters the record in order and once. So does each chain, and the first valid block at a
+//   - The promise log enters the record in order and once. So do each chain's blocks, and the first valid block at a
 //     height wins.
-//   - Height rises only by a Cut, so it stands still while settlement is down.
-//   - Settlement orders claims, proofs and moves, but does not judge them: the oracle's fold does.
-//
-// Machine and Member are pure. Run gives them a disk, a network and a verdictstore.Store.
+//   - The height rises only through an entry that ends a block, so it does not rise while settlement is down.
+//   - Settlement orders actions, but does not judge them. The package rules does.
 package settlement
 
 import (
@@ -37,80 +41,85 @@ type entry struct {
 	Statements statements
 	Pieces     []piece
 	Actions    [][]byte
-	CutMs      uint64 // if not 0, the block ends here, at this time
+	EndBlockMs uint64 // If it is not 0, the open block ends after this entry, and this is its time.
 }
 
-// statements are protocol.Statements with their runs joined.
+// statements is a protocol.Statements message whose runs are joined in Data.
 type statements struct {
 	First promise.Sequence
-	Jump  bool
-	Data  []byte
+	// Jump is true if the promise log skips from the number that was asked for to First, after an override.
+	Jump bool
+	Data []byte
 }
 
-// A piece is part of a rollup block. A whole one can be a megabyte, which three members writing at once would put
-// in front of the sequencers' fsyncs.
+// A piece is a part of a rollup block. A whole rollup block can take a megabyte. If three members wrote that much at
+// once, the writes would delay the sequencers' fsyncs on a shared disk.
 type piece struct {
 	Header protocol.Header
-	Offset uint64 // in bytes
+	Offset uint64 // where Hashes starts within the block's hashes, in bytes
 	Hashes []byte
-	Last   bool
+	Last   bool // The piece completes its block.
 }
 
-// A PendingBlock is a finished block, but for its place in the hash chain.
+// A PendingBlock is a block whose content is complete, but which has not been sealed with its parent's hash yet.
 type PendingBlock struct {
 	Number, TimeMs uint64
 	Body           record.Body
 	origins        []origin
 }
 
-// An origin says which entry brought a stretch of a block, so that the record can borrow it from the log.
-// Origins are no part of the replicated state. What came before a checkpoint that was restored has none, and is written again.
+// An origin says which entry carried a range of a block's bytes, so that the record can refer to those bytes in the
+// log's files. Origins are no part of the replicated state. Bytes that came before a restored checkpoint have no
+// origin, and are written again.
 type origin struct {
-	recordstore.Copy // without its Place
+	recordstore.Copy // Its Location is not set yet.
 	entry            raftlog.EntryID
 }
 
-// A BlockWriter turns cuts into the record, off the loop.
+// A BlockWriter turns pending blocks into the record, off the event loop.
 type BlockWriter interface {
-	// WriteBlock takes each cut in order. After a restart, it may be given some again.
-	WriteBlock(cut *PendingBlock)
-	// SkipTo says that the cuts up to height will not be given, and must come from other members.
+	// WriteBlock takes each pending block in order. After a restart, it may be given some blocks again.
+	WriteBlock(block *PendingBlock)
+	// SkipTo says that WriteBlock will not get the blocks up to height, which must come from other members.
 	SkipTo(height uint64)
-	// WaitDurable waits until the record is durable up to height. It is called off the loop.
+	// WaitDurable waits until the record is durable up to height. It is called off the event loop.
 	WaitDurable(height uint64) error
-	// FetchDurable is Secure for a peer's checkpoint, whose blocks have to be fetched. It may give up. At a start, when
-	// the checkpoint is the member's own, it does nothing.
+	// FetchDurable is WaitDurable for a peer's checkpoint, whose blocks have to be fetched first. It may give up. At a
+	// start, when the checkpoint is the member's own, it does nothing.
 	FetchDurable(height uint64) error
-	// SettlementStatus returns the game after the last block that was kept, with all its landings.
+	// SettlementStatus returns the status after the last block that was written, with all its inclusions.
 	SettlementStatus() *protocol.SettlementStatus
 }
 
-// A Machine is the replicated state: the end of the record, and the block in the making.
+// A Machine is settlement's replicated state machine. It holds the end of the record, and the open block, which is the
+// block that entries are being added to.
 type Machine struct {
 	state
 	genesis *genesis.Genesis
-	keeper  BlockWriter
-	actions map[common.Hash]bool // of the open block
+	writer  BlockWriter
+	actions map[common.Hash]bool // the hashes of the open block's actions, to drop duplicates
 	last    raftlog.EntryID      // the last entry that was applied
-	applied uint64               // entries, since this process started
+	applied uint64               // how many entries were applied since this process started
 
-	// A checkpoint is of the moment after the last cut, when the open block was empty. So it holds no bytes of that block.
-	atCut    state
-	cutEntry raftlog.EntryID
+	// atBlockEnd is the state just after the last block ended, and blockEndEntry is the entry that ended that block. A
+	// checkpoint saves this state. The open block was empty then, so a checkpoint holds none of its bytes.
+	atBlockEnd    state
+	blockEndEntry raftlog.EntryID
 
 	origins        []origin   // of the open block
 	partialOrigins [][]origin // of each chain's partial block
 }
 
+// state is the part of a Machine that a checkpoint holds. The order of its fields is a disk format.
 type state struct {
 	Version        uint8
-	Height, TimeMs uint64
-	Open           record.Body
-	Hashes         uint64 // in Open
+	Height, TimeMs uint64      // of the last block that ended
+	Open           record.Body // the open block
+	Hashes         uint64      // how many positions the rollup blocks in Open have
 	Chains         []chainEnd
 }
 
-// A chainEnd is a chain's last accepted block, and the pieces so far of its next.
+// A chainEnd is a chain's last accepted block, and the pieces of its next block that have arrived so far.
 type chainEnd struct {
 	Number  promise.BlockNumber
 	Hash    common.Hash
@@ -118,8 +127,13 @@ type chainEnd struct {
 }
 
 // NewMachine returns the state at the genesis.
-func NewMachine(g *genesis.Genesis, keeper BlockWriter) *Machine {
-	m := &Machine{genesis: g, keeper: keeper, actions: map[common.Hash]bool{}, partialOrigins: make([][]origin, len(g.Chains))}
+func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
+	m := &Machine{
+		genesis:        g,
+		writer:         writer,
+		actions:        map[common.Hash]bool{},
+		partialOrigins: make([][]origin, len(g.Chains)),
+	}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {
 		header := protocol.GenesisHeader(g, chain)
@@ -128,7 +142,7 @@ func NewMachine(g *genesis.Genesis, keeper BlockWriter) *Machine {
 	return m
 }
 
-// Apply takes whatever of an entry still fits. The sender of the rest will offer it again.
+// Apply adds to the open block whatever of an entry still fits. The senders will offer the rest again.
 func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	var e entry
 	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
@@ -137,10 +151,11 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	}
 	m.applied++
 	m.last = at
-	if first, count, run := m.news(&e.Statements); count > 0 {
+	if first, count, run := m.acceptableStatements(&e.Statements); count > 0 {
 		m.Open.First = first - promise.Sequence(m.Open.Count)
 		m.Open.Count += count
-		m.origins = append(m.origins, origin{recordstore.Copy{Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}, at})
+		copied := recordstore.Copy{Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}
+		m.origins = append(m.origins, origin{copied, at})
 		m.Open.Statements = append(m.Open.Statements, run...)
 	}
 	for i := range e.Pieces {
@@ -148,21 +163,24 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	}
 	for _, action := range e.Actions {
 		if id := crypto.Keccak256Hash(action); !m.actions[id] && len(m.Open.Actions) < record.MaxActions {
-			m.actions[id], m.Open.Actions = true, append(m.Open.Actions, action)
+			m.actions[id] = true
+			m.Open.Actions = append(m.Open.Actions, action)
 		}
 	}
-	if e.CutMs > 0 {
-		m.cut(e.CutMs)
+	if e.EndBlockMs > 0 {
+		m.endBlock(e.EndBlockMs)
 	}
 }
 
 // next returns the sequence number that the promise log needs next.
 func (m *Machine) next() promise.Sequence { return m.Open.First + promise.Sequence(m.Open.Count) }
 
-// news returns the part of a run that the open block can take. A block's statements are consecutive, so a jump
-// waits for a block that has none.
-func (m *Machine) news(s *statements) (first promise.Sequence, count uint64, run []byte) {
-	if s.First > m.next() && (!s.Jump || m.Open.Count > 0 || s.First > record.MaxSequence/2) {
+// acceptableStatements returns the part of s that is new and fits in the open block. A block's statements are
+// consecutive, so a jump waits for a block that has no statements yet.
+func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, count uint64, run []byte) {
+	// A jump may use only half of the sequence numbers, so that the promises after it cannot pass MaxSequence.
+	mayJump := s.Jump && m.Open.Count == 0 && s.First <= record.MaxSequence/2
+	if s.First > m.next() && !mayJump {
 		return 0, 0, nil
 	}
 	in := wire.Reader{Rest: s.Data}
@@ -173,48 +191,54 @@ func (m *Machine) news(s *statements) (first promise.Sequence, count uint64, run
 	for in.More() && len(m.Open.Statements)+len(run) < record.MaxStatementBytes {
 		in.SkipStatement()
 		if in.Err == nil {
-			count, run = count+1, rest[:len(rest)-len(in.Rest)]
+			count++
+			run = rest[:len(rest)-len(in.Rest)]
 		}
 	}
 	return first, count, run
 }
 
+// roomForRollups reports whether the open block is below its limits on rollup blocks and their hashes.
 func (m *Machine) roomForRollups() bool {
 	return m.Hashes < record.MaxHashes && len(m.Open.Rollups) < record.MaxRollups
 }
 
-func (end *chainEnd) leadsTo(header *protocol.Header) bool {
+// isParentOf reports whether a header is that of the chain's next block.
+func (end *chainEnd) isParentOf(header *protocol.Header) bool {
 	return header.Number == end.Number+1 && header.ParentHash == end.Hash
 }
 
-// held returns how many bytes of that block's hashes have come in pieces.
-func (end *chainEnd) held(header *protocol.Header) uint64 {
+// bytesReceived returns how many bytes of that block's hashes have arrived in pieces.
+func (end *chainEnd) bytesReceived(header *protocol.Header) uint64 {
 	if end.Partial.Header != *header {
 		return 0
 	}
 	return uint64(len(end.Partial.Hashes))
 }
 
+// takePiece adds a piece to its chain's partial block, if the piece continues that block or starts a new one. The last
+// piece moves the rollup block into the open block, provided that its hashes match its header.
 func (m *Machine) takePiece(p *piece) {
 	chain := m.genesis.ChainByID(p.Header.ChainID)
 	if chain < 0 || !m.roomForRollups() {
 		return
 	}
 	end := &m.Chains[chain]
-	if !end.leadsTo(&p.Header) || p.Offset != end.held(&p.Header) {
+	if !end.isParentOf(&p.Header) || p.Offset != end.bytesReceived(&p.Header) {
 		return
 	}
 	block := record.Rollup{Header: p.Header, Hashes: append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)}
 	if p.Offset == 0 {
 		m.partialOrigins[chain] = nil
 	}
-	origins := append(m.partialOrigins[chain], origin{recordstore.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}, m.last})
+	copied := recordstore.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}
+	origins := append(m.partialOrigins[chain], origin{copied, m.last})
 	if !p.Last {
 		end.Partial, m.partialOrigins[chain] = block, origins
 		return
 	}
 	end.Partial, m.partialOrigins[chain] = record.Rollup{}, nil
-	if !whole(&block) {
+	if !hashesMatchHeader(&block) {
 		return
 	}
 	for _, o := range origins {
@@ -222,39 +246,47 @@ func (m *Machine) takePiece(p *piece) {
 		m.origins = append(m.origins, o)
 	}
 	end.Number, end.Hash = block.Header.Number, block.Header.Hash()
-	m.Open.Rollups, m.Hashes = append(m.Open.Rollups, block), m.Hashes+uint64(block.Count())
+	m.Open.Rollups = append(m.Open.Rollups, block)
+	m.Hashes += uint64(block.Count())
 }
 
-// whole reports whether a rollup block has the hashes that its header commits to.
-func whole(r *record.Rollup) bool {
-	return len(r.Hashes)%common.HashLength == 0 && r.Count() <= record.MaxHashes && crypto.Keccak256Hash(r.Hashes) == r.Header.TxRoot
+// hashesMatchHeader reports whether a rollup block has the hashes that its header commits to.
+func hashesMatchHeader(r *record.Rollup) bool {
+	wellFormed := len(r.Hashes)%common.HashLength == 0 && r.Count() <= record.MaxHashes
+	return wellFormed && crypto.Keccak256Hash(r.Hashes) == r.Header.TxRoot
 }
 
-func (m *Machine) cut(timeMs uint64) {
-	m.Height, m.TimeMs = m.Height+1, max(m.TimeMs+1, timeMs)
-	cut := &PendingBlock{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
+// endBlock passes the open block to the writer, and opens the next. Block times rise even if the leader's clock does
+// not.
+func (m *Machine) endBlock(timeMs uint64) {
+	m.Height++
+	m.TimeMs = max(m.TimeMs+1, timeMs)
+	block := &PendingBlock{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
 	m.origins = nil
 	size := len(m.Open.Statements)
-	m.Open, m.Hashes = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}, 0
+	// The next block will probably be about as large as this one.
+	m.Open = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}
+	m.Hashes = 0
 	clear(m.actions)
-	m.markCut()
-	m.keeper.WriteBlock(cut)
+	m.noteBlockEnd()
+	m.writer.WriteBlock(block)
 }
 
-// markCut notes the state for the next checkpoint.
-func (m *Machine) markCut() {
-	m.atCut, m.cutEntry = m.state, m.last
-	m.atCut.Chains = slices.Clone(m.Chains) // Its other slices only grow.
+// noteBlockEnd notes the state for the next checkpoint.
+func (m *Machine) noteBlockEnd() {
+	m.atBlockEnd, m.blockEndEntry = m.state, m.last
+	m.atBlockEnd.Chains = slices.Clone(m.Chains) // The state's other slices only grow, so they can be shared.
 }
 
-// Checkpoint leaves out the record itself, so it is not complete until the keeper has made that durable.
+// Checkpoint returns the entry that ended the last block, and a function that saves the state after that entry. A
+// checkpoint leaves out the record itself, so the function first waits until the writer has made the record durable.
 func (m *Machine) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
-	if m.cutEntry == (raftlog.EntryID{}) {
-		return m.cutEntry, nil
+	if m.blockEndEntry == (raftlog.EntryID{}) {
+		return m.blockEndEntry, nil
 	}
-	s := m.atCut
-	return m.cutEntry, func([]*checkpoint.Appender) ([]byte, []uint64, error) {
-		if err := m.keeper.WaitDurable(s.Height); err != nil {
+	s := m.atBlockEnd
+	return m.blockEndEntry, func([]*checkpoint.Appender) ([]byte, []uint64, error) {
+		if err := m.writer.WaitDurable(s.Height); err != nil {
 			return nil, nil, err
 		}
 		data, err := rlp.EncodeToBytes(&s)
@@ -272,17 +304,23 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		return nil, fmt.Errorf("settlement's checkpoint: %w", err)
 	}
 	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {
-		return nil, fmt.Errorf("settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it", s.Version, len(s.Chains))
+		return nil, fmt.Errorf(
+			"settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it",
+			s.Version,
+			len(s.Chains),
+		)
 	}
-	// With a checkpoint, a member says that it holds all that came before. That has to be true of the blocks too.
-	if err := m.keeper.FetchDurable(s.Height); err != nil {
+	// A member that installs a checkpoint claims to hold all that came before it, so it must have the blocks too.
+	if err := m.writer.FetchDurable(s.Height); err != nil {
 		return nil, err
 	}
 	return func() {
-		m.state, m.last, m.origins = s, r.At, nil
+		m.state = s
+		m.last = r.At
+		m.origins = nil
 		clear(m.partialOrigins)
 		clear(m.actions)
-		m.markCut()
-		m.keeper.SkipTo(s.Height)
+		m.noteBlockEnd()
+		m.writer.SkipTo(s.Height)
 	}, nil
 }

@@ -16,19 +16,24 @@ import (
 )
 
 const (
-	pollEvery    = 25 * time.Millisecond
-	proposeEvery = 20 * time.Millisecond // so at most 50 fsyncs a second
-	fullAnswer   = 512 << 10             // a run of statements this long probably has more behind it
+	// pollInterval is how often the leader asks a sequencer for statements.
+	pollInterval = 25 * time.Millisecond
+	// proposeInterval is the least time between two entries, so a member does at most 50 fsyncs a second.
+	proposeInterval = 20 * time.Millisecond
+	// fullAnswerBytes is the size from which an answer probably has more statements behind it, so the leader asks again
+	// at once.
+	fullAnswerBytes = 512 << 10
 
-	// An entry carries this much of rollup blocks, or a quarter of what is waiting if that is more.
+	// pieceBytes is how many bytes of rollup blocks an entry carries, or a quarter of the backlog if that is more.
 	pieceBytes = 256 << 10
-	// An ordinary claim takes about 600 bytes.
+	// actionsPerEntry limits the actions in one entry. An ordinary claim takes about 600 bytes.
 	actionsPerEntry = 256
-	// The leader cuts no block while this many await its own fold, so the record never outruns the oracles far.
-	maxUnfolded = 2
+	// maxUnappliedBlocks keeps the record from running far ahead of the oracles. The leader ends no block while this
+	// many blocks wait for its own BlockWriter to apply them.
+	maxUnappliedBlocks = 2
 )
 
-// A Log is the part of a replog.Replica that a Member uses.
+// A Log is the part of a raftlog.Replica that a Member uses.
 type Log interface {
 	Receive(now time.Time, from string, message any)
 	Tick(now time.Time)
@@ -40,7 +45,7 @@ type Log interface {
 }
 
 // A Member is the actor of one settlement member. As leader it gathers statements, rollup blocks and actions, and
-// proposes one entry at a time. So each entry is drafted against committed state, and one that is lost costs nothing.
+// proposes one entry at a time. So each entry is built on committed state, and losing an entry does no harm.
 type Member struct {
 	genesis    *genesis.Genesis
 	sequencers []string
@@ -48,28 +53,35 @@ type Member struct {
 	log        Log
 	net        protocol.Sender
 
-	ready      bool
-	height     uint64 // the machine's, when last seen
-	cutAt      time.Time
-	proposedAt time.Time
-	pollAt     time.Time
-	polls      int
+	ready       bool
+	height      uint64    // the machine's height at the last Flush
+	nextBlockAt time.Time // when the open block is due to end
+	proposedAt  time.Time // when the last entry was proposed
+	pollAt      time.Time // when to ask for statements next
+	polls       int       // counts the polls, so that the sequencers are asked in turn
 
-	// What the leader has yet to propose.
+	// These fields hold what the leader has yet to propose.
 	statements *statements
-	posted     [][]record.Rollup // by chain; whole and consecutive
+	posted     [][]record.Rollup // each chain's posted blocks, checked and consecutive
 	actions    [][]byte
 }
 
 // NewMember returns the member whose log drives machine.
 func NewMember(g *genesis.Genesis, sequencers []string, machine *Machine, log Log, net protocol.Sender) *Member {
-	return &Member{genesis: g, sequencers: sequencers, machine: machine, log: log, net: net, posted: make([][]record.Rollup, len(g.Chains))}
+	return &Member{
+		genesis:    g,
+		sequencers: sequencers,
+		machine:    machine,
+		log:        log,
+		net:        net,
+		posted:     make([][]record.Rollup, len(g.Chains)),
+	}
 }
 
-// Ready reports whether the member has caught up with the log, and its fold with the member.
+// Ready reports whether the member has caught up with the log, and its BlockWriter has caught up with the machine.
 func (m *Member) Ready() bool { return m.ready }
 
-// Receive takes a message. Only the leader takes any but the log's own.
+// Receive handles a message. A member that does not lead handles only Raft's messages.
 func (m *Member) Receive(now time.Time, from string, message any) {
 	m.log.Receive(now, from, message)
 	if _, raft := message.(*protocol.Raft); raft || !m.log.Leading() {
@@ -88,7 +100,7 @@ func (m *Member) Receive(now time.Time, from string, message any) {
 		}
 	case *protocol.WantSettlementStatus:
 		if m.ready {
-			m.net.Send(from, m.view(message.Final))
+			m.net.Send(from, m.status(message.Final))
 		}
 	}
 }
@@ -99,23 +111,31 @@ func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 // Flush applies what is committed, and on the leader starts the next entry.
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
-	folded, height := m.machine.keeper.SettlementStatus().Height, m.machine.Height
-	m.ready = m.log.CaughtUp() && (folded >= height || m.ready && folded+verdictstore.MaxLag >= height)
+	applied := m.machine.writer.SettlementStatus().Height
+	height := m.machine.Height
+	// To become ready, the writer must have every block. To stay ready, it may lag by a few.
+	lagsLittle := m.ready && applied+verdictstore.MaxLag >= height
+	writerKeepsUp := applied >= height || lagsLittle
+	m.ready = m.log.CaughtUp() && writerKeepsUp
 	if !m.log.Leading() {
 		if height != m.height {
-			m.cutAt = now.Add(m.blockTime())
+			m.nextBlockAt = now.Add(m.blockTime())
 		}
-		m.height, m.statements, m.actions = height, nil, nil
+		m.height = height
+		m.statements = nil
+		m.actions = nil
 		clear(m.posted)
 		return
 	}
 	m.height = height
-	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeEvery {
-		m.propose(now, folded)
+	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeInterval {
+		m.propose(now, applied)
 	}
-	// A Jump speaks of what was asked, so only a committed number is asked for.
+	// An answer's Jump is relative to the number that was asked for. So the leader asks only while no entry is
+	// pending, when that number is committed.
 	if m.log.Pending() == 0 && m.statements == nil && !now.Before(m.pollAt) {
-		m.pollAt, m.polls = now.Add(pollEvery), m.polls+1
+		m.pollAt = now.Add(pollInterval)
+		m.polls++
 		m.net.Send(m.sequencers[m.polls%len(m.sequencers)], &protocol.WantStatements{From: m.machine.next()})
 	}
 }
@@ -124,30 +144,35 @@ func (m *Member) blockTime() time.Duration {
 	return time.Duration(m.genesis.SettlementBlockMs) * time.Millisecond
 }
 
-func (m *Member) propose(now time.Time, folded uint64) {
-	e := entry{Version: formatVersion, Pieces: m.draftPieces()}
+// propose proposes an entry with whatever is waiting, and ends the open block if that is due. The argument applied is
+// the height that the BlockWriter has reached.
+func (m *Member) propose(now time.Time, applied uint64) {
+	e := entry{Version: formatVersion, Pieces: m.nextPieces()}
 	if s := m.statements; s != nil {
-		if first, count, run := m.machine.news(s); count > 0 {
+		if first, count, run := m.machine.acceptableStatements(s); count > 0 {
 			e.Statements = statements{First: first, Jump: s.Jump, Data: run}
 		}
-		if m.statements = nil; len(e.Statements.Data) >= fullAnswer {
+		m.statements = nil
+		if len(e.Statements.Data) >= fullAnswerBytes {
 			m.pollAt = now
 		}
 	}
-	// Actions cost the fold signature checks, and a slow fold holds up blocks. So they get only its idle time.
-	if folded >= m.height {
+	// Actions cost the writer signature checks, and a slow writer holds up blocks. So they wait until it is idle.
+	if applied >= m.height {
 		taken := min(len(m.actions), record.MaxActions-len(m.machine.Open.Actions), actionsPerEntry)
 		e.Actions, m.actions = m.actions[:taken], m.actions[taken:]
 	}
-	mayCut := m.height < folded+maxUnfolded
-	if mayCut && !now.Before(m.cutAt) {
-		// A block that is a little late keeps the rhythm. Time lost to an outage is never made up.
-		if e.CutMs = uint64(now.UnixMilli()); now.Sub(m.cutAt) > m.blockTime()/2 {
-			m.cutAt = now
+	mayEndBlock := m.height < applied+maxUnappliedBlocks
+	if mayEndBlock && !now.Before(m.nextBlockAt) {
+		e.EndBlockMs = uint64(now.UnixMilli())
+		// A block that is a little late keeps the schedule. Time that was lost to an outage is never made up.
+		if now.Sub(m.nextBlockAt) > m.blockTime()/2 {
+			m.nextBlockAt = now
 		}
-		m.cutAt = m.cutAt.Add(m.blockTime())
+		m.nextBlockAt = m.nextBlockAt.Add(m.blockTime())
 	}
-	if len(e.Statements.Data) > 0 || len(e.Pieces) > 0 || len(e.Actions) > 0 || e.CutMs > 0 {
+	hasContent := len(e.Statements.Data) > 0 || len(e.Pieces) > 0 || len(e.Actions) > 0
+	if hasContent || e.EndBlockMs > 0 {
 		m.proposedAt = now
 		m.log.Propose(record.Encode(&e))
 	}
@@ -165,14 +190,16 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 	}
 	size := bytesOf(queue)
 	for _, b := range post.Blocks {
-		if !end.leadsTo(&b.Header) || b.Header.ChainID != m.genesis.Chains[chain].ChainID {
+		if !end.isParentOf(&b.Header) || b.Header.ChainID != m.genesis.Chains[chain].ChainID {
 			continue
 		}
 		r := record.Rollup{Header: b.Header, Hashes: record.Flatten(b.Hashes)}
-		if len(queue) >= record.MaxRollups || size >= record.MaxHashes*common.HashLength || !whole(&r) {
+		if len(queue) >= record.MaxRollups || size >= record.MaxHashes*common.HashLength || !hashesMatchHeader(&r) {
 			break
 		}
-		queue, size, end = append(queue, r), size+len(r.Hashes), chainEnd{Number: b.Header.Number, Hash: b.Header.Hash()}
+		queue = append(queue, r)
+		size += len(r.Hashes)
+		end = chainEnd{Number: b.Header.Number, Hash: b.Header.Hash()}
 	}
 	m.posted[chain] = queue
 }
@@ -180,12 +207,14 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 // waiting returns a chain's posted blocks that the machine has yet to accept.
 func (m *Member) waiting(chain int) []record.Rollup {
 	queue := m.posted[chain]
-	if i := slices.IndexFunc(queue, func(r record.Rollup) bool { return m.machine.Chains[chain].leadsTo(&r.Header) }); i >= 0 {
+	isNext := func(r record.Rollup) bool { return m.machine.Chains[chain].isParentOf(&r.Header) }
+	if i := slices.IndexFunc(queue, isNext); i >= 0 {
 		return queue[i:]
 	}
 	return nil
 }
 
+// bytesOf returns the total size of the blocks' hashes.
 func bytesOf(blocks []record.Rollup) (size int) {
 	for i := range blocks {
 		size += len(blocks[i].Hashes)
@@ -193,8 +222,9 @@ func bytesOf(blocks []record.Rollup) (size int) {
 	return size
 }
 
-// draftPieces starts with another chain each time, so that one with a backlog does not hold up the rest.
-func (m *Member) draftPieces() (pieces []piece) {
+// nextPieces returns the pieces of rollup blocks for the next entry. It starts with another chain each time, so that a
+// chain with a backlog does not hold up the others.
+func (m *Member) nextPieces() (pieces []piece) {
 	if !m.machine.roomForRollups() {
 		return nil
 	}
@@ -204,32 +234,37 @@ func (m *Member) draftPieces() (pieces []piece) {
 		backlog += bytesOf(m.posted[chain])
 	}
 	budget := uint64(max(pieceBytes, backlog/4))
-	for turn := range uint64(len(m.posted)) {
-		chain := (turn + m.machine.applied) % uint64(len(m.posted))
+	for i := range uint64(len(m.posted)) {
+		chain := (i + m.machine.applied) % uint64(len(m.posted))
 		for _, r := range m.posted[chain] {
 			if budget == 0 || len(pieces) == record.MaxRollups {
 				return pieces
 			}
 			size := uint64(len(r.Hashes))
-			start := min(m.machine.Chains[chain].held(&r.Header), size)
+			start := min(m.machine.Chains[chain].bytesReceived(&r.Header), size)
 			end := min(start+budget, size)
-			pieces, budget = append(pieces, piece{r.Header, start, r.Hashes[start:end], end == size}), budget-(end-start)
+			pieces = append(pieces, piece{r.Header, start, r.Hashes[start:end], end == size})
+			budget -= end - start
 		}
 	}
 	return pieces
 }
 
-// view adds what the machine holds to the fold's view, and leaves out the landings that the asker knows.
-func (m *Member) view(known []promise.BlockNumber) *protocol.SettlementStatus {
-	view := *m.machine.keeper.SettlementStatus()
-	view.Accepted, view.Chains = m.machine.next()-1, slices.Clone(view.Chains)
-	for chain := range view.Chains {
-		c := &view.Chains[chain]
+// status returns the writer's settlement status, with what the machine has accepted since. It leaves out the inclusions
+// up to each chain's block in known, which the asker has, and all those of a chain that known lacks.
+func (m *Member) status(known []promise.BlockNumber) *protocol.SettlementStatus {
+	status := *m.machine.writer.SettlementStatus()
+	status.Accepted = m.machine.next() - 1
+	status.Chains = slices.Clone(status.Chains)
+	for chain := range status.Chains {
+		c := &status.Chains[chain]
 		c.Accepted = m.machine.Chains[chain].Number
-		if c.After = math.MaxUint64; chain < len(known) {
+		c.After = math.MaxUint64
+		if chain < len(known) {
 			c.After = known[chain]
 		}
-		c.Inclusions = c.Inclusions[sort.Search(len(c.Inclusions), func(i int) bool { return c.Inclusions[i].Block > c.After }):]
+		firstNew := sort.Search(len(c.Inclusions), func(i int) bool { return c.Inclusions[i].Block > c.After })
+		c.Inclusions = c.Inclusions[firstNew:]
 	}
-	return &view
+	return &status
 }

@@ -27,21 +27,21 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// A rig is a member with its log, keeper and network in memory.
+// A rig is a member whose log, block writer and network are in memory.
 type rig struct {
 	*Member
-	now     time.Time
-	leading bool
-	lose    func() bool // whether a proposal is lost
-	pending [][]byte
-	entries [][]byte // committed
-	cuts    []*PendingBlock
-	view    protocol.SettlementStatus
-	stuck   bool // the fold
-	sent    []any
+	now           time.Time
+	leading       bool
+	lose          func() bool // whether a proposal is lost
+	pending       [][]byte
+	entries       [][]byte // committed
+	blocks        []*PendingBlock
+	status        protocol.SettlementStatus
+	writerStalled bool // While it is set, the writer applies no block.
+	sent          []any
 }
 
-// The rig's Receive, Tick and Flush are the member's, so the log's are apart.
+// A rigLog is the rig's Log. It is a type of its own, because the rig's Receive, Tick and Flush are the member's.
 type rigLog struct{ *rig }
 
 func (rigLog) Receive(time.Time, string, any) {}
@@ -69,24 +69,25 @@ func (r *rig) Send(_ string, message any)                   { r.sent = append(r.
 func (r *rig) SkipTo(uint64)                                {}
 func (r *rig) WaitDurable(uint64) error                     { return nil }
 func (r *rig) FetchDurable(uint64) error                    { return nil }
-func (r *rig) SettlementStatus() *protocol.SettlementStatus { return &r.view }
+func (r *rig) SettlementStatus() *protocol.SettlementStatus { return &r.status }
 
-func (r *rig) WriteBlock(cut *PendingBlock) {
-	if r.cuts = append(r.cuts, cut); !r.stuck {
-		r.view.Height = cut.Number
+func (r *rig) WriteBlock(block *PendingBlock) {
+	r.blocks = append(r.blocks, block)
+	if !r.writerStalled {
+		r.status.Height = block.Number
 	}
 }
 
 func newRig() *rig {
 	r := &rig{now: time.UnixMilli(1_800_000_000_000), leading: true, lose: func() bool { return false }}
 	g := genesis.Default(r.now)
-	r.view.Chains = make([]protocol.ChainFinality, len(g.Chains))
+	r.status.Chains = make([]protocol.ChainFinality, len(g.Chains))
 	r.Member = NewMember(g, []string{"sequencer-1", "sequencer-2"}, NewMachine(g, r), rigLog{r}, r)
 	return r
 }
 
-// pass lets time go by, and gives answer each message that the member sends.
-func (r *rig) pass(d time.Duration, answer func(message any)) {
+// advance lets the time d go by, and calls answer with each message that the member sends.
+func (r *rig) advance(d time.Duration, answer func(message any)) {
 	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(5 * time.Millisecond) {
 		r.Flush(r.now)
 		for sent := r.sent; len(sent) > 0 && answer != nil; sent = sent[1:] {
@@ -97,7 +98,12 @@ func (r *rig) pass(d time.Duration, answer func(message any)) {
 }
 
 func promiseAt(g *genesis.Genesis, sequence promise.Sequence) *promise.Promise {
-	leg := promise.Leg{ChainID: g.Chains[0].ChainID, BlockNumber: 1, Position: promise.Position(sequence), TxHash: common.Hash{1}}
+	leg := promise.Leg{
+		ChainID:     g.Chains[0].ChainID,
+		BlockNumber: 1,
+		Position:    promise.Position(sequence),
+		TxHash:      common.Hash{1},
+	}
 	return &promise.Promise{Sequence: sequence, Penalty: *uint256.NewInt(1), Deadline: 1, Legs: []promise.Leg{leg}}
 }
 
@@ -120,16 +126,19 @@ func (r *rig) post(from string, blocks ...protocol.RollupBlock) {
 	r.Receive(r.now, from, &protocol.PostBlocks{Blocks: blocks})
 }
 
+// recorded returns the sequence numbers and rollup headers of all blocks so far, and checks their content.
 func (r *rig) recorded(t *testing.T) (sequences []promise.Sequence, headers []protocol.Header) {
-	for _, cut := range r.cuts {
-		for p := range cut.Body.Promises {
-			if sequences = append(sequences, p.Sequence); !reflect.DeepEqual(p, promiseAt(r.genesis, p.Sequence)) {
+	for _, block := range r.blocks {
+		for p := range block.Body.Promises {
+			sequences = append(sequences, p.Sequence)
+			if !reflect.DeepEqual(p, promiseAt(r.genesis, p.Sequence)) {
 				t.Fatalf("sequence number %d has the statement %+v", p.Sequence, p)
 			}
 		}
-		for _, rollup := range cut.Body.Rollups {
-			if headers = append(headers, rollup.Header); !whole(&rollup) {
-				t.Fatalf("rollup block %d is not whole", rollup.Header.Number)
+		for _, rollup := range block.Body.Rollups {
+			headers = append(headers, rollup.Header)
+			if !hashesMatchHeader(&rollup) {
+				t.Fatalf("rollup block %d does not match its header", rollup.Header.Number)
 			}
 		}
 	}
@@ -145,7 +154,7 @@ func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 	second := blockAfter(first.Header, 0, 2)
 	third := blockAfter(second.Header, 1<<15, 3)
 	var answers []*protocol.Statements
-	r.pass(15*time.Second, func(message any) {
+	r.advance(15*time.Second, func(message any) {
 		from := message.(*protocol.WantStatements).From
 		first, end := max(from+promise.Sequence(random.IntN(6)), 5)-4, promise.Sequence(500)
 		if from > 500 {
@@ -161,7 +170,7 @@ func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 	})
 	for range 2 {
 		r.post("ferrow", first, second, third)
-		r.pass(5*time.Second, nil)
+		r.advance(5*time.Second, nil)
 	}
 	return r, []protocol.Header{first.Header, second.Header, third.Header}
 }
@@ -186,32 +195,32 @@ func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
 
 func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
 	r, _ := playLossy(2)
-	for _, cut := range r.cuts {
-		b, err := record.Seal(cut.Number, cut.TimeMs, common.Hash{}, &cut.Body)
+	for _, block := range r.blocks {
+		b, err := record.Seal(block.Number, block.TimeMs, common.Hash{}, &block.Body)
 		must(t, err)
 		left := len(b.Statements) + bytesOf(b.Rollups)
-		for _, o := range cut.origins {
+		for _, o := range block.origins {
 			left -= o.Length
 			if !bytes.Contains(r.entries[o.entry.Index-1], o.BytesIn(b)) {
-				t.Fatalf("block %d has the wrong origin %+v", cut.Number, o)
+				t.Fatalf("block %d has the wrong origin %+v", block.Number, o)
 			}
 		}
 		if left != 0 {
-			t.Fatalf("%d bytes of block %d have no origin", left, cut.Number)
+			t.Fatalf("%d bytes of block %d have no origin", left, block.Number)
 		}
 	}
 }
 
-func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
+func TestAMachineRestoredAfterEveryEntryEndsTheSameBlocks(t *testing.T) {
 	r, _ := playLossy(1)
 	restarted := newRig()
 	for applied := range uint64(len(r.entries)) {
 		var at raftlog.EntryID
 		var saved []byte
-		if point, save := restarted.machine.Checkpoint(); save != nil {
+		if entryID, save := restarted.machine.Checkpoint(); save != nil {
 			data, _, err := save(nil)
 			must(t, err)
-			at, saved = point, data
+			at, saved = entryID, data
 		}
 		restarted.machine = NewMachine(r.genesis, restarted)
 		install, err := restarted.machine.Restore(&checkpoint.Reader{At: at, Data: saved})
@@ -224,28 +233,31 @@ func TestAMachineRestoredAfterEveryEntryCutsTheSameBlocks(t *testing.T) {
 			restarted.machine.Apply(raftlog.EntryID{Index: index, Term: 1}, r.entries[index-1])
 		}
 	}
-	if !bytes.Equal(record.Encode(restarted.cuts), record.Encode(r.cuts)) {
-		t.Fatal("the cuts differ")
+	if !bytes.Equal(record.Encode(restarted.blocks), record.Encode(r.blocks)) {
+		t.Fatal("the blocks differ")
 	}
 }
 
 func TestTheFirstValidBlockAtAHeightWins(t *testing.T) {
 	r := newRig()
 	genesis := protocol.GenesisHeader(r.genesis, 0)
-	winner, rival, tampered, posed := blockAfter(genesis, 2, 1), blockAfter(genesis, 2, 2), blockAfter(genesis, 2, 3), blockAfter(genesis, 2, 4)
+	winner := blockAfter(genesis, 2, 1)
+	rival := blockAfter(genesis, 2, 2)
+	tampered := blockAfter(genesis, 2, 3)
+	fromOtherChain := blockAfter(genesis, 2, 4)
 	tampered.Hashes[0][1]++
 	r.post("ferrow", tampered)
-	r.post("quay", posed)
+	r.post("quay", fromOtherChain)
 	r.post("ferrow", winner)
-	r.pass(100*time.Millisecond, nil)
+	r.advance(100*time.Millisecond, nil)
 	r.post("ferrow", rival, blockAfter(rival.Header, 1, 5))
-	r.pass(2*time.Second, nil)
+	r.advance(2*time.Second, nil)
 	if _, headers := r.recorded(t); !slices.Equal(headers, []protocol.Header{winner.Header}) {
 		t.Fatalf("the record has %+v", headers)
 	}
 }
 
-func TestHeightStandsStillThroughAnOutageAndWaitsForTheFold(t *testing.T) {
+func TestHeightStallsThroughAnOutageAndWaitsForTheWriter(t *testing.T) {
 	r := newRig()
 	wantHeight := func(want uint64) {
 		t.Helper()
@@ -253,48 +265,49 @@ func TestHeightStandsStillThroughAnOutageAndWaitsForTheFold(t *testing.T) {
 			t.Fatalf("the height is %d, want %d", r.machine.Height, want)
 		}
 	}
-	r.pass(9500*time.Millisecond, nil)
+	r.advance(9500*time.Millisecond, nil)
 	wantHeight(10)
 	r.leading = false
-	r.pass(time.Minute, func(message any) { t.Fatalf("a follower sent %T", message) })
+	r.advance(time.Minute, func(message any) { t.Fatalf("a follower sent %T", message) })
 	r.leading = true
-	r.pass(1500*time.Millisecond, nil)
+	r.advance(1500*time.Millisecond, nil)
 	wantHeight(12)
-	r.stuck = true
-	r.pass(time.Minute, nil)
-	wantHeight(12 + maxUnfolded)
+	r.writerStalled = true
+	r.advance(time.Minute, nil)
+	wantHeight(12 + maxUnappliedBlocks)
 }
 
-func TestAViewHasWhatIsAcceptedAndTheLandingsThatTheAskerLacks(t *testing.T) {
+func TestAStatusHasWhatIsAcceptedAndTheInclusionsThatTheAskerLacks(t *testing.T) {
 	r := newRig()
-	r.view.Chains[0].Inclusions = []protocol.Inclusion{{Block: 4}, {Block: 6}}
-	r.pass(100*time.Millisecond, nil)
+	r.status.Chains[0].Inclusions = []protocol.Inclusion{{Block: 4}, {Block: 6}}
+	r.advance(100*time.Millisecond, nil)
 	r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, 1, 8))
 	r.post("ferrow", blockAfter(protocol.GenesisHeader(r.genesis, 0), 1, 1))
-	r.pass(100*time.Millisecond, nil)
+	r.advance(100*time.Millisecond, nil)
 	for _, c := range []struct {
-		final    []promise.BlockNumber
-		landings int
+		final      []promise.BlockNumber
+		inclusions int
 	}{{[]promise.BlockNumber{4}, 1}, {nil, 0}, {[]promise.BlockNumber{3}, 2}} {
 		r.Receive(r.now, "sequencer-1", &protocol.WantSettlementStatus{Final: c.final})
-		if view := r.sent[len(r.sent)-1].(*protocol.SettlementStatus); view.Accepted != 7 || view.Chains[0].Accepted != 1 || len(view.Chains[0].Inclusions) != c.landings {
-			t.Fatalf("after %v the view is %+v", c.final, view)
+		status := r.sent[len(r.sent)-1].(*protocol.SettlementStatus)
+		if status.Accepted != 7 || status.Chains[0].Accepted != 1 || len(status.Chains[0].Inclusions) != c.inclusions {
+			t.Fatalf("after %v the status is %+v", c.final, status)
 		}
 	}
 }
 
-func TestActionsWaitForTheFoldAndBlocksDoNot(t *testing.T) {
+func TestActionsWaitForTheWriterAndBlocksDoNot(t *testing.T) {
 	r := newRig()
-	r.stuck = true
-	r.pass(100*time.Millisecond, nil) // Block 1 is cut, and not folded.
+	r.writerStalled = true
+	r.advance(100*time.Millisecond, nil) // Block 1 ends, and is not applied.
 	r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: []byte{1}})
-	r.pass(time.Second, nil)
-	if len(r.cuts) != 2 || len(r.cuts[1].Body.Actions) != 0 {
-		t.Fatalf("behind a busy fold, the blocks are %+v", r.cuts)
+	r.advance(time.Second, nil)
+	if len(r.blocks) != 2 || len(r.blocks[1].Body.Actions) != 0 {
+		t.Fatalf("behind a busy writer, the blocks are %+v", r.blocks)
 	}
-	r.stuck, r.view.Height = false, 2
-	r.pass(time.Second, nil)
-	if len(r.cuts[2].Body.Actions) != 1 {
+	r.writerStalled, r.status.Height = false, 2
+	r.advance(time.Second, nil)
+	if len(r.blocks[2].Body.Actions) != 1 {
 		t.Fatal("the action was lost")
 	}
 }

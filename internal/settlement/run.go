@@ -23,88 +23,101 @@ import (
 )
 
 const (
-	election = time.Second
-	// logPatience is far below the time after which a leader with a slow disk hands over.
-	logPatience = election / 10
-	// A member's log grows at a quarter of the rate of a sequencer's, so it keeps a quarter as much.
+	electionTimeout = time.Second
+	// maxSyncDelay is far below the time after which a leader with a slow disk hands over its leadership.
+	maxSyncDelay = electionTimeout / 10
+	// logRatio is how many times faster a sequencer's log grows than a member's. A member keeps that much less of its
+	// log.
 	logRatio = 4
 )
 
-// Run is a settlement member.
+// Run runs a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	// The record borrows from the log's files, and opening the log may cut them. So the record is checked afterwards.
+	// The record refers to bytes in the log's files, and opening the log may truncate those files. So the log is
+	// opened first, and the record is checked afterwards.
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
-	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, raftlog.Options{LogBytes: logBytes, MaxSyncDelay: logPatience})
+	options := raftlog.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
+	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, options)
 	if err != nil {
 		return err
 	}
-	follower, err := verdictstore.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
+	store, err := verdictstore.Open(ctx, n.Net, n.Name, n.DataDir, n.Logger)
 	if err != nil {
 		return err
 	}
 	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
-	keeper := newKeeper(n, follower, files, peers)
-	machine := NewMachine(n.Net.Genesis, keeper)
+	writer := newBlockWriter(n, store, files, peers)
+	machine := NewMachine(n.Net.Genesis, writer)
 	// A checkpoint waits for the record to be durable, so it is taken less often than a sequencer's.
-	c := raftlog.Config{ElectionTimeout: election, CheckpointEvery: time.Minute, CheckpointBytes: logBytes / 2, MemoryBytes: int(logBytes / 12)}
+	c := raftlog.Config{
+		ElectionTimeout: electionTimeout,
+		CheckpointEvery: time.Minute,
+		CheckpointBytes: logBytes / 2,
+		MemoryBytes:     int(logBytes / 12),
+	}
 	log, err := raftlog.Start(n, c, files, stored, machine)
 	if err != nil {
-		return errors.Join(err, follower.Close())
+		return errors.Join(err, store.Close())
 	}
 	member := NewMember(n.Net.Genesis, n.Net.Names(config.Sequencer), machine, log, n.Transport)
 
 	n.Leaving = func(time.Time) bool { return log.Retire() }
 	n.Status = func() (bool, map[string]any) {
-		status := follower.Status()
+		status := store.Status()
 		status["leader"] = log.Leading()
-		return follower.Ready(), status
+		return store.Ready(), status
 	}
-	desk := &desk{follower: follower, offer: func(ctx context.Context, offer *protocol.ForwardedAction) {
-		_ = n.PublicCall(ctx, func() { // The desk offers again what is lost.
+	api := &actionAPI{store: store, forward: func(ctx context.Context, action *protocol.ForwardedAction) {
+		_ = n.PublicCall(ctx, func() { // The action API forwards a lost action again.
 			if leader := log.Leader(); leader == n.Name {
-				member.Receive(time.Now(), n.Name, offer)
+				member.Receive(time.Now(), n.Name, action)
 			} else if leader != "" {
-				n.Transport.Send(leader, offer)
+				n.Transport.Send(leader, action)
 			}
 		})
 	}}
-	methods := follower.Methods()
-	maps.Copy(methods, desk.methods())
+	methods := store.Methods()
+	maps.Copy(methods, api.methods())
 	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))
-	follower.ServeRecord(n.Mux)
-	follower.RegisterMetrics(n.Metrics)
+	store.ServeRecord(n.Mux)
+	store.RegisterMetrics(n.Metrics)
 	n.Gauge("keelhaul_settlement_leader", "1 if this member leads.", nil, node.OneIf(log.Leading))
-	n.Gauge("keelhaul_settlement_backlog_blocks", "Blocks that are cut, and that this member has yet to store and judge.", nil,
-		func() float64 { return max(0, float64(member.height)-float64(follower.Head().Height)) })
-	offerTransfers(n, follower)
-	return follower.RunWithNode(ctx, n, gate{member, follower}, keeper.run)
+	n.Gauge(
+		"keelhaul_settlement_backlog_blocks",
+		"Blocks that have ended, and that this member has yet to store and judge.",
+		nil,
+		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
+	)
+	offerTransfers(n, store)
+	return store.RunWithNode(ctx, n, readinessCheck{member, store}, writer.run)
 }
 
-// A gate lets the follower answer exactly while the member is ready.
-type gate struct {
+// A readinessCheck is the member's actor, extended so that the store answers queries exactly while the member is ready.
+type readinessCheck struct {
 	*Member
-	follower *verdictstore.Store
+	store *verdictstore.Store
 }
 
-func (g gate) Flush(now time.Time) {
-	g.Member.Flush(now)
-	g.follower.SetReady(g.Ready())
+func (r readinessCheck) Flush(now time.Time) {
+	r.Member.Flush(now)
+	r.store.SetReady(r.Ready())
 }
 
-func offerTransfers(n *node.Node, follower *verdictstore.Store) {
-	n.Transport.Offer(feedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
+// offerTransfers lets other members fetch the record stream, and lets each chain fetch its own final blocks.
+func offerTransfers(n *node.Node, store *verdictstore.Store) {
+	n.Transport.Offer(recordTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
 		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {
 			return transport.ErrForbidden
 		}
-		return follower.WriteStream(w, from)
+		return store.WriteStream(w, from)
 	})
 	n.Transport.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
 		var span struct{ From, To promise.BlockNumber }
 		if asker.Role != config.ChainRole || rlp.DecodeBytes(argument, &span) != nil {
 			return transport.ErrForbidden
 		}
-		return follower.Rollups(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, func(r *record.Rollup) error {
+		return store.Rollups(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, func(r *record.Rollup) error {
 			return rlp.Encode(w, r.Block())
 		})
 	})

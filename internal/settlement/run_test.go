@@ -50,7 +50,8 @@ func newCluster(t *testing.T) *cluster {
 	topology := config.Topology{Tuning: config.DefaultTuning()}
 	topology.Tuning.LogMiB, topology.Tuning.RetainMiB = 1, 1
 	topology.Nodes, err = devnet.Place(g, map[config.Role][]string{
-		config.Gateway: hosts[:1], config.Sequencer: hosts[:1], config.ChainRole: hosts[:1], config.Settlement: hosts, config.Oracle: hosts[:1],
+		config.Gateway: hosts[:1], config.Sequencer: hosts[:1], config.ChainRole: hosts[:1],
+		config.Settlement: hosts, config.Oracle: hosts[:1],
 	}, port)
 	must(t, err)
 	c := &cluster{t: t, data: t.TempDir(), stops: map[string]func(){}}
@@ -66,7 +67,10 @@ func (c *cluster) start(names ...string) {
 		self, _ := c.Node(name)
 		n, err := node.Open(c.Dir, name, filepath.Join(c.data, name), self.Role)
 		must(c.t, err)
-		run := map[config.Role]func(context.Context, *node.Node) error{config.Settlement: Run, config.Oracle: oracle.Run}[self.Role]
+		run := Run
+		if self.Role == config.Oracle {
+			run = oracle.Run
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error)
 		go func() { done <- run(ctx, n) }()
@@ -88,7 +92,7 @@ func (c *cluster) stop(names ...string) {
 	}
 }
 
-// call repeats a call until the node can say.
+// call repeats a call until the node gives a conclusive answer.
 func (c *cluster) call(name string, result any, method string, params ...any) (err error) {
 	c.t.Helper()
 	n, _ := c.Node(name)
@@ -99,6 +103,7 @@ func (c *cluster) call(name string, result any, method string, params ...any) (e
 	return err
 }
 
+// until waits for a condition, and fails the test after two minutes.
 func (c *cluster) until(what string, holds func() bool) {
 	c.t.Helper()
 	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
@@ -108,39 +113,43 @@ func (c *cluster) until(what string, holds func() bool) {
 	}
 }
 
-type ruling struct {
+type blockDigest struct {
 	SettlementBlock hexutil.Uint64
 	Digest          common.Hash
 }
 
-func (c *cluster) latest(name string) (r ruling) {
+func (c *cluster) latest(name string) (r blockDigest) {
 	must(c.t, c.call(name, &r, "keelhaul_getVerdicts", "latest"))
 	return r
 }
 
-// agree waits until everyone has a block that is newer than any so far, and checks that they judged it alike.
-func (c *cluster) agree() ruling {
+// agree waits until every node has a block that is newer than any so far, and checks that all have the same digest for
+// it.
+func (c *cluster) agree() blockDigest {
 	height := c.latest("settlement-1").SettlementBlock
 	for _, name := range everyone {
 		height = max(height, c.latest(name).SettlementBlock)
 	}
-	rulings := make([]ruling, len(everyone))
+	digests := make([]blockDigest, len(everyone))
 	for i, name := range everyone {
 		c.until(name+" has the block", func() bool {
-			must(c.t, c.call(name, &rulings[i], "keelhaul_getVerdicts", height+1))
-			return rulings[i].SettlementBlock > 0
+			must(c.t, c.call(name, &digests[i], "keelhaul_getVerdicts", height+1))
+			return digests[i].SettlementBlock > 0
 		})
 	}
-	if len(slices.Compact(slices.Clone(rulings))) > 1 {
-		c.t.Fatalf("they differ: %v", rulings)
+	if len(slices.Compact(slices.Clone(digests))) > 1 {
+		c.t.Fatalf("they differ: %v", digests)
 	}
-	return rulings[0]
+	return digests[0]
 }
 
 func (c *cluster) sign(p *promise.Promise) *promise.Receipt {
 	key, err := c.SigningKey("sequencer-1")
 	must(c.t, err)
-	r := &promise.Receipt{Promise: *p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	r := &promise.Receipt{
+		Promise: *p,
+		Batch:   promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()},
+	}
 	r.Signature, err = c.Genesis.Domain().Sign(r.Batch, key)
 	must(c.t, err)
 	return r
@@ -180,7 +189,8 @@ func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
 		}
 		must(t, c.call(member, nil, "keelhaul_reportConflict", c.sign(hidden), c.sign(&twin), common.Address{0xee}))
 	}
-	c.until("the deadline has passed", func() bool { return uint64(c.latest("oracle-1").SettlementBlock) > hidden.Deadline })
+	c.until("the deadline has passed",
+		func() bool { return uint64(c.latest("oracle-1").SettlementBlock) > hidden.Deadline })
 
 	var verdict struct{ Status, Paid string }
 	var balance hexutil.Uint64
@@ -188,10 +198,16 @@ func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
 	must(t, c.call("oracle-1", &verdict, "keelhaul_getVerdict", "0x1", hidden.Hash()))
 	must(t, c.call("oracle-1", &balance, "keelhaul_getBalance", hidden.Beneficiary))
 	must(t, c.call("oracle-1", &collateral, "keelhaul_collateral"))
-	if got := fmt.Sprintln(verdict, uint64(balance), collateral.Bond.ToInt()); got != fmt.Sprintln("{broken 0x1} 2", genesis.Ether(99_000)) {
+	if got := fmt.Sprintln(verdict, uint64(balance), collateral.Bond.ToInt()); got != fmt.Sprintln(
+		"{broken 0x1} 2",
+		genesis.Ether(99_000),
+	) {
 		t.Fatalf("the verdict, balance and bond are %s", got)
 	}
-	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(promiseAt(c.Genesis, 2))); !errors.Is(err, refusal.ClaimExpired) {
+	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(promiseAt(c.Genesis, 2))); !errors.Is(
+		err,
+		refusal.ClaimExpired,
+	) {
 		t.Fatalf("an expired receipt gets %v", err)
 	}
 }
@@ -201,10 +217,11 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 	c := newCluster(t)
 	asked := c.publish()
 	for _, member := range everyone[:3] {
-		c.until(member+" has pruned", func() bool { return errors.Is(c.call(member, nil, "keelhaul_getVerdicts", "0x1"), refusal.Pruned) })
+		c.until(member+" has pruned",
+			func() bool { return errors.Is(c.call(member, nil, "keelhaul_getVerdicts", "0x1"), refusal.Pruned) })
 	}
 	for _, member := range everyone[:3] {
-		c.until(member+"'s record borrows from its log", func() bool {
+		c.until(member+"'s record refers to its log", func() bool {
 			links, err := disk.List(filepath.Join(c.data, member, "record"), ".borrowed")
 			return err == nil && len(links) > 0
 		})
@@ -227,7 +244,9 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 		replay.DataDirs = append(replay.DataDirs, filepath.Join(c.data, member))
 	}
 	state, _, err := replay.Run(t.Context())
-	if must(t, err); state.Digest != live.Digest || state.Broken != uint64(state.Recorded) || state.Recorded < before {
-		t.Fatalf("the replay has digest %s with %d of %d promises broken; the nodes had %+v", state.Digest, state.Broken, state.Recorded, live)
+	must(t, err)
+	if state.Digest != live.Digest || state.Broken != uint64(state.Recorded) || state.Recorded < before {
+		t.Fatalf("the replay has digest %s with %d of %d promises broken; the nodes had %+v",
+			state.Digest, state.Broken, state.Recorded, live)
 	}
 }

@@ -1,12 +1,13 @@
-// Package ledger keeps the operator's collateral and what has been paid out of it. It is pure arithmetic: the
-// oracle decides who is owed, and the ledger decides from where.
+// Package ledger keeps the operator's collateral and what has been paid out of it. It is pure arithmetic: the package
+// rules decides who is owed a penalty, and the ledger decides where the money comes from. "Step N" means that step of
+// "The rules" in docs/record.md. All amounts are in wei.
 //
 // Invariants:
 //   - Escrow + Bond + Burned + all balances changes only by deposits and withdrawals.
-//   - Reserved ≤ Escrow, and nothing but its own verdict touches a promise's reserve.
-//   - While there is a debt the bond is empty, so a slash never takes what a victim is owed.
+//   - Reserved ≤ Escrow, and only a promise's own verdict touches its reserve.
+//   - While there is a debt the bond is empty, so a slash never takes what a beneficiary is owed.
 //
-// Callers keep every amount within MaxAmount, so no sum of fewer than 2^128 of them overflows.
+// Callers keep every amount within MaxAmount, so no sum of fewer than 2^128 amounts overflows.
 package ledger
 
 import (
@@ -20,16 +21,16 @@ import (
 // MaxAmount is 2^128 - 1 wei, far more than any escrow.
 var MaxAmount = uint256.Int{1<<64 - 1, 1<<64 - 1}
 
-// reporterShare is one over the part of a slash that goes to the reporter. The rest is burned, so an operator who
+// rewardDivisor sets the reporter's reward, a twentieth of a slash (step 5). The rest is burned, so an operator who
 // reports itself still loses nineteen twentieths.
-const reporterShare = 20
+const rewardDivisor = 20
 
-// Totals are the ledger's sums.
+// Totals are the ledger's sums. The digest of step 7 covers them, in this order.
 type Totals struct {
 	Escrow, Bond, Burned uint256.Int
 	Reserved             uint256.Int // the part of Escrow that backs open promises
 	Unbacked             uint256.Int // the penalties of open promises that have no reserve
-	Debt                 uint256.Int
+	Debt                 uint256.Int // the sum of the unpaid penalties
 	Announced            uint256.Int // withdrawals that are still part of Escrow
 }
 
@@ -40,34 +41,35 @@ type Debt struct {
 	Amount      uint256.Int
 }
 
-// A Withdrawal stays liable until settlement block Due.
+// A Withdrawal is an announced withdrawal. Its amount stays in the escrow, and can pay penalties, until block Due.
 type Withdrawal struct {
 	Due    uint64
 	Amount uint256.Int
 }
 
-// A Cause says why units moved.
+// A Cause says why an amount moved.
 type Cause uint8
 
-// The causes. Their numbers are part of the oracle's digest.
+// The numbers of the causes are part of the digest (step 7).
 const (
-	Penalty Cause = iota
-	Repayment
-	Reward
-	Burn
-	EscrowDeposit
-	BondDeposit
-	Withdrawn
+	Penalty       Cause = iota // a payment to a beneficiary at a verdict
+	Repayment                  // a payment of a debt out of a deposit
+	Reward                     // the reporter's part of a slash
+	Burn                       // the rest of a slash
+	EscrowDeposit              // a whole deposit to the escrow, before its repayments
+	BondDeposit                // a whole deposit to the bond, before its repayments
+	Withdrawn                  // a payment to the operator out of the escrow
 )
 
-// An Entry is one movement of units. Account is zero unless a balance was credited.
+// An Entry is one movement of money. Account is zero unless a balance was credited.
 type Entry struct {
 	Cause   Cause
 	Account common.Address
 	Amount  uint256.Int
 }
 
-// A Ledger is not safe for concurrent use. Its exported fields are for reading and for checkpoints.
+// A Ledger holds the collateral, the debts and the balances. It is not safe for concurrent use. Its fields are exported
+// only for reading and for checkpoints.
 type Ledger struct {
 	Totals
 	Debts       []Debt       // oldest first
@@ -93,8 +95,8 @@ func (l *Ledger) Owed(promise common.Hash) uint256.Int {
 	return uint256.Int{}
 }
 
-// Backing returns the escrow that may back promises, reserved or not.
-func (l *Ledger) Backing() uint256.Int { return less(l.Escrow, l.Debt, l.Announced) }
+// Backing returns the escrow that may back promises, reserved or not: the escrow less debts and announced withdrawals.
+func (l *Ledger) Backing() uint256.Int { return minus(l.Escrow, l.Debt, l.Announced) }
 
 // TakeEntries returns the movements since the last call, in order.
 func (l *Ledger) TakeEntries() []Entry {
@@ -106,42 +108,45 @@ func (l *Ledger) TakeEntries() []Entry {
 // Open accounts for a promise that awaits its verdict. If reserve is set and enough escrow is free, the penalty is
 // reserved, which Open reports.
 func (l *Ledger) Open(penalty uint256.Int, reserve bool) (reserved bool) {
-	free := less(l.Escrow, l.Reserved)
+	free := minus(l.Escrow, l.Reserved)
 	reserved = reserve && !free.Lt(&penalty)
-	add(l.liability(reserved), penalty)
+	add(l.totalFor(reserved), penalty)
 	return reserved
 }
 
 // Close undoes Open.
-func (l *Ledger) Close(penalty uint256.Int, reserved bool) { take(l.liability(reserved), penalty) }
+func (l *Ledger) Close(penalty uint256.Int, reserved bool) { take(l.totalFor(reserved), penalty) }
 
-func (l *Ledger) liability(reserved bool) *uint256.Int {
+// totalFor returns the total in which the penalty of an open promise counts.
+func (l *Ledger) totalFor(reserved bool) *uint256.Int {
 	if reserved {
 		return &l.Reserved
 	}
 	return &l.Unbacked
 }
 
-// Pay pays a promise that was just closed: from unreserved escrow, which includes its own reserve if it had one,
-// and then from the bond. It returns what was paid. The rest becomes a debt.
+// Pay pays the penalty of a promise that was just closed (step 4). It takes from the free escrow, which now includes
+// the promise's own reserve, and then from the bond. It returns what was paid. The rest becomes a debt.
 func (l *Ledger) Pay(promise common.Hash, beneficiary common.Address, penalty uint256.Int) uint256.Int {
-	paid := take(&l.Escrow, least(penalty, less(l.Escrow, l.Reserved)))
-	add(&paid, take(&l.Bond, less(penalty, paid)))
+	paid := take(&l.Escrow, minOf(penalty, minus(l.Escrow, l.Reserved)))
+	add(&paid, take(&l.Bond, minus(penalty, paid)))
 	l.credit(Penalty, beneficiary, paid)
-	if short := less(penalty, paid); !short.IsZero() {
-		l.Debts = append(l.Debts, Debt{promise, beneficiary, short})
-		add(&l.Debt, short)
+	if unpaid := minus(penalty, paid); !unpaid.IsZero() {
+		l.Debts = append(l.Debts, Debt{promise, beneficiary, unpaid})
+		add(&l.Debt, unpaid)
 	}
 	return paid
 }
 
-// Slash takes up to amount from the bond.
+// Slash takes up to amount from the bond, rewards the reporter out of it, and burns the rest (step 5).
 func (l *Ledger) Slash(amount uint256.Int, reporter common.Address) {
 	slashed := take(&l.Bond, amount)
 	var reward uint256.Int
-	l.credit(Reward, reporter, take(&slashed, *reward.Div(&slashed, uint256.NewInt(reporterShare))))
+	reward.Div(&slashed, uint256.NewInt(rewardDivisor))
+	take(&slashed, reward)
+	l.credit(Reward, reporter, reward)
 	add(&l.Burned, slashed)
-	l.note(Burn, common.Address{}, slashed)
+	l.addEntry(Burn, common.Address{}, slashed)
 }
 
 // DepositEscrow pays debts, oldest first, and adds the rest to the escrow.
@@ -151,11 +156,13 @@ func (l *Ledger) DepositEscrow(amount uint256.Int) { l.deposit(EscrowDeposit, &l
 func (l *Ledger) DepositBond(amount uint256.Int) { l.deposit(BondDeposit, &l.Bond, amount) }
 
 func (l *Ledger) deposit(cause Cause, into *uint256.Int, amount uint256.Int) {
-	l.note(cause, common.Address{}, amount)
+	l.addEntry(cause, common.Address{}, amount)
 	for len(l.Debts) > 0 && !amount.IsZero() {
 		debt := &l.Debts[0]
-		repaid := take(&debt.Amount, take(&amount, debt.Amount))
-		l.credit(Repayment, debt.Beneficiary, take(&l.Debt, repaid))
+		repaid := take(&amount, debt.Amount)
+		take(&debt.Amount, repaid)
+		take(&l.Debt, repaid)
+		l.credit(Repayment, debt.Beneficiary, repaid)
 		if debt.Amount.IsZero() {
 			l.Debts = l.Debts[1:]
 		}
@@ -163,28 +170,30 @@ func (l *Ledger) deposit(cause Cause, into *uint256.Int, amount uint256.Int) {
 	add(into, amount)
 }
 
-// Announce starts a withdrawal from the escrow. Announcements come in the order of their due blocks.
+// Announce starts a withdrawal from the escrow. The caller announces withdrawals in the order of their due blocks.
 func (l *Ledger) Announce(amount uint256.Int, due uint64) {
 	l.Withdrawals = append(l.Withdrawals, Withdrawal{due, amount})
 	add(&l.Announced, amount)
 }
 
-// Withdraw pays out the withdrawals that are due at a block, as far as no open promise or debt needs the escrow.
-// The rest waits, except what penalties have already eaten, which lapses.
+// Withdraw is step 6. It pays out the withdrawals that are due at a block, as far as no open promise or debt needs the
+// escrow. The remainder waits, except for the part that exceeds the escrow, which is cancelled.
 func (l *Ledger) Withdraw(block uint64) {
 	for len(l.Withdrawals) > 0 && l.Withdrawals[0].Due <= block {
 		w := &l.Withdrawals[0]
-		out := take(&l.Escrow, least(w.Amount, less(l.Escrow, l.Reserved, l.Unbacked, l.Debt)))
-		l.note(Withdrawn, common.Address{}, out)
-		waiting := least(less(w.Amount, out), l.Escrow)
-		take(&l.Announced, less(w.Amount, waiting))
-		if w.Amount = waiting; !waiting.IsZero() {
+		out := take(&l.Escrow, minOf(w.Amount, minus(l.Escrow, l.Reserved, l.Unbacked, l.Debt)))
+		l.addEntry(Withdrawn, common.Address{}, out)
+		waiting := minOf(minus(w.Amount, out), l.Escrow)
+		take(&l.Announced, minus(w.Amount, waiting))
+		w.Amount = waiting
+		if !waiting.IsZero() {
 			return
 		}
 		l.Withdrawals = l.Withdrawals[1:]
 	}
 }
 
+// credit adds amount to an account's balance, and records the movement.
 func (l *Ledger) credit(cause Cause, account common.Address, amount uint256.Int) {
 	if amount.IsZero() {
 		return
@@ -192,10 +201,11 @@ func (l *Ledger) credit(cause Cause, account common.Address, amount uint256.Int)
 	balance := l.balances[account]
 	add(&balance, amount)
 	l.balances[account] = balance
-	l.note(cause, account, amount)
+	l.addEntry(cause, account, amount)
 }
 
-func (l *Ledger) note(cause Cause, account common.Address, amount uint256.Int) {
+// addEntry records a movement for the digest, unless its amount is zero.
+func (l *Ledger) addEntry(cause Cause, account common.Address, amount uint256.Int) {
 	if !amount.IsZero() {
 		l.entries = append(l.entries, Entry{cause, account, amount})
 	}
@@ -226,22 +236,22 @@ func (l *Ledger) Restore(accounts []Account) {
 
 func add(to *uint256.Int, amount uint256.Int) { to.Add(to, &amount) }
 
-// take removes amount from a pot, or all of it if there is less, and returns what it removed.
+// take subtracts amount from *from, or all of *from if that is less, and returns what it subtracted.
 func take(from *uint256.Int, amount uint256.Int) uint256.Int {
-	amount = least(amount, *from)
+	amount = minOf(amount, *from)
 	from.Sub(from, &amount)
 	return amount
 }
 
-// less returns what is left of n, down to zero.
-func less(n uint256.Int, amounts ...uint256.Int) uint256.Int {
+// minus returns n less the amounts, or zero if they exceed n.
+func minus(n uint256.Int, amounts ...uint256.Int) uint256.Int {
 	for _, amount := range amounts {
 		take(&n, amount)
 	}
 	return n
 }
 
-func least(a, b uint256.Int) uint256.Int {
+func minOf(a, b uint256.Int) uint256.Int {
 	if a.Lt(&b) {
 		return a
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// MaxActionBytes holds two receipts with the most legs and the longest proofs.
+// MaxActionBytes limits an encoded action. It is enough for two receipts with the most legs and the longest proofs.
 const MaxActionBytes = 8 << 10
 
 // An Action is what anyone may put in the record. Exactly one field is set.
@@ -23,16 +23,16 @@ type Action struct {
 	OperatorTx *OperatorTx      `rlp:"nil"`
 }
 
-// A Conflict offers two receipts as proof of a lie.
+// A Conflict offers two receipts as proof that one position or sequence number was promised twice.
 type Conflict struct {
 	A, B     promise.Receipt
 	Reporter common.Address
 }
 
-// A OperatorTxKind is something that only the operator may do.
+// An OperatorTxKind says what an operator transaction does. The numbers are part of the record's format.
 type OperatorTxKind uint8
 
-// The kinds of move. The first three take an amount, and the others a signer.
+// The first three kinds of operator transaction take an amount, and the others a signer.
 const (
 	DepositEscrow OperatorTxKind = iota
 	DepositBond
@@ -41,7 +41,8 @@ const (
 	RetireSigner
 )
 
-// A OperatorTx is an order of the operator. Nonces count the moves that took effect, from 0, so none can be replayed.
+// An OperatorTx is an operator transaction: a signed deposit, withdrawal or change of signers. Nonces count the
+// operator transactions that took effect, from 0, so none can be replayed.
 type OperatorTx struct {
 	Kind      OperatorTxKind
 	Nonce     uint64
@@ -69,29 +70,31 @@ func DecodeAction(encoded []byte) (*Action, error) {
 		}
 	}
 	if set != 1 {
-		return nil, refusal.Malformed.Because("an action is one claim, conflict or move")
+		return nil, refusal.Malformed.Because("an action is one claim, conflict or operator transaction")
 	}
 	return a, nil
 }
 
-// Digest returns what the operator signs for m on the network with that genesis hash.
-func (m *OperatorTx) Digest(genesis common.Hash) common.Hash {
-	return crypto.Keccak256Hash(Encode([]any{"Keelhaul move", genesis, m.Kind, m.Nonce, &m.Amount, m.Signer}))
+// Digest returns what the operator signs for tx on the network with that genesis hash.
+func (tx *OperatorTx) Digest(genesis common.Hash) common.Hash {
+	return crypto.Keccak256Hash(Encode([]any{"Keelhaul move", genesis, tx.Kind, tx.Nonce, &tx.Amount, tx.Signer}))
 }
 
-// Sign sets m's signature.
-func (m *OperatorTx) Sign(genesis common.Hash, key *ecdsa.PrivateKey) error {
-	signature, err := crypto.Sign(m.Digest(genesis).Bytes(), key)
-	copy(m.Signature[:], signature)
+// Sign sets tx's signature.
+func (tx *OperatorTx) Sign(genesis common.Hash, key *ecdsa.PrivateKey) error {
+	signature, err := crypto.Sign(tx.Digest(genesis).Bytes(), key)
+	copy(tx.Signature[:], signature)
 	return err
 }
 
-// SignedBy reports whether operator signed m.
-func (m *OperatorTx) SignedBy(genesis common.Hash, operator common.Address) bool {
-	sig := m.Signature[:]
-	if !crypto.ValidateSignatureValues(sig[64], new(big.Int).SetBytes(sig[:32]), new(big.Int).SetBytes(sig[32:64]), true) {
+// SignedBy reports whether operator signed tx.
+func (tx *OperatorTx) SignedBy(genesis common.Hash, operator common.Address) bool {
+	sig := tx.Signature[:]
+	r, s, v := new(big.Int).SetBytes(sig[:32]), new(big.Int).SetBytes(sig[32:64]), sig[64]
+	const requireLowS = true
+	if !crypto.ValidateSignatureValues(v, r, s, requireLowS) {
 		return false
 	}
-	key, err := crypto.SigToPub(m.Digest(genesis).Bytes(), sig)
+	key, err := crypto.SigToPub(tx.Digest(genesis).Bytes(), sig)
 	return err == nil && crypto.PubkeyToAddress(*key) == operator
 }

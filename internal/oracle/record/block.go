@@ -1,7 +1,11 @@
-// Package record defines the format of the settlement record. docs/record.md is the specification.
+// Package record defines the format of the settlement record. The section "Blocks" of docs/record.md is its
+// specification.
+//
+// block.go encodes blocks, and action.go the actions in them. verdicts.go has the types of the results that the package
+// rules derives from a block. chunk.go has the length prefix that archives and the record stream use.
 //
 // Invariants:
-//   - A block's hash covers all its bytes and, through its parent's, the whole record back to the genesis.
+//   - A block's hash covers all its bytes and, through its parent's hash, the whole record back to the genesis.
 //   - A Block that Seal or Decode returned is well formed, and nobody changes it.
 package record
 
@@ -24,7 +28,7 @@ import (
 // Version is the first byte of a block. It names the encoding and the rules by which the block is judged.
 const Version = 1
 
-// A block takes no more of a kind once it has reached that kind's limit.
+// Settlement adds no more statements, hashes, rollup blocks or actions to a block that has reached their limit.
 const (
 	MaxStatementBytes = 32 << 20 // seven seconds of 40,000 promises a second
 	MaxHashes         = 1 << 20  // of all its rollup blocks; twenty seconds of 52,000 legs a second
@@ -35,10 +39,17 @@ const (
 	MaxSequence = 1 << 63
 )
 
+// The header is the version byte and then these fields, at these offsets.
 const (
-	headerSize          = 1 + 8 + 8 + common.HashLength + sha256.Size
-	StatementsPerOffset = 64 // statements: about 7 kB are read to find one
+	numberOffset   = 1
+	timeOffset     = numberOffset + 8
+	parentOffset   = timeOffset + 8
+	bodyHashOffset = parentOffset + common.HashLength
+	headerSize     = bodyHashOffset + sha256.Size
 )
+
+// StatementsPerOffset is the spacing of Block.StatementOffsets. To find one statement, a store reads about 7 kB.
+const StatementsPerOffset = 64
 
 // ErrDamaged is wrapped by every error about bytes that are not what was written.
 var ErrDamaged = errors.New("damaged record")
@@ -60,7 +71,7 @@ func (r *Rollup) At(position promise.Position) common.Hash {
 	return common.Hash(r.Hashes[int(position)*common.HashLength:])
 }
 
-// Block returns r as chains know it.
+// Block returns r in the form that the chains use.
 func (r *Rollup) Block() protocol.RollupBlock {
 	hashes := make([]common.Hash, r.Count())
 	for i := range hashes {
@@ -78,13 +89,14 @@ func Flatten(hashes []common.Hash) []byte {
 	return flat
 }
 
-// A Body is what settlement took in between two cuts.
+// A Body is what settlement accepted between the end of one block and the end of the next.
 type Body struct {
-	First      promise.Sequence // the sequence number of the first statement, or of the next one to come if there is none
+	// First is the sequence number of the first statement, or of the next one to come if the body has none.
+	First      promise.Sequence
 	Count      uint64
-	Statements []byte   // a run of wire.AppendStatement
-	Rollups    []Rollup // each chain's in order
-	Actions    [][]byte // Action.Encode; the oracle ignores any that is not valid
+	Statements []byte   // Count statements, each encoded by wire.AppendStatement
+	Rollups    []Rollup // each chain's blocks are in order
+	Actions    [][]byte // encoded actions; the oracle skips any that is not valid
 }
 
 // Promises yields the statements. The promise is reused, so callers copy what they keep.
@@ -92,21 +104,25 @@ func (b *Body) Promises(yield func(p *promise.Promise, encoded []byte) bool) {
 	var p promise.Promise
 	for in, sequence := (wire.Reader{Rest: b.Statements}), b.First; in.More(); sequence++ {
 		before := in.Rest
-		if in.Statement(&p, sequence); in.Err != nil || !yield(&p, before[:len(before)-len(in.Rest)]) {
+		in.Statement(&p, sequence)
+		if in.Err != nil || !yield(&p, before[:len(before)-len(in.Rest)]) {
 			return
 		}
 	}
 }
 
-// A Block is one step of the game's clock.
+// A Block is a sealed settlement block. Deadlines and claim windows count these blocks.
 type Block struct {
 	Number, TimeMs   uint64
 	Hash, ParentHash common.Hash
 	Body
 	Bytes []byte // the encoding, into which Body points
 
-	StatementOffsets []uint32 // where in Bytes every markEvery-th statement starts, and then where the last one ends
-	HashOffsets      []uint32 // where in Bytes each rollup's hashes start
+	// StatementOffsets holds where in Bytes every StatementsPerOffset-th statement starts, and then where the last
+	// statement ends.
+	StatementOffsets []uint32
+	// HashOffsets holds where in Bytes the hashes of each rollup block start.
+	HashOffsets []uint32
 }
 
 // Statement returns the block's promise with that sequence number, or nil.
@@ -118,7 +134,8 @@ func (b *Block) Statement(sequence promise.Sequence) *promise.Promise {
 	return StatementAfter(b.Bytes[b.StatementOffsets[i/StatementsPerOffset]:], i%StatementsPerOffset, sequence)
 }
 
-// StatementAfter skips some statements of a run and decodes the next. It returns nil if the run is malformed.
+// StatementAfter skips some statements of an encoded run, and returns the next one with the given sequence number. It
+// returns nil if the run is malformed.
 func StatementAfter(run []byte, skip uint64, sequence promise.Sequence) *promise.Promise {
 	in, p := wire.Reader{Rest: run}, new(promise.Promise)
 	for range skip + 1 {
@@ -135,26 +152,33 @@ func Genesis(g *genesis.Genesis) *Block {
 	return &Block{TimeMs: uint64(g.TimeMs), Hash: g.Hash(), Body: Body{First: 1}}
 }
 
-// Seal encodes a block.
+// Seal encodes a body as the block that follows parent.
 func Seal(number, timeMs uint64, parent common.Hash, body *Body) (*Block, error) {
+	// The size is only a hint for the allocation. It allows 64 bytes for the counts and 160 for each rollup header.
 	size := headerSize + len(body.Statements) + 64
 	for i := range body.Rollups {
 		size += len(body.Rollups[i].Hashes) + 160
 	}
-	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, size), Version), number)
-	b = append(append(binary.BigEndian.AppendUint64(b, timeMs), parent[:]...), make([]byte, sha256.Size)...)
+	b := append(make([]byte, 0, size), Version)
+	b = binary.BigEndian.AppendUint64(b, number)
+	b = binary.BigEndian.AppendUint64(b, timeMs)
+	b = append(b, parent[:]...)
+	b = append(b, make([]byte, sha256.Size)...) // The body's hash is filled in below.
 
-	b = append(wire.AppendUint(wire.AppendUint(b, uint64(body.First)), body.Count), body.Statements...)
+	b = wire.AppendUint(b, uint64(body.First))
+	b = wire.AppendUint(b, body.Count)
+	b = append(b, body.Statements...)
 	b = wire.AppendUint(b, uint64(len(body.Rollups)))
 	for i := range body.Rollups {
-		b = wire.AppendBytes(wire.AppendBytes(b, Encode(&body.Rollups[i].Header)), body.Rollups[i].Hashes)
+		b = wire.AppendBytes(b, Encode(&body.Rollups[i].Header))
+		b = wire.AppendBytes(b, body.Rollups[i].Hashes)
 	}
 	b = wire.AppendUint(b, uint64(len(body.Actions)))
 	for _, action := range body.Actions {
 		b = wire.AppendBytes(b, action)
 	}
 	sum := sha256.Sum256(b[headerSize:])
-	copy(b[headerSize-sha256.Size:], sum[:])
+	copy(b[bodyHashOffset:], sum[:])
 	return parse(b)
 }
 
@@ -164,22 +188,28 @@ func Decode(encoded []byte) (*Block, error) {
 	case len(encoded) < headerSize:
 		return nil, fmt.Errorf("%w: a block is cut short", ErrDamaged)
 	case encoded[0] != Version:
-		return nil, fmt.Errorf("%w: a block has version %d, not %d; if it is newer, upgrade keelhaul", ErrDamaged, encoded[0], Version)
-	case sha256.Sum256(encoded[headerSize:]) != [sha256.Size]byte(encoded[headerSize-sha256.Size:]):
+		return nil, fmt.Errorf("%w: a block has version %d, not %d; if it is newer, upgrade keelhaul",
+			ErrDamaged, encoded[0], Version)
+	case sha256.Sum256(encoded[headerSize:]) != [sha256.Size]byte(encoded[bodyHashOffset:]):
 		return nil, fmt.Errorf("%w: a block's body does not match its checksum", ErrDamaged)
 	}
 	return parse(encoded)
 }
 
+// parse decodes a block whose header is complete, and computes its offsets. It does not check the body's hash.
 func parse(encoded []byte) (*Block, error) {
 	b := &Block{
-		Number: binary.BigEndian.Uint64(encoded[1:]), TimeMs: binary.BigEndian.Uint64(encoded[9:]),
-		ParentHash: common.Hash(encoded[17:]), Hash: crypto.Keccak256Hash(encoded[:headerSize]), Bytes: encoded,
+		Number:     binary.BigEndian.Uint64(encoded[numberOffset:]),
+		TimeMs:     binary.BigEndian.Uint64(encoded[timeOffset:]),
+		ParentHash: common.Hash(encoded[parentOffset:]),
+		Hash:       crypto.Keccak256Hash(encoded[:headerSize]),
+		Bytes:      encoded,
 	}
 	in := wire.Reader{Rest: encoded[headerSize:]}
 	offset := func() uint32 { return uint32(len(encoded) - len(in.Rest)) }
 
-	b.First, b.Count = promise.Sequence(in.UpTo(MaxSequence)), in.UpTo(MaxStatementBytes)
+	b.First = promise.Sequence(in.UpTo(MaxSequence))
+	b.Count = in.UpTo(MaxStatementBytes)
 	for i := uint64(0); i < b.Count && in.Err == nil; i++ {
 		if i%StatementsPerOffset == 0 {
 			b.StatementOffsets = append(b.StatementOffsets, offset())
@@ -192,10 +222,12 @@ func parse(encoded []byte) (*Block, error) {
 	for range in.UpTo(MaxRollups) {
 		var r Rollup
 		err := rlp.DecodeBytes(in.Bytes(), &r.Header)
-		if r.Hashes = in.Bytes(); err != nil || len(r.Hashes)%common.HashLength != 0 {
+		r.Hashes = in.Bytes()
+		if err != nil || len(r.Hashes)%common.HashLength != 0 {
 			in.Fail()
 		}
-		b.Rollups, b.HashOffsets = append(b.Rollups, r), append(b.HashOffsets, offset()-uint32(len(r.Hashes)))
+		b.Rollups = append(b.Rollups, r)
+		b.HashOffsets = append(b.HashOffsets, offset()-uint32(len(r.Hashes)))
 	}
 	for range in.UpTo(MaxActions) {
 		b.Actions = append(b.Actions, in.Bytes())
@@ -206,7 +238,7 @@ func parse(encoded []byte) (*Block, error) {
 	return b, nil
 }
 
-// Encode returns the RLP of plain data, whose encoding fails only through a bug.
+// Encode returns the RLP of plain data. Such an encoding fails only through a bug, so Encode panics if it does.
 func Encode(value any) []byte {
 	encoded, err := rlp.EncodeToBytes(value)
 	if err != nil {

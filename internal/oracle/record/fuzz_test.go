@@ -9,7 +9,8 @@ import (
 
 func FuzzAction(f *testing.F) {
 	receipt := promise.Receipt{Promise: promise.Promise{Legs: make([]promise.Leg, 2)}}
-	for _, a := range []Action{{Claim: &receipt}, {Conflict: &Conflict{A: receipt, B: receipt}}, {OperatorTx: new(OperatorTx)}} {
+	seeds := []Action{{Claim: &receipt}, {Conflict: &Conflict{A: receipt, B: receipt}}, {OperatorTx: new(OperatorTx)}}
+	for _, a := range seeds {
 		f.Add(a.Encode())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -22,15 +22,27 @@ func must(t testing.TB, err error) {
 }
 
 func promiseAt(sequence promise.Sequence) *promise.Promise {
-	return &promise.Promise{Sequence: sequence, Deadline: uint64(sequence * sequence), Legs: make([]promise.Leg, 1+sequence%3)}
+	return &promise.Promise{
+		Sequence: sequence,
+		Deadline: uint64(sequence * sequence),
+		Legs:     make([]promise.Leg, 1+sequence%3),
+	}
 }
 
-// blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
+// blockAt returns a block with count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *Block {
-	body := Body{First: promise.Sequence(1000 * number), Count: count, Actions: [][]byte{(&Action{OperatorTx: new(OperatorTx)}).Encode()}, Rollups: []Rollup{
-		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
-		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)}, Hashes: Flatten([]common.Hash{{}, {byte(number)}})},
-	}}
+	body := Body{
+		First:   promise.Sequence(1000 * number),
+		Count:   count,
+		Actions: [][]byte{(&Action{OperatorTx: new(OperatorTx)}).Encode()},
+		Rollups: []Rollup{
+			{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
+			{
+				Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)},
+				Hashes: Flatten([]common.Hash{{}, {byte(number)}}),
+			},
+		},
+	}
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
@@ -50,7 +62,7 @@ func TestNoByteOfABlockCanChangeUnnoticed(t *testing.T) {
 	}
 }
 
-// FuzzDecode mends the checksum, so that the parser is reached.
+// FuzzDecode fixes the checksum, so that the parser is reached.
 func FuzzDecode(f *testing.F) {
 	f.Add(blockAt(f, 1, 2).Bytes[headerSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {

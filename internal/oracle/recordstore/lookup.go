@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Block returns a block.
+// Block returns a retained block, from memory if it is recent.
 func (s *Store) Block(number uint64) (*record.Block, error) {
 	s.mu.RLock()
 	b := s.cached(number)
@@ -31,34 +31,34 @@ func (s *Store) Block(number uint64) (*record.Block, error) {
 	return record.Decode(encoded)
 }
 
-// Encoded returns a block's bytes, which Decode checks.
+// Encoded returns a block's bytes without checking them. record.Decode checks them.
 func (s *Store) Encoded(number uint64) ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	x, err := s.index(number)
+	idx, err := s.index(number)
 	if err != nil {
 		return nil, err
 	}
-	return s.read(number, 0, x.Size)
+	return s.read(number, 0, idx.Size)
 }
 
 // BlockVerdicts returns what was decided at the end of a block, and the block's time.
-func (s *Store) BlockVerdicts(number uint64) (ruling *record.BlockVerdicts, timeMs uint64, err error) {
+func (s *Store) BlockVerdicts(number uint64) (verdicts *record.BlockVerdicts, timeMs uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	x, err := s.index(number)
+	idx, err := s.index(number)
 	if err != nil {
 		return nil, 0, err
 	}
-	encoded := make([]byte, max(0, s.log.Len(number)-int(x.start+x.Size)))
-	if err := s.readAt(number, encoded, x.start+x.Size); err != nil {
+	encoded := make([]byte, max(0, s.log.Len(number)-int(idx.start+idx.Size)))
+	if err := s.readAt(number, encoded, idx.start+idx.Size); err != nil {
 		return nil, 0, err
 	}
-	ruling = new(record.BlockVerdicts)
-	return ruling, x.TimeMs, rlp.DecodeBytes(encoded, ruling)
+	verdicts = new(record.BlockVerdicts)
+	return verdicts, idx.TimeMs, rlp.DecodeBytes(encoded, verdicts)
 }
 
-// Statement returns the promise log's entry with that sequence number, and the block that holds it; or nil.
+// Statement returns the recorded promise with that sequence number, or nil, and the block that holds it.
 func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, recordedAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -69,37 +69,42 @@ func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, record
 	if i < 0 || uint64(sequence-s.indexes[i].First) >= s.indexes[i].Count {
 		return nil, 0, nil
 	}
-	place, recordedAt := uint64(sequence-s.indexes[i].First), s.first+uint64(i)
-	marks := s.indexes[i].StatementOffsets[place/record.StatementsPerOffset:]
-	run, err := s.read(recordedAt, marks[0], marks[1]-marks[0])
+	nth, recordedAt := uint64(sequence-s.indexes[i].First), s.first+uint64(i)
+	offsets := s.indexes[i].StatementOffsets[nth/record.StatementsPerOffset:]
+	run, err := s.read(recordedAt, offsets[0], offsets[1]-offsets[0])
 	if err != nil {
 		return nil, 0, err
 	}
-	if p = record.StatementAfter(run, place%record.StatementsPerOffset, sequence); p == nil {
+	if p = record.StatementAfter(run, nth%record.StatementsPerOffset, sequence); p == nil {
 		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
 	}
 	return p, recordedAt, nil
 }
 
-// Statements returns a body with up to most of one block's statements, the first being that with the sequence
-// number or else the next that there is, and the block's number.
-func (s *Store) Statements(sequence promise.Sequence, most uint64) (body *record.Body, recordedAt uint64, err error) {
+// Statements returns a body with at most limit consecutive statements of one block, and that block's number. The first
+// statement is the one with that sequence number or, if the record skipped the number, the next one.
+func (s *Store) Statements(sequence promise.Sequence, limit uint64) (body *record.Body, recordedAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.first > 1 && (len(s.indexes) == 0 || sequence < s.indexes[0].First) {
 		return nil, 0, refusal.Pruned.Because("promise %d is older than settlement block %d", sequence, s.first)
 	}
-	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First+promise.Sequence(s.indexes[i].Count) > sequence })
+	i := sort.Search(
+		len(s.indexes),
+		func(i int) bool { return s.indexes[i].First+promise.Sequence(s.indexes[i].Count) > sequence },
+	)
 	for i < len(s.indexes) && s.indexes[i].Count == 0 {
 		i++
 	}
 	if i == len(s.indexes) {
 		return nil, 0, refusal.Unavailable.Because("promise %d is not here yet", sequence)
 	}
-	x, recordedAt := &s.indexes[i], s.first+uint64(i)
-	start := uint64(max(sequence, x.First) - x.First)
-	end := min(start+most, x.Count)
-	from, to := x.StatementOffsets[start/record.StatementsPerOffset], x.StatementOffsets[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
+	idx, recordedAt := &s.indexes[i], s.first+uint64(i)
+	start := uint64(max(sequence, idx.First) - idx.First)
+	end := min(start+limit, idx.Count)
+	// Read whole groups of StatementsPerOffset statements, and then trim both ends.
+	from := idx.StatementOffsets[start/record.StatementsPerOffset]
+	to := idx.StatementOffsets[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
 	run, err := s.read(recordedAt, from, to-from)
 	if err != nil {
 		return nil, 0, err
@@ -115,11 +120,20 @@ func (s *Store) Statements(sequence promise.Sequence, most uint64) (body *record
 	if in.Err != nil {
 		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
 	}
-	return &record.Body{First: x.First + promise.Sequence(start), Count: end - start, Statements: run[:len(run)-len(in.Rest)]}, recordedAt, nil
+	return &record.Body{
+		First:      idx.First + promise.Sequence(start),
+		Count:      end - start,
+		Statements: run[:len(run)-len(in.Rest)],
+	}, recordedAt, nil
 }
 
-// Position returns what a final rollup block holds at a position, or the zero hash, and the block that holds it.
-func (s *Store) Position(chainID uint64, block promise.BlockNumber, position promise.Position) (hash common.Hash, finalAt uint64, err error) {
+// Position returns the hash at a position of a final rollup block, and the settlement block that holds it. The hash is
+// zero if the position is void or past the end.
+func (s *Store) Position(
+	chainID uint64,
+	block promise.BlockNumber,
+	position promise.Position,
+) (hash common.Hash, finalAt uint64, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r, err := s.rollup(chainID, block)
@@ -155,7 +169,7 @@ func (s *Store) FirstRollup(chainID uint64) (block promise.BlockNumber, ok bool)
 	return 0, false
 }
 
-// Retired returns a verdict that the Ruling of a retained block retired.
+// Retired returns a verdict from the BlockVerdicts.Retired of a retained block.
 func (s *Store) Retired(promiseHash common.Hash) (record.Verdict, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -163,7 +177,7 @@ func (s *Store) Retired(promiseHash common.Hash) (record.Verdict, bool) {
 	return verdict, ok
 }
 
-// The methods below need mu.
+// The callers of the methods below hold mu, except while Open loads the indexes.
 
 func (s *Store) index(number uint64) (*index, error) {
 	if number < s.first {
@@ -183,6 +197,7 @@ func (s *Store) rollup(chainID uint64, block promise.BlockNumber) (rollup, error
 	return list[block-list[0].Number], nil
 }
 
+// cached returns a block if it is in memory, or else nil.
 func (s *Store) cached(number uint64) *record.Block {
 	if len(s.recent) == 0 || number-s.recent[0].Number >= uint64(len(s.recent)) {
 		return nil
@@ -199,6 +214,7 @@ func (s *Store) read(number uint64, offset, length uint32) ([]byte, error) {
 	return p, s.readAt(number, p, s.indexes[number-s.first].start+offset)
 }
 
+// readAt fills p from an offset in a block's log record, and translates the disk's errors.
 func (s *Store) readAt(number uint64, p []byte, offset uint32) error {
 	err := s.log.ReadAt(number, p, int64(offset))
 	if err != nil && number < s.log.First() { // Prune drops the files before the index.

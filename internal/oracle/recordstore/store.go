@@ -1,5 +1,11 @@
 // Package recordstore keeps the settlement record on a disk. A Store holds consecutive blocks, each with the verdicts
-// that were reached at its end.
+// that were reached at its end. It implements rules.History.
+//
+// store.go appends and prunes, lookup.go reads, and copy.go lets a block refer to bytes that are on the disk already.
+//
+// Invariants:
+//   - The blocks have no gaps: only the next block can be appended, and only the oldest are pruned.
+//   - A lookup of something that has been pruned returns refusal.Pruned, and never "not found".
 package recordstore
 
 import (
@@ -18,43 +24,49 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// recentBlocks stay in memory: a bundle's earlier legs are judged a few blocks after they became final.
+// recentBlocks is how many of the newest blocks stay in memory. The rules read them again, because a bundle's earlier
+// legs are judged a few blocks after they became final.
 const recentBlocks = 6
 
-// A Store keeps block n as record n of a disk.Log: the length of its index in four bytes, the index, the block and
-// its ruling. All indexes stay in memory, at about 3 kB for a busy block, so any lookup is one read.
-// What is no longer retained is refusal.Pruned. One goroutine may change a Store while others read.
+// A Store keeps block n as log record n of a disk.Log. The log record holds the length of the block's index in four
+// bytes, the index, the block and its verdicts. All indexes stay in memory, at about 3 kB for a busy block, so any
+// lookup takes one read. One goroutine may change a Store while others read it.
 type Store struct {
 	log *disk.Log
 
 	mu      sync.RWMutex
-	first   uint64
-	indexes []index             // of blocks first, first+1…
-	rollups map[uint64][]rollup // by chain id; consecutive
-	retired map[common.Hash]record.Verdict
-	recent  []*record.Block
+	first   uint64                         // the number of the oldest retained block
+	indexes []index                        // of blocks first, first+1…
+	rollups map[uint64][]rollup            // each chain's retained blocks, consecutive, by chain ID
+	retired map[common.Hash]record.Verdict // the retired verdicts of the retained blocks, by promise hash
+	recent  []*record.Block                // the newest blocks, consecutive
 }
 
+// An index says where things are within one block. Its exported fields are stored as RLP, in this order.
 type index struct {
-	TimeMs           uint64
-	First            promise.Sequence
-	Count            uint64
-	Size             uint32 // of the block
+	TimeMs uint64
+	First  promise.Sequence
+	Count  uint64
+	// Size is the length of the block's encoding.
+	Size             uint32
 	StatementOffsets []uint32
 	Rollups          []rollup
 	Retired          []record.Verdict
 
-	start uint32 // of the block within the log's record
+	// start is the offset of the block within its log record.
+	start uint32
 }
 
+// A rollup says where the hashes of one rollup block are.
 type rollup struct {
-	ChainID       uint64
-	Number        promise.BlockNumber
+	ChainID uint64
+	Number  promise.BlockNumber
+	// FinalAt is the settlement block that holds the rollup block.
 	FinalAt       uint64
-	Offset, Count uint32 // of its hashes
+	Offset, Count uint32 // where its hashes start in the settlement block's bytes, and how many there are
 }
 
-// Open opens or creates the store in dir. Damage costs it the blocks from there on.
+// Open opens or creates the store in dir. If a block is damaged, that block and all later ones are dropped.
 func Open(dir string, options disk.Options) (*Store, error) {
 	log, err := disk.Open(dir, options)
 	if err != nil {
@@ -74,34 +86,41 @@ func Open(dir string, options disk.Options) (*Store, error) {
 	return s, nil
 }
 
+// loadIndex reads a block's index from the disk into memory.
 func (s *Store) loadIndex(number uint64) error {
 	var length [4]byte
 	if err := s.readAt(number, length[:], 0); err != nil {
 		return err
 	}
 	encoded := make([]byte, min(int(binary.BigEndian.Uint32(length[:])), s.log.Len(number)))
-	x := index{start: uint32(len(length) + len(encoded))}
-	if err := errors.Join(s.log.ReadAt(number, encoded, int64(len(length))), rlp.DecodeBytes(encoded, &x)); err != nil {
+	idx := index{start: uint32(len(length) + len(encoded))}
+	readErr := s.log.ReadAt(number, encoded, int64(len(length)))
+	if err := errors.Join(readErr, rlp.DecodeBytes(encoded, &idx)); err != nil {
 		return fmt.Errorf("%w: the index of block %d: %w", record.ErrDamaged, number, err)
 	}
-	s.add(x)
+	s.add(idx)
 	return nil
 }
 
+// clear forgets every block, and makes first the next one.
 func (s *Store) clear(first uint64) {
-	s.first, s.indexes, s.recent = first, nil, nil
-	s.rollups, s.retired = map[uint64][]rollup{}, map[common.Hash]record.Verdict{}
+	s.first = first
+	s.indexes = nil
+	s.recent = nil
+	s.rollups = map[uint64][]rollup{}
+	s.retired = map[common.Hash]record.Verdict{}
 }
 
-func (s *Store) add(x index) {
-	for _, r := range x.Rollups {
+// add enters the next block's index into the tables in memory.
+func (s *Store) add(idx index) {
+	for _, r := range idx.Rollups {
 		s.rollups[r.ChainID] = append(s.rollups[r.ChainID], r)
 	}
-	for _, verdict := range x.Retired {
+	for _, verdict := range idx.Retired {
 		s.retired[verdict.PromiseHash] = verdict
 	}
-	x.Rollups = nil
-	s.indexes = append(s.indexes, x)
+	idx.Rollups = nil
+	s.indexes = append(s.indexes, idx)
 }
 
 // Range returns the numbers of the oldest and the newest block. If there is none, last is first-1.
@@ -111,27 +130,41 @@ func (s *Store) Range() (first, last uint64) {
 	return s.first, s.first + uint64(len(s.indexes)) - 1
 }
 
-// Append adds the next block. It survives the process at once, and the machine after the next Sync.
-// The bytes of the copies are borrowed, and not written again.
-func (s *Store) Append(b *record.Block, ruling *record.BlockVerdicts, copies ...Copy) error {
+// Append adds the next block. The block survives a crash of the process at once, and a power loss after the next Sync.
+// The store refers to the bytes of the copies, and does not write them again.
+func (s *Store) Append(b *record.Block, verdicts *record.BlockVerdicts, copies ...Copy) error {
 	if b.Number != s.log.Next() {
 		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
 	}
-	x := index{TimeMs: b.TimeMs, First: b.First, Count: b.Count, Size: uint32(len(b.Bytes)), StatementOffsets: b.StatementOffsets, Retired: ruling.Retired}
+	idx := index{
+		TimeMs:           b.TimeMs,
+		First:            b.First,
+		Count:            b.Count,
+		Size:             uint32(len(b.Bytes)),
+		StatementOffsets: b.StatementOffsets,
+		Retired:          verdicts.Retired,
+	}
 	for i := range b.Rollups {
 		r := &b.Rollups[i]
-		x.Rollups = append(x.Rollups, rollup{r.Header.ChainID, r.Header.Number, b.Number, b.HashOffsets[i], r.Count()})
+		idx.Rollups = append(
+			idx.Rollups,
+			rollup{r.Header.ChainID, r.Header.Number, b.Number, b.HashOffsets[i], r.Count()},
+		)
 	}
-	encoded := record.Encode(&x)
+	encoded := record.Encode(&idx)
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
-	x.start = uint32(len(length) + len(encoded))
-	parts := slices.Concat([]disk.Part{{Bytes: length}, {Bytes: encoded}}, splitAtCopies(b, copies), []disk.Part{{Bytes: record.Encode(ruling)}})
+	idx.start = uint32(len(length) + len(encoded))
+	parts := slices.Concat(
+		[]disk.Part{{Bytes: length}, {Bytes: encoded}},
+		splitAtCopies(b, copies),
+		[]disk.Part{{Bytes: record.Encode(verdicts)}},
+	)
 	if err := s.log.AppendWithReferences(parts); err != nil {
 		return fmt.Errorf("store block %d: %w", b.Number, err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.add(x)
+	s.add(idx)
 	s.recent = append(slices.Delete(s.recent, 0, max(0, len(s.recent)+1-recentBlocks)), b)
 	return nil
 }
@@ -150,18 +183,19 @@ func (s *Store) Reset(first uint64) error {
 	return s.log.Reset(first)
 }
 
-// Prune drops old blocks while the store exceeds maxBytes or they are more than maxAgeMs older than the newest.
-// It keeps every block from keep on. It may run beside Append.
+// Prune drops old blocks while the store exceeds maxBytes, or they are more than maxAgeMs older than the newest block.
+// It never drops block keep or a later one. It may run concurrently with Append.
 func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
 	if err := s.log.Prune(s.firstToKeep(keep, maxBytes, maxAgeMs)); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for first := s.log.First(); s.first < first; s.first, s.indexes = s.first+1, s.indexes[1:] {
+	for first := s.log.First(); s.first < first; s.first++ {
 		for _, verdict := range s.indexes[0].Retired {
 			delete(s.retired, verdict.PromiseHash)
 		}
+		s.indexes = s.indexes[1:]
 	}
 	for id, list := range s.rollups {
 		s.rollups[id] = list[sort.Search(len(list), func(i int) bool { return list[i].FinalAt >= s.first }):]
@@ -169,16 +203,19 @@ func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
 	return nil
 }
 
+// firstToKeep returns the oldest block that Prune must keep.
 func (s *Store) firstToKeep(keep uint64, maxBytes int64, maxAgeMs uint64) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	first, size := s.first, s.log.Size()
-	for _, x := range s.indexes {
-		isRecent := x.TimeMs+maxAgeMs >= s.indexes[len(s.indexes)-1].TimeMs
-		if first >= keep || size <= maxBytes && isRecent {
+	for _, idx := range s.indexes {
+		isRecent := idx.TimeMs+maxAgeMs >= s.indexes[len(s.indexes)-1].TimeMs
+		withinLimits := size <= maxBytes && isRecent
+		if first >= keep || withinLimits {
 			break
 		}
-		first, size = first+1, size-int64(s.log.Len(first))
+		size -= int64(s.log.Len(first))
+		first++
 	}
 	return first
 }

@@ -23,15 +23,27 @@ func must(t testing.TB, err error) {
 }
 
 func promiseAt(sequence promise.Sequence) *promise.Promise {
-	return &promise.Promise{Sequence: sequence, Deadline: uint64(sequence * sequence), Legs: make([]promise.Leg, 1+sequence%3)}
+	return &promise.Promise{
+		Sequence: sequence,
+		Deadline: uint64(sequence * sequence),
+		Legs:     make([]promise.Leg, 1+sequence%3),
+	}
 }
 
-// blockAt has count statements from 1000*number on, an empty rollup block, and one with two positions.
+// blockAt returns a block with count statements from 1000*number on, an empty rollup block, and one with two positions.
 func blockAt(t testing.TB, number, count uint64) *record.Block {
-	body := record.Body{First: promise.Sequence(1000 * number), Count: count, Actions: [][]byte{(&record.Action{OperatorTx: new(record.OperatorTx)}).Encode()}, Rollups: []record.Rollup{
-		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
-		{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)}, Hashes: record.Flatten([]common.Hash{{}, {byte(number)}})},
-	}}
+	body := record.Body{
+		First:   promise.Sequence(1000 * number),
+		Count:   count,
+		Actions: [][]byte{(&record.Action{OperatorTx: new(record.OperatorTx)}).Encode()},
+		Rollups: []record.Rollup{
+			{Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2*number - 1)}},
+			{
+				Header: protocol.Header{ChainID: 7, Number: promise.BlockNumber(2 * number)},
+				Hashes: record.Flatten([]common.Hash{{}, {byte(number)}}),
+			},
+		},
+	}
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
@@ -41,7 +53,20 @@ func blockAt(t testing.TB, number, count uint64) *record.Block {
 }
 
 func TestAStoreFindsAllThatItRetains(t *testing.T) {
-	dir, counts := t.TempDir(), []uint64{3, 0, record.StatementsPerOffset, record.StatementsPerOffset + 1, 0, 0, 200, 1, 2, 3, 4, 5}
+	dir, counts := t.TempDir(), []uint64{
+		3,
+		0,
+		record.StatementsPerOffset,
+		record.StatementsPerOffset + 1,
+		0,
+		0,
+		200,
+		1,
+		2,
+		3,
+		4,
+		5,
+	}
 	s, err := Open(dir, disk.Options{SegmentBytes: 1})
 	must(t, err)
 	for i, count := range counts {
@@ -62,24 +87,30 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 	check()
 }
 
+// checkBlock checks every kind of lookup in one block that blockAt made.
 func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 	hash, finalAt, positionErr := s.Position(7, promise.BlockNumber(2*number), 1)
 	rollup, rollupErr := s.Rollup(7, promise.BlockNumber(2*number))
-	ruling, _, rulingErr := s.BlockVerdicts(number)
+	verdicts, _, verdictsErr := s.BlockVerdicts(number)
 	after, _, statementErr := s.Statement(promise.Sequence(1000*number + count))
-	for _, err := range []error{positionErr, rollupErr, rulingErr, statementErr} {
-		if errors.Is(err, refusal.Pruned) != pruned || !pruned && err != nil {
+	for _, err := range []error{positionErr, rollupErr, verdictsErr, statementErr} {
+		unexpectedError := !pruned && err != nil
+		if errors.Is(err, refusal.Pruned) != pruned || unexpectedError {
 			t.Fatalf("block %d: %v", number, err)
 		}
 	}
 	if pruned {
 		return
 	}
-	if want := (common.Hash{byte(number)}); hash != want || finalAt != number || rollup.At(1) != want || ruling.Digest != want || after != nil {
-		t.Fatalf("block %d gave position %s at %d, rollup %v, ruling %v and extra statement %v", number, hash, finalAt, rollup, ruling, after)
+	want := common.Hash{byte(number)}
+	rollupIsRight := hash == want && finalAt == number && rollup.At(1) == want
+	if !rollupIsRight || verdicts.Digest != want || after != nil {
+		t.Fatalf("block %d gave position %s at %d, rollup %v, verdicts %v and extra statement %v",
+			number, hash, finalAt, rollup, verdicts, after)
 	}
 	for sequence := 1000 * number; sequence < 1000*number+count; sequence++ {
-		if p, at, err := s.Statement(promise.Sequence(sequence)); !reflect.DeepEqual(p, promiseAt(promise.Sequence(sequence))) || at != number {
+		p, at, err := s.Statement(promise.Sequence(sequence))
+		if !reflect.DeepEqual(p, promiseAt(promise.Sequence(sequence))) || at != number {
 			t.Fatalf("statement %d is %v in block %d: %v", sequence, p, at, err)
 		}
 	}

@@ -14,170 +14,191 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Check says what an action would do in the next block: nothing because it is done already, nothing because of the
-// refusal that Check returns, or else take effect.
+// Check reports what an action would do in the next block (step 3), and changes nothing. If done is true, the action
+// has taken effect already. If err is a refusal, the action would be skipped. Otherwise it would take effect.
 func (s *State) Check(a *record.Action, history History) (done bool, err error) {
-	c := court{State: s, history: history, now: s.Height + 1}
-	if done, err = c.check(a); c.err != nil {
-		return false, c.err
+	e := evidence{State: s, history: history, now: s.Height + 1}
+	done, err = e.check(a)
+	if e.err != nil {
+		return false, e.err
 	}
 	return done, err
 }
 
-func (c *court) check(a *record.Action) (done bool, err error) {
+// check holds the conditions of step 3, for both Check and applyAction. Its results are those of Check.
+func (e *evidence) check(a *record.Action) (done bool, err error) {
 	switch {
 	case a.Claim != nil:
-		if err := c.verify(a.Claim); err != nil {
+		if err := e.verify(a.Claim); err != nil {
 			return false, err
 		}
-		if c.knows(&a.Claim.Promise) {
+		if e.isRecorded(&a.Claim.Promise) {
 			return true, nil
 		}
-		return false, c.claimable(&a.Claim.Promise)
+		return false, e.checkInTime(&a.Claim.Promise)
 	case a.Conflict != nil:
-		return c.checkConflict(a.Conflict)
+		return e.checkConflict(a.Conflict)
 	default:
-		return c.checkMove(a.OperatorTx)
+		return e.checkOperatorTx(a.OperatorTx)
 	}
 }
 
-func (c *court) verify(r *promise.Receipt) error {
+// verify returns a refusal unless a receipt is valid (step 3): it verifies, and its signer is registered for its
+// deadline.
+func (e *evidence) verify(r *promise.Receipt) error {
 	var signers []common.Address
-	for _, s := range c.Signers {
+	for _, s := range e.Signers {
 		if r.Promise.Deadline <= s.LastDeadline {
 			signers = append(signers, s.Address)
 		}
 	}
-	if err := r.Verify(c.domain, signers); err != nil {
+	if err := r.Verify(e.domain, signers); err != nil {
 		return refusal.InvalidReceipt.Because("%v", err)
 	}
 	return nil
 }
 
-func (c *court) claimable(p *promise.Promise) error {
-	if expiry := c.expiry(p.Deadline); c.now > expiry {
-		return refusal.ClaimExpired.Because("the window of promise %d closed with settlement block %d", p.Sequence, expiry)
+// checkInTime returns a refusal unless a promise is in time (step 3), which means that its claim window is open.
+func (e *evidence) checkInTime(p *promise.Promise) error {
+	if last := e.lastClaimBlock(p.Deadline); e.now > last {
+		return refusal.ClaimExpired.Because("the window of promise %d closed with settlement block %d",
+			p.Sequence, last)
 	}
 	return nil
 }
 
-// checkConflict lets a proof expire with its receipts, or a retired key could slash the bond for ever.
-func (c *court) checkConflict(proof *record.Conflict) (done bool, err error) {
-	a, b := &proof.A, &proof.B
-	if err := cmp.Or(c.verify(a), c.verify(b)); err != nil {
+// checkConflict is check for a conflict. A conflict expires with its receipts, because otherwise a retired key could
+// slash the bond for ever.
+func (e *evidence) checkConflict(conflict *record.Conflict) (done bool, err error) {
+	a, b := &conflict.A, &conflict.B
+	if err := cmp.Or(e.verify(a), e.verify(b)); err != nil {
 		return false, err
 	}
 	if !contradict(&a.Promise, &b.Promise) {
 		return false, refusal.NoConflict
 	}
-	if _, slashed := c.slashed[c.pair(proof)]; slashed {
+	if _, slashed := e.slashed[e.pairID(conflict)]; slashed {
 		return true, nil
 	}
-	return false, cmp.Or(c.claimable(&a.Promise), c.claimable(&b.Promise))
+	return false, cmp.Or(e.checkInTime(&a.Promise), e.checkInTime(&b.Promise))
 }
 
-// contradict reports whether two different promises have one sequence number or one position.
+// contradict reports whether two promises differ, and have the same sequence number or the same position.
 func contradict(a, b *promise.Promise) bool {
 	shared := a.Sequence == b.Sequence
 	for _, x := range a.Legs {
 		for _, y := range b.Legs {
-			shared = shared || x.ChainID == y.ChainID && x.BlockNumber == y.BlockNumber && x.Position == y.Position
+			samePosition := x.ChainID == y.ChainID && x.BlockNumber == y.BlockNumber && x.Position == y.Position
+			shared = shared || samePosition
 		}
 	}
 	return shared && a.Hash() != b.Hash()
 }
 
-// pair names the two batches of a proof, in either order and whoever signed them.
-func (s *State) pair(proof *record.Conflict) common.Hash {
-	digests := [][]byte{s.domain.Digest(proof.A.Batch).Bytes(), s.domain.Digest(proof.B.Batch).Bytes()}
+// pairID identifies the two batches of a conflict. It depends neither on their order nor on who signed them.
+func (s *State) pairID(conflict *record.Conflict) common.Hash {
+	digests := [][]byte{s.domain.Digest(conflict.A.Batch).Bytes(), s.domain.Digest(conflict.B.Batch).Bytes()}
 	slices.SortFunc(digests, bytes.Compare)
 	return crypto.Keccak256Hash(digests...)
 }
 
-func (s *State) checkMove(m *record.OperatorTx) (done bool, err error) {
+// checkOperatorTx is check for an operator transaction, by the table of step 3. Only the last one counts as done; an
+// earlier one is refused for its nonce.
+func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	switch {
-	case !m.SignedBy(s.Genesis, s.genesis.Operator):
-		return false, refusal.BadSignature.Because("a move is signed by the operator, %s", s.genesis.Operator)
-	case m.Digest(s.Genesis) == s.LastOperatorTx:
+	case !tx.SignedBy(s.Genesis, s.genesis.Operator):
+		return false, refusal.BadSignature.Because("an operator transaction is signed by the operator, %s",
+			s.genesis.Operator)
+	case tx.Digest(s.Genesis) == s.LastOperatorTx:
 		return true, nil
-	case m.Nonce != s.Nonce:
-		return false, refusal.Malformed.Because("the operator's next move has nonce %d, not %d", s.Nonce, m.Nonce)
+	case tx.Nonce != s.Nonce:
+		return false, refusal.Malformed.Because("the next operator transaction has nonce %d, not %d", s.Nonce, tx.Nonce)
 	}
-	i, backing := s.signer(m.Signer), s.Ledger.Backing()
+	i := s.signerIndex(tx.Signer)
+	backing := s.Ledger.Backing()
+	takesAmount := tx.Kind <= record.Withdraw
+	amountInRange := !tx.Amount.IsZero() && !tx.Amount.Gt(&ledger.MaxAmount)
+	isActiveSigner := i >= 0 && s.Signers[i].LastDeadline == active
 	switch {
-	case m.Kind > record.RetireSigner:
-		err = refusal.Malformed.Because("there is no move of kind %d", m.Kind)
-	case m.Kind <= record.Withdraw && (m.Amount.IsZero() || m.Amount.Gt(&ledger.MaxAmount)):
+	case tx.Kind > record.RetireSigner:
+		err = refusal.Malformed.Because("there is no operator transaction of kind %d", tx.Kind)
+	case takesAmount && !amountInRange:
 		err = refusal.Malformed.Because("an amount is above zero and below 2^128 wei")
-	case m.Kind == record.Withdraw && m.Amount.Gt(&backing):
+	case tx.Kind == record.Withdraw && tx.Amount.Gt(&backing):
 		err = refusal.Malformed.Because("at most %s wei can be withdrawn", backing.Dec())
-	case m.Kind == record.AddSigner && i >= 0:
-		err = refusal.Malformed.Because("%s is or was a signer; make a new key", m.Signer)
-	case m.Kind == record.RetireSigner && (i < 0 || s.Signers[i].LastDeadline != active):
-		err = refusal.Malformed.Because("%s is not an active signer", m.Signer)
+	case tx.Kind == record.AddSigner && i >= 0:
+		err = refusal.Malformed.Because("%s is or was a signer; make a new key", tx.Signer)
+	case tx.Kind == record.RetireSigner && !isActiveSigner:
+		err = refusal.Malformed.Because("%s is not an active signer", tx.Signer)
 	}
 	return false, err
 }
 
-func (s *State) signer(address common.Address) int {
+// signerIndex returns the index in Signers of an active or retired signer, or -1.
+func (s *State) signerIndex(address common.Address) int {
 	return slices.IndexFunc(s.Signers, func(s signer) bool { return s.Address == address })
 }
 
-// SignerAddresses returns the signers that clients accept. A retired one stays for a horizon, so that its receipts
-// verify while they can be claimed. Whatever it signs meanwhile verifies too, and so must bind.
+// SignerAddresses returns the signers that clients accept, for keelhaul_getSigners ("Reading the record"). A retired
+// signer stays listed for the look-back, so that its receipts verify while they can be claimed. Whatever it signs
+// meanwhile verifies too, so it stays registered for a further maxDeadlineLead, which covers every honest deadline.
 func (s *State) SignerAddresses() []common.Address {
 	addresses := []common.Address{}
 	for _, signer := range s.Signers {
-		if s.Height+reach(s.genesis) < signer.LastDeadline {
+		if s.Height+maxDeadlineLead(s.genesis) < signer.LastDeadline {
 			addresses = append(addresses, signer.Address)
 		}
 	}
 	return addresses
 }
 
-// takeAction trusts nothing that settlement checked: an action that is invalid or done already has no effect.
-func (f *fold) takeAction(encoded []byte) {
-	a, err := record.DecodeAction(encoded)
+// applyAction is step 3 for one action. It relies on no check that settlement made, and skips an action that is
+// malformed, not valid or done already.
+func (a *blockApplier) applyAction(encoded []byte) {
+	action, err := record.DecodeAction(encoded)
 	if err != nil {
 		return
 	}
-	if done, err := f.check(a); done || err != nil {
+	if done, err := a.check(action); done || err != nil {
 		return
 	}
 	switch {
-	case a.Claim != nil:
-		f.track(&a.Claim.Promise, false)
-	case a.Conflict != nil:
-		f.takeConflict(a.Conflict)
+	case action.Claim != nil:
+		a.track(&action.Claim.Promise, false)
+	case action.Conflict != nil:
+		a.applyConflict(action.Conflict)
 	default:
-		f.takeMove(a.OperatorTx)
+		a.applyOperatorTx(action.OperatorTx)
 	}
 }
 
-// takeConflict claims both receipts, so that their holders are paid before the bond is slashed.
-func (f *fold) takeConflict(proof *record.Conflict) {
-	s := slash{Reporter: proof.Reporter, Latest: f.Height + reach(f.genesis)}
-	for i, p := range []*promise.Promise{&proof.A.Promise, &proof.B.Promise} {
-		if !f.knows(p) {
-			f.track(p, false)
+// applyConflict claims both receipts of a conflict, so that their holders are paid first, and adds a pending slash.
+func (a *blockApplier) applyConflict(conflict *record.Conflict) {
+	s := slash{Reporter: conflict.Reporter, Latest: a.Height + maxDeadlineLead(a.genesis)}
+	for i, p := range []*promise.Promise{&conflict.A.Promise, &conflict.B.Promise} {
+		if !a.isRecorded(p) {
+			a.track(p, false)
 		}
 		s.Victims[i] = victim{p.Deadline, p.Legs}
 	}
-	f.Slashes, f.slashed[f.pair(proof)] = append(f.Slashes, s), struct{}{}
+	a.Slashes = append(a.Slashes, s)
+	a.slashed[a.pairID(conflict)] = struct{}{}
 }
 
-func (f *fold) takeMove(m *record.OperatorTx) {
-	f.Nonce, f.LastOperatorTx = f.Nonce+1, m.Digest(f.Genesis)
-	switch m.Kind {
+// applyOperatorTx gives a checked operator transaction the effect that the table of step 3 lists.
+func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
+	a.Nonce++
+	a.LastOperatorTx = tx.Digest(a.Genesis)
+	switch tx.Kind {
 	case record.DepositEscrow:
-		f.Ledger.DepositEscrow(m.Amount)
+		a.Ledger.DepositEscrow(tx.Amount)
 	case record.DepositBond:
-		f.Ledger.DepositBond(m.Amount)
+		a.Ledger.DepositBond(tx.Amount)
 	case record.Withdraw:
-		f.Ledger.Announce(m.Amount, f.Height+f.horizon)
+		a.Ledger.Announce(tx.Amount, a.Height+a.lookback)
 	case record.AddSigner:
-		f.Signers = append(f.Signers, signer{m.Signer, active})
+		a.Signers = append(a.Signers, signer{tx.Signer, active})
 	case record.RetireSigner:
-		f.Signers[f.signer(m.Signer)].LastDeadline = f.Height + f.horizon + reach(f.genesis)
+		a.Signers[a.signerIndex(tx.Signer)].LastDeadline = a.Height + a.lookback + maxDeadlineLead(a.genesis)
 	}
 }

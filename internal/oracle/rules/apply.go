@@ -14,13 +14,15 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// slashShare is one over the part of the genesis bond that one pair of conflicting batches costs.
-const slashShare = 100
+// slashDivisor sets the size of a slash: one conflict costs a hundredth of the bond in the genesis (step 5).
+const slashDivisor = 100
 
-// CheckNextBlock reports why b cannot be the next block, if it cannot.
+// CheckNextBlock returns an error unless b can be the next block. As the section "Blocks" of docs/record.md requires, b
+// must extend the hash chain, repeat no sequence number, and hold each chain's blocks in order.
 func (s *State) CheckNextBlock(b *record.Block) error {
 	if b.Number != s.Height+1 || b.ParentHash != s.Hash {
-		return fmt.Errorf("block %d with parent %s does not follow block %d, %s", b.Number, b.ParentHash, s.Height, s.Hash)
+		return fmt.Errorf("block %d with parent %s does not follow block %d, %s",
+			b.Number, b.ParentHash, s.Height, s.Hash)
 	}
 	if b.First <= s.Recorded {
 		return fmt.Errorf("block %d repeats sequence number %d", b.Number, b.First)
@@ -30,162 +32,201 @@ func (s *State) CheckNextBlock(b *record.Block) error {
 		header := &b.Rollups[i].Header
 		chain := s.genesis.ChainByID(header.ChainID)
 		if chain < 0 || header.Number != s.Chains[chain].Final.Header.Number+promise.BlockNumber(added[chain])+1 {
-			return fmt.Errorf("block %d holds block %d of chain %d out of turn", b.Number, header.Number, header.ChainID)
+			return fmt.Errorf("block %d holds block %d of chain %d out of turn",
+				b.Number, header.Number, header.ChainID)
 		}
 		added[chain]++
 	}
 	return nil
 }
 
-// ApplyBlock advances the state by b. The history holds the blocks before b, at least to the horizon, and is not asked
-// about later ones. If it fails to answer, the state is spoilt and must be restored from a checkpoint.
+// ApplyBlock advances the state by block b, in the seven steps of "The rules". The history must hold the blocks before
+// b, at least as far as the look-back, and is not asked about later ones. If the history fails, the state is left half
+// changed, and must be restored from a checkpoint.
 func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdicts, error) {
 	if err := s.CheckNextBlock(b); err != nil {
 		return nil, err
 	}
-	s.Height, s.Hash, s.Recorded = b.Number, b.Hash, b.First+promise.Sequence(b.Count)-1
-	f := &fold{court: court{State: s, history: history, block: b, now: b.Number}}
-	f.takeRollups(b)
-	f.takeStatements(b)
+	s.Height = b.Number
+	s.Hash = b.Hash
+	s.Recorded = b.First + promise.Sequence(b.Count) - 1
+	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}}
+
+	a.applyRollups(b)    // step 1
+	a.applyStatements(b) // step 2
 	for _, encoded := range b.Actions {
-		f.takeAction(encoded)
+		a.applyAction(encoded) // step 3
 	}
-	f.judgeLog()
-	f.judgeTracked()
-	f.slash()
-	s.Ledger.Withdraw(s.Height)
-	if f.err != nil {
-		return nil, fmt.Errorf("judge block %d: %w", b.Number, f.err)
+	a.judgeOpen()               // step 4, the first group
+	a.judgeTracked()            // step 4, the second group
+	a.carryOutSlashes()         // step 5
+	s.Ledger.Withdraw(s.Height) // step 6
+	if a.err != nil {
+		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
 	}
-	r := &f.ruling
-	s.Digest = crypto.Keccak256Hash(record.Encode([]any{s.Digest, b.Hash, r.Honored, r.Broken, s.Ledger.TakeEntries(), &s.Ledger.Totals}))
-	r.Digest = s.Digest
-	return r, nil
+
+	// Step 7: the digest.
+	verdicts := &a.verdicts
+	entries := s.Ledger.TakeEntries()
+	preimage := record.Encode([]any{s.Digest, b.Hash, verdicts.Honored, verdicts.Broken, entries, &s.Ledger.Totals})
+	s.Digest = crypto.Keccak256Hash(preimage)
+	verdicts.Digest = s.Digest
+	return verdicts, nil
 }
 
-// A fold is the work on one block.
-type fold struct {
-	court
-	ruling record.BlockVerdicts
+// A blockApplier applies one block to the State, and collects the block's verdicts.
+type blockApplier struct {
+	evidence
+	verdicts record.BlockVerdicts
 }
 
-func (f *fold) takeRollups(b *record.Block) {
+// applyRollups is step 1: the block's rollup blocks become final.
+func (a *blockApplier) applyRollups(b *record.Block) {
 	for _, r := range b.Rollups {
-		t := &f.Chains[f.genesis.ChainByID(r.Header.ChainID)]
-		if t.Final = r; r.Count() == 0 {
+		t := &a.Chains[a.genesis.ChainByID(r.Header.ChainID)]
+		t.Final = r
+		if r.Count() == 0 {
 			continue
 		}
-		landing := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count())}
-		for position := range landing.End {
+		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count())}
+		for position := range inclusion.End {
 			if r.At(position) == (common.Hash{}) {
-				landing.Voids = append(landing.Voids, position)
+				inclusion.Voids = append(inclusion.Voids, position)
 			}
 		}
-		t.Inclusions = append(t.Inclusions[max(0, len(t.Inclusions)+1-protocol.MaxInclusions):], landing)
+		dropped := max(0, len(t.Inclusions)+1-protocol.MaxInclusions)
+		t.Inclusions = append(t.Inclusions[dropped:], inclusion)
 	}
 }
 
-// takeStatements opens the block's promises. Hashing one costs more than all the rest of judging it, so that is
-// done only where a claim may have come first.
-func (f *fold) takeStatements(b *record.Block) {
+// applyStatements is step 2: it opens the block's promises. Hashing a promise costs more than all the rest of judging
+// it, so a promise is hashed only if a claim with its sequence number may have come first.
+func (a *blockApplier) applyStatements(b *record.Block) {
 	claimed := map[promise.Sequence]bool{}
-	for _, t := range f.Tracked {
+	for _, t := range a.Tracked {
 		claimed[t.Promise.Sequence] = true
 	}
-	f.Open = slices.Grow(f.Open, len(b.Statements)*9/8)
+	// The extra eighth is room for the sequence number and the flag that precede each statement in Open.
+	a.Open = slices.Grow(a.Open, len(b.Statements)*9/8)
 	for p, encoded := range b.Promises {
 		if claimed[p.Sequence] {
-			if t := f.tracked[p.Hash()]; t != nil {
-				f.back(t)
+			if t := a.tracked[p.Hash()]; t != nil {
+				a.reserveClaimed(t)
 				continue
 			}
 		}
-		if f.expiry(p.Deadline) > f.Height+f.horizon {
-			f.track(p, true)
+		// The claim window outlasts the look-back if the deadline is more than maxDeadlineLead ahead.
+		if a.lastClaimBlock(p.Deadline) > a.Height+a.lookback {
+			a.track(p, true)
 			continue
 		}
-		f.Pending++
+		a.Pending++
 		var reserved uint64
-		if f.Ledger.Open(liability(p), true) {
+		if a.Ledger.Open(cappedPenalty(p), true) {
 			reserved = 1
 		}
-		f.Open = append(wire.AppendUint(wire.AppendUint(f.Open, uint64(p.Sequence)), reserved), encoded...)
+		a.Open = wire.AppendUint(a.Open, uint64(p.Sequence))
+		a.Open = wire.AppendUint(a.Open, reserved)
+		a.Open = append(a.Open, encoded...)
 	}
 }
 
-func (f *fold) track(p *promise.Promise, reserve bool) {
-	t := &tracked{Promise: *p, Verdict: record.Verdict{Sequence: p.Sequence, PromiseHash: p.Hash(), Penalty: liability(p)}}
+// track opens a promise in the second group of step 4. If reserve is false, as for a claim, the promise is unbacked.
+func (a *blockApplier) track(p *promise.Promise, reserve bool) {
+	t := &trackedPromise{
+		Promise: *p,
+		Verdict: record.Verdict{Sequence: p.Sequence, PromiseHash: p.Hash(), Penalty: cappedPenalty(p)},
+	}
 	t.Promise.Legs = slices.Clone(p.Legs)
-	f.Pending++
-	t.Reserved = f.Ledger.Open(t.Verdict.Penalty, reserve)
-	f.Tracked, f.tracked[t.Verdict.PromiseHash] = append(f.Tracked, t), t
+	a.Pending++
+	t.Reserved = a.Ledger.Open(t.Verdict.Penalty, reserve)
+	a.Tracked = append(a.Tracked, t)
+	a.tracked[t.Verdict.PromiseHash] = t
 }
 
-// back gives a claimed promise the reserve that its statement earns it.
-func (f *fold) back(t *tracked) {
+// reserveClaimed is step 2 for a promise that was claimed before its statement came. Unless the promise has been judged
+// already, its penalty is now reserved if that much escrow is free.
+func (a *blockApplier) reserveClaimed(t *trackedPromise) {
 	if t.Verdict.JudgedAt == 0 {
-		f.Ledger.Close(t.Verdict.Penalty, t.Reserved)
-		t.Reserved = f.Ledger.Open(t.Verdict.Penalty, true)
+		a.Ledger.Close(t.Verdict.Penalty, t.Reserved)
+		t.Reserved = a.Ledger.Open(t.Verdict.Penalty, true)
 	}
 }
 
-func (f *fold) judgeLog() {
+// judgeOpen is step 4 for the first group: it judges the promises that are due, and keeps the others in Open.
+func (a *blockApplier) judgeOpen() {
 	var p promise.Promise
-	still := f.Open[:0] // It is written behind what has been read.
-	for in := (wire.Reader{Rest: f.Open}); in.More(); {
+	stillOpen := a.Open[:0] // Open is filtered in place: the writes never overtake the reads.
+	for in := (wire.Reader{Rest: a.Open}); in.More(); {
 		before := in.Rest
-		sequence, reserved := promise.Sequence(in.Uint()), in.Uint() == 1
-		if in.Statement(&p, sequence); f.due(p.Deadline, p.Legs) {
-			f.judge(&p, reserved)
+		sequence := promise.Sequence(in.Uint())
+		reserved := in.Uint() == 1
+		in.Statement(&p, sequence)
+		if a.due(p.Deadline, p.Legs) {
+			a.judge(&p, reserved)
 		} else {
-			still = append(still, before[:len(before)-len(in.Rest)]...)
+			stillOpen = append(stillOpen, before[:len(before)-len(in.Rest)]...)
 		}
 	}
-	f.Open = still
+	a.Open = stillOpen
 }
 
-// judgeTracked also forgets a promise once neither a claim nor its statement can bring it back.
-func (f *fold) judgeTracked() {
-	f.Tracked = slices.DeleteFunc(f.Tracked, func(t *tracked) bool {
+// judgeTracked is step 4 for the second group. It also forgets a promise once neither a claim nor its statement can
+// bring it back, as the paragraph after step 7 allows. The forgotten promise's verdict goes into Retired.
+func (a *blockApplier) judgeTracked() {
+	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {
 		p := &t.Promise
-		if t.Verdict.JudgedAt == 0 && f.due(p.Deadline, p.Legs) {
-			t.Verdict.JudgedAt, t.Verdict.Missed = f.Height, f.judge(p, t.Reserved)
+		if t.Verdict.JudgedAt == 0 && a.due(p.Deadline, p.Legs) {
+			t.Verdict.JudgedAt = a.Height
+			t.Verdict.Missed = a.judge(p, t.Reserved)
 			if t.Verdict.Missed == 0 {
-				f.ruling.Tracked = append(f.ruling.Tracked, record.PromiseOutcome{Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary})
+				a.verdicts.Tracked = append(a.verdicts.Tracked, record.PromiseOutcome{
+					Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary,
+				})
 			}
 		}
-		if f.Height < f.expiry(p.Deadline) || f.Recorded < p.Sequence {
+		canBeClaimedAgain := a.Height < a.lastClaimBlock(p.Deadline)
+		statementMayCome := a.Recorded < p.Sequence
+		if canBeClaimedAgain || statementMayCome {
 			return false
 		}
-		delete(f.tracked, t.Verdict.PromiseHash)
-		f.ruling.Retired = append(f.ruling.Retired, t.Verdict)
+		delete(a.tracked, t.Verdict.PromiseHash)
+		a.verdicts.Retired = append(a.verdicts.Retired, t.Verdict)
 		return true
 	})
 }
 
-func (f *fold) judge(p *promise.Promise, reserved bool) (missed uint16) {
-	f.Pending--
-	f.Ledger.Close(liability(p), reserved)
-	if missed = f.missed(p); missed == 0 {
-		f.Honored++
-		f.ruling.Honor(p.Sequence)
+// judge gives one due promise its verdict (step 4), and pays the penalty if the promise is broken. It returns a bit for
+// each leg that was not kept.
+func (a *blockApplier) judge(p *promise.Promise, reserved bool) (missed uint16) {
+	a.Pending--
+	a.Ledger.Close(cappedPenalty(p), reserved)
+	missed = a.missed(p)
+	if missed == 0 {
+		a.Honored++
+		a.verdicts.Honor(p.Sequence)
 		return 0
 	}
 	hash := p.Hash()
-	paid := f.Ledger.Pay(hash, p.Beneficiary, liability(p))
-	f.Broken++
-	f.Paid.Add(&f.Paid, &paid)
-	f.ruling.Broken = append(f.ruling.Broken, record.PromiseOutcome{Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed})
+	paid := a.Ledger.Pay(hash, p.Beneficiary, cappedPenalty(p))
+	a.Broken++
+	a.Paid.Add(&a.Paid, &paid)
+	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{
+		Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed,
+	})
 	return missed
 }
 
-// slash punishes the conflicts whose victims have been judged. A deadline that never comes does not put it off.
-func (f *fold) slash() {
-	f.Slashes = slices.DeleteFunc(f.Slashes, func(s slash) bool {
-		if f.Height < s.Latest && slices.ContainsFunc(s.Victims[:], func(v victim) bool { return !f.due(v.Deadline, v.Legs) }) {
+// carryOutSlashes is step 5. A slash waits until both its promises are due, so that their penalties are paid before
+// the bond shrinks. The wait is limited, so that a deadline that never comes cannot prevent the slash.
+func (a *blockApplier) carryOutSlashes() {
+	notDue := func(v victim) bool { return !a.due(v.Deadline, v.Legs) }
+	a.Slashes = slices.DeleteFunc(a.Slashes, func(s slash) bool {
+		if a.Height < s.Latest && slices.ContainsFunc(s.Victims[:], notDue) {
 			return false
 		}
-		f.Ledger.Slash(*new(uint256.Int).Div(f.genesis.Bond, uint256.NewInt(slashShare)), s.Reporter)
+		amount := new(uint256.Int).Div(a.genesis.Bond, uint256.NewInt(slashDivisor))
+		a.Ledger.Slash(*amount, s.Reporter)
 		return true
 	})
 }

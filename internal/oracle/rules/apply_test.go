@@ -17,22 +17,28 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// books are the ledger's figures, with what Alice and the reporter hold.
-type books struct{ escrow, reserved, bond, burned, debt, alice, reporter uint64 }
+// balances are the ledger's totals, and the balances of Alice and the reporter.
+type balances struct{ escrow, reserved, bond, burned, debt, alice, reporter uint64 }
 
-func wantBooks(g *rulestest.Game, want books) {
+func wantBalances(g *rulestest.Game, want balances) {
 	g.T.Helper()
 	l := g.Ledger
 	a, r := l.Balance(rulestest.Alice), l.Balance(rulestest.Reporter)
-	if got := (books{l.Escrow.Uint64(), l.Reserved.Uint64(), l.Bond.Uint64(), l.Burned.Uint64(), l.Debt.Uint64(), a.Uint64(), r.Uint64()}); got != want {
-		g.T.Fatalf("at block %d the books are %+v, want %+v", g.Height, got, want)
+	got := balances{
+		escrow: l.Escrow.Uint64(), reserved: l.Reserved.Uint64(), bond: l.Bond.Uint64(), burned: l.Burned.Uint64(),
+		debt: l.Debt.Uint64(), alice: a.Uint64(), reporter: r.Uint64(),
+	}
+	if got != want {
+		g.T.Fatalf("at block %d the balances are %+v, want %+v", g.Height, got, want)
 	}
 }
 
+// wantCheck fails the test unless State.Check gives these results for the action.
 func wantCheck(g *rulestest.Game, a *record.Action, wantDone bool, want error) {
 	g.T.Helper()
 	if done, err := g.Check(a, g.Store); done != wantDone || !errors.Is(err, want) {
-		g.T.Fatalf("at block %d the action is done: %v, with error %v; want %v and %v", g.Height, done, err, wantDone, want)
+		g.T.Fatalf("at block %d the action is done: %v, with error %v; want %v and %v",
+			g.Height, done, err, wantDone, want)
 	}
 }
 
@@ -44,7 +50,7 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.Seal(rulestest.Ferrow, 1, 3, 9, 5)
 	g.EndBlock()
 	g.WantVerdict(kept, 0, 0)
-	wantBooks(g, books{escrow: 1000, reserved: 70, bond: 2000})
+	wantBalances(g, balances{escrow: 1000, reserved: 70, bond: 2000})
 
 	g.Seal(rulestest.Quay, 2, 0)
 	g.EndBlock()
@@ -52,9 +58,11 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.WantVerdict(voided, 2, 0b10)
 	g.WantVerdict(moved, 2, 0b11)
 	g.EndBlocksUntil(8)
-	wantBooks(g, books{escrow: 940, bond: 2000, alice: 60})
-	if got, want := g.SettlementStatus().Chains[rulestest.Quay].Inclusions, []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}}}; !reflect.DeepEqual(got, want) {
-		t.Fatalf("Quay's landings are %v, want %v", got, want)
+	wantBalances(g, balances{escrow: 940, bond: 2000, alice: 60})
+	got := g.SettlementStatus().Chains[rulestest.Quay].Inclusions
+	want := []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}}}
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("Quay's inclusions are %v, want %v", got, want)
 	}
 }
 
@@ -70,10 +78,10 @@ func TestAHaltedChainIsPaidForAtTheDeadlineEvenIfTheLegLandsLater(t *testing.T) 
 	g.EndBlock()
 	g.WantVerdict(late, 3, 0b10)
 	g.WantVerdict(justInTime, 4, 0)
-	wantBooks(g, books{escrow: 990, bond: 2000, alice: 10})
+	wantBalances(g, balances{escrow: 990, bond: 2000, alice: 10})
 }
 
-func TestALateStatementIsJudgedOnEvidenceWithinTheHorizon(t *testing.T) {
+func TestALateStatementIsJudgedOnEvidenceWithinTheLookback(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	g.Seal(rulestest.Ferrow, 1, 2)
 	g.EndBlocksUntil(15)
@@ -86,7 +94,7 @@ func TestALateStatementIsJudgedOnEvidenceWithinTheHorizon(t *testing.T) {
 }
 
 func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
-	for _, deadline := range []uint64{3, 40} { // The second one's claim window outlasts the horizon.
+	for _, deadline := range []uint64{3, 40} { // The claim window of deadline 40 outlasts the look-back.
 		for _, statementAt := range []uint64{1, 2, 4, 30} {
 			for _, claimAt := range []uint64{1, 4, deadline + 5} {
 				g := rulestest.SmallGame(t)
@@ -103,7 +111,7 @@ func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 					}
 				}
 				g.WantVerdict(p, min(statementAt, claimAt), 1)
-				wantBooks(g, books{escrow: 990, bond: 2000, alice: 10})
+				wantBalances(g, balances{escrow: 990, bond: 2000, alice: 10})
 				if len(g.Tracked) > 0 {
 					t.Fatalf("the promise is still remembered after its window")
 				}
@@ -115,7 +123,8 @@ func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
 func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	p := g.Promise(10, 2, g.Leg(rulestest.Ferrow, 1, 0, 1))
-	altered, forged := g.ClaimOf(p), &record.Action{Claim: g.Receipt(p, rulestest.UnlistedKey)}
+	altered := g.ClaimOf(p)
+	forged := &record.Action{Claim: g.Receipt(p, rulestest.UnlistedKey)}
 	altered.Claim.Promise.Penalty.SetUint64(999)
 	other := rulestest.SmallGenesis()
 	other.TimeMs++
@@ -130,7 +139,7 @@ func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
 	g.EndBlock()
 	wantCheck(g, g.ClaimOf(p), false, refusal.ClaimExpired)
 	g.EndBlock(g.ClaimOf(p))
-	wantBooks(g, books{escrow: 1000, bond: 2000})
+	wantBalances(g, balances{escrow: 1000, bond: 2000})
 	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); v != nil || err != nil {
 		t.Fatalf("a promise that is not in the record has verdict %v, %v", v, err)
 	}
@@ -142,12 +151,12 @@ func TestAHiddenPromiseTakesFreeEscrowThenTheBondThenTheNextDeposit(t *testing.T
 	hidden := g.Promise(2500, 1, g.Leg(rulestest.Ferrow, 1, 0, 2))
 	g.EndBlock(g.ClaimOf(hidden))
 	wantCheck(g, g.ClaimOf(recorded), true, nil)
-	wantBooks(g, books{escrow: 900, reserved: 900, debt: 400, alice: 2100})
+	wantBalances(g, balances{escrow: 900, reserved: 900, debt: 400, alice: 2100})
 	g.EndBlock(g.OperatorTxOf(record.DepositBond, 300, common.Address{}))
-	wantBooks(g, books{escrow: 900, reserved: 900, debt: 100, alice: 2400})
+	wantBalances(g, balances{escrow: 900, reserved: 900, debt: 100, alice: 2400})
 	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 150, common.Address{}))
 	g.EndBlock()
-	wantBooks(g, books{escrow: 50, alice: 3400})
+	wantBalances(g, balances{escrow: 50, alice: 3400})
 }
 
 func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
@@ -157,16 +166,21 @@ func TestAConflictSlashesOnceAndAfterItsVictimsArePaid(t *testing.T) {
 	honest := g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 3))
 	wantCheck(g, g.ConflictOf(first, first), false, refusal.NoConflict)
 	wantCheck(g, g.ConflictOf(first, honest), false, refusal.NoConflict)
-	wantCheck(g, g.ConflictOf(second, honest), false, nil) // one sequence number
+	wantCheck(g, g.ConflictOf(second, honest), false, nil) // They have the same sequence number.
 
-	g.EndBlock(g.ConflictOf(first, first), g.ConflictOf(first, honest), g.ConflictOf(first, second), g.ConflictOf(second, first))
+	g.EndBlock(
+		g.ConflictOf(first, first),
+		g.ConflictOf(first, honest),
+		g.ConflictOf(first, second),
+		g.ConflictOf(second, first),
+	)
 	wantCheck(g, g.ConflictOf(second, first), true, nil)
-	wantBooks(g, books{escrow: 1000, reserved: 10, bond: 2000})
+	wantBalances(g, balances{escrow: 1000, reserved: 10, bond: 2000})
 	g.Seal(rulestest.Ferrow, 1)
 	g.EndBlock(g.ConflictOf(first, second))
 	g.WantVerdict(first, 2, 0)
 	g.WantVerdict(second, 2, 1)
-	wantBooks(g, books{escrow: 970, bond: 1980, burned: 19, alice: 30, reporter: 1})
+	wantBalances(g, balances{escrow: 970, bond: 1980, burned: 19, alice: 30, reporter: 1})
 	g.EndBlocksUntil(10)
 	wantCheck(g, g.ConflictOf(second, honest), false, refusal.ClaimExpired)
 }
@@ -182,29 +196,33 @@ func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
 		t.Fatalf("%v of an announced withdrawal still backs promises", backing)
 	}
 	g.EndBlocksUntil(15)
-	wantBooks(g, books{escrow: 1000, reserved: 200, bond: 2000})
+	wantBalances(g, balances{escrow: 1000, reserved: 200, bond: 2000})
 	g.EndBlock(g.ClaimOf(hidden))
-	wantBooks(g, books{escrow: 200, reserved: 200, bond: 2000, alice: 100})
+	wantBalances(g, balances{escrow: 200, reserved: 200, bond: 2000, alice: 100})
 	g.EndBlocksUntil(20)
 	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 50, common.Address{}))
-	wantBooks(g, books{escrow: 50, bond: 2000, alice: 300})
+	wantBalances(g, balances{escrow: 50, bond: 2000, alice: 300})
 }
 
-func TestOnlyTheOperatorMovesAndOnlyOnce(t *testing.T) {
+func TestAnOperatorTxNeedsTheOperatorsKeyAndTakesEffectOnce(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	deposit, stolen := g.OperatorTxOf(record.DepositEscrow, 5, common.Address{}), g.OperatorTxOf(record.Withdraw, 5, common.Address{})
+	deposit := g.OperatorTxOf(record.DepositEscrow, 5, common.Address{})
+	stolen := g.OperatorTxOf(record.Withdraw, 5, common.Address{})
 	must(t, stolen.OperatorTx.Sign(g.Genesis, rulestest.SignerKey))
 	wantCheck(g, stolen, false, refusal.BadSignature)
 	g.EndBlock(stolen, deposit)
 	wantCheck(g, deposit, true, nil)
 	g.EndBlock(g.OperatorTxOf(record.DepositBond, 7, common.Address{}), deposit)
 	g.EndBlocksUntil(20)
-	wantBooks(g, books{escrow: 1005, bond: 2007})
+	wantBalances(g, balances{escrow: 1005, bond: 2007})
 }
 
 func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	old, last, later := g.Promise(10, 12, g.Leg(rulestest.Ferrow, 1, 0, 1)), g.Promise(10, 27, g.Leg(rulestest.Ferrow, 1, 0, 1)), g.Promise(10, 28, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	leg := g.Leg(rulestest.Ferrow, 1, 0, 1)
+	old := g.Promise(10, 12, leg)
+	last := g.Promise(10, 27, leg) // 27 is the block of the retirement, 2, plus the look-back and maxDeadlineLead.
+	later := g.Promise(10, 28, leg)
 	g.EndBlock(g.OperatorTxOf(record.AddSigner, 0, rulestest.AddressOf(rulestest.UnlistedKey)))
 	g.EndBlock(g.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.SignerKey)))
 	g.EndBlocksUntil(16)
@@ -214,7 +232,8 @@ func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
 	wantCheck(g, &record.Action{Claim: g.Receipt(later, rulestest.UnlistedKey)}, false, nil)
 	listed := func() bool { return slices.Contains(g.SignerAddresses(), rulestest.AddressOf(rulestest.SignerKey)) }
 	before := listed()
-	if g.EndBlock(); !before || listed() {
+	g.EndBlock()
+	if !before || listed() {
 		t.Fatalf("a retired signer is listed until its last window closes; got %v, then %v", before, listed())
 	}
 }
@@ -252,19 +271,23 @@ func TestPrunedHistoryIsNeverUnknown(t *testing.T) {
 	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); !errors.Is(err, refusal.Pruned) {
 		t.Fatalf("a pruned promise has verdict %v, %v", v, err)
 	}
-	g.WantVerdict(hidden, 3, 1) // from its claim, which is pruned, and not from its statement, which is not
+	// The verdict is that of the claim, whose block is pruned, and not of the statement, whose block is retained.
+	g.WantVerdict(hidden, 3, 1)
 }
 
-// BenchmarkFold decodes and folds a second of the full load, with three seconds of promises open.
-func BenchmarkFold(b *testing.B) {
+// BenchmarkApplyBlock decodes and applies a second of the full load, with three seconds of promises open.
+func BenchmarkApplyBlock(b *testing.B) {
 	genesis := rulestest.SmallGenesis()
 	genesis.Escrow = &ledger.MaxAmount
 	g := rulestest.NewGame(b, genesis, b.TempDir())
 	for b.Loop() {
 		b.StopTimer()
 		for i := range promise.Position(40_000) {
-			legs := []promise.Leg{g.Leg(rulestest.Ferrow, promise.BlockNumber(g.Height+4), i, 1), g.Leg(rulestest.Quay, promise.BlockNumber(g.Height+3), i/3, 1)}
-			g.AddStatement(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...))
+			legs := []promise.Leg{
+				g.Leg(rulestest.Ferrow, promise.BlockNumber(g.Height+4), i, 1),
+				g.Leg(rulestest.Quay, promise.BlockNumber(g.Height+3), i/3, 1),
+			}
+			g.AddStatement(g.Promise(1, g.Height+8, legs[:1+(3-i%3)/3]...)) // Every third promise has both legs.
 		}
 		g.Seal(rulestest.Ferrow, slices.Repeat([]byte{1}, 40_000)...)
 		g.Seal(rulestest.Quay, slices.Repeat([]byte{1}, 13_334)...)

@@ -21,100 +21,113 @@ func tempDir(t *rapid.T) string {
 	return dir
 }
 
-func newLiar(t *rapid.T) (l *rulestest.RandomPlayer, blocks int) {
+// newPlayer returns a player whose choices rapid draws, and the number of blocks to play.
+func newPlayer(t *rapid.T) (player *rulestest.RandomPlayer, blocks int) {
 	draw := func(n int) int { return rapid.IntRange(0, n-1).Draw(t, "") }
-	return &rulestest.RandomPlayer{Game: rulestest.NewGame(t, rulestest.SmallGenesis(), tempDir(t)), Draw: draw}, rapid.IntRange(20, 60).Draw(t, "blocks")
+	return &rulestest.RandomPlayer{
+			Game: rulestest.NewGame(t, rulestest.SmallGenesis(), tempDir(t)),
+			Draw: draw,
+		}, rapid.IntRange(20, 60).
+			Draw(t, "blocks")
 }
 
 func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l, blocks := newLiar(t)
+		player, blocks := newPlayer(t)
 		held := func() uint64 {
-			sum := new(uint256.Int).Add(&l.Ledger.Escrow, &l.Ledger.Bond)
-			for _, account := range l.Ledger.Accounts() {
+			sum := new(uint256.Int).Add(&player.Ledger.Escrow, &player.Ledger.Bond)
+			for _, account := range player.Ledger.Accounts() {
 				sum.Add(sum, &account.Balance)
 			}
-			return sum.Add(sum, &l.Ledger.Burned).Uint64()
+			return sum.Add(sum, &player.Ledger.Burned).Uint64()
 		}
 		for range blocks {
 			before, due := held(), uint64(0)
-			for _, w := range l.Ledger.Withdrawals {
-				if w.Due <= l.Height+1 {
+			for _, w := range player.Ledger.Withdrawals {
+				if w.Due <= player.Height+1 {
 					due += w.Amount.Uint64()
 				}
 			}
-			l.Deposited = 0
-			l.PlayBlock()
-			if left := before + l.Deposited - held(); left > due {
-				t.Fatalf("in block %d, %d units left with withdrawals of %d due", l.Height, int64(left), due)
+			player.Deposited = 0
+			player.PlayBlock()
+			if left := before + player.Deposited - held(); left > due {
+				t.Fatalf("in block %d, %d wei left with withdrawals of %d due", player.Height, int64(left), due)
 			}
-			if b := l.Ledger; b.Reserved.Gt(&b.Escrow) || !b.Debt.IsZero() && !b.Bond.IsZero() {
-				t.Fatalf("in block %d the totals are %+v", l.Height, b.Totals)
+			b := player.Ledger
+			debtBesideBond := !b.Debt.IsZero() && !b.Bond.IsZero()
+			if b.Reserved.Gt(&b.Escrow) || debtBesideBond {
+				t.Fatalf("in block %d the totals are %+v", player.Height, b.Totals)
 			}
 		}
-		l.EndBlocksUntil(l.Height + 25)
-		wantEveryPenaltyPaidOrOwedOnce(l)
+		player.EndBlocksUntil(player.Height + 25)
+		wantEveryPenaltyPaidOrOwedOnce(player)
 	})
 }
 
-func wantEveryPenaltyPaidOrOwedOnce(l *rulestest.RandomPlayer) {
-	if l.Pending > 0 || !l.Ledger.Reserved.IsZero() || !l.Ledger.Unbacked.IsZero() {
-		l.T.Fatalf("after every deadline, %d promises are open, and the totals are %+v", l.Pending, l.Ledger.Totals)
+func wantEveryPenaltyPaidOrOwedOnce(player *rulestest.RandomPlayer) {
+	if player.Pending > 0 || !player.Ledger.Reserved.IsZero() || !player.Ledger.Unbacked.IsZero() {
+		player.T.Fatalf("after every deadline, %d promises are open, and the totals are %+v",
+			player.Pending, player.Ledger.Totals)
 	}
 	judged, broken, penalties := map[common.Hash]bool{}, uint64(0), uint64(0)
-	for _, p := range l.Made {
-		v, err := l.Verdict(p.Sequence, p.Hash(), l.Store)
-		if must(l.T, err); v == nil || judged[p.Hash()] {
+	for _, p := range player.Made {
+		v, err := player.Verdict(p.Sequence, p.Hash(), player.Store)
+		must(player.T, err)
+		if v == nil || judged[p.Hash()] {
 			continue
 		}
-		if judged[p.Hash()] = true; !announces(l.Verdicts[v.JudgedAt-1], v) {
-			l.T.Fatalf("the verdict %+v is not in its block's ruling, %+v", v, l.Verdicts[v.JudgedAt-1])
+		judged[p.Hash()] = true
+		if !listsVerdict(player.Verdicts[v.JudgedAt-1], v) {
+			player.T.Fatalf("the verdict %+v is not in its block's verdicts, %+v", v, player.Verdicts[v.JudgedAt-1])
 		}
 		if v.Missed != 0 {
-			broken, penalties = broken+1, penalties+p.Penalty.Uint64()
+			broken++
+			penalties += p.Penalty.Uint64()
 		}
 	}
-	got := l.Ledger.Debt.Uint64()
-	for _, account := range l.Ledger.Accounts() {
+	got := player.Ledger.Debt.Uint64()
+	for _, account := range player.Ledger.Accounts() {
 		if account.Address != rulestest.Reporter {
 			got += account.Balance.Uint64()
 		}
 	}
-	if l.Broken != broken || l.Honored+l.Broken != uint64(len(judged)) || got != penalties {
-		l.T.Fatalf("%d promises, %d of them broken for %d, came to %+v and %d paid or owed", len(judged), broken, penalties, l.Tally, got)
+	if player.Broken != broken || player.Honored+player.Broken != uint64(len(judged)) || got != penalties {
+		player.T.Fatalf("%d promises, %d of them broken for %d, came to %+v and %d paid or owed",
+			len(judged), broken, penalties, player.Tally, got)
 	}
 }
 
-func announces(ruling *record.BlockVerdicts, v *record.Verdict) bool {
-	for _, span := range ruling.Honored {
+// listsVerdict reports whether a block's verdicts include v.
+func listsVerdict(verdicts *record.BlockVerdicts, v *record.Verdict) bool {
+	for _, span := range verdicts.Honored {
 		if v.Missed == 0 && uint64(v.Sequence-span.First) < span.Count {
 			return true
 		}
 	}
-	for _, breach := range ruling.Broken {
-		if breach.PromiseHash == v.PromiseHash && breach.Missed == v.Missed {
+	for _, outcome := range verdicts.Broken {
+		if outcome.PromiseHash == v.PromiseHash && outcome.Missed == v.Missed {
 			return true
 		}
 	}
 	return false
 }
 
-func TestRestartsAndPruningNeverChangeTheFold(t *testing.T) {
+func TestRestartsAndPruningNeverChangeTheState(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l, blocks := newLiar(t)
-		frugal, store := rules.NewState(l.Config), rulestest.NewStore(t, tempDir(t))
+		player, blocks := newPlayer(t)
+		restarted, store := rules.NewState(player.Config), rulestest.NewStore(t, tempDir(t))
 		for range blocks {
-			l.PlayBlock()
-			b, err := record.Decode(l.Blocks[l.Height-1].Bytes)
+			player.PlayBlock()
+			b, err := record.Decode(player.Blocks[player.Height-1].Bytes)
 			must(t, err)
-			ruling, err := frugal.ApplyBlock(b, store)
+			verdicts, err := restarted.ApplyBlock(b, store)
 			must(t, err)
-			must(t, store.Append(b, ruling))
-			must(t, store.Prune(frugal.OldestNeeded(), 0, 0))
-			if !bytes.Equal(frugal.Checkpoint(), l.Checkpoint()) {
-				t.Fatalf("the states differ after block %d", l.Height)
+			must(t, store.Append(b, verdicts))
+			must(t, store.Prune(restarted.OldestNeeded(), 0, 0))
+			if !bytes.Equal(restarted.Checkpoint(), player.Checkpoint()) {
+				t.Fatalf("the states differ after block %d", player.Height)
 			}
-			frugal, err = rules.Restore(l.Config, frugal.Checkpoint())
+			restarted, err = rules.Restore(player.Config, restarted.Checkpoint())
 			must(t, err)
 		}
 	})

@@ -1,11 +1,17 @@
-// Package rules judges promises. A State is a pure function of the genesis and the settlement record. With the
-// packages ledger and record, it is all that a third party must audit. docs/record.md states the rules.
+// Package rules judges promises. A State is a pure function of the genesis and the settlement record. Together with the
+// packages ledger and record, this package is all that a third party must audit.
+//
+// Read it beside docs/record.md. A comment that says "step N" means that step of the page's section "The rules".
+//   - state.go has the State, its checkpoint, and the two limits that the section defines first.
+//   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
+//   - actions.go has step 3: claims, conflicts and operator transactions.
+//   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //
 // Invariants:
-//   - The fold reads no clock, flag or map order, and no history older than the horizon. So its verdicts and digest
-//     depend on the genesis and the record alone, and not on what a node happens to retain.
-//   - A promise is known by its hash, and is judged once, whether its statement or a claim comes first.
-//   - No content of a well-formed block can make the fold overflow or panic.
+//   - The rules read no clock, flag or map order, and use no block older than the look-back. So the verdicts and the
+//     digest depend on the genesis and the record alone, and not on what a node happens to retain.
+//   - A promise is identified by its hash, and is judged once, whether its statement or a claim comes first.
+//   - No content of a well-formed block can make the rules overflow or panic.
 package rules
 
 import (
@@ -28,44 +34,54 @@ import (
 // checkpointVersion is the first byte of a checkpoint.
 const checkpointVersion = 1
 
-// reach returns how far, in settlement blocks, an honest deadline can lie ahead of the record: the grace period,
-// as much again for a stale view, and the farthest block that is promised, with slack. It is 90 by default.
-func reach(g *genesis.Genesis) uint64 {
-	const slots = genesis.MaxBlocksAhead + 7
-	return 2*g.GraceBlocks + uint64((slots*g.SlotMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
+// maxDeadlineLead returns how far, in settlement blocks, an honest deadline can lie ahead of the record. It is 90 by
+// default. The formula is at the top of "The rules".
+func maxDeadlineLead(g *genesis.Genesis) uint64 {
+	// The farthest promised seal is MaxBlocksAhead slots away, plus some slack. The sum, 15, is part of the rules.
+	const slackSlots = 7
+	const slots = genesis.MaxBlocksAhead + slackSlots
+	untilSeal := uint64((slots*g.SlotMs + g.SettlementBlockMs - 1) / g.SettlementBlockMs) // rounded up
+	// One grace period follows the seal. A second one allows for a sequencer whose settlement status is stale.
+	return 2*g.GraceBlocks + untilSeal
 }
 
-// LookbackBlocks returns how many blocks the fold may look back.
-func LookbackBlocks(g *genesis.Genesis) uint64 { return g.ClaimWindow + reach(g) }
+// LookbackBlocks returns how many settlement blocks the rules may look back: the "lookback" of "The rules".
+func LookbackBlocks(g *genesis.Genesis) uint64 { return g.ClaimWindow + maxDeadlineLead(g) }
 
-// A State is the game after one settlement block. It is not safe for concurrent use.
+// A State is the state of the commitment game after one settlement block. It is not safe for concurrent use.
 type State struct {
-	saved
-	genesis *genesis.Genesis
-	domain  promise.Domain
-	horizon uint64
-	tracked map[common.Hash]*tracked
-	slashed map[common.Hash]struct{} // pairs of batches
+	savedState
+	genesis  *genesis.Genesis
+	domain   promise.Domain
+	lookback uint64
+	// tracked indexes Tracked by promise hash.
+	tracked map[common.Hash]*trackedPromise
+	// slashed holds the pairID of every conflict that has counted, so that no pair of batches counts twice.
+	slashed map[common.Hash]struct{}
 }
 
-// saved is the part of a State that goes into a checkpoint as it is.
-type saved struct {
-	Genesis      common.Hash
-	Height       uint64
-	Hash, Digest common.Hash
-	Recorded     promise.Sequence // the promise log's last sequence number
-	Chains       []tip
-	Ledger       *ledger.Ledger
+// savedState is the part of a State that a checkpoint holds unchanged. The order of its fields is a disk format.
+type savedState struct {
+	Genesis  common.Hash      // the genesis hash, which identifies the network
+	Height   uint64           // the number of the last block that was applied
+	Hash     common.Hash      // the hash of that block
+	Digest   common.Hash      // the digest of step 7 after that block
+	Recorded promise.Sequence // the last sequence number that the record's statements have passed
+	Chains   []chainTip       // in the order of the genesis
+	Ledger   *ledger.Ledger
 
-	// Open holds the statements that await a verdict, other than tracked ones: each as its sequence number, 1 if
-	// its penalty is reserved or else 0, and the statement. There can be a million, so they hold no pointers.
-	Open    []byte
-	Tracked []*tracked // in the order of their arrival
-	Slashes []slash    // that wait for their victims to be paid
+	// Open holds the open promises of the first group of step 4, by sequence number. Each is encoded as its sequence
+	// number, 1 if its penalty is reserved or else 0, and its statement. There can be a million open promises, so they
+	// are kept as bytes, which the garbage collector need not scan.
+	Open []byte
+	// Tracked holds the second group of step 4, in the order of arrival.
+	Tracked []*trackedPromise
+	// Slashes holds the pending slashes of step 5, oldest first.
+	Slashes []slash
 
-	Signers        []signer
-	Nonce          uint64      // of the operator's next move
-	LastOperatorTx common.Hash // the digest of its last
+	Signers        []signer    // every key that is or was a signer
+	Nonce          uint64      // the nonce that the next operator transaction must have
+	LastOperatorTx common.Hash // the digest of the last operator transaction that took effect
 
 	Tally
 }
@@ -73,38 +89,46 @@ type saved struct {
 // A Tally counts promises since the genesis.
 type Tally struct {
 	Pending, Honored, Broken uint64
-	Paid                     uint256.Int // at verdicts
+	Paid                     uint256.Int // the penalties paid at verdicts, without later repayments of debts
 }
 
-// A tip is the end of one chain.
-type tip struct {
-	Final      record.Rollup // whole, so that it outlives pruning
+// A chainTip is what the State keeps of one chain's final blocks.
+type chainTip struct {
+	// Final is the newest final block. It is kept with its hashes, so that it outlives pruning.
+	Final record.Rollup
+	// Inclusions summarizes the newest blocks that have positions, for the sequencers. No rule reads it.
 	Inclusions []protocol.Inclusion
 }
 
-// A tracked promise is one that is remembered by its hash, because a search of the promise log within the horizon
-// might not find it while it can still come again: it was claimed, or its deadline is unusually far away.
-type tracked struct {
-	Promise  promise.Promise
-	Verdict  record.Verdict
+// A trackedPromise is a promise of the second group of step 4: it was claimed before its statement was recorded, or its
+// deadline is unusually far away. A search of the statements within the look-back might miss such a promise while it
+// can still arrive again, so the State remembers it by its hash.
+type trackedPromise struct {
+	Promise promise.Promise
+	Verdict record.Verdict
+	// Reserved is true if the penalty has a reserve in the escrow.
 	Reserved bool
 }
 
+// A slash is a pending slash. A conflict adds it in step 3, and step 5 carries it out.
 type slash struct {
 	Victims  [2]victim
 	Reporter common.Address
-	Latest   uint64 // the block after which it waits no longer
+	// Latest is the block in which the slash is carried out even if its victims are not due.
+	Latest uint64
 }
 
-// A victim is enough of a promise to tell whether it is due.
+// A victim is one of the two promises of a conflict, reduced to the fields that tell whether it is due.
 type victim struct {
 	Deadline uint64
 	Legs     []promise.Leg
 }
 
+// A signer is a key that is or was registered to sign promises.
 type signer struct {
-	Address      common.Address
-	LastDeadline uint64 // it binds the operator to no promise with a later one
+	Address common.Address
+	// LastDeadline is the latest deadline for which the key is registered. Later receipts are not valid.
+	LastDeadline uint64
 }
 
 // active is the LastDeadline of a signer that has not been retired.
@@ -112,9 +136,9 @@ const active = math.MaxUint64
 
 // NewState returns the state at block 0.
 func NewState(g *genesis.Genesis) *State {
-	s := saved{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
+	s := savedState{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
 	for chain := range g.Chains {
-		s.Chains = append(s.Chains, tip{Final: record.Rollup{Header: protocol.GenesisHeader(g, chain)}})
+		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.GenesisHeader(g, chain)}})
 	}
 	for _, address := range g.Signers {
 		s.Signers = append(s.Signers, signer{address, active})
@@ -122,10 +146,11 @@ func NewState(g *genesis.Genesis) *State {
 	return newState(g, s, nil)
 }
 
-func newState(g *genesis.Genesis, from saved, slashed []common.Hash) *State {
+// newState builds a State, with its indexes, from what a checkpoint holds.
+func newState(g *genesis.Genesis, from savedState, slashed []common.Hash) *State {
 	s := &State{
-		saved: from, genesis: g, domain: g.Domain(), horizon: LookbackBlocks(g),
-		tracked: map[common.Hash]*tracked{}, slashed: map[common.Hash]struct{}{},
+		savedState: from, genesis: g, domain: g.Domain(), lookback: LookbackBlocks(g),
+		tracked: map[common.Hash]*trackedPromise{}, slashed: map[common.Hash]struct{}{},
 	}
 	for _, t := range s.Tracked {
 		s.tracked[t.Verdict.PromiseHash] = t
@@ -136,15 +161,16 @@ func newState(g *genesis.Genesis, from saved, slashed []common.Hash) *State {
 	return s
 }
 
+// A checkpoint is the RLP form of a State. The State's maps appear in it as sorted lists.
 type checkpoint struct {
-	State    saved
+	State    savedState
 	Accounts []ledger.Account
 	Slashed  []common.Hash
 }
 
 // Checkpoint encodes the state. Equal states give equal bytes.
 func (s *State) Checkpoint() []byte {
-	c := checkpoint{s.saved, s.Ledger.Accounts(), slices.SortedFunc(maps.Keys(s.slashed), common.Hash.Cmp)}
+	c := checkpoint{s.savedState, s.Ledger.Accounts(), slices.SortedFunc(maps.Keys(s.slashed), common.Hash.Cmp)}
 	return append([]byte{checkpointVersion}, record.Encode(&c)...)
 }
 
@@ -164,29 +190,38 @@ func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 	return newState(g, c.State, c.Slashed), nil
 }
 
-// SettlementStatus returns what sequencers and chains need to know, with all the landings. It shares nothing that changes.
+// SettlementStatus returns what sequencers and chains need to know of the state, with all the inclusions. The result
+// shares no memory that a later block changes.
 func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
-	view := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
+	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header
-		view.Chains = append(view.Chains, protocol.ChainFinality{Final: header.Number, FinalHash: header.Hash(), Inclusions: slices.Clone(s.Chains[i].Inclusions)})
+		status.Chains = append(
+			status.Chains,
+			protocol.ChainFinality{
+				Final:      header.Number,
+				FinalHash:  header.Hash(),
+				Inclusions: slices.Clone(s.Chains[i].Inclusions),
+			},
+		)
 	}
 	for _, signer := range s.Signers {
 		if signer.LastDeadline == active {
-			view.Signers = append(view.Signers, signer.Address)
+			status.Signers = append(status.Signers, signer.Address)
 		}
 	}
-	return view
+	return status
 }
 
-// expiry returns the last block in which a promise with that deadline can be claimed.
-func (s *State) expiry(deadline uint64) uint64 {
+// lastClaimBlock returns deadline + claimWindow, the last block in which a receipt is in time (step 3). The sum
+// saturates, because a dishonest operator can sign any deadline.
+func (s *State) lastClaimBlock(deadline uint64) uint64 {
 	return min(deadline, math.MaxUint64-s.genesis.ClaimWindow) + s.genesis.ClaimWindow
 }
 
-// liability returns what a broken promise costs: its stated penalty, unless that is beyond any collateral.
-func liability(p *promise.Promise) uint256.Int {
+// cappedPenalty returns what a broken promise costs: its penalty, but at most 2^128 - 1, so that no sum overflows.
+func cappedPenalty(p *promise.Promise) uint256.Int {
 	if p.Penalty.Gt(&ledger.MaxAmount) {
 		return ledger.MaxAmount
 	}
@@ -197,4 +232,4 @@ func liability(p *promise.Promise) uint256.Int {
 func (s *State) OldestNeeded() uint64 { return s.OldestNeededAt(s.Height) }
 
 // OldestNeededAt returns what OldestNeeded returned when the state was at the given height.
-func (s *State) OldestNeededAt(height uint64) uint64 { return max(height, s.horizon) - s.horizon + 1 }
+func (s *State) OldestNeededAt(height uint64) uint64 { return max(height, s.lookback) - s.lookback + 1 }

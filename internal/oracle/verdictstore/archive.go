@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	archiveName = "%012d-%012d.blocks" // its first and last block
-	// A file ends with the block that takes it past this size.
+	// archiveName is the pattern of an archive file's name, which gives the file's first and last block.
+	archiveName = "%012d-%012d.blocks"
+	// archiveBytes is the size limit of an archive file. A file ends with the block that takes it past the limit.
 	archiveBytes = 256 << 20
 )
 
-// An ArchiveFile holds blocks First to Last as frames, and then a checksum. It is never changed.
+// An ArchiveFile holds blocks First to Last as chunks, and then a checksum. It is never changed.
 type ArchiveFile struct {
 	Path        string
 	First, Last uint64
@@ -67,12 +68,13 @@ func (a ArchiveFile) read(yield func(*record.Block) error) error {
 	return nil
 }
 
+// readBlock reads one chunk, and decodes it as a block.
 func readBlock(r *bufio.Reader) (*record.Block, error) {
-	frame, err := record.ReadChunk(r)
+	chunk, err := record.ReadChunk(r)
 	if err != nil {
 		return nil, err
 	}
-	return record.Decode(frame)
+	return record.Decode(chunk)
 }
 
 // Archive adds to the archive in dir the blocks that it lacks, from the longest record among the data directories
@@ -93,7 +95,7 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 	next, last := store.Range()
 	if len(files) > 0 {
 		newest := files[len(files)-1]
-		if err := continues(newest, store); err != nil {
+		if err := checkContinues(newest, store); err != nil {
 			return nil, err
 		}
 		next = newest.Last + 1
@@ -105,19 +107,24 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 		if err != nil {
 			return added, err
 		}
-		added, next = append(added, file), file.Last+1
+		added = append(added, file)
+		next = file.Last + 1
 	}
 	return added, ctx.Err()
 }
 
-// continues checks that the store's record goes on from the end of an archive, if it goes on at all.
-func continues(newest ArchiveFile, store *recordstore.Store) error {
+// checkContinues checks that the store's blocks beyond the end of an archive, if there are any, continue that archive.
+func checkContinues(newest ArchiveFile, store *recordstore.Store) error {
 	first, last := store.Range()
 	if last <= newest.Last {
 		return nil
 	}
 	if first > newest.Last+1 {
-		return fmt.Errorf("blocks %d to %d were pruned before they were archived; start an archive in another directory, which keeps the later blocks but cannot be replayed, and add to it more often", newest.Last+1, first-1)
+		return fmt.Errorf(
+			"blocks %d to %d were pruned before they were archived; start an archive in another directory, which keeps the later blocks but cannot be replayed, and add to it more often",
+			newest.Last+1,
+			first-1,
+		)
 	}
 	next, err := store.Block(newest.Last + 1)
 	if err != nil {
@@ -131,9 +138,12 @@ func continues(newest ArchiveFile, store *recordstore.Store) error {
 	})
 }
 
+// writeArchiveFile writes one file with the blocks from first on, up to last or archiveBytes. The file gets its name
+// only when it is complete.
 func writeArchiveFile(store *recordstore.Store, dir string, first, last uint64) (ArchiveFile, error) {
-	file, unnamed := ArchiveFile{First: first, Last: first - 1}, filepath.Join(dir, "unfinished")
-	err := disk.WriteFile(unnamed, func(w io.Writer) error {
+	file := ArchiveFile{First: first, Last: first - 1}
+	unfinished := filepath.Join(dir, "unfinished")
+	err := disk.WriteFile(unfinished, func(w io.Writer) error {
 		for size := 0; size < archiveBytes && file.Last < last; file.Last++ {
 			b, err := store.Block(file.Last + 1)
 			if err == nil {
@@ -150,5 +160,5 @@ func writeArchiveFile(store *recordstore.Store, dir string, first, last uint64) 
 		return file, err
 	}
 	file.Path = filepath.Join(dir, fmt.Sprintf(archiveName, file.First, file.Last))
-	return file, errors.Join(os.Chmod(unnamed, 0o444), disk.Rename(unnamed, file.Path))
+	return file, errors.Join(os.Chmod(unfinished, 0o444), disk.Rename(unfinished, file.Path))
 }

@@ -17,93 +17,105 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// checkpointEvery is in blocks. Each checkpoint is written only when the next is taken, so that it still has its
-// blocks if the store loses its end, and so that a replay of a pruned record always has some to judge afresh.
+// checkpointEvery is the number of blocks between two checkpoints. A checkpoint is written only when the next one is
+// taken. So the written one still has its blocks if the store loses its end, and a replay of a pruned record always has
+// some blocks to judge afresh.
 const checkpointEvery = 30
 
-// tidy starts to write a checkpoint when one is due, and to prune behind it. Both go on beside the fold, because they
-// wait when the disk is slow, and verdicts should not.
-func (f *Store) tidy() error {
-	isDue := f.state.Height >= f.turn && (f.taken == nil || f.state.Height >= f.takenAt+checkpointEvery)
-	saveHasEnded := len(f.saving) > 0
+// checkpointIfDue takes a checkpoint when one is due, and starts to write the previous one and to prune behind it.
+// Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
+// checkpointIfDue returns the error of an earlier write that has ended.
+func (store *Store) checkpointIfDue() error {
+	intervalHasPassed := store.unsaved == nil || store.state.Height >= store.unsavedAt+checkpointEvery
+	isDue := store.state.Height >= store.firstCheckpointAt && intervalHasPassed
+	saveHasEnded := len(store.saving) > 0
 	if !isDue && !saveHasEnded {
 		return nil
 	}
-	if err := f.awaitSave(); err != nil || !isDue {
+	if err := store.awaitSave(); err != nil || !isDue {
 		return err
 	}
-	previous := f.taken
+	previous := store.unsaved
 	if previous != nil {
-		f.savedAt = f.takenAt
+		store.savedAt = store.unsavedAt
 	}
-	f.taken, f.takenAt = f.state.Checkpoint(), f.state.Height
+	store.unsaved = store.state.Checkpoint()
+	store.unsavedAt = store.state.Height
 
-	keep, result := f.state.OldestNeededAt(f.savedAt), make(chan error, 1)
-	f.saving = result
-	go func() { result <- f.saveAndPrune(previous, keep) }()
+	keep := store.state.OldestNeededAt(store.savedAt)
+	result := make(chan error, 1)
+	store.saving = result
+	go func() { result <- store.saveAndPrune(previous, keep) }()
 	return nil
 }
 
-// awaitSave waits for what tidy has started, if anything, and returns its error.
-func (f *Store) awaitSave() error {
-	if f.saving == nil {
+// awaitSave waits for what checkpointIfDue has started, if anything, and returns its error.
+func (store *Store) awaitSave() error {
+	if store.saving == nil {
 		return nil
 	}
-	err := <-f.saving
-	f.saving = nil
+	err := <-store.saving
+	store.saving = nil
 	return err
 }
 
-// saveAndPrune writes a checkpoint, unless it is nil, and then prunes the blocks before keep that are not to be retained.
-func (f *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
+// saveAndPrune writes a checkpoint, unless it is nil. It then prunes the blocks before keep that exceed the limits of
+// retention.
+func (store *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
 	if checkpoint != nil {
-		if err := f.save(checkpoint); err != nil {
+		if err := store.save(checkpoint); err != nil {
 			return err
 		}
 	}
-	return f.store.Prune(keep, f.tuning.RetainMiB<<20, uint64(f.tuning.RetainFor.Milliseconds()))
+	return store.blocks.Prune(keep, store.tuning.RetainMiB<<20, uint64(store.tuning.RetainFor.Milliseconds()))
 }
 
-func (f *Store) save(checkpoint []byte) error {
-	if err := f.store.Sync(); err != nil {
+// save writes a checkpoint, after it has made the blocks behind that checkpoint durable.
+func (store *Store) save(checkpoint []byte) error {
+	if err := store.blocks.Sync(); err != nil {
 		return err
 	}
-	return disk.WriteFile(filepath.Join(f.dir, checkpointFile), func(w io.Writer) error {
+	return disk.WriteFile(filepath.Join(store.dir, checkpointFile), func(w io.Writer) error {
 		_, err := w.Write(checkpoint)
 		return err
 	})
 }
 
-// reset empties the disk. The checkpoint goes first, so that a crash never leaves one beside other blocks.
-func (f *Store) reset(first uint64) error {
-	if err := f.awaitSave(); err != nil {
+// reset deletes the checkpoint and all blocks, and makes first the next block. The checkpoint is deleted first, so that
+// a crash never leaves it beside blocks that it does not belong to.
+func (store *Store) reset(first uint64) error {
+	if err := store.awaitSave(); err != nil {
 		return err
 	}
-	f.taken, f.takenAt, f.savedAt = nil, 0, 0
-	if err := os.Remove(filepath.Join(f.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	store.unsaved, store.unsavedAt, store.savedAt = nil, 0, 0
+	if err := os.Remove(filepath.Join(store.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return f.store.Reset(first)
+	return store.blocks.Reset(first)
 }
 
-// recover folds the stored blocks, and on the way takes again the checkpoint that was still to be written.
-func (f *Store) recover(ctx context.Context) (err error) {
-	if f.state, err = resume(f.genesis, f.dir, f.store); err != nil {
+// recover rebuilds the state from the saved checkpoint and the stored blocks. On the way, it takes again the checkpoint
+// that was still to be written.
+func (store *Store) recover(ctx context.Context) (err error) {
+	if store.state, err = loadState(store.genesis, store.dir, store.blocks); err != nil {
 		return err
 	}
-	f.savedAt = f.state.Height
-	_, last := f.store.Range()
-	if due := max(f.savedAt+checkpointEvery, last-min(last, checkpointEvery)); due <= last {
-		if err := refold(ctx, f.state, f.store, due); err != nil {
+	store.savedAt = store.state.Height
+	_, last := store.blocks.Range()
+	// That checkpoint is at least one interval after the saved one, and otherwise one interval before the last block.
+	due := max(store.savedAt+checkpointEvery, last-min(last, checkpointEvery))
+	if due <= last {
+		if err := reapply(ctx, store.state, store.blocks, due); err != nil {
 			return err
 		}
-		f.taken, f.takenAt = f.state.Checkpoint(), due
+		store.unsaved, store.unsavedAt = store.state.Checkpoint(), due
 	}
-	return refold(ctx, f.state, f.store, last)
+	return reapply(ctx, store.state, store.blocks, last)
 }
 
-// resume returns the newest state from which the store's blocks can be folded.
-func resume(g *genesis.Genesis, dir string, store *recordstore.Store) (state *rules.State, err error) {
+// loadState returns the newest state to which the stored blocks can be applied: the checkpoint in dir if the blocks
+// cover its look-back, or else the genesis if they start at block 1.
+func loadState(g *genesis.Genesis, dir string, store *recordstore.Store) (state *rules.State, err error) {
 	err = disk.ReadFile(filepath.Join(dir, checkpointFile), func(r *bufio.Reader) error {
 		encoded, err := io.ReadAll(r)
 		if err == nil {
@@ -117,12 +129,13 @@ func resume(g *genesis.Genesis, dir string, store *recordstore.Store) (state *ru
 	case first == 1:
 		return rules.NewState(g), nil
 	default:
-		return nil, errors.Join(fmt.Errorf("%w: no checkpoint fits blocks %d to %d", record.ErrDamaged, first, last), err)
+		return nil, errors.Join(fmt.Errorf("%w: no checkpoint fits blocks %d to %d", record.ErrDamaged, first, last),
+			err)
 	}
 }
 
-// refold judges stored blocks again, up to last, and checks that it comes to the stored digests.
-func refold(ctx context.Context, state *rules.State, store *recordstore.Store, last uint64) error {
+// reapply applies stored blocks to the state, up to block last, and checks that each gives the stored digest.
+func reapply(ctx context.Context, state *rules.State, store *recordstore.Store, last uint64) error {
 	for state.Height < last && ctx.Err() == nil {
 		b, err := store.Block(state.Height + 1)
 		if err != nil {
@@ -132,7 +145,8 @@ func refold(ctx context.Context, state *rules.State, store *recordstore.Store, l
 			return fmt.Errorf("%w: %w", record.ErrDamaged, err)
 		}
 		if stored, _, err := store.BlockVerdicts(b.Number); err != nil || stored.Digest != state.Digest {
-			return errors.Join(fmt.Errorf("%w: block %d is now judged differently than when it was stored", record.ErrDamaged, b.Number), err)
+			const format = "%w: block %d is now judged differently than when it was stored"
+			return errors.Join(fmt.Errorf(format, record.ErrDamaged, b.Number), err)
 		}
 	}
 	return ctx.Err()

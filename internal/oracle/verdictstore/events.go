@@ -18,35 +18,43 @@ import (
 )
 
 const (
-	// maxScanned ends a page whose filter lets little through, after a busy block and a half.
+	// maxScanned is the most events that one page examines, about a busy block and a half. It ends a page whose filter
+	// lets little through.
 	maxScanned = 1 << 16
-	// A block's ruling is one read from the disk, which costs as much as scanning this many statements.
-	rulingCost        = 64
+	// verdictsReadCost is how many scanned statements cost as much as reading one block's verdicts from the disk.
+	verdictsReadCost = 64
+	// statementsPerRead is the most statements that are read from the store at once.
 	statementsPerRead = 1024
-	// About how much JSON each takes. A promise's legs are extra.
+	// verdictBytes, promiseBytes and legBytes estimate the JSON of a verdict, of a promise without its legs, and of a
+	// leg.
 	verdictBytes, promiseBytes, legBytes = 250, 320, 130
 )
 
-// A pager fills one page.
+// A pager fills one page of keelhaul_getEvents.
 type pager struct {
 	api.Events
-	store          *recordstore.Store
-	task           *fairqueue.Task
-	from           *quantity // Next's
-	bytes, scanned int
+	store   *recordstore.Store
+	task    *fairqueue.Task
+	from    *quantity // points to the cursor's position, Next.From
+	bytes   int       // the estimated size of the page so far
+	scanned int       // how many events have been examined, whether or not they passed the filter
 }
 
-func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var topic string
 	var cursor *api.Cursor
 	if err := p.Bind(&topic, &cursor); err != nil {
 		return nil, err
 	}
-	if !f.Ready() {
+	if !store.Ready() {
 		return nil, errCatchingUp
 	}
-	head := f.Head()
-	page := &pager{store: f.store, task: fairqueue.Of(ctx), Events: api.Events{SettlementBlock: quantity(head.Height)}}
+	head := store.Head()
+	page := &pager{
+		store:  store.blocks,
+		task:   fairqueue.Of(ctx),
+		Events: api.Events{SettlementBlock: quantity(head.Height)},
+	}
 	if cursor != nil {
 		page.Next = *cursor
 	}
@@ -60,7 +68,7 @@ func (f *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 		err = refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
 	}
 	saysNothingIsNew := err == nil && len(page.Items) == 0 && !page.More
-	if saysNothingIsNew && f.Stale() {
+	if saysNothingIsNew && store.Stale() {
 		return nil, errStale
 	}
 	return jsonrpc.Encoded(page.Encode()), err
@@ -72,7 +80,8 @@ func (p *pager) fill(last uint64, add func() error) (err error) {
 		p.Next.From = new(quantity(last + 1))
 	}
 	p.from = p.Next.From
-	for *p.from = max(*p.from, 1); err == nil && uint64(*p.from) <= last && !p.full(); {
+	*p.from = max(*p.from, 1)
+	for err == nil && uint64(*p.from) <= last && !p.full() {
 		p.task.Yield()
 		err = add()
 	}
@@ -82,9 +91,10 @@ func (p *pager) fill(last uint64, add func() error) (err error) {
 
 func (p *pager) full() bool { return p.bytes >= jsonrpc.StreamBytes || p.scanned >= maxScanned }
 
-// takes reports whether an event passes the filter, and if so counts the room for it.
-func (p *pager) takes(beneficiary common.Address, bytes int) bool {
-	if p.scanned++; p.Next.Beneficiary != nil && *p.Next.Beneficiary != beneficiary {
+// admit reports whether an event passes the filter, and if so adds its size to the page's.
+func (p *pager) admit(beneficiary common.Address, bytes int) bool {
+	p.scanned++
+	if p.Next.Beneficiary != nil && *p.Next.Beneficiary != beneficiary {
 		return false
 	}
 	p.bytes += bytes
@@ -93,6 +103,7 @@ func (p *pager) takes(beneficiary common.Address, bytes int) bool {
 
 func (p *pager) add(item []byte) { p.Items = append(p.Items, item) }
 
+// addPromises adds the next statements to the page, with their hashes and their settlement block.
 func (p *pager) addPromises() error {
 	body, recordedAt, err := p.store.Statements(promise.Sequence(*p.from), statementsPerRead)
 	if err != nil {
@@ -102,16 +113,22 @@ func (p *pager) addPromises() error {
 	*p.from = quantity(body.First + promise.Sequence(passed))
 	for i := range wanted {
 		item := wanted[i].AppendJSON(make([]byte, 0, 640))
-		p.add(fmt.Appendf(item[:len(item)-1], `,"promiseHash":"%#x","settlementBlock":"%#x"}`, hashes[i][:], recordedAt))
+		// The two further fields replace the object's closing brace.
+		item = item[:len(item)-1]
+		p.add(fmt.Appendf(item, `,"promiseHash":"%#x","settlementBlock":"%#x"}`, hashes[i][:], recordedAt))
 	}
 	return nil
 }
 
-// scan takes as many of body's promises as the page has room for, and says how many it went past.
-// They are hashed together because one by one that was half of a page's cost.
-func (p *pager) scan(body *record.Body, bytesEach, bytesPerLeg int) (wanted []promise.Promise, hashes []common.Hash, passed uint64) {
+// scan returns those promises of body that pass the filter and fit in the page, their hashes, and how many promises it
+// went past. It hashes them together, because hashing them one by one was half of a page's cost.
+func (p *pager) scan(
+	body *record.Body,
+	bytesEach, bytesPerLeg int,
+) (wanted []promise.Promise, hashes []common.Hash, passed uint64) {
 	for statement := range body.Promises {
-		if passed++; p.takes(statement.Beneficiary, bytesEach+bytesPerLeg*len(statement.Legs)) {
+		passed++
+		if p.admit(statement.Beneficiary, bytesEach+bytesPerLeg*len(statement.Legs)) {
 			kept := *statement
 			kept.Legs = slices.Clone(kept.Legs) // the next statement overwrites them
 			wanted = append(wanted, kept)
@@ -123,15 +140,16 @@ func (p *pager) scan(body *record.Body, bytesEach, bytesPerLeg int) (wanted []pr
 	return wanted, promise.HashAll(wanted), passed
 }
 
-// addVerdicts goes through one block: the promise log's honored promises, then the other honored, then the broken.
+// addVerdicts adds the verdicts of one block: first the honored promises of the promise log, then the other honored
+// promises, and then the broken ones. The cursor's Skip counts the block's verdicts that have been passed already.
 func (p *pager) addVerdicts() error {
-	ruling, _, err := p.store.BlockVerdicts(uint64(*p.from))
+	verdicts, _, err := p.store.BlockVerdicts(uint64(*p.from))
 	if err != nil {
 		return err
 	}
-	p.scanned += rulingCost
+	p.scanned += verdictsReadCost
 	var passed uint64
-	for _, span := range ruling.HonoredInLog() {
+	for _, span := range verdicts.HonoredInLog() {
 		for uint64(p.Next.Skip) < passed+span.Count {
 			if p.full() {
 				return nil
@@ -143,12 +161,13 @@ func (p *pager) addVerdicts() error {
 		}
 		passed += span.Count
 	}
-	others := append(ruling.Tracked, ruling.Broken...)
+	others := append(verdicts.Tracked, verdicts.Broken...)
 	for ; uint64(p.Next.Skip)-passed < uint64(len(others)); p.Next.Skip++ {
 		if p.full() {
 			return nil
 		}
-		if v := &others[uint64(p.Next.Skip)-passed]; p.takes(v.Beneficiary, verdictBytes) {
+		v := &others[uint64(p.Next.Skip)-passed]
+		if p.admit(v.Beneficiary, verdictBytes) {
 			p.addVerdict(v)
 		}
 	}
@@ -156,6 +175,8 @@ func (p *pager) addVerdicts() error {
 	return nil
 }
 
+// addHonored adds the verdicts of up to count consecutive honored promises, whose details it reads from their
+// statements.
 func (p *pager) addHonored(first promise.Sequence, count uint64) error {
 	body, _, err := p.store.Statements(first, min(count, statementsPerRead))
 	if err != nil {
@@ -173,8 +194,10 @@ func (p *pager) addVerdict(v *record.PromiseOutcome) {
 	status, missed := "honored", []byte("[]")
 	if v.Missed != 0 {
 		status = "broken"
-		missed, _ = json.Marshal(legsOf(v.Missed)) // cannot fail for numbers
+		missed, _ = json.Marshal(legIndexes(v.Missed)) // cannot fail for numbers
 	}
-	p.add(fmt.Appendf(nil, `{"sequence":"%#x","promiseHash":"%#x","beneficiary":"%#x","status":%q,"paid":%q,"missedLegs":%s,"settlementBlock":"%s"}`,
-		v.Sequence, v.PromiseHash[:], v.Beneficiary[:], status, wei(v.Paid), missed, *p.from))
+	const format = `{"sequence":"%#x","promiseHash":"%#x","beneficiary":"%#x","status":%q,"paid":%q,` +
+		`"missedLegs":%s,"settlementBlock":"%s"}`
+	p.add(fmt.Appendf(nil, format, v.Sequence, v.PromiseHash[:], v.Beneficiary[:], status, wei(v.Paid), missed,
+		*p.from))
 }

@@ -46,10 +46,10 @@ func mustJSON(t *testing.T, value any) json.RawMessage {
 	return text
 }
 
-func followerOf(t *testing.T, g *rulestest.Game, retainMiB int64) *Store {
+func readyStoreOf(t *testing.T, g *rulestest.Game, retainMiB int64) *Store {
 	dir := t.TempDir()
 	fill(t, g, dir, retainMiB, g.Height)
-	f := openFollower(t, g, dir, retainMiB)
+	f := openStore(t, g, dir, retainMiB)
 	t.Cleanup(func() { f.Close() })
 	f.SetReady(true)
 	return f
@@ -79,7 +79,7 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 	g.EndBlock()
 	log(10)
 	g.EndBlocksUntil(20)
-	f := followerOf(t, g, 100)
+	f := readyStoreOf(t, g, 100)
 
 	for _, only := range []*common.Address{nil, &rulestest.Reporter} {
 		var promises, verdicts []string
@@ -89,18 +89,30 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 			}
 			v, err := g.Verdict(p.Sequence, p.Hash(), g.Store)
 			must(t, err)
-			verdicts = append(verdicts, fmt.Sprint(p.Sequence, p.Hash(), v.JudgedAt, map[bool]string{true: "honored", false: "broken"}[v.Missed == 0]))
-			if block := slices.IndexFunc(g.Blocks, func(b *record.Block) bool { return b.Statement(p.Sequence) != nil }); p != hidden {
+			verdicts = append(
+				verdicts,
+				fmt.Sprint(
+					p.Sequence,
+					p.Hash(),
+					v.JudgedAt,
+					map[bool]string{true: "honored", false: "broken"}[v.Missed == 0],
+				),
+			)
+			if p != hidden {
+				holdsIt := func(b *record.Block) bool { return b.Statement(p.Sequence) != nil }
+				block := slices.IndexFunc(g.Blocks, holdsIt)
 				promises = append(promises, fmt.Sprint(p.Sequence, p.Hash(), block+1))
 			}
 		}
 		cursor := api.Cursor{From: new(quantity(0)), Beneficiary: only}
-		if got, pages, err := readEvents(t, f, "promises", cursor); err != nil || pages < 2 || !slices.Equal(got, promises) {
+		if got, pages, err := readEvents(t, f, "promises", cursor); err != nil || pages < 2 ||
+			!slices.Equal(got, promises) {
 			t.Errorf("%d promises on %d pages, want %d: %v", len(got), pages, len(promises), err)
 		}
 		got, pages, err := readEvents(t, f, "verdicts", cursor)
 		slices.Sort(got)
-		if slices.Sort(verdicts); err != nil || pages < 2 || !slices.Equal(got, verdicts) {
+		slices.Sort(verdicts)
+		if err != nil || pages < 2 || !slices.Equal(got, verdicts) {
 			t.Errorf("%d verdicts on %d pages, want %d: %v", len(got), pages, len(verdicts), err)
 		}
 	}
@@ -108,7 +120,13 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 		topic string
 		from  *quantity
 		want  int
-	}{{"promises", new(quantity(2500)), 81}, {"promises", new(quantity(3000)), 10}, {"verdicts", new(quantity(3)), 80}, {"promises", nil, 0}, {"verdicts", nil, 0}} {
+	}{
+		{"promises", new(quantity(2500)), 81},
+		{"promises", new(quantity(3000)), 10},
+		{"verdicts", new(quantity(3)), 80},
+		{"promises", nil, 0},
+		{"verdicts", nil, 0},
+	} {
 		if got, _, err := readEvents(t, f, c.topic, api.Cursor{From: c.from}); err != nil || len(got) != c.want {
 			t.Errorf("%d %s from %v, want %d: %v", len(got), c.topic, c.from, c.want, err)
 		}
@@ -116,9 +134,13 @@ func TestEventsHoldEachPromiseAndVerdictOnce(t *testing.T) {
 }
 
 func TestPrunedEventsAreAnError(t *testing.T) {
-	f := followerOf(t, bulkyGame(t), 1)
+	f := readyStoreOf(t, bulkyGame(t), 1)
 	for _, topic := range []string{"promises", "verdicts"} {
-		if got, _, err := readEvents(t, f, topic, api.Cursor{From: new(quantity(1))}); !errors.Is(err, refusal.Pruned) || len(got) > 0 {
+		if got, _, err := readEvents(t, f, topic, api.Cursor{From: new(quantity(1))}); !errors.Is(
+			err,
+			refusal.Pruned,
+		) ||
+			len(got) > 0 {
 			t.Errorf("%d %s, and the error %v", len(got), topic, err)
 		}
 	}

@@ -18,10 +18,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 )
 
-// shortGame ends with promises open, claimed and in conflict.
-func shortGame(f *testing.F) (g *rulestest.Game, frames []byte) {
+// shortGame returns a game that ends with promises open, claimed and in conflict, and its blocks as chunks.
+func shortGame(f *testing.F) (g *rulestest.Game, chunks []byte) {
 	g = rulestest.NewGame(f, rulestest.SmallGenesis(), f.TempDir())
-	logged, hidden := g.AddStatement(g.Promise(10, 4, g.Leg(rulestest.Ferrow, 2, 0, 1))), g.Promise(5000, 2, g.Leg(rulestest.Ferrow, 2, 0, 2))
+	logged := g.AddStatement(g.Promise(10, 4, g.Leg(rulestest.Ferrow, 2, 0, 1)))
+	hidden := g.Promise(5000, 2, g.Leg(rulestest.Ferrow, 2, 0, 2))
 	g.Seal(rulestest.Ferrow, 1, 0)
 	g.EndBlock(g.ConflictOf(logged, hidden))
 	g.EndBlock(g.OperatorTxOf(record.Withdraw, 5, rulestest.Alice))
@@ -32,7 +33,7 @@ func shortGame(f *testing.F) (g *rulestest.Game, frames []byte) {
 	return g, out.Bytes()
 }
 
-// FuzzCheckpoint also goes on from whatever is accepted, since an oracle takes a checkpoint on a member's word.
+// FuzzCheckpoint also applies blocks to any state that it can restore, since an oracle trusts a member's checkpoint.
 func FuzzCheckpoint(f *testing.F) {
 	g, _ := shortGame(f)
 	f.Add(g.Checkpoint())
@@ -50,22 +51,22 @@ func FuzzCheckpoint(f *testing.F) {
 	})
 }
 
-func FuzzFeed(f *testing.F) {
-	g, frames := shortGame(f)
+func FuzzRecordStream(f *testing.F) {
+	g, chunks := shortGame(f)
 	for _, rebuild := range []uint64{0, 1} {
-		var feed bytes.Buffer
-		must(f, record.WriteChunk(&feed, record.Encode(&StreamHeader{Height: g.Height, Rebuild: rebuild})))
+		var stream bytes.Buffer
+		must(f, record.WriteChunk(&stream, record.Encode(&StreamHeader{Height: g.Height, Rebuild: rebuild})))
 		if rebuild > 0 {
-			must(f, record.WriteChunk(&feed, g.Checkpoint()))
+			must(f, record.WriteChunk(&stream, g.Checkpoint()))
 		}
-		f.Add(append(feed.Bytes(), frames...))
+		f.Add(append(stream.Bytes(), chunks...))
 	}
-	f.Fuzz(func(t *testing.T, feed []byte) {
-		follower := openFollower(t, g, t.TempDir(), 1)
-		defer follower.Close()
-		fuzztest.LimitAllocations(t, feed, func() {
-			_, _ = follower.Pull(t.Context(), func(_ context.Context, _ uint64, read func(*bufio.Reader) error) error {
-				return read(bufio.NewReader(bytes.NewReader(feed)))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		store := openStore(t, g, t.TempDir(), 1)
+		defer store.Close()
+		fuzztest.LimitAllocations(t, stream, func() {
+			_, _ = store.Pull(t.Context(), func(_ context.Context, _ uint64, read func(*bufio.Reader) error) error {
+				return read(bufio.NewReader(bytes.NewReader(stream)))
 			}, time.Minute)
 		})
 	})
@@ -73,8 +74,8 @@ func FuzzFeed(f *testing.F) {
 
 // FuzzArchive gives its file a good checksum, as a forger would.
 func FuzzArchive(f *testing.F) {
-	g, frames := shortGame(f)
-	f.Add(frames)
+	g, chunks := shortGame(f)
+	f.Add(chunks)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		dir := t.TempDir()
 		must(t, disk.WriteFile(filepath.Join(dir, "000000000001-000000000002.blocks"), func(w io.Writer) error {
@@ -82,8 +83,15 @@ func FuzzArchive(f *testing.F) {
 			return err
 		}))
 		fuzztest.LimitAllocations(t, content, func() {
-			state, _, err := Replay{Genesis: g.Config, DataDirs: []string{os.DevNull}, Archive: dir, To: math.MaxUint64}.Run(t.Context())
-			if bytes.Equal(content, frames) && (err != nil || state.Digest != g.Digest) {
+			state, _, err := Replay{
+				Genesis:  g.Config,
+				DataDirs: []string{os.DevNull},
+				Archive:  dir,
+				To:       math.MaxUint64,
+			}.Run(
+				t.Context(),
+			)
+			if bytes.Equal(content, chunks) && (err != nil || state.Digest != g.Digest) {
 				t.Fatalf("the intact archive gives %v", err)
 			}
 		})

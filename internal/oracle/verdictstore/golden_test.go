@@ -39,20 +39,21 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 
 	state, store := rules.NewState(&g), rulestest.NewStore(t, t.TempDir())
 	must(t, goldenRecord.read(func(b *record.Block) error {
-		ruling, err := state.ApplyBlock(b, store)
+		verdicts, err := state.ApplyBlock(b, store)
 		must(t, err)
-		if got := goldenLine(b, ruling); got != want[b.Number-1] {
-			t.Fatalf("the rules or formats have changed, which needs a new record.Version:\n got %s\nwant %s", got, want[b.Number-1])
+		if got := goldenLine(b, verdicts); got != want[b.Number-1] {
+			t.Fatalf("the rules or formats have changed, which needs a new record.Version:\n got %s\nwant %s",
+				got, want[b.Number-1])
 		}
-		return store.Append(b, ruling)
+		return store.Append(b, verdicts)
 	}))
 	if state.Honored == 0 || state.Broken == 0 || state.Ledger.Burned.IsZero() || state.Nonce < 5 {
-		t.Fatalf("the golden record is too tame: %+v, %+v", state.Tally, state.Ledger.Totals)
+		t.Fatalf("the golden record is missing some kinds of event: %+v, %+v", state.Tally, state.Ledger.Totals)
 	}
 }
 
-func goldenLine(b *record.Block, ruling *record.BlockVerdicts) string {
-	return fmt.Sprintf("%d %s", b.Number, ruling.Digest)
+func goldenLine(b *record.Block, verdicts *record.BlockVerdicts) string {
+	return fmt.Sprintf("%d %s", b.Number, verdicts.Digest)
 }
 
 func writeGolden(t *testing.T) {
@@ -71,8 +72,8 @@ func writeGolden(t *testing.T) {
 	must(t, os.WriteFile(goldenDigests, digests, 0o644))
 }
 
-// FuzzFold feeds the fold any body that settlement's encoding admits.
-func FuzzFold(f *testing.F) {
+// FuzzApplyBlock applies any body that the block encoding admits.
+func FuzzApplyBlock(f *testing.F) {
 	must(f, goldenRecord.read(func(b *record.Block) error {
 		if len(b.Actions) > 0 && b.Number < 20 {
 			f.Add(b.Count, b.Statements, b.Actions[0])
@@ -82,7 +83,8 @@ func FuzzFold(f *testing.F) {
 	store := rulestest.NewStore(f, f.TempDir())
 	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
 		state := rules.NewState(rulestest.SmallGenesis())
-		if b, err := record.Seal(1, 1, state.Hash, &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}); err == nil && state.CheckNextBlock(b) == nil {
+		body := &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}
+		if b, err := record.Seal(1, 1, state.Hash, body); err == nil && state.CheckNextBlock(b) == nil {
 			_, err = state.ApplyBlock(b, store)
 			must(t, err)
 		}

@@ -14,58 +14,67 @@ import (
 )
 
 const (
-	feedPath  = "/record/v1"
-	feedBytes = 16 << 20         // a reader holds a busy block in memory, and its address answers for that
-	maxStall  = 30 * time.Second // of a reader, for one block
+	recordPath = "/record/v1"
+	// bytesPerReader is charged to the memory allowance of a reader's address, since a reader keeps a busy block in
+	// memory.
+	bytesPerReader = 16 << 20
+	// writeTimeout is how long a reader may take to receive one block.
+	writeTimeout = 30 * time.Second
 )
 
-// PollWait is how long a request for the next block is held. An empty answer means that a block is overdue.
+// PollWait returns how long a request for the next block is held: one and a half block times. So an empty answer means
+// that a block is overdue.
 func PollWait(g *genesis.Genesis) time.Duration {
 	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
 }
 
-// ServeRecord offers the record to anyone, at GET /record/v1?from=N.
-func (f *Store) ServeRecord(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+feedPath, func(w http.ResponseWriter, r *http.Request) {
+// ServeRecord offers the record stream to anyone, at GET /record/v1?from=N.
+func (store *Store) ServeRecord(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+recordPath, func(w http.ResponseWriter, r *http.Request) {
 		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
 		if err != nil {
 			http.Error(w, "set from to the number of a settlement block, in decimal", http.StatusBadRequest)
 			return
 		}
-		if head := f.Head(); head.Height < from {
+		if head := store.Head(); head.Height < from {
 			fairqueue.Wait(r.Context(), func() {
 				select {
 				case <-head.Superseded:
-				case <-time.After(PollWait(f.genesis)):
+				case <-time.After(PollWait(store.genesis)):
 				case <-r.Context().Done():
 				}
 			})
 		}
-		if !ratelimit.Of(r.Context()).Hold(fairqueue.Of(r.Context()), feedBytes) {
+		if !ratelimit.Of(r.Context()).Hold(fairqueue.Of(r.Context()), bytesPerReader) {
 			http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		if f.WriteStream(impatient{w}, from) != nil {
+		if store.WriteStream(deadlineWriter{w}, from) != nil {
 			panic(http.ErrAbortHandler) // so that the reader sees a broken answer, not a short one
 		}
 	})
 }
 
-// impatient drops a reader who stops reading.
-type impatient struct{ http.ResponseWriter }
+// A deadlineWriter sets a deadline before each write, so that a reader who stops reading is dropped.
+type deadlineWriter struct{ http.ResponseWriter }
 
-func (w impatient) Write(p []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(maxStall)); err != nil {
+func (w deadlineWriter) Write(p []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(p)
 }
 
-// HTTPSource returns the feed of the node at url.
+// HTTPSource returns the Source that reads the record endpoint of the node at url.
 func HTTPSource(url string) Source {
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?from=%d", url, feedPath, from), nil)
+		request, err := http.NewRequestWithContext(
+			ctx,
+			http.MethodGet,
+			fmt.Sprintf("%s%s?from=%d", url, recordPath, from),
+			nil,
+		)
 		if err != nil {
 			return err
 		}

@@ -7,9 +7,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// RunWithNode runs the node while work keeps the follower up to date. When either ends it ends the other, and closes
-// the follower.
-func (f *Store) RunWithNode(ctx context.Context, n *node.Node, actor node.Actor, work func(context.Context) error) error {
+// RunWithNode runs the node's event loop with actor, while work keeps the Store up to date on another goroutine. When
+// either of the two ends, RunWithNode ends the other, and then closes the Store.
+func (store *Store) RunWithNode(
+	ctx context.Context,
+	n *node.Node,
+	actor node.Actor,
+	work func(context.Context) error,
+) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan struct{})
 	go func() {
@@ -19,5 +24,5 @@ func (f *Store) RunWithNode(ctx context.Context, n *node.Node, actor node.Actor,
 	err := n.Run(ctx, actor)
 	stop()
 	<-stopped
-	return errors.Join(err, f.Close())
+	return errors.Join(err, store.Close())
 }

@@ -12,61 +12,71 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Items in a page. Each makes an answer of a few megabytes at most.
+// These limits on the items in a page keep an answer to a few megabytes.
 const (
 	statementsPerPage = 1000
 	hashesPerPage     = 10_000
 	actionsPerPage    = 100
 )
 
-// A page asks for a piece of one of a block's lists.
+// A page is the parameter with which keelhaul_getSettlementBlock asks for a part of one of a block's lists.
 type page struct {
 	List   string   `json:"list"`
 	Rollup quantity `json:"rollup"` // for "hashes": the index in rollupBlocks
 	Offset quantity `json:"offset"`
 }
 
-func (f *Store) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	var asked *page
 	if err := p.Bind(&tag, &asked); err != nil {
 		return nil, err
 	}
-	number, found, err := f.resolve(tag)
+	number, found, err := store.resolve(tag)
 	if !found {
 		return nil, err
 	}
-	b := record.Genesis(f.genesis)
+	b := record.Genesis(store.genesis)
 	if number > 0 {
-		if b, err = f.store.Block(number); err != nil {
+		if b, err = store.blocks.Block(number); err != nil {
 			return nil, err
 		}
 	}
 	result := object{
-		"number": quantity(b.Number), "hash": b.Hash, "parentHash": b.ParentHash, "timeMs": quantity(b.TimeMs),
-		"firstSequence": quantity(b.First), "statementCount": quantity(b.Count), "actionCount": quantity(len(b.Actions)),
-		"rollupBlocks": each(b.Rollups, describeRollup),
+		"number":         quantity(b.Number),
+		"hash":           b.Hash,
+		"parentHash":     b.ParentHash,
+		"timeMs":         quantity(b.TimeMs),
+		"firstSequence":  quantity(b.First),
+		"statementCount": quantity(b.Count),
+		"actionCount":    quantity(len(b.Actions)),
+		"rollupBlocks":   mapSlice(b.Rollups, describeRollup),
 	}
 	if asked != nil {
-		result["items"], result["next"], err = asked.of(b)
+		result["items"], result["next"], err = asked.itemsOf(b)
 	}
 	return result, err
 }
 
-// of returns the page's items, and the offset of the next page or nil.
-func (p *page) of(b *record.Block) (items []any, next *quantity, err error) {
+// itemsOf returns the page's items in block b, and the offset of the next page or nil.
+func (p *page) itemsOf(b *record.Block) (items []any, next *quantity, err error) {
 	var total, size uint64
 	var item func(i uint64) any
 	switch {
 	case p.List == "statements":
-		total, size, item = b.Count, statementsPerPage, func(i uint64) any { return describePromise(b.Statement(b.First + promise.Sequence(i))) }
+		total, size = b.Count, statementsPerPage
+		item = func(i uint64) any { return describePromise(b.Statement(b.First + promise.Sequence(i))) }
 	case p.List == "actions":
-		total, size, item = uint64(len(b.Actions)), actionsPerPage, func(i uint64) any { return describeAction(b.Actions[i]) }
+		total, size = uint64(len(b.Actions)), actionsPerPage
+		item = func(i uint64) any { return describeAction(b.Actions[i]) }
 	case p.List == "hashes" && uint64(p.Rollup) < uint64(len(b.Rollups)):
 		r := &b.Rollups[p.Rollup]
-		total, size, item = uint64(r.Count()), hashesPerPage, func(i uint64) any { return r.At(promise.Position(i)) }
+		total, size = uint64(r.Count()), hashesPerPage
+		item = func(i uint64) any { return r.At(promise.Position(i)) }
 	default:
-		return nil, nil, refusal.Malformed.Because(`set list to "statements", "actions", or "hashes" with an index of rollupBlocks in rollup`)
+		return nil, nil, refusal.Malformed.Because(
+			`set list to "statements", "actions", or "hashes" with an index of rollupBlocks in rollup`,
+		)
 	}
 	start := min(uint64(p.Offset), total)
 	end := min(start+size, total)
@@ -84,12 +94,14 @@ func describeRollup(r *record.Rollup) object {
 	h := &r.Header
 	return object{
 		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(), "parentHash": h.ParentHash,
-		"txRoot": h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed), "positions": quantity(r.Count()),
+		"txRoot": h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed),
+		"positions": quantity(r.Count()),
 	}
 }
 
 func describePromise(p *promise.Promise) json.RawMessage { return p.AppendJSON(nil) }
 
+// describeAction returns an action's bytes and, if they are well formed, its fields.
 func describeAction(encoded []byte) object {
 	described := object{"bytes": hexutil.Bytes(encoded)}
 	switch a, err := record.DecodeAction(encoded); {
@@ -97,10 +109,19 @@ func describeAction(encoded []byte) object {
 	case a.Claim != nil:
 		described["claim"] = a.Claim
 	case a.Conflict != nil:
-		described["conflict"] = object{"receipts": []promise.Receipt{a.Conflict.A, a.Conflict.B}, "reporter": a.Conflict.Reporter}
+		described["conflict"] = object{
+			"receipts": []promise.Receipt{a.Conflict.A, a.Conflict.B},
+			"reporter": a.Conflict.Reporter,
+		}
 	default:
-		m := a.OperatorTx
-		described["move"] = object{"kind": quantity(m.Kind), "nonce": quantity(m.Nonce), "amount": wei(m.Amount), "signer": m.Signer, "signature": hexutil.Bytes(m.Signature[:])}
+		tx := a.OperatorTx
+		described["move"] = object{
+			"kind":      quantity(tx.Kind),
+			"nonce":     quantity(tx.Nonce),
+			"amount":    wei(tx.Amount),
+			"signer":    tx.Signer,
+			"signature": hexutil.Bytes(tx.Signature[:]),
+		}
 	}
 	return described
 }

@@ -17,17 +17,19 @@ func TestPagesHoldEachStatementAsAReceiptDoes(t *testing.T) {
 	var want, got []promise.Promise
 	for i := range body.Count {
 		p := promise.Promise{
-			Sequence: body.First + promise.Sequence(i), RequestID: common.Hash{1}, Beneficiary: common.Address{2}, Deadline: 3,
+			Sequence:  body.First + promise.Sequence(i),
+			RequestID: common.Hash{1}, Beneficiary: common.Address{2}, Deadline: 3,
 			Legs: []promise.Leg{{ChainID: 4, BlockNumber: 5, Position: promise.Position(i), TxHash: common.Hash{6}}},
 		}
 		p.Penalty.SetUint64(i).Lsh(&p.Penalty, 60)
-		want, body.Statements = append(want, p), wire.AppendStatement(body.Statements, &p)
+		want = append(want, p)
+		body.Statements = wire.AppendStatement(body.Statements, &p)
 	}
 	b, err := record.Seal(1, 1, common.Hash{}, &body)
 	must(t, err)
 	for offset := new(quantity); offset != nil; {
 		var items []any
-		items, offset, err = (&page{List: "statements", Offset: *offset}).of(b)
+		items, offset, err = (&page{List: "statements", Offset: *offset}).itemsOf(b)
 		must(t, err)
 		for _, item := range items {
 			var p promise.Promise

@@ -14,16 +14,20 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// A Replay says where a record is to be judged afresh from. It changes none of it.
+// A Replay judges a stored record afresh, and changes nothing in it.
 type Replay struct {
-	Genesis  *genesis.Genesis
-	DataDirs []string // of settlement members, who show an oracle no block that is not in theirs
-	Archive  string   // optional
-	To       uint64   // the block to stop at, if the record reaches it
+	Genesis *genesis.Genesis
+	// DataDirs are data directories of settlement members. A member stores a block before it sends that block to an
+	// oracle, so the longest of the members' records has every block that an oracle has seen.
+	DataDirs []string
+	// Archive is the directory of an archive to start from, or empty.
+	Archive string
+	// To is the block to stop at, if the record reaches it.
+	To uint64
 }
 
-// Run returns the state at the end, and the block that it started from: 0 unless that history is pruned and there
-// is no archive.
+// Run returns the state at the end, and the block that the replay started from. That block is 0, unless the record is
+// pruned and there is no archive.
 func (r Replay) Run(ctx context.Context) (state *rules.State, from uint64, err error) {
 	store, dir, err := openLongest(r.DataDirs)
 	if r.Archive != "" && errors.Is(err, errNoRecord) {
@@ -41,23 +45,24 @@ func (r Replay) Run(ctx context.Context) (state *rules.State, from uint64, err e
 	state = rules.NewState(r.Genesis)
 	first, last := store.Range()
 	if first > 1 {
-		if state, err = resume(r.Genesis, dir, store); err != nil {
+		if state, err = loadState(r.Genesis, dir, store); err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", dir, err)
 		}
 	}
-	if from = state.Height; from > r.To {
+	from = state.Height
+	if from > r.To {
 		return nil, 0, fmt.Errorf("the history before block %d is pruned; replay it from an archive", from)
 	}
-	if err := refold(ctx, state, store, min(last, r.To)); err != nil {
+	if err := reapply(ctx, state, store, min(last, r.To)); err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", dir, err)
 	}
 	return state, from, nil
 }
 
-var errEnough = errors.New("the last block has been reached")
+var errReachedTarget = errors.New("the last block has been reached")
 
-// fromArchive folds the archive, and then what rest adds to it, if there is a rest. The fold needs a horizon of
-// blocks to look back on, which it keeps in a temporary store.
+// fromArchive applies the archive's blocks, and then the later blocks of rest, unless rest is nil. The rules need the
+// blocks of the look-back, which fromArchive keeps in a temporary store.
 func (r Replay) fromArchive(ctx context.Context, rest *recordstore.Store) (*rules.State, error) {
 	files, err := listArchive(r.Archive)
 	if err != nil {
@@ -68,43 +73,46 @@ func (r Replay) fromArchive(ctx context.Context, rest *recordstore.Store) (*rule
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	window, err := recordstore.Open(dir, disk.Options{})
+	recent, err := recordstore.Open(dir, disk.Options{})
 	if err != nil {
 		return nil, err
 	}
-	defer window.Close()
+	defer recent.Close()
 
 	state := rules.NewState(r.Genesis)
-	fold := func(b *record.Block) error {
+	apply := func(b *record.Block) error {
 		if state.Height == r.To {
-			return errEnough
+			return errReachedTarget
 		}
-		ruling, err := state.ApplyBlock(b, window)
+		verdicts, err := state.ApplyBlock(b, recent)
 		if err != nil {
 			return err
 		}
-		return errors.Join(window.Append(b, ruling), window.Prune(state.OldestNeeded(), 0, 0), ctx.Err())
+		return errors.Join(recent.Append(b, verdicts), recent.Prune(state.OldestNeeded(), 0, 0), ctx.Err())
 	}
 	for i := 0; err == nil && i < len(files) && state.Height < r.To; i++ {
 		if files[i].First != state.Height+1 {
-			return nil, fmt.Errorf("%s starts with block %d, but block %d is next; restore the missing file", files[i].Path, files[i].First, state.Height+1)
+			return nil, fmt.Errorf("%s starts with block %d, but block %d is next; restore the missing file",
+				files[i].Path, files[i].First, state.Height+1)
 		}
-		err = files[i].read(fold)
+		err = files[i].read(apply)
 	}
 	if err == nil && rest != nil {
-		err = foldRest(state, rest, r.To, fold)
+		err = applyRest(state, rest, r.To, apply)
 	}
-	if errors.Is(err, errEnough) {
+	if errors.Is(err, errReachedTarget) {
 		err = nil
 	}
 	return state, err
 }
 
-func foldRest(state *rules.State, rest *recordstore.Store, to uint64, fold func(*record.Block) error) error {
-	for _, last := rest.Range(); state.Height < min(last, to); {
+// applyRest calls apply with the blocks of rest that follow the state, up to block to.
+func applyRest(state *rules.State, rest *recordstore.Store, to uint64, apply func(*record.Block) error) error {
+	_, last := rest.Range()
+	for state.Height < min(last, to) {
 		b, err := rest.Block(state.Height + 1)
 		if err == nil {
-			err = fold(b)
+			err = apply(b)
 		}
 		if err != nil {
 			return fmt.Errorf("go on from the archive, which ends with block %d: %w", state.Height, err)
@@ -115,7 +123,8 @@ func foldRest(state *rules.State, rest *recordstore.Store, to uint64, fold func(
 
 var errNoRecord = errors.New("found no settlement record")
 
-// openLongest opens, to read only, the store that reaches furthest, and of those the one that starts earliest.
+// openLongest opens, read-only, the store that reaches furthest. Of equally long stores it takes the one that starts
+// earliest.
 func openLongest(dataDirs []string) (best *recordstore.Store, bestDir string, err error) {
 	var bestFirst, bestLast uint64
 	problems := []error{errNoRecord}
@@ -125,8 +134,11 @@ func openLongest(dataDirs []string) (best *recordstore.Store, bestDir string, er
 			problems = append(problems, err)
 			continue
 		}
-		if first, last := store.Range(); best == nil || last > bestLast || last == bestLast && first < bestFirst {
-			store, best, bestDir, bestFirst, bestLast = best, store, dir, first, last
+		first, last := store.Range()
+		startsEarlier := last == bestLast && first < bestFirst
+		if best == nil || last > bestLast || startsEarlier {
+			store, best = best, store // The previous best store is closed below.
+			bestDir, bestFirst, bestLast = dir, first, last
 		}
 		if store != nil {
 			store.Close()

@@ -20,32 +20,33 @@ type (
 	object   = map[string]any
 )
 
-// Methods returns the JSON-RPC methods that read the record and its fold.
-func (f *Store) Methods() jsonrpc.Methods {
+// Methods returns the JSON-RPC methods of "Reading the record" in docs/record.md.
+func (store *Store) Methods() jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"keelhaul_getVerdict":         f.getVerdict,
-		"keelhaul_getVerdicts":        f.getVerdicts,
-		"keelhaul_getEvents":          f.getEvents,
-		"keelhaul_getBalance":         f.getBalance,
-		"keelhaul_collateral":         f.collateral,
-		"keelhaul_getSigners":         f.getSigners,
-		"keelhaul_getSettlementBlock": f.getSettlementBlock,
+		"keelhaul_getVerdict":         store.getVerdict,
+		"keelhaul_getVerdicts":        store.getVerdicts,
+		"keelhaul_getEvents":          store.getEvents,
+		"keelhaul_getBalance":         store.getBalance,
+		"keelhaul_collateral":         store.collateral,
+		"keelhaul_getSigners":         store.getSigners,
+		"keelhaul_getSettlementBlock": store.getSettlementBlock,
 	}
 }
 
-func (f *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
+// getVerdict answers keelhaul_getVerdict. A stale oracle gives only a verdict that is judged and fully paid.
+func (store *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	var sequence quantity
 	var hash common.Hash
 	if err := p.Bind(&sequence, &hash); err != nil {
 		return nil, err
 	}
-	return f.answer(func(s *rules.State) (any, error) {
-		v, err := s.Verdict(promise.Sequence(sequence), hash, f.store)
-		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legsOf(0), "settlementBlock": nil}
+	return store.answer(func(s *rules.State) (any, error) {
+		v, err := s.Verdict(promise.Sequence(sequence), hash, store.blocks)
+		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legIndexes(0), "settlementBlock": nil}
 		judged := v != nil && v.JudgedAt != 0
 		owed := s.Ledger.Owed(hash)
 		mayChange := !judged || !owed.IsZero()
-		if err == nil && mayChange && f.Stale() {
+		if err == nil && mayChange && store.Stale() {
 			return nil, errStale
 		}
 		switch {
@@ -56,67 +57,83 @@ func (f *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
 			result["status"], result["settlementBlock"] = "honored", quantity(v.JudgedAt)
 		default:
 			result["status"], result["settlementBlock"] = "broken", quantity(v.JudgedAt)
-			result["paid"], result["missedLegs"] = wei(*v.Penalty.Sub(&v.Penalty, &owed)), legsOf(v.Missed)
+			result["paid"] = wei(*v.Penalty.Sub(&v.Penalty, &owed))
+			result["missedLegs"] = legIndexes(v.Missed)
 		}
 		return result, err
 	})
 }
 
-func (f *Store) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	if err := p.Bind(&tag); err != nil {
 		return nil, err
 	}
-	if tag.latest && f.Stale() {
+	if tag.latest && store.Stale() {
 		return nil, errStale
 	}
-	number, found, err := f.resolve(tag)
+	number, found, err := store.resolve(tag)
 	if !found {
 		return nil, err
 	}
-	ruling, timeMs := &record.BlockVerdicts{Digest: f.genesis.Hash()}, uint64(f.genesis.TimeMs)
+	verdicts, timeMs := &record.BlockVerdicts{Digest: store.genesis.Hash()}, uint64(store.genesis.TimeMs)
 	if number > 0 {
-		if ruling, timeMs, err = f.store.BlockVerdicts(number); err != nil {
+		if verdicts, timeMs, err = store.blocks.BlockVerdicts(number); err != nil {
 			return nil, err
 		}
 	}
 	return object{
-		"settlementBlock": quantity(number), "digest": ruling.Digest, "timeMs": quantity(timeMs),
-		"honored": each(ruling.Honored, func(s *record.Span) [2]quantity { return [2]quantity{quantity(s.First), quantity(s.Count)} }),
-		"broken": each(ruling.Broken, func(b *record.PromiseOutcome) object {
-			return object{"sequence": quantity(b.Sequence), "promiseHash": b.PromiseHash, "beneficiary": b.Beneficiary, "paid": wei(b.Paid), "missedLegs": legsOf(b.Missed)}
+		"settlementBlock": quantity(number), "digest": verdicts.Digest, "timeMs": quantity(timeMs),
+		"honored": mapSlice(verdicts.Honored, func(s *record.Span) [2]quantity {
+			return [2]quantity{quantity(s.First), quantity(s.Count)}
+		}),
+		"broken": mapSlice(verdicts.Broken, func(b *record.PromiseOutcome) object {
+			return object{
+				"sequence":    quantity(b.Sequence),
+				"promiseHash": b.PromiseHash,
+				"beneficiary": b.Beneficiary,
+				"paid":        wei(b.Paid),
+				"missedLegs":  legIndexes(b.Missed),
+			}
 		}),
 	}, nil
 }
 
-func (f *Store) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
 	var account common.Address
 	if err := p.Bind(&account); err != nil {
 		return nil, err
 	}
-	return f.answerIfFresh(func(s *rules.State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
+	return store.answerIfFresh(func(s *rules.State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
 }
 
-func (f *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	return f.answerIfFresh(func(s *rules.State) (any, error) {
+	return store.answerIfFresh(func(s *rules.State) (any, error) {
 		l := s.Ledger
 		return object{
-			"escrow": wei(l.Escrow), "reserved": wei(l.Reserved), "bond": wei(l.Bond), "burned": wei(l.Burned), "debt": wei(l.Debt),
-			"unbacked": wei(l.Unbacked), "withdrawing": wei(l.Announced), "operatorNonce": quantity(s.Nonce), "settlementBlock": quantity(s.Height),
+			"escrow":          wei(l.Escrow),
+			"reserved":        wei(l.Reserved),
+			"bond":            wei(l.Bond),
+			"burned":          wei(l.Burned),
+			"debt":            wei(l.Debt),
+			"unbacked":        wei(l.Unbacked),
+			"withdrawing":     wei(l.Announced),
+			"operatorNonce":   quantity(s.Nonce),
+			"settlementBlock": quantity(s.Height),
 		}, nil
 	})
 }
 
-// getSigners answers even in a stale oracle, as getSettlementBlock does for "latest". A gateway reads the two together
-// and judges the list's age by the block's time, so that clients can still connect while settlement is down.
-func (f *Store) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
+// getSigners answers even in a stale oracle, as getSettlementBlock does for "latest". A gateway reads the two together,
+// and takes the list's age from the block's time, so that clients can still connect while settlement is down.
+func (store *Store) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	return f.answer(func(s *rules.State) (any, error) { return s.SignerAddresses(), nil })
+	return store.answer(func(s *rules.State) (any, error) { return s.SignerAddresses(), nil })
 }
 
 // A blockTag is a settlement block's number, or "latest".
@@ -126,23 +143,24 @@ type blockTag struct {
 }
 
 func (t *blockTag) UnmarshalJSON(text []byte) error {
-	if t.latest = string(text) == `"latest"`; t.latest {
+	t.latest = string(text) == `"latest"`
+	if t.latest {
 		return nil
 	}
 	return json.Unmarshal(text, &t.number)
 }
 
-// resolve returns the number of a block, and whether it has been cut.
-func (f *Store) resolve(tag blockTag) (number uint64, found bool, err error) {
-	if !f.Ready() {
+// resolve returns the number of the block that a tag names, and whether that block exists yet.
+func (store *Store) resolve(tag blockTag) (number uint64, found bool, err error) {
+	if !store.Ready() {
 		return 0, false, errCatchingUp
 	}
-	height := f.Head().Height
+	height := store.Head().Height
 	if tag.latest {
 		return height, true, nil
 	}
 	found = uint64(tag.number) <= height
-	if !found && f.Stale() {
+	if !found && store.Stale() {
 		return 0, false, errStale
 	}
 	return uint64(tag.number), found, nil
@@ -150,12 +168,16 @@ func (f *Store) resolve(tag blockTag) (number uint64, found bool, err error) {
 
 var (
 	errCatchingUp = refusal.Unavailable.Because("this node is catching up with settlement")
-	errStale      = refusal.Unavailable.Because("this oracle gets no new blocks from settlement, so its answer could be out of date")
+	errStale      = refusal.Unavailable.Because(
+		"this oracle gets no new blocks from settlement, so its answer could be out of date",
+	)
 )
 
+// wei returns an amount as a JSON-RPC quantity.
 func wei(n uint256.Int) string { return n.Hex() }
 
-func legsOf(mask uint16) []quantity {
+// legIndexes returns the indexes of the bits that are set in a mask of missed legs.
+func legIndexes(mask uint16) []quantity {
 	legs := []quantity{}
 	for i := range quantity(promise.MaxLegs) {
 		if mask&(1<<i) != 0 {
@@ -165,8 +187,8 @@ func legsOf(mask uint16) []quantity {
 	return legs
 }
 
-// each converts a list, and gives an empty one as [] in JSON.
-func each[From, To any](list []From, convert func(*From) To) []To {
+// mapSlice converts each item of a list. The result is never nil, so that an empty list appears as [] in JSON.
+func mapSlice[From, To any](list []From, convert func(*From) To) []To {
 	converted := make([]To, len(list))
 	for i := range list {
 		converted[i] = convert(&list[i])

@@ -7,9 +7,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// Status returns what the follower adds to /status.
-func (f *Store) Status() map[string]any {
-	head, ether := f.Head(), genesis.InEther
+// Status returns what the Store adds to /status.
+func (store *Store) Status() map[string]any {
+	head, ether := store.Head(), genesis.InEther
 	c := &head.Collateral
 	return map[string]any{
 		"settlementBlock": head.Height, "digest": head.Digest, "recorded": head.Recorded,
@@ -21,21 +21,29 @@ func (f *Store) Status() map[string]any {
 	}
 }
 
-// RegisterMetrics registers the follower's metrics.
-func (f *Store) RegisterMetrics(metrics promauto.Factory) {
+// RegisterMetrics registers the Store's metrics.
+func (store *Store) RegisterMetrics(metrics promauto.Factory) {
 	gauge := func(name, help string, value func(*Head) float64) {
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_" + name, Help: help}, func() float64 { return value(f.Head()) })
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_" + name, Help: help},
+			func() float64 { return value(store.Head()) })
 	}
 	ether := genesis.InEther
-	gauge("settlement_block", "The last settlement block that was judged.", func(h *Head) float64 { return float64(h.Height) })
-	gauge("recorded_sequence", "The last promise of the log that is in the record.", func(h *Head) float64 { return float64(h.Recorded) })
-	gauge("promises_pending", "Recorded promises that await a verdict.", func(h *Head) float64 { return float64(h.Pending) })
-	gauge("promises_honored", "Promises honored since the genesis.", func(h *Head) float64 { return float64(h.Honored) })
+	gauge("settlement_block",
+		"The last settlement block that was judged.", func(h *Head) float64 { return float64(h.Height) })
+	gauge("recorded_sequence",
+		"The last promise of the log that is in the record.", func(h *Head) float64 { return float64(h.Recorded) })
+	gauge("promises_pending",
+		"Recorded promises that await a verdict.", func(h *Head) float64 { return float64(h.Pending) })
+	gauge("promises_honored",
+		"Promises honored since the genesis.", func(h *Head) float64 { return float64(h.Honored) })
 	gauge("promises_broken", "Promises broken since the genesis.", func(h *Head) float64 { return float64(h.Broken) })
-	gauge("escrow_ether", "The escrow, with its reserved part.", func(h *Head) float64 { return ether(h.Collateral.Escrow) })
-	gauge("reserved_ether", "The escrow that backs recorded promises.", func(h *Head) float64 { return ether(h.Collateral.Reserved) })
+	gauge("escrow_ether",
+		"The escrow, with its reserved part.", func(h *Head) float64 { return ether(h.Collateral.Escrow) })
+	gauge("reserved_ether",
+		"The escrow that backs recorded promises.", func(h *Head) float64 { return ether(h.Collateral.Reserved) })
 	gauge("bond_ether", "The bond.", func(h *Head) float64 { return ether(h.Collateral.Bond) })
-	gauge("burned_ether", "What has been slashed from the bond and burned.", func(h *Head) float64 { return ether(h.Collateral.Burned) })
+	gauge("burned_ether",
+		"What has been slashed from the bond and burned.", func(h *Head) float64 { return ether(h.Collateral.Burned) })
 	gauge("paid_ether", "Penalties paid at verdicts since the genesis.", func(h *Head) float64 { return ether(h.Paid) })
 	gauge("debt_ether", "Penalties that could not be paid.", func(h *Head) float64 { return ether(h.Collateral.Debt) })
 }

@@ -1,5 +1,17 @@
-// Package verdictstore keeps the settlement record and its verdicts up to date on a disk, answers questions about
-// them, and passes them on to other nodes. It is a library that oracles and settlement members share.
+// Package verdictstore keeps the settlement record and its verdicts up to date on a disk, answers questions about them,
+// and passes them on to other nodes. It is a library that oracles and settlement members share.
+//
+// The files are:
+//   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
+//   - stream.go and http.go: the record stream, through which one Store catches up with another.
+//   - rpc.go, pages.go, events.go and status.go: the methods of "Reading the record" in docs/record.md, and the
+//     metrics.
+//   - archive.go and replay.go: the offline commands of "Pruning and archives" in docs/record.md.
+//
+// Invariants:
+//   - The stored blocks reach back a whole look-back from the saved checkpoint, or to block 1.
+//   - A query sees the state and the stored blocks at the same height.
+//   - A Store that has not caught up answers no query, and a stale one withholds answers that can still change.
 package verdictstore
 
 import (
@@ -27,7 +39,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A follower's part of a data directory.
+// A Store keeps its blocks and its checkpoint under these names in a node's data directory.
 const (
 	recordDir      = "record"
 	checkpointFile = "fold.checkpoint"
@@ -36,187 +48,207 @@ const (
 // MaxLag is how many blocks a node may be behind and still answer.
 const MaxLag = 8
 
-// ErrDisk is wrapped by every error after which a Follower cannot go on. A restart recovers or rebuilds it.
+// ErrDisk is wrapped by every error after which a Store cannot go on. A restart recovers or rebuilds the Store.
 var ErrDisk = errors.New("the record cannot be kept on this disk")
 
-// A Store is a store with the fold of its blocks. Oracles and settlement members each have one.
-// One goroutine calls Add and Pull; any may call the rest.
-//
-// Its store always reaches a horizon back from its checkpoint, or to block 1.
+// A Store holds the record's blocks, and the rules.State that follows from them. Each oracle and each settlement member
+// has one. Only one goroutine may call Add and Pull, and any goroutine may call the other methods.
 type Store struct {
 	genesis *genesis.Genesis
 	tuning  config.Tuning
 	dir     string
-	store   *recordstore.Store
+	blocks  *recordstore.Store
 
-	mu    sync.RWMutex // held from a block's fold until it is stored
-	state *rules.State // nil while it is rebuilt or spoilt
+	// mu guards state. It is held from the moment a block is applied until that block is stored.
+	mu sync.RWMutex
+	// state is nil during a rebuild, and after a failure has left it half changed.
+	state *rules.State
 
 	head  atomic.Pointer[Head]
 	ready atomic.Bool
 	// staleAt is when an oracle stops trusting that its head is the record's end. It is nil in a settlement member.
 	staleAt atomic.Pointer[time.Time]
 
-	taken            []byte // the next checkpoint to be written
-	takenAt, savedAt uint64
-	saving           chan error // gets the result of the save that tidy started; nil if there is none
-	turn             uint64     // the block of the first checkpoint, so that followers do not all write theirs at once
+	// The remaining fields belong to the goroutine that calls Add and Pull.
+
+	unsaved   []byte     // the checkpoint that was taken last, and is the next to be written
+	unsavedAt uint64     // the height of unsaved
+	savedAt   uint64     // the height of the checkpoint that is on the disk, or is being written
+	saving    chan error // gets the result of the save that checkpointIfDue started; nil if there is none
+	// firstCheckpointAt is the height of the first checkpoint. It differs from node to node, so that the nodes do not
+	// all write their checkpoints at once.
+	firstCheckpointAt uint64
 }
 
-// A Head describes the follower after one block. It never changes, and reading it waits for nothing.
+// A Head describes a Store after one block. A Head never changes, and reading it takes no lock.
 type Head struct {
 	*protocol.SettlementStatus
 	Hash, Digest common.Hash
 	rules.Tally
 	Collateral ledger.Totals
-	Superseded chan struct{} // closed when there is another Head
+	Superseded chan struct{} // closed when the Store has a newer Head
 }
 
-// Open opens a node's follower in dir. If what it finds there does not add up, it starts again from nothing.
+// Open opens the Store of the named node in dir. If the blocks or the checkpoint there are damaged, the Store starts
+// again from the genesis.
 func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Store, error) {
-	store, err := recordstore.Open(filepath.Join(dir, recordDir), disk.Options{
+	blocks, err := recordstore.Open(filepath.Join(dir, recordDir), disk.Options{
+		// Pruning deletes whole files, so a file holds at most a sixteenth of what is retained.
 		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
-		Spread:       time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
+		// The writeback of a block is paced to end a little before the next block comes.
+		Spread: time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)
 	}
-	f := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, store: store}
-	followers := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
-	if i := slices.Index(followers, name); i >= 0 {
-		f.turn = uint64(i * checkpointEvery / len(followers))
+	store := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, blocks: blocks}
+	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
+	if i := slices.Index(names, name); i >= 0 {
+		store.firstCheckpointAt = uint64(i * checkpointEvery / len(names))
 	}
-	if err = f.recover(ctx); errors.Is(err, record.ErrDamaged) {
+	if err = store.recover(ctx); errors.Is(err, record.ErrDamaged) {
 		log.Warn("rebuilding the record", "reason", err)
-		f.state, err = rules.NewState(f.genesis), f.reset(1)
+		store.state = rules.NewState(store.genesis)
+		err = store.reset(1)
 	}
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, blocks.Close())
 	}
-	f.publish()
-	return f, nil
+	store.publishHead()
+	return store, nil
 }
 
 // Close syncs and releases the store.
-func (f *Store) Close() error { return errors.Join(f.awaitSave(), f.store.Sync(), f.store.Close()) }
+func (store *Store) Close() error {
+	return errors.Join(store.awaitSave(), store.blocks.Sync(), store.blocks.Close())
+}
 
 // Sync makes every block up to the current Head durable.
-func (f *Store) Sync() error { return f.store.Sync() }
+func (store *Store) Sync() error { return store.blocks.Sync() }
 
 // Head returns the newest Head.
-func (f *Store) Head() *Head { return f.head.Load() }
+func (store *Store) Head() *Head { return store.head.Load() }
 
-// Ready reports whether the follower answers questions.
-func (f *Store) Ready() bool { return f.ready.Load() }
+// Ready reports whether the Store has caught up, and so answers queries.
+func (store *Store) Ready() bool { return store.ready.Load() }
 
-// SetReady is for the follower's owner, who knows how long the record is.
-func (f *Store) SetReady(ready bool) { f.ready.Store(ready) }
+// SetReady sets what Ready reports. The Store's owner calls it, because only the owner knows how long the record is.
+func (store *Store) SetReady(ready bool) { store.ready.Store(ready) }
 
-// Stale reports whether an oracle has had no news for so long that the record may have gone on without it. It
-// cannot tell whether it is cut off or settlement has stopped. So it still gives the answers that can never change,
-// and refuses the others with errStale, which sends a gateway on to the next oracle.
-func (f *Store) Stale() bool {
-	staleAt := f.staleAt.Load()
+// Stale reports whether an oracle has had no new block for so long that the record may have gone on without it. The
+// oracle cannot tell whether it is cut off or settlement has stopped. So it still gives the answers that can never
+// change, and refuses the others with errStale, which sends a gateway on to the next oracle.
+func (store *Store) Stale() bool {
+	staleAt := store.staleAt.Load()
 	return staleAt != nil && time.Now().After(*staleAt)
 }
 
-// ConfirmHead notes that the head was near the record's end at the given time. That holds for MaxLag more blocks.
-func (f *Store) ConfirmHead(at time.Time) {
-	staleAt := at.Add(MaxLag * time.Duration(f.genesis.SettlementBlockMs) * time.Millisecond)
-	f.staleAt.Store(&staleAt)
+// ConfirmHead notes that the head was near the record's end at the given time. The Store is then not stale for the time
+// of MaxLag more blocks.
+func (store *Store) ConfirmHead(at time.Time) {
+	staleAt := at.Add(MaxLag * time.Duration(store.genesis.SettlementBlockMs) * time.Millisecond)
+	store.staleAt.Store(&staleAt)
 }
 
-func (f *Store) publish() {
-	s := f.state
+// publishHead replaces the Head with one of the current state, and wakes the goroutines that wait for a new Head.
+func (store *Store) publishHead() {
+	s := store.state
 	head := &Head{s.SettlementStatus(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{})}
-	if old := f.head.Swap(head); old != nil {
+	if old := store.head.Swap(head); old != nil {
 		close(old.Superseded)
 	}
 }
 
-// Add folds and stores the next block, as recordstore.Store.Append does.
-func (f *Store) Add(b *record.Block, copies ...recordstore.Copy) error {
-	if err := f.state.CheckNextBlock(b); err != nil {
+// Add applies the next block to the state, and stores it with its verdicts. The copies are those of
+// recordstore.Store.Append. An error that does not wrap ErrDisk means that b is not the next block.
+func (store *Store) Add(b *record.Block, copies ...recordstore.Copy) error {
+	if err := store.state.CheckNextBlock(b); err != nil {
 		return err
 	}
-	err := f.fold(b, copies)
+	err := store.applyAndAppend(b, copies)
 	if err == nil {
-		f.publish()
-		err = f.tidy()
+		store.publishHead()
+		err = store.checkpointIfDue()
 	}
-	return onDisk(err)
+	return asDiskError(err)
 }
 
-func onDisk(err error) error {
+// asDiskError wraps ErrDisk around an error, unless the error is nil.
+func asDiskError(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil
 }
 
-func (f *Store) fold(b *record.Block, copies []recordstore.Copy) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	ruling, err := f.state.ApplyBlock(b, f.store)
+// applyAndAppend advances the state and the stored blocks under one lock, so that no query sees them differ.
+func (store *Store) applyAndAppend(b *record.Block, copies []recordstore.Copy) error {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	verdicts, err := store.state.ApplyBlock(b, store.blocks)
 	if err == nil {
-		err = f.store.Append(b, ruling, copies...)
+		err = store.blocks.Append(b, verdicts, copies...)
 	}
 	if err != nil {
-		f.state = nil
+		store.state = nil
 	}
 	return err
 }
 
-// inspect runs look on the state, which matches the store meanwhile.
-func (f *Store) inspect(look func(*rules.State) error) error {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if f.state == nil {
+// withState calls read with the state, and keeps the state at the height of the stored blocks until read returns.
+func (store *Store) withState(read func(*rules.State) error) error {
+	store.mu.RLock()
+	defer store.mu.RUnlock()
+	if store.state == nil {
 		return refusal.Unavailable.Because("this node is rebuilding its record")
 	}
-	return look(f.state)
+	return read(store.state)
 }
 
-// answer is inspect for a question from outside, which only a node that has caught up may answer.
-func (f *Store) answer(look func(*rules.State) (any, error)) (result any, err error) {
-	if !f.Ready() {
+// answer is withState for a query from outside, which only a node that has caught up may answer.
+func (store *Store) answer(read func(*rules.State) (any, error)) (result any, err error) {
+	if !store.Ready() {
 		return nil, errCatchingUp
 	}
-	err = f.inspect(func(s *rules.State) (err error) {
-		result, err = look(s)
+	err = store.withState(func(s *rules.State) (err error) {
+		result, err = read(s)
 		return err
 	})
 	return result, err
 }
 
 // answerIfFresh is answer for a question whose answer a later block may change.
-func (f *Store) answerIfFresh(look func(*rules.State) (any, error)) (any, error) {
-	if f.Stale() {
+func (store *Store) answerIfFresh(read func(*rules.State) (any, error)) (any, error) {
+	if store.Stale() {
 		return nil, errStale
 	}
-	return f.answer(look)
+	return store.answer(read)
 }
 
-// Check is State.Check on the newest state.
-func (f *Store) Check(a *record.Action) (done bool, err error) {
-	_, err = f.answer(func(s *rules.State) (_ any, err error) {
-		done, err = s.Check(a, f.store)
+// Check calls rules.State.Check on the newest state.
+func (store *Store) Check(a *record.Action) (done bool, err error) {
+	_, err = store.answer(func(s *rules.State) (_ any, err error) {
+		done, err = s.Check(a, store.blocks)
 		return nil, err
 	})
 	return done, err
 }
 
-// Rollups yields a chain's blocks from one number to another, as far as they are final and retained.
-// The newest final block is always retained.
-func (f *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(*record.Rollup) error) error {
+// Rollups yields a chain's blocks from one number to another, as far as they are final and retained. The newest final
+// block is always retained.
+func (store *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(*record.Rollup) error) error {
 	var newest record.Rollup
-	if _, err := f.answer(func(s *rules.State) (any, error) { newest = s.Chains[chain].Final; return nil, nil }); err != nil {
+	_, err := store.answer(func(s *rules.State) (any, error) {
+		newest = s.Chains[chain].Final
+		return nil, nil
+	})
+	if err != nil {
 		return err
 	}
 	id, last := newest.Header.ChainID, newest.Header.Number
-	oldest, retained := f.store.FirstRollup(id)
+	oldest, retained := store.blocks.FirstRollup(id)
 	for number := max(from, oldest); retained && number < last && number <= to; number++ {
-		r, err := f.store.Rollup(id, number)
+		r, err := store.blocks.Rollup(id, number)
 		if err == nil {
 			err = yield(r)
 		}

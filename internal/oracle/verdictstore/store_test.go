@@ -21,7 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// bulkyGame is a played game followed by blocks of 32 kB, which a follower with the least retention must prune.
+// bulkyGame returns a random game followed by blocks of 32 kB, which a Store with the least retention must prune.
 func bulkyGame(t *testing.T) *rulestest.Game {
 	g := rulestest.PlayedGame(t, 40)
 	g.Seal(rulestest.Quay, 7)
@@ -33,7 +33,7 @@ func bulkyGame(t *testing.T) *rulestest.Game {
 	return g
 }
 
-func openFollower(t *testing.T, g *rulestest.Game, dir string, retainMiB int64) *Store {
+func openStore(t *testing.T, g *rulestest.Game, dir string, retainMiB int64) *Store {
 	t.Helper()
 	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Tuning.RetainMiB = retainMiB
@@ -42,23 +42,23 @@ func openFollower(t *testing.T, g *rulestest.Game, dir string, retainMiB int64) 
 	return f
 }
 
-// fill leaves in dir a follower that has taken the game up to a block.
+// fill leaves in dir a Store that has the game's blocks up to height.
 func fill(t *testing.T, g *rulestest.Game, dir string, retainMiB int64, height uint64) {
-	f := openFollower(t, g, dir, retainMiB)
+	f := openStore(t, g, dir, retainMiB)
 	for _, b := range g.Blocks[f.Head().Height:height] {
 		must(t, f.Add(b))
 	}
 	must(t, f.Close())
 }
 
-// feedOf is a follower's feed, after spoil has had its way with it.
-func feedOf(f *Store, spoil func([]byte) []byte) Source {
+// sourceOf returns a Source that reads a Store's record stream, and passes the bytes through corrupt.
+func sourceOf(f *Store, corrupt func([]byte) []byte) Source {
 	return func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
-		var feed bytes.Buffer
-		if err := f.WriteStream(&feed, from); err != nil {
+		var stream bytes.Buffer
+		if err := f.WriteStream(&stream, from); err != nil {
 			return err
 		}
-		return read(bufio.NewReader(bytes.NewReader(spoil(feed.Bytes()))))
+		return read(bufio.NewReader(bytes.NewReader(corrupt(stream.Bytes()))))
 	}
 }
 
@@ -70,7 +70,8 @@ func flipped(b []byte) []byte {
 	return b
 }
 
-func spoilFile(t *testing.T, pattern string) string {
+// corruptFile flips one bit in a file that matches the pattern, and returns that file's path.
+func corruptFile(t *testing.T, pattern string) string {
 	paths, _ := filepath.Glob(pattern)
 	path := paths[len(paths)*2/3]
 	content, err := os.ReadFile(path)
@@ -83,9 +84,9 @@ func spoilFile(t *testing.T, pattern string) string {
 func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 	g, memberDir := bulkyGame(t), t.TempDir()
 	fill(t, g, memberDir, 1, g.Height)
-	member := openFollower(t, g, memberDir, 1)
+	member := openStore(t, g, memberDir, 1)
 	defer member.Close()
-	if first, _ := member.store.Range(); first < 40 || member.Head().Digest != g.Digest {
+	if first, _ := member.blocks.Range(); first < 40 || member.Head().Digest != g.Digest {
 		t.Fatalf("the member starts at block %d, and ends at %d", first, member.Head().Height)
 	}
 	for name, prepare := range map[string]func(dir string){
@@ -94,32 +95,38 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 		"recent": func(dir string) { fill(t, g, dir, 1, 120) },
 		"damaged blocks": func(dir string) {
 			fill(t, g, dir, 1, g.Height)
-			spoilFile(t, filepath.Join(dir, recordDir, "*.log"))
+			corruptFile(t, filepath.Join(dir, recordDir, "*.log"))
 		},
 		"damaged checkpoint": func(dir string) {
 			fill(t, g, dir, 1, g.Height)
-			spoilFile(t, filepath.Join(dir, checkpointFile))
+			corruptFile(t, filepath.Join(dir, checkpointFile))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
 			prepare(dir)
-			f := openFollower(t, g, dir, 1)
-			if _, err := f.Check(g.OperatorTxOf(record.DepositBond, 1, rulestest.Alice)); !errors.Is(err, refusal.Unavailable) {
+			f := openStore(t, g, dir, 1)
+			if _, err := f.Check(g.OperatorTxOf(record.DepositBond, 1, rulestest.Alice)); !errors.Is(
+				err,
+				refusal.Unavailable,
+			) {
 				t.Fatalf("before catching up it answers %v", err)
 			}
-			for _, spoil := range []func([]byte) []byte{flipped, truncated} {
-				_, err := f.Pull(t.Context(), feedOf(member, spoil), time.Minute)
-				if h := f.Head(); err == nil || errors.Is(err, ErrDisk) || h.Height > 0 && h.Digest != g.Verdicts[h.Height-1].Digest {
-					t.Fatalf("a spoilt feed gave %v, and left it at block %d", err, h.Height)
+			for _, corrupt := range []func([]byte) []byte{flipped, truncated} {
+				_, err := f.Pull(t.Context(), sourceOf(member, corrupt), time.Minute)
+				h := f.Head()
+				wrongDigest := h.Height > 0 && h.Digest != g.Verdicts[h.Height-1].Digest
+				if err == nil || errors.Is(err, ErrDisk) || wrongDigest {
+					t.Fatalf("a corrupt stream gave %v, and left it at block %d", err, h.Height)
 				}
 			}
-			_, err := f.Pull(t.Context(), feedOf(member, intact), time.Minute)
+			_, err := f.Pull(t.Context(), sourceOf(member, intact), time.Minute)
 			must(t, errors.Join(err, f.Close()))
-			f = openFollower(t, g, dir, 1)
+			f = openStore(t, g, dir, 1)
 			defer f.Close()
 			if !bytes.Equal(f.state.Checkpoint(), g.Checkpoint()) {
-				t.Fatalf("it came to block %d with digest %s, want %d and %s", f.state.Height, f.state.Digest, g.Height, g.Digest)
+				t.Fatalf("it came to block %d with digest %s, want %d and %s",
+					f.state.Height, f.state.Digest, g.Height, g.Digest)
 			}
 		})
 	}
@@ -127,10 +134,10 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 
 func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 	g, dir := bulkyGame(t), t.TempDir()
-	f := openFollower(t, g, dir, 1)
-	// To open a pipe for writing takes until it has a reader.
-	spare := filepath.Join(dir, checkpointFile+disk.RecycledSuffix)
-	must(t, syscall.Mkfifo(spare, 0o644))
+	f := openStore(t, g, dir, 1)
+	// The checkpoint's file is a pipe, and opening a pipe for writing blocks until the pipe has a reader.
+	recycled := filepath.Join(dir, checkpointFile+disk.RecycledSuffix)
+	must(t, syscall.Mkfifo(recycled, 0o644))
 	added := make(chan error, 1)
 	go func() {
 		var err error
@@ -143,9 +150,9 @@ func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 	case err := <-added:
 		must(t, err)
 	case <-time.After(time.Minute):
-		t.Fatalf("the fold stands at block %d", f.Head().Height)
+		t.Fatalf("the store stalls at block %d", f.Head().Height)
 	}
-	reader, err := os.OpenFile(spare, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	reader, err := os.OpenFile(recycled, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	must(t, err)
 	defer reader.Close()
 	if f.Close() == nil {
@@ -156,7 +163,7 @@ func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
 	g, dir := bulkyGame(t), t.TempDir()
 	fill(t, g, dir, 1, g.Height)
-	f := openFollower(t, g, dir, 1)
+	f := openStore(t, g, dir, 1)
 	defer f.Close()
 	f.SetReady(true)
 	for chain, wantMany := range []bool{rulestest.Ferrow: true, rulestest.Quay: false} {
@@ -168,7 +175,9 @@ func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
 			got = append(got, r)
 			return nil
 		}))
-		if len(got) == 0 || len(got) > 1 != wantMany || got[len(got)-1].Header != g.Headers[chain] || got[len(got)-1].Count() == 0 {
+		endsWithNewest := len(got) > 0 && got[len(got)-1].Header == g.Headers[chain] && got[len(got)-1].Count() > 0
+		gotMany := len(got) > 1
+		if !endsWithNewest || gotMany != wantMany {
 			t.Fatalf("chain %d gave %d blocks, which do not end with its newest", chain, len(got))
 		}
 	}
@@ -181,8 +190,10 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 		t.Helper()
 		state, from, err := Replay{g.Config, members, archive, to}.Run(t.Context())
 		must(t, err)
-		if to = min(to, g.Height); state.Height != to || state.Digest != g.Verdicts[to-1].Digest || from != wantFrom {
-			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s", from, state.Height, state.Digest, wantFrom, to, g.Verdicts[to-1].Digest)
+		to = min(to, g.Height)
+		if state.Height != to || state.Digest != g.Verdicts[to-1].Digest || from != wantFrom {
+			t.Fatalf("replayed blocks %d to %d with digest %s; want %d to %d with %s",
+				from, state.Height, state.Digest, wantFrom, to, g.Verdicts[to-1].Digest)
 		}
 	}
 	fill(t, g, short, 1, 20)
@@ -201,8 +212,9 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 	if _, _, err := (Replay{g.Config, members, "", 50}).Run(t.Context()); err == nil {
 		t.Fatal("a pruned block was replayed without an archive")
 	}
-	damaged := spoilFile(t, filepath.Join(archive, "*.blocks"))
-	if _, _, err := (Replay{g.Config, members, archive, math.MaxUint64}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), damaged) {
+	damaged := corruptFile(t, filepath.Join(archive, "*.blocks"))
+	if _, _, err := (Replay{g.Config, members, archive, math.MaxUint64}).Run(t.Context()); err == nil ||
+		!strings.Contains(err.Error(), damaged) {
 		t.Fatalf("the error does not name the damaged file: %v", err)
 	}
 }

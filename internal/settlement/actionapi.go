@@ -1,0 +1,119 @@
+package settlement
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// submitTimeout limits the wait for an action to take effect. It allows for two elections and a few blocks.
+	submitTimeout = 8 * time.Second
+	// blocksPerForward is how many blocks pass before an action is forwarded again. A forwarded action is in the next
+	// block or the one after it, or else it was lost.
+	blocksPerForward = 2
+)
+
+// An actionAPI accepts claims, conflicts and operator transactions from anyone. Every member has one.
+type actionAPI struct {
+	store *verdictstore.Store
+	// forward passes an action to the leader. The action may be lost on the way.
+	forward func(context.Context, *protocol.ForwardedAction)
+}
+
+func (api *actionAPI) methods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"keelhaul_claim":          api.claim,
+		"keelhaul_reportConflict": api.reportConflict,
+		"keelhaul_move":           api.operatorTx,
+	}
+}
+
+func (api *actionAPI) claim(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var receipt promise.Receipt
+	if err := p.Bind(&receipt); err != nil {
+		return nil, err
+	}
+	if err := api.submit(ctx, &record.Action{Claim: &receipt}); err != nil {
+		return nil, err
+	}
+	return receipt.Promise.Hash(), nil
+}
+
+func (api *actionAPI) reportConflict(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var conflict record.Conflict
+	if err := p.Bind(&conflict.A, &conflict.B, &conflict.Reporter); err != nil {
+		return nil, err
+	}
+	return true, api.submit(ctx, &record.Action{Conflict: &conflict})
+}
+
+func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var encoded hexutil.Bytes
+	if err := p.Bind(&encoded); err != nil {
+		return nil, err
+	}
+	action, err := record.DecodeAction(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if action.OperatorTx == nil {
+		return nil, refusal.Malformed.Because("this action is not an operator transaction")
+	}
+	return true, api.submit(ctx, action)
+}
+
+// submit returns once this member's state shows the action as done. An action that is done already, or would have no
+// effect, is never written. The port's memory allowance bounds the calls that wait here, fairly among clients.
+func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	firstForward := 0
+	if api.mayBeRecordedSoon(action) {
+		firstForward = 1
+	}
+	for round := 0; ; round++ {
+		head := api.store.Head()
+		done, err := api.store.Check(action)
+		// After the first round the action may have been forwarded, so the client must not be told that it was refused.
+		if round > 0 && errors.Is(err, refusal.Unavailable) {
+			return refusal.OutcomeUnknown
+		}
+		if done || err != nil {
+			return err
+		}
+		if round%blocksPerForward == firstForward {
+			api.forward(ctx, &protocol.ForwardedAction{Action: action.Encode()})
+		}
+		fairqueue.Wait(ctx, func() {
+			select {
+			case <-head.Superseded:
+			case <-ctx.Done():
+			}
+		})
+		if ctx.Err() != nil {
+			return refusal.OutcomeUnknown.Because("settlement has not recorded it yet")
+		}
+	}
+}
+
+// mayBeRecordedSoon reports whether an action claims a promise that the next block will probably record anyway. Such a
+// claim waits for that block, or anyone could fill the record with claims of fresh receipts. A claim whose deadline
+// has come does not wait, so none misses its window by waiting.
+func (api *actionAPI) mayBeRecordedSoon(action *record.Action) bool {
+	if action.Claim == nil {
+		return false
+	}
+	head, claimed := api.store.Head(), &action.Claim.Promise
+	return claimed.Sequence > head.Recorded && head.Height+blocksPerForward < claimed.Deadline
+}

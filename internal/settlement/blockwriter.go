@@ -1,0 +1,161 @@
+package settlement
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+)
+
+const (
+	// recordTransfer names the transfer through which members send each other the record stream.
+	recordTransfer = "record"
+	// fetchTimeout limits the wait for one chunk of a peer's record stream.
+	fetchTimeout = 3 * time.Second
+	// noProgressTimeout limits the wait of FetchDurable for a new head. It is long, because a rebuild shows no new head
+	// until it has received the whole look-back.
+	noProgressTimeout = time.Minute
+	// fetchInterval is how often the writer checks whether it lacks blocks.
+	fetchInterval = 200 * time.Millisecond
+)
+
+// A blockWriter is the BlockWriter of a real member. It seals, applies and stores pending blocks on its own goroutine.
+// If its disk lacks blocks that the log no longer has, it fetches them from the other members.
+type blockWriter struct {
+	*verdictstore.Store
+	node  *node.Node
+	log   *raftlog.Files
+	peers []string
+
+	blocks   chan *PendingBlock // the queue from the event loop to run
+	height   atomic.Uint64      // the machine's height, raised after the block is queued
+	wanted   atomic.Uint64      // the height of a peer's checkpoint that is being installed
+	running  atomic.Bool        // set once run has started
+	fetching atomic.Bool        // set during a fetch from a peer
+	stopped  chan struct{}      // closed when run has returned
+}
+
+func newBlockWriter(n *node.Node, store *verdictstore.Store, log *raftlog.Files, peers []string) *blockWriter {
+	return &blockWriter{
+		Store:   store,
+		node:    n,
+		log:     log,
+		peers:   peers,
+		blocks:  make(chan *PendingBlock, verdictstore.MaxLag),
+		stopped: make(chan struct{}),
+	}
+}
+
+// WriteBlock queues a block. It holds up the event loop only when the queue is full, as it is while the log is
+// replayed. Dropping the block would be unsafe then, because after a power loss the log may be the only place that has
+// it. During a fetch, a block that does not fit in the queue is dropped, and is later fetched too.
+func (w *blockWriter) WriteBlock(block *PendingBlock) {
+	defer w.SkipTo(block.Number)
+	alreadyStored := block.Number <= w.Head().Height
+	willBeFetched := w.fetching.Load() && len(w.blocks) == cap(w.blocks)
+	if alreadyStored || willBeFetched {
+		return
+	}
+	select {
+	case w.blocks <- block:
+	case <-w.stopped:
+	}
+}
+
+func (w *blockWriter) SkipTo(height uint64) { w.height.Store(height) }
+
+func (w *blockWriter) SettlementStatus() *protocol.SettlementStatus { return w.Head().SettlementStatus }
+
+func (w *blockWriter) WaitDurable(height uint64) error {
+	for head := w.Head(); head.Height < height; head = w.Head() {
+		select {
+		case <-head.Superseded:
+		case <-w.stopped:
+			return node.ErrStopped
+		}
+	}
+	return w.Sync()
+}
+
+func (w *blockWriter) FetchDurable(height uint64) error {
+	if !w.running.Load() {
+		return nil
+	}
+	w.wanted.Store(height)
+	for head := w.Head(); head.Height < height; head = w.Head() {
+		select {
+		case <-head.Superseded:
+		case <-time.After(noProgressTimeout):
+			return errors.New("the blocks behind the checkpoint do not arrive")
+		}
+	}
+	return w.Sync()
+}
+
+// run writes the queued blocks, and fetches missing blocks from the peers in turn, until ctx ends or a write fails.
+func (w *blockWriter) run(ctx context.Context) (err error) {
+	w.running.Store(true)
+	defer close(w.stopped)
+	retry := time.NewTicker(fetchInterval)
+	defer retry.Stop()
+	for attempt := 0; err == nil; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case block := <-w.blocks:
+			err = w.add(block)
+		case <-retry.C:
+			if w.Head().Height < max(w.height.Load(), w.wanted.Load()) && len(w.peers) > 0 {
+				attempt++
+				err = w.fetch(ctx, w.peers[attempt%len(w.peers)])
+			}
+		}
+	}
+	return err
+}
+
+// add seals and stores a pending block. It ignores a block that is not the next, which a fetch has supplied or will.
+func (w *blockWriter) add(block *PendingBlock) error {
+	head := w.Head()
+	if block.Number != head.Height+1 {
+		return nil
+	}
+	b, err := record.Seal(block.Number, block.TimeMs, head.Hash, &block.Body)
+	if err != nil {
+		return err
+	}
+	copies := make([]recordstore.Copy, len(block.origins))
+	for i, o := range block.origins {
+		copies[i] = o.Copy
+		copies[i].Location = w.log.Locate(o.entry, o.BytesIn(b))
+	}
+	return w.Add(b, copies...)
+}
+
+// fetch asks a peer for blocks, unless the queue may still have them.
+func (w *blockWriter) fetch(ctx context.Context, peer string) error {
+	w.fetching.Store(true)
+	defer w.fetching.Store(false)
+	if len(w.blocks) > 0 {
+		return nil
+	}
+	_, err := w.Pull(ctx, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
+		return w.node.Transport.Fetch(ctx, peer, recordTransfer, record.Encode(from), read)
+	}, fetchTimeout)
+	if errors.Is(err, verdictstore.ErrDisk) {
+		return err
+	}
+	if err != nil && ctx.Err() == nil {
+		w.node.Logger.Warn("could not fetch the record; will try again", "member", peer, "error", err)
+	}
+	// The log cannot supply these blocks again after a power loss, and the peer's disk may be the next to fail.
+	return w.Sync()
+}
