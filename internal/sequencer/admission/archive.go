@@ -17,15 +17,16 @@ import (
 )
 
 const (
-	// inMemoryMs is how long a batch stays in memory. Most requests that come again do so sooner.
+	// inMemoryMs is how long a batch stays in memory. Most repeated requests arrive within that time.
 	inMemoryMs = 3000
-	// archiveMs exceeds rememberMs by the time that an answer may wait for the disk.
-	archiveMs = rememberMs + 2000
+	// archiveMs is how long a batch stays on disk: the retry window, plus the time that an answer may wait for the
+	// disk.
+	archiveMs = retryWindowMs + 2000
 	// runBytes is about the size of a stored run of batches, which is read whole to find one.
 	runBytes = 64 << 10
 )
 
-// The kinds of record in the stream of statements. Each record starts with its kind.
+// These are the kinds of log record in the stream of statements. Each log record starts with its kind.
 const (
 	batchesRecord = iota // batches, as appendBatch writes them
 	brokenRecord         // the RLP of brokenRequests
@@ -34,35 +35,39 @@ const (
 // ErrForgotten is the error for a promise that has left the archive.
 var ErrForgotten = errors.New("the promise is no longer stored")
 
-// An Archive holds the promises of the last minute or so, for requests that come again. Statements never change, so each
-// is written once, by the next checkpoint. Memory has only the newest, and an index of 11 bytes for each of the others.
+// An Archive holds the promises of the retry window, for requests that are repeated. Statements never change, so each
+// is written once, by the next checkpoint. Memory holds only the newest promises, and an index of 11 bytes for each of
+// the others.
 //
-// An Archive is no part of what replicas must agree on. It is safe on any goroutine, and the book never waits for it.
+// Replicas need not agree on their archives. An Archive is safe on any goroutine, and the book never waits for its
+// index or its disk.
 type Archive struct {
 	addedMu sync.Mutex
-	added   []*Batch // not yet indexed
+	added   []*Batch // the batches that the book has added and nobody has indexed yet
 
 	mu     sync.Mutex
-	recent []*Batch // in memory, by sequence number
+	recent []*Batch // the batches in memory, in sequence order
 	stored []storedRun
 	index  requestIndex
-	read   func(number uint64, buffer []byte) ([]byte, error) // of the stream
+	read   func(number uint64, buffer []byte) ([]byte, error) // reads a log record of the statements stream
 }
 
-// A storedRun is a record with consecutive batches.
+// A storedRun describes a log record that holds consecutive batches.
 type storedRun struct {
 	record  uint64
-	next    promise.Sequence // the sequence number after its last
-	clockMs uint64           // of its last batch
+	next    promise.Sequence // the sequence number after the run's last promise
+	clockMs uint64           // the book's clock at the run's last batch
 }
 
+// add hands the archive a new batch. It takes only addedMu, which nobody holds for long.
 func (a *Archive) add(batch *Batch) {
 	a.addedMu.Lock()
 	defer a.addedMu.Unlock()
 	a.added = append(a.added, batch)
 }
 
-// lock takes mu, and indexes what the book has added. So that work falls to the signer, or else to the next checkpoint.
+// lock takes mu, and indexes the batches that the book has added. So the signer or the next checkpoint does the
+// indexing, and the book does not.
 func (a *Archive) lock() {
 	a.mu.Lock()
 	a.addedMu.Lock()
@@ -81,7 +86,7 @@ func (a *Archive) find(id *common.Hash, first, next promise.Sequence) (sequence 
 	return a.index.find(id, first, next)
 }
 
-// Recent returns the batch of a promise if that is in memory, and otherwise nil.
+// Recent returns the batch of a promise if the batch is in memory, and otherwise nil.
 func (a *Archive) Recent(sequence promise.Sequence) *Batch {
 	a.lock()
 	defer a.mu.Unlock()
@@ -115,12 +120,15 @@ func (a *Archive) Batch(sequence promise.Sequence) (*Batch, error) {
 
 // An archiveSave is what one checkpoint asks of the archive.
 type archiveSave struct {
-	next         promise.Sequence // the promises before this sequence number must be stored
-	oldestNeeded promise.Sequence // the book would need the promises from this one on at a restart, however old they are
+	// The promises before next must be stored.
+	next promise.Sequence
+	// A restart needs the promises from oldestNeeded on, however old they are.
+	oldestNeeded promise.Sequence
 	clockMs      uint64
 	broken       []brokenRequest
 }
 
+// save appends the unsaved batches and broken requests to the statements stream, and drops what has expired.
 func (a *Archive) save(out *checkpoint.Appender, s archiveSave) {
 	a.lock()
 	unsaved := a.recent
@@ -140,9 +148,9 @@ func (a *Archive) save(out *checkpoint.Appender, s archiveSave) {
 			record = record[:1]
 		}
 	}
-	// These follow the batches that they speak of, and so are kept at least as long.
+	// Broken requests follow their batches in the stream, and so are kept at least as long.
 	for chunk := range slices.Chunk(s.broken, runBytes/common.HashLength) {
-		list, _ := rlp.EncodeToBytes(chunk) // has no field that can fail
+		list, _ := rlp.EncodeToBytes(chunk) // No field can fail to encode.
 		out.Append(append([]byte{brokenRecord}, list...))
 	}
 
@@ -157,6 +165,7 @@ func (a *Archive) save(out *checkpoint.Appender, s archiveSave) {
 	}
 }
 
+// expire drops old batches from memory, and older runs from the index. The caller holds mu.
 func (a *Archive) expire(s archiveSave) {
 	for len(a.recent) > 0 && a.recent[0].next() <= s.next && a.recent[0].clockMs+inMemoryMs <= s.clockMs {
 		a.recent[0] = nil
@@ -208,6 +217,7 @@ func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (batches []
 	return batches, broken, nil
 }
 
+// appendBatch appends the stored form of a batch.
 func appendBatch(b []byte, batch *Batch) []byte {
 	for _, field := range [...]uint64{uint64(batch.Epoch), uint64(batch.First), batch.clockMs, uint64(batch.Count())} {
 		b = wire.AppendUint(b, field)
@@ -215,13 +225,15 @@ func appendBatch(b []byte, batch *Batch) []byte {
 	return wire.AppendBytes(b, batch.statements)
 }
 
-// readBatch returns a batch whose statements point into the input. It is of no use until findStatements has run.
+// readBatch reads what appendBatch wrote. The batch's statements point into the input, and the batch is unusable until
+// findStatements has run.
 func readBatch(in *wire.Reader) (batch Batch, count uint64) {
 	batch.Epoch, batch.First, batch.clockMs, count = promise.Epoch(in.Uint()), promise.Sequence(in.Uint()), in.Uint(), in.Uint()
 	batch.statements = in.Bytes()
 	return batch, count
 }
 
+// findStatements rebuilds starts, and fails unless the batch has exactly count statements.
 func (b *Batch) findStatements(count uint64) error {
 	in := wire.Reader{Rest: b.statements}
 	for in.More() {
@@ -241,8 +253,8 @@ type requestIndex struct {
 	oldest promise.Sequence // the first sequence number that is not forgotten
 }
 
-// An indexTable has open addressing. A slot holds the upper bits of a request's hash, and below them the distance of its
-// sequence number from first, plus one.
+// An indexTable is a hash table with open addressing. A slot holds the upper bits of a request's hash. Its lower
+// distanceBits hold the distance of the sequence number from first, plus one, so that an empty slot is zero.
 type indexTable struct {
 	first, last promise.Sequence
 	slots       []uint64
@@ -252,11 +264,12 @@ type indexTable struct {
 const (
 	distanceBits = 24
 	distanceMask = 1<<distanceBits - 1
-	// A table has twice the slots of a full one before it, within these bounds. The largest holds 5 s of the design load.
+	// A new table has twice the slots of the full table before it, between leastSlots and mostSlots. The largest table
+	// holds 5 s of the design load.
 	leastSlots, mostSlots = 1 << 6, 1 << 18
 )
 
-// hashOf is keyed afresh in each process, since users can choose their requests.
+// hashOf hashes a request ID with a key that is random for each process, since users can choose their IDs.
 func hashOf(id *common.Hash) uint64 {
 	return flatmap.Hash((*[16]byte)(id[:16])) ^ bits.RotateLeft64(flatmap.Hash((*[16]byte)(id[16:])), 32)
 }
@@ -277,6 +290,8 @@ func (x *requestIndex) addBatch(batch *Batch) {
 
 func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(len(t.slots)-1)] }
 
+// tableFor returns the table for a new sequence number. It starts a table when the last one is three quarters full, or
+// when the distance does not fit in a slot.
 func (x *requestIndex) tableFor(sequence promise.Sequence) *indexTable {
 	slots := leastSlots
 	if n := len(x.tables); n > 0 {
@@ -300,7 +315,8 @@ func (x *requestIndex) find(id *common.Hash, first, next promise.Sequence) (newe
 		for probe := hash; *t.slot(probe) != 0; probe++ {
 			slot := *t.slot(probe)
 			sequence := t.first + promise.Sequence(slot&distanceMask) - 1
-			if slot&^distanceMask == hash&^distanceMask && max(first, x.oldest, newest) <= sequence && sequence < next {
+			sameHash := slot&^distanceMask == hash&^distanceMask
+			if sameHash && max(first, x.oldest, newest) <= sequence && sequence < next {
 				newest, found = sequence, true
 			}
 		}

@@ -10,19 +10,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Batch is the promises that one frame of a committed entry gave rise to. Only a Book makes one, so whoever
-// holds a Batch may sign it. Its exported fields and methods are safe on any goroutine.
+// A Batch holds the promises given to one frame of a committed entry. Only a Book makes a Batch, so the holder of one
+// may sign it. Its exported fields and methods are safe on any goroutine.
 type Batch struct {
 	Epoch promise.Epoch
 	First promise.Sequence
 
-	clockMs    uint64
-	statements []byte
-	starts     []uint32
+	clockMs    uint64   // the book's clock when the promises were given
+	statements []byte   // one wire.AppendStatement for each promise
+	starts     []uint32 // the offset of each promise in statements
 
-	// Only the book uses these two.
-	firstCount uint64 // the number of its first promise in Book.openLegs
-	sweptCount int
+	// Only the book's goroutine uses firstCount and sweptCount.
+	firstCount uint64 // the number of the first promise's count in Book.openLegs
+	sweptCount int    // how many of the promises Book.sweep has passed
 }
 
 // Count returns the number of promises.
@@ -48,7 +48,7 @@ func (b *Batch) reservation(i int) (beneficiary common.Address, penalty uint256.
 	return in.Address(), in.Amount()
 }
 
-// RequestID returns the request of promise i, with which its statement starts.
+// RequestID returns the request ID of promise i, which is the first field of its statement.
 func (b *Batch) RequestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
 
 // Holds reports whether the batch has the promise with that sequence number.
@@ -56,6 +56,7 @@ func (b *Batch) Holds(sequence promise.Sequence) bool {
 	return b.First <= sequence && sequence < b.next()
 }
 
+// next returns the sequence number after the batch's last promise.
 func (b *Batch) next() promise.Sequence { return b.First + promise.Sequence(b.Count()) }
 
 func (b *Batch) add(p *promise.Promise) {
@@ -63,11 +64,11 @@ func (b *Batch) add(p *promise.Promise) {
 	b.statements = wire.AppendStatement(b.statements, p)
 }
 
-// legCounts hold a byte for each promise of Book.batches: how many of its legs are not final, or released. They lie
-// together, so that a checkpoint copies them without visiting thousands of batches.
+// legCounts hold a byte for each promise of Book.batches: the number of its legs that are not closed, or the value
+// released. The bytes are contiguous, so that a checkpoint copies them without visiting thousands of batches.
 type legCounts struct {
 	counts  []byte
-	dropped uint64 // how many came before counts[0]
+	dropped uint64 // how many counts have been dropped before counts[0]
 }
 
 // released marks a promise whose penalty is no longer reserved.
@@ -81,11 +82,16 @@ func (c *legCounts) of(batch *Batch, i int) *byte {
 	if batch.firstCount < c.dropped {
 		return nil
 	}
-	count := &c.counts[batch.firstCount-c.dropped+uint64(i)]
+	count := &c.counts[c.index(batch, i)]
 	if *count == released {
 		return nil
 	}
 	return count
+}
+
+// index returns the place in counts of promise i of a batch that has not been dropped.
+func (c *legCounts) index(batch *Batch, i int) uint64 {
+	return batch.firstCount - c.dropped + uint64(i)
 }
 
 // drop forgets the counts of the oldest batch, all of whose penalties have been released.

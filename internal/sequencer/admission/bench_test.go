@@ -44,6 +44,7 @@ func BenchmarkReplay(b *testing.B) {
 	}
 }
 
+// steadyLog returns one entry for each millisecond of steady traffic, in which every leg is included.
 func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 	const perMs, accounts = 40, 3_000_000
 	random, nonces, counts := rand.New(rand.NewPCG(1, 2)), make([]uint64, accounts*len(g.Chains)), map[[2]uint64]uint32{}
@@ -62,7 +63,8 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 			entry.Settlement = &protocol.SettlementStatus{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: promise.Sequence(ms * perMs), Chains: make([]protocol.ChainFinality, len(g.Chains))}
 		}
 		for i := range g.Chains {
-			if entry.Windows[i] = (BlockWindow{First: promise.BlockNumber(open), SealHeight: open * 2}); entry.Settlement != nil {
+			entry.Windows[i] = BlockWindow{First: promise.BlockNumber(open), SealHeight: open * 2}
+			if entry.Settlement != nil {
 				final := (ms+3000-uint64(i%2)*1000)/2000 - 1
 				entry.Settlement.Chains[i].Final = promise.BlockNumber(final)
 				if count := promise.Position(counts[[2]uint64{uint64(i), final}]); count > 0 {
@@ -73,7 +75,7 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 		for i := range perMs {
 			request, chain := protocol.Request{MaxBlocksAhead: 3}, random.IntN(len(g.Chains))
 			sender, from := account(0.3)
-			for more := true; more; more, chain = random.Float64() < 0.23 && len(request.Txs) < 3, (chain+1)%len(g.Chains) {
+			for more := true; more; {
 				_, to := account(0.6)
 				nonce := &nonces[sender*len(g.Chains)+chain]
 				fields, _ := rlp.EncodeToBytes([]any{g.Chains[chain].ChainID, *nonce, uint(1e9), uint(1e9), uint(1e5), to, uint(1), data, []any{}, uint(1), signature, signature})
@@ -82,6 +84,8 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 				request.Txs = append(request.Txs, tx)
 				*nonce++
 				counts[[2]uint64{uint64(chain), open}]++
+				more = random.Float64() < 0.23 && len(request.Txs) < 3
+				chain = (chain + 1) % len(g.Chains)
 			}
 			entry.Frames[2*i/perMs] = protocol.AppendRequest(entry.Frames[2*i/perMs], &request)
 		}

@@ -1,17 +1,3 @@
-// Package admission is the book of open promises: the pure state machine that decides, for each request, between
-// a promise and a refusal. It runs on committed entries only, so every sequencer holds the same book, a refusal is
-// as durable as a receipt, and a leader that is deposed has nothing to undo.
-//
-// Invariants:
-//   - A request is admitted whole, or leaves no trace.
-//   - On each chain, (block, position) rises with the sequence number, and no block exceeds its gas or bytes.
-//   - Every open leg would execute if the ones before it land: its nonce is the next, and its debit is covered
-//     by final funds.
-//   - Every promise that may still be judged has its penalty reserved.
-//   - No chain sells penalties beyond its budget (budget.go), or space below its price (price.go).
-//
-// Work that comes in lumps, such as a block of 30,000 legs becoming final, is spread over the entries that follow.
-// It is paced by their content and never by a clock, so that replicas stay identical.
 package admission
 
 import (
@@ -30,55 +16,73 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Book holds the promises that are open. Its Archive has those of the last rememberMs.
+// A Book holds the open promises and the final accounts of every chain, and decides requests against them. It belongs
+// to one goroutine.
 type Book struct {
 	genesis *genesis.Genesis
 	totals
 	accounts   *accounts.Set
 	chains     []*chain
 	collateral collateral
-	limits     budgetLimits // derived from Escrow
+	// limits are derived from the genesis and Escrow.
+	limits budgetLimits
 
-	batches  []*Batch // by sequence number, from the oldest that may hold a reserved penalty
+	// batches are in sequence order, from the oldest one that may hold a reserved penalty.
+	batches  []*Batch
 	openLegs legCounts
 	broken   brokenRequests
-	archive  *Archive
+	// archive keeps the promises of the last retryWindowMs, whether they are open or not.
+	archive *Archive
 
-	cleanupBudget int // the steps that the last entry still owes
+	// cleanupBudget is how many cleanup steps the last entry has left for FinishEntry.
+	cleanupBudget int
 
-	group  [warmGroup]protocol.Request // this and the next two are scratch
+	// group, plan and nextTx are scratch space for the entry that is being decided. nextTx locates the first
+	// transaction of the current request in the log.
+	group  [prefetchGroup]protocol.Request
 	plan   plan
 	nextTx txRef
 }
 
+// totals are the book's scalar values, which a checkpoint stores as they are.
 type totals struct {
-	ClockMs      uint64 // never faster than real time, whatever the leaders' clocks say
+	// ClockMs is the sum of all entries' ElapsedMs. It never runs faster than real time, whatever the leaders' wall
+	// clocks show.
+	ClockMs uint64
+	// NextSequence is the sequence number that the next promise will get.
 	NextSequence promise.Sequence
-	Height       uint64 // of the last settlement view
-	Recorded     promise.Sequence
-	Escrow       uint256.Int
-	OverriddenIn promise.Epoch    // the epoch of the last override
-	Fence        promise.Sequence // the first sequence number after it; earlier promises are never handed out again
+	// Height, Recorded and Escrow come from the latest settlement status.
+	Height   uint64
+	Recorded promise.Sequence
+	Escrow   uint256.Int
+	// OverriddenIn is the epoch of the last override, or 0.
+	OverriddenIn promise.Epoch
+	// Fence is the first sequence number after the last override. Earlier promises are never handed out again.
+	Fence promise.Sequence
 }
 
 // A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
 type Decision struct {
 	Refusal refusal.Reason
-	Chain   uint8
-	Number  uint64 // the promise's sequence number, the next nonce, or the minimum gas price
-	Batch   *Batch // that holds the promise
+	// Chain is the index of the chain that a refusal or a nonce query concerns.
+	Chain uint8
+	// Number is the promise's sequence number, the sender's next nonce, or the minimum gas price.
+	Number uint64
+	// Batch holds the promise. It is nil if no promise was given.
+	Batch *Batch
 
-	// Earlier is set if the request may have got a promise before. If Decisions.FindEarlier finds one, that is the answer.
+	// Earlier is the request's ID if the request may have got a promise before. If Decisions.FindEarlier finds that
+	// promise, the client gets it instead of this decision.
 	Earlier *common.Hash
 }
 
 // Sequence returns the promise's sequence number. It is valid only for a decision with a Batch.
 func (d *Decision) Sequence() promise.Sequence { return promise.Sequence(d.Number) }
 
-// Decisions are those of one frame. They may be read on any goroutine.
+// Decisions are the outcomes of one frame's requests, in order. They may be read on any goroutine.
 //
-// The book does not look for a request among the promises that it has made. A request that comes again is refused anyway,
-// because its nonces are spent, and a refusal changes nothing. So the search is left to whoever answers.
+// The book does not search its promises for a repeated request. Such a request is refused anyway, because its nonces
+// are spent, and a refusal changes nothing. So the search is left to the goroutine that answers the gateway.
 type Decisions struct {
 	List    []Decision
 	Archive *Archive
@@ -86,17 +90,18 @@ type Decisions struct {
 	first, next promise.Sequence
 }
 
-// FindEarlier returns the sequence number of the newest promise that is likely to be a request's. It reads no disk.
+// FindEarlier returns the sequence number of the newest promise that probably belongs to the request with that ID. It
+// compares only a hash of the ID and reads no disk, so the caller must check the promise's own request ID.
 func (d *Decisions) FindEarlier(id *common.Hash) (sequence promise.Sequence, found bool) {
 	return d.Archive.find(id, d.first, d.next)
 }
 
-// New returns the book of a network that has made no promises. Its archive cannot read back what checkpoints save: for
-// that, Restore it from an empty checkpoint.
+// New returns the book of a network that has made no promises. The archive of such a book cannot read back what
+// checkpoints save. For a book whose archive can, call Restore with an empty checkpoint.
 func New(g *genesis.Genesis) *Book {
 	b := &Book{genesis: g, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	for i := range g.Chains {
-		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], marked: map[common.Address]struct{}{}})
+		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], recovering: map[common.Address]struct{}{}})
 	}
 	b.useAccounts(accounts.NewSet(g.InitialBalance, len(g.Chains)))
 	b.limits = newBudgetLimits(g, &b.Escrow)
@@ -110,13 +115,13 @@ func (b *Book) useAccounts(set *accounts.Set) {
 	}
 }
 
-// Apply is Decide and then FinishEntry.
+// Apply calls Decide and then FinishEntry.
 func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.Decide(at, e, decided)
 	b.FinishEntry()
 }
 
-// Decide decides the entry at that place of the log, and calls decided once for each frame, in order.
+// Decide applies the committed entry e, which has the ID at. It calls decided once for each frame, in order.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.FinishEntry()
 	epoch := promise.Epoch(at.Term)
@@ -129,13 +134,13 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		b.chains[p.Chain].Paused = p.Paused
 	}
 	if e.AccountsChunk != nil {
-		b.chains[e.AccountsChunk.Chain].adopt(e.AccountsChunk)
+		b.chains[e.AccountsChunk.Chain].importAccounts(e.AccountsChunk)
 	}
 	if e.Settlement != nil {
-		b.settle(e.Settlement, e.Windows)
+		b.applySettlementStatus(e.Settlement, e.Windows)
 	}
 	for i := range e.Windows {
-		b.chains[i].pass(&e.Windows[i])
+		b.chains[i].applyWindow(&e.Windows[i])
 		b.chains[i].Budget.passTime(&b.limits, e.ElapsedMs)
 	}
 	var legs int
@@ -145,36 +150,39 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		decided(&Decisions{List: decisions, Archive: b.archive, first: b.Fence, next: b.NextSequence})
 	}
 	if len(e.Frames) == 0 {
-		b.cleanupBudget = choresWhenIdle
+		b.cleanupBudget = cleanupStepsWhenIdle
 	} else {
-		b.cleanupBudget = choresPerEntry + legs*3/2
+		b.cleanupBudget = cleanupStepsPerEntry + legs*3/2 // cleanup.go explains the factor.
 	}
 }
 
-func (b *Book) settle(view *protocol.SettlementStatus, gates []BlockWindow) {
-	if view.Height < b.Height {
+// applySettlementStatus takes the escrow and the chains' final blocks from a status, unless the book has a newer one.
+func (b *Book) applySettlementStatus(status *protocol.SettlementStatus, windows []BlockWindow) {
+	if status.Height < b.Height {
 		return
 	}
-	newHeight := view.Height > b.Height
-	b.Height, b.Recorded, b.Escrow = view.Height, view.Recorded, *view.Escrow
+	newHeight := status.Height > b.Height
+	b.Height, b.Recorded, b.Escrow = status.Height, status.Recorded, *status.Escrow
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
 	for i, c := range b.chains {
-		c.settle(&view.Chains[i], view.Height)
-		if newHeight && gates[i].Healthy {
+		c.applyFinality(&status.Chains[i], status.Height)
+		if newHeight && windows[i].Healthy {
 			c.Budget.refill(&b.limits)
 		}
 	}
 }
 
+// decideFrame decides a frame's requests, whose promises form one batch. It also returns how many legs they asked for.
 func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisions []Decision, legs int) {
-	decisions = make([]Decision, 0, len(frame)/400+1)
+	const typicalRequestBytes = 400
+	decisions = make([]Decision, 0, len(frame)/typicalRequestBytes+1)
 	batch := &Batch{
 		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs,
 		statements: b.plan.statements[:0], starts: b.plan.starts[:0], firstCount: b.openLegs.next(),
 	}
 	for in := (wire.Reader{Rest: frame}); in.More(); {
 		group := protocol.ReadRequests(&in, b.group[:])
-		b.warmRequests(group)
+		b.prefetchRequests(group)
 		for i := range group {
 			decisions = append(decisions, b.decide(e, &group[i], batch))
 			legs += len(group[i].Txs)
@@ -184,7 +192,8 @@ func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisio
 			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
 		}
 	}
-	if batch.Count() > 0 { // It will be kept for seconds, so it gets buffers of just its size.
+	if batch.Count() > 0 {
+		// The batch is kept for seconds, so it gets copies of the exact size, and the plan keeps the large buffers.
 		b.plan.statements, batch.statements = batch.statements, slices.Clone(batch.statements)
 		b.plan.starts, batch.starts = batch.starts, slices.Clone(batch.starts)
 		b.archive.add(batch)
@@ -192,46 +201,49 @@ func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisio
 	return decisions, legs
 }
 
+// decide answers a query, or gives a request a promise or a refusal.
 func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 	if r.Kind == protocol.KindNonce {
 		if int(r.Chain) >= len(b.chains) {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
-		if b.chains[r.Chain].Adopting {
+		if b.chains[r.Chain].Importing {
 			return Decision{Refusal: refusal.Unavailable}
 		}
 		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
 	}
 	var refused Decision
 	switch {
-	case r.Kind == protocol.KindReceipt:
+	case r.Kind == protocol.KindReceipt: // Only the archive can answer a query for a receipt.
 	case e.Stale || b.broken.has(&r.ID, b.ClockMs):
 		refused.Refusal = refusal.Unavailable
 	default:
 		refused = b.check(e, r)
 		if refused.Refusal == refusal.None {
-			return b.enter(r, batch)
+			return b.admit(r, batch)
 		}
 	}
 	refused.Earlier = new(r.ID)
 	return refused
 }
 
-// enter makes the promise that check has planned. It cannot fail.
-func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
+// admit gives the promise that check has planned, and adds it to batch. It cannot fail, except by an assertion.
+func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 	p := &b.plan.promise
 	p.Sequence, p.RequestID, p.Legs = b.NextSequence, r.ID, p.Legs[:0]
 	b.NextSequence++
-	var last *block
+	var last *block // the promise's block that seals last
 	var lastSealMs int64
 	var exposed uint16 // a bit for each chain that has counted the penalty
 	for i := range r.Txs {
 		tx, planned := &r.Txs[i], &b.plan.legs[i]
 		c := b.chains[planned.chain]
-		block := c.open(planned.block)
+		s := c.senders.Open(&tx.From)
+		c.assertLeg(tx, planned, s)
+		block := c.openBlock(planned.block)
 		p.Legs = append(p.Legs, promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: block.legs.count, TxHash: tx.Hash})
 		ref := txRef{b.nextTx.entry, b.nextTx.number + uint32(i)}
-		c.place(block, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
+		c.place(block, s, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
 		if exposed&(1<<planned.chain) == 0 {
 			exposed |= 1 << planned.chain
 			c.expose(block, &b.plan.exposure, p.Deadline)
@@ -247,18 +259,21 @@ func (b *Book) enter(r *protocol.Request, batch *Batch) Decision {
 	batch.add(p)
 	b.openLegs.counts = append(b.openLegs.counts, byte(len(p.Legs)))
 	b.collateral.reserve(&p.Beneficiary, &p.Penalty)
+	b.assertPromise(batch)
 	return Decision{Number: uint64(p.Sequence), Batch: batch}
 }
 
-// override also disowns the end of the surviving log. That may be a deposed leader's, with the numbers and positions
-// that the lost log gave to others. So nothing from before is signed again, and the chains say what has landed.
+// override skips the sequence numbers and blocks that lost promises may have used. It also disowns the end of the
+// surviving log, which may come from a deposed leader and hold numbers and positions that the lost log gave to other
+// requests. So no earlier promise is signed again, and the book imports each chain's accounts to learn what was
+// included.
 func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.cleanUp(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	for i, c := range b.chains {
-		c.Closed, c.blocks, c.Adopting = max(c.Closed, o.Closed[i]), nil, true
-		clear(c.marked)
+		c.ImportAfter, c.blocks, c.Importing = max(c.ImportAfter, o.Closed[i]), nil, true
+		clear(c.recovering)
 		c.senders.Clear()
 		c.Budget.Open = exposure{}
 	}

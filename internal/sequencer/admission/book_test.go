@@ -32,13 +32,14 @@ const (
 	plainPenalty = 10 * 21_000 * gwei
 )
 
-// A rig is a book of two chains, whose blocks hold four plain transfers, and the leader's view of the world.
+// A rig is a book of two chains, whose blocks hold four plain transfers. It plays the leader, who supplies the block
+// windows and the settlement status.
 type rig struct {
 	rapid.TB
 	*Book
-	g     *genesis.Genesis
-	gates []BlockWindow
-	view  protocol.SettlementStatus
+	g       *genesis.Genesis
+	windows []BlockWindow
+	status  protocol.SettlementStatus
 
 	log      [][]byte // by index; the first entry has index 1
 	logFirst uint64   // the entries before this one have been dropped
@@ -54,11 +55,11 @@ func newRig(t rapid.TB, changes ...func(*genesis.Genesis)) *rig {
 	for _, change := range changes {
 		change(g)
 	}
-	r := &rig{TB: t, g: g, gates: []BlockWindow{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
+	r := &rig{TB: t, g: g, windows: []BlockWindow{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
 	r.log, r.logFirst, r.disk = make([][]byte, 1), 1, memlog.NewDisk(len(Streams))
 	r.restart()
-	r.view = protocol.SettlementStatus{Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 2)}
-	r.settleView()
+	r.status = protocol.SettlementStatus{Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 2)}
+	r.sendStatus()
 	return r
 }
 
@@ -89,7 +90,7 @@ func (r *rig) request(spends ...spend) *protocol.Request {
 
 // apply logs an entry and decides it. It returns the answers that a signer would give.
 func (r *rig) apply(e Entry) (decisions []Decision) {
-	e.Windows = r.gates
+	e.Windows = r.windows
 	r.log = append(r.log, e.Encode())
 	r.Apply(r.last(), r.decode(r.last().Index), func(frame *Decisions) {
 		for _, d := range frame.List {
@@ -134,18 +135,21 @@ func (r *rig) ask(request *protocol.Request) Decision {
 	return r.apply(Entry{Frames: [][]byte{protocol.AppendRequest(nil, request)}})[0]
 }
 
-func (r *rig) settleView() {
-	r.view.Height++
-	r.view.Recorded = r.NextSequence - 1
-	for r.apply(Entry{Settlement: &r.view}); r.Busy(); {
+// sendStatus applies the status of a new settlement block, which records every promise, and finishes the cleanup.
+func (r *rig) sendStatus() {
+	r.status.Height++
+	r.status.Recorded = r.NextSequence - 1
+	r.apply(Entry{Settlement: &r.status})
+	for r.Busy() {
 		r.apply(Entry{})
 	}
 }
 
-func (r *rig) finalize(chain int, landing protocol.Inclusion) {
-	c := &r.view.Chains[chain]
-	c.Final, c.Inclusions = landing.Block, append(c.Inclusions, landing)
-	r.settleView()
+// finalize makes a block final with that inclusion.
+func (r *rig) finalize(chain int, inclusion protocol.Inclusion) {
+	c := &r.status.Chains[chain]
+	c.Final, c.Inclusions = inclusion.Block, append(c.Inclusions, inclusion)
+	r.sendStatus()
 }
 
 func size[K flatmap.Key, V any](m *flatmap.Map[K, V]) int { return len(maps.Collect(m.All())) }
@@ -155,6 +159,7 @@ func promiseOf(d Decision) (p promise.Promise) {
 	return p
 }
 
+// promised sends one request, and fails the test unless it gets a promise.
 func (r *rig) promised(spends ...spend) promise.Promise {
 	r.Helper()
 	d := r.ask(r.request(spends...))
@@ -164,6 +169,7 @@ func (r *rig) promised(spends ...spend) promise.Promise {
 	return promiseOf(d)
 }
 
+// refused sends one request, and fails the test unless it is refused for that reason and leaves the book unchanged.
 func (r *rig) refused(want refusal.Reason, request *protocol.Request) Decision {
 	r.Helper()
 	r.apply(Entry{})
@@ -211,6 +217,7 @@ func (r *rig) restart() {
 	}
 }
 
+// at checks a leg's block and position.
 func (r *rig) at(leg promise.Leg, block promise.BlockNumber, position promise.Position) {
 	r.Helper()
 	if leg.BlockNumber != block || leg.Position != position {
@@ -228,9 +235,9 @@ func TestASpillClosesTheBlockBehindIt(t *testing.T) {
 	if spilled.Deadline != 10+2+30 || spilled.Penalty.Uint64() != 3*plainPenalty {
 		t.Fatalf("deadline %d, penalty %s", spilled.Deadline, spilled.Penalty.Dec())
 	}
-	hurried := r.request(spend{from: 3})
-	hurried.MaxBlocksAhead = 1
-	r.refused(refusal.BlockFull, hurried) // Block 5 has room for it.
+	urgent := r.request(spend{from: 3})
+	urgent.MaxBlocksAhead = 1
+	r.refused(refusal.BlockFull, urgent) // Block 5 has room for it.
 	r.at(r.promised(spend{from: 3, gas: 90_000}).Legs[0], 7, 0)
 	r.refused(refusal.BlockFull, r.request(spend{chain: quay, from: 4}, spend{from: 4}))
 	r.refused(refusal.BlockFull, r.request(spend{chain: quay, from: 4, data: 900}))
@@ -281,21 +288,21 @@ func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 		if reserved := r.Reserved(); reserved.Uint64() != plainPenalty {
 			t.Fatalf("%s reserved at height %d", reserved.Dec(), r.Height)
 		}
-		r.settleView()
+		r.sendStatus()
 	}
 	if reserved := r.Reserved(); !reserved.IsZero() {
 		t.Fatalf("%s reserved after the deadline", reserved.Dec())
 	}
-	r.refused(refusal.NonceTooLow, r.request(spend{chain: quay, from: 3, to: 1})) // It can still land.
+	r.refused(refusal.NonceTooLow, r.request(spend{chain: quay, from: 3, to: 1})) // The leg may still be included.
 }
 
 func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r := newRig(t)
 	r.promised(spend{from: 1})
 	r.promised(spend{from: 2})
-	r.gates[ferrow].First = 6
+	r.windows[ferrow].First = 6
 	r.promised(spend{from: 2, nonce: 1})
-	r.gates[ferrow] = BlockWindow{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Next: 1}}}
+	r.windows[ferrow] = BlockWindow{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Next: 1}}}
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, nonce: 2}))
 	r.promised(spend{from: 1, nonce: 1}, spend{chain: quay, from: 2})
 
@@ -304,7 +311,7 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r.finalize(ferrow, protocol.Inclusion{Block: 6, End: 2, Voids: []promise.Position{0}})
 	r.promised(spend{from: 2, to: 1}, spend{from: 1, nonce: 2})
 
-	r.gates[ferrow].First = 0
+	r.windows[ferrow].First = 0
 	r.refused(refusal.ChainLagging, r.request(spend{chain: quay, from: 5}, spend{from: 5}))
 }
 
@@ -323,7 +330,7 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	if r.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: halfID}).Batch != nil {
 		t.Fatal("another id found the promise")
 	}
-	r.apply(Entry{ElapsedMs: rememberMs})
+	r.apply(Entry{ElapsedMs: retryWindowMs})
 	r.save(0)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
 	if len(r.archive.index.tables)+len(r.archive.recent)+len(r.archive.stored)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
@@ -332,7 +339,7 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 }
 
 // The book's own promise was a deposed leader's: the lost log gave its position to another transaction.
-func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
+func TestAnOverrideStepsOverWhatWasLostAndImportsWhatWasIncluded(t *testing.T) {
 	r := newRig(t)
 	r.promised(spend{from: 1})
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{7, 0}}})
@@ -340,11 +347,11 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 3, Voids: []promise.Position{1}})
-	r.adopt(3, 2) // too soon: block 7 may yet hold a lost promise
+	r.importAccounts(3, 2) // too soon: block 7 may yet hold a lost promise
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
-	r.view.Chains[ferrow].Final = 7
-	r.apply(Entry{Settlement: &r.view})
-	r.adopt(3, 2)
+	r.status.Chains[ferrow].Final = 7
+	r.apply(Entry{Settlement: &r.status})
+	r.importAccounts(3, 2)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 3}))
 	r.at(r.promised(spend{from: 2, nonce: 1}).Legs[0], 8, 0)
@@ -354,8 +361,8 @@ func TestAnOverrideStepsOverWhatWasLostAndAdoptsWhatLanded(t *testing.T) {
 	}
 }
 
-// adopt gives the book Ferrow's accounts, in which each of the senders has spent a nonce for each time it is named.
-func (r *rig) adopt(senders ...byte) {
+// importAccounts gives the book Ferrow's accounts, in which each sender has spent a nonce for each time it is listed.
+func (r *rig) importAccounts(senders ...byte) {
 	table := accounts.New(r.g.InitialBalance)
 	for _, sender := range senders {
 		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
@@ -368,20 +375,20 @@ func (r *rig) adopt(senders ...byte) {
 	}
 }
 
-func TestAnOverrideAdoptsMoreBlocksThanAViewDescribes(t *testing.T) {
+func TestAnOverrideImportsMoreBlocksThanAStatusDescribes(t *testing.T) {
 	const first, last = 3, 2 * protocol.MaxInclusions // each holds one leg
 	r := newRig(t)
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{last, 0}}})
-	c := &r.view.Chains[ferrow]
+	c := &r.status.Chains[ferrow]
 	for c.Final = last; len(c.Inclusions) < protocol.MaxInclusions; {
 		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: promise.BlockNumber(last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions))), End: 1})
 	}
-	r.apply(Entry{Settlement: &r.view})
-	r.adopt(bytes.Repeat([]byte{1}, last-first+1)...)
+	r.apply(Entry{Settlement: &r.status})
+	r.importAccounts(bytes.Repeat([]byte{1}, last-first+1)...)
 	r.at(r.promised(spend{from: 1, nonce: last - first + 1}).Legs[0], last+1, 0)
 }
 
-// Whatever is asked and whatever lands, the invariants of the package hold, and a book that is restored from a
+// Whatever is requested and whatever is included, the invariants of the package hold, and a book that is restored from a
 // checkpoint at any point is the same book.
 func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -391,7 +398,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 		})
 		twin := newRig(t, func(g *genesis.Genesis) { *g = *r.g })
 		both := func(e Entry) []Decision {
-			twin.gates = r.gates
+			twin.windows = r.windows
 			twin.apply(e)
 			return r.apply(e)
 		}
@@ -402,14 +409,14 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 		gas, counts, last := map[place]uint64{}, map[place]uint32{}, [2]promise.BlockNumber{}
 		chains := rapid.IntRange(ferrow, quay)
 		finalize := func(chain int, missed func(uint32) uint32) {
-			c := &r.view.Chains[chain]
+			c := &r.status.Chains[chain]
 			c.Final = max(c.Final+1, 5)
-			r.gates[chain].First = max(r.gates[chain].First, c.Final+1)
+			r.windows[chain].First = max(r.windows[chain].First, c.Final+1)
 			if count := counts[place{chain, c.Final}]; count > 0 {
 				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, End: promise.Position(count - missed(count))})
 			}
-			r.view.Height, r.view.Recorded = r.view.Height+1, r.NextSequence-1
-			both(Entry{Settlement: &r.view, ElapsedMs: 9000})
+			r.status.Height, r.status.Recorded = r.status.Height+1, r.NextSequence-1
+			both(Entry{Settlement: &r.status, ElapsedMs: 9000})
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"request": func(t *rapid.T) {
@@ -424,7 +431,8 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				if d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]; d.Batch != nil && d.Sequence() == next {
 					for i, leg := range promiseOf(d).Legs {
 						at := place{spends[i].chain, leg.BlockNumber}
-						if gas[at] += spends[i].gas; gas[at] > 90_000 || uint32(leg.Position) != counts[at] || at.block < last[at.chain] {
+						gas[at] += spends[i].gas
+						if gas[at] > 90_000 || uint32(leg.Position) != counts[at] || at.block < last[at.chain] {
 							t.Fatalf("leg %+v is overbooked or out of order", leg)
 						}
 						counts[at], last[at.chain] = counts[at]+1, at.block

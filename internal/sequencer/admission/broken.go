@@ -6,14 +6,16 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// brokenRequests are the requests whose promise has lost a leg, or has passed its deadline with one still open. Their
-// nonces may be free again, so no other check would keep them from getting a second promise. Normally there are none.
+// brokenRequests are the requests whose promise has lost a leg, or has passed its deadline with a leg still open. Their
+// nonces may be free again, so no other check would keep them from getting a second promise within the retry window.
+// Normally there are none.
 type brokenRequests struct {
-	expiry  map[common.Hash]uint64 // on the book's clock
-	list    []brokenRequest        // in the order in which they were added
-	unsaved int                    // how many at the end of list are in no checkpoint
+	expiry  map[common.Hash]uint64 // by request ID, on the book's clock
+	list    []brokenRequest        // in the order of addition
+	unsaved int                    // how many requests at the end of list no checkpoint has saved
 }
 
+// A brokenRequest is one element of brokenRequests, in the form in which a checkpoint stores it.
 type brokenRequest struct {
 	ID        common.Hash
 	Sequence  promise.Sequence
@@ -49,7 +51,7 @@ func (b *brokenRequests) forgetExpired(clockMs uint64, steps int) {
 	}
 }
 
-// takeUnsaved returns what a checkpoint must add.
+// takeUnsaved returns the requests that the next checkpoint must save, and counts them as saved.
 func (b *brokenRequests) takeUnsaved() []brokenRequest {
 	unsaved := b.list[len(b.list)-b.unsaved:]
 	b.unsaved = 0

@@ -12,21 +12,33 @@ import (
 //   - Large penalties have a quarter of the budget and ordinary ones the rest, so neither displaces the other.
 //   - A penalty that is lost goes on counting. Only time in good health restores the budget.
 //   - Large penalties are on sale only while the chain is healthy, and not after a large loss.
-//   - Large penalties sell at a limited pace. A watcher may notice trouble a moment before the leader does, and can
-//     then buy only what that moment brings on sale.
+//   - Large penalties sell at a limited rate. An attacker who notices trouble a moment before the leader does can
+//     buy only what comes on sale in that moment.
 
-// largeTurnoverMs is the least time in which a chain sells all its large penalties: about as long as a promise is open.
+// largeTurnoverMs is the shortest time in which a chain can sell its whole budget for large penalties. It is about as
+// long as a promise stays open.
 const largeTurnoverMs = 3000
+
+const (
+	// largeShareDivisor gives large penalties a quarter of a chain's budget.
+	largeShareDivisor = 4
+	// largeBurstPenalties is how many penalties of the maximum size a chain may sell at once.
+	largeBurstPenalties = 25
+	// largeLossDivisor makes ordinary losses of a hundredth of the budget count as a large loss.
+	largeLossDivisor = 100
+	// basisPoints is the whole of a share that the genesis gives in basis points.
+	basisPoints = 10_000
+)
 
 // budgetLimits are the bounds on all penalties, and the parts of a chain's budget. They follow from the genesis and
 // the escrow.
 type budgetLimits struct {
 	escrow      uint256.Int
-	beneficiary uint256.Int // the most that may be open for one
+	beneficiary uint256.Int // the limit on one beneficiary's open penalties
 
-	ordinary, large uint256.Int
+	ordinary, large uint256.Int // the two parts of each chain's budget
 	largeBurst      uint256.Int // how much of large may be sold at once
-	largePerMs      uint256.Int // and how much more in each millisecond
+	largePerMs      uint256.Int // how much of largeBurst is restored in each millisecond
 	largeLoss       uint256.Int // ordinary losses of this sum are a large loss, as is any one large penalty
 	refill          uint256.Int // how much of a loss is forgotten in one settlement block of good health
 }
@@ -34,20 +46,20 @@ type budgetLimits struct {
 func newBudgetLimits(g *genesis.Genesis, escrow *uint256.Int) (l budgetLimits) {
 	l.escrow = *escrow
 	l.beneficiary.Mul(escrow, uint256.NewInt(g.BeneficiaryExposureBps))
-	l.beneficiary.Div(&l.beneficiary, uint256.NewInt(10_000))
+	l.beneficiary.Div(&l.beneficiary, uint256.NewInt(basisPoints))
 	budget := g.ChainBudget(escrow)
-	l.large.Div(&budget, uint256.NewInt(4))
+	l.large.Div(&budget, uint256.NewInt(largeShareDivisor))
 	l.ordinary.Sub(&budget, &l.large)
-	l.largeBurst.Mul(g.MaxPenalty, uint256.NewInt(25))
+	l.largeBurst.Mul(g.MaxPenalty, uint256.NewInt(largeBurstPenalties))
 	l.largePerMs.Div(&l.large, uint256.NewInt(largeTurnoverMs))
-	l.largePerMs.AddUint64(&l.largePerMs, 1)
-	l.largeLoss.Div(&budget, uint256.NewInt(100))
+	l.largePerMs.AddUint64(&l.largePerMs, 1) // Adding 1 wei keeps a small budget's rate above zero.
+	l.largeLoss.Div(&budget, uint256.NewInt(largeLossDivisor))
 	l.refill.Div(&l.ordinary, uint256.NewInt(g.LossMemoryBlocks))
-	l.refill.AddUint64(&l.refill, 1)
+	l.refill.AddUint64(&l.refill, 1) // Adding 1 wei makes up for the division's rounding down.
 	return l
 }
 
-// An exposure is a sum of penalties, by class.
+// An exposure is a sum of penalties, split into ordinary and large ones.
 type exposure struct{ Ordinary, Large uint256.Int }
 
 func exposureOf(g *genesis.Genesis, penalty *uint256.Int) exposure {
@@ -69,42 +81,48 @@ func (e *exposure) subtract(other *exposure) {
 
 // A budget is what one chain has used of its limits.
 type budget struct {
-	Open exposure    // the penalties of the promises that have a leg in one of the chain's open blocks
-	Lost uint256.Int // ordinary penalties that the chain has lost lately
-	// RecentLarge is the sum of the large penalties sold, less what the passing of time has allowed for.
+	// Open sums the penalties of the promises that have a leg in a block which the book has not finished closing.
+	Open exposure
+	// Lost sums the ordinary penalties that the chain has lost recently.
+	Lost uint256.Int
+	// RecentLarge sums the large penalties sold, and drains by largePerMs in each millisecond.
 	RecentLarge uint256.Int
 	// Cooldown is how many settlement blocks of good health must pass before large penalties are on sale again.
 	Cooldown uint64
 }
 
-// room returns how much more of each class the chain may sell.
-func (b *budget) room(limits *budgetLimits, healthy bool) (room exposure) {
-	room.Ordinary = minus(minus(limits.ordinary, &b.Open.Ordinary), &b.Lost)
+// available returns how much more of each class of penalty the chain may sell.
+func (b *budget) available(limits *budgetLimits, healthy bool) (available exposure) {
+	available.Ordinary = minus(minus(limits.ordinary, &b.Open.Ordinary), &b.Lost)
 	if healthy && b.Cooldown == 0 {
-		room.Large = least(minus(limits.large, &b.Open.Large), minus(limits.largeBurst, &b.RecentLarge))
+		available.Large = least(minus(limits.large, &b.Open.Large), minus(limits.largeBurst, &b.RecentLarge))
 	}
-	return room
+	return available
 }
 
+// admits reports whether the chain may sell a penalty.
 func (b *budget) admits(limits *budgetLimits, healthy bool, penalty *exposure) bool {
-	room := b.room(limits, healthy && !penalty.Large.IsZero()) // Most penalties need no room among the large ones.
-	return !penalty.Ordinary.Gt(&room.Ordinary) && !penalty.Large.Gt(&room.Large)
+	// Most penalties are ordinary, and skip the arithmetic for large ones.
+	left := b.available(limits, healthy && !penalty.Large.IsZero())
+	return !penalty.Ordinary.Gt(&left.Ordinary) && !penalty.Large.Gt(&left.Large)
 }
 
 // maxPenalty returns the largest penalty that admits would accept.
 func (b *budget) maxPenalty(g *genesis.Genesis, limits *budgetLimits, healthy bool) uint256.Int {
-	room := b.room(limits, healthy)
-	if room.Large.Gt(g.LargePenalty) && g.MaxPenalty.Gt(g.LargePenalty) {
-		return least(room.Large, *g.MaxPenalty)
+	left := b.available(limits, healthy)
+	if left.Large.Gt(g.LargePenalty) && g.MaxPenalty.Gt(g.LargePenalty) {
+		return least(left.Large, *g.MaxPenalty)
 	}
-	return least(room.Ordinary, least(*g.LargePenalty, *g.MaxPenalty))
+	return least(left.Ordinary, least(*g.LargePenalty, *g.MaxPenalty))
 }
 
+// sell counts a new promise's penalty against the budget.
 func (b *budget) sell(penalty *exposure) {
 	b.Open.add(penalty)
 	b.RecentLarge.Add(&b.RecentLarge, &penalty.Large)
 }
 
+// passTime drains RecentLarge, which puts more large penalties on sale.
 func (b *budget) passTime(limits *budgetLimits, elapsedMs uint64) {
 	b.RecentLarge = minus(b.RecentLarge, new(uint256.Int).Mul(&limits.largePerMs, uint256.NewInt(elapsedMs)))
 }
@@ -117,7 +135,7 @@ func (b *budget) lose(g *genesis.Genesis, limits *budgetLimits, lost *exposure) 
 	}
 }
 
-// refill is called for each settlement block that finds the chain healthy.
+// refill forgets a part of the chain's losses. It is called for each settlement block that finds the chain healthy.
 func (b *budget) refill(limits *budgetLimits) {
 	b.Lost = minus(b.Lost, &limits.refill)
 	if b.Cooldown > 0 {

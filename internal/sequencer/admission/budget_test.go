@@ -13,7 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A budgetRig has a budget of 100 of the largest penalties: 25 for large ones, and 300 at the threshold.
+// A budgetRig's chains have a budget of 100 maximum penalties. That buys 25 large penalties of the maximum size, and
+// 300 ordinary ones at the threshold.
 type budgetRig struct {
 	*rig
 }
@@ -61,17 +62,17 @@ func (r *budgetRig) sells(what string, got, want uint32) {
 
 func (r *budgetRig) offers(chain int, want uint64) {
 	r.Helper()
-	if got := r.Slot(chain, &r.gates[chain]).MaxPenalty; !got.Eq(uint256.NewInt(want)) {
+	if got := r.Slot(chain, &r.windows[chain]).MaxPenalty; !got.Eq(uint256.NewInt(want)) {
 		r.Fatalf("the largest penalty on offer is %s, want %d", got.Dec(), want)
 	}
 }
 
 func TestLargePenaltiesHaveAQuarterOfTheBudgetAndNeedAHealthyChain(t *testing.T) {
 	r := newBudgetRig(t)
-	r.gates[ferrow].Healthy = false
+	r.windows[ferrow].Healthy = false
 	r.offers(ferrow, topOrdinary)
 	r.sells("large penalties on a troubled chain", r.buyAll(largePrice, quay, ferrow), 0)
-	r.gates[ferrow].Healthy = true
+	r.windows[ferrow].Healthy = true
 	r.offers(ferrow, topLarge)
 	r.sells("large penalties", r.buyAll(largePrice, ferrow), 25)
 	r.offers(ferrow, topOrdinary)
@@ -87,24 +88,24 @@ func TestLargePenaltiesHaveAQuarterOfTheBudgetAndNeedAHealthyChain(t *testing.T)
 func TestALossCountsAgainstOnlyItsChainUntilThatHasBeenHealthyForLong(t *testing.T) {
 	r := newBudgetRig(t)
 	r.sells("bundles", r.buyAll(ordinaryPrice, ferrow, quay), 300)
-	r.gates[ferrow].Healthy = false
+	r.windows[ferrow].Healthy = false
 	r.finalize(quay, protocol.Inclusion{Block: 5, End: 300})
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 110, Voids: []promise.Position{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
 	for range 20 {
-		r.settleView()
+		r.sendStatus()
 	}
 	r.sells("penalties on the chain that kept its legs", r.buyAll(ordinaryPrice, quay), 300)
 	r.offers(quay, topLarge)
 	r.sells("penalties on the chain that lost 200", r.buyAll(ordinaryPrice, ferrow), 100)
 
-	r.gates[ferrow].Healthy = true
-	r.settleView()
+	r.windows[ferrow].Healthy = true
+	r.sendStatus()
 	r.sells("penalties after one healthy block", r.buyAll(ordinaryPrice, ferrow), 30)
 	for range 8 {
-		r.settleView()
+		r.sendStatus()
 	}
 	r.offers(ferrow, topOrdinary)
-	r.settleView()
+	r.sendStatus()
 	r.offers(ferrow, topLarge)
 }
 
@@ -124,19 +125,19 @@ func TestOneLostLargePenaltyEndsTheirSale(t *testing.T) {
 func TestPenaltiesPaidAtTheDeadlineStayInTheBudget(t *testing.T) {
 	r := newBudgetRig(t)
 	r.sells("penalties", r.buyAll(ordinaryPrice, ferrow), 300)
-	r.gates[ferrow].Healthy = false
+	r.windows[ferrow].Healthy = false
 	for r.Height <= r.chains[ferrow].blocks[0].Deadline {
-		r.settleView()
+		r.sendStatus()
 	}
 	r.sells("penalties while the block is not final", r.buyAll(ordinaryPrice, ferrow), 0)
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 300})
 	r.sells("penalties once it has become final too late", r.buyAll(ordinaryPrice, ferrow), 0)
 }
 
-func TestLargePenaltiesSellAtALimitedPace(t *testing.T) {
+func TestLargePenaltiesSellAtALimitedRate(t *testing.T) {
 	r := newBudgetRig(t)
-	r.view.Escrow = new(uint256.Int).Mul(uint256.NewInt(topLarge), uint256.NewInt(1_200_000)) // a quarter holds 600
-	r.settleView()
+	r.status.Escrow = new(uint256.Int).Mul(uint256.NewInt(topLarge), uint256.NewInt(1_200_000)) // a quarter holds 600
+	r.sendStatus()
 	r.sells("large penalties at once", r.buyAll(largePrice, ferrow), 25)
 	r.apply(Entry{ElapsedMs: 80})
 	r.sells("large penalties in the next 80 ms", r.buyAll(largePrice, ferrow), 16)

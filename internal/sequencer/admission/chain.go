@@ -20,55 +20,84 @@ import (
 type chain struct {
 	*genesis.Chain
 	chainTotals
+	// accounts reflect every leg that has been closed.
 	accounts *accounts.Table
-	senders  flatmap.Map[common.Address, sender] // those with open legs
-	marked   map[common.Address]struct{}         // those of them that are recovering
-	blocks   []*block                            // those with open legs, in order
-	busy     flatmap.Map[common.Address, uint64] // the gas of each recipient in the last block
-	busiest  uint64                              // the most of those
+	// senders are the accounts that have open legs.
+	senders flatmap.Map[common.Address, sender]
+	// recovering lists the senders whose recovering flag is set, so that a checkpoint need not search for them.
+	recovering map[common.Address]struct{}
+	// blocks are the blocks that have open legs, in order.
+	blocks []*block
+	// recipientGas is the gas that each recipient has used in the last of blocks.
+	recipientGas flatmap.Map[common.Address, uint64]
+	// maxRecipientGas is the largest value in recipientGas.
+	maxRecipientGas uint64
 }
 
+// chainTotals are the values of a chain that a checkpoint stores as they are.
 type chainTotals struct {
-	First    promise.BlockNumber // the first block whose cut-off has not passed; it never goes back
-	Final    promise.BlockNumber
-	Closed   promise.BlockNumber // while Adopting, the last block that may hold a leg
-	Adopting bool                // the accounts cannot be trusted: no promises until the chain's own have replaced them
-	Paused   bool                // by the operator
-	Budget   budget
+	// First is the first block whose cut-off has not passed. It never decreases.
+	First promise.BlockNumber
+	// Final is the chain's last block in the record.
+	Final promise.BlockNumber
+	// ImportAfter is, while Importing, the last block that may hold a leg. The import waits until that block is final.
+	ImportAfter promise.BlockNumber
+	// Importing means that the book's accounts cannot be trusted. The chain gets no promises until its own accounts
+	// have replaced them.
+	Importing bool
+	// Paused is set and cleared by the operator.
+	Paused bool
+	Budget budget
 }
 
+// A sender sums up the open legs of one account on one chain.
 type sender struct {
-	nonce      uint64 // after its open legs
-	debit      uint256.Int
-	legs       uint32
-	recovering bool // one of them may have missed, and then the later ones will too
+	nonce uint64 // the next nonce after the open legs
+	debit uint256.Int
+	legs  uint32
+	// recovering means that one of the legs may have missed its block, in which case the later ones will fail too. The
+	// sender gets no promise until all its legs are closed.
+	recovering bool
 }
 
+// A block is a rollup block in which the book has promised positions. Once the block is final, the book closes its legs
+// one by one: it applies each to the accounts, or drops it if it was not included.
 type block struct {
 	blockTotals
 	legs legList
 	used usage
 }
 
+// blockTotals are the values of a block that a checkpoint stores as they are.
 type blockTotals struct {
-	Number    promise.BlockNumber
-	Completes uint64   // promises that have no later seal to wait for
-	Exposure  exposure // the penalties of the promises that have a leg here
-	Deadline  uint64   // the earliest of their deadlines
-	Doubted   uint32   // how many legs, from the end, have had their senders marked as recovering
+	Number promise.BlockNumber
+	// Completes counts the promises for which this block is the last to seal.
+	Completes uint64
+	// Exposure sums the penalties of the promises that have a leg in this block.
+	Exposure exposure
+	// Deadline is the earliest deadline of those promises.
+	Deadline uint64
+	// Unconfirmed counts the legs at the end of the block whose senders have been marked as recovering.
+	Unconfirmed uint32
 
-	// Once the block is final:
-	Landed   promise.Position
-	Voids    []promise.Position
-	Closed   promise.Position // legs that have been applied to the accounts, or dropped
-	Late     bool             // the block may have become final after Deadline, so all of Exposure counts as lost
-	LastLost promise.Sequence // the last promise that was counted as lost for a missed leg
+	// The remaining fields are set once the block is final. The legs before IncludedEnd were included, except Voids.
+	IncludedEnd promise.Position
+	Voids       []promise.Position
+	// Closed is the position of the next leg to close.
+	Closed promise.Position
+	// Late means that the block may have become final after Deadline, so all of Exposure counts as lost.
+	Late bool
+	// LastLost is the last promise that was counted as lost for a missed leg. It keeps a bundle from counting twice.
+	LastLost promise.Sequence
 }
 
-func (c *chain) accepts(gate *BlockWindow) bool {
-	return gate.First > 0 && !c.Paused && !c.Adopting && len(c.blocks) < protocol.MaxInclusions
+// accepts reports whether the chain may get promises in an entry with that block window.
+func (c *chain) accepts(window *BlockWindow) bool {
+	inService := window.First > 0 && !c.Paused && !c.Importing
+	return inService && len(c.blocks) < protocol.MaxInclusions
 }
 
+// nextNonce returns the nonce that an account must use next, counting its open legs.
 func (c *chain) nextNonce(address common.Address) uint64 {
 	if s, open := c.senders.Get(&address); open {
 		return s.nonce
@@ -76,7 +105,8 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 	return c.accounts.Get(address).Nonce
 }
 
-// tail returns the only block that may take the next leg without a spill, and what it holds. Earlier ones are closed.
+// tail returns the earliest block that may take another leg, and the space used in it. Once a leg has spilled into a
+// later block, the earlier ones take no more, so that positions rise with sequence numbers.
 func (c *chain) tail() (number promise.BlockNumber, used usage) {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number >= c.First {
 		return c.blocks[n-1].Number, c.blocks[n-1].used
@@ -84,8 +114,8 @@ func (c *chain) tail() (number promise.BlockNumber, used usage) {
 	return c.First, usage{}
 }
 
-// fit returns the block that legs of that size would go to, and what it holds without them.
-func (c *chain) fit(space usage) (number promise.BlockNumber, used usage) {
+// blockFor returns the block that legs of that size would get, and the space used in it without them.
+func (c *chain) blockFor(space usage) (number promise.BlockNumber, used usage) {
 	number, used = c.tail()
 	if !c.holds(used.plus(space)) {
 		return number + 1, usage{}
@@ -93,28 +123,29 @@ func (c *chain) fit(space usage) (number promise.BlockNumber, used usage) {
 	return number, used
 }
 
-// open returns the block with that number, which must not be before the last.
-func (c *chain) open(number promise.BlockNumber) *block {
+// openBlock returns the block with that number, and adds it if it is new. The number must not be below the last
+// block's.
+func (c *chain) openBlock(number promise.BlockNumber) *block {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number == number {
 		return c.blocks[n-1]
 	}
-	c.busy.Clear()
-	c.busiest = 0
+	c.recipientGas.Clear()
+	c.maxRecipientGas = 0
 	fresh := &block{blockTotals: blockTotals{Number: number}}
 	c.blocks = append(c.blocks, fresh)
 	return fresh
 }
 
-func (c *chain) place(b *block, l leg, tx *ethtx.Tx, debit *uint256.Int) {
+// place gives tx the next position of block b, and adds it to s, the open legs of its sender.
+func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	l.raw, l.from = tx.Raw, tx.From
 	l.to, l.debit, l.value = tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])
 	l.offset = b.used.bytes
 	b.legs.add(l)
 	b.used = b.used.plus(usageOf(tx))
-	recipientGas := c.busy.Open(&tx.To)
+	recipientGas := c.recipientGas.Open(&tx.To)
 	*recipientGas += tx.Gas
-	c.busiest = max(c.busiest, *recipientGas)
-	s := c.senders.Open(&l.from)
+	c.maxRecipientGas = max(c.maxRecipientGas, *recipientGas)
 	s.nonce, s.legs = tx.Nonce+1, s.legs+1
 	s.debit.Add(&s.debit, debit)
 }
@@ -130,66 +161,70 @@ func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {
 	}
 }
 
-// landed reports whether a final block holds the leg that was promised a position.
-func (b *block) landed(position promise.Position) bool {
+// included reports whether a final block holds the leg that was promised that position.
+func (b *block) included(position promise.Position) bool {
 	_, void := slices.BinarySearch(b.Voids, position)
-	return position < b.Landed && !void
+	return position < b.IncludedEnd && !void
 }
 
-// pass takes the leader's word on the chain. A leg that is unacknowledged at its seal stops its sender at once:
-// whoever saw the miss before the book did could otherwise buy promises that are sure to break.
-func (c *chain) pass(gate *BlockWindow) {
-	c.First = max(c.First, gate.First, gate.Due+1, c.Final+1)
+// applyWindow advances the chain to an entry's block window. A leg that is unacknowledged at its seal stops its sender
+// at once. Otherwise a sender who saw the miss before the book did could buy promises that are sure to break.
+func (c *chain) applyWindow(window *BlockWindow) {
+	c.First = max(c.First, window.First, window.Due+1, c.Final+1)
 	for _, b := range c.blocks {
-		if b.Number > max(gate.Known, c.Final) && b.Number <= gate.Due {
+		if b.Number > max(window.Known, c.Final) && b.Number <= window.Due {
 			var held promise.Position
-			if i := slices.IndexFunc(gate.Held, func(h protocol.Cursor) bool { return h.Block == b.Number }); i >= 0 {
-				held = gate.Held[i].Next
+			if i := slices.IndexFunc(window.Held, func(h protocol.Cursor) bool { return h.Block == b.Number }); i >= 0 {
+				held = window.Held[i].Next
 			}
-			c.doubtFrom(b, held)
+			c.markRecoveringFrom(b, held)
 		}
 	}
 }
 
-func (c *chain) doubtFrom(b *block, position promise.Position) {
-	for count := b.legs.count; count-promise.Position(b.Doubted) > position; b.Doubted++ {
-		c.doubt(b.legs.at(count - promise.Position(b.Doubted) - 1).from)
+// markRecoveringFrom marks the senders of a block's legs, from that position to the end.
+func (c *chain) markRecoveringFrom(b *block, position promise.Position) {
+	for count := b.legs.count; count-promise.Position(b.Unconfirmed) > position; b.Unconfirmed++ {
+		c.markRecovering(b.legs.at(count - promise.Position(b.Unconfirmed) - 1).from)
 	}
 }
 
-func (c *chain) doubt(address common.Address) {
+// markRecovering stops a sender from getting promises until its open legs are closed.
+func (c *chain) markRecovering(address common.Address) {
 	if s := c.senders.Open(&address); !s.recovering {
 		s.recovering = true
-		c.marked[address] = struct{}{}
+		c.recovering[address] = struct{}{}
 	}
 }
 
-// settle notes which legs of the newly final blocks landed. Closing them is left to the chores.
-func (c *chain) settle(view *protocol.ChainFinality, height uint64) {
-	for _, landing := range view.Inclusions {
-		if landing.Block <= c.Final {
+// applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
+func (c *chain) applyFinality(status *protocol.ChainFinality, height uint64) {
+	for _, inclusion := range status.Inclusions {
+		if inclusion.Block <= c.Final {
 			continue
 		}
-		b := c.block(landing.Block)
-		if b == nil || landing.End > b.legs.count { // Someone else has written there: see Override.
+		b := c.block(inclusion.Block)
+		if b == nil || inclusion.End > b.legs.count {
+			// The block holds legs that this book did not promise, so promises have been lost. See Override.
 			tail, _ := c.tail()
-			c.Adopting, c.Closed = true, max(c.Closed, landing.Block, tail)
+			c.Importing, c.ImportAfter = true, max(c.ImportAfter, inclusion.Block, tail)
 		} else {
-			b.Landed, b.Voids = landing.End, landing.Voids
+			b.IncludedEnd, b.Voids = inclusion.End, inclusion.Voids
 		}
 	}
 	for _, b := range c.blocks {
-		if b.Number > c.Final && b.Number <= view.Final {
+		if b.Number > c.Final && b.Number <= status.Final {
 			b.Late = height > b.Deadline
-			c.doubtFrom(b, b.Landed)
+			c.markRecoveringFrom(b, b.IncludedEnd)
 			for _, position := range b.Voids {
-				c.doubt(b.legs.at(position).from)
+				c.markRecovering(b.legs.at(position).from)
 			}
 		}
 	}
-	c.Final = max(c.Final, view.Final)
+	c.Final = max(c.Final, status.Final)
 }
 
+// block returns the block with that number, or nil if it has no open legs.
 func (c *chain) block(number promise.BlockNumber) *block {
 	if i := slices.IndexFunc(c.blocks, func(b *block) bool { return b.Number == number }); i >= 0 {
 		return c.blocks[i]
@@ -197,17 +232,22 @@ func (c *chain) block(number promise.BlockNumber) *block {
 	return nil
 }
 
-func (c *chain) readyToAdopt() bool { return c.Adopting && c.Final >= c.Closed && len(c.blocks) == 0 }
+// readyToImport reports whether the chain awaits an import, and no promised leg can change its accounts any more.
+func (c *chain) readyToImport() bool {
+	return c.Importing && c.Final >= c.ImportAfter && len(c.blocks) == 0
+}
 
-func (c *chain) adopt(a *AccountsChunk) {
-	if !c.readyToAdopt() {
+// importAccounts merges one chunk of the chain's own accounts. The last chunk ends the import.
+func (c *chain) importAccounts(a *AccountsChunk) {
+	if !c.readyToImport() {
 		return
 	}
 	if a.First {
 		c.accounts.Clear()
 	}
-	if c.accounts.Merge(bufio.NewReader(bytes.NewReader(a.Accounts))) == nil && a.Last {
-		c.Adopting = false
+	err := c.accounts.Merge(bufio.NewReader(bytes.NewReader(a.Accounts)))
+	if err == nil && a.Last {
+		c.Importing = false
 	}
 }
 
@@ -219,12 +259,12 @@ func (c *chain) closeLeg() *leg {
 	b := c.blocks[0]
 	l := b.legs.at(b.Closed)
 	debit, value := uint256.Int{l.debit[0], l.debit[1]}, uint256.Int{l.value[0], l.value[1]}
-	if b.landed(b.Closed) {
+	if b.included(b.Closed) {
 		c.accounts.Transfer(l.from, l.to, &debit, &value)
 	}
 	if s := c.senders.Open(&l.from); s.legs == 1 {
 		if s.recovering {
-			delete(c.marked, l.from)
+			delete(c.recovering, l.from)
 		}
 		c.senders.Delete(&l.from)
 	} else {

@@ -3,27 +3,37 @@ package admission
 import (
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A plan is what check finds out about a request. The book itself changes only after every check has passed.
+// A plan is what check works out about a request, for admit to carry out. The book itself changes only after every
+// check has passed.
 type plan struct {
-	legs       [promise.MaxLegs]plannedLeg
-	promise    promise.Promise // its beneficiary, penalty and deadline
-	exposure   exposure        // of that penalty
-	statements []byte          // these two are the room in which a batch grows
+	legs [promise.MaxLegs]plannedLeg
+	// check fills in the beneficiary, the penalty and the deadline of promise, and admit fills in the rest.
+	promise promise.Promise
+	// exposure is the promise's penalty, in its class.
+	exposure exposure
+	// statements and starts are the reused buffers in which a frame's batch grows.
+	statements []byte
 	starts     []uint32
 }
 
+// A plannedLeg is what check works out about one leg.
 type plannedLeg struct {
-	chain int
-	block promise.BlockNumber
-	debit uint256.Int
+	chain    int // an index into Book.chains
+	block    promise.BlockNumber
+	debit    uint256.Int      // the fee plus the value
+	account  accounts.Account // the sender's final account
+	minPrice uint64           // the lowest gas price that buys the leg's space
 }
 
+// check applies every rule of admission to a request, and returns the first refusal. If there is none, b.plan describes
+// the promise. check changes nothing but b.plan. A new rule goes here: see the package comment.
 func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	g, p := b.genesis, &b.plan.promise
 	p.Beneficiary, p.Penalty, p.Deadline = r.Txs[0].From, uint256.Int{}, 0
@@ -44,7 +54,8 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 			return refused
 		}
 	}
-	if p.Penalty.Mul(&p.Penalty, uint256.NewInt(g.PenaltyMultiple)).Gt(g.MaxPenalty) {
+	p.Penalty.Mul(&p.Penalty, uint256.NewInt(g.PenaltyMultiple))
+	if p.Penalty.Gt(g.MaxPenalty) {
 		p.Penalty = *g.MaxPenalty
 	}
 	if p.Penalty.Lt(&r.MinPenalty) {
@@ -55,9 +66,12 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if refused := b.findBlock(r, i); refused.Refusal != refusal.None {
 			return refused
 		}
-		gate := &e.Windows[planned.chain]
-		laterMs := int64(planned.block-gate.First) * g.SlotMs
-		p.Deadline = max(p.Deadline, gate.SealHeight+uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)+g.GraceBlocks)
+		window := &e.Windows[planned.chain]
+		// The window has the settlement height at which its first block seals. A later block seals whole slots after
+		// that, which are rounded up to settlement blocks.
+		laterMs := int64(planned.block-window.First) * g.SlotMs
+		sealHeight := window.SealHeight + uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
+		p.Deadline = max(p.Deadline, sealHeight+g.GraceBlocks)
 	}
 	return b.checkPenalty(e, len(r.Txs))
 }
@@ -77,11 +91,13 @@ func (b *Book) checkPenalty(e *Entry, legs int) Decision {
 	return Decision{}
 }
 
-// checkSender checks leg i against its sender's open promises, and the earlier legs of the same request.
+// checkSender checks the nonce and the cost of leg i against its sender's final account, the sender's open legs, and
+// the earlier legs of the same request.
 func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	tx, planned := &txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
-	account := c.accounts.Get(tx.From)
+	planned.account = c.accounts.Get(tx.From)
+	account := &planned.account
 	s, open := c.senders.Get(&tx.From)
 	if !open {
 		s.nonce = account.Nonce
@@ -113,8 +129,11 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	g, tx, planned := b.genesis, &r.Txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
+	// space is what all the request's legs on this chain take.
 	var space usage
-	var recipientGas, recipientGasBefore uint64 // of all the request's legs to this recipient, and of those before leg i
+	// recipientGas is the gas of all those legs that go to this recipient. recipientGasBefore counts only the ones
+	// before leg i.
+	var recipientGas, recipientGasBefore uint64
 	for j := range r.Txs {
 		if other := &r.Txs[j]; other.ChainID == tx.ChainID {
 			space = space.plus(usageOf(other))
@@ -126,11 +145,11 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 			}
 		}
 	}
-	block, used := c.fit(space)
+	block, used := c.blockFor(space)
 	planned.block = block
 	var recipientUsed uint64
 	if used.bytes > 0 {
-		recipientUsed, _ = c.busy.Get(&tx.To)
+		recipientUsed, _ = c.recipientGas.Get(&tx.To)
 	}
 
 	minPrice := c.BaseFee
@@ -138,10 +157,12 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		minPrice = c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
 	}
 	share := c.recipientShare(g)
-	// A bundle's earlier legs count as used. Otherwise one bundle could take most of a share at the base fee.
+	// A recipient's price rises from half its share on. A bundle's earlier legs count as used, or else one bundle could
+	// take most of a share at the base fee.
 	if 2*(recipientUsed+recipientGasBefore) >= share {
 		minPrice = max(minPrice, c.recipientPrice(g, c.recipientLoad(g, recipientUsed+recipientGas)))
 	}
+	planned.minPrice = minPrice
 
 	offered := tx.GasPrice(c.BaseFee)
 	chain := uint8(planned.chain)

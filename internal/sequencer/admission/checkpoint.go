@@ -17,7 +17,7 @@ import (
 //
 //   - Accounts last for ever, and few change in a second. They are a stream of increments: see accounts.Set.
 //   - Statements last a minute, and never change. They are a stream too: see Archive.
-//   - Open legs last seconds, and their transactions are in the log already. The head has only where they lie.
+//   - Open legs last seconds, and their transactions are in the log already. The head only refers to them.
 //   - The rest is small, and is in the head in full.
 //
 // What can be derived is left out: the senders, the recipients' shares and the collateral.
@@ -27,25 +27,27 @@ var Streams = []string{"accounts", "statements"}
 
 const accountsStream, statementsStream = 0, 1
 
+// A savedHead is the part of a checkpoint that is written in full each time, as RLP.
 type savedHead struct {
 	Version    uint64
 	Totals     totals
 	FirstOpen  promise.Sequence // the sequence number with which Book.batches begins
-	SweptCount uint64           // of the first of those
+	SweptCount uint64           // Batch.sweptCount of the first batch
 	Open       []byte           // Book.openLegs
 	Chains     []savedChain
 }
 
 type savedChain struct {
-	Totals     chainTotals
-	Blocks     []savedBlock
-	Recovering []common.Address // A mark can outlive the leg that caused it, so it cannot be derived.
+	Totals chainTotals
+	Blocks []savedBlock
+	// Recovering cannot be derived, because a sender may stay recovering after the leg that caused it is closed.
+	Recovering []common.Address
 }
 
 type savedBlock struct {
 	Totals blockTotals
-	// Legs has three numbers for each leg that is not closed: how far its sequence number and its entry lie beyond the
-	// previous leg's, and its number in that entry.
+	// Legs has three varints for each leg that is not closed: the increase of its sequence number and of its entry's
+	// index over the previous leg's, and its number in that entry.
 	Legs []byte
 }
 
@@ -55,8 +57,8 @@ type capturedHead struct {
 	legs [][]legList // by chain and block
 }
 
-// Checkpoint captures the book without copying anything large. The result saves it, on any goroutine. It must be
-// called once, and before the next capture.
+// Checkpoint captures the book without copying anything large. The returned function saves the capture, on any
+// goroutine. That function must be called exactly once, and before the next Checkpoint.
 func (b *Book) Checkpoint() checkpoint.Saver {
 	b.FinishEntry()
 	head, increment, archive := b.captureHead(), b.accounts.Capture(), b.archive
@@ -76,7 +78,7 @@ func (b *Book) captureHead() *capturedHead {
 	}
 	head.Open = slices.Clone(b.openLegs.counts)
 	for _, c := range b.chains {
-		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.marked))}
+		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.recovering))}
 		var legs []legList
 		for _, block := range c.blocks {
 			saved.Blocks = append(saved.Blocks, savedBlock{Totals: block.blockTotals})
@@ -88,7 +90,7 @@ func (b *Book) captureHead() *capturedHead {
 	return head
 }
 
-// encode also returns the entries that the open legs lie in.
+// encode returns the head's bytes, and the indexes of the entries that hold the open legs.
 func (h *capturedHead) encode() (data []byte, entries []uint64) {
 	for i := range h.Chains {
 		slices.SortFunc(h.Chains[i].Recovering, common.Address.Cmp)
@@ -108,18 +110,19 @@ func (h *capturedHead) encode() (data []byte, entries []uint64) {
 		}
 	}
 	slices.Sort(entries)
-	data, _ = rlp.EncodeToBytes(&h.savedHead) // has no field that can fail
+	data, _ = rlp.EncodeToBytes(&h.savedHead) // No field can fail to encode.
 	return data, slices.Compact(entries)
 }
 
-// Fingerprint returns a hash of all that decides the book's future, the derived parts included. Two books that have
-// applied the same entries have the same, whatever checkpoints they went through. It reads the whole book.
+// Fingerprint returns a hash of all the state that affects future decisions, the derived parts included. Two books that
+// have applied the same entries have the same fingerprint, whatever checkpoints they went through. Fingerprint reads
+// the whole book.
 func (b *Book) Fingerprint() common.Hash {
 	b.FinishEntry()
 	var sum common.Hash
-	// Parts are combined without regard to their order, since that of a hash table differs between processes.
+	// The parts are combined by XOR, because the order of a hash table differs between processes.
 	add := func(part ...any) {
-		encoded, _ := rlp.EncodeToBytes(part) // has no field that can fail
+		encoded, _ := rlp.EncodeToBytes(part) // No field can fail to encode.
 		for i, b := range crypto.Keccak256(encoded) {
 			sum[i] ^= b
 		}
@@ -143,7 +146,7 @@ func (b *Book) Fingerprint() common.Hash {
 			add(c.ChainID, address, s.nonce, &s.debit, s.legs)
 		}
 		if number, used := c.tail(); used.gas > 0 && number > c.Final {
-			add(c.ChainID, used.gas, used.bytes, c.busiest)
+			add(c.ChainID, used.gas, used.bytes, c.maxRecipientGas)
 		}
 	}
 	return sum

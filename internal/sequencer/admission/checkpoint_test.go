@@ -23,8 +23,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A history is a random run of a book: requests and their repeats, misses, late records, halted chains and overrides.
-// Its model of the retry window is a map.
+// A history is a random run of a book: requests and their repeats, missed legs, promises that are recorded late, halted
+// chains and overrides. The map named given models the retry window.
 type history struct {
 	*rig
 	random *rand.Rand
@@ -49,7 +49,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 
 func (h *history) oneIn(n int) bool { return h.random.IntN(n) == 0 }
 
-// step applies one entry, or the few of an adoption, and checks the answers against the model.
+// step applies one random entry, after any import of accounts that is due, and checks the answers against the model.
 func (h *history) step() {
 	for chain := range h.chains {
 		if _, wanted := h.AccountsWanted(chain); wanted {
@@ -59,10 +59,10 @@ func (h *history) step() {
 	}
 	e := Entry{ElapsedMs: h.random.Uint64N(1500), Stale: h.oneIn(30)}
 	if h.oneIn(3) {
-		e.Settlement = h.nextView()
+		e.Settlement = h.nextStatus()
 	}
 	if h.oneIn(400) {
-		e.Override = &Override{NextSequence: h.NextSequence + 1<<32, Closed: []promise.BlockNumber{h.gates[ferrow].First + 3, h.gates[quay].First + 3}}
+		e.Override = &Override{NextSequence: h.NextSequence + 1<<32, Closed: []promise.BlockNumber{h.windows[ferrow].First + 3, h.windows[quay].First + 3}}
 		clear(h.given)
 	}
 	var requests []*protocol.Request
@@ -110,52 +110,53 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 	return withID
 }
 
-// nextView makes a block final on some chains, and moves their gates.
-func (h *history) nextView() *protocol.SettlementStatus {
-	h.view.Height++
+// nextStatus makes a block final on some chains, and moves their block windows.
+func (h *history) nextStatus() *protocol.SettlementStatus {
+	h.status.Height++
 	if h.oneIn(2) {
-		h.view.Recorded = max(h.view.Recorded, h.NextSequence-1-promise.Sequence(h.random.Uint64N(uint64(min(h.NextSequence, 10)))))
+		h.status.Recorded = max(h.status.Recorded, h.NextSequence-1-promise.Sequence(h.random.Uint64N(uint64(min(h.NextSequence, 10)))))
 	}
 	for i, c := range h.chains {
 		h.halted[i] = h.halted[i] != h.oneIn(15)
-		gate, view := &h.gates[i], &h.view.Chains[i]
+		window, status := &h.windows[i], &h.status.Chains[i]
 		if h.halted[i] || h.oneIn(3) {
 			continue
 		}
-		*gate = BlockWindow{First: gate.First + 1, SealHeight: h.view.Height + 1, Healthy: true, Known: gate.First - 3, Due: gate.First - 3}
+		*window = BlockWindow{First: window.First + 1, SealHeight: h.status.Height + 1, Healthy: true, Known: window.First - 3, Due: window.First - 3}
 		if h.oneIn(10) { // The chain has acknowledged nothing of a block that is due.
-			gate.Due++
+			window.Due++
 		}
-		view.Final, view.Inclusions = gate.Known, nil
-		if block := c.block(view.Final); block != nil {
-			view.Inclusions = []protocol.Inclusion{h.land(i, block)}
+		status.Final, status.Inclusions = window.Known, nil
+		if block := c.block(status.Final); block != nil {
+			status.Inclusions = []protocol.Inclusion{h.execute(i, block)}
 		}
 	}
-	return &h.view
+	return &h.status
 }
 
-// land executes a block as a chain does. Some legs may miss, and then so do the later ones of their senders.
-func (h *history) land(chain int, b *block) protocol.Inclusion {
+// execute executes a block as a chain does. Some legs may miss, and then so do the later ones of their senders.
+func (h *history) execute(chain int, b *block) protocol.Inclusion {
 	if h.nonces[chain] == nil {
 		h.nonces[chain] = map[common.Address]uint64{}
 	}
-	landing, faulty := protocol.Inclusion{Block: b.Number, End: b.legs.count}, h.oneIn(4)
+	inclusion, faulty := protocol.Inclusion{Block: b.Number, End: b.legs.count}, h.oneIn(4)
 	if faulty {
-		landing.End = promise.Position(1 + h.random.Uint32N(uint32(landing.End)))
+		inclusion.End = promise.Position(1 + h.random.Uint32N(uint32(inclusion.End)))
 	}
-	for position := range landing.End {
+	for position := range inclusion.End {
 		l := b.legs.at(position)
 		var tx ethtx.Tx
 		if err := tx.Parse(l.raw); err != nil {
 			h.Fatal(err)
 		}
-		if tx.Nonce != h.nonces[chain][l.from] || faulty && h.oneIn(10) {
-			landing.Voids = append(landing.Voids, position)
+		missed := tx.Nonce != h.nonces[chain][l.from] || (faulty && h.oneIn(10))
+		if missed {
+			inclusion.Voids = append(inclusion.Voids, position)
 		} else {
 			h.nonces[chain][l.from]++
 		}
 	}
-	return landing
+	return inclusion
 }
 
 func (h *history) checkAnswer(id common.Hash, d Decision) {
@@ -168,7 +169,7 @@ func (h *history) checkAnswer(id common.Hash, d Decision) {
 			h.Fatalf("request %s got %+v, and the fence is %d", id, p, h.Fence)
 		}
 	}
-	if known && h.ClockMs < earlier.clockMs+rememberMs && hash != earlier.hash {
+	if known && h.ClockMs < earlier.clockMs+retryWindowMs && hash != earlier.hash {
 		h.Fatalf("after %d ms, request %s got %+v in place of its promise", h.ClockMs-earlier.clockMs, id, d)
 	}
 	if d.Batch != nil {
@@ -176,7 +177,7 @@ func (h *history) checkAnswer(id common.Hash, d Decision) {
 	}
 }
 
-// allLegs returns what a chain would be sent from the start, in messages of about maxBytes, with each block's joined.
+// allLegs reads all of a chain's legs in messages of about maxBytes, and joins the messages of each block.
 func (r *rig) allLegs(chain, maxBytes int) (blocks []protocol.Legs) {
 	var after protocol.Cursor
 	for m := r.Legs(chain, after, maxBytes); m != nil; m = r.Legs(chain, after, maxBytes) {
@@ -202,7 +203,7 @@ func (r *rig) expectSame(other *rig) {
 	read := func(r *rig, maxBytes int) (all []any) {
 		for chain := range r.chains {
 			legs, size := r.Backlog(chain, protocol.Cursor{})
-			all = append(all, r.allLegs(chain, maxBytes), legs, size, r.CommitCursor(chain), r.Slot(chain, &r.gates[chain]), r.BudgetUse(chain))
+			all = append(all, r.allLegs(chain, maxBytes), legs, size, r.CommitCursor(chain), r.Slot(chain, &r.windows[chain]), r.BudgetUse(chain))
 		}
 		return append(all, r.Statements(r.Recorded+1, 1<<30), r.Outstanding(0), r.Busy())
 	}
@@ -211,9 +212,9 @@ func (r *rig) expectSame(other *rig) {
 	}
 }
 
-// follow decides the entries of another rig that this one lacks. Unlike the other, it leaves each entry's chores for later.
+// follow decides the leader's entries that this rig lacks. Unlike the leader, it leaves each entry's cleanup for later.
 func (r *rig) follow(leader *rig) {
-	for r.gates = leader.gates; len(r.log) < len(leader.log); {
+	for r.windows = leader.windows; len(r.log) < len(leader.log); {
 		r.log = append(r.log, leader.log[len(r.log)])
 		r.Decide(r.last(), r.decode(r.last().Index), func(*Decisions) {})
 	}
@@ -272,10 +273,11 @@ func TestARestoredBookIsTheSameBookAndKeepsItsPromises(t *testing.T) {
 
 // expectToForget lets every deadline and the retry window pass, and checks that no promise is left anywhere.
 func (h *history) expectToForget() {
-	h.view.Height += 1000
-	h.settleView()
+	h.status.Height += 1000
+	h.sendStatus()
 	h.save(0)
-	for h.apply(Entry{ElapsedMs: archiveMs}); len(h.broken.list) > 0 && h.broken.unsaved == 0; {
+	h.apply(Entry{ElapsedMs: archiveMs})
+	for len(h.broken.list) > 0 && h.broken.unsaved == 0 {
 		h.apply(Entry{})
 	}
 	h.save(0)
@@ -301,7 +303,7 @@ func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 		known := &Decisions{Archive: h.archive, first: h.Fence, next: h.NextSequence}
 		var recent []common.Hash
 		for id, given := range h.given {
-			if h.ClockMs < given.clockMs+rememberMs {
+			if h.ClockMs < given.clockMs+retryWindowMs {
 				recent = append(recent, id)
 			}
 		}
@@ -338,9 +340,9 @@ func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 func TestARequestWhoseLegMissedGetsNoSecondPromiseWithinTheWindow(t *testing.T) {
 	r := newRig(t)
 	first := r.promised(spend{from: 1})
-	r.view.Chains[ferrow].Final = 5
-	r.settleView()
-	r.apply(Entry{ElapsedMs: rememberMs - 1})
+	r.status.Chains[ferrow].Final = 5
+	r.sendStatus()
+	r.apply(Entry{ElapsedMs: retryWindowMs - 1})
 	r.save(0)
 	r.restart()
 	if again := r.promised(spend{from: 1}); again.Hash() != first.Hash() {
@@ -353,11 +355,12 @@ func TestARequestWhoseLegMissedGetsNoSecondPromiseWithinTheWindow(t *testing.T) 
 	}
 }
 
-// The log keeps a late entry with its own gates. Its legs are where the gates that it was decided by put them.
+// The log keeps a late entry with its original block windows. A restored book must have the entry's legs in the blocks
+// of the new windows, by which the entry was decided.
 func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 	r := newRig(t)
 	request := r.request(spend{from: 1}, spend{chain: quay, from: 1})
-	late := Entry{Windows: r.gates, Frames: [][]byte{protocol.AppendRequest(nil, request)}}
+	late := Entry{Windows: r.windows, Frames: [][]byte{protocol.AppendRequest(nil, request)}}
 	placing := Entry{Windows: []BlockWindow{{First: 9, SealHeight: 18}, {First: 8, SealHeight: 17}}, Decided: r.last().Index, PlacesAnew: true}
 	for _, e := range []Entry{late, placing} {
 		r.log = append(r.log, e.Encode())

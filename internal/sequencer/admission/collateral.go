@@ -9,24 +9,28 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// collateral sums the penalties of the promises that may still be judged.
+// collateral sums the penalties of the promises that may still be judged, in total and by beneficiary.
 type collateral struct {
 	reserved      uint256.Int
 	beneficiaries flatmap.Map[common.Address, uint256.Int]
 }
 
+// check refuses a promise whose penalty would exceed the escrow, or the limit for one beneficiary.
 func (c *collateral) check(limits *budgetLimits, p *promise.Promise) refusal.Reason {
 	var sum uint256.Int
-	if sum.Add(&c.reserved, &p.Penalty).Gt(&limits.escrow) {
+	sum.Add(&c.reserved, &p.Penalty)
+	if sum.Gt(&limits.escrow) {
 		return refusal.CollateralExhausted
 	}
 	open, _ := c.beneficiaries.Get(&p.Beneficiary)
-	if sum.Add(&open, &p.Penalty).Gt(&limits.beneficiary) {
+	sum.Add(&open, &p.Penalty)
+	if sum.Gt(&limits.beneficiary) {
 		return refusal.ExposureLimit
 	}
 	return refusal.None
 }
 
+// release undoes reserve, by adding the penalty's negative modulo 2^256.
 func (c *collateral) release(beneficiary *common.Address, penalty *uint256.Int) {
 	c.reserve(beneficiary, new(uint256.Int).Neg(penalty))
 }

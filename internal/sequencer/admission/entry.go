@@ -13,20 +13,23 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// rulesVersion opens every entry and checkpoint. Every replica decides for itself, so a change to any rule needs a
-// new version: a replica that guessed could sign something else than its peers.
+// rulesVersion starts every entry and checkpoint. Each replica decides the log for itself, so a change to any rule
+// needs a new version. Otherwise replicas with different rules could sign different promises for the same entry.
 const rulesVersion = 4
 
-// An Entry is one step of the sequencers' log: requests, and all that the leader knew of the world when it ordered
-// them. Nothing else enters a decision.
+// An Entry is one entry of the sequencers' log: requests, and all the outside facts that the leader knew when it
+// ordered them. Nothing else affects a decision.
 type Entry struct {
-	ElapsedMs uint64       // on the leader's monotonic clock since its last entry
-	Stale     bool         // the view of settlement is too old to set deadlines by
-	Windows   BlockWindows // by chain; empty in an entry that only says what is Decided
+	// ElapsedMs is the time since the leader's last entry, on its monotonic clock.
+	ElapsedMs uint64
+	// Stale means that the leader's settlement status is too old to set deadlines by, so no request is admitted.
+	Stale bool
+	// Windows has a block window for each chain. It is empty in an entry that only carries Decided.
+	Windows BlockWindows
 
-	// Decided is the index up to which earlier entries are decided as the log stands.
+	// Decided is the index up to which earlier entries are decided as they stand in the log.
 	Decided uint64
-	// PlacesAnew says that the entries after Decided were committed too late for their own gates, and get this one's.
+	// PlacesAnew means that the entries after Decided are late entries, and get this entry's block windows.
 	PlacesAnew bool
 
 	Settlement    *protocol.SettlementStatus `rlp:"nil"`
@@ -34,14 +37,18 @@ type Entry struct {
 	AccountsChunk *AccountsChunk             `rlp:"nil"`
 	Pauses        []Pause
 
-	Frames [][]byte `rlp:"-"` // each a run of protocol.AppendRequest, and the source of one batch
+	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
+	Frames [][]byte `rlp:"-"`
 }
 
-// A BlockWindow is the leader's judgement of one chain.
+// A BlockWindow says which blocks of one chain an entry's requests may get, and what the leader knows of that chain.
 type BlockWindow struct {
-	First      promise.BlockNumber // the first block whose cut-off has not passed; 0 if the chain gets no promises
-	SealHeight uint64              // the settlement height expected when First seals
-	Healthy    bool                // nothing shows the chain to be in trouble, so it may sell large penalties
+	// First is the first block whose cut-off has not passed, or 0 if the chain gets no promises.
+	First promise.BlockNumber
+	// SealHeight is the settlement height that is expected when First seals.
+	SealHeight uint64
+	// Healthy means that the chain shows no sign of trouble, so it may sell large penalties.
+	Healthy bool
 
 	// The blocks after Known, up to Due, have reached their seal. Held says how many of their legs the chain has
 	// acknowledged; it leaves out the blocks with none.
@@ -49,11 +56,11 @@ type BlockWindow struct {
 	Held       []protocol.Cursor
 }
 
-// BlockWindows are most of an entry's header, so they are decoded without reflection.
+// BlockWindows make up most of an entry's header, so they are decoded without reflection.
 type BlockWindows []BlockWindow
 
-// DecodeRLP reads what RLP makes of a list of Gate.
-func (g *BlockWindows) DecodeRLP(in *rlp.Stream) error {
+// DecodeRLP reads the standard RLP encoding of a []BlockWindow.
+func (w *BlockWindows) DecodeRLP(in *rlp.Stream) error {
 	raw, err := in.Raw()
 	if err != nil {
 		return err
@@ -66,23 +73,23 @@ func (g *BlockWindows) DecodeRLP(in *rlp.Stream) error {
 	if err != nil || count > genesis.MaxChains {
 		return wire.ErrMalformed
 	}
-	*g = make(BlockWindows, count)
-	for i := range *g {
+	*w = make(BlockWindows, count)
+	for i := range *w {
 		var fields []byte
 		fields, list, err = rlp.SplitList(list)
 		if err != nil {
 			return err
 		}
-		if err := (*g)[i].decode(fields); err != nil {
+		if err := (*w)[i].decode(fields); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (g *BlockWindow) decode(fields []byte) (err error) {
+func (w *BlockWindow) decode(fields []byte) (err error) {
 	var first, healthy, known, due uint64
-	for _, number := range [...]*uint64{&first, &g.SealHeight, &healthy, &known, &due} {
+	for _, number := range [...]*uint64{&first, &w.SealHeight, &healthy, &known, &due} {
 		*number, fields, err = rlp.SplitUint64(fields)
 		if err != nil {
 			return err
@@ -91,10 +98,10 @@ func (g *BlockWindow) decode(fields []byte) (err error) {
 	if healthy > 1 {
 		return wire.ErrMalformed
 	}
-	g.First = promise.BlockNumber(first)
-	g.Known = promise.BlockNumber(known)
-	g.Due = promise.BlockNumber(due)
-	g.Healthy = healthy == 1
+	w.First = promise.BlockNumber(first)
+	w.Known = promise.BlockNumber(known)
+	w.Due = promise.BlockNumber(due)
+	w.Healthy = healthy == 1
 	held, fields, err := rlp.SplitList(fields)
 	if err != nil || len(fields) > 0 {
 		return wire.ErrMalformed
@@ -102,7 +109,7 @@ func (g *BlockWindow) decode(fields []byte) (err error) {
 	for len(held) > 0 && err == nil {
 		var cursor protocol.Cursor
 		cursor, held, err = splitCursor(held)
-		g.Held = append(g.Held, cursor)
+		w.Held = append(w.Held, cursor)
 	}
 	return err
 }
@@ -112,31 +119,32 @@ func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
 	fields, rest, listErr := rlp.SplitList(list)
 	block, fields, blockErr := rlp.SplitUint64(fields)
 	count, fields, countErr := rlp.SplitUint64(fields)
-	if listErr != nil || blockErr != nil || countErr != nil || count > math.MaxUint32 || len(fields) > 0 {
+	unreadable := listErr != nil || blockErr != nil || countErr != nil
+	if unreadable || count > math.MaxUint32 || len(fields) > 0 {
 		return cursor, nil, wire.ErrMalformed
 	}
 	return protocol.Cursor{Block: promise.BlockNumber(block), Next: promise.Position(count)}, rest, nil
 }
 
-// An Override is an operator's decision to go on although promises may have been lost. It steps over every
-// sequence number and block that they could have used.
+// An Override is an operator's decision to resume service although promises may have been lost. It skips every sequence
+// number and block that the lost promises could have used.
 type Override struct {
 	NextSequence promise.Sequence
 	Closed       []promise.BlockNumber // by chain, the last block to leave alone
 }
 
-// A Pause is an operator's order to make no new promises on a chain, or to make them again.
+// A Pause is an operator's request to stop giving promises on a chain, or to resume.
 type Pause struct {
 	Chain  uint8
 	Paused bool
 }
 
-// An AccountsChunk is a piece of a chain's own accounts. Lost promises may have landed, so the book takes those in place
-// of its own, once nothing is open there.
+// An AccountsChunk is a part of a chain's own accounts. The legs of lost promises may have been included, so the book
+// replaces its accounts with the chain's, once no leg is open on that chain.
 type AccountsChunk struct {
 	Chain       uint8
 	First, Last bool
-	Accounts    []byte // one of accounts.Snapshot.Pieces
+	Accounts    []byte // one of accounts.Snapshot.Chunks
 }
 
 // Encode returns the entry's bytes for the log.
@@ -146,8 +154,9 @@ func (e *Entry) Encode() []byte { return e.Append(nil) }
 func (e *Entry) Append(b []byte) []byte {
 	header, err := rlp.EncodeToBytes(e)
 	if err != nil {
-		panic(err) // a field of a type that RLP lacks
+		panic(err) // Only a field of a type that RLP cannot encode causes this error.
 	}
+	// The 16 and the 4 leave space for the version and the length prefixes. The size is only a hint.
 	size := len(header) + 16
 	for _, frame := range e.Frames {
 		size += len(frame) + 4

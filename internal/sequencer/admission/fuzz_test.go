@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// busyRig returns a rig with two open promises: a bundle on both chains, and a transfer on Ferrow.
 func busyRig(t testing.TB) *rig {
 	r := newRig(t)
 	r.promised(spend{chain: ferrow, from: 1}, spend{chain: quay, from: 1})
@@ -18,18 +19,19 @@ func busyRig(t testing.TB) *rig {
 	return r
 }
 
-// FuzzEntry lets a gateway choose the frame, and a chain its gate. A panic would be in the log of every replica.
+// FuzzEntry lets a gateway choose the frame, and a chain choose its block window and inclusion. An entry that caused a
+// panic would stop every replica, again at each restart.
 func FuzzEntry(f *testing.F) {
 	r := busyRig(f)
 	f.Add(protocol.AppendRequest(nil, r.request(spend{chain: ferrow, from: 3})), uint64(6), uint64(4), uint64(5), uint32(1), uint32(3))
-	f.Add((&Entry{Windows: r.gates, Settlement: &r.view}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1), uint32(1<<32-1), uint32(0))
-	f.Fuzz(func(t *testing.T, frame []byte, first, known, due uint64, held, landed uint32) {
+	f.Add((&Entry{Windows: r.windows, Settlement: &r.status}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1), uint32(1<<32-1), uint32(0))
+	f.Fuzz(func(t *testing.T, frame []byte, first, known, due uint64, held, included uint32) {
 		r := busyRig(t)
 		fuzztest.LimitAllocations(t, frame, func() {
 			_, _ = DecodeEntry(frame)
-			r.gates[ferrow] = BlockWindow{First: promise.BlockNumber(first), SealHeight: first, Known: promise.BlockNumber(known), Due: promise.BlockNumber(due), Held: []protocol.Cursor{{Block: 5, Next: promise.Position(held)}}}
+			r.windows[ferrow] = BlockWindow{First: promise.BlockNumber(first), SealHeight: first, Known: promise.BlockNumber(known), Due: promise.BlockNumber(due), Held: []protocol.Cursor{{Block: 5, Next: promise.Position(held)}}}
 			r.apply(Entry{Frames: [][]byte{frame}})
-			r.finalize(ferrow, protocol.Inclusion{Block: 5, End: promise.Position(landed)})
+			r.finalize(ferrow, protocol.Inclusion{Block: 5, End: promise.Position(included)})
 		})
 		before := r.Fingerprint()
 		r.save(0)

@@ -6,7 +6,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A leg is a promised transaction whose block is not yet closed. It never changes, so a checkpoint can share it.
+// A leg is a promised transaction that has not been closed yet. A leg never changes, so a checkpoint can read it while
+// the book goes on.
 type leg struct {
 	raw      []byte
 	ref      txRef
@@ -15,13 +16,13 @@ type leg struct {
 	offset   uint64 // the bytes of the block's earlier legs
 	from     common.Address
 
-	// From raw, which by the time that the leg is closed has long left the processor's caches. Both amounts were
-	// covered by a balance, so they fit in 128 bits.
+	// to, debit and value are copied out of raw, which has long left the processor's caches when the leg is closed. A
+	// balance covered both amounts, so they fit in 128 bits.
 	to           common.Address
 	debit, value [2]uint64
 }
 
-// A txRef says where in the log a transaction lies: in which entry, and how many transactions come before it there.
+// A txRef locates a transaction in the log: the index of its entry, and how many transactions precede it in that entry.
 type txRef struct {
 	entry  uint64
 	number uint32
@@ -39,7 +40,8 @@ func (b *Book) promiseOf(l *leg) (i int, openLegs *byte) {
 
 const legsPerPage = 128
 
-// A legList is a block's legs. It grows in pages, because one array for 30,000 legs would hold up the event loop.
+// A legList holds a block's legs. It grows in pages, because copying an array of 30,000 legs would stall the event
+// loop.
 type legList struct {
 	pages []*[legsPerPage]leg
 	count promise.Position

@@ -35,25 +35,28 @@ type usage struct{ gas, bytes uint64 }
 
 func (u usage) plus(v usage) usage { return usage{u.gas + v.gas, u.bytes + v.bytes} }
 
-// weight returns the space in gas, by whichever of a block's two limits it takes more of.
+// weight returns the space in units of gas. Bytes count instead of gas if they take the larger part of a block.
 func (u usage) weight() uint64 { return max(u.gas, u.bytes*genesis.GasPerByte) }
 
+// holds reports whether one block has that much space.
 func (c *chain) holds(u usage) bool { return u.gas <= c.GasLimit && u.bytes <= c.ByteLimit() }
 
-// backlogLoad returns the chain's load if its last open block has that number and usage. The blocks before it are
-// closed, so they count as full.
+// backlogLoad returns the chain's load if its last open block has that number and usage. The blocks before that one
+// take no more legs, so they count as full.
 func (c *chain) backlogLoad(block promise.BlockNumber, used usage) load {
 	return load(block-c.First)*fullLoad + load(used.weight())*fullLoad/load(c.GasLimit)
 }
 
 // recipientShare returns how much of a block's gas one recipient may take.
 func (c *chain) recipientShare(g *genesis.Genesis) uint64 {
-	return c.GasLimit * g.AccountGasShareBps / 10_000
+	return c.GasLimit * g.AccountGasShareBps / basisPoints
 }
 
+// recipientLoad returns the load of a recipient that uses that much gas in a block.
 func (c *chain) recipientLoad(g *genesis.Genesis, gas uint64) load {
 	part := load(gas) * fullLoad / load(max(c.recipientShare(g), 1))
-	const start, span = fullLoad * 30 / 100, fullLoad * 20 / 100 // so that 50% gives a load of 1, and 70% one of 2
+	// With this start and span, 50% of the share gives a load of 1, and 70% gives a load of 2.
+	const start, span = fullLoad * 30 / 100, fullLoad * 20 / 100
 	return (max(part, start) - start) * fullLoad / span
 }
 
@@ -62,8 +65,8 @@ func (c *chain) recipientPrice(g *genesis.Genesis, at load) uint64 {
 	return c.price(g.RecipientSurcharge, min(at, 2*fullLoad), plainTransfer)
 }
 
-// price returns the minimum gas price at a load, for transactions that take that space. Those that are heavy in bytes
-// pay the surcharge on their weight, or else a block could be filled with zeros at a tenth of the price.
+// price returns the minimum gas price at a load, for transactions that take that space. Transactions that are heavy in
+// bytes pay the surcharge on their weight, or else a block could be filled with zeros at a tenth of the price.
 func (c *chain) price(surcharge uint64, at load, space usage) uint64 {
 	if at <= fullLoad {
 		return c.BaseFee
@@ -87,20 +90,20 @@ var plainTransfer = usage{gas: params.TxGas}
 
 // minGasPrice returns what a plain transfer must offer now, if its recipient is not in demand.
 func (c *chain) minGasPrice(g *genesis.Genesis) uint64 {
-	block, used := c.fit(plainTransfer)
+	block, used := c.blockFor(plainTransfer)
 	return c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(plainTransfer)), plainTransfer)
 }
 
 // suggestedGasPrice returns a price that would still admit a plain transfer to any recipient, if demand rose somewhat.
-// A wallet asks for a price before it names the recipient, so the dearest recipient counts.
+// A wallet asks for a price before it names the recipient, so the most expensive recipient counts.
 func (c *chain) suggestedGasPrice(g *genesis.Genesis) uint64 {
-	block, used := c.fit(plainTransfer)
+	block, used := c.blockFor(plainTransfer)
 	suggested := c.BaseFee
 	backlog := c.backlogLoad(block, used.plus(plainTransfer))
 	if backlog >= fullLoad*9/10 {
 		suggested = c.price(g.BacklogSurcharge, backlog+headroom, plainTransfer)
 	}
-	busiest := c.recipientLoad(g, c.busiest)
+	busiest := c.recipientLoad(g, c.maxRecipientGas)
 	if used.gas > 0 && busiest >= fullLoad*3/4 { // 45% of the share
 		suggested = max(suggested, c.recipientPrice(g, busiest+headroom))
 	}

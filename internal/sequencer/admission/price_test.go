@@ -73,23 +73,23 @@ func TestTenEtherABlockShutsNobodyOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s.rig = newMarket(t)
-			var honestNonce, dearest uint64
+			var honestNonce, highest uint64
 			for range 8 {
 				left := 10e18
 				for cost := s.buy(left); cost > 0; cost = s.buy(left) {
 					left -= cost
-					price := s.Slot(ferrow, &s.gates[ferrow]).SuggestedGasPrice
+					price := s.Slot(ferrow, &s.windows[ferrow]).SuggestedGasPrice
 					p := s.promised(spend{from: 1, nonce: honestNonce, price: price})
 					if p.Penalty.Gt(s.g.LargePenalty) {
 						t.Fatalf("a transfer at the suggested %d wei has a large penalty", price)
 					}
 					honestNonce++
-					dearest = max(dearest, price)
+					highest = max(highest, price)
 				}
-				s.gates[ferrow].First++
+				s.windows[ferrow].First++
 			}
-			if dearest < 10*gwei {
-				t.Fatalf("the suggested price rose only to %d wei, so the stuffer was too weak", dearest)
+			if highest < 10*gwei {
+				t.Fatalf("the suggested price rose only to %d wei, so the stuffer was too weak", highest)
 			}
 		})
 	}
@@ -100,7 +100,7 @@ func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 	base := r.g.Chains[ferrow].BaseFee
 	const tenth = 2e9 / 10
 	r.promised(spend{from: 1, to: 9, gas: 2 * tenth, price: base})
-	if slot := r.Slot(ferrow, &r.gates[ferrow]); slot.MinGasPrice != base || slot.SuggestedGasPrice != base {
+	if slot := r.Slot(ferrow, &r.windows[ferrow]); slot.MinGasPrice != base || slot.SuggestedGasPrice != base {
 		t.Fatalf("an uncongested chain has %+v", slot)
 	}
 	crossing := []spend{{from: 2, to: 9, gas: tenth, price: base}, {from: 2, nonce: 1, to: 9, gas: tenth, price: base}}
@@ -118,9 +118,9 @@ func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 	half.price++
 	r.at(r.promised(half).Legs[0], 6, 0)
 
-	quoted := r.Slot(ferrow, &r.gates[ferrow]).MinGasPrice
+	quoted := r.Slot(ferrow, &r.windows[ferrow]).MinGasPrice
 	r.refused(refusal.Underpriced, r.request(spend{from: 6, price: quoted - 1}))
 	r.promised(spend{from: 6, price: quoted})
-	r.gates[ferrow].First++
+	r.windows[ferrow].First++
 	r.promised(spend{from: 7, price: base})
 }

@@ -12,7 +12,7 @@ import (
 
 // Nothing in this file changes the book.
 
-// Busy reports whether there are chores to do, which only entries make happen.
+// Busy reports whether cleanup is pending. Only an entry advances the cleanup, so an idle leader must append some.
 func (b *Book) Busy() bool {
 	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable()
 }
@@ -38,29 +38,29 @@ func (b *Book) Outstanding(unixMs int64) (count uint64) {
 	return count
 }
 
-// Slot returns what a chain's next leg would meet, if it passed that gate.
-func (b *Book) Slot(chain int, gate *BlockWindow) protocol.OpenSlot {
+// Slot returns the block, the prices and the largest penalty that a chain would offer under that block window.
+func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 	c := *b.chains[chain]
-	c.First = max(c.First, gate.First, gate.Due+1)
+	c.First = max(c.First, window.First, window.Due+1)
 	tail, used := c.tail()
 	return protocol.OpenSlot{
 		OpenBlock:         tail,
 		GasLeft:           c.GasLimit - min(used.gas, c.GasLimit),
-		Accepting:         c.accepts(gate),
+		Accepting:         c.accepts(window),
 		MinGasPrice:       c.minGasPrice(b.genesis),
 		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
-		MaxPenalty:        least(c.Budget.maxPenalty(b.genesis, &b.limits, gate.Healthy), minus(b.Escrow, &b.collateral.reserved)),
+		MaxPenalty:        least(c.Budget.maxPenalty(b.genesis, &b.limits, window.Healthy), minus(b.Escrow, &b.collateral.reserved)),
 	}
 }
 
-// BudgetUse is how a chain's budget for penalties stands, in wei.
+// BudgetUse shows how much of a chain's budget for penalties is used, in wei.
 type BudgetUse struct {
 	Ordinary, OrdinaryLimit uint256.Int // Ordinary includes recent losses
 	Large, LargeLimit       uint256.Int
 	CoolingDown             bool // large penalties are off sale after a large loss
 }
 
-// BudgetUse returns how a chain's budget stands.
+// BudgetUse returns how much of a chain's budget is used.
 func (b *Book) BudgetUse(chain int) BudgetUse {
 	budget := &b.chains[chain].Budget
 	use := BudgetUse{OrdinaryLimit: b.limits.ordinary, Large: budget.Open.Large, LargeLimit: b.limits.large, CoolingDown: budget.Cooldown > 0}
@@ -68,7 +68,7 @@ func (b *Book) BudgetUse(chain int) BudgetUse {
 	return use
 }
 
-// Backlog measures the legs of a chain that come after a cursor.
+// Backlog returns the number and the size of a chain's legs after a cursor, in blocks that are not final.
 func (b *Book) Backlog(chain int, after protocol.Cursor) (legs, bytes uint64) {
 	c := b.chains[chain]
 	for _, block := range c.blocks {
@@ -105,7 +105,8 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 		if block.Number < after.Block || block.Number <= c.Final || m.First >= block.legs.count {
 			continue
 		}
-		m.Txs = make([][]byte, 0, min(uint32(block.legs.count-m.First), 1024))
+		const maxPreallocated = 1024
+		m.Txs = make([][]byte, 0, min(uint32(block.legs.count-m.First), maxPreallocated))
 		for position := m.First; position < block.legs.count && maxBytes > 0; position++ {
 			l := block.legs.at(position)
 			m.Txs, m.Sequence = append(m.Txs, l.raw), l.sequence
@@ -118,8 +119,10 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 
 // Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
 func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Statements {
-	batches := batchesFrom(b.batches, max(from, b.Fence)) // What an override has disowned may contradict a lost receipt.
-	if len(batches) == 0 || from <= b.Recorded {          // What is recorded may be forgotten, and must not pass for a jump.
+	// A promise before the fence has been disowned by an override, and may contradict a lost receipt.
+	batches := batchesFrom(b.batches, max(from, b.Fence))
+	// A recorded promise may have been dropped from the book, and that gap must not be reported as a jump.
+	if len(batches) == 0 || from <= b.Recorded {
 		return nil
 	}
 	m := &protocol.Statements{First: max(from, batches[0].First), Jump: from < batches[0].First}
@@ -135,19 +138,21 @@ func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Stateme
 	return m
 }
 
-// FinalAccounts captures a chain's accounts as of its last final block. It returns nil while that block is being
-// closed, which is soon over, and while Adopting.
+// FinalAccounts captures a chain's accounts as of its last final block. It returns nil during an import of accounts,
+// and for the short time in which that block's legs are being closed.
 func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *accounts.Snapshot) {
-	if c := b.chains[chain]; !c.closing() && !c.Adopting {
+	if c := b.chains[chain]; !c.closing() && !c.Importing {
 		return c.Final, c.accounts.Snapshot()
 	}
 	return 0, nil
 }
 
-// ImportingAccounts reports whether the book has given up a chain's accounts, and waits for the chain's own.
-func (b *Book) ImportingAccounts(chain int) bool { return b.chains[chain].Adopting }
+// ImportingAccounts reports whether the book has stopped trusting its accounts of a chain, and waits for the chain's
+// own.
+func (b *Book) ImportingAccounts(chain int) bool { return b.chains[chain].Importing }
 
-// AccountsWanted reports whether it is time for an Adoption, and returns the block that must be final in it.
+// AccountsWanted reports whether the book is ready to import a chain's accounts. It also returns the block that must be
+// final in those accounts.
 func (b *Book) AccountsWanted(chain int) (block promise.BlockNumber, wanted bool) {
-	return b.chains[chain].Closed, b.chains[chain].readyToAdopt()
+	return b.chains[chain].ImportAfter, b.chains[chain].readyToImport()
 }

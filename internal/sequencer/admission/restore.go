@@ -23,7 +23,8 @@ import (
 // entryReaders is how many goroutines read the entries of the open legs.
 const entryReaders = 4
 
-// Restore reads a checkpoint. The accounts, the statements and the open legs are read side by side.
+// Restore returns the book that a checkpoint holds. It reads the accounts, the statements and the open legs
+// concurrently. It returns an error if the checkpoint is damaged, or if its book violates an invariant.
 func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b := New(g)
 	head := savedHead{Version: rulesVersion, Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
@@ -49,9 +50,13 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	}
 	b.useAccounts(set)
 	b.linkLegs()
+	if err := b.verify(); err != nil {
+		return nil, fmt.Errorf("verify the checkpoint: %w", err)
+	}
 	return b, nil
 }
 
+// restorePromises loads the archive, the broken requests and the open batches, and reserves their penalties again.
 func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 	batches, broken, err := b.archive.load(in, head.FirstOpen)
 	if err != nil {
@@ -76,7 +81,8 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 			}
 		}
 	}
-	if open.Err != nil || open.More() || len(batches) > 0 && head.SweptCount >= uint64(batches[0].Count()) {
+	sweptTooMany := len(batches) > 0 && head.SweptCount >= uint64(batches[0].Count())
+	if open.Err != nil || open.More() || sweptTooMany {
 		return errors.New("the stored statements are not those of the checkpoint")
 	}
 	if len(batches) > 0 {
@@ -86,12 +92,13 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 	return nil
 }
 
-// A loggedTx is a transaction as an entry has it.
+// A loggedTx is a transaction as an entry stores it.
 type loggedTx struct {
 	from common.Address
 	raw  []byte
 }
 
+// restoreLegs reads the open legs' transactions from the log, and rebuilds each chain's blocks from them.
 func (b *Book) restoreLegs(in *checkpoint.Reader, head *savedHead) error {
 	txs := make([][]loggedTx, len(in.Entries))
 	var readers errgroup.Group
@@ -141,14 +148,16 @@ func transactionsOf(in *checkpoint.Reader, index uint64) (txs []loggedTx, err er
 	return txs, nil
 }
 
+// restore rebuilds the chain's blocks and senders, by placing each open leg again.
 func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
 	c.chainTotals = saved.Totals
 	for _, savedBlock := range saved.Blocks {
-		block := c.open(savedBlock.Totals.Number)
+		block := c.openBlock(savedBlock.Totals.Number)
 		block.blockTotals = savedBlock.Totals
 		if uint64(block.Closed) > c.GasLimit/params.TxGas {
 			return fmt.Errorf("block %d of %s has closed more legs than it holds", block.Number, c.Name)
 		}
+		// Empty legs stand in for the closed ones, so that the open legs keep their positions.
 		for range block.Closed {
 			block.legs.add(leg{})
 		}
@@ -163,11 +172,15 @@ func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
 			}
 			tx.From = logged.from
 			_, debit := tx.Cost(c.BaseFee)
-			c.place(block, l, &tx, &debit)
+			s := c.senders.Open(&tx.From)
+			if s.legs > 0 && tx.Nonce != s.nonce {
+				return fmt.Errorf("%s: promise %d: %w", c.Name, l.sequence, nextNonce)
+			}
+			c.place(block, s, l, &tx, &debit)
 		}
 	}
 	for _, address := range saved.Recovering {
-		c.doubt(address)
+		c.markRecovering(address)
 	}
 	return nil
 }

@@ -10,13 +10,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
-// The book's tables are far larger than the processor's caches, and a decision is a chain of lookups that each wait
-// for memory. Asked for beforehand, the misses overlap. Nothing in this file has any effect but on the caches.
+// The book's tables are far larger than the processor's caches, and a decision is a series of lookups that each wait
+// for memory. Prefetching lets those cache misses overlap. Nothing in this file affects anything but the caches.
 
-// warmGroup requests are warmed at a time.
-const warmGroup = 32
+// prefetchGroup is how many requests are read and prefetched together.
+const prefetchGroup = 32
 
-func (b *Book) warmRequests(requests []protocol.Request) {
+// prefetchRequests prefetches what deciding the requests will read: first the index slots, and then the accounts that
+// those slots point to.
+func (b *Book) prefetchRequests(requests []protocol.Request) {
 	eachLeg := func(do func(*chain, *ethtx.Tx)) {
 		for i := range requests {
 			for j := range requests[i].Txs {
@@ -29,7 +31,7 @@ func (b *Book) warmRequests(requests []protocol.Request) {
 	eachLeg(func(c *chain, tx *ethtx.Tx) {
 		c.accounts.PrefetchSlot(&tx.From)
 		c.senders.Prefetch(&tx.From)
-		c.busy.Prefetch(&tx.To)
+		c.recipientGas.Prefetch(&tx.To)
 	})
 	for i := range requests {
 		if r := &requests[i]; len(r.Txs) > 0 {
@@ -39,10 +41,10 @@ func (b *Book) warmRequests(requests []protocol.Request) {
 	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchRow(&tx.From) })
 }
 
-// warmLegs is called before each leg of a block is closed. It looks further ahead for what has to be read before the
-// next address is known.
-func (b *Book) warmLegs(c *chain, block *block) {
-	const near, far = 4, 8
+// prefetchLegs is called before each leg of a block is closed, and prefetches for later legs. It works in stages: data
+// that holds the address of other data is fetched further ahead.
+func (b *Book) prefetchLegs(c *chain, block *block) {
+	const near, far = 4, 8 // distances in legs
 	if block.Closed+2*far >= block.legs.count {
 		return
 	}
@@ -57,12 +59,13 @@ func (b *Book) warmLegs(c *chain, block *block) {
 	c.accounts.PrefetchSlot(&l.from)
 	c.accounts.PrefetchSlot(&l.to)
 	c.senders.Prefetch(&l.from)
-	b.collateral.beneficiaries.Prefetch(&l.from) // The first leg's sender, which most legs share.
+	b.collateral.beneficiaries.Prefetch(&l.from) // Most legs are sent by their promise's beneficiary.
 	l = block.legs.at(block.Closed + near)
 	c.accounts.PrefetchRow(&l.from)
 	c.accounts.PrefetchRow(&l.to)
 	if l.batch != nil {
 		start := l.batch.starts[l.sequence-l.batch.First]
-		flatmap.Prefetch(unsafe.Pointer(&l.batch.statements[start+common.HashLength]), 32) // the beneficiary and the penalty
+		const reservationBytes = 32 // the beneficiary and a typical penalty
+		flatmap.Prefetch(unsafe.Pointer(&l.batch.statements[start+common.HashLength]), reservationBytes)
 	}
 }

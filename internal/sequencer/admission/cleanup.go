@@ -2,35 +2,39 @@ package admission
 
 import "github.com/keelhaul/keelhaul/promise"
 
-// Each entry does some steps of each chore, half again as many as its own legs will cause. Any faster, and the
-// 52,000 legs that become final at once each second would hold up the requests behind them.
+// Each entry does a limited number of steps of each cleanup task. An entry with requests does cleanupStepsPerEntry,
+// plus one and a half steps for each of its legs, so that the cleanup keeps up with admission. If it went faster, the
+// 52,000 legs that become final together each second would delay the requests behind them.
 const (
-	choresPerEntry = 8
-	choresWhenIdle = 512
+	cleanupStepsPerEntry = 8
+	cleanupStepsWhenIdle = 512
 )
 
-// A request gets the same promise for this long: the documented minute, and the time that an answer may take.
-const rememberMs = 70_000
+// retryWindowMs is how long a repeated request gets the same promise: the documented minute (G6), plus the time that an
+// answer may take.
+const retryWindowMs = 70_000
 
-// FinishEntry does the chores that Decide has left, if there are any. No answer depends on them, so a leader can send its
-// legs and receipts first. The next Decide, Checkpoint or Fingerprint calls it anyway, so replicas stay identical whenever
-// they call it. Until then the book reads as if it had closed fewer of its final legs.
+// FinishEntry does the cleanup that Decide has left, if any. No answer depends on the cleanup, so a leader can send its
+// legs and receipts first. The next Decide, Checkpoint or Fingerprint calls FinishEntry anyway, so replicas stay
+// identical whenever they call it. Until then, queries see fewer final legs closed.
 func (b *Book) FinishEntry() {
 	b.cleanUp(b.cleanupBudget)
 	b.cleanupBudget = 0
 }
 
-// cleanUp does up to that many steps of each chore.
+// cleanUp does up to that many steps of each cleanup task.
 func (b *Book) cleanUp(steps int) {
 	b.closeLegs(steps)
 	b.sweep(steps)
 	b.broken.forgetExpired(b.ClockMs, steps)
 }
 
+// closeLegs closes up to that many legs of final blocks. It releases the penalty of a recorded promise with the
+// promise's last leg.
 func (b *Book) closeLegs(steps int) {
 	for _, c := range b.chains {
 		for ; steps > 0 && c.closing(); steps-- {
-			b.warmLegs(c, c.blocks[0])
+			b.prefetchLegs(c, c.blocks[0])
 			b.countLoss(c)
 			l := c.closeLeg()
 			i, openLegs := b.promiseOf(l)
@@ -45,18 +49,18 @@ func (b *Book) closeLegs(steps int) {
 	}
 }
 
-// countLoss takes note of the leg that is about to be closed, if that has broken its promise.
+// countLoss charges the chain's budget if the leg that is about to be closed has broken its promise.
 func (b *Book) countLoss(c *chain) {
 	block := c.blocks[0]
 	if block.Late && block.Closed == block.legs.count-1 {
 		c.Budget.lose(b.genesis, &b.limits, &block.Exposure)
 	}
 	l := block.legs.at(block.Closed)
-	if block.landed(block.Closed) || l.sequence == block.LastLost {
+	if block.included(block.Closed) || l.sequence == block.LastLost {
 		return
 	}
 	i, openLegs := b.promiseOf(l)
-	if openLegs == nil { // The sweep has noted it, at its deadline.
+	if openLegs == nil { // The sweep noted the promise as broken at its deadline.
 		return
 	}
 	block.LastLost = l.sequence
@@ -67,12 +71,15 @@ func (b *Book) countLoss(c *chain) {
 	}
 }
 
+// noteBroken adds the request of promise i to the broken requests, unless an override has disowned the promise.
 func (b *Book) noteBroken(batch *Batch, i int) {
 	if batch.First >= b.Fence {
-		b.broken.add(brokenRequest{ID: batch.RequestID(i), Sequence: batch.First + promise.Sequence(i), ExpiresMs: batch.clockMs + rememberMs})
+		b.broken.add(brokenRequest{ID: batch.RequestID(i), Sequence: batch.First + promise.Sequence(i), ExpiresMs: batch.clockMs + retryWindowMs})
 	}
 }
 
+// sweep passes up to that many promises in sequence order, releases the penalties that closeLegs has not, and drops
+// each batch that it finishes. It catches the promises that were recorded late, or whose chain has halted.
 func (b *Book) sweep(steps int) {
 	for ; steps > 0 && b.sweepable(); steps-- {
 		batch := b.batches[0]
@@ -92,8 +99,8 @@ func (b *Book) sweep(steps int) {
 	}
 }
 
-// The oracle judges a recorded promise when its blocks are final or its deadline has come. Most are released as
-// their last leg closes. The sweep follows in sequence order for the rest: those recorded late, or on a halted chain.
+// sweepable reports whether the oracles have judged the next promise of the sweep. They judge a recorded promise once
+// its blocks are final or its deadline has come.
 func (b *Book) sweepable() bool {
 	if len(b.batches) == 0 {
 		return false
@@ -110,6 +117,7 @@ func (b *Book) sweepable() bool {
 	return b.plan.promise.Deadline <= b.Height
 }
 
+// release frees the reserved penalty of promise i of a batch.
 func (b *Book) release(batch *Batch, i int) {
 	beneficiary, penalty := batch.reservation(i)
 	b.collateral.release(&beneficiary, &penalty)

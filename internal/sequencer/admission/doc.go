@@ -1,0 +1,40 @@
+// Package admission holds the book: the deterministic state machine that gives each request a promise or a refusal.
+// The book runs on committed entries only. So every sequencer holds the same book, a refusal is as durable as a
+// receipt, and a deposed leader has nothing to undo. docs/concepts.md defines the terms used here.
+//
+// # Invariants
+//
+//   - Whole requests: a request is admitted whole, or leaves no trace.
+//   - Ordered legs: on each chain, (block, position) rises with the sequence number.
+//   - Block limits: no block exceeds its gas or its bytes.
+//   - Next nonce: each open leg has its sender's next nonce, provided that the legs before it are included.
+//   - Covered debits: a sender's final balance covers the debits of all its open legs.
+//   - Reserved penalties: every promise that may still be judged has its penalty reserved in the escrow.
+//   - Chain budget: no chain sells a penalty beyond its budget.
+//   - Minimum price: no chain sells space below its price.
+//
+// The book checks these invariants whenever it gives a promise, and when it is restored: see invariants.go.
+//
+// # Adding a rule of admission
+//
+//  1. Add the rule to Book.check in check.go, which must not change the book. A rule that needs only the transaction
+//     goes into ethtx.Tx.Check instead, so that the gateway refuses the request before it reaches the log.
+//  2. The rule may read only the book, the genesis, the request and the Entry. If it needs the time or any other
+//     outside fact, have the leader write that fact into the Entry. If it needs new state, change that state in
+//     Book.admit, and add it to the checkpoint, to Restore and to Book.Fingerprint.
+//  3. Return a reason from package refusal, whose comment says how to add a new one.
+//  4. Raise rulesVersion in entry.go, so that replicas with different rules never decide the same log.
+//  5. Add a test to book_test.go. Its helper rig.refused also checks that the refusal leaves no trace.
+//
+// # Files
+//
+//   - entry.go defines the book's only input. Start there, and go on to Book.Decide in book.go.
+//   - check.go has the rules, with the help of price.go, budget.go, collateral.go and broken.go.
+//   - chain.go and legs.go hold each chain's open legs, and batch.go holds the promises.
+//   - cleanup.go applies final legs to the accounts and releases penalties. A block of 30,000 legs becomes final at
+//     once, so this work is spread over the following entries. The entries' content sets how much is done, and never
+//     a clock, so that the replicas stay identical.
+//   - read.go has the queries, and archive.go keeps recent promises for requests that are repeated.
+//   - checkpoint.go saves the book, and restore.go loads it.
+//   - prefetch.go only makes the book faster.
+package admission
