@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	pageRows   = 1 << 10
-	shardCount = 1 << 10 // each shard of the index doubles by itself: 4,096 slots at 3 million addresses
+	// pageRows is how many rows are allocated at a time.
+	pageRows = 1 << 10
+	// shardCount is the number of shards in the index. Each shard doubles by itself, so no insertion stalls for long. A
+	// shard has 4,096 slots at 3 million addresses.
+	shardCount = 1 << 10
 )
 
 // A directory gives each address a row number. The tables of a Set share one, so an address that is used on six
@@ -24,7 +27,8 @@ type directory struct {
 	shards []shard
 }
 
-// A shard is an open-addressed index. A slot has 32 bits of the address's hash, then the row number plus one.
+// A shard is a hash table with open addressing. A slot's upper half is the tag, which is 32 bits of the address's hash.
+// Its lower half is the row number plus one, so that an empty slot is zero.
 type shard struct {
 	slots []uint64
 	used  int
@@ -32,7 +36,7 @@ type shard struct {
 
 func (d *directory) address(row uint32) *common.Address { return &d.pages[row/pageRows][row%pageRows] }
 
-// locate returns the shard of an address, or nil if there is no index yet.
+// locate returns the shard and the tag of an address. The shard is nil if there is no index yet.
 func (d *directory) locate(address *common.Address) (s *shard, tag uint64) {
 	if d.shards == nil {
 		return nil, 0
@@ -58,7 +62,7 @@ func (d *directory) find(address *common.Address) (row uint32, found bool) {
 	return 0, false
 }
 
-// open returns the row of an address, which it adds if it is new.
+// open returns the row of an address, and adds a row if the address is new.
 func (d *directory) open(address *common.Address) uint32 {
 	if row, found := d.find(address); found {
 		return row
@@ -70,7 +74,7 @@ func (d *directory) open(address *common.Address) uint32 {
 	return row
 }
 
-// extend makes room for that many rows.
+// extend grows the directory to at least that many rows.
 func (d *directory) extend(rows uint32) {
 	for uint32(len(d.pages))*pageRows < rows {
 		d.pages = append(d.pages, new([pageRows]common.Address))
@@ -78,7 +82,7 @@ func (d *directory) extend(rows uint32) {
 	d.rows = max(d.rows, rows)
 }
 
-// index makes a row findable by its address.
+// index makes a row findable by its address. It doubles a shard that would be more than three quarters full.
 func (d *directory) index(row uint32) {
 	if d.shards == nil {
 		d.shards = make([]shard, shardCount)
@@ -93,6 +97,7 @@ func (d *directory) index(row uint32) {
 
 // indexAll builds the index of a directory whose addresses have just been loaded.
 func (d *directory) indexAll() {
+	// A large index gets shards of about their final size, which saves doubling them step by step.
 	if d.rows > 4*shardCount {
 		d.shards = make([]shard, shardCount)
 		for i := range d.shards {
@@ -132,7 +137,8 @@ func (d *directory) prefetchSlot(address *common.Address) {
 	}
 }
 
-// likelyRow is find without the comparison of addresses, which would wait for memory.
+// likelyRow returns the first row whose tag matches an address. Unlike find, it does not compare the addresses, which
+// would wait for memory.
 func (d *directory) likelyRow(address *common.Address) (row uint32, found bool) {
 	s, tag := d.locate(address)
 	if s == nil || s.used == 0 {

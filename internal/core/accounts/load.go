@@ -13,28 +13,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// loadBuffers is how many records may be read ahead of their decoding.
+// loadBuffers is how many log records may be read ahead of their decoding.
 const loadBuffers = 64
 
-// LoadSet reads the increments of a Set. Each table is decoded on a goroutine of its own, and so are the addresses.
+// LoadSet rebuilds a Set from its stream of increments. One goroutine decodes each table, and another the addresses.
 func LoadSet(in checkpoint.Records, initial *uint256.Int, tables int) (*Set, error) {
 	s := NewSet(initial, tables)
 	free := make(chan []byte, loadBuffers)
 	for range loadBuffers {
 		free <- nil
 	}
-	queues, errs := make([]chan []byte, tables+1), make([]error, tables+1)
-	// The stream holds every address, so its length bounds the rows, and with them what a bad record can allocate.
-	mostRows := min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
+	queues := make([]chan []byte, tables+1)
+	errs := make([]error, tables+1)
+	// The stream holds every address, so its length bounds the number of rows. That limits the memory which a damaged
+	// log record can claim.
+	maxRows := min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
 	var decoders sync.WaitGroup
 	for i := range queues {
 		queues[i] = make(chan []byte, loadBuffers)
 		decoders.Go(func() {
 			for record := range queues[i] {
 				if i < tables {
-					errs[i] = errors.Join(errs[i], s.Tables[i].decode(record, mostRows))
+					errs[i] = errors.Join(errs[i], s.Tables[i].decode(record, maxRows))
 				} else {
-					errs[i] = errors.Join(errs[i], s.directory.decode(record, mostRows))
+					errs[i] = errors.Join(errs[i], s.directory.decode(record, maxRows))
 				}
 				free <- record
 			}
@@ -55,7 +57,8 @@ func LoadSet(in checkpoint.Records, initial *uint256.Int, tables int) (*Set, err
 	return s, nil
 }
 
-// distribute passes each record to the queue of its table, or to the last queue if it holds addresses.
+// distribute passes each log record to the queue of its table, or to the last queue if it holds addresses. It reads the
+// end of each increment itself.
 func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan []byte) error {
 	incrementStart := in.First
 	for number := in.First; number < in.Next; number++ {
@@ -69,12 +72,12 @@ func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan 
 			queues[len(s.Tables)] <- record
 		case record[0] == endRecord:
 			fields := wire.Reader{Rest: record[1:]}
-			end := position{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
+			end := sliceCursor{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
 			s.savedRows = uint32(fields.UpTo(math.MaxUint32))
 			if fields.Err != nil || end.row > s.savedRows {
 				return wire.ErrMalformed
 			}
-			s.position = end.next(s.savedRows)
+			s.cursor = end.next(s.savedRows)
 			s.add(savedIncrement{incrementStart, end})
 			incrementStart = number + 1
 			free <- record
@@ -87,9 +90,10 @@ func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan 
 	return nil
 }
 
-func (d *directory) decode(record []byte, mostRows uint64) error {
+// decode applies a log record of addresses.
+func (d *directory) decode(record []byte, maxRows uint64) error {
 	in := wire.Reader{Rest: record[1:]}
-	row := uint32(in.UpTo(mostRows))
+	row := uint32(in.UpTo(maxRows))
 	d.extend(row + uint32(len(in.Rest)/common.AddressLength))
 	for ; len(in.Rest) >= common.AddressLength; row++ {
 		*d.address(row) = in.Address()
@@ -97,9 +101,12 @@ func (d *directory) decode(record []byte, mostRows uint64) error {
 	return in.Err
 }
 
-func (t *Table) decode(record []byte, mostRows uint64) error {
+// decode applies a log record that clears the table, or that holds states as appendState writes them.
+func (t *Table) decode(record []byte, maxRows uint64) error {
 	if record[0] == clearRecord {
-		t.pages, t.wide, t.touched = nil, nil, 0
+		t.pages = nil
+		t.wide = nil
+		t.touched = 0
 		return nil
 	}
 	in := wire.Reader{Rest: record[2:]}
@@ -107,7 +114,7 @@ func (t *Table) decode(record []byte, mostRows uint64) error {
 	for in.More() {
 		distance := in.UpTo(math.MaxUint32)
 		row += uint32(distance >> 1)
-		if uint64(row) >= mostRows {
+		if uint64(row) >= maxRows {
 			return wire.ErrMalformed
 		}
 		s := stateWithSmallGain(in.Uint(), in.Int())

@@ -10,31 +10,34 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// A Set is the tables of several chains, with one directory of addresses. It is saved as a log of increments.
+// A Set holds the tables of several chains, which share one directory of addresses. It is saved as a stream of
+// increments.
 //
-// An increment holds the new addresses and the changed accounts. It also holds a slice of the rows in full, changed or
-// not. The slices go round all rows, lap after lap, so the log is needed only as far back as one lap.
+// An increment holds the new addresses and the changed accounts. It also holds a slice: a range of rows in full,
+// changed or not. Successive slices cycle through all rows, and one such cycle is a lap. So a restart needs only the
+// increments of the last lap.
 type Set struct {
 	Tables []*Table
 
 	directory *directory
-	savedRows uint32 // the addresses before this row are in an increment
-	position  position
+	savedRows uint32      // the addresses before this row are in an increment
+	cursor    sliceCursor // where the next slice begins
 
-	// These fields belong to whoever writes an increment.
-	needed []savedIncrement // oldest first
-	spare  [][]rowState     // by table: the lists of the last increment, for reuse
+	// Only the goroutine that writes an increment changes these fields.
+	needed   []savedIncrement // the increments that a restart needs, oldest first
+	recycled [][]rowState     // by table: the lists of the last increment, for reuse
 }
 
-// A position is how far the slices have come.
-type position struct {
+// A sliceCursor is a place in the cycle of slices.
+type sliceCursor struct {
 	lap uint64
 	row uint32
 }
 
+// A savedIncrement describes an increment in the stream.
 type savedIncrement struct {
 	firstRecord uint64
-	end         position // of its slice
+	end         sliceCursor // the end of the increment's slice
 }
 
 // changes are what has happened to a table since the last increment.
@@ -43,50 +46,51 @@ type changes struct {
 	list    []rowState // in the order in which they happened
 }
 
-// An increment's slice has one row for each changesPerRow changes. At 40,000 requests a second for 3 million
-// addresses, the slices then take twice the bytes of the changes, and a lap lasts two or three minutes.
-const changesPerRow, leastSliceRows = 5, 16
+// An increment's slice has minSliceRows rows, and one more for every changesPerRow changes. At 40,000 requests a second
+// for 3 million addresses, the slices then take twice the bytes of the changes, and a lap lasts two or three minutes.
+const changesPerRow, minSliceRows = 5, 16
 
-// mostSpareChanges is the longest list of changes that is kept for reuse. An adoption makes one of millions.
-const mostSpareChanges = 1 << 17
+// maxRecycledChanges is the longest list of changes that is kept for reuse. An import of accounts makes a list of
+// millions.
+const maxRecycledChanges = 1 << 17
 
-// The kinds of record. Each record starts with its kind.
+// These are the kinds of log record, with their contents. Each log record starts with its kind.
 const (
 	addressesRecord = iota // the first row, and then addresses
 	statesRecord           // a table, and then states as appendState writes them
 	clearRecord            // a table
-	endRecord              // the end of an increment: the position after its slice, and the number of rows
+	endRecord              // the end of an increment: the cursor after its slice, and the number of rows
 )
 
-// recordBytes is about the size of a record.
+// recordBytes is the approximate size of a full log record.
 const recordBytes = 128 << 10
 
 // NewSet returns that many tables in which every address has that balance.
 func NewSet(initial *uint256.Int, tables int) *Set {
-	s := &Set{directory: new(directory), spare: make([][]rowState, tables)}
+	s := &Set{directory: new(directory), recycled: make([][]rowState, tables)}
 	for range tables {
 		s.Tables = append(s.Tables, &Table{initial: *initial, directory: s.directory, unsaved: new(changes)})
 	}
 	return s
 }
 
-// An Increment is what a Set has gained since the last one.
+// An Increment holds what has changed in a Set since the previous Increment, and the next slice of rows.
 type Increment struct {
 	set           *Set
 	addresses     []*[pageRows]common.Address
 	newRows, rows uint32 // the rows from newRows on are new
 	changes       []changes
 	sliceFrom     uint32
-	sliceEnd      position
+	sliceEnd      sliceCursor
 	slices        []*Snapshot // by table
 }
 
-// Capture takes an increment, without copying anything large. It must be written before the next is taken.
+// Capture takes an increment, without copying anything large. The increment must be written before the next Capture.
 func (s *Set) Capture() *Increment {
 	d := s.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	inc := &Increment{set: s, addresses: d.pages, newRows: s.savedRows, rows: d.rows, sliceFrom: s.position.row}
+	inc := &Increment{set: s, addresses: d.pages, newRows: s.savedRows, rows: d.rows, sliceFrom: s.cursor.row}
 	count, cleared := 0, false
 	for _, t := range s.Tables {
 		count += len(t.unsaved.list)
@@ -95,27 +99,28 @@ func (s *Set) Capture() *Increment {
 	if count == 0 && !cleared {
 		return inc
 	}
-	end := min(d.rows, s.position.row+uint32(leastSliceRows+count/changesPerRow))
+	end := min(d.rows, s.cursor.row+uint32(minSliceRows+count/changesPerRow))
 	for i, t := range s.Tables {
 		inc.changes = append(inc.changes, *t.unsaved)
-		*t.unsaved = changes{list: s.spare[i][:0]}
+		*t.unsaved = changes{list: s.recycled[i][:0]}
 		inc.slices = append(inc.slices, t.snapshotOf(inc.sliceFrom, end))
 	}
-	inc.sliceEnd = position{s.position.lap, end}
+	inc.sliceEnd = sliceCursor{s.cursor.lap, end}
 	s.savedRows = d.rows
-	s.position = inc.sliceEnd.next(d.rows)
+	s.cursor = inc.sliceEnd.next(d.rows)
 	return inc
 }
 
 // next returns where the slice after one that ends at p begins.
-func (p position) next(rows uint32) position {
+func (p sliceCursor) next(rows uint32) sliceCursor {
 	if p.row == rows {
-		return position{lap: p.lap + 1}
+		return sliceCursor{lap: p.lap + 1}
 	}
 	return p
 }
 
-// Write appends the increment to its set's stream, on any goroutine, and says which earlier records may go.
+// Write appends the increment to its set's stream, and releases the log records that a restart no longer needs. It may
+// run on any goroutine.
 func (inc *Increment) Write(out *checkpoint.Appender) {
 	if inc.changes == nil {
 		return
@@ -129,9 +134,9 @@ func (inc *Increment) Write(out *checkpoint.Appender) {
 		}
 		writeStates(out, table, latestOf(c.list))
 		writeStates(out, table, inc.slices[table].all)
-		inc.set.spare[table] = nil
-		if cap(c.list) <= mostSpareChanges {
-			inc.set.spare[table] = c.list
+		inc.set.recycled[table] = nil
+		if cap(c.list) <= maxRecycledChanges {
+			inc.set.recycled[table] = c.list
 		}
 	}
 	end := binary.AppendUvarint([]byte{endRecord}, inc.sliceEnd.lap)
@@ -153,6 +158,7 @@ func (s *Set) add(latest savedIncrement) {
 	}
 }
 
+// writeAddresses writes the addresses of the rows from row up to end.
 func (inc *Increment) writeAddresses(out *checkpoint.Appender, row, end uint32) {
 	var record []byte
 	for row < end {
@@ -199,8 +205,8 @@ func writeStates(out *checkpoint.Appender, table int, states func(func(rowState)
 	}
 }
 
-// appendState writes the distance from the previous row, with a bit that says whether the gain is large; then the nonce;
-// then the gain, in one number or two.
+// appendState appends a state as varints. The first is the distance from the previous row, with a low bit that is set
+// for a gain beyond 64 bits. The nonce follows, and then the gain in one varint or two.
 func appendState(b []byte, distance uint32, s state) []byte {
 	if s.smallGain() {
 		b = binary.AppendUvarint(b, uint64(distance)<<1)

@@ -21,7 +21,7 @@ import (
 
 const setTables = 3
 
-// A setModel is a Set, its stored increments, and the obvious maps beside them.
+// A setModel holds a Set, its stored increments, and plain maps to check them against.
 type setModel struct {
 	*testing.T
 	*Set
@@ -60,7 +60,9 @@ func (m *setModel) account(table int, address common.Address) Account {
 // transfer moves values of any size up to the sender's balance, so that gains go in and out of 64 bits.
 func (m *setModel) transfer(times int) {
 	for range times {
-		table, from, to := m.random.IntN(setTables), m.address(), m.address()
+		table := m.random.IntN(setTables)
+		from := m.address()
+		to := m.address()
 		sender := m.account(table, from)
 		debit := new(uint256.Int).Rsh(&sender.Balance, m.random.UintN(80))
 		value := new(uint256.Int).Rsh(debit, m.random.UintN(2))
@@ -74,19 +76,20 @@ func (m *setModel) transfer(times int) {
 	}
 }
 
-// adopt replaces a table with that many accounts. Some have nonces beyond 32 bits, and some are as if untouched.
-func (m *setModel) adopt(table, count int) {
+// importAccounts replaces a table with that many accounts. Some have nonces beyond 32 bits, and some are as if
+// untouched.
+func (m *setModel) importAccounts(table, count int) {
 	clear(m.want[table])
 	m.Tables[table].Clear()
-	piece := binary.AppendUvarint(nil, uint64(count))
+	chunk := binary.AppendUvarint(nil, uint64(count))
 	for range count {
 		address, loss := m.address(), m.random.Uint64N(2)
 		nonce := []uint64{0, 7, wideNonce - 1, wideNonce, 1 << 40}[m.random.IntN(5)]
-		piece = binary.AppendUvarint(append(piece, address[:]...), nonce)
-		piece = binary.AppendVarint(binary.AppendVarint(piece, int64(loss)), 0)
+		chunk = binary.AppendUvarint(append(chunk, address[:]...), nonce)
+		chunk = binary.AppendVarint(binary.AppendVarint(chunk, int64(loss)), 0)
 		m.want[table][address] = Account{nonce, *new(uint256.Int).SubUint64(initial, loss)}
 	}
-	if err := m.Tables[table].Merge(bufio.NewReader(bytes.NewReader(piece))); err != nil {
+	if err := m.Tables[table].Merge(bufio.NewReader(bytes.NewReader(chunk))); err != nil {
 		m.Fatal(err)
 	}
 }
@@ -95,7 +98,7 @@ func (m *setModel) adopt(table, count int) {
 func (m *setModel) change() {
 	m.transfer(m.random.IntN(1 << m.random.IntN(11)))
 	if m.random.IntN(25) == 0 {
-		m.adopt(m.random.IntN(setTables), m.random.IntN(3)*m.random.IntN(100))
+		m.importAccounts(m.random.IntN(setTables), m.random.IntN(3)*m.random.IntN(100))
 	}
 }
 
@@ -148,7 +151,7 @@ func (m *setModel) storedBytes() (size int) {
 func TestALoadedSetHasTheAccountsOfItsLastCapture(t *testing.T) {
 	for seed, addresses := range []uint64{1, 10, 300, 1500} {
 		m := newSetModel(t, uint64(seed), addresses)
-		m.adopt(0, 0) // an increment of a set without rows
+		m.importAccounts(0, 0) // an increment of a set without rows
 		for round := range 250 {
 			increment, captured := m.Capture(), m.want
 			for i := range captured {
@@ -171,8 +174,8 @@ func TestALoadedSetHasTheAccountsOfItsLastCapture(t *testing.T) {
 			}
 			m.addresses += m.random.Uint64N(3)
 		}
-		if m.position.lap < 2 {
-			t.Fatalf("the slices of %d addresses have made only %d laps", addresses, m.position.lap)
+		if m.cursor.lap < 2 {
+			t.Fatalf("the slices of %d addresses have made only %d laps", addresses, m.cursor.lap)
 		}
 	}
 }
@@ -208,14 +211,14 @@ func TestTheStreamDoesNotGrowWithTheNumberOfChanges(t *testing.T) {
 	}
 }
 
-func TestASetGivesBackTheMemoryOfAnAdoption(t *testing.T) {
+func TestASetGivesBackTheMemoryOfAnImport(t *testing.T) {
 	m := newSetModel(t, 1, 100)
-	m.adopt(0, mostSpareChanges+1)
+	m.importAccounts(0, maxRecycledChanges+1)
 	for range 2 {
 		m.write(m.Capture())
 		m.transfer(1)
 	}
-	if kept := max(cap(m.spare[0]), cap(m.Tables[0].unsaved.list)); kept > mostSpareChanges {
+	if kept := max(cap(m.recycled[0]), cap(m.Tables[0].unsaved.list)); kept > maxRecycledChanges {
 		t.Fatalf("there is still room for %d changes", kept)
 	}
 }
@@ -235,7 +238,10 @@ func TestLoadSetRefusesRowsThatItsStreamCannotHold(t *testing.T) {
 		appendState([]byte{statesRecord, 0}, math.MaxInt32, state{nonce: 1}),
 		{endRecord + 1, 0},
 	} {
-		in := checkpoint.Records{Span: checkpoint.Span{Next: 1}, Read: func(uint64, []byte) ([]byte, error) { return record, nil }}
+		in := checkpoint.Records{
+			Span: checkpoint.Span{Next: 1},
+			Read: func(uint64, []byte) ([]byte, error) { return record, nil },
+		}
 		fuzztest.LimitAllocations(t, record, func() {
 			if _, err := LoadSet(in, initial, 1); err == nil {
 				t.Errorf("the record %x was loaded", record)

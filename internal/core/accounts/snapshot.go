@@ -13,19 +13,20 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// snapshotStep rows are copied under one hold of the lock: a microsecond or two. The table's writer would otherwise
-// go to sleep on the lock, for far longer than it is held.
+// snapshotStep is how many rows a snapshot copies each time it takes the lock, which takes a microsecond or two. With
+// longer steps the table's writer would go to sleep on the lock, for far longer than the lock is held.
 const snapshotStep = 128
 
-// A Snapshot is a table as it was at one moment. Taking it costs nothing; until it has been written, the table
-// sets aside the old state of each row that it changes ahead of the writer.
+// A Snapshot is a copy-on-write image of a table at one moment. Taking a snapshot copies no accounts. Until the
+// snapshot has been written out, the table saves the old state of each row that it changes and the snapshot has not yet
+// read.
 type Snapshot struct {
 	table            *Table // guarded by the directory's lock
 	directory        *directory
 	addresses        []*[pageRows]common.Address
-	first, next, end uint32 // rows
+	first, next, end uint32 // the snapshot covers the rows from first up to end, and has read those before next
 	touched          int
-	old              [][]rowState // by page, counted from first
+	old              [][]rowState // the saved states, by page, counted from first
 	kept             []uint64     // a bit for each row in old, counted from first
 }
 
@@ -44,13 +45,15 @@ func (t *Table) Snapshot() *Snapshot {
 // snapshotOf captures the rows from first up to end. The caller holds the lock.
 func (t *Table) snapshotOf(first, end uint32) *Snapshot {
 	s := &Snapshot{
-		table: t, directory: t.directory, addresses: t.directory.pages, first: first, next: first, end: end, touched: t.touched,
-		old: make([][]rowState, (end-first)/pageRows+1), kept: make([]uint64, (end-first)/64+1),
+		table: t, directory: t.directory, addresses: t.directory.pages, first: first, next: first, end: end,
+		touched: t.touched,
+		old:     make([][]rowState, (end-first)/pageRows+1), kept: make([]uint64, (end-first)/64+1),
 	}
 	t.snapshots = append(t.snapshots, s)
 	return s
 }
 
+// preserve saves a row's state before its first change, if the snapshot has yet to read the row.
 func (s *Snapshot) preserve(row uint32) {
 	if row < s.next || row >= s.end {
 		return
@@ -83,7 +86,8 @@ func (s *Snapshot) all(yield func(rowState) bool) {
 	}
 }
 
-// take fills states with the next ones, as they were. They lie in one page, since snapshotStep divides pageRows.
+// take fills states with the next rows, as they were at the capture. The rows lie in one page, since snapshotStep
+// divides pageRows.
 func (s *Snapshot) take(states []state) []state {
 	first := s.next
 	page := (first - s.first) / pageRows
@@ -112,6 +116,7 @@ func (s *Snapshot) appendAccount(b []byte, r rowState) []byte {
 	return binary.AppendVarint(binary.AppendVarint(b, int64(lossLow)), int64(lossHigh))
 }
 
+// negate returns the negative of a 128-bit number.
 func negate(low, high uint64) (uint64, uint64) {
 	low, borrow := bits.Sub64(0, low, 0)
 	return low, -high - borrow
@@ -134,21 +139,22 @@ func (s *Snapshot) Write(w io.Writer) error {
 	return err
 }
 
-// Chunks is Write into one or more parts of at most that many accounts, each of which Merge can read.
-func (s *Snapshot) Chunks(accounts uint32) (pieces [][]byte) {
-	startPiece := func(left int) {
-		pieces = append(pieces, binary.AppendUvarint(nil, uint64(min(left, int(accounts)))))
+// Chunks encodes the snapshot as one or more chunks of at most that many accounts, and releases it. Merge can read each
+// chunk by itself.
+func (s *Snapshot) Chunks(accounts uint32) (chunks [][]byte) {
+	startChunk := func(left int) {
+		chunks = append(chunks, binary.AppendUvarint(nil, uint64(min(left, int(accounts)))))
 	}
-	startPiece(s.touched)
+	startChunk(s.touched)
 	written := 0
 	for r := range s.all {
 		if written > 0 && written%int(accounts) == 0 {
-			startPiece(s.touched - written)
+			startChunk(s.touched - written)
 		}
-		pieces[len(pieces)-1] = s.appendAccount(pieces[len(pieces)-1], r)
+		chunks[len(chunks)-1] = s.appendAccount(chunks[len(chunks)-1], r)
 		written++
 	}
-	return pieces
+	return chunks
 }
 
 // Load reads what Snapshot.Write wrote, and no further.
@@ -160,14 +166,14 @@ func Load(in *bufio.Reader, initial *uint256.Int) (*Table, error) {
 	return t, nil
 }
 
-// Merge sets the accounts of a snapshot, or of one of its pieces.
+// Merge reads a snapshot or one of its chunks, and overwrites those accounts in the table.
 func (t *Table) Merge(in *bufio.Reader) error {
 	t.lock()
 	defer t.unlock()
 	count, err := binary.ReadUvarint(in)
-	var room [mergeGroup]storedAccount
+	var buffer [mergeGroup]storedAccount
 	for err == nil && count > 0 {
-		group := room[:0]
+		group := buffer[:0]
 		for ; err == nil && count > 0 && len(group) < mergeGroup; count-- {
 			group = group[:len(group)+1]
 			account := &group[len(group)-1]
@@ -184,7 +190,7 @@ func (t *Table) Merge(in *bufio.Reader) error {
 	return nil
 }
 
-// mergeGroup accounts are read before the first is looked up, so that their waits for memory overlap.
+// mergeGroup is how many accounts Merge reads before it looks the first one up, so that their cache misses overlap.
 const mergeGroup = 32
 
 type storedAccount struct {

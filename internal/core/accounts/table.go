@@ -1,9 +1,12 @@
-// Package accounts holds one chain's nonces and balances. A chain and the sequencers each keep a Table, and
-// because both change it only through Transfer, they agree at every final block.
+// Package accounts holds a chain's nonces and balances. The chain and the sequencers each keep a Table. They apply the
+// same transactions through Transfer, so their tables agree at every final block.
 //
-// A table holds millions of accounts beside a 15 ms budget. So it has no pointers for the collector to follow,
-// it grows in small steps, and a Snapshot is written in the background while the table goes on changing. A
-// sequencer keeps the tables of all chains in a Set, and saves only what has changed.
+// A table holds millions of accounts in a process that must answer within 15 ms. So its rows have no pointers for the
+// garbage collector to follow, it grows in small steps, and a Snapshot is written in the background while the table
+// goes on changing.
+//
+// table.go has the Table, and directory.go maps addresses to its rows. snapshot.go copies a whole table. A sequencer
+// keeps the tables of all chains in a Set, which set.go saves in increments and load.go loads.
 package accounts
 
 import (
@@ -25,9 +28,9 @@ type Account struct {
 	Balance uint256.Int
 }
 
-// A state is an account as it differs from an untouched one, whose state is zero. The gain is the balance less the
-// initial balance, as a signed number of 128 bits. That is enough: initial balances are below 2^96, and there are
-// fewer than 2^32 rows.
+// A state is an account's difference from an untouched account, whose state is zero. The gain is the balance less the
+// initial balance, as a signed number of 128 bits. That is enough, because initial balances are below 2^96 and there
+// are fewer than 2^32 rows.
 type state struct{ nonce, gainLow, gainHigh uint64 }
 
 func (s state) isTouched() bool { return s != state{} }
@@ -39,21 +42,23 @@ func stateWithSmallGain(nonce uint64, gain int64) state {
 	return state{nonce, uint64(gain), uint64(gain >> 63)}
 }
 
-// A cell is a state in 12 bytes. The few states that do not fit have the nonce wideNonce, and lie in Table.wide.
+// A cell is a state packed into 12 bytes. The few states that do not fit are kept in Table.wide.
 type cell struct{ nonce, gainLow, gainHigh uint32 }
 
+// wideNonce in a cell means that the row's state is in Table.wide.
 const wideNonce = math.MaxUint32
 
-// A Table has one writer. Other goroutines may call Rows, and write its snapshots.
+// A Table holds the accounts of one chain. Only one goroutine, its writer, may change it. Other goroutines may call
+// Rows, and write out the table's snapshots.
 type Table struct {
 	initial   uint256.Int
 	directory *directory
 	pages     []*[pageRows]cell // by the directory's rows; nil where no account has been touched
-	wide      map[uint32]state
-	touched   int          // how many states are not zero
-	digest    *uint256.Int // nil until someone asks for it
-	snapshots []*Snapshot
-	unsaved   *changes // nil unless the table belongs to a Set
+	wide      map[uint32]state  // by row, the states that do not fit in a cell
+	touched   int               // how many states are not zero
+	digest    *uint256.Int      // nil until the first call of Digest
+	snapshots []*Snapshot       // the snapshots that have not been released
+	unsaved   *changes          // nil unless the table belongs to a Set
 }
 
 // New returns a table in which every address has that balance.
@@ -77,11 +82,12 @@ func (t *Table) Get(address common.Address) Account {
 	return Account{Balance: t.initial}
 }
 
-// PrefetchSlot starts to bring an address's place in the index into the processor's cache. It takes no lock, which
-// would wait for the earlier ones, so only the writer may call it.
+// PrefetchSlot starts to load an address's slot of the index into the processor's cache. Only the writer may call it,
+// because it takes no lock. A lock would wait for the earlier prefetches.
 func (t *Table) PrefetchSlot(address *common.Address) { t.directory.prefetchSlot(address) }
 
-// PrefetchRow does the same for its row. It should follow PrefetchSlot, once that has had time.
+// PrefetchRow starts to load an address's row into the processor's cache. Only the writer may call it. It reads the
+// index, so it should come some time after PrefetchSlot.
 func (t *Table) PrefetchRow(address *common.Address) {
 	row, found := t.directory.likelyRow(address)
 	if !found {
@@ -93,8 +99,8 @@ func (t *Table) PrefetchRow(address *common.Address) {
 	}
 }
 
-// Transfer spends from's next nonce and debit, which the caller has checked, and credits value. The rest of the
-// debit is the fee, which is burned.
+// Transfer raises the sender's nonce, takes debit from the sender, and credits value to the recipient. The rest of the
+// debit is the fee, which is burned. The caller must have checked the nonce and the balance.
 func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
 	t.lock()
 	defer t.unlock()
@@ -125,15 +131,19 @@ func (t *Table) Clear() {
 		snapshot.table = old
 	}
 	// Readers use t.directory before they hold the lock, so the table is not assigned as a whole.
-	t.pages, t.wide, t.touched, t.digest, t.snapshots = nil, nil, 0, nil, nil
+	t.pages = nil
+	t.wide = nil
+	t.touched = 0
+	t.digest = nil
+	t.snapshots = nil
 	if t.unsaved != nil {
 		t.unsaved.cleared = true
 		t.unsaved.list = t.unsaved.list[:0]
 	}
 }
 
-// Digest returns the sum of the hashes of all accounts that differ from their initial state. It shows accidents,
-// not attacks: a sum is cheap to keep up, and can be forged. The first call reads the whole table.
+// Digest returns the sum of the hashes of all accounts that differ from their initial state. A sum is cheap to update
+// but can be forged, so the digest detects accidents and not attacks. The first call reads the whole table.
 func (t *Table) Digest() common.Hash {
 	t.lock()
 	defer t.unlock()
@@ -146,6 +156,7 @@ func (t *Table) Digest() common.Hash {
 	return t.digest.Bytes32()
 }
 
+// hash returns one account's term of the digest, which is zero for an untouched account.
 func (t *Table) hash(row uint32, s state) (hash uint256.Int) {
 	if !s.isTouched() {
 		return hash
@@ -165,7 +176,7 @@ func (t *Table) account(s state) Account {
 	return Account{s.nonce, uint256.Int{low, t.initial[1] + s.gainHigh + carry}}
 }
 
-// cell returns nil if no account of the row's page has been touched.
+// cell returns a row's cell, or nil if no account of the row's page has been touched.
 func (t *Table) cell(row uint32) *cell {
 	if page := int(row / pageRows); page < len(t.pages) && t.pages[page] != nil {
 		return &t.pages[page][row%pageRows]
@@ -184,7 +195,7 @@ func (t *Table) get(row uint32) state {
 	}
 }
 
-// change sets a state, and tells the snapshots, the digest and the list of unsaved changes.
+// change sets a row's state, and updates the snapshots, the digest and the list of unsaved changes.
 func (t *Table) change(row uint32, s state) {
 	for _, snapshot := range t.snapshots {
 		snapshot.preserve(row)
@@ -199,6 +210,7 @@ func (t *Table) change(row uint32, s state) {
 	t.set(row, s)
 }
 
+// set stores a row's state, and updates only the count of touched accounts.
 func (t *Table) set(row uint32, s state) {
 	c := t.cell(row)
 	if c == nil {

@@ -13,7 +13,7 @@ import (
 
 var initial = new(uint256.Int).Lsh(uint256.NewInt(1), 70)
 
-// A model is the obvious table, beside the real one.
+// A model keeps a plain map beside a Table, to check the table against.
 type model struct {
 	*Table
 	want   map[common.Address]Account
@@ -51,6 +51,7 @@ func expect(t *testing.T, table *Table, want map[common.Address]Account) {
 	}
 }
 
+// A busyWriter calls between before each write, so that a test can change the table while a snapshot is written.
 type busyWriter struct {
 	bytes.Buffer
 	between func()
@@ -61,13 +62,15 @@ func (w *busyWriter) Write(p []byte) (int, error) {
 	return w.Buffer.Write(p)
 }
 
-func TestSnapshotStandsStillWhileTheTableMoves(t *testing.T) {
+func TestASnapshotIsUnaffectedByLaterTransfers(t *testing.T) {
 	m := &model{New(initial), map[common.Address]Account{}, rand.New(rand.NewPCG(1, 2))}
 	if m.Digest() != (common.Hash{}) {
 		t.Fatal("an untouched table has a digest")
 	}
 	m.transfer(10_000)
-	then, digest, snapshot := maps.Clone(m.want), m.Digest(), m.Snapshot()
+	then := maps.Clone(m.want)
+	digest := m.Digest()
+	snapshot := m.Snapshot()
 	out := &busyWriter{between: func() { m.transfer(300) }}
 	if err := snapshot.Write(out); err != nil {
 		t.Fatal(err)

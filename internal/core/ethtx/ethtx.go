@@ -1,6 +1,9 @@
-// Package ethtx reads signed Ethereum transactions in place. A transaction is read by a gateway, by every
-// sequencer and by its chain, and go-ethereum's decoder, which allocates for every field and encodes again to
-// hash, would cost more than all the rest of admission. The tests hold this reader against that decoder.
+// Package ethtx reads signed Ethereum transactions in place. Each transaction is read by a gateway, by every sequencer
+// and by its chain. go-ethereum's decoder allocates for every field and encodes the transaction again to hash it, which
+// would cost more than all the rest of admission. The tests check this reader against that decoder.
+//
+// ethtx.go parses a transaction and checks the rules that need no state. recover.go computes hashes and senders in
+// batches, and parallel.go spreads that work over several cores.
 package ethtx
 
 import (
@@ -16,13 +19,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
-// Limits on one transaction.
+// MaxBytes and MaxGas limit the size and the gas of one transaction.
 const (
 	MaxBytes = 128 << 10
 	MaxGas   = 1 << 24
 )
 
-// A Tx is a view of Raw. Parse fills all but Hash and From.
+// A Tx is a parsed transaction. Its slices point into Raw, which must not change. Parse fills every field but Hash and
+// From, and Recover fills those two.
 type Tx struct {
 	Raw            []byte
 	Hash           common.Hash
@@ -34,7 +38,7 @@ type Tx struct {
 	To             common.Address // the zero address for a creation
 	Creation       bool
 
-	kind             byte
+	kind             byte // the EIP-2718 transaction type
 	data, accessList []byte
 	unsigned         []byte // the fields before the signature
 	parity           uint64
@@ -80,21 +84,28 @@ func (tx *Tx) Parse(raw []byte) error {
 		tx.accessList = f.list()
 	}
 	tx.unsigned = all[:len(all)-len(f.rest)]
-	tx.parity, tx.r, tx.s = f.uint(), f.number(32), f.number(32)
-	if !outer.done() || !f.done() || !tx.Creation && len(to) != common.AddressLength {
+	tx.parity = f.uint()
+	tx.r = f.number(32)
+	tx.s = f.number(32)
+	validRecipient := tx.Creation || len(to) == common.AddressLength
+	if !outer.done() || !f.done() || !validRecipient {
 		return refusal.Malformed.Because("not a signed EIP-1559, EIP-2930 or legacy transaction")
 	}
 	if tx.kind == types.LegacyTxType {
-		if tx.parity < 35 {
+		// EIP-155 packs the chain ID and the parity into v = 2*chainID + 35 + parity.
+		const eip155Offset = 35
+		v := tx.parity
+		if v < eip155Offset {
 			return refusal.UnknownChain.Because("a legacy transaction must name its chain, as in EIP-155")
 		}
-		tx.ChainID, tx.parity = (tx.parity-35)/2, (tx.parity-35)%2
+		tx.ChainID = (v - eip155Offset) / 2
+		tx.parity = (v - eip155Offset) % 2
 	}
 	return nil
 }
 
-// Check applies the rules that need no state, for a chain with that base fee. They are Ethereum's, and one more:
-// a chain without an EVM cannot create a contract.
+// Check applies the rules that need no state, for a chain with that base fee. The rules are Ethereum's, and one more: a
+// transaction may not create a contract, because the chains have no EVM.
 func (tx *Tx) Check(baseFee uint64) error {
 	addresses, storageKeys, wellFormed := tx.countAccessList()
 	leastGas := MinGas(tx.data, tx.Creation, addresses, storageKeys)
@@ -122,7 +133,8 @@ var ErrCreation = refusal.Unsupported.Because("the transaction creates a contrac
 
 // GasPrice returns min(maxFeePerGas, baseFee + maxPriorityFeePerGas).
 func (tx *Tx) GasPrice(baseFee uint64) (price uint256.Int) {
-	if _, overflow := price.AddOverflow(&tx.TipCap, uint256.NewInt(baseFee)); overflow || price.Gt(&tx.FeeCap) {
+	_, overflow := price.AddOverflow(&tx.TipCap, uint256.NewInt(baseFee))
+	if overflow || price.Gt(&tx.FeeCap) {
 		return tx.FeeCap
 	}
 	return price
@@ -137,10 +149,14 @@ func (tx *Tx) MaxCost() uint256.Int {
 	return debit
 }
 
-// costAt saturates both results, at an amount that no balance reaches.
+// maxCostBits bounds the price and the value that costAt computes with. A balance has at most 128 bits, so none covers
+// 2^maxCostBits. With 64 bits of gas, the costs of a whole bundle still cannot overflow 256 bits.
+const maxCostBits = 160
+
+// costAt returns the fee and the debit at a gas price. Both are 2^maxCostBits if the price or the value is too large.
 func (tx *Tx) costAt(price uint256.Int) (fee, debit uint256.Int) {
-	if price.BitLen() > 160 || tx.Value.BitLen() > 160 {
-		fee.Lsh(uint256.NewInt(1), 160)
+	if price.BitLen() > maxCostBits || tx.Value.BitLen() > maxCostBits {
+		fee.Lsh(uint256.NewInt(1), maxCostBits)
 		return fee, fee
 	}
 	if price.IsUint64() {
@@ -152,11 +168,13 @@ func (tx *Tx) costAt(price uint256.Int) (fee, debit uint256.Int) {
 	return fee, debit
 }
 
+// countAccessList counts the addresses and storage keys of the access list, which Parse does not look into.
 func (tx *Tx) countAccessList() (addresses, storageKeys int, wellFormed bool) {
 	list := fields{rest: tx.accessList}
 	for len(list.rest) > 0 {
 		tuple := fields{rest: list.list()}
-		address, keys := tuple.bytes(), fields{rest: tuple.list()}
+		address := tuple.bytes()
+		keys := fields{rest: tuple.list()}
 		addresses++
 		for len(keys.rest) > 0 {
 			if len(keys.bytes()) != common.HashLength {
@@ -197,10 +215,12 @@ type fields struct {
 	bad  bool
 }
 
+// done reports whether every item has been read without a failure.
 func (f *fields) done() bool { return !f.bad && len(f.rest) == 0 }
 
 func (f *fields) advance(rest []byte, err error) {
-	if f.rest = rest; err != nil {
+	f.rest = rest
+	if err != nil {
 		f.rest, f.bad = nil, true
 	}
 }
@@ -225,10 +245,11 @@ func (f *fields) bytes() []byte {
 	return content
 }
 
-// number returns the bytes of a number, which may have at most that many.
+// number returns the big-endian bytes of a number. It fails on a leading zero, or on more than maxBytes.
 func (f *fields) number(maxBytes int) []byte {
 	b := f.bytes()
-	if len(b) > maxBytes || len(b) > 0 && b[0] == 0 {
+	leadingZero := len(b) > 0 && b[0] == 0
+	if len(b) > maxBytes || leadingZero {
 		f.advance(nil, rlp.ErrCanonInt)
 		return nil
 	}

@@ -32,32 +32,47 @@ var signed = rapid.Custom(func(t *rapid.T) []byte {
 		return new(big.Int).SetBytes(rapid.SliceOfN(rapid.Byte(), 0, 32).Draw(t, name))
 	}
 	chainID := big.NewInt(rapid.Int64Range(1, 1<<53).Draw(t, "chain"))
-	nonce, gas := rapid.Uint64().Draw(t, "nonce"), rapid.Uint64Range(20_000, 200_000).Draw(t, "gas")
-	to, value, price := rapid.Make[*common.Address]().Draw(t, "to"), amount("value"), amount("price")
-	data := slices.Repeat(rapid.SliceOf(rapid.Byte()).Draw(t, "data"), rapid.SampledFrom([]int{1, 1, 30, 1000}).Draw(t, "repeats"))
+	nonce := rapid.Uint64().Draw(t, "nonce")
+	gas := rapid.Uint64Range(20_000, 200_000).Draw(t, "gas")
+	to := rapid.Make[*common.Address]().Draw(t, "to")
+	value := amount("value")
+	price := amount("price")
+	data := slices.Repeat(
+		rapid.SliceOf(rapid.Byte()).Draw(t, "data"), rapid.SampledFrom([]int{1, 1, 30, 1000}).Draw(t, "repeats"),
+	)
 	data = data[:min(len(data), 100_000)]
 	list := rapid.Make[types.AccessList]().Draw(t, "access list")
 	return sign(chainID, rapid.SampledFrom([]types.TxData{
 		&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: gas, To: to, Value: value, Data: data},
-		&types.AccessListTx{ChainID: chainID, Nonce: nonce, GasPrice: price, Gas: gas, To: to, Value: value, Data: data, AccessList: list},
-		&types.DynamicFeeTx{ChainID: chainID, Nonce: nonce, GasTipCap: amount("tip"), GasFeeCap: price, Gas: gas, To: to, Value: value, Data: data, AccessList: list},
+		&types.AccessListTx{
+			ChainID: chainID, Nonce: nonce, GasPrice: price, Gas: gas, To: to, Value: value, Data: data,
+			AccessList: list,
+		},
+		&types.DynamicFeeTx{
+			ChainID: chainID, Nonce: nonce, GasTipCap: amount("tip"), GasFeeCap: price, Gas: gas, To: to, Value: value,
+			Data: data, AccessList: list,
+		},
 	}).Draw(t, "kind"))
 })
 
-// reference decodes with go-ethereum, and refuses what that takes but Keelhaul does not.
+// reference decodes raw with go-ethereum. It also refuses the transactions that go-ethereum accepts and Keelhaul does
+// not.
 func reference(raw []byte) (tx *types.Transaction, from common.Address, ok bool) {
 	tx = new(types.Transaction)
-	if len(raw) > ethtx.MaxBytes || tx.UnmarshalBinary(raw) != nil || tx.Type() > types.DynamicFeeTxType || !tx.Protected() {
+	decoded := len(raw) <= ethtx.MaxBytes && tx.UnmarshalBinary(raw) == nil
+	if !decoded || tx.Type() > types.DynamicFeeTxType || !tx.Protected() {
 		return nil, from, false
 	}
 	v, _, _ := tx.RawSignatureValues()
-	if !v.IsUint64() || !tx.ChainId().IsUint64() || tx.ChainId().Sign() == 0 || max(tx.Value().BitLen(), tx.GasFeeCap().BitLen(), tx.GasTipCap().BitLen()) > 256 {
+	validChain := v.IsUint64() && tx.ChainId().IsUint64() && tx.ChainId().Sign() != 0
+	if !validChain || max(tx.Value().BitLen(), tx.GasFeeCap().BitLen(), tx.GasTipCap().BitLen()) > 256 {
 		return nil, from, false
 	}
 	from, err := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)
 	return tx, from, err == nil
 }
 
+// referenceCheck restates the rules of Tx.Check with the numbers from the EIPs.
 func referenceCheck(tx *types.Transaction) bool {
 	gas := 21_000 + 2400*len(tx.AccessList()) + 1900*tx.AccessList().StorageKeys()
 	floor := 21_000
@@ -89,11 +104,20 @@ func compare(raw []byte) error {
 	if want.To() != nil {
 		to = *want.To()
 	}
-	got := fmt.Sprint(tx.Hash, tx.From, tx.ChainID, tx.Nonce, tx.Gas, tx.TipCap.ToBig(), tx.FeeCap.ToBig(), tx.Value.ToBig(), tx.To, tx.Creation, tx.Check(baseFee) == nil)
-	if want := fmt.Sprint(want.Hash(), from, want.ChainId(), want.Nonce(), want.Gas(), want.GasTipCap(), want.GasFeeCap(), want.Value(), to, want.To() == nil, referenceCheck(want)); got != want {
-		return fmt.Errorf("read\n%s, want\n%s", got, want)
+	got := fmt.Sprint(
+		tx.Hash, tx.From, tx.ChainID, tx.Nonce, tx.Gas, tx.TipCap.ToBig(), tx.FeeCap.ToBig(), tx.Value.ToBig(), tx.To,
+		tx.Creation, tx.Check(baseFee) == nil,
+	)
+	wanted := fmt.Sprint(
+		want.Hash(), from, want.ChainId(), want.Nonce(), want.Gas(), want.GasTipCap(), want.GasFeeCap(), want.Value(),
+		to, want.To() == nil, referenceCheck(want),
+	)
+	if got != wanted {
+		return fmt.Errorf("read\n%s, want\n%s", got, wanted)
 	}
-	price := slices.MinFunc([]*big.Int{want.GasFeeCap(), new(big.Int).Add(want.GasTipCap(), big.NewInt(baseFee))}, (*big.Int).Cmp)
+	price := slices.MinFunc(
+		[]*big.Int{want.GasFeeCap(), new(big.Int).Add(want.GasTipCap(), big.NewInt(baseFee))}, (*big.Int).Cmp,
+	)
 	wantFee := new(big.Int).Mul(price, new(big.Int).SetUint64(want.Gas()))
 	wantDebit := new(big.Int).Add(wantFee, want.Value())
 	fee, debit := tx.Cost(baseFee)
@@ -102,7 +126,8 @@ func compare(raw []byte) error {
 		return fmt.Errorf("it costs %v and %v, want %v and %v", &fee, &debit, wantFee, wantDebit)
 	}
 	maxCost := tx.MaxCost()
-	if saturated := maxCost.BitLen() > 160 && want.Cost().BitLen() > 160; maxCost.ToBig().Cmp(want.Cost()) != 0 && !saturated {
+	saturated := maxCost.BitLen() > 160 && want.Cost().BitLen() > 160
+	if maxCost.ToBig().Cmp(want.Cost()) != 0 && !saturated {
 		return fmt.Errorf("its sender needs %v, want %v", &maxCost, want.Cost())
 	}
 	return nil
@@ -111,7 +136,8 @@ func compare(raw []byte) error {
 func TestAgreesWithGoEthereum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		raw := signed.Draw(t, "tx")
-		if tx, err := ethtx.Decode(raw); len(raw) <= ethtx.MaxBytes && (err != nil || tx.From != crypto.PubkeyToAddress(key.PublicKey)) {
+		tx, err := ethtx.Decode(raw)
+		if len(raw) <= ethtx.MaxBytes && (err != nil || tx.From != crypto.PubkeyToAddress(key.PublicKey)) {
 			t.Fatalf("the sender is %v: %v", tx.From, err)
 		}
 		variants := [][]byte{raw, raw[:len(raw)-1], append(slices.Clone(raw), 0)}
@@ -143,7 +169,8 @@ func FuzzAgreesWithGoEthereum(f *testing.F) {
 	})
 }
 
-// Half of these have a changed byte near the end, which gives another sender, or none, or a signature out of range.
+// Half of the transactions have a changed byte near the end. That gives another sender, no sender, or a signature out
+// of range.
 func TestRecoverAllAgreesWithGoEthereum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var txs []*ethtx.Tx
@@ -160,7 +187,11 @@ func TestRecoverAllAgreesWithGoEthereum(t *testing.T) {
 		ethtx.RecoverAll(txs, errs)
 		for i, tx := range txs {
 			want, from, ok := reference(tx.Raw)
-			if ok && (errs[i] != nil || tx.From != from || tx.Hash != want.Hash()) || !ok && !errors.Is(errs[i], refusal.BadSignature) {
+			agrees := errors.Is(errs[i], refusal.BadSignature)
+			if ok {
+				agrees = errs[i] == nil && tx.From == from && tx.Hash == want.Hash()
+			}
+			if !agrees {
 				t.Fatalf("%x: got %v from %v, %v; want it from %v, %t", tx.Raw, tx.Hash, tx.From, errs[i], from, ok)
 			}
 		}
@@ -174,7 +205,10 @@ func TestHighSIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	v, r, s := tx.RawSignatureValues()
-	twin := slices.Concat(common.BigToHash(r).Bytes(), common.BigToHash(new(big.Int).Sub(crypto.S256().Params().N, s)).Bytes(), []byte{byte(v.Bit(0) ^ 1)})
+	twin := slices.Concat(
+		common.BigToHash(r).Bytes(), common.BigToHash(new(big.Int).Sub(crypto.S256().Params().N, s)).Bytes(),
+		[]byte{byte(v.Bit(0) ^ 1)},
+	)
 	changed, _ := tx.WithSignature(types.LatestSignerForChainID(tx.ChainId()), twin)
 	raw, _ := changed.MarshalBinary()
 	if _, err := ethtx.Decode(raw); !errors.Is(err, refusal.BadSignature) {
@@ -185,7 +219,8 @@ func TestHighSIsRefused(t *testing.T) {
 func typical() []byte {
 	chainID, gwei := big.NewInt(0x4273b9), big.NewInt(1e9)
 	return sign(chainID, &types.DynamicFeeTx{
-		ChainID: chainID, Nonce: 7, GasTipCap: gwei, GasFeeCap: gwei, Gas: 120_000, To: &common.Address{1}, Value: gwei, Data: slices.Repeat([]byte{1}, 330),
+		ChainID: chainID, Nonce: 7, GasTipCap: gwei, GasFeeCap: gwei, Gas: 120_000, To: &common.Address{1},
+		Value: gwei, Data: slices.Repeat([]byte{1}, 330),
 	})
 }
 
@@ -193,7 +228,8 @@ func BenchmarkRecoverAll(b *testing.B) {
 	for _, size := range []int{1, 8, 64} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			tx, _ := ethtx.Decode(typical())
-			txs, errs := slices.Repeat([]*ethtx.Tx{&tx}, size), make([]error, size)
+			txs := slices.Repeat([]*ethtx.Tx{&tx}, size)
+			errs := make([]error, size)
 			b.ReportAllocs()
 			for b.Loop() {
 				ethtx.RecoverAll(txs, errs)
@@ -203,7 +239,8 @@ func BenchmarkRecoverAll(b *testing.B) {
 }
 
 func BenchmarkRead(b *testing.B) {
-	raw, signer := typical(), types.LatestSignerForChainID(big.NewInt(0x4273b9))
+	raw := typical()
+	signer := types.LatestSignerForChainID(big.NewInt(0x4273b9))
 	var ours ethtx.Tx
 	var theirs types.Transaction
 	for _, c := range []struct {

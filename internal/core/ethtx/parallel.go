@@ -7,11 +7,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 )
 
-// RecoverInParallel is RecoverAll on as many cores as get about a quarter of a millisecond of work, or more.
+// RecoverInParallel does what RecoverAll does, on several cores. It uses only as many cores as get at least about a
+// quarter of a millisecond of work each.
 func RecoverInParallel(txs []*Tx, errs []error) {
-	pace := secp256k1.BackendBatchSizes()
-	cores := max(1, min(len(txs)/pace.Share, runtime.GOMAXPROCS(0)))
-	share := (len(txs) + cores*pace.Pass - 1) / (cores * pace.Pass) * pace.Pass
+	sizes := secp256k1.BackendBatchSizes()
+	cores := max(1, min(len(txs)/sizes.Share, runtime.GOMAXPROCS(0)))
+	// Each core's share is rounded up to whole passes of the backend.
+	share := (len(txs) + cores*sizes.Pass - 1) / (cores * sizes.Pass) * sizes.Pass
 	var others sync.WaitGroup
 	for len(txs) > share {
 		theirs, theirErrs := txs[:share], errs[:share]

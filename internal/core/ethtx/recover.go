@@ -22,15 +22,15 @@ var (
 	halfCurveOrder = new(uint256.Int).Rsh(curveOrder, 1)
 )
 
-// Recover fills Hash and From. It is the expensive step: about as much as everything else that a request needs.
+// Recover fills Hash and From. It costs about as much as all the other work for a request together.
 func (tx *Tx) Recover() error {
 	var errs [1]error
 	RecoverAll([]*Tx{tx}, errs[:])
 	return errs[0]
 }
 
-// RecoverAll recovers each transaction, and puts its error or nil in errs, which is as long as txs. On a processor
-// with lanes, that is several times cheaper than one by one: see secp256k1.Pace.
+// RecoverAll recovers each transaction, and puts its error or nil in errs, which must be as long as txs. With SIMD
+// instructions, that is several times cheaper than one by one: see secp256k1.BackendBatchSizes.
 func RecoverAll(txs []*Tx, errs []error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
@@ -40,10 +40,10 @@ func RecoverAll(txs []*Tx, errs []error) {
 	}
 }
 
-// groupSize transactions are hashed together, so that short ones fill the lanes beside a long one.
+// groupSize is how many transactions are hashed together, so that short ones fill the SIMD lanes beside a long one.
 const groupSize = 8 * secp256k1.Lanes
 
-// A workspace is the memory that a group needs.
+// A workspace is the reusable memory for recovering one group of transactions.
 type workspace struct {
 	inRange    [groupSize]int // the transactions whose signatures are in range
 	sums       [2 * groupSize]common.Hash
@@ -52,6 +52,7 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
+// recoverGroup does RecoverAll's work for at most groupSize transactions.
 func (w *workspace) recoverGroup(txs []*Tx, errs []error) {
 	inRange := w.inRange[:0]
 	for i, tx := range txs {
@@ -62,8 +63,10 @@ func (w *workspace) recoverGroup(txs []*Tx, errs []error) {
 		}
 	}
 
-	// A transaction's two hashes take equally long, so they are neighbours: what was signed, and then all of it.
-	sums, recoveries := w.sums[:2*len(inRange)], w.recoveries[:len(inRange)]
+	// A transaction needs two hashes: of the signed part, and of the whole. They take equally long, so they are
+	// computed in neighbouring lanes.
+	sums := w.sums[:2*len(inRange)]
+	recoveries := w.recoveries[:len(inRange)]
 	keccak.SumAll(sums, func(j int, b []byte) []byte {
 		tx := txs[inRange[j/2]]
 		if j%2 == 0 {
@@ -85,14 +88,16 @@ func (w *workspace) recoverGroup(txs []*Tx, errs []error) {
 	keccak.SumAll(keyHashes, func(j int, b []byte) []byte { return append(b, recoveries[j].Key[:]...) })
 	for j, i := range inRange {
 		if recoveries[j].Valid {
-			txs[i].From, errs[i] = common.Address(keyHashes[j][12:]), nil
+			txs[i].From = common.Address(keyHashes[j][12:])
+			errs[i] = nil
 		} else {
 			errs[i] = refusal.BadSignature.Because("no key made this signature")
 		}
 	}
 }
 
-// readSignature fills signature with r, s and the parity, and reports whether they are in the ranges that Ethereum allows.
+// readSignature fills signature with r, s and the parity, and reports whether they are in the ranges that Ethereum
+// allows.
 func (tx *Tx) readSignature(signature *[65]byte) bool {
 	var r, s uint256.Int
 	r.SetBytes(tx.r).PutUint256(signature[:32])
@@ -101,7 +106,7 @@ func (tx *Tx) readSignature(signature *[65]byte) bool {
 	return tx.parity <= 1 && !r.IsZero() && !s.IsZero() && r.Lt(curveOrder) && !s.Gt(halfCurveOrder)
 }
 
-// appendSigned appends what the sender hashed and signed.
+// appendSigned appends the bytes whose hash the sender signed.
 func (tx *Tx) appendSigned(b []byte) []byte {
 	size := uint64(len(tx.unsigned))
 	isLegacy := tx.kind == types.LegacyTxType
@@ -110,6 +115,7 @@ func (tx *Tx) appendSigned(b []byte) []byte {
 	} else {
 		b = append(b, tx.kind)
 	}
+	// This is the RLP header of a list: one byte for a size below 56, and otherwise one byte and then the size.
 	if size < 56 {
 		b = append(b, 0xc0+byte(size))
 	} else {

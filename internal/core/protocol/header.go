@@ -10,7 +10,7 @@ import (
 
 // Hash returns the block's hash: Keccak of the header's RLP.
 func (h *Header) Hash() common.Hash {
-	encoded, _ := rlp.EncodeToBytes(h) // has no field that can fail
+	encoded, _ := rlp.EncodeToBytes(h) // No field can fail to encode.
 	return crypto.Keccak256Hash(encoded)
 }
 

@@ -1,6 +1,9 @@
-// Package protocol lists every message that one node sends another. Any message may be lost, repeated or late;
-// each exchange says how it copes. The types here are plain data, so that the same state machines run over TLS
-// and in a simulation.
+// Package protocol defines every message that one node sends another. Any message may be lost, repeated or delayed, and
+// the comments say how each exchange copes with that. The messages are plain data, so that the same state machines run
+// over TLS and in the simulation. Nobody may change a message once it is sent.
+//
+// protocol.go has the routes, and the messages grouped by the roles that exchange them. request.go encodes the requests
+// inside a frame, and header.go hashes rollup blocks. docs/concepts.md defines the terms.
 package protocol
 
 import (
@@ -15,8 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Sender sends a pointer to one of this package's messages to a node, by name. It never blocks. Nobody changes
-// a message once it is sent.
+// A Sender sends a pointer to one of this package's messages to the node with that name. Send never blocks. Nobody may
+// change the message afterwards.
 type Sender interface {
 	Send(to string, message any)
 }
@@ -27,13 +30,15 @@ type Route struct {
 	From, To []role.Role
 }
 
-// Allows reports whether one role may send the message to another. Raft stays within a role, which has its own log.
+// Allows reports whether one role may send the message to another. Raft messages stay within one role, because each
+// replicated role has its own log.
 func (r *Route) Allows(from, to role.Role) bool {
 	_, raft := r.Message.(Raft)
-	return slices.Contains(r.From, from) && slices.Contains(r.To, to) && (!raft || from == to)
+	crossesLogs := raft && from != to
+	return slices.Contains(r.From, from) && slices.Contains(r.To, to) && !crossesLogs
 }
 
-// Routes grows only at its end.
+// Routes lists every message. Add new routes only at the end, because the index is the message's tag on the wire.
 var Routes = []Route{
 	{Raft{}, replicated, replicated},
 	{Heartbeat{}, sequencer, gateway},
@@ -67,77 +72,83 @@ var (
 // peer's process has died. It is a hint for acting sooner than a timeout would.
 type Disconnected struct{}
 
-// Between the replicas of one log.
+// The following messages pass between the replicas of one log.
 
-// Raft wraps a message of etcd's raft with what is needed to distrust a restarted disk. See package raftlog.
+// Raft wraps a message of etcd's raft with the facts that replicas need in order to treat a restarted replica as
+// suspect. See package raftlog.
 type Raft struct {
-	Incarnation   uint64 // random for each start of the sender
-	ToIncarnation uint64 // the start of the receiver that the sender has in mind
+	Incarnation   uint64 // the sender's incarnation
+	ToIncarnation uint64 // the receiver's incarnation, as far as the sender knows
 	Suspect       bool   // the sender has not caught up since it started
-	ForceTrusted  bool   // an operator has said that it counts all the same
+	ForceTrusted  bool   // an operator has declared the sender trusted anyway
 	CanLead       bool   // the sender could lead at once
-	Leading       bool   // Raft tells nobody when a leader steps down
+	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
 
-	Term, Commit              uint64 // the sender's
-	DurableIndex, DurableTerm uint64 // the last entry on its disk
-	Installed                 uint64 // the index of the last checkpoint that it has taken from a peer
+	Term, Commit              uint64 // the sender's term and commit index
+	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk
+	Installed                 uint64 // the index of the last checkpoint that the sender got from a peer
 
-	Message []byte  // empty for a greeting
-	Entries []Entry // of Message, kept apart so that the sender's loop need not copy them
+	Message []byte  // the encoded raft message; empty if only the fields above are sent
+	Entries []Entry // Message's entries, kept apart so that the sender's event loop need not copy them
 }
 
-// An Entry is one step of a replicated log.
+// An Entry is one entry of a Raft log.
 type Entry struct {
 	Term uint64
 	Data []byte
 }
 
-// Decided tells the other sequencers that the leader has decided the log up to an entry, so that they may too. Each
-// entry says the same of earlier ones, so this matters only for the last few.
+// Decided informs the followers that the leader has decided the log up to an entry, so that they may do the same. Each
+// entry carries that fact about earlier entries, so this message matters only for the last few.
 type Decided struct{ Index, Term uint64 }
 
-// Resigned comes from a sequencer that led in Term, and no longer does. It decided no entry after Decided, and never
-// will. So the next leader may place the later ones anew.
+// Resigned comes from a sequencer that led in Term and has stepped down. That sequencer decided no entry after Decided,
+// and never will as that term's leader. So the next leader may place the later entries anew.
 type Resigned struct{ Term, Decided uint64 }
 
-// Between gateways and sequencers.
+// The following messages pass between gateways and sequencers.
 
-// Heartbeat is each sequencer's heartbeat to each gateway. A gateway submits to the leader with the highest epoch.
+// Heartbeat goes regularly from each sequencer to each gateway. A gateway submits to the leader with the highest epoch.
 type Heartbeat struct {
-	Epoch         promise.Epoch
-	Counter       uint64 // counts up, so a gap shows that the link has lost messages, in an outage too short for an election
-	Leading       bool
-	Slots         []OpenSlot // by chain; from a leader only
-	OldestWaiting FrameID    // this gateway's oldest frame that waits for the log, if any. It is late, not lost.
+	Epoch promise.Epoch
+	// Counter rises with each heartbeat. A gap shows that the link lost messages in an outage too short for an
+	// election.
+	Counter uint64
+	Leading bool
+	Slots   []OpenSlot // by chain; from a leader only
+	// OldestWaiting is this gateway's oldest frame that still waits for the log, if any. That frame is delayed, not
+	// lost.
+	OldestWaiting FrameID
 }
 
-// A FrameID names a Submit.
+// A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
 type FrameID struct{ Incarnation, Session, Frame uint64 }
 
-// A OpenSlot is a chain's open block, as keelhaul_slots shows it.
+// An OpenSlot is a chain's open block, as keelhaul_slots shows it.
 type OpenSlot struct {
 	OpenBlock         promise.BlockNumber
 	GasLeft           uint64
 	Accepting         bool
 	MinGasPrice       uint64      // admits a plain transfer to a recipient that is not in demand
 	SuggestedGasPrice uint64      // admits a transfer to any recipient, with room for the price to rise
-	MaxPenalty        uint256.Int // the largest on sale
+	MaxPenalty        uint256.Int // the largest penalty on sale
 }
 
-// Submit carries requests. Within a session the leader takes frames 0, 1, 2… in that order only, and a higher
-// session of the same gateway ends the lower ones. So after any doubt, a gateway starts a session and sends all
-// its unanswered requests again, and neither their order nor a refusal can be overtaken by an older copy.
+// Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so
+// on. A higher session of the same gateway ends the lower ones. So whenever a frame may have been lost, the gateway
+// starts a new session and sends all its unanswered requests again. An older copy can then neither reorder the requests
+// nor be admitted after a refusal.
 type Submit struct {
 	Incarnation, Session, Frame uint64
 	Epoch                       promise.Epoch
 	Requests                    []byte // a run of AppendRequest
 }
 
-// Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the next
-// frames of the session to it. Their outcomes then follow in the same Answer.
+// Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's
+// next frames to that frame. Their outcomes then follow in the same Answer.
 //
-// A request that already has an old promise needs that promise's batch to be signed again, which is costly. Its
-// outcome is Deferred, so that it holds up no other. A second Answer, which is Late, has only those outcomes.
+// A request that already has an old promise needs that promise's batch to be signed again, which is costly. Such a
+// request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
 type Answer struct {
 	Incarnation, Session, Frame uint64
 	Late                        bool
@@ -147,11 +158,11 @@ type Answer struct {
 
 // An Outcome is a refusal, a receipt, or the answer to a query.
 type Outcome struct {
-	Deferred  bool
+	Deferred  bool // the outcome follows in a Late answer
 	Refusal   refusal.Reason
-	Chain     uint8         // with a refusal that concerns one chain
+	Chain     uint8         // the chain's index, if a refusal concerns one chain
 	Number    uint64        // one of three numbers; read it with Sequence, NextNonce or MinGasPrice
-	Batch     uint16        // index in Answer.Batches, with a promise
+	Batch     uint16        // the index of the promise's batch in Answer.Batches
 	Statement []byte        // wire.AppendStatement; empty if there is no promise
 	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
 }
@@ -173,9 +184,10 @@ type SignedBatch struct {
 	Signature promise.Signature
 }
 
-// Between sequencers and chains.
+// The following messages pass between sequencers and chains.
 
-// A Cursor is a place in a chain's stream of legs: Count legs of Block, and everything before them.
+// A Cursor is a place in a chain's stream of legs. It comes after all earlier blocks, and after the legs of Block that
+// precede position Next. So Next is also the number of those legs.
 type Cursor struct {
 	Block promise.BlockNumber
 	Next  promise.Position
@@ -186,37 +198,40 @@ func (c Cursor) Compare(d Cursor) int {
 	return cmp.Or(cmp.Compare(c.Block, d.Block), cmp.Compare(c.Next, d.Next))
 }
 
-// Ping goes from every caught-up sequencer to every chain, many times a second. The chain answers once its own
-// cursor has reached Mark, so a round trip measures the whole way of a leg, backlog included. A chain's cursor is
-// the later of the last leg that it holds and {sealed + 1, 0}.
+// Ping goes from every caught-up sequencer to every chain, many times a second. The chain answers once its own cursor
+// has reached CommitCursor, so the round trip measures a leg's whole delay, backlog included. A chain's cursor is the
+// end of the last leg that it holds, or the start of its first unsealed block if that is later.
 type Ping struct {
 	ID           uint64              // opaque to the chain
 	SentMs       uint64              // the sequencer's clock
 	CommitCursor Cursor              // the end of what this replica knows to be committed
 	Final        promise.BlockNumber // the chain's last block that is final in this replica's book
 	Leading      bool
-	// SuggestedGasPrice is Slot.SuggestedGasPrice, for the chain to tell wallets.
+	// SuggestedGasPrice is OpenSlot.SuggestedGasPrice, which the chain passes on to wallets.
 	SuggestedGasPrice uint64
 }
 
-// Pong answers a Ping, and every earlier one of that sequencer.
+// Pong answers a Ping, and all earlier Pings of the same sequencer.
 type Pong struct {
-	ID       uint64
-	ChainMs  uint64   // the chain's clock
-	Held     []Cursor // how many legs each block after Ping.Final holds or was sealed with; empty ones are left out
+	ID      uint64
+	ChainMs uint64 // the chain's clock
+	// Held gives the number of legs that each block after Ping.Final holds or was sealed with. It omits empty blocks.
+	Held     []Cursor
 	Sealed   promise.BlockNumber
-	Sequence promise.Sequence // the highest promise that the chain has heard of
+	Sequence promise.Sequence // the highest sequence number that the chain has received
 }
 
-// PullLegs makes a sequencer stream legs after From, until a Pull with Stop. The leader streams without being asked, and never
-// stops; a Pull only moves its place. A chain pulls from another replica when Pings show that it is being left behind.
+// PullLegs makes a sequencer stream the legs after From, until a PullLegs with Stop arrives. The leader streams without
+// being asked and never stops, so PullLegs only moves its cursor. A chain pulls from another replica when Pings show
+// that the chain is falling behind.
 type PullLegs struct {
 	From Cursor
 	Stop bool
 }
 
-// Legs carries the transactions for positions First, First+1… of Block. A chain takes them only if its cursor
-// has reached After, where the stream stood before this message; otherwise something was lost, and it pulls again.
+// Legs carries the transactions for the consecutive positions of Block from First on. After is the stream's cursor
+// before this message. A chain accepts the legs only if its own cursor has reached After. Otherwise a message was lost,
+// and the chain pulls again.
 type Legs struct {
 	After    Cursor
 	Block    promise.BlockNumber
@@ -226,13 +241,14 @@ type Legs struct {
 	Txs      [][]byte
 }
 
-// ChainStatusReport tells the other sequencers what one has heard from the chains, so that an acknowledgement to any counts.
+// ChainStatusReport sends the other sequencers what one sequencer has received from the chains. So an acknowledgement
+// counts whichever sequencer got it.
 type ChainStatusReport struct {
 	Next   promise.Sequence // the sequence number that the sender's book has reached
 	Chains []ChainStatus
 }
 
-// A ChainStatus is what one sequencer knows of one chain.
+// A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.
 type ChainStatus struct {
 	Known     bool
 	DelayMs   uint64              // the round trip of a leg, or the wait so far if that is longer
@@ -244,29 +260,31 @@ type ChainStatus struct {
 	Sequence  promise.Sequence
 }
 
-// FinalState names the transfer in which a sequencer gives a chain its final accounts: the number of the final
-// block as 8 big-endian bytes, then an accounts.Snapshot. The chain is the one that asks.
+// FinalState names the transfer in which a sequencer gives the requesting chain its final accounts. The reply is the
+// number of the final block as 8 big-endian bytes, followed by an accounts.Snapshot.
 const FinalState = "final-state"
 
 // ChainAccounts names the transfer in which a chain gives a sequencer its accounts, after an operator's override.
 // The argument is the RLP of a block that must be final, and after which nothing has been promised. The reply is the
-// RLP of accounts.Snapshot.Pieces.
+// RLP of accounts.Snapshot.Chunks.
 const ChainAccounts = "chain-accounts"
 
-// Between settlement and the others.
+// The following messages pass between settlement and the other roles.
 
-// WantStatements is settlement's leader asking the sequencers, each in turn, for the promise log from a sequence
-// number on. Sequence numbers start at 1.
+// WantStatements asks for the promise log from a sequence number on. Settlement's leader sends it to each sequencer in
+// turn. Sequence numbers start at 1.
 type WantStatements struct {
 	From promise.Sequence
 }
 
-// Statements is a run of committed promises, at most about a megabyte. First is the number that was asked for,
-// except across an operator's override: then it is higher, and Jump says that nothing lies between.
+// Statements is a run of committed promises, of at most about a megabyte. First is the sequence number that was asked
+// for, except across an override. In that case First is higher, and Jump says that no promise lies between.
 type Statements struct {
 	First promise.Sequence
 	Jump  bool
-	Runs  [][]byte // consecutive runs of wire.AppendStatement, kept apart so that the sender's loop need not copy them
+	// Runs are consecutive runs of wire.AppendStatement. They are kept apart so that the sender's event loop need not
+	// copy them.
+	Runs [][]byte
 }
 
 // A Header describes a sealed rollup block.
@@ -285,33 +303,39 @@ type RollupBlock struct {
 	Hashes []common.Hash
 }
 
-// PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts them again until a View has them.
+// PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts the blocks again until a
+// SettlementStatus includes them.
 type PostBlocks struct {
 	Blocks []RollupBlock
 }
 
-// WantSettlementStatus asks for a View. Only settlement's leader answers.
+// WantSettlementStatus asks for a SettlementStatus. Only settlement's leader answers.
 type WantSettlementStatus struct {
-	Final []promise.BlockNumber // by chain, the last block that the asker knows to be final; empty to ask for no Landings
+	// Final is, by chain, the last block that the sender knows to be final. If it is empty, the answer has no
+	// Inclusions.
+	Final []promise.BlockNumber
 }
 
-// A SettlementStatus is the state of the game after one settlement block. Each one stands alone, so any may be skipped.
+// A SettlementStatus describes the escrow and what is final after one settlement block. Each status is complete in
+// itself, so a receiver may miss any of them.
 type SettlementStatus struct {
-	Height   uint64
-	Escrow   *uint256.Int     // that may back promises: reserved or not, less debt and announced withdrawals
+	Height uint64
+	// Escrow is the amount that may back promises, whether reserved or free, less debt and announced withdrawals.
+	Escrow   *uint256.Int
 	Recorded promise.Sequence // the highest sequence number of the promise log in the record
-	Accepted promise.Sequence // the highest that settlement holds, perhaps for its next block
+	Accepted promise.Sequence // the highest sequence number that settlement holds, recorded or not
 	Chains   []ChainFinality
-	Signers  []common.Address `rlp:"optional"` // those that are not retired
+	Signers  []common.Address `rlp:"optional"` // the signers that are not retired
 }
 
-// RelayedSettlementStatus passes each new View on to the other sequencers, so that a leader need not reach settlement itself.
+// RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to
+// settlement (G20).
 type RelayedSettlementStatus struct {
 	Status *SettlementStatus
 }
 
-// MaxInclusions is how many of a chain's newest non-empty blocks settlement can describe in a View. Sequencers never
-// have promises in more blocks that are not final.
+// MaxInclusions is how many of a chain's newest non-empty blocks a SettlementStatus can describe. The sequencers never
+// have promises in more than that many of a chain's blocks that are not final.
 const MaxInclusions = 64
 
 // A ChainFinality is settlement's knowledge of one chain.
@@ -320,10 +344,10 @@ type ChainFinality struct {
 	FinalHash  common.Hash
 	Accepted   promise.BlockNumber // the last block that settlement holds, perhaps for its next block
 	Inclusions []Inclusion         // the non-empty final blocks after After, in order
-	After      promise.BlockNumber // from WantView.Final
+	After      promise.BlockNumber // from WantSettlementStatus.Final
 }
 
-// A Inclusion says which positions of a final block hold a transaction: the first Count, less the Voids.
+// An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.
 type Inclusion struct {
 	Block promise.BlockNumber
 	End   promise.Position
@@ -334,18 +358,19 @@ type Inclusion struct {
 // RLP of [from, to], and the reply the RLP of each RollupBlock between them that is retained. The newest always is.
 const RollupBlocks = "rollup-blocks"
 
-// ForwardedAction passes a claim, proof or move from the settlement member that took it to the leader. The member offers it
-// again until it is in the record.
+// ForwardedAction passes a claim, a conflict or an operator transaction from the settlement member that received it to
+// the leader. The member sends the action again until it is in the record.
 type ForwardedAction struct {
 	Action []byte // record.Action.Encode
 }
 
-// End returns where a chain's stream stands after these legs.
+// End returns the cursor after these legs.
 func (l *Legs) End() Cursor {
 	return Cursor{Block: l.Block, Next: l.First + promise.Position(len(l.Txs))}
 }
 
-// PayloadBytes returns about how large a message is, for those that can be large. For the others it returns 0.
+// PayloadBytes returns the approximate size of a Raft, Submit, Statements or PostBlocks message. It returns 0 for any
+// other message.
 func PayloadBytes(message any) (bytes int) {
 	switch m := message.(type) {
 	case *Raft:

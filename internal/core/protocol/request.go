@@ -13,14 +13,15 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An RequestKind is what a Request wants. Queries go through the log like promises, so a deposed leader cannot answer them.
+// A RequestKind says what a Request asks for. Queries go through the log as requests for promises do, so that a deposed
+// leader cannot answer them.
 type RequestKind uint8
 
-// The kinds of request.
+// These are the kinds of request, each with the fields of Request that it uses.
 const (
-	KindPromise RequestKind = iota // with Txs, Salt, MaxBlocksAhead and MinPenalty
-	KindReceipt                    // with ID
-	KindNonce                      // with Chain and Sender: the next nonce, counting open promises
+	KindPromise RequestKind = iota // asks for a promise, with Txs, Salt, MaxBlocksAhead and MinPenalty
+	KindReceipt                    // asks for the receipt of an earlier request, with ID
+	KindNonce                      // asks for the next nonce after all open promises, with Chain and Sender
 )
 
 // A Request is what a gateway submits. Its bytes go into the log as they are.
@@ -30,12 +31,13 @@ type Request struct {
 	Salt           common.Hash
 	MaxBlocksAhead uint64 // 1 to genesis.MaxBlocksAhead
 	MinPenalty     uint256.Int
-	ID             common.Hash // for AskPromise, ReadRequests derives it
+	ID             common.Hash // derived by ReadRequests for KindPromise
 	Chain          uint8
 	Sender         common.Address
 }
 
-// AppendRequest appends r. Of each transaction it adds only what took cryptography to find: the hash and sender.
+// AppendRequest appends the encoding of r. Beside each transaction's raw bytes it stores the hash and the sender, which
+// are expensive to compute. The reader parses the other fields again.
 func AppendRequest(b []byte, r *Request) []byte {
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
@@ -53,16 +55,19 @@ func AppendRequest(b []byte, r *Request) []byte {
 	return b
 }
 
-// ReadRequests reads what AppendRequest wrote, until room is full or the input ends or fails, and returns the whole
-// requests. It reuses their Txs, which then point into the input.
-func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
-	for len(requests) < len(room) && in.More() {
-		if ReadRequest(in, &room[len(requests)]); in.Err == nil {
-			requests = room[:len(requests)+1]
+// ReadRequests reads what AppendRequest wrote into buffer, until buffer is full or the input ends or fails. It returns
+// the requests that were complete. It reuses their Txs slices, whose transactions then point into the input.
+func ReadRequests(in *wire.Reader, buffer []Request) (requests []Request) {
+	for len(requests) < len(buffer) && in.More() {
+		ReadRequest(in, &buffer[len(requests)])
+		if in.Err == nil {
+			requests = buffer[:len(requests)+1]
 		}
 	}
-	ids := slices.Grow(make([]common.Hash, 0, 32), len(requests))[:len(requests)] // on the stack, if there are few
-	// These are promise.RequestID's bytes, hashed eight at a time. A test holds the two together.
+	// The constant capacity keeps ids on the stack, unless there are more requests than that.
+	ids := slices.Grow(make([]common.Hash, 0, 32), len(requests))[:len(requests)]
+	// This computes promise.RequestID for eight requests at a time. TestARequestIsReadBackOnlyWhole checks that the two
+	// agree.
 	keccak.SumAll(ids, func(i int, b []byte) []byte {
 		for j := range requests[i].Txs {
 			b = append(b, requests[i].Txs[j].Hash[:]...)
@@ -77,7 +82,7 @@ func ReadRequests(in *wire.Reader, room []Request) (requests []Request) {
 	return requests
 }
 
-// ReadRequest is ReadRequests for one request, whose ID it leaves out if that would have to be derived.
+// ReadRequest reads one request. Unlike ReadRequests, it does not derive the ID of a request for a promise.
 func ReadRequest(in *wire.Reader, r *Request) {
 	*r = Request{Kind: RequestKind(in.UpTo(uint64(KindNonce))), Txs: r.Txs[:0]}
 	switch r.Kind {
@@ -85,14 +90,19 @@ func ReadRequest(in *wire.Reader, r *Request) {
 		r.ID = in.Hash()
 		return
 	case KindNonce:
-		r.Chain, r.Sender = uint8(in.UpTo(genesis.MaxChains-1)), in.Address()
+		r.Chain = uint8(in.UpTo(genesis.MaxChains - 1))
+		r.Sender = in.Address()
 		return
 	}
 	salt := in.Amount()
-	r.Salt, r.MinPenalty, r.MaxBlocksAhead = salt.Bytes32(), in.Amount(), in.UpTo(genesis.MaxBlocksAhead)
+	r.Salt = salt.Bytes32()
+	r.MinPenalty = in.Amount()
+	r.MaxBlocksAhead = in.UpTo(genesis.MaxBlocksAhead)
 	for i := range in.UpTo(promise.MaxLegs) {
 		r.Txs = slices.Grow(r.Txs, 1)[:i+1]
-		tx, hash, from := &r.Txs[i], in.Hash(), in.Address()
+		tx := &r.Txs[i]
+		hash := in.Hash()
+		from := in.Address()
 		if tx.Parse(in.Bytes()) != nil {
 			in.Fail()
 		}

@@ -17,24 +17,33 @@ import (
 )
 
 func samples(t testing.TB) []protocol.Request {
-	bundle := protocol.Request{Salt: common.Hash{1: 9}, MaxBlocksAhead: genesis.MaxBlocksAhead, MinPenalty: *uint256.NewInt(5)}
+	bundle := protocol.Request{
+		Salt:           common.Hash{1: 9},
+		MaxBlocksAhead: genesis.MaxBlocksAhead,
+		MinPenalty:     *uint256.NewInt(5),
+	}
 	var hashes []common.Hash
 	for chain := range uint64(2) {
 		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(chain+1, 4)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		bundle.Txs, hashes = append(bundle.Txs, tx), append(hashes, tx.Hash)
+		bundle.Txs = append(bundle.Txs, tx)
+		hashes = append(hashes, tx.Hash)
 	}
 	bundle.ID = promise.RequestID(hashes, bundle.Salt)
-	return []protocol.Request{bundle, {Kind: protocol.KindReceipt, ID: common.Hash{7}}, {Kind: protocol.KindNonce, Chain: 5, Sender: txtest.Sender}}
+	return []protocol.Request{
+		bundle,
+		{Kind: protocol.KindReceipt, ID: common.Hash{7}},
+		{Kind: protocol.KindNonce, Chain: 5, Sender: txtest.Sender},
+	}
 }
 
 func read(data []byte) (r protocol.Request, ok bool) {
 	in := wire.Reader{Rest: data}
-	room := make([]protocol.Request, 1)
-	count := len(protocol.ReadRequests(&in, room))
-	return room[0], count == 1 && in.Err == nil && !in.More()
+	buffer := make([]protocol.Request, 1)
+	count := len(protocol.ReadRequests(&in, buffer))
+	return buffer[0], count == 1 && in.Err == nil && !in.More()
 }
 
 func TestARequestIsReadBackOnlyWhole(t *testing.T) {
@@ -58,11 +67,14 @@ func FuzzReadRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first protocol.Request
 		var ok bool
-		if fuzztest.LimitAllocations(t, data, func() { first, ok = read(data) }); !ok {
+		fuzztest.LimitAllocations(t, data, func() { first, ok = read(data) })
+		if !ok {
 			return
 		}
-		bounded := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs && first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= genesis.MaxBlocksAhead
-		if first.Kind == protocol.KindPromise && !bounded || first.Chain >= genesis.MaxChains {
+		legsInBounds := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs
+		blocksInBounds := first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= genesis.MaxBlocksAhead
+		badPromise := first.Kind == protocol.KindPromise && !(legsInBounds && blocksInBounds)
+		if badPromise || first.Chain >= genesis.MaxChains {
 			t.Fatalf("out of bounds: %+v", first)
 		}
 		if second, ok := read(protocol.AppendRequest(nil, &first)); !ok || !reflect.DeepEqual(first, second) {

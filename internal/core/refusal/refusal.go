@@ -1,13 +1,17 @@
-// Package refusal lists every documented reason for which Keelhaul says no, with its JSON-RPC code and what the
-// caller should do next. The set is fixed, so reasons are safe as metric labels.
+// Package refusal lists every documented reason for which Keelhaul refuses a call, with its JSON-RPC code and advice on
+// what the caller should do next. The set is fixed at compile time, so reasons are safe as metric labels.
+//
+// To add a reason, add its constant just before Count and its row to the table named reasons. Then add it to
+// docs/api.md, internal/gateway/openrpc.json, client/errors.go and sdk/src/errors.ts.
 package refusal
 
 import "fmt"
 
-// A Reason is one byte between nodes, and a name in error.data.reason. It is an error, so errors.Is finds it.
+// A Reason says why a call was refused. Nodes exchange it as one byte, and clients see its name in error.data.reason. A
+// Reason is an error, so errors.Is finds it.
 type Reason uint8
 
-// The order is part of the format between nodes: add at the end.
+// These are the reasons. Their values are part of the format between nodes, so their order must not change.
 const (
 	None Reason = iota
 	Malformed
@@ -36,9 +40,10 @@ const (
 	Pruned
 	Underpriced
 	Unsupported
-	Count // of reasons, None included
+	Count // the number of reasons, None included
 )
 
+// reasons has each reason's name, JSON-RPC error code and advice.
 var reasons = [Count]struct {
 	name   string
 	code   int
@@ -73,18 +78,21 @@ var reasons = [Count]struct {
 	Unsupported:         {"unsupported", -32602, "this chain runs no contracts; send a transaction that has a recipient"},
 }
 
+// String returns the reason's name in the API.
 func (r Reason) String() string { return reasons[r].name }
-func (r Reason) Error() string  { return reasons[r].name + ": " + reasons[r].advice }
+
+// Error returns the reason's name and its advice.
+func (r Reason) Error() string { return reasons[r].name + ": " + reasons[r].advice }
 
 // Code returns the JSON-RPC error code.
 func (r Reason) Code() int { return reasons[r].code }
 
-// Because returns an error that wraps r, with the particulars of one case.
+// Because returns an error that wraps r and adds the details of one case.
 func (r Reason) Because(format string, args ...any) error {
 	return &Error{Reason: r, Detail: fmt.Sprintf(format, args...)}
 }
 
-// An Error is a Reason with particulars.
+// An Error is a Reason with the details of one case.
 type Error struct {
 	Reason        Reason
 	Detail        string
@@ -93,8 +101,10 @@ type Error struct {
 	MinGasPrice   uint64 // set with Underpriced: the price in wei that would have admitted the request
 }
 
+// Unwrap returns the Reason.
 func (e *Error) Unwrap() error { return e.Reason }
 
+// Error returns the reason's name, the details and the advice.
 func (e *Error) Error() string {
 	if e.Detail == "" {
 		return e.Reason.Error()

@@ -9,10 +9,11 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
+// maxRLPBytes is the size of the largest value that ReadRLP accepts.
 const maxRLPBytes = 256 << 20
 
-// ReadRLP decodes the next value of a stream, and reads no further. It returns io.EOF only between values.
-// rlp.Decode would allocate whatever length the input claims; this takes memory only as bytes arrive.
+// ReadRLP decodes the next value of a stream, and reads no further. It returns io.EOF only between values. Whereas
+// rlp.Decode allocates whatever length the input claims, ReadRLP takes memory only as bytes arrive.
 func ReadRLP(in *bufio.Reader, value any) error {
 	size, err := peekSize(in)
 	if err != nil {
@@ -35,7 +36,9 @@ func peekSize(in *bufio.Reader) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	const longest = 55 // of the lengths that fit in the first byte
+	// The low six bits of an RLP prefix hold a length of up to 55. A higher value, less 55, is the number of length
+	// bytes that follow. A first byte below 0x80 is a value by itself.
+	const longest = 55
 	short := int(first[0] & 0x3f)
 	switch {
 	case first[0] < 0x80:
@@ -49,7 +52,8 @@ func peekSize(in *bufio.Reader) (int, error) {
 	}
 	size := 0
 	for _, b := range header[1:] {
-		if size = size<<8 | int(b); size > maxRLPBytes {
+		size = size<<8 | int(b)
+		if size > maxRLPBytes {
 			return 0, fmt.Errorf("%w: a value of over %d MiB", ErrMalformed, maxRLPBytes>>20)
 		}
 	}

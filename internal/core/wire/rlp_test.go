@@ -20,9 +20,11 @@ func FuzzReadRLPAgreesWithGoEthereum(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var got, want any
 		var err error
-		in, whole := bufio.NewReaderSize(bytes.NewReader(input), 64), bytes.NewReader(input)
+		in := bufio.NewReaderSize(bytes.NewReader(input), 64)
+		whole := bytes.NewReader(input)
 		fuzztest.LimitAllocations(t, input, func() { err = ReadRLP(in, &got) })
-		if wantErr := rlp.Decode(whole, &want); (err == nil) != (wantErr == nil) || (err == io.EOF) != (len(input) == 0) {
+		wantErr := rlp.Decode(whole, &want)
+		if (err == nil) != (wantErr == nil) || (err == io.EOF) != (len(input) == 0) {
 			t.Fatalf("got %v, want %v", err, wantErr)
 		}
 		if err != nil {

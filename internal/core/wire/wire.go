@@ -1,10 +1,14 @@
-// Package wire encodes the few things that exist once per request, where RLP's reflection and copies would cost
-// more than admitting the request does. Everything else between nodes is RLP, which ReadRLP takes off a stream.
+// Package wire encodes the few values that exist once per request, for which RLP's reflection and copies would cost
+// more than admitting the request does. Each Append function has a method of Reader that reverses it. A Reader never
+// panics on bad input, and never allocates what a length field claims.
+//
+// Everything else between nodes is RLP, which ReadRLP in rlp.go reads from a stream.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -12,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// ErrMalformed is the error of a Reader that met bytes which no Append function writes.
+// ErrMalformed is the error for bytes that are not a valid encoding.
 var ErrMalformed = errors.New("malformed encoding")
 
 // AppendUint appends n as a varint.
@@ -27,19 +31,24 @@ func AppendAmount(b []byte, n *uint256.Int) []byte {
 	return AppendBytes(b, full[32-n.ByteLen():])
 }
 
-// AppendStatement appends p without its sequence number, which follows from the statement's place in a run.
+// AppendStatement appends p without its sequence number, which follows from the statement's place in a run of
+// statements.
 func AppendStatement(b []byte, p *promise.Promise) []byte {
 	b = append(append(b, p.RequestID[:]...), p.Beneficiary[:]...)
-	b = AppendUint(AppendUint(AppendAmount(b, &p.Penalty), p.Deadline), uint64(len(p.Legs)))
+	b = AppendAmount(b, &p.Penalty)
+	b = AppendUint(b, p.Deadline)
+	b = AppendUint(b, uint64(len(p.Legs)))
 	for i := range p.Legs {
 		leg := &p.Legs[i]
-		b = AppendUint(AppendUint(AppendUint(b, leg.ChainID), uint64(leg.BlockNumber)), uint64(leg.Position))
+		b = AppendUint(b, leg.ChainID)
+		b = AppendUint(b, uint64(leg.BlockNumber))
+		b = AppendUint(b, uint64(leg.Position))
 		b = append(b, leg.TxHash[:]...)
 	}
 	return b
 }
 
-// A Reader takes values off the front of Rest, without copying. After an error it returns zeros, so callers
+// A Reader takes values from the front of Rest, without copying. After an error it returns zero values, so callers
 // check Err once, at the end.
 type Reader struct {
 	Rest []byte
@@ -114,14 +123,14 @@ func (r *Reader) Amount() (n uint256.Int) {
 // SkipStatement passes over what AppendStatement wrote. It fails on the same bytes as Statement.
 func (r *Reader) SkipStatement() {
 	r.Take(common.HashLength + common.AddressLength)
-	r.Take(r.UpTo(32))
-	r.Uint()
+	r.Take(r.UpTo(32)) // the penalty
+	r.Uint()           // the deadline
 	legs := r.UpTo(promise.MaxLegs)
 	for range legs {
-		r.Uint()
-		r.Uint()
-		r.UpTo(1<<32 - 1)
-		r.Take(common.HashLength)
+		r.Uint()                  // the chain ID
+		r.Uint()                  // the block number
+		r.UpTo(math.MaxUint32)    // the position
+		r.Take(common.HashLength) // the transaction's hash
 	}
 	if legs == 0 {
 		r.Fail()
@@ -130,10 +139,22 @@ func (r *Reader) SkipStatement() {
 
 // Statement reads what AppendStatement wrote into p, reusing p.Legs.
 func (r *Reader) Statement(p *promise.Promise, sequence promise.Sequence) {
-	p.Sequence, p.RequestID, p.Beneficiary, p.Penalty, p.Deadline = sequence, r.Hash(), r.Address(), r.Amount(), r.Uint()
+	p.Sequence = sequence
+	p.RequestID = r.Hash()
+	p.Beneficiary = r.Address()
+	p.Penalty = r.Amount()
+	p.Deadline = r.Uint()
 	p.Legs = p.Legs[:0]
 	for range r.UpTo(promise.MaxLegs) {
-		p.Legs = append(p.Legs, promise.Leg{ChainID: r.Uint(), BlockNumber: promise.BlockNumber(r.Uint()), Position: promise.Position(r.UpTo(1<<32 - 1)), TxHash: r.Hash()})
+		p.Legs = append(
+			p.Legs,
+			promise.Leg{
+				ChainID:     r.Uint(),
+				BlockNumber: promise.BlockNumber(r.Uint()),
+				Position:    promise.Position(r.UpTo(math.MaxUint32)),
+				TxHash:      r.Hash(),
+			},
+		)
 	}
 	if len(p.Legs) == 0 {
 		r.Fail()

@@ -27,7 +27,8 @@ func TestARunOfStatementsIsReadBack(t *testing.T) {
 		}
 		var got promise.Promise
 		for _, want := range run {
-			if in.Statement(&got, want.Sequence); !reflect.DeepEqual(got, want) {
+			in.Statement(&got, want.Sequence)
+			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("read %+v, want %+v", got, want)
 			}
 		}
@@ -42,7 +43,8 @@ func TestAStatementCutShortIsMalformed(t *testing.T) {
 	whole := wire.AppendStatement(nil, &p)
 	for size := range whole {
 		in := wire.Reader{Rest: whole[:size]}
-		if in.Statement(&p, 1); in.Err == nil {
+		in.Statement(&p, 1)
+		if in.Err == nil {
 			t.Fatalf("%d bytes of %d are read", size, len(whole))
 		}
 	}
@@ -57,14 +59,16 @@ func FuzzStatement(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second promise.Promise
 		in := wire.Reader{Rest: data}
-		if fuzztest.LimitAllocations(t, data, func() { in.Statement(&first, 1) }); in.Err != nil {
+		fuzztest.LimitAllocations(t, data, func() { in.Statement(&first, 1) })
+		if in.Err != nil {
 			if in.More() {
 				t.Fatal("a loop over More would not end")
 			}
 			return
 		}
 		in = wire.Reader{Rest: wire.AppendStatement(nil, &first)}
-		if in.Statement(&second, 1); in.Err != nil || !reflect.DeepEqual(first, second) || len(first.Legs) > promise.MaxLegs {
+		in.Statement(&second, 1)
+		if in.Err != nil || !reflect.DeepEqual(first, second) || len(first.Legs) > promise.MaxLegs {
 			t.Fatalf("%+v became %+v: %v", first, second, in.Err)
 		}
 	})

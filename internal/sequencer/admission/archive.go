@@ -178,7 +178,9 @@ func (a *Archive) expire(s archiveSave) {
 }
 
 // load indexes the stored promises. It returns the batches from a sequence number on, and the broken requests.
-func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (batches []*Batch, broken []brokenRequest, err error) {
+func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (
+	batches []*Batch, broken []brokenRequest, err error,
+) {
 	a.read = in.Read
 	var record []byte
 	var starts []uint32
@@ -194,7 +196,8 @@ func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (batches []
 			broken = append(broken, list...)
 			continue
 		}
-		run, fields := storedRun{record: number}, wire.Reader{Rest: record}
+		run := storedRun{record: number}
+		fields := wire.Reader{Rest: record}
 		for fields.UpTo(batchesRecord); fields.More(); {
 			batch, count := readBatch(&fields)
 			batch.starts = starts[:0]
@@ -202,10 +205,13 @@ func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (batches []
 				return nil, nil, err
 			}
 			a.index.addBatch(&batch)
-			starts, run.next, run.clockMs = batch.starts, batch.next(), batch.clockMs
+			starts = batch.starts
+			run.next = batch.next()
+			run.clockMs = batch.clockMs
 			if batch.next() > from {
 				kept := batch
-				kept.statements, kept.starts = slices.Clone(batch.statements), slices.Clone(batch.starts)
+				kept.statements = slices.Clone(batch.statements)
+				kept.starts = slices.Clone(batch.starts)
 				batches = append(batches, &kept)
 			}
 		}
@@ -228,7 +234,10 @@ func appendBatch(b []byte, batch *Batch) []byte {
 // readBatch reads what appendBatch wrote. The batch's statements point into the input, and the batch is unusable until
 // findStatements has run.
 func readBatch(in *wire.Reader) (batch Batch, count uint64) {
-	batch.Epoch, batch.First, batch.clockMs, count = promise.Epoch(in.Uint()), promise.Sequence(in.Uint()), in.Uint(), in.Uint()
+	batch.Epoch = promise.Epoch(in.Uint())
+	batch.First = promise.Sequence(in.Uint())
+	batch.clockMs = in.Uint()
+	count = in.Uint()
 	batch.statements = in.Bytes()
 	return batch, count
 }
@@ -276,7 +285,8 @@ func hashOf(id *common.Hash) uint64 {
 
 func (x *requestIndex) addBatch(batch *Batch) {
 	for i := range batch.Count() {
-		sequence, hash := batch.First+promise.Sequence(i), hashOf(new(batch.RequestID(i)))
+		sequence := batch.First + promise.Sequence(i)
+		hash := hashOf(new(batch.RequestID(i)))
 		t := x.tableFor(sequence)
 		probe := hash
 		for *t.slot(probe) != 0 {

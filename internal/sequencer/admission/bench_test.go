@@ -47,7 +47,9 @@ func BenchmarkReplay(b *testing.B) {
 // steadyLog returns one entry for each millisecond of steady traffic, in which every leg is included.
 func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 	const perMs, accounts = 40, 3_000_000
-	random, nonces, counts := rand.New(rand.NewPCG(1, 2)), make([]uint64, accounts*len(g.Chains)), map[[2]uint64]uint32{}
+	random := rand.New(rand.NewPCG(1, 2))
+	nonces := make([]uint64, accounts*len(g.Chains))
+	counts := map[[2]uint64]uint32{}
 	account := func(hot float64) (int, common.Address) {
 		n := random.IntN(accounts)
 		if random.Float64() < hot {
@@ -60,7 +62,12 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 		open := ms/2000 + 2
 		entry := Entry{ElapsedMs: 1, Windows: make([]BlockWindow, len(g.Chains)), Frames: make([][]byte, 2)}
 		if ms%1000 == 0 {
-			entry.Settlement = &protocol.SettlementStatus{Height: ms/1000 + 1, Escrow: g.Escrow, Recorded: promise.Sequence(ms * perMs), Chains: make([]protocol.ChainFinality, len(g.Chains))}
+			entry.Settlement = &protocol.SettlementStatus{
+				Height:   ms/1000 + 1,
+				Escrow:   g.Escrow,
+				Recorded: promise.Sequence(ms * perMs),
+				Chains:   make([]protocol.ChainFinality, len(g.Chains)),
+			}
 		}
 		for i := range g.Chains {
 			entry.Windows[i] = BlockWindow{First: promise.BlockNumber(open), SealHeight: open * 2}
@@ -68,17 +75,24 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 				final := (ms+3000-uint64(i%2)*1000)/2000 - 1
 				entry.Settlement.Chains[i].Final = promise.BlockNumber(final)
 				if count := promise.Position(counts[[2]uint64{uint64(i), final}]); count > 0 {
-					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{Block: promise.BlockNumber(final), End: count}}
+					entry.Settlement.Chains[i].Inclusions = []protocol.Inclusion{{
+						Block: promise.BlockNumber(final),
+						End:   count,
+					}}
 				}
 			}
 		}
 		for i := range perMs {
-			request, chain := protocol.Request{MaxBlocksAhead: 3}, random.IntN(len(g.Chains))
+			request := protocol.Request{MaxBlocksAhead: 3}
+			chain := random.IntN(len(g.Chains))
 			sender, from := account(0.3)
 			for more := true; more; {
 				_, to := account(0.6)
 				nonce := &nonces[sender*len(g.Chains)+chain]
-				fields, _ := rlp.EncodeToBytes([]any{g.Chains[chain].ChainID, *nonce, uint(1e9), uint(1e9), uint(1e5), to, uint(1), data, []any{}, uint(1), signature, signature})
+				fields, _ := rlp.EncodeToBytes([]any{
+					g.Chains[chain].ChainID, *nonce, uint(1e9), uint(1e9), uint(1e5), to, uint(1), data, []any{},
+					uint(1), signature, signature,
+				})
 				tx := ethtx.Tx{Raw: append([]byte{2}, fields...), From: from}
 				binary.BigEndian.PutUint64(tx.Hash[:], random.Uint64())
 				request.Txs = append(request.Txs, tx)

@@ -162,7 +162,9 @@ func (b *Book) applySettlementStatus(status *protocol.SettlementStatus, windows 
 		return
 	}
 	newHeight := status.Height > b.Height
-	b.Height, b.Recorded, b.Escrow = status.Height, status.Recorded, *status.Escrow
+	b.Height = status.Height
+	b.Recorded = status.Recorded
+	b.Escrow = *status.Escrow
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
 	for i, c := range b.chains {
 		c.applyFinality(&status.Chains[i], status.Height)
@@ -194,8 +196,10 @@ func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisio
 	}
 	if batch.Count() > 0 {
 		// The batch is kept for seconds, so it gets copies of the exact size, and the plan keeps the large buffers.
-		b.plan.statements, batch.statements = batch.statements, slices.Clone(batch.statements)
-		b.plan.starts, batch.starts = batch.starts, slices.Clone(batch.starts)
+		b.plan.statements = batch.statements
+		batch.statements = slices.Clone(batch.statements)
+		b.plan.starts = batch.starts
+		batch.starts = slices.Clone(batch.starts)
 		b.archive.add(batch)
 	}
 	return decisions, legs
@@ -230,7 +234,9 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 // admit gives the promise that check has planned, and adds it to batch. It cannot fail, except by an assertion.
 func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 	p := &b.plan.promise
-	p.Sequence, p.RequestID, p.Legs = b.NextSequence, r.ID, p.Legs[:0]
+	p.Sequence = b.NextSequence
+	p.RequestID = r.ID
+	p.Legs = p.Legs[:0]
 	b.NextSequence++
 	var last *block // the promise's block that seals last
 	var lastSealMs int64
@@ -241,7 +247,10 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 		s := c.senders.Open(&tx.From)
 		c.assertLeg(tx, planned, s)
 		block := c.openBlock(planned.block)
-		p.Legs = append(p.Legs, promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: block.legs.count, TxHash: tx.Hash})
+		p.Legs = append(
+			p.Legs,
+			promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: block.legs.count, TxHash: tx.Hash},
+		)
 		ref := txRef{b.nextTx.entry, b.nextTx.number + uint32(i)}
 		c.place(block, s, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
 		if exposed&(1<<planned.chain) == 0 {
@@ -272,7 +281,9 @@ func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	for i, c := range b.chains {
-		c.ImportAfter, c.blocks, c.Importing = max(c.ImportAfter, o.Closed[i]), nil, true
+		c.ImportAfter = max(c.ImportAfter, o.Closed[i])
+		c.blocks = nil
+		c.Importing = true
 		clear(c.recovering)
 		c.senders.Clear()
 		c.Budget.Open = exposure{}

@@ -49,14 +49,23 @@ type rig struct {
 
 func newRig(t rapid.TB, changes ...func(*genesis.Genesis)) *rig {
 	g := genesis.Default(time.Unix(1000, 0))
-	g.Chains, g.AccountGasShareBps, g.InitialBalance = g.Chains[:2], 10_000, genesis.Ether(1)
-	g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 90_000, 90_000
+	g.Chains = g.Chains[:2]
+	g.AccountGasShareBps = 10_000
+	g.InitialBalance = genesis.Ether(1)
+	g.Chains[ferrow].GasLimit = 90_000
+	g.Chains[quay].GasLimit = 90_000
 	g.BacklogSurcharge, g.RecipientSurcharge = 0, 0 // Prices have tests of their own.
 	for _, change := range changes {
 		change(g)
 	}
-	r := &rig{TB: t, g: g, windows: []BlockWindow{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}}}
-	r.log, r.logFirst, r.disk = make([][]byte, 1), 1, memlog.NewDisk(len(Streams))
+	r := &rig{
+		TB:      t,
+		g:       g,
+		windows: []BlockWindow{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}},
+	}
+	r.log = make([][]byte, 1)
+	r.logFirst = 1
+	r.disk = memlog.NewDisk(len(Streams))
 	r.restart()
 	r.status = protocol.SettlementStatus{Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 2)}
 	r.sendStatus()
@@ -79,11 +88,15 @@ func (r *rig) request(spends ...spend) *protocol.Request {
 	for _, s := range spends {
 		price := cmp.Or(s.price, gwei)
 		raw, _ := types.NewTx(&types.DynamicFeeTx{
-			ChainID: new(big.Int).SetUint64(r.g.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000), To: &common.Address{s.to},
-			GasFeeCap: new(big.Int).SetUint64(cmp.Or(s.feeCap, price)), GasTipCap: new(big.Int).SetUint64(price - r.g.Chains[s.chain].BaseFee),
-			Value: s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
+			ChainID: new(big.Int).SetUint64(r.g.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000),
+			To:        &common.Address{s.to},
+			GasFeeCap: new(big.Int).SetUint64(cmp.Or(s.feeCap, price)),
+			GasTipCap: new(big.Int).SetUint64(price - r.g.Chains[s.chain].BaseFee),
+			Value:     s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
 		}).MarshalBinary()
-		request.Txs = append(request.Txs, ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{s.from}})
+		request.Txs = append(
+			request.Txs, ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{s.from}},
+		)
 	}
 	return request
 }
@@ -148,7 +161,8 @@ func (r *rig) sendStatus() {
 // finalize makes a block final with that inclusion.
 func (r *rig) finalize(chain int, inclusion protocol.Inclusion) {
 	c := &r.status.Chains[chain]
-	c.Final, c.Inclusions = inclusion.Block, append(c.Inclusions, inclusion)
+	c.Final = inclusion.Block
+	c.Inclusions = append(c.Inclusions, inclusion)
 	r.sendStatus()
 }
 
@@ -255,7 +269,8 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: most}, spend{from: 3, nonce: 1, value: most}))
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: new(uint256.Int).SetAllOne()}))
 
-	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, feeCap: 1e18 / 20_000})) // It would pay only 1 gwei a gas.
+	// It would pay only 1 gwei a gas.
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, feeCap: 1e18 / 20_000}))
 
 	onCredit := spend{from: 2, value: genesis.Ether(1)}
 	r.refused(refusal.InsufficientFunds, r.request(onCredit))
@@ -272,7 +287,8 @@ func TestABusyRecipientIsRefusedAndNeverSpilled(t *testing.T) {
 
 func TestPenaltiesAreReservedUntilTheVerdict(t *testing.T) {
 	r := newRig(t, func(g *genesis.Genesis) {
-		g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(4*plainPenalty), 5000
+		g.Escrow = uint256.NewInt(4 * plainPenalty)
+		g.BeneficiaryExposureBps = 5000
 	})
 	greedy := r.request(spend{from: 1})
 	greedy.MinPenalty.SetUint64(plainPenalty + 1)
@@ -321,7 +337,8 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
 	r.apply(Entry{ElapsedMs: 60_000})
 	r.save(0)
-	again, found := r.promised(spend{from: 1}), promiseOf(r.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: first.RequestID}))
+	again := r.promised(spend{from: 1})
+	found := promiseOf(r.ask(&protocol.Request{Kind: protocol.KindReceipt, ID: first.RequestID}))
 	if again.Hash() != first.Hash() || found.Hash() != first.Hash() {
 		t.Fatal("the same request got another promise")
 	}
@@ -333,7 +350,8 @@ func TestARequestKeepsItsPromiseForAMinute(t *testing.T) {
 	r.apply(Entry{ElapsedMs: retryWindowMs})
 	r.save(0)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))
-	if len(r.archive.index.tables)+len(r.archive.recent)+len(r.archive.stored)+len(r.batches) > 0 || r.Statements(1, 1000) != nil {
+	if len(r.archive.index.tables)+len(r.archive.recent)+len(r.archive.stored)+len(r.batches) > 0 ||
+		r.Statements(1, 1000) != nil {
 		t.Fatal("the promise was never forgotten")
 	}
 }
@@ -367,11 +385,11 @@ func (r *rig) importAccounts(senders ...byte) {
 	for _, sender := range senders {
 		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
 	}
-	pieces := table.Snapshot().Chunks(1)
-	for i, piece := range pieces {
+	chunks := table.Snapshot().Chunks(1)
+	for i, chunk := range chunks {
 		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
 		r.refused(refusal.Unavailable, &protocol.Request{Kind: protocol.KindNonce, Chain: ferrow})
-		r.apply(Entry{AccountsChunk: &AccountsChunk{ferrow, i == 0, i == len(pieces)-1, piece}})
+		r.apply(Entry{AccountsChunk: &AccountsChunk{ferrow, i == 0, i == len(chunks)-1, chunk}})
 	}
 }
 
@@ -381,20 +399,28 @@ func TestAnOverrideImportsMoreBlocksThanAStatusDescribes(t *testing.T) {
 	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{last, 0}}})
 	c := &r.status.Chains[ferrow]
 	for c.Final = last; len(c.Inclusions) < protocol.MaxInclusions; {
-		c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: promise.BlockNumber(last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions))), End: 1})
+		c.Inclusions = append(
+			c.Inclusions,
+			protocol.Inclusion{
+				Block: promise.BlockNumber(last - protocol.MaxInclusions + 1 + uint64(len(c.Inclusions))),
+				End:   1,
+			},
+		)
 	}
 	r.apply(Entry{Settlement: &r.status})
 	r.importAccounts(bytes.Repeat([]byte{1}, last-first+1)...)
 	r.at(r.promised(spend{from: 1, nonce: last - first + 1}).Legs[0], last+1, 0)
 }
 
-// Whatever is requested and whatever is included, the invariants of the package hold, and a book that is restored from a
-// checkpoint at any point is the same book.
+// Whatever is requested and whatever is included, the invariants of the package hold, and a book that is restored from
+// a checkpoint at any point is the same book.
 func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(t, func(g *genesis.Genesis) {
-			g.Escrow, g.BeneficiaryExposureBps = uint256.NewInt(60*plainPenalty), 3000
-			g.LargePenalty, g.BacklogSurcharge = uint256.NewInt(4*plainPenalty), 2
+			g.Escrow = uint256.NewInt(60 * plainPenalty)
+			g.BeneficiaryExposureBps = 3000
+			g.LargePenalty = uint256.NewInt(4 * plainPenalty)
+			g.BacklogSurcharge = 2
 		})
 		twin := newRig(t, func(g *genesis.Genesis) { *g = *r.g })
 		both := func(e Entry) []Decision {
@@ -406,48 +432,64 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			chain int
 			block promise.BlockNumber
 		}
-		gas, counts, last := map[place]uint64{}, map[place]uint32{}, [2]promise.BlockNumber{}
+		gas := map[place]uint64{}
+		counts := map[place]uint32{}
+		last := [2]promise.BlockNumber{}
 		chains := rapid.IntRange(ferrow, quay)
 		finalize := func(chain int, missed func(uint32) uint32) {
 			c := &r.status.Chains[chain]
 			c.Final = max(c.Final+1, 5)
 			r.windows[chain].First = max(r.windows[chain].First, c.Final+1)
 			if count := counts[place{chain, c.Final}]; count > 0 {
-				c.Inclusions = append(c.Inclusions, protocol.Inclusion{Block: c.Final, End: promise.Position(count - missed(count))})
+				c.Inclusions = append(
+					c.Inclusions, protocol.Inclusion{Block: c.Final, End: promise.Position(count - missed(count))},
+				)
 			}
-			r.status.Height, r.status.Recorded = r.status.Height+1, r.NextSequence-1
+			r.status.Height = r.status.Height + 1
+			r.status.Recorded = r.NextSequence - 1
 			both(Entry{Settlement: &r.status, ElapsedMs: 9000})
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"request": func(t *rapid.T) {
 				var spends []spend
 				for range rapid.IntRange(1, 3).Draw(t, "legs") {
-					s := spend{chain: chains.Draw(t, "chain"), from: rapid.ByteRange(1, 4).Draw(t, "from"), to: rapid.ByteRange(1, 4).Draw(t, "to")}
-					s.nonce, s.gas = r.chains[s.chain].nextNonce(common.Address{s.from}), rapid.Uint64Range(21_000, 50_000).Draw(t, "gas")
+					s := spend{
+						chain: chains.Draw(t, "chain"),
+						from:  rapid.ByteRange(1, 4).Draw(t, "from"),
+						to:    rapid.ByteRange(1, 4).Draw(t, "to"),
+					}
+					s.nonce = r.chains[s.chain].nextNonce(common.Address{s.from})
+					s.gas = rapid.Uint64Range(21_000, 50_000).Draw(t, "gas")
 					s.value = uint256.NewInt(rapid.Uint64Range(0, 0.5e18).Draw(t, "value"))
 					spends = append(spends, s)
 				}
 				next := r.NextSequence
-				if d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]; d.Batch != nil && d.Sequence() == next {
+				d := both(Entry{Frames: [][]byte{protocol.AppendRequest(nil, r.request(spends...))}})[0]
+				if d.Batch != nil && d.Sequence() == next {
 					for i, leg := range promiseOf(d).Legs {
 						at := place{spends[i].chain, leg.BlockNumber}
 						gas[at] += spends[i].gas
 						if gas[at] > 90_000 || uint32(leg.Position) != counts[at] || at.block < last[at.chain] {
 							t.Fatalf("leg %+v is overbooked or out of order", leg)
 						}
-						counts[at], last[at.chain] = counts[at]+1, at.block
+						counts[at] = counts[at] + 1
+						last[at.chain] = at.block
 					}
 				}
 			},
 			"finalize": func(t *rapid.T) {
-				finalize(chains.Draw(t, "chain"), func(count uint32) uint32 { return rapid.Uint32Range(0, count).Draw(t, "missed") })
+				finalize(
+					chains.Draw(t, "chain"),
+					func(count uint32) uint32 { return rapid.Uint32Range(0, count).Draw(t, "missed") },
+				)
 			},
 			"restore": func(t *rapid.T) {
 				twin.save(0)
 				twin.restart()
 			},
 			"": func(t *rapid.T) {
-				if reserved := r.Reserved(); r.Fingerprint() != twin.Fingerprint() || reserved != twin.Reserved() || reserved.Gt(r.g.Escrow) {
+				reserved := r.Reserved()
+				if r.Fingerprint() != twin.Fingerprint() || reserved != twin.Reserved() || reserved.Gt(r.g.Escrow) {
 					t.Fatal("the restored book differs, or more than the escrow is reserved")
 				}
 				for _, c := range r.chains {
@@ -469,7 +511,9 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				t.Fatalf("%s still counts open penalties: %+v", c.Name, c.Budget.Open)
 			}
 		}
-		if reserved := r.Reserved(); !reserved.IsZero() || size(&r.collateral.beneficiaries)+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {
+		reserved := r.Reserved()
+		if !reserved.IsZero() ||
+			size(&r.collateral.beneficiaries)+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {
 			t.Fatal("something is still open when every block is final")
 		}
 	})

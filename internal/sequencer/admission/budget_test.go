@@ -28,9 +28,14 @@ const (
 
 func newBudgetRig(t *testing.T) *budgetRig {
 	return &budgetRig{rig: newRig(t, func(g *genesis.Genesis) {
-		g.Escrow, g.InitialBalance, g.BeneficiaryExposureBps = genesis.Ether(100), genesis.Ether(1000), 10_000
-		g.LargePenalty, g.MaxPenalty, g.LossMemoryBlocks = uint256.NewInt(topOrdinary), uint256.NewInt(topLarge), 10
-		g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 2e9, 2e9
+		g.Escrow = genesis.Ether(100)
+		g.InitialBalance = genesis.Ether(1000)
+		g.BeneficiaryExposureBps = 10_000
+		g.LargePenalty = uint256.NewInt(topOrdinary)
+		g.MaxPenalty = uint256.NewInt(topLarge)
+		g.LossMemoryBlocks = 10
+		g.Chains[ferrow].GasLimit = 2e9
+		g.Chains[quay].GasLimit = 2e9
 	})}
 }
 

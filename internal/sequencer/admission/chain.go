@@ -139,7 +139,9 @@ func (c *chain) openBlock(number promise.BlockNumber) *block {
 // place gives tx the next position of block b, and adds it to s, the open legs of its sender.
 func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	l.raw, l.from = tx.Raw, tx.From
-	l.to, l.debit, l.value = tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])
+	l.to = tx.To
+	l.debit = [2]uint64(debit[:])
+	l.value = [2]uint64(tx.Value[:])
 	l.offset = b.used.bytes
 	b.legs.add(l)
 	b.used = b.used.plus(usageOf(tx))
@@ -207,9 +209,11 @@ func (c *chain) applyFinality(status *protocol.ChainFinality, height uint64) {
 		if b == nil || inclusion.End > b.legs.count {
 			// The block holds legs that this book did not promise, so promises have been lost. See Override.
 			tail, _ := c.tail()
-			c.Importing, c.ImportAfter = true, max(c.ImportAfter, inclusion.Block, tail)
+			c.Importing = true
+			c.ImportAfter = max(c.ImportAfter, inclusion.Block, tail)
 		} else {
-			b.IncludedEnd, b.Voids = inclusion.End, inclusion.Voids
+			b.IncludedEnd = inclusion.End
+			b.Voids = inclusion.Voids
 		}
 	}
 	for _, b := range c.blocks {
@@ -258,7 +262,8 @@ func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number 
 func (c *chain) closeLeg() *leg {
 	b := c.blocks[0]
 	l := b.legs.at(b.Closed)
-	debit, value := uint256.Int{l.debit[0], l.debit[1]}, uint256.Int{l.value[0], l.value[1]}
+	debit := uint256.Int{l.debit[0], l.debit[1]}
+	value := uint256.Int{l.value[0], l.value[1]}
 	if b.included(b.Closed) {
 		c.accounts.Transfer(l.from, l.to, &debit, &value)
 	}

@@ -36,7 +36,9 @@ type plannedLeg struct {
 // the promise. check changes nothing but b.plan. A new rule goes here: see the package comment.
 func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	g, p := b.genesis, &b.plan.promise
-	p.Beneficiary, p.Penalty, p.Deadline = r.Txs[0].From, uint256.Int{}, 0
+	p.Beneficiary = r.Txs[0].From
+	p.Penalty = uint256.Int{}
+	p.Deadline = 0
 	for i := range r.Txs {
 		index := g.ChainByID(r.Txs[i].ChainID)
 		if index < 0 {
@@ -127,7 +129,9 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 // findBlock plans the block of leg i, and checks that the leg pays the price of its space there. All of a request's
 // legs on one chain share a block, so they get one answer.
 func (b *Book) findBlock(r *protocol.Request, i int) Decision {
-	g, tx, planned := b.genesis, &r.Txs[i], &b.plan.legs[i]
+	g := b.genesis
+	tx := &r.Txs[i]
+	planned := &b.plan.legs[i]
 	c := b.chains[planned.chain]
 	// space is what all the request's legs on this chain take.
 	var space usage

@@ -61,8 +61,15 @@ type capturedHead struct {
 // goroutine. That function must be called exactly once, and before the next Checkpoint.
 func (b *Book) Checkpoint() checkpoint.Saver {
 	b.FinishEntry()
-	head, increment, archive := b.captureHead(), b.accounts.Capture(), b.archive
-	statements := archiveSave{next: b.NextSequence, oldestNeeded: head.FirstOpen, clockMs: b.ClockMs, broken: b.broken.takeUnsaved()}
+	head := b.captureHead()
+	increment := b.accounts.Capture()
+	archive := b.archive
+	statements := archiveSave{
+		next:         b.NextSequence,
+		oldestNeeded: head.FirstOpen,
+		clockMs:      b.ClockMs,
+		broken:       b.broken.takeUnsaved(),
+	}
 	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
 		increment.Write(streams[accountsStream])
 		archive.save(streams[statementsStream], statements)
@@ -74,7 +81,8 @@ func (b *Book) Checkpoint() checkpoint.Saver {
 func (b *Book) captureHead() *capturedHead {
 	head := &capturedHead{savedHead: savedHead{Version: rulesVersion, Totals: b.totals, FirstOpen: b.NextSequence}}
 	if len(b.batches) > 0 {
-		head.FirstOpen, head.SweptCount = b.batches[0].First, uint64(b.batches[0].sweptCount)
+		head.FirstOpen = b.batches[0].First
+		head.SweptCount = uint64(b.batches[0].sweptCount)
 	}
 	head.Open = slices.Clone(b.openLegs.counts)
 	for _, c := range b.chains {

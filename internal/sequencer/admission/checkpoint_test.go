@@ -41,7 +41,9 @@ type givenPromise struct {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	r := newRig(t, func(g *genesis.Genesis) {
-		g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit, g.GraceBlocks = 4_000_000, 500_000, 8
+		g.Chains[ferrow].GasLimit = 4_000_000
+		g.Chains[quay].GasLimit = 500_000
+		g.GraceBlocks = 8
 		g.AccountGasShareBps, g.RecipientSurcharge = 5000, 1
 	})
 	return &history{rig: r, random: rand.New(rand.NewPCG(seed, 0)), given: map[common.Hash]givenPromise{}}
@@ -53,7 +55,12 @@ func (h *history) oneIn(n int) bool { return h.random.IntN(n) == 0 }
 func (h *history) step() {
 	for chain := range h.chains {
 		if _, wanted := h.AccountsWanted(chain); wanted {
-			h.apply(Entry{AccountsChunk: &AccountsChunk{Chain: uint8(chain), First: true, Last: true, Accounts: []byte{0}}})
+			h.apply(Entry{AccountsChunk: &AccountsChunk{
+				Chain:    uint8(chain),
+				First:    true,
+				Last:     true,
+				Accounts: []byte{0},
+			}})
 			h.nonces[chain] = nil
 		}
 	}
@@ -62,7 +69,10 @@ func (h *history) step() {
 		e.Settlement = h.nextStatus()
 	}
 	if h.oneIn(400) {
-		e.Override = &Override{NextSequence: h.NextSequence + 1<<32, Closed: []promise.BlockNumber{h.windows[ferrow].First + 3, h.windows[quay].First + 3}}
+		e.Override = &Override{
+			NextSequence: h.NextSequence + 1<<32,
+			Closed:       []promise.BlockNumber{h.windows[ferrow].First + 3, h.windows[quay].First + 3},
+		}
 		clear(h.given)
 	}
 	var requests []*protocol.Request
@@ -100,7 +110,8 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 		sender := spend{chain: h.random.IntN(5) / 4, from: byte(h.random.IntN(100))}
 		s := sender
 		s.nonce = h.chains[s.chain].nextNonce(common.Address{s.from}) + nonces[sender]
-		s.to, s.value = byte(h.random.IntN(100)), uint256.NewInt(h.random.Uint64N(1e16))
+		s.to = byte(h.random.IntN(100))
+		s.value = uint256.NewInt(h.random.Uint64N(1e16))
 		nonces[sender]++
 		spends = append(spends, s)
 	}
@@ -114,7 +125,9 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 func (h *history) nextStatus() *protocol.SettlementStatus {
 	h.status.Height++
 	if h.oneIn(2) {
-		h.status.Recorded = max(h.status.Recorded, h.NextSequence-1-promise.Sequence(h.random.Uint64N(uint64(min(h.NextSequence, 10)))))
+		h.status.Recorded = max(
+			h.status.Recorded, h.NextSequence-1-promise.Sequence(h.random.Uint64N(uint64(min(h.NextSequence, 10)))),
+		)
 	}
 	for i, c := range h.chains {
 		h.halted[i] = h.halted[i] != h.oneIn(15)
@@ -122,7 +135,13 @@ func (h *history) nextStatus() *protocol.SettlementStatus {
 		if h.halted[i] || h.oneIn(3) {
 			continue
 		}
-		*window = BlockWindow{First: window.First + 1, SealHeight: h.status.Height + 1, Healthy: true, Known: window.First - 3, Due: window.First - 3}
+		*window = BlockWindow{
+			First:      window.First + 1,
+			SealHeight: h.status.Height + 1,
+			Healthy:    true,
+			Known:      window.First - 3,
+			Due:        window.First - 3,
+		}
 		if h.oneIn(10) { // The chain has acknowledged nothing of a block that is due.
 			window.Due++
 		}
@@ -139,7 +158,8 @@ func (h *history) execute(chain int, b *block) protocol.Inclusion {
 	if h.nonces[chain] == nil {
 		h.nonces[chain] = map[common.Address]uint64{}
 	}
-	inclusion, faulty := protocol.Inclusion{Block: b.Number, End: b.legs.count}, h.oneIn(4)
+	inclusion := protocol.Inclusion{Block: b.Number, End: b.legs.count}
+	faulty := h.oneIn(4)
 	if faulty {
 		inclusion.End = promise.Position(1 + h.random.Uint32N(uint32(inclusion.End)))
 	}
@@ -165,7 +185,8 @@ func (h *history) checkAnswer(id common.Hash, d Decision) {
 	var hash common.Hash
 	if d.Batch != nil {
 		p := promiseOf(d)
-		if hash = p.Hash(); p.RequestID != id || p.Sequence < h.Fence {
+		hash = p.Hash()
+		if p.RequestID != id || p.Sequence < h.Fence {
 			h.Fatalf("request %s got %+v, and the fence is %d", id, p, h.Fence)
 		}
 	}
@@ -188,7 +209,8 @@ func (r *rig) allLegs(chain, maxBytes int) (blocks []protocol.Legs) {
 		if joined.Block != m.Block || int(m.First) != len(joined.Txs) {
 			r.Fatalf("the legs from position %d of block %d leave a gap", m.First, m.Block)
 		}
-		joined.Txs, joined.Sequence = append(joined.Txs, m.Txs...), m.Sequence
+		joined.Txs = append(joined.Txs, m.Txs...)
+		joined.Sequence = m.Sequence
 		after = protocol.Cursor{Block: m.Block, Next: promise.Position(len(joined.Txs))}
 	}
 	return blocks
@@ -203,7 +225,10 @@ func (r *rig) expectSame(other *rig) {
 	read := func(r *rig, maxBytes int) (all []any) {
 		for chain := range r.chains {
 			legs, size := r.Backlog(chain, protocol.Cursor{})
-			all = append(all, r.allLegs(chain, maxBytes), legs, size, r.CommitCursor(chain), r.Slot(chain, &r.windows[chain]), r.BudgetUse(chain))
+			all = append(
+				all, r.allLegs(chain, maxBytes), legs, size, r.CommitCursor(chain), r.Slot(chain, &r.windows[chain]),
+				r.BudgetUse(chain),
+			)
 		}
 		return append(all, r.Statements(r.Recorded+1, 1<<30), r.Outstanding(0), r.Busy())
 	}
@@ -267,7 +292,10 @@ func TestARestoredBookIsTheSameBookAndKeepsItsPromises(t *testing.T) {
 		h.expectToForget()
 	}
 	if !broken || !closing || !disowned {
-		t.Fatalf("checkpoints had broken requests: %t; a block being closed: %t; disowned promises: %t", broken, closing, disowned)
+		t.Fatalf(
+			"checkpoints had broken requests: %t; a block being closed: %t; disowned promises: %t", broken, closing,
+			disowned,
+		)
 	}
 }
 
@@ -287,9 +315,12 @@ func (h *history) expectToForget() {
 				h.Fatalf("request %s is still known", id)
 			}
 		}
-		a, stream := h.archive, h.disk.Logs().Streams[statementsStream]
+		a := h.archive
+		stream := h.disk.Logs().Streams[statementsStream]
 		if len(a.recent)+len(a.stored)+len(a.index.tables)+len(h.broken.expiry) > 0 || stream.First() < stream.Next() {
-			h.Fatalf("the archive has %d batches, %d runs and %d tables", len(a.recent), len(a.stored), len(a.index.tables))
+			h.Fatalf(
+				"the archive has %d batches, %d runs and %d tables", len(a.recent), len(a.stored), len(a.index.tables),
+			)
 		}
 		h.restart()
 	}
@@ -299,7 +330,9 @@ func (h *history) expectToForget() {
 func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 	h := newHistory(t, 1)
 	for range 60 {
-		at, want, saver := h.last(), h.Fingerprint(), h.Checkpoint()
+		at := h.last()
+		want := h.Fingerprint()
+		saver := h.Checkpoint()
 		known := &Decisions{Archive: h.archive, first: h.Fence, next: h.NextSequence}
 		var recent []common.Hash
 		for id, given := range h.given {
@@ -322,7 +355,8 @@ func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 					return
 				}
 				var p promise.Promise
-				if batch.Promise(int(sequence-batch.First), &p); p.RequestID != id {
+				batch.Promise(int(sequence-batch.First), &p)
+				if p.RequestID != id {
 					t.Errorf("request %s found the promise of %s", id, p.RequestID)
 				}
 			}
@@ -361,7 +395,11 @@ func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 	r := newRig(t)
 	request := r.request(spend{from: 1}, spend{chain: quay, from: 1})
 	late := Entry{Windows: r.windows, Frames: [][]byte{protocol.AppendRequest(nil, request)}}
-	placing := Entry{Windows: []BlockWindow{{First: 9, SealHeight: 18}, {First: 8, SealHeight: 17}}, Decided: r.last().Index, PlacesAnew: true}
+	placing := Entry{
+		Windows:    []BlockWindow{{First: 9, SealHeight: 18}, {First: 8, SealHeight: 17}},
+		Decided:    r.last().Index,
+		PlacesAnew: true,
+	}
 	for _, e := range []Entry{late, placing} {
 		r.log = append(r.log, e.Encode())
 		held := r.decode(r.last().Index)
@@ -381,7 +419,8 @@ func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 		}
 	}
 	p := promiseOf(r.ask(request))
-	if r.at(p.Legs[0], 9, 0); p.Deadline != 18+r.g.GraceBlocks {
+	r.at(p.Legs[0], 9, 0)
+	if p.Deadline != 18+r.g.GraceBlocks {
 		t.Fatalf("the deadline is %d", p.Deadline)
 	}
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))

@@ -74,7 +74,11 @@ func (b *Book) countLoss(c *chain) {
 // noteBroken adds the request of promise i to the broken requests, unless an override has disowned the promise.
 func (b *Book) noteBroken(batch *Batch, i int) {
 	if batch.First >= b.Fence {
-		b.broken.add(brokenRequest{ID: batch.RequestID(i), Sequence: batch.First + promise.Sequence(i), ExpiresMs: batch.clockMs + retryWindowMs})
+		b.broken.add(brokenRequest{
+			ID:        batch.RequestID(i),
+			Sequence:  batch.First + promise.Sequence(i),
+			ExpiresMs: batch.clockMs + retryWindowMs,
+		})
 	}
 }
 

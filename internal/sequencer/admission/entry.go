@@ -172,7 +172,9 @@ func (e *Entry) Append(b []byte) []byte {
 func DecodeEntry(data []byte) (*Entry, error) {
 	in, e := wire.Reader{Rest: data}, new(Entry)
 	if version := in.Uint(); version != rulesVersion {
-		return nil, fmt.Errorf("the log has an entry under rules %d, and this version knows %d; upgrade it", version, rulesVersion)
+		return nil, fmt.Errorf(
+			"the log has an entry under rules %d, and this version knows %d; upgrade it", version, rulesVersion,
+		)
 	}
 	if err := rlp.DecodeBytes(in.Bytes(), e); err != nil {
 		return nil, err

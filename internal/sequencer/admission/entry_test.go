@@ -14,7 +14,11 @@ import (
 
 func FuzzBlockWindowsDecodeAsByReflection(f *testing.F) {
 	held := []protocol.Cursor{{Block: 7, Next: math.MaxUint32}, {Block: 300}}
-	for _, windows := range [][]BlockWindow{nil, {{}}, {{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}}} {
+	for _, windows := range [][]BlockWindow{
+		nil,
+		{{}},
+		{{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}},
+	} {
 		encoded, _ := rlp.EncodeToBytes(windows)
 		f.Add(encoded)
 		for i := range encoded {

@@ -23,13 +23,25 @@ func busyRig(t testing.TB) *rig {
 // panic would stop every replica, again at each restart.
 func FuzzEntry(f *testing.F) {
 	r := busyRig(f)
-	f.Add(protocol.AppendRequest(nil, r.request(spend{chain: ferrow, from: 3})), uint64(6), uint64(4), uint64(5), uint32(1), uint32(3))
-	f.Add((&Entry{Windows: r.windows, Settlement: &r.status}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1), uint32(1<<32-1), uint32(0))
+	f.Add(
+		protocol.AppendRequest(nil, r.request(spend{chain: ferrow, from: 3})), uint64(6), uint64(4), uint64(5),
+		uint32(1), uint32(3),
+	)
+	f.Add(
+		(&Entry{Windows: r.windows, Settlement: &r.status}).Encode(), uint64(1<<64-1), uint64(0), uint64(1<<64-1),
+		uint32(1<<32-1), uint32(0),
+	)
 	f.Fuzz(func(t *testing.T, frame []byte, first, known, due uint64, held, included uint32) {
 		r := busyRig(t)
 		fuzztest.LimitAllocations(t, frame, func() {
 			_, _ = DecodeEntry(frame)
-			r.windows[ferrow] = BlockWindow{First: promise.BlockNumber(first), SealHeight: first, Known: promise.BlockNumber(known), Due: promise.BlockNumber(due), Held: []protocol.Cursor{{Block: 5, Next: promise.Position(held)}}}
+			r.windows[ferrow] = BlockWindow{
+				First:      promise.BlockNumber(first),
+				SealHeight: first,
+				Known:      promise.BlockNumber(known),
+				Due:        promise.BlockNumber(due),
+				Held:       []protocol.Cursor{{Block: 5, Next: promise.Position(held)}},
+			}
 			r.apply(Entry{Frames: [][]byte{frame}})
 			r.finalize(ferrow, protocol.Inclusion{Block: 5, End: promise.Position(included)})
 		})
@@ -63,7 +75,9 @@ func FuzzCheckpoint(f *testing.F) {
 			Data: head, Streams: []checkpoint.Records{split(accounts), split(statements)},
 			Entries: []uint64{2, 3}, Entry: func(uint64) ([]byte, error) { return entry, nil },
 		}
-		fuzztest.LimitAllocations(t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) })
+		fuzztest.LimitAllocations(
+			t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) },
+		)
 	})
 }
 

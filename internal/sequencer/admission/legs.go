@@ -28,8 +28,8 @@ type txRef struct {
 	number uint32
 }
 
-// promiseOf returns the index of a leg's promise in its batch, and the count of that promise's open legs. The count is nil
-// if the penalty is no longer reserved.
+// promiseOf returns the index of a leg's promise in its batch, and the count of that promise's open legs. The count is
+// nil if the penalty is no longer reserved.
 func (b *Book) promiseOf(l *leg) (i int, openLegs *byte) {
 	if l.batch == nil {
 		return 0, nil

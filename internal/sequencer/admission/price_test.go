@@ -14,8 +14,11 @@ const bigGas = 1 << 24
 func newMarket(t *testing.T) *rig {
 	return newRig(t, func(g *genesis.Genesis) {
 		defaults := genesis.Default(time.Unix(1000, 0))
-		g.Chains, g.InitialBalance = defaults.Chains[:2], defaults.InitialBalance
-		g.AccountGasShareBps, g.BacklogSurcharge, g.RecipientSurcharge = defaults.AccountGasShareBps, defaults.BacklogSurcharge, defaults.RecipientSurcharge
+		g.Chains = defaults.Chains[:2]
+		g.InitialBalance = defaults.InitialBalance
+		g.AccountGasShareBps = defaults.AccountGasShareBps
+		g.BacklogSurcharge = defaults.BacklogSurcharge
+		g.RecipientSurcharge = defaults.RecipientSurcharge
 	})
 }
 
@@ -36,7 +39,9 @@ func (s *stuffer) buy(limit float64) (wei float64) {
 		var spends []spend
 		for i := range uint64(s.legs) {
 			leg := s.shape
-			leg.from, leg.nonce, leg.price = 200, s.nonce+i, price
+			leg.from = 200
+			leg.nonce = s.nonce + i
+			leg.price = price
 			if !s.oneRecipient {
 				leg.to = byte(leg.nonce)
 			}
@@ -112,7 +117,8 @@ func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 
 	// Half of the second block costs 48 * 0.5^3 base fees on top.
 	half := spend{from: 5, to: 6, gas: 5 * tenth, price: 7*base - 1}
-	if d := r.refused(refusal.Underpriced, r.request(spend{chain: quay, from: 5}, half)); d.Number != 7*base || d.Chain != ferrow {
+	d := r.refused(refusal.Underpriced, r.request(spend{chain: quay, from: 5}, half))
+	if d.Number != 7*base || d.Chain != ferrow {
 		t.Fatalf("the refusal is %+v", d)
 	}
 	half.price++

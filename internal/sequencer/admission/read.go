@@ -49,7 +49,9 @@ func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 		Accepting:         c.accepts(window),
 		MinGasPrice:       c.minGasPrice(b.genesis),
 		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
-		MaxPenalty:        least(c.Budget.maxPenalty(b.genesis, &b.limits, window.Healthy), minus(b.Escrow, &b.collateral.reserved)),
+		MaxPenalty: least(
+			c.Budget.maxPenalty(b.genesis, &b.limits, window.Healthy), minus(b.Escrow, &b.collateral.reserved),
+		),
 	}
 }
 
@@ -63,7 +65,12 @@ type BudgetUse struct {
 // BudgetUse returns how much of a chain's budget is used.
 func (b *Book) BudgetUse(chain int) BudgetUse {
 	budget := &b.chains[chain].Budget
-	use := BudgetUse{OrdinaryLimit: b.limits.ordinary, Large: budget.Open.Large, LargeLimit: b.limits.large, CoolingDown: budget.Cooldown > 0}
+	use := BudgetUse{
+		OrdinaryLimit: b.limits.ordinary,
+		Large:         budget.Open.Large,
+		LargeLimit:    b.limits.large,
+		CoolingDown:   budget.Cooldown > 0,
+	}
 	use.Ordinary.Add(&budget.Open.Ordinary, &budget.Lost)
 	return use
 }

@@ -31,7 +31,9 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	if len(in.Data) > 0 {
 		err := rlp.DecodeBytes(in.Data, &head)
 		if err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
-			return nil, errors.Join(fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err)
+			return nil, errors.Join(
+				fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err,
+			)
 		}
 	}
 	b.totals = head.Totals
