@@ -20,8 +20,11 @@ import (
 const (
 	// A seal that is noticed later than this, or this soon after a pause as long, may have legs waiting in the sockets.
 	lateSeal = 100 * time.Millisecond
-	// catchUpLimit is how long overdue seals wait for those legs.
+	// catchUpLimit is how long overdue seals wait for those legs, if no sequencer is known to have any.
 	catchUpLimit = time.Second
+	// refetchLimit is how long overdue seals wait in all, while a sequencer has legs for them. It keeps a source that
+	// trickles or lies from halting the chain. See journal/after-an-outage.md.
+	refetchLimit = 5 * time.Second
 )
 
 // A Store is a chain's disk. Its callbacks run on the chain's event loop, and never inside the call that took them.
@@ -150,7 +153,7 @@ func (c *Chain) sealDue(now time.Time) {
 	case c.phase == sealing && (overdue > lateSeal || overdue >= 0 && now.Sub(c.stoodStill) < lateSeal):
 		c.phase, c.since = catchingUp, now
 		return
-	case c.phase == catchingUp && !c.feed.caughtUp(c.since) && now.Sub(c.since) < catchUpLimit:
+	case c.phase == catchingUp && c.awaitsLegs(now):
 		return
 	}
 	c.phase = sealing
@@ -162,4 +165,20 @@ func (c *Chain) sealDue(now time.Time) {
 		s.seal(c.store.Append)
 	}
 	c.store.Sync(func() { s.durable = max(s.durable, due) })
+}
+
+// awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs
+// before they are durable, so after a power cut it has to fetch seconds of them again, on a machine that is busy.
+func (c *Chain) awaitsLegs(now time.Time) bool {
+	waited := now.Sub(c.since)
+	if c.mayLackOverdueLegs(now) {
+		return waited < refetchLimit
+	}
+	return waited < catchUpLimit && !c.feed.caughtUp(c.since)
+}
+
+// mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond it.
+func (c *Chain) mayLackOverdueLegs(now time.Time) bool {
+	s := c.state
+	return s.Cursor().Block <= s.genesis.BlockAt(s.chain, now.UnixMilli()) && c.isBehind()
 }

@@ -99,6 +99,11 @@ func (f *feed) caughtUp(since time.Time) bool {
 
 func (c *Chain) ahead(r *replica) bool { return r.last.CommitCursor.Compare(c.state.Cursor()) > 0 }
 
+// isBehind reports whether a live replica has legs that the chain lacks.
+func (c *Chain) isBehind() bool {
+	return slices.ContainsFunc(c.feed.replicas, func(r *replica) bool { return c.ahead(r) && c.feed.live(r) })
+}
+
 func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	r.heard, r.last = now, *ping
 	c.suggestedTip.Store(c.feed.suggestedTip(c.state.rules().BaseFee))
@@ -160,7 +165,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *Verified) {
 // tendFeed finds a source when there is none, or when the present one leaves the chain behind.
 func (c *Chain) tendFeed(now time.Time) {
 	f := &c.feed
-	if !slices.ContainsFunc(f.replicas, func(r *replica) bool { return c.ahead(r) && f.live(r) }) {
+	if !c.isBehind() {
 		// Nothing is on its way. A backoff that was kept could outlast the cut-off, for every leg to come.
 		f.behind, f.fruitless = time.Time{}, 0
 	} else if f.behind.IsZero() {
