@@ -53,6 +53,10 @@ func (h *nodeHost) measure() {
 		h.Reading(func() float64 { return float64(s.leaderChanges) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_placed_anew_total", Help: "Times that this leader found entries late, and chose their blocks again."},
 		h.Reading(func() float64 { return float64(s.placedAnew) }))
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_repeats_declined_total",
+		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
+	}, func() float64 { return float64(h.repeats.declined.Load()) })
 	for i, c := range s.chains {
 		chain := prometheus.Labels{"chain": c.name}
 		h.Gauge("keelhaul_sequencer_chain_delay_seconds", "The round trip of a leg from the replica that is nearest, or the wait so far.", chain,

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,9 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
-
-// maxLateBatches bounds the old batches that wait to be signed again: under a second of work, for one goroutine.
-const maxLateBatches = 2048
 
 // A restart replays the log since the last checkpoint. At the design load it grows by checkpointBytes in a second.
 const (
@@ -31,8 +26,7 @@ type nodeHost struct {
 	sequencer *Sequencer
 	signer    Signer
 	replies   replyQueues
-	late      chan *Repeats
-	lateRoom  *semaphore.Weighted // in batches
+	repeats   *repeatQueue
 
 	queueing, replication, admission, signing prometheus.Observer
 }
@@ -51,7 +45,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	h := &nodeHost{
 		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
-		late: make(chan *Repeats, maxLateBatches), lateRoom: semaphore.NewWeighted(maxLateBatches),
 		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
@@ -66,7 +59,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h.replies.answer = h.answer
-	go h.answerLate()
+	h.repeats = newRepeatQueue(&h.signer, h)
+	go func() { h.Fail(h.repeats.run()) }()
 	n.Status = s.status
 	h.measure()
 	n.Leaving = func(time.Time) bool { return s.Retire() }
@@ -96,31 +90,10 @@ func (h *nodeHost) answer(reply decided) {
 	}
 	h.Transport.Send(reply.Gateway, answer)
 	if repeats != nil {
-		h.queueLate(repeats)
+		h.repeats.add(time.Now(), repeats)
 	}
 	h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
 	h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
 	h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
 	h.signing.Observe(time.Since(reply.admitted).Seconds())
-}
-
-func (h *nodeHost) queueLate(repeats *Repeats) {
-	if h.lateRoom.TryAcquire(repeats.batches()) {
-		h.late <- repeats
-	} else {
-		h.Transport.Send(repeats.Gateway, repeats.decline())
-	}
-}
-
-// answerLate is the only goroutine that signs old batches, so however many are asked for, they take at most one core.
-func (h *nodeHost) answerLate() {
-	for repeats := range h.late {
-		answer, err := h.signer.AnswerLate(repeats)
-		if err != nil {
-			h.Fail(err)
-			return
-		}
-		h.Transport.Send(repeats.Gateway, answer)
-		h.lateRoom.Release(repeats.batches())
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -35,6 +34,9 @@ type Signer struct {
 	mu           sync.Mutex
 	newer, older map[*admission.Batch]*signedTree
 	newerBytes   int
+
+	// oldBatches belongs to the goroutine that calls AnswerLate.
+	oldBatches batchCache
 }
 
 // generationBytes is about three seconds of the design load.
@@ -44,20 +46,6 @@ type signedTree struct {
 	protocol.SignedBatch // without its flat tree
 	tree                 promise.Tree
 	source               *admission.Batch
-}
-
-// Repeats are the requests of one frame whose promises lie in batches that must be read or signed again.
-type Repeats struct {
-	Gateway string
-	submit  *protocol.Submit
-	archive *admission.Archive
-	list    []repeat
-}
-
-// A repeat is a request that the book turned down, and the promise that it most likely got before.
-type repeat struct {
-	decision admission.Decision
-	sequence promise.Sequence
 }
 
 // Answer signs the batch of a frame, and nothing else. If it has had to defer some outcomes, it also returns Repeats,
@@ -71,7 +59,7 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 		if d.Batch != nil {
 			if own == nil {
 				var err error
-				if own, err = s.sign(d.Batch); err != nil {
+				if own, err = s.signAndKeep(d.Batch); err != nil {
 					return nil, nil, err
 				}
 				answer.addBatch(own).Tree = flatten(own.tree)
@@ -95,50 +83,7 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	if deferred == nil {
 		return answer.Answer, nil, nil
 	}
-	return answer.Answer, &Repeats{reply.Gateway, reply.Submit, decisions.Archive, deferred}, nil
-}
-
-// AnswerLate signs the batches of repeated requests again. It may read the disk.
-func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
-	answer := newAnswer(repeats.submit, len(repeats.list))
-	answer.Late = true
-	for _, r := range repeats.list {
-		if i := slices.IndexFunc(answer.batches, func(signed *signedTree) bool { return signed.source.Holds(r.sequence) }); i >= 0 {
-			answer.addRepeat(r, answer.batches[i])
-			continue
-		}
-		batch, err := repeats.archive.Batch(r.sequence)
-		if err != nil { // The promise has just expired, or the disk has failed. A refusal might not be true.
-			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: refusal.OutcomeUnknown})
-			continue
-		}
-		earlier := s.cached(batch)
-		if earlier == nil {
-			if earlier, err = s.sign(batch); err != nil {
-				return nil, err
-			}
-		}
-		answer.addRepeat(r, earlier)
-	}
-	return answer.Answer, nil
-}
-
-// batches returns about how many batches AnswerLate would sign. It takes consecutive promises to share one.
-func (r *Repeats) batches() (count int64) {
-	for i := range r.list {
-		if i == 0 || r.list[i].sequence != r.list[i-1].sequence+1 {
-			count++
-		}
-	}
-	return count
-}
-
-// decline returns the late answer that tells the clients to ask again.
-func (r *Repeats) decline() *protocol.Answer {
-	answer := newAnswer(r.submit, 0)
-	answer.Late = true
-	answer.Outcomes = slices.Repeat([]protocol.Outcome{{Refusal: refusal.OutcomeUnknown}}, len(r.list))
-	return answer.Answer
+	return answer.Answer, newRepeats(reply, deferred), nil
 }
 
 // An answerBuilder lists each batch of an Answer once.
@@ -201,7 +146,7 @@ func (s *Signer) cached(batch *admission.Batch) *signedTree {
 	return cmp.Or(s.newer[batch], s.older[batch])
 }
 
-// sign hashes and signs a batch, and keeps the result for a while.
+// sign hashes and signs a batch.
 func (s *Signer) sign(batch *admission.Batch) (*signedTree, error) {
 	promises := make([]promise.Promise, batch.Count())
 	for i := range promises {
@@ -214,7 +159,15 @@ func (s *Signer) sign(batch *admission.Batch) (*signedTree, error) {
 		return nil, err
 	}
 	signed.Signature = signature
+	return signed, nil
+}
 
+// signAndKeep signs a batch that the archive holds in memory, and keeps the result for a while.
+func (s *Signer) signAndKeep(batch *admission.Batch) (*signedTree, error) {
+	signed, err := s.sign(batch)
+	if err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.newerBytes += len(signed.tree)*common.HashLength + int(unsafe.Sizeof(*signed))

@@ -112,6 +112,7 @@ func (a *Archive) Batch(sequence promise.Sequence) (*Batch, error) {
 	for in := (wire.Reader{Rest: record[1:]}); in.More(); {
 		batch, count := readBatch(&in)
 		if in.Err == nil && batch.First <= sequence && sequence < batch.First+promise.Sequence(count) {
+			batch.statements = slices.Clone(batch.statements) // so that a caller who keeps the batch does not keep the run
 			return &batch, batch.findStatements(count)
 		}
 	}

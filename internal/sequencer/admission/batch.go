@@ -28,6 +28,9 @@ type Batch struct {
 // Count returns the number of promises.
 func (b *Batch) Count() int { return len(b.starts) }
 
+// Bytes returns about how much memory the promises take.
+func (b *Batch) Bytes() int { return cap(b.statements) + 4*cap(b.starts) }
+
 // Statement returns promise i in the form of wire.AppendStatement.
 func (b *Batch) Statement(i int) []byte {
 	if i+1 < len(b.starts) {

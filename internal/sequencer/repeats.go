@@ -1,0 +1,207 @@
+package sequencer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// After an outage, clients repeat seconds of requests at once, and in another order than that of their promises. A client
+// that gets outcome_unknown repeats all its pending requests again, so declining a repeat makes more of them. The limits
+// below therefore let such a burst through, and only a flood reaches them. See journal/after-an-outage.md.
+const (
+	// maxRepeatWait is how long a repeat may wait for its turn. It is well within the time after which a gateway gives up.
+	maxRepeatWait = 2 * time.Second
+	// The queue's memory is bounded by its requests, which are ten seconds of the design load, and by its frames.
+	maxQueuedRepeats = 400_000
+	maxQueuedFrames  = 1 << 15
+	// oldBatchBytes holds the signed batches of about eight seconds of the design load.
+	oldBatchBytes = 64 << 20
+)
+
+// Repeats are the requests of one frame whose promises lie in batches that must be read or signed again.
+type Repeats struct {
+	Gateway string
+	submit  protocol.Submit // without its requests
+	archive *admission.Archive
+	list    []repeat
+}
+
+// A repeat is a request that the book turned down, and the promise that it most likely got before.
+type repeat struct {
+	decision admission.Decision
+	sequence promise.Sequence
+}
+
+func newRepeats(reply *Reply, list []repeat) *Repeats {
+	repeats := &Repeats{Gateway: reply.Gateway, submit: *reply.Submit, archive: reply.Decisions.Archive, list: list}
+	repeats.submit.Requests = nil
+	return repeats
+}
+
+// A repeatQueue gives Repeats their late answers. One goroutine signs them all, so however many old batches are asked
+// for, they take at most one core, and no new receipt waits for them.
+type repeatQueue struct {
+	signer   *Signer
+	sender   protocol.Sender
+	waiting  chan queuedRepeats
+	capacity *semaphore.Weighted // in requests
+	declined atomic.Uint64       // requests, since the start
+}
+
+type queuedRepeats struct {
+	*Repeats
+	since time.Time
+}
+
+func newRepeatQueue(signer *Signer, sender protocol.Sender) *repeatQueue {
+	return &repeatQueue{
+		signer:   signer,
+		sender:   sender,
+		waiting:  make(chan queuedRepeats, maxQueuedFrames),
+		capacity: semaphore.NewWeighted(maxQueuedRepeats),
+	}
+}
+
+// add queues repeats, or declines them if the queue is full. It never waits.
+func (q *repeatQueue) add(now time.Time, repeats *Repeats) {
+	count := int64(len(repeats.list))
+	fits := q.capacity.TryAcquire(count)
+	if !fits {
+		q.decline(repeats)
+		return
+	}
+	select {
+	case q.waiting <- queuedRepeats{repeats, now}:
+	default:
+		q.capacity.Release(count)
+		q.decline(repeats)
+	}
+}
+
+// run answers repeats until signing fails.
+func (q *repeatQueue) run() error {
+	for {
+		next := <-q.waiting
+		if err := q.answer(time.Now(), next); err != nil {
+			return err
+		}
+	}
+}
+
+// answer sends the late answer to repeats that have just left the queue.
+func (q *repeatQueue) answer(now time.Time, next queuedRepeats) error {
+	defer q.capacity.Release(int64(len(next.list)))
+	if now.Sub(next.since) > maxRepeatWait {
+		q.decline(next.Repeats)
+		return nil
+	}
+	answer, err := q.signer.AnswerLate(next.Repeats)
+	if err != nil {
+		return err
+	}
+	q.sender.Send(next.Gateway, answer)
+	return nil
+}
+
+// decline sends the late answer that tells the clients to ask again.
+func (q *repeatQueue) decline(repeats *Repeats) {
+	q.declined.Add(uint64(len(repeats.list)))
+	answer := newAnswer(&repeats.submit, 0)
+	answer.Late = true
+	answer.Outcomes = slices.Repeat([]protocol.Outcome{{Refusal: refusal.OutcomeUnknown}}, len(repeats.list))
+	q.sender.Send(repeats.Gateway, answer.Answer)
+}
+
+// AnswerLate signs the batches of repeated requests again. It may read the disk. Calls must not overlap.
+func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
+	answer := newAnswer(&repeats.submit, len(repeats.list))
+	answer.Late = true
+	for _, r := range repeats.list {
+		earlier, err := s.signedBatchOf(repeats.archive, r.sequence)
+		switch {
+		case err != nil:
+			return nil, err
+		case earlier == nil: // The promise has just expired, or the disk has failed. A refusal might not be true.
+			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: refusal.OutcomeUnknown})
+		default:
+			answer.addRepeat(r, earlier)
+		}
+	}
+	return answer.Answer, nil
+}
+
+// signedBatchOf returns the signed batch of a promise, or nil if the archive cannot supply the batch.
+func (s *Signer) signedBatchOf(archive *admission.Archive, sequence promise.Sequence) (*signedTree, error) {
+	if s.oldBatches.archive != archive {
+		s.oldBatches = batchCache{archive: archive}
+	}
+	if signed := s.oldBatches.find(sequence); signed != nil {
+		return signed, nil
+	}
+	if recent := archive.Recent(sequence); recent != nil {
+		if signed := s.cached(recent); signed != nil {
+			return signed, nil
+		}
+		return s.signAndKeep(recent)
+	}
+	batch, err := archive.Batch(sequence)
+	if err != nil {
+		return nil, nil
+	}
+	signed, err := s.sign(batch)
+	if err != nil {
+		return nil, err
+	}
+	s.oldBatches.add(signed, oldBatchBytes)
+	return signed, nil
+}
+
+// A batchCache holds signed batches that were read from the disk, so that all repeats of one batch share one read and
+// one signature.
+type batchCache struct {
+	archive *admission.Archive // Within one archive, a sequence number always means the same promise.
+	batches []*signedTree      // by sequence number
+	bytes   int
+}
+
+// countUpTo returns how many of the batches start at or before a sequence number.
+func (c *batchCache) countUpTo(sequence promise.Sequence) int {
+	return sort.Search(len(c.batches), func(i int) bool { return c.batches[i].source.First > sequence })
+}
+
+// find returns the batch of a promise, or nil.
+func (c *batchCache) find(sequence promise.Sequence) *signedTree {
+	if n := c.countUpTo(sequence); n > 0 && c.batches[n-1].source.Holds(sequence) {
+		return c.batches[n-1]
+	}
+	return nil
+}
+
+// add keeps a batch that the cache lacks. It evicts at random, because clients repeat their requests in cycles, and
+// evicting the least recently used batch would miss every time in a cycle that is slightly too long.
+func (c *batchCache) add(signed *signedTree, maxBytes int) {
+	c.bytes += signed.bytesWithSource()
+	for c.bytes > maxBytes && len(c.batches) > 0 {
+		i := rand.IntN(len(c.batches))
+		c.bytes -= c.batches[i].bytesWithSource()
+		c.batches = slices.Delete(c.batches, i, i+1)
+	}
+	c.batches = slices.Insert(c.batches, c.countUpTo(signed.source.First), signed)
+}
+
+// bytesWithSource returns about how much memory a signed batch takes, together with its promises.
+func (t *signedTree) bytesWithSource() int {
+	return len(t.tree)*common.HashLength + t.source.Bytes() + int(unsafe.Sizeof(*t)+unsafe.Sizeof(*t.source))
+}
