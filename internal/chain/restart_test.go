@@ -21,7 +21,7 @@ func TestARestartedChainFetchesItsLostLegsBeforeItSeals(t *testing.T) {
 	r := newRestartedRig(t)
 	var txs [][]byte
 	for position := range promise.Position(lost) {
-		r.pingAll(protocol.Cursor{Block: 1, Count: lost})
+		r.pingAll(protocol.Cursor{Block: 1, Next: lost})
 		r.run(catchUpLimit / 2)
 		txs = append(txs, alice.pay(uint64(position)))
 		r.legs(1, position, txs[position])
@@ -36,7 +36,7 @@ func TestASourceThatTricklesCannotHaltARestartedChain(t *testing.T) {
 	r := newRestartedRig(t)
 	for position := range promise.Position(refetchLimit / gap) {
 		want(t, "sealed before the limit", r.sealed(), 0)
-		r.pingAll(protocol.Cursor{Block: 1, Count: 1000})
+		r.pingAll(protocol.Cursor{Block: 1, Next: 1000})
 		r.legs(1, position, alice.pay(uint64(position)))
 		r.run(gap)
 	}
@@ -47,7 +47,7 @@ func TestASourceThatTricklesCannotHaltARestartedChain(t *testing.T) {
 
 func TestLegsForLaterBlocksDoNotProlongTheWaitOfARestartedChain(t *testing.T) {
 	r := newRestartedRig(t)
-	r.pingAll(protocol.Cursor{Block: 2, Count: 1000})
+	r.pingAll(protocol.Cursor{Block: 2, Next: 1000})
 	r.legs(2, 0, alice.pay(0))
 	r.run(catchUpLimit)
 	want(t, "sealed", r.sealed(), 1)
