@@ -19,7 +19,7 @@ import (
 
 // After an outage, clients repeat seconds of requests at once, and in another order than that of their promises. A client
 // that gets outcome_unknown repeats all its pending requests again, so declining a repeat makes more of them. The limits
-// below therefore let such a burst through, and only a flood reaches them. See journal/after-an-outage.md.
+// below therefore let such a burst through, and only a flood reaches them. See journal/retries-and-lost-legs.md.
 const (
 	// maxRepeatWait is how long a repeat may wait for its turn. It is well within the time after which a gateway gives up.
 	maxRepeatWait = 2 * time.Second
