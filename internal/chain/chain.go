@@ -23,7 +23,7 @@ const (
 	// catchUpLimit is how long overdue seals wait for those legs, if no sequencer is known to have any.
 	catchUpLimit = time.Second
 	// refetchLimit is how long overdue seals wait in all, while a sequencer has legs for them. It keeps a source that
-	// trickles or lies from halting the chain. See journal/after-an-outage.md.
+	// trickles or lies from halting the chain. See journal/retries-and-lost-legs.md.
 	refetchLimit = 5 * time.Second
 )
 
