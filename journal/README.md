@@ -59,6 +59,8 @@ A few terms recur:
   late.
 - [outage.md](outage.md): The refused nonces and broken promises after an outage were not wrong answers, so no code
   changed.
+- [retries-and-lost-legs.md](retries-and-lost-legs.md): Repeats of an old batch share one signature and wait before they
+  are declined. A restarted chain holds back its seals while a sequencer still has legs for them.
 
 ## Speed
 
