@@ -13,7 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A chainNode is the chain.Store of one chain.
+// A chainNode hosts one chain, and implements chain.Store for it.
 type chainNode struct {
 	*node
 	chain int
@@ -21,11 +21,12 @@ type chainNode struct {
 	disk  chainDisk
 }
 
-// A chainDisk is chain.Records, with a checkpoint.
+// A chainDisk is a chain's write-ahead log and its checkpoint. It implements chain.Records.
 type chainDisk struct {
-	first, synced uint64
-	records       [][]byte
-	checkpoint    []byte
+	first      uint64 // first is the number of records[0].
+	synced     uint64 // synced is the number of the first log record that a crash may lose.
+	records    [][]byte
+	checkpoint []byte
 }
 
 func (d *chainDisk) First() uint64 { return d.first }
@@ -33,13 +34,16 @@ func (d *chainDisk) Next() uint64  { return d.first + uint64(len(d.records)) }
 
 func (d *chainDisk) Read(number uint64) ([]byte, error) { return d.records[number-d.first], nil }
 
-func (d *chainDisk) cut(next uint64) {
-	d.records, d.synced = slices.Clip(d.records[:next-d.first]), next
+// truncate drops the log records from next on, and counts the others as synced.
+func (d *chainDisk) truncate(next uint64) {
+	d.records = slices.Clip(d.records[:next-d.first])
+	d.synced = next
 }
 
+// erase drops the checkpoint and all log records, but continues their numbering.
 func (d *chainDisk) erase() { *d = chainDisk{first: d.Next(), synced: d.Next()} }
 
-func (c *chainNode) boot() shell.Actor {
+func (c *chainNode) startCore() shell.Actor {
 	var checkpoint *bufio.Reader
 	if c.disk.checkpoint != nil {
 		checkpoint = reader(c.disk.checkpoint)
@@ -72,10 +76,11 @@ func (c *chainNode) Sync(done func()) {
 	})
 }
 
-// saveCheckpoints prunes the log as far as each checkpoint allows.
+// saveCheckpoints saves checkpoints at random intervals, and prunes the log as far as each checkpoint allows.
 func (c *chainNode) saveCheckpoints() {
 	c.after(between(c.random, 200, 3000), func() {
-		if state, d := c.core.State(), &c.disk; state != nil {
+		if state := c.core.State(); state != nil {
+			d := &c.disk
 			checkpoint := state.Checkpoint(d.Next())
 			keep := max(d.first, checkpoint.Resume)
 			*d = chainDisk{keep, d.Next(), d.records[keep-d.first:], written(checkpoint.Write)}
@@ -84,6 +89,8 @@ func (c *chainNode) saveCheckpoints() {
 	})
 }
 
+// Rebuild fetches a final header from a settlement member and, unless no account has changed yet, the accounts from a
+// sequencer. It passes the resulting state to done, or nil if a transfer failed.
 func (c *chainNode) Rebuild(target chain.Target, done func(*chain.State)) {
 	member := c.byName[target.Member].program.(*memberNode)
 	c.fetch(member.node, member.ready, func(ok bool) {
@@ -99,7 +106,10 @@ func (c *chainNode) Rebuild(target chain.Target, done func(*chain.State)) {
 	})
 }
 
-func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, sequence promise.Sequence, done func(*chain.State)) {
+// fetchAccounts finishes a Rebuild with the accounts that a sequencer's book has for the chain's last final block.
+func (c *chainNode) fetchAccounts(
+	from *sequencerNode, final protocol.Header, sequence promise.Sequence, done func(*chain.State),
+) {
 	var accounts []byte
 	c.fetch(from.node, func() bool {
 		if !from.ready() {
@@ -119,7 +129,8 @@ func (c *chainNode) fetchAccounts(from *sequencerNode, final protocol.Header, se
 	})
 }
 
-// adopt returns nil if the accounts are those of another block.
+// adopt builds the chain's state at a final block, and replaces the disk's contents with it. It returns nil if the
+// accounts are those of another block.
 func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, accounts *bufio.Reader) *chain.State {
 	state, err := chain.Adopt(c.Genesis, c.chain, final, sequence, accounts)
 	if err != nil {
@@ -132,12 +143,12 @@ func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, acco
 }
 
 func (c *chainNode) crash() {
-	c.disk.cut(c.disk.synced + c.random.Uint64N(c.disk.Next()-c.disk.synced+1))
+	c.disk.truncate(c.disk.synced + c.random.Uint64N(c.disk.Next()-c.disk.synced+1))
 }
 
 func (c *chainNode) copyDisk() func() {
 	d := c.disk
-	d.cut(d.Next())
+	d.truncate(d.Next())
 	return func() { c.disk = d }
 }
 
@@ -145,6 +156,6 @@ func (c *chainNode) damage() {
 	if d := &c.disk; chance(c.random, 50) {
 		d.checkpoint = nil
 	} else {
-		d.cut(d.first + c.random.Uint64N(d.Next()-d.first+1))
+		d.truncate(d.first + c.random.Uint64N(d.Next()-d.first+1))
 	}
 }

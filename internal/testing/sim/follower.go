@@ -15,71 +15,84 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// pullEvery is the time in milliseconds between a follower's requests for new blocks.
 const pullEvery = 100
 
-// A follower keeps the record, and the real fold of it, for a settlement member or an oracle. It is that fold's
-// rules.History.
+// A follower stores the record for a settlement member or an oracle, and applies the oracle's real rules to it. It
+// implements rules.History.
 type follower struct {
-	owner   *node
-	store   recordDisk
-	state   *rules.State
-	view    *protocol.SettlementStatus
+	owner  *node
+	store  recordDisk
+	state  *rules.State
+	status *protocol.SettlementStatus
+	// pulling means that a transfer of blocks is under way.
 	pulling bool
 }
 
+// A recordDisk is a follower's stored copy of the record.
 type recordDisk struct {
-	blocks     []ruled // from block 1
-	synced     int
+	blocks     []judgedBlock // blocks begins with block 1.
+	synced     int           // synced is the number of blocks that survive any crash.
 	checkpoint []byte
 }
 
-type ruled struct {
+// A judgedBlock is a block of the record, with the verdicts that were reached in it.
+type judgedBlock struct {
 	*record.Block
-	ruling *record.BlockVerdicts
+	verdicts *record.BlockVerdicts
 }
 
-func (d *recordDisk) cut(height int) { d.blocks, d.synced = slices.Clip(d.blocks[:height]), height }
+// truncate drops the blocks above height, and counts the others as synced.
+func (d *recordDisk) truncate(height int) {
+	d.blocks = slices.Clip(d.blocks[:height])
+	d.synced = height
+}
 
-// resume folds the stored blocks again, from the checkpoint if it fits them.
+// resume replays the stored blocks after a restart. It starts from the checkpoint, unless that is ahead of the blocks.
 func (f *follower) resume() {
 	g := f.owner.Genesis
-	f.state, f.pulling = rules.NewState(g), false
+	f.state = rules.NewState(g)
+	f.pulling = false
 	if f.store.checkpoint != nil {
 		if state := must(rules.Restore(g, f.store.checkpoint)); state.Height <= uint64(len(f.store.blocks)) {
 			f.state = state
 		}
 	}
 	for _, b := range f.store.blocks[f.state.Height:] {
-		f.fold(b.Block)
+		f.applyBlock(b.Block)
 	}
-	f.view = f.state.SettlementStatus()
+	f.status = f.state.SettlementStatus()
 }
 
-func (f *follower) fold(b *record.Block) ruled {
-	judged := ruled{b, must(f.state.ApplyBlock(b, f))}
-	f.owner.judge.folded(f, judged)
-	return judged
+// applyBlock applies a block to the follower's state, and shows the result to the judge.
+func (f *follower) applyBlock(b *record.Block) judgedBlock {
+	result := judgedBlock{b, must(f.state.ApplyBlock(b, f))}
+	f.owner.judge.blockApplied(f, result)
+	return result
 }
 
-// add ignores any block but the next.
+// add applies and stores a block, and sometimes saves a checkpoint. It ignores any block but the next.
 func (f *follower) add(b *record.Block) {
 	if b.Number != f.state.Height+1 {
 		return
 	}
-	f.store.blocks = append(f.store.blocks, f.fold(b))
-	if f.view = f.state.SettlementStatus(); chance(f.owner.random, 10) {
-		f.store.synced, f.store.checkpoint = len(f.store.blocks), f.state.Checkpoint()
+	f.store.blocks = append(f.store.blocks, f.applyBlock(b))
+	f.status = f.state.SettlementStatus()
+	if chance(f.owner.random, 10) {
+		f.store.synced = len(f.store.blocks)
+		f.store.checkpoint = f.state.Checkpoint()
 	}
 }
 
-// pull takes what some member has beyond the head. A member then syncs, as its keeper does.
+// pull fetches the blocks that a random member has and this follower lacks. A settlement member then syncs them, as its
+// real block writer does.
 func (f *follower) pull() {
 	if f.pulling {
 		return
 	}
 	f.pulling = true
 	member := oneOf(f.owner.random, f.owner.members)
-	var blocks []ruled
+	var blocks []judgedBlock
 	f.owner.fetch(member.node, func() bool {
 		blocks = member.store.blocks[min(len(f.store.blocks), len(member.store.blocks)):]
 		return true
@@ -103,7 +116,9 @@ func (f *follower) Statement(sequence promise.Sequence) (*promise.Promise, uint6
 	return nil, 0, nil
 }
 
-func (f *follower) Position(chainID uint64, block promise.BlockNumber, position promise.Position) (common.Hash, uint64, error) {
+func (f *follower) Position(
+	chainID uint64, block promise.BlockNumber, position promise.Position,
+) (common.Hash, uint64, error) {
 	for _, b := range slices.Backward(f.store.blocks) {
 		for i := range b.Rollups {
 			if r := &b.Rollups[i]; r.Header.ChainID == chainID && r.Header.Number == block {
@@ -116,7 +131,7 @@ func (f *follower) Position(chainID uint64, block promise.BlockNumber, position 
 
 func (f *follower) Retired(promiseHash common.Hash) (record.Verdict, bool) {
 	for _, b := range f.store.blocks {
-		for _, verdict := range b.ruling.Retired {
+		for _, verdict := range b.verdicts.Retired {
 			if verdict.PromiseHash == promiseHash {
 				return verdict, true
 			}
@@ -126,25 +141,26 @@ func (f *follower) Retired(promiseHash common.Hash) (record.Verdict, bool) {
 }
 
 func (f *follower) crash() {
-	f.store.cut(f.store.synced + f.owner.random.IntN(len(f.store.blocks)-f.store.synced+1))
+	f.store.truncate(f.store.synced + f.owner.random.IntN(len(f.store.blocks)-f.store.synced+1))
 }
 
 func (f *follower) copyDisk() func() {
 	d := f.store
-	d.cut(len(d.blocks))
+	d.truncate(len(d.blocks))
 	return func() { f.store = d }
 }
 
-func (f *follower) damage() { f.store.cut(f.owner.random.IntN(len(f.store.blocks) + 1)) }
+func (f *follower) damage() { f.store.truncate(f.owner.random.IntN(len(f.store.blocks) + 1)) }
 
-// An oracleNode is a follower and nothing else.
+// An oracleNode hosts an oracle, which is a follower and nothing else.
 type oracleNode struct {
 	*node
 	follower
+	// pulled is when the oracle last asked for blocks.
 	pulled millis
 }
 
-func (o *oracleNode) boot() shell.Actor {
+func (o *oracleNode) startCore() shell.Actor {
 	o.resume()
 	return o
 }

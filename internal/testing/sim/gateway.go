@@ -12,13 +12,13 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A gatewayNode is a Forwarder. It has no disk.
+// A gatewayNode hosts a gateway's Forwarder. It has no disk.
 type gatewayNode struct {
 	*node
 	*forwarder.Forwarder[attempt]
 }
 
-func (g *gatewayNode) boot() shell.Actor {
+func (g *gatewayNode) startCore() shell.Actor {
 	g.Forwarder = forwarder.New[attempt](g.node, g.random.Uint64())
 	return g
 }
@@ -32,12 +32,14 @@ func (g *gatewayNode) crash()           {}
 func (g *gatewayNode) damage()          {}
 func (g *gatewayNode) copyDisk() func() { return func() {} }
 
+// Flush passes the Forwarder's results to the clients.
 func (g *gatewayNode) Flush(now time.Time) {
 	for _, result := range g.Forwarder.Flush(now) {
 		g.clients.answered(result.Tag, &result.Outcome, receiptOf(&result))
 	}
 }
 
+// receiptOf assembles the receipt in a result, or returns nil if the result has no promise.
 func receiptOf(result *forwarder.Result[attempt]) *promise.Receipt {
 	o := &result.Outcome
 	if len(o.Statement) == 0 {

@@ -12,28 +12,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// Each bug is planted in the wiring of every sequencer, and must violate each of its rules in some seed.
+// TestPlantedBugsAreCaught plants each bug in every sequencer. The bug must violate each of its rules in some seed.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const seeds = 1000 // the search ends as soon as all are found
+	// The search ends as soon as all violations are found.
+	const seeds = 1000
 	for _, bug := range []struct {
 		name  string
 		plant func(*replica)
 		rules []Rule
 	}{
-		// Sequencers that have lost a promise stay down.
-		{"signing before the fsync", plantHasty, []Rule{Durable, Liveness}},
-		{"voting from a suspect disk", plantBrazen, []Rule{OneLog}},
-		{"a successor that forgets the last batch", func(r *replica) { r.machine = forgetful{r.machine, r} }, []Rule{SameBook, Unique}},
+		// This bug violates Liveness too, because sequencers that have lost a promise stay down.
+		{"signing before the fsync", plantEarlySync, []Rule{Durable, Liveness}},
+		{"voting from a suspect disk", plantFalseTrust, []Rule{OneLog}},
+		{"a successor that forgets the last batch", plantDroppedRequests, []Rule{SameBook, Unique}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			missing := bug.rules
-			if testing.Short() { // The first takes a few seeds, and the others up to a hundred.
+			// The first rule is violated within a few seeds, but the others take up to a hundred.
+			if testing.Short() {
 				missing = missing[:1]
 			}
 			eachSeed(0, seeds, func(seed uint64) Result {
 				w := newWorld(seed, nil)
 				for _, s := range w.sequencers {
-					s.tamper = bug.plant
+					s.plantBug = bug.plant
 				}
 				return w.play()
 			}, func(seed uint64, r Result) bool {
@@ -52,31 +54,34 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// hasty calls a write durable as soon as it is queued, and leaves it to the kernel's writeback.
-type hasty struct{ *replica }
+// An earlySyncHost reports a write as durable as soon as the write is queued, and leaves it to the kernel's writeback.
+type earlySyncHost struct{ *replica }
 
-func plantHasty(r *replica) {
-	if r.host, r.synced = (hasty{r}), func(int) {}; r.life == 1 {
-		r.slowness += 200
+func plantEarlySync(r *replica) {
+	r.host = earlySyncHost{r}
+	r.synced = func(int) {}
+	if r.incarnation == 1 {
+		r.diskLatency += 200
 	}
 }
 
-func (h hasty) Write(w raftlog.Write) {
+func (h earlySyncHost) Write(w raftlog.Write) {
 	h.replica.Write(w)
 	h.after(1, func() { h.log.Synced(h.clock(), 1) })
 }
 
-// brazen does not admit to being suspect when it votes from a harmed disk.
-type brazen struct{ *replica }
+// A falseTrustHost hides that its replica is suspect when the replica votes from a harmed disk.
+type falseTrustHost struct{ *replica }
 
-func plantBrazen(r *replica) {
+func plantFalseTrust(r *replica) {
 	if r.harmed {
-		r.host = brazen{r}
+		r.host = falseTrustHost{r}
 	}
 }
 
-func (b brazen) Send(to string, message any) {
-	envelope, m := *message.(*protocol.Raft), new(pb.Message)
+func (b falseTrustHost) Send(to string, message any) {
+	envelope := *message.(*protocol.Raft)
+	m := new(pb.Message)
 	must(m, proto.Unmarshal(envelope.Message, m))
 	if kind := m.GetType(); kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp {
 		envelope.Suspect = false
@@ -84,13 +89,16 @@ func (b brazen) Send(to string, message any) {
 	b.replica.Send(to, &envelope)
 }
 
-// forgetful leaves out the requests that an earlier leader ordered, if it learns of their commit only as the leader.
-type forgetful struct {
+// dropsInheritedRequests is a state machine that drops the requests in an earlier leader's entry, if its replica
+// applies that entry as the new leader.
+type dropsInheritedRequests struct {
 	raftlog.StateMachine
 	*replica
 }
 
-func (f forgetful) Apply(at raftlog.EntryID, data []byte) {
+func plantDroppedRequests(r *replica) { r.machine = dropsInheritedRequests{r.machine, r} }
+
+func (f dropsInheritedRequests) Apply(at raftlog.EntryID, data []byte) {
 	if entry := must(admission.DecodeEntry(data)); f.log.Leader() == f.Name && at.Term < f.log.Term() {
 		entry.Frames = nil
 		data = entry.Encode()

@@ -13,21 +13,24 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const longestGap = 500
+// maxFailoverDelay is the time in milliseconds within which G18 requires an answer.
+const maxFailoverDelay = 500
 
-// promised is a promise that a client holds, or that the record does, or both.
-type promised struct {
+// A trackedPromise is a promise that the judge has seen in a client's receipt, in the record, or in both.
+type trackedPromise struct {
 	promise.Promise
 	hash    common.Hash
-	receipt *promise.Receipt
-	logged  bool // its statement is in the record
+	receipt *promise.Receipt // receipt is nil if no client has received the promise.
+	logged  bool             // logged means that the promise's statement is in the record.
 
-	recordedAt, judgedAt uint64
-	verdicts             int
-	missed               uint16
-	paid                 uint256.Int
+	recordedAt   uint64      // recordedAt is the first settlement block with the statement or a claim, or zero.
+	judgedAt     uint64      // judgedAt is the settlement block of the latest verdict.
+	verdictCount int         // verdictCount must end up as one.
+	missed       uint16      // missed has bit i set if leg i missed its block.
+	paid         uint256.Int // paid is the penalty that was paid, in wei.
 }
 
+// A position identifies one place in one block of one chain.
 type position struct {
 	chainID uint64
 	block   promise.BlockNumber
@@ -38,14 +41,15 @@ func positionOf(leg promise.Leg) position {
 	return position{leg.ChainID, leg.BlockNumber, leg.Position}
 }
 
-// learn notes a promise, which it copies.
-func (j *judge) learn(p *promise.Promise) *promised {
+// track returns the judge's copy of a promise. If the promise is new, track checks Unique (G4, G33).
+func (j *judge) track(p *promise.Promise) *trackedPromise {
 	hash := p.Hash()
 	if known := j.promises[hash]; known != nil {
 		return known
 	}
-	fresh := &promised{Promise: *p, hash: hash}
-	fresh.Legs, j.promises[hash] = slices.Clone(p.Legs), fresh
+	fresh := &trackedPromise{Promise: *p, hash: hash}
+	fresh.Legs = slices.Clone(p.Legs)
+	j.promises[hash] = fresh
 	if !agree(j.bySequence, p.Sequence, fresh) {
 		j.violate(Unique, "two promises have sequence number %d", p.Sequence)
 	}
@@ -57,30 +61,35 @@ func (j *judge) learn(p *promise.Promise) *promised {
 	return fresh
 }
 
-// answered judges what a gateway told a client.
+// answered checks a gateway's answer to a client against SeamlessFailover (G18), ValidReceipt (G7) and SamePromise
+// (G6).
 func (j *judge) answered(a attempt, reason refusal.Reason, receipt *promise.Receipt) {
-	if j.script == failovers && j.now-a.sent > longestGap {
-		j.violate(Seamless, "an answer took %d ms", j.now-a.sent)
+	if j.scenario == failovers && j.now-a.sent > maxFailoverDelay {
+		j.violate(SeamlessFailover, "an answer took %d ms", j.now-a.sent)
 	}
 	if receipt != nil {
 		j.counts["receipt"]++
 		j.newestServed = max(j.newestServed, a.began)
 		j.checkReceipt(a.request, receipt)
-		j.learn(&receipt.Promise).receipt = receipt
+		j.track(&receipt.Promise).receipt = receipt
 	}
-	atTheDoor := reason == refusal.Unavailable || reason == refusal.OutcomeUnknown || reason == refusal.Overloaded
+	// These reasons do not come from the book, so they say nothing about an earlier promise.
+	undecided := reason == refusal.Unavailable || reason == refusal.OutcomeUnknown || reason == refusal.Overloaded
 	switch {
 	case a.began < j.overriddenAt:
-	case receipt == nil && a.held != nil && !atTheDoor:
-		j.violate(SamePromise, "the request of promise %d is now answered with %q", a.held.Promise.Sequence, reason.String())
+	case receipt == nil && a.held != nil && !undecided:
+		j.violate(SamePromise, "the request of promise %d is now answered with %q",
+			a.held.Promise.Sequence, reason.String())
 	case receipt != nil && a.receipt != nil && receipt.Batch != a.receipt.Batch:
 		j.violate(SamePromise, "one request got batches %v and %v", a.receipt.Batch, receipt.Batch)
 	}
 }
 
-// checkReceipt recovers only some signers, since that costs as much as all else that a request needs.
+// checkReceipt checks ValidReceipt (G7). It verifies only one signature in sixteen, because recovering a signer costs
+// as much as all else that a request needs.
 func (j *judge) checkReceipt(r *request, receipt *promise.Receipt) {
-	g, p := j.Genesis, &receipt.Promise
+	g := j.Genesis
+	p := &receipt.Promise
 	err := receipt.VerifyProof()
 	if p.Sequence%16 == 0 {
 		err = receipt.Verify(g.Domain(), g.Signers)
@@ -89,7 +98,9 @@ func (j *judge) checkReceipt(r *request, receipt *promise.Receipt) {
 	for i := range r.Txs {
 		penalty += r.Txs[i].Gas * r.Txs[i].FeeCap.Uint64() * g.PenaltyMultiple
 	}
-	fits := p.RequestID == r.ID && p.Beneficiary == r.Txs[0].From && len(p.Legs) == len(r.Txs) && p.Penalty.Eq(uint256.NewInt(min(penalty, g.MaxPenalty.Uint64())))
+	sameRequest := p.RequestID == r.ID && p.Beneficiary == r.Txs[0].From && len(p.Legs) == len(r.Txs)
+	rightPenalty := p.Penalty.Eq(uint256.NewInt(min(penalty, g.MaxPenalty.Uint64())))
+	fits := sameRequest && rightPenalty
 	for i := 0; fits && i < len(p.Legs); i++ {
 		fits = p.Legs[i].TxHash == r.Txs[i].Hash && p.Legs[i].ChainID == r.Txs[i].ChainID
 	}
@@ -99,16 +110,21 @@ func (j *judge) checkReceipt(r *request, receipt *promise.Receipt) {
 }
 
 // sorted returns every promise, by sequence number.
-func (j *judge) sorted() []*promised {
-	return slices.SortedFunc(maps.Values(j.promises), func(a, b *promised) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), a.hash.Cmp(b.hash)) })
+func (j *judge) sorted() []*trackedPromise {
+	return slices.SortedFunc(maps.Values(j.promises), func(a, b *trackedPromise) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), a.hash.Cmp(b.hash))
+	})
 }
 
-func (j *judge) checkOrder(all []*promised) {
+// checkOrder checks InOrder (G3, G4, G8) for all promises, which must be sorted by sequence number.
+func (j *judge) checkOrder(all []*trackedPromise) {
 	var epoch promise.Epoch
-	ends := map[uint64]protocol.Cursor{} // by chain id
+	// ends has, for each chain ID, the position after the last promised leg.
+	ends := map[uint64]protocol.Cursor{}
 	for i, p := range all {
-		if j.script != disaster && (p.Sequence != promise.Sequence(i+1) || !p.logged) {
-			j.violate(InOrder, "promise %d is number %d of those known; in the promise log: %t", p.Sequence, i+1, p.logged)
+		hasGap := p.Sequence != promise.Sequence(i+1) || !p.logged
+		if hasGap && j.scenario != disaster {
+			j.violate(InOrder, "promise %d is number %d of those known; in the record: %t", p.Sequence, i+1, p.logged)
 		}
 		if p.receipt != nil {
 			if p.receipt.Batch.Epoch < epoch {
@@ -117,9 +133,12 @@ func (j *judge) checkOrder(all []*promised) {
 			epoch = p.receipt.Batch.Epoch
 		}
 		for k, leg := range p.Legs {
-			at, end := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}, ends[leg.ChainID]
+			at := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
+			end := ends[leg.ChainID]
+			// The legs of one bundle on one chain must be adjacent.
 			follows := slices.ContainsFunc(p.Legs[:k], func(l promise.Leg) bool { return l.ChainID == leg.ChainID })
-			if at.Compare(end) < 0 || follows && at != end {
+			splitsBundle := follows && at != end
+			if at.Compare(end) < 0 || splitsBundle {
 				j.violate(InOrder, "promise %d has position %v, after %v", p.Sequence, at, end)
 			}
 			ends[leg.ChainID] = protocol.Cursor{Block: at.Block, Next: at.Next + 1}
@@ -127,7 +146,9 @@ func (j *judge) checkOrder(all []*promised) {
 	}
 }
 
-func (j *judge) checkRequests(all []*promised) {
+// checkRequests checks that no request was admitted twice (SamePromise, G6), and that no refused request was admitted
+// (NoTrace, G10).
+func (j *judge) checkRequests(all []*trackedPromise) {
 	admissions := map[common.Hash]int{}
 	for _, p := range all {
 		admissions[p.RequestID]++
@@ -138,7 +159,8 @@ func (j *judge) checkRequests(all []*promised) {
 		case count > 1:
 			j.violate(SamePromise, "the request of %d ms was admitted %d times", r.began, count)
 		case count > 0 && r.refusals == r.attempts:
-			j.violate(NoTrace, "the request of %d ms was admitted, though all its %d attempts were refused", r.began, r.attempts)
+			j.violate(NoTrace, "the request of %d ms was admitted, though all its %d attempts were refused",
+				r.began, r.attempts)
 		}
 	}
 }

@@ -18,28 +18,36 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
 
-// A replica is the raftlog.Host of a sequencer or a settlement member.
+// A replica implements raftlog.Host for a sequencer or a settlement member.
 type replica struct {
 	*node
 	disk logDisk
 	log  *raftlog.Replica
-	// queue holds the writes that are not durable. While there are any, an fsync is under way.
+	// queue holds the writes that are not durable yet. While there are any, an fsync is under way.
 	queue []raftlog.Write
-	// checkpoints are on disk.state. fetched is a peer's, until a write adopts it.
+	// checkpoints is the store of checkpoints on disk.state.
 	checkpoints *checkpoint.Store
-	fetched     *fetchedState
-	streams     int
-	saving      func() error // the checkpoint that is being written, or nil
-	keptEntries uint64       // behind the log's end, for followers that are behind
+	// fetched is a peer's checkpoint that no write has adopted yet, or nil.
+	fetched *fetchedState
+	// streams is the number of logs in a checkpoint store.
+	streams int
+	// saving finishes the checkpoint that is being written. It is nil if there is none.
+	saving func() error
+	// keptEntries is how many entries a checkpoint leaves at the log's end, for followers that are behind.
+	keptEntries uint64
 	wiring
-	judged raftlog.EntryID // the last applied entry that the judge saw
-	tamper func(*replica)  // lets a test plant a bug in the wiring, at every start
+	// lastChecked is the last applied entry that the judge saw.
+	lastChecked raftlog.EntryID
+	// plantBug, if a test sets it, changes the wiring at every start.
+	plantBug func(*replica)
 
-	overridden bool   // the last leader that it knew had a term of the override
-	applyBytes uint64 // in a millisecond; by default any backlog here is applied at once
+	// overridden means that the last leader that the replica knew was elected after an override.
+	overridden bool
+	// applyBytes limits the bytes that are applied in a millisecond. With zero, any backlog here is applied at once.
+	applyBytes uint64
 }
 
-// wiring is what connects a raftlog.Replica to the world.
+// wiring connects a raftlog.Replica to the world. A test plants a bug by replacing a part of the wiring.
 type wiring struct {
 	host    raftlog.Host
 	machine raftlog.StateMachine
@@ -49,11 +57,13 @@ type wiring struct {
 // A logDisk is what would survive a power cut.
 type logDisk struct {
 	hardState raftlog.HardState
-	first     uint64
-	entries   []*pb.Entry
-	state     memlog.Disk
+	// first is the index of entries[0].
+	first   uint64
+	entries []*pb.Entry
+	state   memlog.Disk
 }
 
+// A fetchedState is a peer's checkpoint, on a disk of its own.
 type fetchedState struct {
 	disk memlog.Disk
 	*checkpoint.Store
@@ -65,10 +75,12 @@ func newReplica(n *node, streams int) *replica {
 
 func (d *logDisk) next() uint64 { return d.first + uint64(len(d.entries)) }
 
+// open restores machine from the disk, and starts the raftlog.Replica. Its random limits are small, so that
+// checkpoints, pruning and reads from the disk are common.
 func (r *replica) open(election time.Duration, machine raftlog.StateMachine) {
-	r.wiring = wiring{r, witnessed{machine, r}, func(count int) { r.log.Synced(r.clock(), count) }}
-	if r.tamper != nil {
-		r.tamper(r)
+	r.wiring = wiring{r, observedMachine{machine, r}, func(count int) { r.log.Synced(r.clock(), count) }}
+	if r.plantBug != nil {
+		r.plantBug(r)
 	}
 	d := &r.disk
 	r.checkpoints = must(checkpoint.Open(d.state.Logs(), r.entry, d.first))
@@ -76,46 +88,60 @@ func (r *replica) open(election time.Duration, machine raftlog.StateMachine) {
 	must(r.machine.Restore(saved))()
 	r.keptEntries = pick[uint64](r.random, 60, 20, 200)
 	c := raftlog.Config{
-		Members: r.Names(r.Role), Self: r.Name, ElectionTimeout: election, Seed: r.random.Uint64(), Log: r.logger.With("node", r.Name),
-		CheckpointEvery: time.Second, CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10),
-		MemoryBytes: pick(r.random, 60, 1<<10, 16<<10), ApplyBytes: r.applyBytes,
+		Members:         r.Names(r.Role),
+		Self:            r.Name,
+		ElectionTimeout: election,
+		Seed:            r.random.Uint64(),
+		Log:             r.logger.With("node", r.Name),
+		CheckpointEvery: time.Second,
+		CheckpointBytes: pick[int64](r.random, 60, 3<<10, 24<<10),
+		MemoryBytes:     pick(r.random, 60, 1<<10, 16<<10),
+		ApplyBytes:      r.applyBytes,
 	}
 	stored := raftlog.Stored{HardState: d.hardState, Checkpoint: saved.At, First: d.first, Next: d.next(), Read: r.read}
 	r.log = must(raftlog.New(r.clock(), c, stored, r.host, r.machine))
-	r.judged, r.overridden = saved.At, r.inOverridesTerm()
+	r.lastChecked = saved.At
+	r.overridden = r.inOverridesTerm()
 }
 
-func (r *replica) inOverridesTerm() bool { return r.log.Term() > 1<<30 }
+// maxOrdinaryTerm is far above any term that elections reach in a run, and below the term that an override sets.
+const maxOrdinaryTerm = 1 << 30
 
-// witnessed shows the judge every entry that a machine is given.
-type witnessed struct {
+// inOverridesTerm reports whether an override has raised the replica's term.
+func (r *replica) inOverridesTerm() bool { return r.log.Term() > maxOrdinaryTerm }
+
+// An observedMachine shows the judge every entry that a state machine is given.
+type observedMachine struct {
 	raftlog.StateMachine
 	replica *replica
 }
 
-func (m witnessed) Apply(at raftlog.EntryID, data []byte) {
+func (m observedMachine) Apply(at raftlog.EntryID, data []byte) {
 	m.replica.judge.applied(m.replica)
 	m.StateMachine.Apply(at, data)
 }
 
 func (r *replica) Write(w raftlog.Write) {
-	if r.queue = append(r.queue, w); len(r.queue) == 1 {
+	r.queue = append(r.queue, w)
+	if len(r.queue) == 1 {
 		r.sync()
 	}
 }
 
+// sync starts one fsync for all queued writes. The writes that arrive meanwhile wait for the next fsync.
 func (r *replica) sync() {
 	count := len(r.queue)
 	r.afterDisk(r.diskDelay(), func() {
 		r.persist(r.queue[:count], math.MaxInt)
-		if r.queue = r.queue[count:]; len(r.queue) > 0 {
+		r.queue = r.queue[count:]
+		if len(r.queue) > 0 {
 			r.sync()
 		}
 		r.synced(count)
 	})
 }
 
-// persist carries out writes, but only so many of their steps: a crash can fall between any two.
+// persist carries out writes, but stops after the given number of steps, because a crash can fall between any two.
 func (r *replica) persist(writes []raftlog.Write, steps int) {
 	d := &r.disk
 	step := func() bool {
@@ -127,20 +153,25 @@ func (r *replica) persist(writes []raftlog.Write, steps int) {
 			d.hardState = *w.HardState
 		}
 		if w.Adopt && step() {
-			d.state, r.checkpoints, r.fetched = r.fetched.disk, r.fetched.Store, nil
+			d.state = r.fetched.disk
+			r.checkpoints = r.fetched.Store
+			r.fetched = nil
 		}
 		if w.Reset > 0 && step() {
-			d.first, d.entries = w.Reset, nil
+			d.first = w.Reset
+			d.entries = nil
 		}
-		if len(w.Entries) > 0 && w.Entries[0].GetIndex() < d.next() && step() {
+		overwrites := len(w.Entries) > 0 && w.Entries[0].GetIndex() < d.next()
+		if overwrites && step() {
 			d.first = min(d.first, w.Entries[0].GetIndex())
 			d.entries = slices.Clip(d.entries[:w.Entries[0].GetIndex()-d.first])
 		}
 		for _, entry := range w.Entries {
 			if !step() {
 				return
-			} else if entry.GetIndex() != d.next() {
-				panic(fmt.Sprintf("%s writes entry %d as record %d", r.Name, entry.GetIndex(), d.next()))
+			}
+			if entry.GetIndex() != d.next() {
+				panic(fmt.Sprintf("%s writes entry %d as log record %d", r.Name, entry.GetIndex(), d.next()))
 			}
 			d.entries = append(d.entries, entry)
 			r.judge.stored(r, raftlog.EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()})
@@ -163,7 +194,8 @@ func (r *replica) entry(index uint64) (term uint64, data []byte, err error) {
 func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
 	r.afterDisk(r.diskDelay(), func() {
 		var entries []*pb.Entry
-		maxBytes = min(maxBytes, 4<<10) // so that catching up takes several rounds
+		// The reads are small, so that catching up takes several rounds.
+		maxBytes = min(maxBytes, 4<<10)
 		for index := first; index <= last && maxBytes > 0; index++ {
 			entry, err := r.read(index)
 			if err != nil {
@@ -179,21 +211,26 @@ func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.
 	})
 }
 
+// SaveCheckpoint writes a checkpoint after a random delay, and prunes the log behind it.
 func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver) {
 	d := &r.disk
 	r.saving = func() error {
-		logFirst := max(d.first, min(at.Index, d.next()-min(d.next(), r.keptEntries)))
+		firstKept := d.next() - min(d.next(), r.keptEntries)
+		logFirst := max(d.first, min(at.Index, firstKept))
 		if err := r.checkpoints.Save(at, logFirst, save); err != nil {
 			return err
 		}
-		d.first, d.entries = logFirst, d.entries[logFirst-d.first:]
+		d.entries = d.entries[logFirst-d.first:]
+		d.first = logFirst
 		return nil
 	}
-	r.afterDisk(between(r.random, 1, 80)+r.slowness, func() {
-		if err := r.saving(); errors.Is(err, errWouldBlock) {
+	r.afterDisk(between(r.random, 1, 80)+r.diskLatency, func() {
+		err := r.saving()
+		if errors.Is(err, errWouldBlock) {
 			r.SaveCheckpoint(at, save)
 			return
-		} else if err != nil {
+		}
+		if err != nil {
 			panic(err)
 		}
 		r.saving = nil
@@ -218,7 +255,7 @@ func (r *replica) FetchCheckpoint(from string) {
 	})
 }
 
-// receive stores a peer's checkpoint. install is nil if the machine cannot take it yet.
+// receive stores a peer's checkpoint. It returns a nil install if the state machine cannot take the checkpoint yet.
 func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
 	state := memlog.NewDisk(r.streams)
 	var replaceState func()
@@ -235,7 +272,8 @@ func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
 	return at, func() {
 		replaceState()
 		r.counts["checkpoint installed"]++
-		r.judge.applied(r) // now, before an override in this same millisecond changes the replica's term
+		// The judge must look now, before an override in this same millisecond changes the replica's term.
+		r.judge.applied(r)
 	}
 }
 
@@ -246,18 +284,20 @@ func (r *replica) DiscardFetched() {
 
 func (r *replica) Wake() { r.dirty = true }
 
-// Fail is in order only for a disk from before an override, which the operator then empties.
+// Fail handles a replica that stops itself. That is allowed only in a disaster, for a disk from before the override,
+// which the operator then empties.
 func (r *replica) Fail(err error) {
-	if r.script != disaster {
+	if r.scenario != disaster {
 		panic(fmt.Sprintf("%s stopped: %v", r.Name, err))
 	}
 	r.after(1, func() {
-		r.note("a forsaken disk is emptied", "node", r.Name, "error", err)
+		r.note("a disk from before the override is emptied", "node", r.Name, "error", err)
 		r.outage(r.node, true, 200)
-		r.copies[0]()
+		r.diskCopies[0]()
 	})
 }
 
+// crash cuts off the checkpoint that is being written, and the queued writes, each at a random step.
 func (r *replica) crash() {
 	if r.saving != nil {
 		r.disk.state.SetFuse(&memlog.Fuse{ChangesLeft: r.random.IntN(16)})
@@ -267,39 +307,46 @@ func (r *replica) crash() {
 		r.disk.state.Crash(r.random)
 	}
 	r.persist(r.queue, r.random.IntN(3*len(r.queue)+1))
-	r.queue, r.saving, r.fetched = nil, nil, nil
+	r.queue = nil
+	r.saving = nil
+	r.fetched = nil
 }
 
 func (r *replica) copyDisk() func() {
 	d := r.disk
-	d.entries, d.state = slices.Clip(d.entries), d.state.Clone()
+	d.entries = slices.Clip(d.entries)
+	d.state = d.state.Clone()
 	return func() {
 		r.disk = d
 		r.disk.state = d.state.Clone()
 	}
 }
 
+// damage loses the log's end, the hard state or part of the checkpoints, or several of these.
 func (r *replica) damage() {
-	d, parts := &r.disk, 1+r.random.IntN(7)
-	if parts&1 != 0 {
+	const logEnd, hardState, checkpoints = 1, 2, 4
+	d := &r.disk
+	parts := 1 + r.random.IntN(logEnd|hardState|checkpoints)
+	if parts&logEnd != 0 {
 		d.entries = slices.Clip(d.entries[:r.random.IntN(len(d.entries)+1)])
 	}
-	if parts&2 != 0 {
+	if parts&hardState != 0 {
 		d.hardState = raftlog.HardState{}
 	}
-	if parts&4 != 0 {
+	if parts&checkpoints != 0 {
 		d.state.Damage(r.random)
 	}
 }
 
 func reader(b []byte) *bufio.Reader { return bufio.NewReaderSize(bytes.NewReader(b), 256) }
 
+// written returns the bytes that write produces.
 func written(write func(io.Writer) error) []byte {
 	var b bytes.Buffer
 	return must(&b, write(&b)).Bytes()
 }
 
-// must is for errors that no fault can cause. The run reports the panic.
+// must panics on an error that no fault can cause. The run reports the panic as a violation of NoCrash.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

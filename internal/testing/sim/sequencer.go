@@ -13,33 +13,40 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A sequencerNode is the sequencer.Host of one sequencer, and the raftlog.Machine around it.
+// A sequencerNode hosts one sequencer. It implements sequencer.Host, and wraps the core as a raftlog.StateMachine.
 type sequencerNode struct {
 	*replica
-	core       *sequencer.Sequencer
-	signer     sequencer.Signer
-	overriding bool // the operator stands by to override it as it starts
+	core   *sequencer.Sequencer
+	signer sequencer.Signer
+	// overriding means that the operator overrides the sequencer as soon as it starts.
+	overriding bool
 
-	// These let a test plant a bug. censor replaces a message that the core sends, or drops it by returning nil.
+	// legsDelay lets a test plant a bug: it delays the legs on their way to the chains.
 	legsDelay millis
-	censor    func(message any) any
+	// filterMessage lets a test plant a bug: it replaces a message that the core sends, or drops it by returning nil.
+	filterMessage func(message any) any
 }
 
 func newSequencerNode(n *node) *sequencerNode {
-	return &sequencerNode{replica: newReplica(n, len(admission.Streams)), signer: sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)}}
+	return &sequencerNode{
+		replica: newReplica(n, len(admission.Streams)),
+		signer:  sequencer.Signer{Domain: n.Genesis.Domain(), Key: keyOf(n.Name)},
+	}
 }
 
-func (s *sequencerNode) boot() shell.Actor {
+func (s *sequencerNode) startCore() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
 	s.open(s.Tuning.Election, s)
-	if s.core.Replica = s.log; s.overriding {
+	s.core.Replica = s.log
+	if s.overriding {
 		s.overriding = false
 		s.override()
 	}
 	return s.core
 }
 
+// override gives the sequencer the operator's override, dated at the start of the disaster.
 func (s *sequencerNode) override() {
 	if err := s.core.Override(genesisTime.Add(s.judge.disasterAt.duration())); err != nil {
 		panic(err)
@@ -60,7 +67,7 @@ func (s *sequencerNode) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	return at, save
 }
 
-// Restore also checks that a restored book is one that was saved.
+// Restore restores the core's book, and checks that the book is one that some sequencer saved.
 func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
 	install, err := s.core.Restore(in)
 	return func() {
@@ -72,8 +79,8 @@ func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
 }
 
 func (s *sequencerNode) Send(to string, message any) {
-	if s.censor != nil {
-		message = s.censor(message)
+	if s.filterMessage != nil {
+		message = s.filterMessage(message)
 	}
 	if message != nil {
 		s.replica.Send(to, message)
@@ -88,6 +95,7 @@ func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
 	s.Send(chain, legs)
 }
 
+// Reply signs and sends an answer, as the real signing goroutines do. It first has the judge check Durable (G5).
 func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.judge.durable(s.replica, "signs")
 	s.after(1, func() {
@@ -100,6 +108,7 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	})
 }
 
+// FetchAccounts fetches a chain's accounts after a block, in chunks of a random size, for the book to import.
 func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
 	var pieces [][]byte
 	s.fetch(s.chains[chain].node, func() bool {
@@ -110,7 +119,7 @@ func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
 		snapshot := state.AccountsAfter(block)
 		if snapshot != nil {
 			pieces = snapshot.Chunks(uint32(1 + s.random.IntN(16)))
-			s.note("accounts adopted")
+			s.note("accounts imported")
 		}
 		return snapshot != nil
 	}, func(bool) { s.core.Adopt(chain, block, pieces) })

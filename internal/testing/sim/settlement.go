@@ -11,23 +11,27 @@ import (
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
+// memberElection is the election timeout of settlement's Raft log.
 const memberElection = 500 * time.Millisecond
 
-// errWouldBlock stands in for waiting. The host tries the checkpoint again.
+// errWouldBlock is returned where the real code would wait. The host then tries the checkpoint again.
 var errWouldBlock = errors.New("the record has not reached the checkpoint")
 
-// A memberNode is a settlement member, with its settlement.BlockWriter.
+// A memberNode hosts a settlement member, and stands in for its block writer.
 type memberNode struct {
 	*replica
 	follower
-	core   *settlement.Member
-	cuts   []*settlement.PendingBlock // that wait to be folded
-	height uint64                     // the machine's
-	wanted uint64                     // that of a peer's checkpoint
+	core    *settlement.Member
+	pending []*settlement.PendingBlock // pending holds the blocks that wait to be applied and stored.
+	height  uint64                     // height is that of the state machine, which may be ahead of the record.
+	wanted  uint64                     // wanted is the height that a peer's checkpoint needs the record to have.
 }
 
-func (m *memberNode) boot() shell.Actor {
-	m.cuts, m.height, m.wanted, m.core = nil, 0, 0, nil
+func (m *memberNode) startCore() shell.Actor {
+	m.pending = nil
+	m.height = 0
+	m.wanted = 0
+	m.core = nil
 	m.resume()
 	machine := settlement.NewMachine(m.Genesis, m)
 	m.open(memberElection, machine)
@@ -38,19 +42,21 @@ func (m *memberNode) boot() shell.Actor {
 
 func (m *memberNode) ready() bool { return m.core.Ready() }
 
-func (m *memberNode) WriteBlock(cut *settlement.PendingBlock) {
-	m.cuts, m.height = append(m.cuts, cut), cut.Number
+func (m *memberNode) WriteBlock(block *settlement.PendingBlock) {
+	m.pending = append(m.pending, block)
+	m.height = block.Number
 	m.after(m.diskDelay(), func() {
-		cut := m.cuts[0]
-		if m.cuts = m.cuts[1:]; cut.Number == m.state.Height+1 {
-			m.add(must(record.Seal(cut.Number, cut.TimeMs, m.state.Hash, &cut.Body)))
+		oldest := m.pending[0]
+		m.pending = m.pending[1:]
+		if oldest.Number == m.state.Height+1 {
+			m.add(must(record.Seal(oldest.Number, oldest.TimeMs, m.state.Hash, &oldest.Body)))
 		}
 	})
 }
 
 func (m *memberNode) SkipTo(height uint64) { m.height = height }
 
-func (m *memberNode) SettlementStatus() *protocol.SettlementStatus { return m.view }
+func (m *memberNode) SettlementStatus() *protocol.SettlementStatus { return m.status }
 
 func (m *memberNode) WaitDurable(height uint64) error {
 	if m.state.Height < height {
@@ -68,9 +74,9 @@ func (m *memberNode) FetchDurable(height uint64) error {
 	return m.WaitDurable(height)
 }
 
-// fillRecord fetches the blocks that the log no longer gives.
+// fillRecord keeps fetching from other members the blocks that this member's Raft log can no longer produce.
 func (m *memberNode) fillRecord() {
-	if m.state.Height < max(m.height, m.wanted) && len(m.cuts) == 0 {
+	if m.state.Height < max(m.height, m.wanted) && len(m.pending) == 0 {
 		m.pull()
 	}
 	m.after(pullEvery, m.fillRecord)

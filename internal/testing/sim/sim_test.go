@@ -21,7 +21,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds and TestStalls play")
-	seedCount = flag.Uint64("seeds", 0, "how many seeds TestSeeds and TestStalls play, on all cores; with 1, they tell the story")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds TestSeeds and TestStalls play; with 1, they print the log")
 )
 
 func TestMain(m *testing.M) {
@@ -56,28 +56,35 @@ func report(t *testing.T, seed uint64, r Result) {
 	}
 }
 
-// To play a range:   go test ./internal/testing/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000
-// To follow one:     go test ./internal/testing/sim -run Seeds -v -first 42 -seeds 1
+// TestSeeds plays seeds of Run. These commands play a range of seeds, and print the log of one seed:
+//
+//	go test ./internal/testing/sim -run Seeds -timeout 0 -v -first 0 -seeds 100000
+//	go test ./internal/testing/sim -run Seeds -v -first 42 -seeds 1
 func TestSeeds(t *testing.T) {
 	count, totals := playSeeds(t, Run)
 	if count >= 200 {
-		checkReach(t, totals)
+		// checkCoverage checks that the seeds still bring the system into each situation that the simulation is meant
+		// to test.
+		checkCoverage(t, totals)
 	}
 }
 
 // playSeeds plays the seeds that the flags ask for, reports their violations, and sums up their counts.
-func playSeeds(t *testing.T, run func(seed uint64, story io.Writer) Result) (count uint64, totals map[string]int) {
-	count, story := *seedCount, io.Writer(nil)
+func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) (count uint64, totals map[string]int) {
+	count = *seedCount
+	var logOutput io.Writer
 	switch {
 	case count == 1:
-		story = t.Output()
+		logOutput = t.Output()
 	case count == 0 && testing.Short():
 		count = 20
 	case count == 0:
 		count = min(400, 35*uint64(runtime.GOMAXPROCS(0)))
 	}
-	totals, failed := map[string]int{}, 0
-	eachSeed(*firstSeed, count, func(seed uint64) Result { return run(seed, story) }, func(seed uint64, r Result) bool {
+	totals = map[string]int{}
+	failed := 0
+	play := func(seed uint64) Result { return run(seed, logOutput) }
+	eachSeed(*firstSeed, count, play, func(seed uint64, r Result) bool {
 		report(t, seed, r)
 		failed += min(1, len(r.Violations))
 		for what, n := range r.Counts {
@@ -94,33 +101,38 @@ func playSeeds(t *testing.T, run func(seed uint64, story io.Writer) Result) (cou
 }
 
 // checkReach keeps the simulation from going blind: it must still get the system into each of these situations.
-func checkReach(t *testing.T, totals map[string]int) {
+func checkCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
-		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts adopted", "disaster: witnessed", "disaster: abrupt",
-		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering", "refused: chain_lagging",
-		"refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high", "refused: unavailable",
-		"refused: underpriced", "late answer",
-		"checkpoint installed", "fetched checkpoint discarded", "power cut during a checkpoint", "entries read for a follower",
+		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts imported",
+		"disaster: witnessed", "disaster: abrupt",
+		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering",
+		"refused: chain_lagging", "refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high",
+		"refused: unavailable", "refused: underpriced", "late answer",
+		"checkpoint installed", "fetched checkpoint discarded", "power cut during a checkpoint",
+		"entries read for a follower",
 	}
 	for _, f := range allFaults {
 		wanted = append(wanted, "fault: "+f.name)
 	}
 	for _, what := range wanted {
 		if totals[what] == 0 {
-			t.Errorf("no seed came to %q", what)
+			t.Errorf("no seed reached %q", what)
 		}
 	}
 }
 
-// With one entry applied in a millisecond, a restart's replay lasts long enough for faults and transfers to overtake it.
+// TestSlowReplays applies only one entry in each millisecond. The replay after a restart then lasts long enough for
+// faults and checkpoint transfers to interrupt it.
 func TestSlowReplays(t *testing.T) {
-	count, installed := cmp.Or(*seedCount, 150), 0
+	count := cmp.Or(*seedCount, 150)
+	installed := 0
 	eachSeed(*firstSeed, count, runSlowly, func(seed uint64, r Result) bool {
 		report(t, seed, r)
 		installed += r.Counts["checkpoint installed"]
 		return true
 	})
-	if t.Logf("%d seeds installed %d checkpoints", count, installed); installed < 6 {
+	t.Logf("%d seeds installed %d checkpoints", count, installed)
+	if installed < 6 {
 		t.Error("too few replays were cut short")
 	}
 }
@@ -133,9 +145,13 @@ func runSlowly(seed uint64) Result {
 	return w.play()
 }
 
-// These seeds found the bugs of journal/simulation.md and journal/state-by-lifetime.md.
+// TestRegressions plays the seeds that found the bugs of journal/simulation.md and journal/state-by-lifetime.md.
 func TestRegressions(t *testing.T) {
-	for _, seed := range []uint64{39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340, 247632, 1220989, 2021427, 2034782, 2036211, 2044348} {
+	seeds := []uint64{
+		39, 1340, 1141, 3080, 3221, 6577, 6505, 12405, 5109, 14340,
+		247632, 1220989, 2021427, 2034782, 2036211, 2044348,
+	}
+	for _, seed := range seeds {
 		report(t, seed, Run(seed, nil))
 	}
 	report(t, 1760673, runSlowly(1760673))
@@ -147,7 +163,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 		var once, again strings.Builder
 		first, second := Run(seed, &once), Run(seed, &again)
 		if !reflect.DeepEqual(first, second) || once.String() != again.String() {
-			t.Errorf("seed %d went two ways:\n%v\n%v", seed, first, second)
+			t.Errorf("seed %d gave two results:\n%v\n%v", seed, first, second)
 		}
 		return first
 	}, func(_ uint64, r Result) bool {

@@ -9,8 +9,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// RunStalls plays a seed of the scripts in which all sequencers stand still or die at once. All but the last have
-// two such standstills, each at any phase of the slot, during a rush of requests, and with all else healthy.
+// RunStalls plays a seed of the scenarios with interruptions. In an interruption, all sequencers stall, pause or die at
+// once. Every scenario but the last has two interruptions, each at any phase of the slot, during a burst of requests,
+// and with all other nodes healthy.
 //
 //   - Stalled disks: no sequencer's disk ends any work for 50 ms to 30 s, once or twice in quick succession. No
 //     promise may break, and a request that is made after the stall must have its receipt within 1 s of the end.
@@ -18,66 +19,72 @@ import (
 //   - Stall and new leader: the leader hands over or retires before, during or just after a stall, or it is paused or
 //     cut off from its peers, and is back before the stall ends. No promise may break.
 //   - Stall and dead leader: the leader is killed during a stall. Only what was in flight and unsigned may break.
-//   - All killed, for 0.2 to 5 s: the same.
-//   - All paused, for as long: no promise may break.
+//   - All killed, for 0.2 to 5 s: only what was in flight and unsigned may break.
+//   - All paused, for 0.2 to 5 s: no promise may break.
 //   - Storm with stalls: a storm, under its usual rules, with stalls among its faults.
-func RunStalls(seed uint64, story io.Writer) Result {
-	return newWorldOf(stallScripts, seed, story).play()
+func RunStalls(seed uint64, logOutput io.Writer) Result {
+	return newWorldOf(stallScenarios, seed, logOutput).play()
 }
 
-var stallScripts = []script{
+// stallScenarios lists the scenarios of RunStalls. A scenario that is listed twice is twice as likely.
+var stallScenarios = []scenario{
 	stalledDisks, stalledDisks, slowDisks, stallAndNewLeader, stallAndNewLeader, stallAndNewLeader,
 	stallAndDeadLeader, allKilled, allPaused, stormWithStalls, stormWithStalls, stormWithStalls,
 }
 
-// isStandstill reports whether the script's only faults are those of playStandstills.
-func (s script) isStandstill() bool { return stalledDisks <= s && s <= allPaused }
+// isInterruption reports whether the scenario's only faults are those of playInterruptions.
+func (s scenario) isInterruption() bool { return stalledDisks <= s && s <= allPaused }
 
 const (
-	// roomForRushes multiplies the size of blocks, so that a lack of receipts is never due to full ones.
-	roomForRushes = 50
-	// rushAhead is how long before a standstill the rush begins, and rushInto how long it goes on.
-	rushAhead millis = 40
-	rushInto  millis = 60
+	// burstGasFactor multiplies the gas limit of blocks, so that a lack of receipts is never due to full blocks.
+	burstGasFactor = 50
+	// burstBefore is how long before an interruption the burst of requests begins.
+	burstBefore millis = 40
+	// burstAfter is how long the burst continues after the interruption has begun.
+	burstAfter millis = 60
 
+	// resumeWithin is the time after a stall's end within which G19 requires a new receipt.
 	resumeWithin millis = 1000
 )
 
 var sequencersOnly = []config.Role{config.Sequencer}
 
-// stallFaults are the favorites of a storm with stalls.
+// stallFaults are the faults that every storm with stalls includes.
 var stallFaults = []fault{
 	{"stall a disk", sequencersOnly, false, (*world).stallDisk},
-	{"stall all disks", sequencersOnly, false, (*world).stallInRush},
-	{"stall all disks and strike one sequencer", sequencersOnly, false, (*world).stallAndStrike},
+	{"stall all disks", sequencersOnly, false, (*world).stallDuringBurst},
+	{"stall all disks and add a fault", sequencersOnly, false, (*world).stallAndAddFault},
 }
 
-func (w *world) stallDisk(n *node, lasts millis) { raise(w, &n.stalls, 1, lasts) }
+func (w *world) stallDisk(n *node, lasts millis) { raiseFor(w, &n.stalls, 1, lasts) }
 
-func (w *world) stallInRush(_ *node, lasts millis) {
-	w.clients.rush(rushAhead + rushInto)
-	w.undo(rushAhead, func() { w.stallAll(lasts) })
+// stallDuringBurst starts a burst of requests, and stalls all sequencers' disks in the middle of the burst.
+func (w *world) stallDuringBurst(_ *node, lasts millis) {
+	w.clients.burst(burstBefore + burstAfter)
+	w.healAfter(burstBefore, func() { w.stallAll(lasts) })
 }
 
-// stallAndStrike adds a fault at about the stall's end, when replicas decide about the entries that it delayed.
-func (w *world) stallAndStrike(n *node, lasts millis) {
-	w.stallInRush(n, lasts)
-	f, strikeLasts := oneOf(w.plot, singleFaults), between(w.plot, 1, 1000)
+// stallAndAddFault stalls all disks, and adds a fault at about the stall's end, when the replicas decide the late
+// entries.
+func (w *world) stallAndAddFault(n *node, lasts millis) {
+	w.stallDuringBurst(n, lasts)
+	f := oneOf(w.planRand, singleFaults)
+	faultLasts := between(w.planRand, 1, 1000)
 	if f.harms {
 		return
 	}
-	w.undo(rushAhead+lasts+between(w.plot, -20, 20), func() {
-		w.note("fault: "+f.name, "node", n.Name, "lasts", strikeLasts)
-		f.strike(w, n, strikeLasts)
+	w.healAfter(burstBefore+lasts+between(w.planRand, -20, 20), func() {
+		w.note("fault: "+f.name, "node", n.Name, "lasts", faultLasts)
+		f.apply(w, n, faultLasts)
 	})
 }
 
 // stallAll stalls every sequencer's disk for at least lasts, and returns how long it is until the last one resumes.
 func (w *world) stallAll(lasts millis) (longest millis) {
-	spread := oneOf(w.plot, []millis{0, 0, 10, 100})
+	spread := oneOf(w.planRand, []millis{0, 0, 10, 100})
 	w.note("all disks stall", "lasts", lasts, "spread", spread)
 	for _, s := range w.sequencers {
-		own := lasts + between(w.plot, 0, spread)
+		own := lasts + between(w.planRand, 0, spread)
 		w.stallDisk(s.node, own)
 		longest = max(longest, own)
 	}
@@ -90,28 +97,30 @@ func (w *world) stallAll(lasts millis) (longest millis) {
 
 func millisOf(d time.Duration) millis { return millis(d.Milliseconds()) }
 
-func (w *world) playStandstills() {
+// playInterruptions plays two interruptions, and lets the network recover after each.
+func (w *world) playInterruptions() {
 	for range 2 {
 		w.awaitReceipt()
-		w.runFor(between(w.plot, 0, millis(w.Genesis.SlotMs)))
-		w.clients.rush(rushAhead + rushInto)
-		w.runFor(rushAhead)
+		w.runFor(between(w.planRand, 0, millis(w.Genesis.SlotMs)))
+		w.clients.burst(burstBefore + burstAfter)
+		w.runFor(burstBefore)
 		leader := w.leader(config.Sequencer)
 		switch {
-		case w.faultless:
-			w.runFor(between(w.plot, 50, 2000))
+		case w.skipInterruptions:
+			w.runFor(between(w.planRand, 50, 2000))
 			w.expectReceipts()
 		case leader == nil:
-			w.note("no leader to stand still")
+			w.note("no leader to interrupt")
 		default:
-			w.standStill(leader)
+			w.interrupt(leader)
 		}
 		w.await(w.unhealthy)
 	}
 }
 
-func (w *world) standStill(leader *replica) {
-	switch w.script {
+// interrupt plays one interruption of the kind that the world's scenario names.
+func (w *world) interrupt(leader *replica) {
+	switch w.scenario {
 	case stalledDisks:
 		w.playStalledDisks()
 	case slowDisks:
@@ -138,7 +147,8 @@ func (w *world) awaitReceipt() {
 	})
 }
 
-// expectReceipts is awaitReceipt for the end of a stall. The clients rush, since many have nonces to correct first.
+// expectReceipts checks Resumes (G19) at the end of a stall. The clients send a burst, because many of them must first
+// correct their nonces.
 func (w *world) expectReceipts() {
 	start := w.now
 	for w.judge.newestServed <= start {
@@ -146,16 +156,16 @@ func (w *world) expectReceipts() {
 			w.violate(Resumes, "no request since the stall's end at %d ms has a receipt", start)
 			return
 		}
-		w.clients.rush(2)
+		w.clients.burst(2)
 		w.step()
 	}
 	w.note("receipts resumed in time", "after", w.now-start)
 }
 
-// drawStall favors the lengths at which a block's seal is only just missed, or only just met.
+// drawStall draws the length of a stall. It favors the lengths at which a block's seal is only just missed or met.
 func (w *world) drawStall() millis {
 	critical := millisOf(w.Tuning.Cutoff) + millis(w.Genesis.SlotMs) + 200
-	return between(w.plot, 50, pick(w.plot, 65, critical, pick[millis](w.plot, 75, 6000, 30_000)))
+	return between(w.planRand, 50, pick(w.planRand, 65, critical, pick[millis](w.planRand, 75, 6000, 30_000)))
 }
 
 func (w *world) playStalledDisks() {
@@ -164,48 +174,53 @@ func (w *world) playStalledDisks() {
 		w.note("a stall lasts more than 10 s")
 	}
 	w.runFor(w.stallAll(lasts))
-	if chance(w.plot, 40) {
-		// The shorter respites catch the first entries after the stall on their way.
-		respite := between(w.plot, 1, pick[millis](w.plot, 60, 12, 300))
-		w.clients.rush(respite)
-		w.runFor(respite)
+	if chance(w.planRand, 40) {
+		// The shorter gaps stall the first entries after the first stall while they are being replicated.
+		gap := between(w.planRand, 1, pick[millis](w.planRand, 60, 12, 300))
+		w.clients.burst(gap)
+		w.runFor(gap)
 		w.note("a second stall follows at once")
 		w.runFor(w.stallAll(w.drawStall()))
 	}
 	w.expectReceipts()
 }
 
-// playSlowDisks changes the disks' pace a few times. They have either one pace, or each its own.
+// playSlowDisks changes the disks' latency a few times. Either all disks have one latency, or each has its own.
 func (w *world) playSlowDisks() {
 	const fastest, slowest = 100, 1200
-	for range between(w.plot, 1, 4) {
-		lasts, pace, alike := between(w.plot, 300, 2000), between(w.plot, fastest, slowest), chance(w.plot, 50)
+	for range between(w.planRand, 1, 4) {
+		lasts := between(w.planRand, 300, 2000)
+		latency := between(w.planRand, fastest, slowest)
+		alike := chance(w.planRand, 50)
 		for _, s := range w.sequencers {
 			if !alike {
-				pace = between(w.plot, fastest, slowest)
+				latency = between(w.planRand, fastest, slowest)
 			}
-			w.note("a disk is slow", "node", s.Name, "fsync", pace, "lasts", lasts)
-			raise(w, &s.slowness, pace, lasts)
+			w.note("a disk is slow", "node", s.Name, "fsync", latency, "lasts", lasts)
+			raiseFor(w, &s.diskLatency, latency, lasts)
 		}
 		w.runFor(lasts)
 	}
-	w.runFor(slowest) // for the last slow fsync
+	// The last slow fsync must end too.
+	w.runFor(slowest)
 }
 
-// playNewLeader takes the lead from a leader that lives, and that can be heard when the stall ends.
+// playNewLeader replaces a leader that stays alive, and whose messages reach its peers when the stall ends.
 func (w *world) playNewLeader(leader *replica) {
 	term := leader.log.Term()
-	how := oneOf(w.plot, []string{"hands over", "retires", "is paused", "is cut off"})
+	how := oneOf(w.planRand, []string{"hands over", "retires", "is paused", "is cut off"})
 	switch how {
 	case "hands over":
 		w.stallAround(how, func() { w.handOver(leader.node, 0) })
 	case "retires":
-		downFor := between(w.plot, 1, 2000)
+		downFor := between(w.planRand, 1, 2000)
 		w.stallAround(how, func() { w.retireWithin(math.MaxInt, leader.node, downFor) })
 	case "is paused":
-		w.stallBeyond(how, func(lasts millis) { w.pause(leader.node, lasts) })
+		w.stallWhileAway(how, func(lasts millis) { w.pause(leader.node, lasts) })
 	case "is cut off":
-		w.stallBeyond(how, func(lasts millis) { w.part([]*node{leader.node}, w.of(config.Sequencer), lasts) })
+		w.stallWhileAway(how, func(lasts millis) {
+			w.disconnect([]*node{leader.node}, w.nodesOf(config.Sequencer), lasts)
+		})
 	}
 	w.await(w.unhealthy)
 	w.awaitReceipt()
@@ -215,37 +230,41 @@ func (w *world) playNewLeader(leader *replica) {
 	}
 }
 
-// stallAround stalls all disks, and has the leader asked to go just before, during or just after the stall.
+// stallAround stalls all disks, and calls ask, which tells the leader to step down, just before, during or just after
+// the stall.
 func (w *world) stallAround(how string, ask func()) {
-	const near = 15 // about the time that a hand-over takes
+	// near is about the time in milliseconds that a hand-over takes.
+	const near = 15
 	lasts := w.drawStall()
-	when := oneOf(w.plot, []string{"before", "during", "after"})
-	var askAt millis // from the start of the stall
+	when := oneOf(w.planRand, []string{"before", "during", "after"})
+	// askAt is counted from the start of the stall.
+	var askAt millis
 	switch when {
 	case "before":
-		askAt = -between(w.plot, 0, near)
+		askAt = -between(w.planRand, 0, near)
 	case "during":
-		askAt = between(w.plot, 1, lasts)
+		askAt = between(w.planRand, 1, lasts)
 	case "after":
-		askAt = lasts + between(w.plot, 0, near)
+		askAt = lasts + between(w.planRand, 0, near)
 	}
-	w.clients.rush(near + rushInto)
-	w.undo(near+1, func() { w.stallAll(lasts) })
+	w.clients.burst(near + burstAfter)
+	w.healAfter(near+1, func() { w.stallAll(lasts) })
 	w.runFor(near + 1 + askAt)
 	w.note("the leader " + how + " " + when + " a stall")
 	ask()
 	w.runFor(lasts - askAt)
 }
 
-// stallBeyond keeps the leader away for long enough to be deposed, and stalls all disks until it is back. The stall
-// begins either first, or so late that the election may be under way or over.
-func (w *world) stallBeyond(how string, keepAway func(lasts millis)) {
-	const timeToBeHeard = 5
+// stallWhileAway keeps the leader away for long enough to be deposed, and stalls all disks until the leader is back.
+// The stall begins either first, or so late that the election may be under way or over.
+func (w *world) stallWhileAway(how string, keepAway func(lasts millis)) {
+	// minDeliveryTime is the time in milliseconds that the returning leader's messages need to reach its peers.
+	const minDeliveryTime = 5
 	election := millisOf(w.Tuning.Election)
-	away := between(w.plot, election*3/2, 8*election)
-	backFor := between(w.plot, timeToBeHeard, pick[millis](w.plot, 50, 100, 2000))
-	if chance(w.plot, 60) {
-		ahead := between(w.plot, 0, pick[millis](w.plot, 50, 10, 1000))
+	away := between(w.planRand, election*3/2, 8*election)
+	backFor := between(w.planRand, minDeliveryTime, pick[millis](w.planRand, 50, 100, 2000))
+	if chance(w.planRand, 60) {
+		ahead := between(w.planRand, 0, pick[millis](w.planRand, 50, 10, 1000))
 		w.stallAll(ahead + away + backFor)
 		w.runFor(ahead)
 		w.note("the leader "+how+" during a stall", "lasts", away)
@@ -255,41 +274,44 @@ func (w *world) stallBeyond(how string, keepAway func(lasts millis)) {
 	}
 	w.note("the leader "+how+" before a stall", "lasts", away)
 	keepAway(away)
-	ahead := between(w.plot, 0, election*5/4)
+	ahead := between(w.planRand, 0, election*5/4)
 	w.runFor(ahead)
 	w.runFor(w.stallAll(away - ahead + backFor))
 }
 
+// playDeadLeader stalls all disks, and kills the leader during the stall.
 func (w *world) playDeadLeader(leader *replica) {
 	lasts := w.drawStall()
 	longest := w.stallAll(lasts)
 	// In the stall's first moments, the leader still commits and signs what was fsynced before.
-	killAt := between(w.plot, 0, pick(w.plot, 40, 6, lasts-1))
+	killAt := between(w.planRand, 0, pick(w.planRand, 40, 6, lasts-1))
 	w.runFor(killAt)
 	w.note("the leader is killed during a stall", "node", leader.Name)
-	w.judge.died(leader.log.Term())
-	w.outage(leader.node, true, between(w.plot, 1, 3000))
+	w.judge.recordDeath(leader.log.Term())
+	w.outage(leader.node, true, between(w.planRand, 1, 3000))
 	w.runFor(longest - killAt)
 }
 
 func (w *world) playAllKilled() {
-	lasts, spread := between(w.plot, 200, 5000), pick[millis](w.plot, 50, 0, 300)
+	lasts := between(w.planRand, 200, 5000)
+	spread := pick[millis](w.planRand, 50, 0, 300)
 	w.runToJustAfterDecision("all are killed")
 	var term uint64
 	for _, s := range w.sequencers {
 		term = max(term, s.log.Term())
 	}
-	w.judge.died(term)
+	w.judge.recordDeath(term)
 	for _, s := range w.sequencers {
-		w.outage(s.node, true, lasts+between(w.plot, 0, spread))
+		w.outage(s.node, true, lasts+between(w.planRand, 0, spread))
 	}
 }
 
 func (w *world) playAllPaused() {
-	lasts, spread := between(w.plot, 200, 5000), pick[millis](w.plot, 50, 0, 10)
+	lasts := between(w.planRand, 200, 5000)
+	spread := pick[millis](w.planRand, 50, 0, 10)
 	w.runToJustAfterDecision("all are paused")
 	for _, s := range w.sequencers {
-		w.pause(s.node, lasts+between(w.plot, 0, spread))
+		w.pause(s.node, lasts+between(w.planRand, 0, spread))
 	}
 }
 
@@ -297,10 +319,10 @@ func (w *world) playAllPaused() {
 // may fall between any two of the commit, the signature, the followers' commit and the sending of the legs.
 func (w *world) runToJustAfterDecision(what string) {
 	known := w.nextSequence()
-	for start := w.now; w.nextSequence() == known && w.now-start < rushInto/2; {
+	for start := w.now; w.nextSequence() == known && w.now-start < burstAfter/2; {
 		w.step()
 	}
-	w.runFor(between(w.plot, 0, pick(w.plot, 50, 1, 2*tickEvery)))
+	w.runFor(between(w.planRand, 0, pick(w.planRand, 50, 1, 2*tickEvery)))
 	w.note(what)
 	newest, signed := w.judge.signatures[w.nextSequence()-1]
 	switch {
@@ -311,7 +333,7 @@ func (w *world) runToJustAfterDecision(what string) {
 	}
 }
 
-// nextSequence returns the next sequence number of the book that is furthest on.
+// nextSequence returns the highest next sequence number of any sequencer's book.
 func (w *world) nextSequence() (next promise.Sequence) {
 	for _, s := range w.sequencers {
 		next = max(next, s.core.Book().NextSequence)

@@ -12,27 +12,31 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// To play a range:   go test ./internal/testing/sim -run TestStalls -timeout 0 -v -first 0 -seeds 100000
-// To follow one:     go test ./internal/testing/sim -run TestStalls -v -first 42 -seeds 1
+// TestStalls plays seeds of RunStalls. These commands play a range of seeds, and print the log of one seed:
+//
+//	go test ./internal/testing/sim -run TestStalls -timeout 0 -v -first 0 -seeds 100000
+//	go test ./internal/testing/sim -run TestStalls -v -first 42 -seeds 1
 func TestStalls(t *testing.T) {
-	count, totals := playSeeds(t, func(seed uint64, story io.Writer) Result {
-		w := newWorldOf(stallScripts, seed, story)
+	count, totals := playSeeds(t, func(seed uint64, logOutput io.Writer) Result {
+		w := newWorldOf(stallScenarios, seed, logOutput)
 		result := w.play()
 		for _, v := range result.Violations {
-			result.Counts["violated in "+w.script.String()+": "+string(v.Rule)]++
+			result.Counts["violated in "+w.scenario.String()+": "+string(v.Rule)]++
 		}
 		return result
 	})
 	if count >= 200 {
-		checkStallsReach(t, totals)
+		// checkStallCoverage is checkCoverage for the scenarios of RunStalls.
+		checkStallCoverage(t, totals)
 	}
 }
 
 // checkStallsReach is checkReach for the scripts of RunStalls.
-func checkStallsReach(t *testing.T, totals map[string]int) {
+func checkStallCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
-		"an entry in flight is stalled beyond the cut-off", "a stall lasts more than 10 s", "a second stall follows at once",
-		"receipts resumed in time", "a disk is slow", "the leader is killed during a stall", "broken, in flight and unsigned at a death",
+		"an entry in flight is stalled beyond the cut-off", "a stall lasts more than 10 s",
+		"a second stall follows at once", "receipts resumed in time", "a disk is slow",
+		"the leader is killed during a stall", "broken, in flight and unsigned at a death",
 		"the leader hands over after a stall", "the leader retires after a stall",
 	}
 	for _, how := range []string{"hands over", "retires", "is paused", "is cut off"} {
@@ -47,16 +51,16 @@ func checkStallsReach(t *testing.T, totals map[string]int) {
 	}
 	for _, what := range wanted {
 		if totals[what] == 0 {
-			t.Errorf("no seed came to %q", what)
+			t.Errorf("no seed reached %q", what)
 		}
 	}
 }
 
-// The rules of the standstills are strict, so they must hold at least when nothing stands still.
-func TestRushesAloneBreakNoRule(t *testing.T) {
+// TestBurstsAloneBreakNoRule shows that the strict rules for interruptions hold when nothing is interrupted.
+func TestBurstsAloneBreakNoRule(t *testing.T) {
 	eachSeed(*firstSeed, cmp.Or(*seedCount, 10), func(seed uint64) Result {
-		w := newWorldOf([]script{stalledDisks}, seed, nil)
-		w.faultless = true
+		w := newWorldOf([]scenario{stalledDisks}, seed, nil)
+		w.skipInterruptions = true
 		return w.play()
 	}, func(seed uint64, r Result) bool {
 		report(t, seed, r)
@@ -68,17 +72,18 @@ func TestASeedOfStallsReplaysExactly(t *testing.T) {
 	eachSeed(0, 6, func(seed uint64) Result {
 		first, second := RunStalls(seed, nil), RunStalls(seed, nil)
 		if !reflect.DeepEqual(first, second) {
-			t.Errorf("seed %d went two ways:\n%v\n%v", seed, first, second)
+			t.Errorf("seed %d gave two results:\n%v\n%v", seed, first, second)
 		}
 		return first
 	}, func(uint64, Result) bool { return true })
 }
 
-// Disks that stay slow after a stall show that the judge watches the time until the next receipt.
+// TestASlowRecoveryFromAStallIsCaught shows that the judge checks the time until the next receipt, by keeping the disks
+// slow after a stall.
 func TestASlowRecoveryFromAStallIsCaught(t *testing.T) {
-	w := newWorldOf([]script{stalledDisks}, 0, nil)
+	w := newWorldOf([]scenario{stalledDisks}, 0, nil)
 	for _, s := range w.sequencers {
-		s.tamper = func(r *replica) { r.host = sluggish{r} }
+		s.plantBug = func(r *replica) { r.host = slowAfterStallHost{r} }
 	}
 	violations := w.play().Violations
 	if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == Resumes }) {
@@ -86,35 +91,38 @@ func TestASlowRecoveryFromAStallIsCaught(t *testing.T) {
 	}
 }
 
-// sluggish makes a disk's fsyncs slow for good, once it has been written to during a stall.
-type sluggish struct{ *replica }
+// A slowAfterStallHost makes its disk's fsyncs slow for the rest of the run, once the disk is written to during a
+// stall.
+type slowAfterStallHost struct{ *replica }
 
-func (s sluggish) Write(w raftlog.Write) {
+func (s slowAfterStallHost) Write(w raftlog.Write) {
 	if s.stalls > 0 {
-		s.slowness = 2000
+		s.diskLatency = 2000
 	}
 	s.replica.Write(w)
 }
 
-// Each bug is planted in the wiring of every sequencer, and must violate its rule in some seed of its script.
+// TestPlantedBugsOfLateEntriesAreCaught plants each bug in every sequencer. The bug must violate its rule in some seed
+// of its scenario.
 func TestPlantedBugsOfLateEntriesAreCaught(t *testing.T) {
-	const seeds = 1000 // the search ends as soon as the bug is found
+	// The search ends as soon as the bug is found.
+	const seeds = 1000
 	for _, bug := range []struct {
-		name   string
-		script script
-		plant  func(*sequencerNode)
-		rule   Rule
+		name     string
+		scenario scenario
+		plant    func(*sequencerNode)
+		rule     Rule
 	}{
-		{"a late entry keeps its blocks", stalledDisks, plantOnMachine(keepsBlocks), OnlyTime},
-		{"a follower decides without the leader's word", stalledDisks, plantOnMachine(followerDecidesAlone), SameBook},
-		{"legs leave after their receipts", allKilled, func(s *sequencerNode) { s.legsDelay = tickEvery }, Binding},
+		{"a late entry keeps its blocks", stalledDisks, plantOnMachine(keepsBlocks), HarmlessStall},
+		{"a follower decides by itself", stalledDisks, plantOnMachine(followerDecidesAlone), SameBook},
+		{"legs leave after their receipts", allKilled, plantLateLegs, ReceiptsSurvive},
 		{"a resignation leaves out what was decided", stallAndNewLeader, plantLyingResignation, SameBook},
-		{"a deposed leader does not resign", stallAndNewLeader, plantSilentResignation, OnlyTime},
+		{"a deposed leader does not resign", stallAndNewLeader, plantSilentResignation, HarmlessStall},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			found := false
 			eachSeed(0, seeds, func(seed uint64) Result {
-				w := newWorldOf([]script{bug.script}, seed, nil)
+				w := newWorldOf([]scenario{bug.scenario}, seed, nil)
 				for _, s := range w.sequencers {
 					bug.plant(s)
 				}
@@ -145,9 +153,10 @@ func (e entryEditor) Apply(at raftlog.EntryID, data []byte) {
 	e.StateMachine.Apply(at, entry.Encode())
 }
 
+// plantOnMachine returns a function that plants an entryEditor in a sequencer.
 func plantOnMachine(newEdit func(*replica) func(raftlog.EntryID, *admission.Entry)) func(*sequencerNode) {
 	return func(s *sequencerNode) {
-		s.tamper = func(r *replica) { r.machine = entryEditor{r.machine, newEdit(r)} }
+		s.plantBug = func(r *replica) { r.machine = entryEditor{r.machine, newEdit(r)} }
 	}
 }
 
@@ -164,14 +173,17 @@ func keepsBlocks(*replica) func(raftlog.EntryID, *admission.Entry) {
 func followerDecidesAlone(r *replica) func(raftlog.EntryID, *admission.Entry) {
 	return func(at raftlog.EntryID, entry *admission.Entry) {
 		if !r.log.Leading() {
+			// keepsBlocks returns an edit after which late entries are not placed anew, but keep their old block
+			// windows.
 			keepsBlocks(r)(at, entry)
 		}
 	}
 }
 
-// plantLyingResignation also loses what the leader says of its decisions, so that its successor has only the lie.
+// plantLyingResignation makes a resignation leave out what the leader decided. It also drops the leader's Decided
+// messages, so that the successor has only the false resignation.
 func plantLyingResignation(s *sequencerNode) {
-	s.censor = func(message any) any {
+	s.filterMessage = func(message any) any {
 		switch m := message.(type) {
 		case *protocol.Resigned:
 			return &protocol.Resigned{Term: m.Term}
@@ -182,8 +194,12 @@ func plantLyingResignation(s *sequencerNode) {
 	}
 }
 
+// plantLateLegs makes a leader send legs one tick after it has signed their receipts.
+func plantLateLegs(s *sequencerNode) { s.legsDelay = tickEvery }
+
+// plantSilentResignation drops the resignation of a deposed leader.
 func plantSilentResignation(s *sequencerNode) {
-	s.censor = func(message any) any {
+	s.filterMessage = func(message any) any {
 		if _, resigns := message.(*protocol.Resigned); resigns {
 			return nil
 		}

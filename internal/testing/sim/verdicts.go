@@ -15,57 +15,66 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// A finalBlock is a chain's block that is in the record.
 type finalBlock struct {
 	protocol.RollupBlock
-	at uint64 // the settlement block that holds it
+	// at is the number of the settlement block that holds the chain's block.
+	at uint64
 }
 
-// folded reads a block of the record when it is first made, and holds every later copy against it.
-func (j *judge) folded(f *follower, b ruled) {
+// blockApplied reads a block of the record when the first follower applies it. It checks every later copy of the block
+// against the first (SameRecord, G34, G35).
+func (j *judge) blockApplied(f *follower, b judgedBlock) {
 	if b.Number <= uint64(len(j.record)) {
-		if first := j.record[b.Number-1]; first.Hash != b.Hash || first.ruling.Digest != b.ruling.Digest {
-			j.violate(SameRecord, "%s has another block %d, or another ruling on it", f.owner.Name, b.Number)
+		first := j.record[b.Number-1]
+		if first.Hash != b.Hash || first.verdicts.Digest != b.verdicts.Digest {
+			j.violate(SameRecord, "%s has another block %d, or other verdicts on it", f.owner.Name, b.Number)
 		}
 		return
 	}
 	j.record = append(j.record, b)
-	j.mix(binary.BigEndian.Uint64(b.ruling.Digest[:]))
+	j.addToTrace(binary.BigEndian.Uint64(b.verdicts.Digest[:]))
 	for i := range b.Rollups {
 		chain := j.Genesis.ChainByID(b.Rollups[i].Header.ChainID)
 		j.final[chain] = append(j.final[chain], finalBlock{b.Rollups[i].Block(), b.Number})
 	}
-	recorded := func(p *promised) {
+	recorded := func(p *trackedPromise) {
 		if p.recordedAt == 0 {
 			p.recordedAt = b.Number
 		}
 	}
 	for statement := range b.Promises {
-		p := j.learn(statement)
+		p := j.track(statement)
 		p.logged = true
 		recorded(p)
 	}
 	for _, action := range b.Actions {
-		recorded(j.learn(&must(record.DecodeAction(action)).Claim.Promise))
+		recorded(j.track(&must(record.DecodeAction(action)).Claim.Promise))
 	}
-	j.readRuling(b)
+	j.readVerdicts(b)
 }
 
-func (j *judge) readRuling(b ruled) {
-	judged := func(p *promised, verdict string) {
-		p.verdicts, p.judgedAt = p.verdicts+1, b.Number
+// readVerdicts records the verdicts of a settlement block. In the failovers scenario no promise may break (G18).
+func (j *judge) readVerdicts(b judgedBlock) {
+	countVerdict := func(p *trackedPromise, verdict string) {
+		p.verdictCount++
+		p.judgedAt = b.Number
 		j.counts[verdict]++
 	}
-	for _, span := range b.ruling.Honored {
+	for _, span := range b.verdicts.Honored {
 		for i := range span.Count {
-			judged(j.bySequence[span.First+promise.Sequence(i)], "honored")
+			countVerdict(j.bySequence[span.First+promise.Sequence(i)], "honored")
 		}
 	}
-	for _, breach := range b.ruling.Broken {
-		p := j.promises[breach.PromiseHash]
-		judged(p, "broken")
-		j.logger.Info("broken", "promise", p.Sequence, "legs", p.Legs, "missed", breach.Missed, "deadline", p.Deadline, "block", b.Number)
-		if p.missed, p.paid = breach.Missed, breach.Paid; j.script == failovers {
-			j.violate(Seamless, "promise %d broke: %v", p.Sequence, p.Legs)
+	for _, outcome := range b.verdicts.Broken {
+		p := j.promises[outcome.PromiseHash]
+		countVerdict(p, "broken")
+		j.logger.Info("broken", "promise", p.Sequence, "legs", p.Legs, "missed", outcome.Missed,
+			"deadline", p.Deadline, "block", b.Number)
+		p.missed = outcome.Missed
+		p.paid = outcome.Paid
+		if j.scenario == failovers {
+			j.violate(SeamlessFailover, "promise %d broke: %v", p.Sequence, p.Legs)
 		}
 	}
 }
@@ -78,7 +87,8 @@ func (w *world) claim(receipt *promise.Receipt) {
 	}
 }
 
-// unrecorded says what stands between now and every request having its place in the record.
+// unrecorded describes a request that has no answer, or a promise that is not in the record yet. It returns "" if there
+// is none.
 func (w *world) unrecorded() string {
 	if slices.ContainsFunc(w.gateways, func(g *gatewayNode) bool { return g.Backlog() > 0 }) {
 		return "a request has no answer"
@@ -92,14 +102,16 @@ func (w *world) unrecorded() string {
 	return ""
 }
 
-// unsettled says what stands between now and a network at rest. It claims the promises that a disaster lost.
-func (w *world) unsettled() (lacking string) {
+// unsettled describes what keeps the network from being at rest, or returns "". At rest, every promise is recorded and
+// judged, and no book holds an open leg or a reserve. unsettled also claims the promises that a disaster lost.
+func (w *world) unsettled() (missing string) {
 	var lastVerdict uint64
 	for _, p := range w.judge.sorted() {
-		if lastVerdict = max(lastVerdict, p.judgedAt); p.verdicts == 0 {
-			lacking = fmt.Sprintf("promise %d has no verdict", p.Sequence)
+		lastVerdict = max(lastVerdict, p.judgedAt)
+		if p.verdictCount == 0 {
+			missing = fmt.Sprintf("promise %d has no verdict", p.Sequence)
 		}
-		if p.recordedAt == 0 && w.script == disaster {
+		if p.recordedAt == 0 && w.scenario == disaster {
 			w.claim(p.receipt)
 		}
 	}
@@ -117,10 +129,10 @@ func (w *world) unsettled() (lacking string) {
 	if slices.ContainsFunc(w.oracles, func(o *oracleNode) bool { return o.state.Height < lastVerdict }) {
 		return "an oracle is behind"
 	}
-	if lacking == "" {
+	if missing == "" {
 		return w.unrecorded()
 	}
-	return lacking
+	return missing
 }
 
 // lastFilled returns a chain's last final block that is not empty.
@@ -133,14 +145,14 @@ func (j *judge) lastFilled(chain int) promise.BlockNumber {
 	return 0
 }
 
-// close checks all that can only be checked at rest.
-func (j *judge) close() {
+// checkAtRest checks the rules that can be checked only once the network is at rest.
+func (j *judge) checkAtRest() {
 	all := j.sorted()
 	j.checkOrder(all)
 	j.checkRequests(all)
 	for _, p := range all {
 		j.checkVerdict(p)
-		j.checkExcuse(p)
+		j.checkBreakAllowed(p)
 	}
 	for chain := range j.chains {
 		j.checkChain(chain)
@@ -150,13 +162,15 @@ func (j *judge) close() {
 	}
 }
 
-// checkVerdict works the verdict out afresh, and asks an oracle for it as a client would.
-func (j *judge) checkVerdict(p *promised) {
+// checkVerdict checks HonoredOrPaid (G1, G2). It works out a promise's verdict from the final blocks, and compares the
+// result with the record, and with an oracle's answer to a client.
+func (j *judge) checkVerdict(p *trackedPromise) {
 	var missed uint16
 	due := p.recordedAt
 	for i, leg := range p.Legs {
 		b := finalBlock{at: p.Deadline}
-		if blocks := j.final[j.Genesis.ChainByID(leg.ChainID)]; leg.BlockNumber < promise.BlockNumber(len(blocks)) {
+		blocks := j.final[j.Genesis.ChainByID(leg.ChainID)]
+		if leg.BlockNumber < promise.BlockNumber(len(blocks)) {
 			b = blocks[leg.BlockNumber]
 		}
 		if b.at > p.Deadline || int(leg.Position) >= len(b.Hashes) || b.Hashes[leg.Position] != leg.TxHash {
@@ -164,19 +178,27 @@ func (j *judge) checkVerdict(p *promised) {
 		}
 		due = max(due, min(b.at, p.Deadline))
 	}
-	if p.verdicts != 1 || p.judgedAt != due || p.missed != missed || missed != 0 && p.paid != p.Penalty {
-		j.violate(HonoredOrPaid, "promise %d was due at %d with legs %b missed; it had %d verdicts, the last at %d with %b missed and %v of %v paid",
-			p.Sequence, due, missed, p.verdicts, p.judgedAt, p.missed, &p.paid, &p.Penalty)
+	judgedRightly := p.verdictCount == 1 && p.judgedAt == due && p.missed == missed
+	underpaid := missed != 0 && p.paid != p.Penalty
+	if !judgedRightly || underpaid {
+		j.violate(HonoredOrPaid,
+			"promise %d was due at %d with legs %b missed; it had %d verdicts, the last at %d with %b missed and %v of %v paid",
+			p.Sequence, due, missed, p.verdictCount, p.judgedAt, p.missed, &p.paid, &p.Penalty)
 	}
 	o := oneOf(j.random, j.oracles)
-	if v, err := o.state.Verdict(p.Sequence, p.hash, o); err != nil || v == nil || v.JudgedAt != due || v.Missed != missed {
-		j.violate(HonoredOrPaid, "promise %d was due at %d with legs %b missed; %s answers %+v, %v", p.Sequence, due, missed, o.Name, v, err)
+	v, err := o.state.Verdict(p.Sequence, p.hash, o)
+	hasVerdict := err == nil && v != nil
+	if !hasVerdict || v.JudgedAt != due || v.Missed != missed {
+		j.violate(HonoredOrPaid, "promise %d was due at %d with legs %b missed; %s answers %+v, %v",
+			p.Sequence, due, missed, o.Name, v, err)
 	}
 }
 
-// checkChain executes the final blocks, and holds the result against the chain's digest and the sequencers' books.
+// checkChain executes a chain's final blocks. It checks the result against the chain's state digests (SoundBlocks, G3,
+// G9) and against the accounts in the sequencers' books (SameBook).
 func (j *judge) checkChain(chain int) {
-	rules, table := &j.Genesis.Chains[chain], accounts.New(j.Genesis.InitialBalance)
+	rules := &j.Genesis.Chains[chain]
+	table := accounts.New(j.Genesis.InitialBalance)
 	var parent common.Hash
 	for i, b := range j.final[chain] {
 		var gas uint64
@@ -185,17 +207,25 @@ func (j *judge) checkChain(chain int) {
 				j.counts["void"]++
 				continue
 			}
-			at, tx := position{rules.ChainID, b.Header.Number, promise.Position(index)}, j.clients.txs[hash]
-			p, sender := j.byPosition[at], table.Get(tx.From)
-			// A disaster can lose a promise whose receipt nobody got.
-			vouched := p == nil && j.script == disaster || p != nil && slices.Contains(p.Legs, promise.Leg{ChainID: at.chainID, BlockNumber: at.block, Position: at.index, TxHash: hash})
+			at := position{rules.ChainID, b.Header.Number, promise.Position(index)}
+			tx := j.clients.txs[hash]
+			sender := table.Get(tx.From)
+			// A disaster can lose a promise whose receipt no client received.
+			isPromised := j.scenario == disaster
+			if p := j.byPosition[at]; p != nil {
+				leg := promise.Leg{ChainID: at.chainID, BlockNumber: at.block, Position: at.index, TxHash: hash}
+				isPromised = slices.Contains(p.Legs, leg)
+			}
 			debit := new(uint256.Int).AddUint64(&tx.Value, tx.Gas*tx.FeeCap.Uint64())
-			if gas += tx.Gas; !vouched || tx.Nonce != sender.Nonce || debit.Gt(&sender.Balance) {
-				j.violate(SoundBlocks, "position %v holds nonce %d of an account at %v; promised: %t", at, tx.Nonce, sender, vouched)
+			gas += tx.Gas
+			if !isPromised || tx.Nonce != sender.Nonce || debit.Gt(&sender.Balance) {
+				j.violate(SoundBlocks, "position %v holds nonce %d of an account at %v; promised: %t",
+					at, tx.Nonce, sender, isPromised)
 			}
 			table.Transfer(tx.From, tx.To, debit, &tx.Value)
 		}
-		if gas > rules.GasLimit || b.Header.StateDigest != table.Digest() || i > 0 && b.Header.ParentHash != parent {
+		wrongParent := i > 0 && b.Header.ParentHash != parent
+		if gas > rules.GasLimit || b.Header.StateDigest != table.Digest() || wrongParent {
 			j.violate(SoundBlocks, "block %d of %s has too much gas, or the wrong state or parent", i, rules.Name)
 		}
 		parent = b.Header.Hash()
@@ -208,9 +238,12 @@ func (j *judge) checkChain(chain int) {
 	}
 }
 
-func (j *judge) checkLedger(o *oracleNode, all []*promised) {
-	l, g := o.state.Ledger, j.Genesis
-	owed, escrow := map[common.Address]uint256.Int{}, *g.Escrow
+// checkLedger checks Conserved (G36): an oracle's ledger has moved exactly the penalties from the escrow to their
+// beneficiaries, and holds no reserve or debt.
+func (j *judge) checkLedger(o *oracleNode, all []*trackedPromise) {
+	l := o.state.Ledger
+	owed := map[common.Address]uint256.Int{}
+	escrow := *j.Genesis.Escrow
 	for _, p := range all {
 		sum := owed[p.Beneficiary]
 		owed[p.Beneficiary] = *sum.Add(&sum, &p.paid)
@@ -218,10 +251,12 @@ func (j *judge) checkLedger(o *oracleNode, all []*promised) {
 	}
 	for _, p := range all {
 		if balance := l.Balance(p.Beneficiary); balance != owed[p.Beneficiary] {
-			j.violate(Conserved, "%s has paid %s %v wei, which is not the sum of its penalties", o.Name, p.Beneficiary, &balance)
+			j.violate(Conserved, "%s has paid %s %v wei, which is not the sum of its penalties",
+				o.Name, p.Beneficiary, &balance)
 		}
 	}
-	if l.Escrow != escrow || l.Bond != *g.Bond || !l.Reserved.IsZero() || !l.Unbacked.IsZero() || !l.Debt.IsZero() {
+	nothingOpen := l.Reserved.IsZero() && l.Unbacked.IsZero() && l.Debt.IsZero()
+	if l.Escrow != escrow || l.Bond != *j.Genesis.Bond || !nothingOpen {
 		j.violate(Conserved, "%s has %+v, where the escrow should be %v", o.Name, l.Totals, escrow)
 	}
 }
