@@ -6,7 +6,7 @@
 // Replica, Book and Signer, the Chain, settlement's Member and Machine, and the oracle's rules. Only the I/O around the
 // cores is simulated: the event loop, the transport, files, bulk transfers, and the stores of blocks.
 //
-// The transcripts in testdata are the easiest way in. Each tells the story of one failure.
+// Read the transcripts in testdata first. Each follows one failure step by step; see TestTranscripts.
 //
 // # Scenarios
 //

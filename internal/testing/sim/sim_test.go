@@ -63,8 +63,6 @@ func report(t *testing.T, seed uint64, r Result) {
 func TestSeeds(t *testing.T) {
 	count, totals := playSeeds(t, Run)
 	if count >= 200 {
-		// checkCoverage checks that the seeds still bring the system into each situation that the simulation is meant
-		// to test.
 		checkCoverage(t, totals)
 	}
 }
@@ -100,7 +98,7 @@ func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) 
 	return count, totals
 }
 
-// checkReach keeps the simulation from going blind: it must still get the system into each of these situations.
+// checkCoverage checks that the seeds still bring the system into each situation that the simulation is meant to test.
 func checkCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
 		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts imported",

@@ -26,12 +26,11 @@ func TestStalls(t *testing.T) {
 		return result
 	})
 	if count >= 200 {
-		// checkStallCoverage is checkCoverage for the scenarios of RunStalls.
 		checkStallCoverage(t, totals)
 	}
 }
 
-// checkStallsReach is checkReach for the scripts of RunStalls.
+// checkStallCoverage is checkCoverage for the scenarios of RunStalls.
 func checkStallCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
 		"an entry in flight is stalled beyond the cut-off", "a stall lasts more than 10 s",
