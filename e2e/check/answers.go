@@ -7,145 +7,186 @@ import (
 	"time"
 )
 
-// checkAnswers verifies each receipt of a request, and holds every later answer against the first.
-func (t *trial) checkAnswers(s *story) {
-	for _, call := range s.calls {
-		if call.Method != askPromise && call.Method != askReceipt {
+// checkAnswers verifies each receipt for a request (G7), and checks every later answer against the first receipt (G6).
+// It stores that first receipt in the request's history.
+func (j *judge) checkAnswers(h *requestHistory) {
+	for _, call := range h.calls {
+		if !call.asksForReceipt() {
 			continue
 		}
-		remembered := call.Answered.Sub(s.sent) < memory
-		if call.outcome() != "receipt" {
-			denied := call.Result != nil || call.Refusal != nil && !call.Refusal.passing()
-			if s.receipt != nil && call.Sent.After(s.held) && remembered {
-				t.expect(samePromise, !denied, "request %d, promised at %s, got %s from %s at %s", s.index, clock(s.held), call.outcome(), call.Method, clock(call.Answered))
+		isInRepeatWindow := call.Answered.Sub(h.sent) < repeatWindow
+		if call.outcome() != outcomeReceipt {
+			// A null result or a lasting refusal denies that the promise exists. Silence and temporary refusals do not.
+			if h.receipt != nil && call.Sent.After(h.received) && isInRepeatWindow {
+				j.expect(samePromise, !call.isDecided(), "request %d, promised at %s, got %s from %s at %s",
+					h.index, timeOfDay(h.received), call.outcome(), call.Method, timeOfDay(call.Answered))
 			}
 			continue
 		}
 		r := new(Receipt)
-		if err := json.Unmarshal(call.Result, r); !t.expect(validReceipts, err == nil, "request %d: %v", s.index, err) {
+		err := json.Unmarshal(call.Result, r)
+		j.expect(validReceipts, err == nil, "request %d: %v", h.index, err)
+		if err != nil {
 			continue
 		}
-		hash, err := t.Network.verify(r)
-		if !t.expect(validReceipts, err == nil && t.fits(r, s), "request %d got %s: %v", s.index, call.Result, err) {
+		hash, err := j.Network.verify(r)
+		isValid := err == nil && j.matchesRequest(r, h)
+		j.expect(validReceipts, isValid, "request %d got %s: %v", h.index, call.Result, err)
+		if !isValid {
 			continue
 		}
-		if s.receipt == nil {
-			s.receipt, s.hash, s.held = r, hash, call.Answered
-		} else if remembered {
-			same := hash == s.hash && r.Batch == s.receipt.Batch && slices.Equal(r.Proof, s.receipt.Proof)
-			t.expect(samePromise, same, "request %d got %+v and then %+v", s.index, s.receipt, r)
+		if h.receipt == nil {
+			h.receipt = r
+			h.promiseHash = hash
+			h.received = call.Answered
+		} else if isInRepeatWindow {
+			isSame := hash == h.promiseHash && r.Batch == h.receipt.Batch && slices.Equal(r.Proof, h.receipt.Proof)
+			j.expect(samePromise, isSame, "request %d got %+v and then %+v", h.index, h.receipt, r)
 		}
 	}
 }
 
-func (t *trial) fits(r *Receipt, s *story) bool {
-	p, penalty, last := &r.Promise, new(big.Int), map[number]Place{}
-	if p.RequestID != s.id || p.Beneficiary != s.sender || len(p.Legs) != len(s.txs) {
+// matchesRequest reports whether a receipt promises exactly the request's transactions, to the request's sender, with
+// the penalty that the formula gives. A bundle's legs on one chain must have consecutive positions in one block.
+func (j *judge) matchesRequest(r *Receipt, h *requestHistory) bool {
+	p := &r.Promise
+	if p.RequestID != h.id || p.Beneficiary != h.sender || len(p.Legs) != len(h.txs) {
 		return false
 	}
+	fees := new(big.Int)
+	lastOnChain := map[number]Location{}
 	for i, leg := range p.Legs {
-		before, again := last[leg.ChainID]
-		before.Position++
-		if leg.TxHash != s.txs[i].Hash() || leg.ChainID != s.account(i).chainID || again && leg.Place != before {
+		if leg.TxHash != h.txs[i].Hash() || leg.ChainID != h.account(i).chainID {
 			return false
 		}
-		last[leg.ChainID] = leg.Place
-		penalty.Add(penalty, t.fee(s.txs[i]))
+		next, hasEarlierLeg := lastOnChain[leg.ChainID]
+		next.Position++
+		if hasEarlierLeg && leg.Location != next {
+			return false
+		}
+		lastOnChain[leg.ChainID] = leg.Location
+		fees.Add(fees, j.fee(h.txs[i]))
 	}
-	if penalty.Mul(penalty, t.Network.PenaltyMultiple.ToInt()).Cmp(t.Network.MaxPenalty.ToInt()) > 0 {
-		penalty = t.Network.MaxPenalty.ToInt()
+	penalty := new(big.Int).Mul(fees, j.Network.PenaltyMultiple.ToInt())
+	if penalty.Cmp(j.Network.MaxPenalty.ToInt()) > 0 {
+		penalty = j.Network.MaxPenalty.ToInt()
 	}
 	return penalty.Cmp(p.Penalty.ToInt()) == 0
 }
 
-func (t *trial) checkOrder() {
-	last, owners := map[number]Place{}, map[Place]int{}
+// checkOrder goes through the promises by sequence number. No number and no position may repeat, and epochs may not
+// fall (G4). Positions on each chain must rise (G3). No receipt may arrive before a request with a lower sequence
+// number was first sent.
+func (j *judge) checkOrder() {
+	lastOnChain := map[number]Location{}
+	owners := map[Location]int{} // The value is the index of a request.
 	var lastSent time.Time
-	for i, s := range t.promised {
-		p := &s.receipt.Promise
+	for i, h := range j.promised {
+		p := &h.receipt.Promise
 		if i > 0 {
-			before := t.promised[i-1].receipt
-			t.expect(givenOnce, before.Promise.Sequence != p.Sequence, "sequence number %d", p.Sequence)
-			t.expect(promiseOrder, before.Batch.Epoch <= s.receipt.Batch.Epoch, "the epoch falls at promise %d", p.Sequence)
+			previous := j.promised[i-1].receipt
+			j.expect(givenOnce, previous.Promise.Sequence != p.Sequence, "sequence number %d", p.Sequence)
+			j.expect(promiseOrder, previous.Batch.Epoch <= h.receipt.Batch.Epoch,
+				"the epoch falls at promise %d", p.Sequence)
 		}
-		t.expect(promiseOrder, !s.held.Before(lastSent), "promise %d was held before an earlier one was asked for", p.Sequence)
-		if s.sent.After(lastSent) {
-			lastSent = s.sent
+		j.expect(promiseOrder, !h.received.Before(lastSent),
+			"promise %d was received before an earlier one was requested", p.Sequence)
+		if h.sent.After(lastSent) {
+			lastSent = h.sent
 		}
 		for _, leg := range p.Legs {
-			owner, taken := owners[leg.Place]
-			t.expect(givenOnce, !taken, "requests %d and %d have %v", owner, s.index, leg.Place)
-			before := last[leg.ChainID]
-			rises := leg.BlockNumber > before.BlockNumber || leg.BlockNumber == before.BlockNumber && leg.Position > before.Position
-			t.expect(promiseOrder, rises, "promise %d has %v after %v", p.Sequence, leg.Place, before)
-			last[leg.ChainID], owners[leg.Place] = leg.Place, s.index
+			owner, isTaken := owners[leg.Location]
+			j.expect(givenOnce, !isTaken, "requests %d and %d have %v", owner, h.index, leg.Location)
+			last := lastOnChain[leg.ChainID]
+			isInLaterBlock := leg.BlockNumber > last.BlockNumber
+			isLaterInBlock := leg.BlockNumber == last.BlockNumber && leg.Position > last.Position
+			j.expect(promiseOrder, isInLaterBlock || isLaterInBlock,
+				"promise %d has %v after %v", p.Sequence, leg.Location, last)
+			lastOnChain[leg.ChainID] = leg.Location
+			owners[leg.Location] = h.index
 		}
 	}
 }
 
-// checkGaps counts new promises only: a repeat does not show that the network can promise.
-func (t *trial) checkGaps() {
-	const notable, allowed = 250 * time.Millisecond, 3 * time.Second
-	times := []time.Time{t.Start, t.End}
-	for _, s := range t.promised {
-		if s.held.Before(t.End) {
-			times = append(times, s.held)
+// notableGap is the length above which a gap is listed in the findings. It is below every limit on gaps.
+const notableGap = 250 * time.Millisecond
+
+// checkGaps allows one gap of more than 3 s for each outage (G17). Only new promises end a gap, because the answer to a
+// repeated request does not show that the network can promise.
+func (j *judge) checkGaps() {
+	const allowedGap = failoverGapMs * time.Millisecond
+	times := []time.Time{j.Start, j.End}
+	for _, h := range j.promised {
+		if h.received.Before(j.End) {
+			times = append(times, h.received)
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	long := 0
-	for i, from := range times[:len(times)-1] {
-		gap := times[i+1].Sub(from)
-		if gap > notable {
-			t.figure("%s: no new promise for %d ms", clock(from), gap.Milliseconds())
+	tooLong := 0
+	for i, start := range times[:len(times)-1] {
+		length := times[i+1].Sub(start)
+		if length > notableGap {
+			j.gaps = append(j.gaps, gap{start, length})
+			j.addFigure("%s: no new promise for %d ms", timeOfDay(start), length.Milliseconds())
 		}
-		if gap > allowed {
-			long++
+		if length > allowedGap {
+			tooLong++
 		}
 	}
-	t.expect(shortGaps, long <= t.Outages, "%d gaps were longer, with %d outages", long, t.Outages)
+	j.expect(shortGaps, tooLong <= j.Outages, "%d gaps were longer, with %d outages", tooLong, j.Outages)
 }
 
-// checkNonces bounds each nonce that a node has named. A leg that landed counts from when its receipt was held, and
-// no leg counts before it was sent, or if it was refused.
-func (t *trial) checkNonces() {
+// checkNonces checks each next nonce that a node reported against two bounds (G11). The nonce must count every included
+// leg whose receipt had arrived before the question. It must count no leg that had not been sent yet, or was refused.
+func (j *judge) checkNonces() {
 	type leg struct {
-		*story
-		next   number
-		landed bool
+		request    *requestHistory
+		nextNonce  number // is the account's next nonce if this leg counts
+		isIncluded bool
 	}
 	legs := map[account][]leg{}
-	for _, s := range t.stories {
-		for i, tx := range s.txs {
-			_, landed := t.landed[tx.Hash()]
-			legs[s.account(i)] = append(legs[s.account(i)], leg{s, number(tx.Nonce() + 1), landed})
+	for _, h := range j.requests {
+		for i, tx := range h.txs {
+			_, isIncluded := j.included[tx.Hash()]
+			legs[h.account(i)] = append(legs[h.account(i)], leg{h, number(tx.Nonce() + 1), isIncluded})
 		}
 	}
-	for _, s := range t.stories {
-		for _, call := range s.calls {
-			a, named, ok := nonceIn(s, call)
+	for _, h := range j.requests {
+		for _, call := range h.calls {
+			a, reported, ok := reportedNonce(h, call)
 			if !ok {
 				continue
 			}
 			var least, most number
 			for _, l := range legs[a] {
-				if l.landed && l.receipt != nil && l.held.Before(call.Sent) {
-					least = max(least, l.next)
+				if l.isIncluded && l.request.receipt != nil && l.request.received.Before(call.Sent) {
+					least = max(least, l.nextNonce)
 				}
-				if l.inDoubt && l.sent.Before(call.Answered) || l.story == s && call.Method == askPromise && l.next == named {
-					most = max(most, l.next) // A refusal also counts the earlier legs of its own bundle.
+				mayBePromised := l.request.mayBeAdmitted && l.request.sent.Before(call.Answered)
+				// The refusal of a bundle also counts the earlier legs of that bundle.
+				isInRefusedBundle := l.request == h && call.Method == methodPromise && l.nextNonce == reported
+				if mayBePromised || isInRefusedBundle {
+					most = max(most, l.nextNonce)
 				}
 			}
-			t.expect(pendingNonce, least <= named && named <= most, "%s named nonce %d for %v at %s, not %d to %d", call.Method, named, a, clock(call.Answered), least, most)
+			j.expect(pendingNonce, least <= reported && reported <= most,
+				"%s reported nonce %d for %v at %s, not %d to %d",
+				call.Method, reported, a, timeOfDay(call.Answered), least, most)
 		}
 	}
 }
 
-func nonceIn(s *story, call Call) (a account, nonce number, ok bool) {
+// reportedNonce returns the next nonce that a call's answer states, if the answer is a pending nonce or a refusal for a
+// wrong nonce.
+func reportedNonce(h *requestHistory, call Call) (a account, nonce number, ok bool) {
 	if call.Refusal != nil {
-		d := call.Refusal.Data
-		return account{s.sender, d.ChainID}, d.ExpectedNonce, d.Reason == "nonce_too_low" || d.Reason == "nonce_too_high"
+		data := call.Refusal.Data
+		isAboutNonce := data.Reason == "nonce_too_low" || data.Reason == "nonce_too_high"
+		return account{h.sender, data.ChainID}, data.ExpectedNonce, isAboutNonce
 	}
-	ok = call.Method == askNonce && json.Unmarshal(call.Result, &nonce) == nil
-	return s.account(0), nonce, ok
+	if call.Method != methodNonce {
+		return account{}, 0, false
+	}
+	err := json.Unmarshal(call.Result, &nonce)
+	return h.account(0), nonce, err == nil
 }

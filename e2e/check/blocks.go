@@ -9,85 +9,107 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// longest returns the longest of the nodes' lists, which all start at one block, and checks the others against it.
-func longest[T any](t *trial, r rule, lists map[string][]T) (best []T) {
+// checkPrefixes returns the longest of the nodes' lists, and checks under a rule that every other list is a prefix of
+// that list. All lists start at the same settlement block.
+func checkPrefixes[T any](j *judge, r rule, lists map[string][]T) (longest []T) {
 	nodes := slices.Sorted(maps.Keys(lists))
 	for _, node := range nodes {
-		if len(lists[node]) > len(best) {
-			best = lists[node]
+		if len(lists[node]) > len(longest) {
+			longest = lists[node]
 		}
 	}
 	for _, node := range nodes {
 		for i, item := range lists[node] {
-			t.expect(r, reflect.DeepEqual(item, best[i]), "%s shows %.300v, and another %.300v", node, item, best[i])
+			j.expect(r, reflect.DeepEqual(item, longest[i]),
+				"%s shows %.300v, and another %.300v", node, item, longest[i])
 		}
 	}
-	return best
+	return longest
 }
 
-func (t *trial) checkHistory() {
-	t.history = longest(t, oneHistory, t.Settlement)
-	t.final, t.landed = map[Place]number{}, map[common.Hash]Place{}
-	shown, tips := map[Place]Block{}, map[number]Header{}
-	for _, b := range t.Blocks {
-		shown[Place{b.ChainID, b.Number, 0}] = b
+// checkHistory checks that the settlement members agree, that each block follows its parent with no gap in the sequence
+// numbers (G8), that each chain shows the blocks that settlement made final (G24, G35), and that no block exceeds its
+// gas limit (G9). It fills settlementBlocks, included and finalizedIn.
+func (j *judge) checkHistory() {
+	j.settlementBlocks = checkPrefixes(j, oneHistory, j.Settlement)
+	j.finalizedIn = map[blockID]number{}
+	j.included = map[common.Hash]Location{}
+	shownByChain := map[blockID]Block{}
+	for _, block := range j.Blocks {
+		shownByChain[blockID{block.ChainID, block.Number}] = block
 	}
-	for i, s := range t.history {
+	tips := map[number]Header{} // The key is a chain ID.
+	for i, s := range j.settlementBlocks {
 		if i > 0 {
-			before := t.history[i-1]
-			follows := s.Number == before.Number+1 && s.ParentHash == before.Hash && s.FirstSequence == before.FirstSequence+before.StatementCount
-			t.expect(oneHistory, follows, "settlement block %d does not follow %d", s.Number, before.Number)
+			parent := j.settlementBlocks[i-1]
+			isChild := s.Number == parent.Number+1 && s.ParentHash == parent.Hash
+			continuesSequence := s.FirstSequence == parent.FirstSequence+parent.StatementCount
+			j.expect(oneHistory, isChild && continuesSequence,
+				"settlement block %d does not follow %d", s.Number, parent.Number)
 		}
-		for _, h := range s.RollupBlocks {
-			tip, known := tips[h.ChainID]
-			tips[h.ChainID] = h
-			t.expect(oneHistory, !known || h.Number == tip.Number+1 && h.ParentHash == tip.Hash, "%+v does not follow %+v", h, tip)
-			t.expect(capacity, h.GasUsed <= t.chains[h.ChainID].GasLimit, "%+v", h)
-			if b, read := shown[Place{h.ChainID, h.Number, 0}]; read {
-				t.expect(oneHistory, b.Hash == h.Hash && b.TxRoot == h.TxRoot, "%s shows another block than %+v", t.chains[h.ChainID].Name, h)
-				t.final[Place{h.ChainID, h.Number, 0}] = s.Number
-				for _, leg := range b.Own {
-					other, twice := t.landed[leg.TxHash]
-					t.expect(onlyInPlace, !twice, "%s is at %v and at %v", leg.TxHash, other, leg.Place)
-					t.landed[leg.TxHash] = leg.Place
-				}
-			}
-		}
-	}
-}
+		for _, header := range s.RollupBlocks {
+			chain := j.chains[header.ChainID]
+			tip, hasTip := tips[header.ChainID]
+			tips[header.ChainID] = header
+			isChild := header.Number == tip.Number+1 && header.ParentHash == tip.Hash
+			j.expect(oneHistory, !hasTip || isChild, "%+v does not follow %+v", header, tip)
+			j.expect(capacity, header.GasUsed <= chain.GasLimit, "%+v", header)
 
-// checkLandings holds what landed against the answers, and the chains' accounts against what landed.
-func (t *trial) checkLandings() {
-	nonces, spent := map[account][]uint64{}, sums[account]{}
-	for _, s := range t.stories {
-		for i, tx := range s.txs {
-			place, landed := t.landed[tx.Hash()]
-			if !s.inDoubt {
-				t.expect(noTrace, !landed && s.receipt == nil, "request %d was only ever refused, and is promised or at %v", s.index, place)
-			}
-			if !landed {
+			id := blockID{header.ChainID, header.Number}
+			block, wasRead := shownByChain[id]
+			if !wasRead {
 				continue
 			}
-			if s.receipt != nil {
-				t.expect(onlyInPlace, place == s.receipt.Promise.Legs[i].Place, "%+v is at %v", s.receipt.Promise.Legs[i], place)
+			j.expect(oneHistory, block.Hash == header.Hash && block.TxRoot == header.TxRoot,
+				"%s shows another block than %+v", chain.Name, header)
+			j.finalizedIn[id] = s.Number
+			for _, leg := range block.Own {
+				other, isDuplicate := j.included[leg.TxHash]
+				j.expect(includedAsPromised, !isDuplicate, "%s is at %v and at %v", leg.TxHash, other, leg.Location)
+				j.included[leg.TxHash] = leg.Location
 			}
-			nonces[s.account(i)] = append(nonces[s.account(i)], tx.Nonce())
-			spent.add(s.account(i), new(big.Int).Add(t.fee(tx), tx.Value()))
 		}
-	}
-	t.expect(evidence, len(t.Accounts) >= len(nonces), "only %d of %d accounts were read", len(t.Accounts), len(nonces))
-	for _, shown := range t.Accounts {
-		a := account{shown.Address, shown.ChainID}
-		used := slices.Sorted(slices.Values(nonces[a]))
-		whole := len(used) == int(shown.Nonce)
-		for i, nonce := range used {
-			whole = whole && nonce == uint64(i)
-		}
-		t.expect(onlyInPlace, whole && spent.equal(a, shown.Spent.ToInt()), "the chain shows %+v after the nonces %v, which cost %v", shown, used, spent[a])
 	}
 }
 
-// sums adds up amounts by key.
+// checkInclusions checks the included transactions against the answers: none was refused (G10), and each is where its
+// receipt says (G3). It then checks each account's final nonce and balance against the included transactions (G9).
+func (j *judge) checkInclusions() {
+	nonces := map[account][]uint64{}
+	spent := sums[account]{}
+	for _, h := range j.requests {
+		for i, tx := range h.txs {
+			location, isIncluded := j.included[tx.Hash()]
+			if !h.mayBeAdmitted {
+				j.expect(noTrace, !isIncluded && h.receipt == nil,
+					"request %d was only ever refused, and is promised or at %v", h.index, location)
+			}
+			if !isIncluded {
+				continue
+			}
+			if h.receipt != nil {
+				promised := h.receipt.Promise.Legs[i]
+				j.expect(includedAsPromised, location == promised.Location, "%+v is at %v", promised, location)
+			}
+			nonces[h.account(i)] = append(nonces[h.account(i)], tx.Nonce())
+			spent.add(h.account(i), new(big.Int).Add(j.fee(tx), tx.Value()))
+		}
+	}
+	j.expect(completeRecording, len(j.Accounts) >= len(nonces),
+		"only %d of %d accounts were read", len(j.Accounts), len(nonces))
+	for _, shown := range j.Accounts {
+		a := account{shown.Address, shown.ChainID}
+		used := slices.Sorted(slices.Values(nonces[a]))
+		areContiguous := len(used) == int(shown.Nonce)
+		for i, nonce := range used {
+			areContiguous = areContiguous && nonce == uint64(i)
+		}
+		j.expect(includedAsPromised, areContiguous && spent.equal(a, shown.Spent.ToInt()),
+			"the chain shows %+v after the nonces %v, which cost %v", shown, used, spent[a])
+	}
+}
+
+// sums adds up amounts by key. The sum of an absent key is zero.
 type sums[K comparable] map[K]*big.Int
 
 func (s sums[K]) add(key K, amount *big.Int) {
@@ -98,6 +120,8 @@ func (s sums[K]) add(key K, amount *big.Int) {
 }
 
 func (s sums[K]) equal(key K, amount *big.Int) bool {
-	s.add(key, new(big.Int))
+	if s[key] == nil {
+		return amount.Sign() == 0
+	}
 	return s[key].Cmp(amount) == 0
 }

@@ -28,11 +28,18 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// recordFaults plays clients until the leader has been killed and a halted chain has broken some of their promises.
-func recordFaults(t *testing.T) *Record {
+// recordFaults records clients on a real network, while the leader is killed and then a halted chain breaks promises.
+func recordFaults(t *testing.T) *Recording {
 	network := harness.Start(t, devnet.Options{
-		Genesis: func(g *genesis.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 40 },
-		Tuning:  func(u *config.Tuning) { u.Cutoff, u.LagLimit = 3*time.Second, 2500*time.Millisecond },
+		Genesis: func(g *genesis.Genesis) {
+			g.SlotMs = 500
+			g.SettlementBlockMs = 200
+			g.GraceBlocks = 40
+		},
+		Tuning: func(u *config.Tuning) {
+			u.Cutoff = 3 * time.Second
+			u.LagLimit = 2500 * time.Millisecond
+		},
 	})
 	urls := func(role config.Role) (all []string) {
 		for _, node := range network.Config.Of(role) {
@@ -40,78 +47,83 @@ func recordFaults(t *testing.T) *Record {
 		}
 		return all
 	}
-	r, err := connect(t.Context(), Addresses{urls(config.Gateway), urls(config.Settlement), urls(config.Oracle)})
+	r, err := newRecorder(t.Context(), Addresses{urls(config.Gateway), urls(config.Settlement), urls(config.Oracle)})
 	must(t, err)
-	playing, stop := context.WithCancel(t.Context())
+	sending, stop := context.WithCancel(t.Context())
 	defer stop()
-	done := make(chan *Record, 1)
-	go func() { done <- r.run(playing, 24) }()
+	done := make(chan *Recording, 1)
+	go func() { done <- r.run(sending, 24) }()
 	awaitAnswer := func(method, text string) {
 		since := time.Now()
+		isAwaited := func(c Call) bool { return c.Sent.After(since) && c.hasResult(method, text) }
 		harness.Eventually(t, method+" answers "+text, func() (err error) {
 			r.locked(func() {
-				if !slices.ContainsFunc(r.record.Calls, func(c Call) bool { return c.Sent.After(since) && c.says(method, text) }) {
+				if !slices.ContainsFunc(r.recording.Calls, isAwaited) {
 					err = context.DeadlineExceeded
 				}
 			})
 			return err
 		})
 	}
-	for _, step := range []struct{ do, target, verdict string }{{"kill", "leader", "honored"}, {"pause", "quay", "broken"}} {
-		awaitAnswer(askReceipt, "signature")
+	steps := []struct{ do, target, verdict string }{{"kill", "leader", "honored"}, {"pause", "quay", "broken"}}
+	for _, step := range steps {
+		awaitAnswer(methodReceipt, "signature")
 		_, undo, err := network.Inject(t.Context(), devnet.Fault{Do: step.do, Target: step.target})
 		must(t, err)
-		awaitAnswer(askVerdict, step.verdict)
+		awaitAnswer(methodVerdict, step.verdict)
 		must(t, undo(t.Context()))
 	}
-	awaitAnswer(askNonce, "0x")
+	awaitAnswer(methodNonce, "0x")
 	stop()
 	return <-done
 }
 
-func (c *Call) says(method, text string) bool {
+// hasResult reports whether the call has the given method, and a result that contains the text.
+func (c *Call) hasResult(method, text string) bool {
 	return c.Method == method && bytes.Contains(c.Result, []byte(text))
 }
 
 func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record.json.gz")
 	must(t, recordFaults(t).save(path))
-	r, err := load(path)
+	r, err := loadRecording(path)
 	must(t, err)
-	f := judge(r, Faults{})
-	if t.Log(f); len(f.violations) > 0 {
+	f := judgeRecording(r, Faults{})
+	t.Log(f)
+	if len(f.violations) > 0 {
 		t.Fatal("the network broke its guarantees")
 	}
 	for _, d := range doctorings {
-		r, err := load(path)
+		r, err := loadRecording(path)
 		must(t, err)
-		if d.edit(r); len(judge(r, Faults{}).violations[d.rule]) == 0 {
+		d.edit(r)
+		if len(judgeRecording(r, Faults{}).violations[d.rule]) == 0 {
 			t.Errorf("%s: no violation of %q", d.name, d.rule)
 		}
 	}
 	// A halted chain broke these promises, so nothing that happened to the sequencers excuses them.
-	if len(judge(r, Faults{SequencersOnly: true}).violations[staysBinding]) == 0 {
-		t.Errorf("no violation of %q", staysBinding)
+	if len(judgeRecording(r, Faults{SequencersOnly: true}).violations[survivesSequencerFaults]) == 0 {
+		t.Errorf("no violation of %q", survivesSequencerFaults)
 	}
 }
 
 func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
 	sent := time.Unix(100, 0)
-	held := sent.Add(2 * time.Second)
+	received := sent.Add(2 * time.Second)
 	for name, c := range map[string]struct {
 		death   time.Time
 		excused bool
 	}{
 		"before the request": {sent.Add(-time.Millisecond), false},
 		"in flight":          {sent.Add(time.Second), true},
-		"after the receipt":  {held.Add(time.Millisecond), false},
+		"after the receipt":  {received.Add(time.Millisecond), false},
 	} {
-		trial := &trial{
+		j := &judge{
 			Faults:   Faults{SequencersOnly: true, Deaths: []time.Time{c.death}},
-			findings: findings{tested: map[rule]int{}, violations: map[rule][]string{}},
+			findings: newFindings(),
 		}
-		trial.checkBinding(&story{sent: sent, held: held, receipt: new(Receipt)}, []number{0})
-		excused := len(trial.violations) == 0
+		j.checkSequencerFaults(&requestHistory{sent: sent, received: received, receipt: new(Receipt)}, []number{0})
+		excused := len(j.violations) == 0
 		if excused != c.excused {
 			t.Errorf("a death %s: excused is %t", name, excused)
 		}
@@ -120,60 +132,80 @@ func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
 
 var oneWei = (*hexutil.Big)(big.NewInt(1))
 
+// doctorings lists edits of an honest recording, each with a rule that the edited recording must violate.
 var doctorings = []struct {
 	name string
 	rule rule
-	edit func(r *Record)
+	edit func(r *Recording)
 }{
-	{"a stranger signs", validReceipts, func(r *Record) { r.Network.Signers = nil }},
-	{"the penalty is cut", validReceipts, func(r *Record) { forge(r, func(p, _ *Receipt) { p.Promise.Penalty = oneWei }) }},
-	{"a receipt is forgotten", samePromise, func(r *Record) { find(r, askReceipt, "signature").Result = []byte("null") }},
-	{"a sequence number is given again", givenOnce, func(r *Record) {
+	{"an unknown key signs", validReceipts, func(r *Recording) { r.Network.Signers = nil }},
+	{"the penalty is too small", validReceipts, func(r *Recording) {
+		forge(r, func(p, _ *Receipt) { p.Promise.Penalty = oneWei })
+	}},
+	{"a receipt is forgotten", samePromise, func(r *Recording) {
+		find(r, methodReceipt, "signature").Result = []byte("null")
+	}},
+	{"a sequence number is given again", givenOnce, func(r *Recording) {
 		forge(r, func(p, first *Receipt) { p.Promise.Sequence = first.Promise.Sequence })
 	}},
-	{"a position is given again", givenOnce, func(r *Record) {
-		forge(r, func(p, first *Receipt) { p.Promise.Legs[0].Place = first.Promise.Legs[0].Place })
+	{"a position is given again", givenOnce, func(r *Recording) {
+		forge(r, func(p, first *Receipt) { p.Promise.Legs[0].Location = first.Promise.Legs[0].Location })
 	}},
-	{"an old leader signs", promiseOrder, func(r *Record) { forge(r, func(p, _ *Receipt) { p.Batch.Epoch = 0 }) }},
-	{"a refused request lands", noTrace, func(r *Record) {
-		request := find(r, askVerdict, "honored").Request
+	{"an old leader signs", promiseOrder, func(r *Recording) { forge(r, func(p, _ *Receipt) { p.Batch.Epoch = 0 }) }},
+	{"a refused request is included", noTrace, func(r *Recording) {
+		request := find(r, methodVerdict, "honored").Request
 		for i, c := range r.Calls {
 			if c.Request == request {
-				r.Calls[i].Result, r.Calls[i].Refusal = nil, &Refusal{Code: -32003}
+				r.Calls[i].Result = nil
+				r.Calls[i].Refusal = &Refusal{Code: -32003}
 			}
 		}
 	}},
-	{"the pending nonce runs ahead", pendingNonce, func(r *Record) { find(r, askNonce, "0x").Result = []byte(`"0xffff"`) }},
-	{"the pending nonce is stale", pendingNonce, func(r *Record) {
-		c := find(r, askVerdict, "honored")
-		r.Calls = append(r.Calls, Call{Request: c.Request, Method: askNonce, Sent: c.Sent, Answered: c.Answered, Result: []byte(`"0x0"`)})
+	{"the pending nonce runs ahead", pendingNonce, func(r *Recording) {
+		find(r, methodNonce, "0x").Result = []byte(`"0xffff"`)
 	}},
-	{"service is late", shortGaps, func(r *Record) { r.Start = r.Start.Add(-4 * time.Second) }},
-	{"a leg is dropped and not paid for", keptOrPaid, func(r *Record) { ownBlock(r).Own = nil }},
-	{"a leg moves", onlyInPlace, func(r *Record) { ownBlock(r).Own[0].Position++ }},
-	{"a sender is overcharged", onlyInPlace, func(r *Record) { r.Accounts[0].Spent = oneWei }},
-	{"a breach is never judged", keptOrPaid, func(r *Record) { editBreaches(r, func(v *Verdicts) { v.Broken = nil }) }},
-	{"a breach is judged twice", keptOrPaid, func(r *Record) {
-		editBreaches(r, func(v *Verdicts) { v.Broken = append(v.Broken, v.Broken...) })
+	{"the pending nonce is stale", pendingNonce, func(r *Recording) {
+		c := find(r, methodVerdict, "honored")
+		r.Calls = append(r.Calls, Call{
+			Request: c.Request, Method: methodNonce, Sent: c.Sent, Answered: c.Answered, Result: []byte(`"0x0"`),
+		})
 	}},
-	{"a breach is underpaid", paidOnce, func(r *Record) { editBreaches(r, func(v *Verdicts) { v.Broken[0].Paid = oneWei }) }},
-	{"a balance is wrong", paidOnce, func(r *Record) { r.Payments[0].Paid = oneWei }},
-	{"a block is overbooked", capacity, func(r *Record) { r.Network.Chains[0].GasLimit = 20_000 }},
-	{"a chain shows another block", oneHistory, func(r *Record) { r.Blocks[0].TxRoot[0]++ }},
-	{"an oracle strays", oraclesAgree, func(r *Record) { r.Verdicts[r.Payments[0].Oracle][0].Digest[0]++ }},
-	{"the bond vanishes", conserved, func(r *Record) { r.Collateral[len(r.Collateral)/2].Bond = oneWei }},
-	{"no account is read", evidence, func(r *Record) { r.Accounts = nil }},
+	{"service is late", shortGaps, func(r *Recording) { r.Start = r.Start.Add(-4 * time.Second) }},
+	{"a leg is dropped and not paid for", rightVerdicts, func(r *Recording) { ownBlock(r).Own = nil }},
+	{"a leg moves", includedAsPromised, func(r *Recording) { ownBlock(r).Own[0].Position++ }},
+	{"a sender is overcharged", includedAsPromised, func(r *Recording) { r.Accounts[0].Spent = oneWei }},
+	{"a broken promise is never judged", rightVerdicts, func(r *Recording) {
+		editBrokenPromises(r, func(v *BlockVerdicts) { v.Broken = nil })
+	}},
+	{"a broken promise is judged twice", rightVerdicts, func(r *Recording) {
+		editBrokenPromises(r, func(v *BlockVerdicts) { v.Broken = append(v.Broken, v.Broken...) })
+	}},
+	{"a broken promise is underpaid", paidOnce, func(r *Recording) {
+		editBrokenPromises(r, func(v *BlockVerdicts) { v.Broken[0].Paid = oneWei })
+	}},
+	{"a balance is wrong", paidOnce, func(r *Recording) { r.Payments[0].Paid = oneWei }},
+	{"a block is overbooked", capacity, func(r *Recording) { r.Network.Chains[0].GasLimit = 20_000 }},
+	{"a chain shows another block", oneHistory, func(r *Recording) { r.Blocks[0].TxRoot[0]++ }},
+	{"an oracle has another digest", oraclesAgree, func(r *Recording) {
+		r.Verdicts[r.Payments[0].Oracle][0].Digest[0]++
+	}},
+	{"the bond vanishes", conserved, func(r *Recording) { r.Collateral[len(r.Collateral)/2].Bond = oneWei }},
+	{"no account is read", completeRecording, func(r *Recording) { r.Accounts = nil }},
 }
 
-func find(r *Record, method, text string) *Call {
-	return &r.Calls[slices.IndexFunc(r.Calls, func(c Call) bool { return c.says(method, text) })]
+// find returns the first call that has the given method, and a result that contains the text.
+func find(r *Recording, method, text string) *Call {
+	return &r.Calls[slices.IndexFunc(r.Calls, func(c Call) bool { return c.hasResult(method, text) })]
 }
 
-func ownBlock(r *Record) *Block {
-	return &r.Blocks[slices.IndexFunc(r.Blocks, func(b Block) bool { return b.Own != nil && b.ChainID == r.Network.Chains[0].ChainID })]
+// ownBlock returns the first block of the first chain that includes one of the clients' transactions.
+func ownBlock(r *Recording) *Block {
+	chainID := r.Network.Chains[0].ChainID
+	return &r.Blocks[slices.IndexFunc(r.Blocks, func(b Block) bool { return b.Own != nil && b.ChainID == chainID })]
 }
 
-func editBreaches(r *Record, edit func(*Verdicts)) {
+// editBrokenPromises edits the verdicts of every block that lists a broken promise, at every oracle.
+func editBrokenPromises(r *Recording, edit func(*BlockVerdicts)) {
 	for _, list := range r.Verdicts {
 		for i := range list {
 			if len(list[i].Broken) > 0 {
@@ -183,14 +215,15 @@ func editBreaches(r *Record, edit func(*Verdicts)) {
 	}
 }
 
-// forge edits every later receipt for one leg on the chain of the first receipt, and has a registered key sign it.
-func forge(r *Record, edit func(receipt, first *Receipt)) {
+// forge edits every receipt after the first that has a single leg, on the chain of the first receipt's first leg. It
+// signs each edited receipt with a key that it adds to the network's signers, so that the signature still verifies.
+func forge(r *Recording, edit func(receipt, first *Receipt)) {
 	key, _ := crypto.GenerateKey()
 	r.Network.Signers = append(r.Network.Signers, crypto.PubkeyToAddress(key.PublicKey))
 	var first *Receipt
 	for i, c := range r.Calls {
 		p := new(Receipt)
-		if !c.says(askPromise, "signature") || json.Unmarshal(c.Result, p) != nil {
+		if err := json.Unmarshal(c.Result, p); err != nil || !c.hasResult(methodPromise, "signature") {
 			continue
 		}
 		if first == nil {
@@ -198,10 +231,11 @@ func forge(r *Record, edit func(receipt, first *Receipt)) {
 		} else if len(p.Promise.Legs) == 1 && p.Promise.Legs[0].ChainID == first.Promise.Legs[0].ChainID {
 			edit(p, first)
 			p.Batch.Root, _ = promiseHash(p)
-			p.Batch.FirstSequence, p.Proof = p.Promise.Sequence, nil
+			p.Batch.FirstSequence = p.Promise.Sequence
+			p.Proof = nil
 			digest, _ := r.Network.batchDigest(p)
 			p.Signature, _ = crypto.Sign(digest, key)
-			p.Signature[64] += 27
+			p.Signature[crypto.RecoveryIDOffset] += signatureVBase
 			r.Calls[i].Result, _ = json.Marshal(p)
 		}
 	}

@@ -5,34 +5,38 @@ import (
 	"time"
 )
 
-// checkBinding lets a promise break only if it was asked for before a death, and its receipt came after that death.
-func (t *trial) checkBinding(s *story, missed []number) {
-	if !t.SequencersOnly {
+// checkSequencerFaults applies if only sequencers had faults. It then lets a promise break only if the request was sent
+// before one of the deaths, and the receipt arrived after that death (G18, G19, G22).
+func (j *judge) checkSequencerFaults(h *requestHistory, missed []number) {
+	if !j.SequencersOnly {
 		return
 	}
-	wasInFlight := slices.ContainsFunc(t.Deaths, func(death time.Time) bool {
-		return s.sent.Before(death) && s.held.After(death)
+	wasInFlight := slices.ContainsFunc(j.Deaths, func(death time.Time) bool {
+		return h.sent.Before(death) && h.received.After(death)
 	})
-	t.expect(staysBinding, missed == nil || wasInFlight,
-		"promise %d broke, which was asked for at %s and held at %s", s.receipt.Promise.Sequence, clock(s.sent), clock(s.held))
+	j.expect(survivesSequencerFaults, missed == nil || wasInFlight,
+		"promise %d broke, which was requested at %s and received at %s",
+		h.receipt.Promise.Sequence, timeOfDay(h.sent), timeOfDay(h.received))
 }
 
-// countRepeats shows how well each death has put the memory of requests to the test. checkAnswers judges the repeats.
-func (t *trial) countRepeats() {
-	for _, death := range t.Deaths {
+// countRepeats reports, for each death, how many receipts from before the death were given again after it. The figure
+// shows how well the run tested G6. checkAnswers judges the repeats themselves.
+func (j *judge) countRepeats() {
+	for _, death := range j.Deaths {
 		var count int
 		var oldest time.Duration
-		for _, s := range t.promised {
-			for _, call := range s.calls {
-				age := call.Answered.Sub(s.sent)
-				isRepeat := call.Method == askPromise || call.Method == askReceipt
-				spansDeath := s.held.Before(death) && call.Sent.After(death)
-				if isRepeat && spansDeath && age < memory && call.outcome() == "receipt" {
+		for _, h := range j.promised {
+			for _, call := range h.calls {
+				age := call.Answered.Sub(h.sent)
+				gotReceipt := call.asksForReceipt() && call.outcome() == outcomeReceipt
+				spansDeath := h.received.Before(death) && call.Sent.After(death)
+				if gotReceipt && spansDeath && age < repeatWindow {
 					count++
 					oldest = max(oldest, age)
 				}
 			}
 		}
-		t.figure("%s: %d receipts from before this death were given again after it, the oldest after %.1f s", clock(death), count, oldest.Seconds())
+		j.addFigure("%s: %d receipts from before this death were given again after it, the oldest after %.1f s",
+			timeOfDay(death), count, oldest.Seconds())
 	}
 }

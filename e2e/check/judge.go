@@ -13,71 +13,89 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// A rule is one of the promises in docs/guarantees.md.
+// A rule is a condition that a recording must meet. Its text ends with the numbers of the guarantees in
+// docs/guarantees.md that it checks.
 type rule string
 
 const (
-	validReceipts rule = "a receipt verifies, and answers its request with the stated penalty"
-	samePromise   rule = "the same request gets the same promise for a minute"
-	givenOnce     rule = "no position or sequence number is given twice"
-	promiseOrder  rule = "places and epochs rise with the sequence number, and that with time"
-	noTrace       rule = "a refusal leaves no trace"
-	pendingNonce  rule = "the next nonce counts every promise that is held, and none that was refused"
-	shortGaps     rule = "receipts resume within 3 s"
-	keptOrPaid    rule = "every promise is judged once, rightly, and as soon as it is due"
-	staysBinding  rule = "a fault of the sequencers breaks only what was in flight at a death"
-	paidOnce      rule = "a broken promise is paid in full, once"
-	onlyInPlace   rule = "a transaction lands only where it was promised, and is charged once"
-	capacity      rule = "no block is overbooked"
-	oneHistory    rule = "chains and settlement members show one unbroken history"
-	oraclesAgree  rule = "oracles agree"
-	conserved     rule = "collateral is conserved, and backs every promise"
-	evidence      rule = "the record is complete"
+	validReceipts           rule = "a receipt verifies, and answers its request with the stated penalty (G7)"
+	samePromise             rule = "the same request gets the same promise for a minute (G6)"
+	givenOnce               rule = "no position or sequence number is given twice (G4)"
+	promiseOrder            rule = "positions and epochs rise with sequence numbers, which rise with time (G3, G4)"
+	noTrace                 rule = "a refusal leaves no trace (G10)"
+	pendingNonce            rule = "the next nonce counts every promise that is held, and none that was refused (G11)"
+	shortGaps               rule = "receipts resume within 3 s (G17)"
+	rightVerdicts           rule = "every promise is judged once, rightly, and as soon as it is due (G1, G2)"
+	survivesSequencerFaults rule = "a fault of the sequencers breaks only what was in flight at a death (G18, G19, G22)"
+	paidOnce                rule = "a broken promise is paid in full, once (G1)"
+	includedAsPromised      rule = "a transaction is included only where it was promised, and is charged once (G3, G9)"
+	capacity                rule = "no block is overbooked (G9)"
+	oneHistory              rule = "chains and settlement members show one unbroken history (G8, G24, G35)"
+	oraclesAgree            rule = "oracles agree (G34)"
+	conserved               rule = "collateral is conserved, and backs every promise (G36)"
+	// completeRecording checks no guarantee itself. It keeps the other rules from passing for lack of evidence.
+	completeRecording rule = "the recording is complete"
 )
 
-// findings holds how often each rule was put to the test, how it failed, and the figures of the run.
+// findings are the results of judging a recording.
 type findings struct {
-	tested     map[rule]int
-	violations map[rule][]string
-	figures    []string
+	tested     map[rule]int      // counts how often each rule was tested
+	violations map[rule][]string // describes each violation
+	figures    []string          // are lines of statistics for the reader
+	gaps       []gap             // are the gaps that exceed notableGap
 }
 
-func (f *findings) expect(r rule, ok bool, format string, args ...any) bool {
-	if f.tested[r]++; !ok {
+// A gap is a time in which the recorder's clients received no new promise.
+type gap struct {
+	start  time.Time
+	length time.Duration
+}
+
+func newFindings() findings {
+	return findings{tested: map[rule]int{}, violations: map[rule][]string{}}
+}
+
+// expect counts one test of a rule, and adds a violation with the formatted text unless ok is true.
+func (f *findings) expect(r rule, ok bool, format string, args ...any) {
+	f.tested[r]++
+	if !ok {
 		f.violations[r] = append(f.violations[r], fmt.Sprintf(format, args...))
 	}
-	return ok
 }
 
-func (f *findings) figure(format string, args ...any) {
+func (f *findings) addFigure(format string, args ...any) {
 	f.figures = append(f.figures, fmt.Sprintf(format, args...))
 }
 
+// String lists the figures, and then each tested rule with its counts and its first few violations.
 func (f *findings) String() string {
+	const examples = 3
 	lines := slices.Clone(f.figures)
 	for _, r := range slices.Sorted(maps.Keys(f.tested)) {
 		failed := f.violations[r]
 		lines = append(lines, fmt.Sprintf("%6d of %7d failed: %s", len(failed), f.tested[r], r))
-		for _, example := range failed[:min(len(failed), 3)] {
+		for _, example := range failed[:min(len(failed), examples)] {
 			lines = append(lines, "\t"+example)
 		}
 	}
 	return strings.Join(lines, "\n") + "\n"
 }
 
-// A story is what became of one request.
-type story struct {
-	index   int
-	id      common.Hash
-	sender  common.Address
-	txs     []*types.Transaction
-	calls   []Call    // in the order of their answers
-	sent    time.Time // first
-	inDoubt bool      // some attempt was not refused
+// A requestHistory gathers all that the recording says about one request.
+type requestHistory struct {
+	index  int // is the request's index in Recording.Requests
+	id     common.Hash
+	sender common.Address
+	txs    []*types.Transaction
+	calls  []Call    // are the calls about the request, in the order of their answers
+	sent   time.Time // is when the request was first sent
+	// mayBeAdmitted is true if some attempt got a receipt, no answer, or the error outcome_unknown.
+	mayBeAdmitted bool
 
-	receipt *Receipt // the first, if any
-	hash    common.Hash
-	held    time.Time
+	// receipt is the first valid receipt for the request, or nil. The other two fields describe that receipt.
+	receipt     *Receipt
+	promiseHash common.Hash
+	received    time.Time
 }
 
 // An account is a sender on one chain.
@@ -86,89 +104,99 @@ type account struct {
 	chainID number
 }
 
-func (s *story) account(leg int) account {
-	return account{s.sender, number(s.txs[leg].ChainId().Uint64())}
+// account returns the account that sends one leg of the request.
+func (h *requestHistory) account(leg int) account {
+	return account{h.sender, number(h.txs[leg].ChainId().Uint64())}
 }
 
-type trial struct {
-	*Record
+// A blockID names one block of one chain.
+type blockID struct{ chainID, number number }
+
+// A judge holds a recording and the indexes that the rules build over it.
+type judge struct {
+	*Recording
 	Faults
 	findings
-	stories  []*story
-	promised []*story // by sequence number
-	chains   map[number]Chain
-	landed   map[common.Hash]Place
-	final    map[Place]number // for position 0 of each block that was read, the settlement block that made it final
-	history  []SettlementBlock
+	requests []*requestHistory // is indexed like Recording.Requests
+	promised []*requestHistory // holds the requests that have a receipt, by sequence number
+	chains   map[number]Chain  // is keyed by chain ID
+
+	// checkHistory fills the remaining fields.
+	settlementBlocks []SettlementBlock
+	included         map[common.Hash]Location // says where each of the recorder's transactions was included
+	finalizedIn      map[blockID]number       // has the settlement block that made each block final, if it was read
 }
 
-// judge holds a record against every rule, and excuses only what the faults do.
-func judge(record *Record, faults Faults) *findings {
-	t := &trial{Record: record, Faults: faults, findings: findings{tested: map[rule]int{}, violations: map[rule][]string{}}, chains: map[number]Chain{}}
-	for _, chain := range t.Network.Chains {
-		t.chains[chain.ChainID] = chain
+// judgeRecording checks a recording against every rule. It excuses only what the given faults explain.
+func judgeRecording(recording *Recording, faults Faults) *findings {
+	j := &judge{Recording: recording, Faults: faults, findings: newFindings(), chains: map[number]Chain{}}
+	for _, chain := range j.Network.Chains {
+		j.chains[chain.ChainID] = chain
 	}
-	t.tellStories()
-	t.expect(evidence, len(t.Unfinished) == 0 && len(t.promised) > 0, "%d promises; not collected: %.500q", len(t.promised), strings.Join(t.Unfinished, "; "))
-	t.checkOrder()
-	t.checkGaps()
-	t.countRepeats()
-	t.checkHistory()
-	t.checkLandings()
-	t.checkNonces()
-	t.checkVerdicts()
-	return &t.findings
+	j.buildHistories()
+	j.expect(completeRecording, len(j.Unfinished) == 0 && len(j.promised) > 0,
+		"%d promises; not collected: %.500q", len(j.promised), strings.Join(j.Unfinished, "; "))
+	j.checkOrder()
+	j.checkGaps()
+	j.countRepeats()
+	j.checkHistory()
+	j.checkInclusions()
+	j.checkNonces()
+	j.checkVerdicts()
+	return &j.findings
 }
 
-func (t *trial) tellStories() {
-	for i, request := range t.Requests {
-		s := &story{index: i, id: requestID(request)}
+// buildHistories groups the calls by request, checks the answers of each request, and fills requests and promised.
+func (j *judge) buildHistories() {
+	for i, request := range j.Requests {
+		h := &requestHistory{index: i, id: requestID(request)}
 		for _, raw := range request.Txs {
 			tx := new(types.Transaction)
-			if !t.expect(evidence, tx.UnmarshalBinary(raw) == nil, "request %d is damaged", i) {
+			err := tx.UnmarshalBinary(raw)
+			j.expect(completeRecording, err == nil, "request %d is damaged", i)
+			if err != nil {
 				return
 			}
-			s.txs = append(s.txs, tx)
+			h.txs = append(h.txs, tx)
 		}
-		s.sender, _ = types.Sender(types.LatestSignerForChainID(s.txs[0].ChainId()), s.txs[0]) // or else no receipt fits
-		t.stories = append(t.stories, s)
+		// If the sender cannot be recovered, the address stays zero, and no receipt matches the request.
+		h.sender, _ = types.Sender(types.LatestSignerForChainID(h.txs[0].ChainId()), h.txs[0])
+		j.requests = append(j.requests, h)
 	}
-	answers := map[string]int{}
-	for _, call := range slices.SortedFunc(slices.Values(t.Calls), func(a, b Call) int { return a.Answered.Compare(b.Answered) }) {
-		s := t.stories[call.Request]
-		s.calls = append(s.calls, call)
-		if call.Method == askPromise {
-			answers[call.outcome()]++
-			s.inDoubt = s.inDoubt || call.Refusal == nil || call.Refusal.Data.Reason == "outcome_unknown"
-			if s.sent.IsZero() || call.Sent.Before(s.sent) {
-				s.sent = call.Sent
-			}
+	outcomes := map[string]int{}
+	byAnswerTime := func(a, b Call) int { return a.Answered.Compare(b.Answered) }
+	for _, call := range slices.SortedFunc(slices.Values(j.Calls), byAnswerTime) {
+		h := j.requests[call.Request]
+		h.calls = append(h.calls, call)
+		if call.Method != methodPromise {
+			continue
+		}
+		outcomes[call.outcome()]++
+		if call.Refusal == nil || call.Refusal.Data.Reason == "outcome_unknown" {
+			h.mayBeAdmitted = true
+		}
+		if h.sent.IsZero() || call.Sent.Before(h.sent) {
+			h.sent = call.Sent
 		}
 	}
-	for _, s := range t.stories {
-		if t.checkAnswers(s); s.receipt != nil {
-			t.promised = append(t.promised, s)
+	for _, h := range j.requests {
+		j.checkAnswers(h)
+		if h.receipt != nil {
+			j.promised = append(j.promised, h)
 		}
 	}
-	slices.SortFunc(t.promised, func(a, b *story) int { return cmp.Compare(a.receipt.Promise.Sequence, b.receipt.Promise.Sequence) })
-	t.figure("%d calls about %d requests from %s to %s; answers to requests: %v", len(t.Calls), len(t.Requests), clock(t.Start), clock(t.End), answers)
+	slices.SortFunc(j.promised, func(a, b *requestHistory) int {
+		return cmp.Compare(a.receipt.Promise.Sequence, b.receipt.Promise.Sequence)
+	})
+	j.addFigure("%d calls about %d requests from %s to %s; answers to requests: %v",
+		len(j.Calls), len(j.Requests), timeOfDay(j.Start), timeOfDay(j.End), outcomes)
 }
 
-func (c *Call) outcome() string {
-	switch {
-	case c.Refusal != nil:
-		return c.Refusal.Data.Reason
-	case c.Result == nil:
-		return "silence"
-	case isNull(c.Result):
-		return "null"
-	}
-	return "receipt"
+// fee returns what a transaction pays for its gas. The chains charge for the whole gas limit.
+func (j *judge) fee(tx *types.Transaction) *big.Int {
+	baseFee := uint64(j.chains[number(tx.ChainId().Uint64())].BaseFee)
+	gasPrice := min(tx.GasFeeCap().Uint64(), baseFee+tx.GasTipCap().Uint64())
+	return new(big.Int).SetUint64(tx.Gas() * gasPrice)
 }
 
-func (t *trial) fee(tx *types.Transaction) *big.Int {
-	base := uint64(t.chains[number(tx.ChainId().Uint64())].BaseFee)
-	return new(big.Int).SetUint64(tx.Gas() * min(tx.GasFeeCap().Uint64(), base+tx.GasTipCap().Uint64()))
-}
-
-func clock(t time.Time) string { return t.UTC().Format("15:04:05.000") }
+func timeOfDay(t time.Time) string { return t.UTC().Format("15:04:05.000") }

@@ -1,8 +1,24 @@
-// Command check is a second opinion on a running network. It plays clients beside whatever load and faults there are,
-// records all that they send and get back, and then holds that record against docs/guarantees.md.
+// Command check is an independent judge of a running network. It runs clients beside any other load and faults, records
+// all that those clients send and receive, and checks the recording against docs/guarantees.md.
 //
-// It knows Keelhaul only from docs/api.md and docs/record.md, and imports none of its packages, so that a mistake
-// there cannot hide itself here. Evidence that is missing counts as a violation.
+// The checker keeps two invariants. It imports none of Keelhaul's packages, and takes the protocol from docs/api.md and
+// docs/record.md alone, so that a mistake in the nodes' code cannot hide itself here. And missing evidence counts as a
+// violation.
+//
+// `check run` makes a recording and judges it, and `check judge` judges a saved recording:
+//
+//   - recording.go defines the recording and its file.
+//   - recorder.go drives a run. sender.go has the clients, and readers.go reads blocks and verdicts. Both make their
+//     calls through rpc.go.
+//   - judge.go lists the rules, each with the guarantee that it checks. answers.go, blocks.go, verdicts.go and
+//     deaths.go apply the rules, and receipt.go verifies receipts.
+//
+// `check play` runs fault schedules on one machine, and `check evaluate` checks those runs against their limits. These
+// two also use the keelhaul command, its reports, its logs and the layout of its data directories:
+//
+//   - schedule.go lists the schedules, which schedules/README.md describes.
+//   - play.go runs a schedule, and aimed_faults.go injects the faults that depend on the network's state.
+//   - evidence.go reads what a run left, and evaluate.go has the schedule rules and their limits.
 package main
 
 import (
@@ -24,48 +40,55 @@ type Addresses struct {
 	Oracles    []string `required:"" placeholder:"URL" help:"The oracles."`
 }
 
+// runCmd is the subcommand `check run`.
 type runCmd struct {
 	Addresses
 	judgeCmd
-	For  time.Duration `default:"1m" help:"How long the clients play. SIGINT ends that early."`
+	For  time.Duration `default:"1m" help:"How long the clients send requests. SIGINT stops them early."`
 	Rate int           `default:"200" help:"New requests a second. Retries and queries come on top."`
 }
 
+// Run records clients on a running network, saves the recording, and judges it.
 func (c *runCmd) Run() error {
-	playing, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	sending, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	playing, cancel := context.WithTimeout(playing, c.For)
+	sending, cancel := context.WithTimeout(sending, c.For)
 	defer cancel()
-	r, err := connect(playing, c.Addresses)
+	r, err := newRecorder(sending, c.Addresses)
 	if err != nil {
 		return err
 	}
-	record := r.run(playing, c.Rate)
-	return errors.Join(record.save(c.Record), c.report(record))
+	recording := r.run(sending, c.Rate)
+	return errors.Join(recording.save(c.Recording), c.report(recording))
 }
 
+// judgeCmd is the subcommand `check judge`.
 type judgeCmd struct {
 	Faults
-	Record string `arg:"" help:"The record's file, which is gzipped JSON."`
+	Recording string `arg:"" help:"The recording's file, which is gzipped JSON."`
 }
 
-// Faults are what the judge is told of the faults in a run.
+// Faults describes the faults of a run, so that the judge knows what to excuse.
 type Faults struct {
-	Outages        int         `help:"How often more nodes were down than the network tolerates. So many gaps may exceed 3 s."`
+	Outages int `help:"How many times more nodes were down than the network tolerates. So many gaps may exceed 3 s."`
+	// SequencersOnly adds the rule survivesSequencerFaults. It is off by default because a fault of a chain may rightly
+	// break promises. Turn it on when only sequencers have faults, as in journal/runs/check-of-stalls.md.
 	SequencersOnly bool        `help:"Only sequencers had faults, so no promise may break unless it was in flight at one of the deaths."`
 	Deaths         []time.Time `placeholder:"TIME" help:"When all sequencers died, or the leader died during a stall, such as 2030-01-02T15:04:05.25Z."`
 }
 
+// Run judges a saved recording.
 func (c *judgeCmd) Run() error {
-	record, err := load(c.Record)
+	recording, err := loadRecording(c.Recording)
 	if err != nil {
 		return err
 	}
-	return c.report(record)
+	return c.report(recording)
 }
 
-func (c *judgeCmd) report(record *Record) error {
-	f := judge(record, c.Faults)
+// report judges a recording, prints the findings, and returns an error if any rule was violated.
+func (c *judgeCmd) report(recording *Recording) error {
+	f := judgeRecording(recording, c.Faults)
 	fmt.Print(f)
 	if len(f.violations) > 0 {
 		return fmt.Errorf("%d of the guarantees did not hold", len(f.violations))
@@ -75,8 +98,10 @@ func (c *judgeCmd) report(record *Record) error {
 
 func main() {
 	command := kong.Parse(&struct {
-		Run   runCmd   `cmd:"" help:"Record clients on a running network, and judge the record."`
-		Judge judgeCmd `cmd:"" help:"Judge a saved record again."`
+		Run      runCmd      `cmd:"" help:"Record clients on a running network, and judge the recording."`
+		Judge    judgeCmd    `cmd:"" help:"Judge a saved recording again."`
+		Play     playCmd     `cmd:"" help:"Run fault schedules on this machine, and keep their evidence."`
+		Evaluate evaluateCmd `cmd:"" help:"Check the evidence of played schedules against their limits."`
 	}{})
 	command.FatalIfErrorf(command.Run())
 }

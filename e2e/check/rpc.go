@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// A gateway holds a request for 5 s at most.
-var web = &http.Client{Timeout: 7 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+// httpClient makes every JSON-RPC call. Its timeout exceeds the 5 s for which a gateway may hold a request.
+var httpClient = &http.Client{Timeout: 7 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 
 // A Refusal is a JSON-RPC error.
 type Refusal struct {
@@ -24,11 +24,19 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s (%d)", r.Data.Reason, r.Code) }
 
-// passing reports whether the refusal speaks of the service, and not of the request.
-func (r *Refusal) passing() bool { return r.Code == -32002 || r.Code == -32005 }
+// The JSON-RPC error codes of refusals that are about the service, and not about the request. docs/api.md lists them.
+const (
+	codeUnavailable   = -32002
+	codeLimitExceeded = -32005
+)
 
+// isTemporary reports whether the refusal is about the service, so that the request should be sent again.
+func (r *Refusal) isTemporary() bool { return r.Code == codeUnavailable || r.Code == codeLimitExceeded }
+
+// post makes one JSON-RPC call. If the node answers with an error, that error is a *Refusal.
 func post(ctx context.Context, url, method string, params ...any) (json.RawMessage, error) {
-	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": append([]any{}, params...)})
+	params = append([]any{}, params...) // An empty list must be encoded as [], and not as null.
+	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +45,7 @@ func post(ctx context.Context, url, method string, params ...any) (json.RawMessa
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := web.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -57,20 +65,26 @@ func post(ctx context.Context, url, method string, params ...any) (json.RawMessa
 
 func isNull(result json.RawMessage) bool { return string(result) == "null" }
 
-// await asks the nodes in turn, until one has a result that is not null or refuses for good.
+// await calls the nodes in turn until one has a result that is not null. It fails if a node sends a refusal that is not
+// temporary, or if ctx ends.
 func await[T any](ctx context.Context, urls []string, method string, params ...any) (result T, err error) {
-	for turn := 0; ; turn++ {
-		raw, err := post(ctx, urls[turn%len(urls)], method, params...)
+	for attempt := 0; ; attempt++ {
+		raw, err := post(ctx, urls[attempt%len(urls)], method, params...)
 		if err == nil && !isNull(raw) {
 			return result, json.Unmarshal(raw, &result)
 		}
-		if refusal, refused := errors.AsType[*Refusal](err); refused && !refusal.passing() || !sleep(ctx, 200*time.Millisecond) {
+		refusal, isRefused := errors.AsType[*Refusal](err)
+		shouldRetry := !isRefused || refusal.isTemporary()
+		if shouldRetry {
+			shouldRetry = sleep(ctx, 200*time.Millisecond)
+		}
+		if !shouldRetry {
 			return result, fmt.Errorf("%s%v at %v: %w", method, params, urls, errors.Join(err, ctx.Err()))
 		}
 	}
 }
 
-// sleep reports whether ctx outlasted the wait.
+// sleep waits for d or until ctx ends, and reports whether ctx is still active.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

@@ -19,57 +19,60 @@ import (
 )
 
 const (
-	// requestsPerSender, in a second, gives each sender several open promises on a chain, so that a miss has followers.
+	// requestsPerSender is each sender's mean number of new requests a second. At this rate a sender has several open
+	// promises on a chain, so a missed leg also makes later positions void.
 	requestsPerSender = 4
-	// memory is how long a request is sure to get the same promise.
-	memory = time.Minute
+	// repeatWindow is how long a repeated request is sure to get the same promise (G6).
+	repeatWindow = time.Minute
 )
 
-// A sender is a wallet that trusts nothing: it asks twice, asks elsewhere, and tries to spend a nonce again.
+// legCounts is the distribution from which the number of legs in a request is drawn.
+var legCounts = []int{1, 1, 1, 2, 2, 3}
+
+// A sender is a wallet that trusts nothing. It repeats requests, asks other gateways, and tries to use a nonce twice.
 type sender struct {
 	*recorder
 	key     *ecdsa.PrivateKey
 	address common.Address
-	gateway int               // the one that it keeps to while that answers
-	nonces  map[number]number // by chain id
-	errands *sync.WaitGroup
+	gateway int               // selects the gateway that the sender uses for as long as that gateway answers
+	nonces  map[number]number // holds the next nonce, by chain ID
+	tasks   *sync.WaitGroup   // counts the goroutines of all senders
 }
 
-func newSender(r *recorder, gateway int, errands *sync.WaitGroup) *sender {
-	key, _ := crypto.GenerateKey() // fails only without randomness
-	return &sender{r, key, crypto.PubkeyToAddress(key.PublicKey), gateway, map[number]number{}, errands}
+func newSender(r *recorder, gateway int, tasks *sync.WaitGroup) *sender {
+	key, _ := crypto.GenerateKey() // GenerateKey fails only if the system has no randomness.
+	return &sender{r, key, crypto.PubkeyToAddress(key.PublicKey), gateway, map[number]number{}, tasks}
 }
 
-// An order is a request that has its place in the record.
-type order struct {
+// A signedRequest is a request that has been added to the recording.
+type signedRequest struct {
 	Request
-	index int
-	first Chain // of its first leg
+	index      int   // is the request's index in Recording.Requests
+	firstChain Chain // is the chain of the request's first leg
 }
 
-func (s *sender) play(ctx, playing context.Context) {
-	for sleep(playing, rand.N(2*time.Second/requestsPerSender)) {
-		chains := make([]Chain, []int{1, 1, 1, 2, 2, 3}[rand.N(6)])
+// run sends new requests until the context sending ends. Calls that are under way then continue until ctx ends.
+func (s *sender) run(ctx, sending context.Context) {
+	for sleep(sending, rand.N(2*time.Second/requestsPerSender)) {
+		chains := make([]Chain, legCounts[rand.N(len(legCounts))])
 		for i := range chains {
 			chains[i] = s.network.Chains[rand.N(len(s.network.Chains))]
 		}
-		o, elsewhere := s.sign(chains), s.gateway+1
-		rival := o
+		request := s.sign(chains)
 		switch rand.N(10) {
-		case 0: // another request for the same nonces, at the same moment
-			rival = s.sign(chains)
-			fallthrough
-		case 1: // the same request at two gateways
-			s.errands.Go(func() { s.watch(ctx, rival, s.insist(ctx, rival, elsewhere)) })
+		case 0: // Another request competes for the same nonces at another gateway.
+			s.sendInBackground(ctx, s.sign(chains), s.gateway+1)
+		case 1: // The same request goes to two gateways at once.
+			s.sendInBackground(ctx, request, s.gateway+1)
 		}
-		call := s.insist(ctx, o, s.gateway)
-		s.errands.Go(func() { s.watch(ctx, o, call) })
+		call := s.sendUntilDecided(ctx, request, s.gateway)
+		s.tasks.Go(func() { s.pollVerdict(ctx, request, call) })
 		if call.URL != s.url(s.gateway) {
 			s.gateway++
 		}
 		switch {
 		case call.Result != nil:
-			s.probe(ctx, playing, o, chains)
+			s.probe(ctx, sending, request, chains)
 			for _, chain := range chains {
 				s.nonces[chain.ChainID]++
 			}
@@ -79,86 +82,118 @@ func (s *sender) play(ctx, playing context.Context) {
 	}
 }
 
-// probe asks about a promise that has just arrived, at once or up to a minute later.
-func (s *sender) probe(ctx, playing context.Context, o order, chains []Chain) {
-	gateway, wait := s.gateway+1, rand.N(memory)*rand.N(time.Duration(2))
-	later := func(f func()) {
-		s.errands.Go(func() {
-			if sleep(playing, wait) {
-				f()
+// probe tests a promise that has just arrived, at another gateway. It repeats the request, asks for the receipt or asks
+// for the pending nonce, each either at once or at a random time in the repeat window. Or it sends a new request with
+// the nonces that the promise has used.
+func (s *sender) probe(ctx, sending context.Context, request signedRequest, chains []Chain) {
+	gateway := s.gateway + 1
+	var delay time.Duration
+	if rand.N(2) == 1 {
+		delay = rand.N(repeatWindow)
+	}
+	callAfterDelay := func(url, method string, params ...any) {
+		s.tasks.Go(func() {
+			if sleep(sending, delay) {
+				s.recordCall(ctx, request, url, method, params...)
 			}
 		})
 	}
 	switch rand.N(8) {
 	case 0, 1:
-		later(func() { s.ask(ctx, o, s.url(gateway), askPromise, o.Request) })
+		callAfterDelay(s.url(gateway), methodPromise, request.Request)
 	case 2, 3:
-		later(func() { s.ask(ctx, o, s.url(gateway), askReceipt, requestID(o.Request)) })
+		callAfterDelay(s.url(gateway), methodReceipt, requestID(request.Request))
 	case 4, 5:
-		later(func() { s.ask(ctx, o, s.url(gateway)+"/chain/"+o.first.Name, askNonce, s.address, "pending") })
+		callAfterDelay(s.url(gateway)+"/chain/"+request.firstChain.Name, methodNonce, s.address, "pending")
 	case 6:
-		again := s.sign(chains)
-		s.errands.Go(func() { s.watch(ctx, again, s.insist(ctx, again, gateway)) })
+		s.sendInBackground(ctx, s.sign(chains), gateway)
 	}
 }
 
-// sign makes a transfer on each chain, from the sender's next nonce on, which stays the next.
-func (s *sender) sign(chains []Chain) order {
-	o, legs := order{Request: Request{MaxBlocksAhead: number(1 + rand.N(3))}, first: chains[0]}, map[number]number{}
-	crand.Read(o.Salt[:])
+// sign makes a request with one transfer for each item of chains, and adds the request to the recording. The transfers
+// start at the sender's next nonces. sign does not advance those nonces, so two calls give conflicting requests.
+func (s *sender) sign(chains []Chain) signedRequest {
+	request := signedRequest{Request: Request{MaxBlocksAhead: number(1 + rand.N(3))}, firstChain: chains[0]}
+	crand.Read(request.Salt[:])
+	earlierLegs := map[number]number{} // The key is a chain ID.
 	for _, chain := range chains {
-		id, to := new(big.Int).SetUint64(uint64(chain.ChainID)), new(common.Address)
-		crand.Read(to[:])
-		tx := types.MustSignNewTx(s.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
-			ChainID: id, Nonce: uint64(s.nonces[chain.ChainID] + legs[chain.ChainID]), To: to, Value: big.NewInt(rand.N[int64](1000)),
-			Gas: params.TxGas + rand.N[uint64](9000), GasFeeCap: big.NewInt(params.GWei), GasTipCap: big.NewInt(rand.N[int64](params.GWei)),
+		chainID := new(big.Int).SetUint64(uint64(chain.ChainID))
+		var recipient common.Address
+		crand.Read(recipient[:])
+		tx := types.MustSignNewTx(s.key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
+			ChainID:   chainID,
+			Nonce:     uint64(s.nonces[chain.ChainID] + earlierLegs[chain.ChainID]),
+			To:        &recipient,
+			Value:     big.NewInt(rand.N[int64](1000)),
+			Gas:       params.TxGas + rand.N[uint64](9000),
+			GasFeeCap: big.NewInt(params.GWei),
+			GasTipCap: big.NewInt(rand.N[int64](params.GWei)),
 		})
-		raw, _ := tx.MarshalBinary() // fails only for an unknown type
-		o.Txs = append(o.Txs, raw)
-		legs[chain.ChainID]++
+		raw, _ := tx.MarshalBinary() // MarshalBinary fails only for an unknown transaction type.
+		request.Txs = append(request.Txs, raw)
+		earlierLegs[chain.ChainID]++
 		s.locked(func() { s.own[tx.Hash()] = true })
 	}
-	s.locked(func() { o.index, s.record.Requests = len(s.record.Requests), append(s.record.Requests, o.Request) })
-	return o
+	s.locked(func() {
+		request.index = len(s.recording.Requests)
+		s.recording.Requests = append(s.recording.Requests, request.Request)
+	})
+	return request
 }
 
 func (s *sender) url(gateway int) string { return s.Gateways[gateway%len(s.Gateways)] }
 
-// insist goes round the gateways until one decides the request, or its promise may have been forgotten.
-func (s *sender) insist(ctx context.Context, o order, gateway int) Call {
-	for began := time.Now(); ; gateway++ {
-		call := s.ask(ctx, o, s.url(gateway), askPromise, o.Request)
-		decided := call.Result != nil || call.Refusal != nil && !call.Refusal.passing()
-		if decided || time.Since(began) > memory-web.Timeout || !sleep(ctx, 50*time.Millisecond) {
+// sendInBackground sends a request and polls its verdict in a new goroutine.
+func (s *sender) sendInBackground(ctx context.Context, request signedRequest, gateway int) {
+	s.tasks.Go(func() {
+		call := s.sendUntilDecided(ctx, request, gateway)
+		s.pollVerdict(ctx, request, call)
+	})
+}
+
+// sendUntilDecided sends a request to the gateways in turn until one decides it, and returns the last call. It gives up
+// before an answer could arrive outside the repeat window, when the network may have forgotten an earlier promise.
+func (s *sender) sendUntilDecided(ctx context.Context, request signedRequest, gateway int) Call {
+	began := time.Now()
+	for ; ; gateway++ {
+		call := s.recordCall(ctx, request, s.url(gateway), methodPromise, request.Request)
+		if call.isDecided() || time.Since(began) > repeatWindow-httpClient.Timeout {
+			return call
+		}
+		if !sleep(ctx, 50*time.Millisecond) {
 			return call
 		}
 	}
 }
 
-// watch asks for the verdict on the promise in call, if there is one, until it is reached.
-func (s *sender) watch(ctx context.Context, o order, call Call) {
+// pollVerdict asks random oracles and gateways for the verdict on the promise that a call returned, until the verdict
+// is final. It does nothing if the call returned no promise.
+func (s *sender) pollVerdict(ctx context.Context, request signedRequest, call Call) {
 	var receipt Receipt
-	if json.Unmarshal(call.Result, &receipt) != nil {
+	if err := json.Unmarshal(call.Result, &receipt); err != nil {
 		return
 	}
 	hash, err := promiseHash(&receipt)
-	judges := slices.Concat(s.Oracles, s.Gateways)
-	for err == nil && sleep(ctx, 4*time.Second) {
+	if err != nil {
+		return
+	}
+	urls := slices.Concat(s.Oracles, s.Gateways)
+	for sleep(ctx, 4*time.Second) {
+		answer := s.recordCall(ctx, request, urls[rand.N(len(urls))], methodVerdict, receipt.Promise.Sequence, hash)
 		var verdict Verdict
-		answer := s.ask(ctx, o, judges[rand.N(len(judges))], askVerdict, receipt.Promise.Sequence, hash)
-		if json.Unmarshal(answer.Result, &verdict) == nil && verdict.reached() {
+		if err := json.Unmarshal(answer.Result, &verdict); err == nil && verdict.isFinal() {
 			return
 		}
 	}
 }
 
-func (v *Verdict) reached() bool { return v.Status == "honored" || v.Status == "broken" }
-
-func (s *sender) ask(ctx context.Context, o order, url, method string, params ...any) Call {
-	call := Call{Request: o.index, Method: method, URL: url, Sent: time.Now()}
+// recordCall makes one call about a request, and adds the call and its answer to the recording.
+func (s *sender) recordCall(ctx context.Context, request signedRequest, url, method string, params ...any) Call {
+	call := Call{Request: request.index, Method: method, URL: url, Sent: time.Now()}
 	result, err := post(ctx, url, method, params...)
-	call.Answered, call.Result = time.Now(), result
+	call.Answered = time.Now()
+	call.Result = result
 	call.Refusal, _ = errors.AsType[*Refusal](err)
-	s.locked(func() { s.record.Calls = append(s.record.Calls, call) })
+	s.locked(func() { s.recording.Calls = append(s.recording.Calls, call) })
 	return call
 }

@@ -11,120 +11,168 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// A ruling is one mention of a promise in the oracles' lists. It has no breach if the promise was honored.
-type ruling struct {
-	block  number
-	breach *Breach
+// A listedVerdict is one mention of a promise in the oracles' block verdicts.
+type listedVerdict struct {
+	settlementBlock number
+	broken          *BrokenPromise // is nil if the promise was honored
 }
 
-func (t *trial) checkVerdicts() {
-	lists := longest(t, oraclesAgree, t.Verdicts)
-	rulings, broken := t.rulings(lists), map[string]map[string]int{}
-	for _, s := range t.promised {
-		p := &s.receipt.Promise
-		due, missed := t.dueAndMissed(s)
-		found := rulings[p.Sequence]
-		if !t.expect(keptOrPaid, len(found) == 1 && found[0].block == due, "promise %d was due at block %d, and has the verdicts %v", p.Sequence, due, found) {
+// checkVerdicts checks that the oracles agree (G34). It then works out each promise's verdict from the blocks alone,
+// and checks that the oracles gave that verdict once, in the right settlement block, and paid the whole penalty (G1,
+// G2).
+func (j *judge) checkVerdicts() {
+	blocks := checkPrefixes(j, oraclesAgree, j.Verdicts)
+	listed := j.verdictsBySequence(blocks)
+	brokenBySecond := map[string]map[string]int{} // The keys are a time of day and a chain's name.
+	for _, h := range j.promised {
+		p := &h.receipt.Promise
+		due, missed := j.expectedVerdict(h)
+		found := listed[p.Sequence]
+		isListedWhenDue := len(found) == 1 && found[0].settlementBlock == due
+		j.expect(rightVerdicts, isListedWhenDue,
+			"promise %d was due at block %d, and has the verdicts %v", p.Sequence, due, found)
+		if !isListedWhenDue {
 			continue
 		}
-		b := found[0].breach
-		right := b == nil && missed == nil || b != nil && missed != nil && slices.Equal(b.MissedLegs, missed)
-		if t.expect(keptOrPaid, right, "promise %d missed the legs %v, and its breach is %+v", p.Sequence, missed, b) && b != nil {
-			t.expect(paidOnce, b.PromiseHash == s.hash && b.Beneficiary == s.sender && b.Paid.ToInt().Cmp(p.Penalty.ToInt()) == 0, "%+v was paid as %+v", p, b)
-			second := clock(s.held.Truncate(time.Second))
-			if broken[second] == nil {
-				broken[second] = map[string]int{}
+		broken := found[0].broken
+		isRightlyHonored := broken == nil && missed == nil
+		isRightlyBroken := broken != nil && missed != nil && slices.Equal(broken.MissedLegs, missed)
+		j.expect(rightVerdicts, isRightlyHonored || isRightlyBroken,
+			"promise %d missed the legs %v, and the oracles list it as %+v", p.Sequence, missed, broken)
+		if isRightlyBroken {
+			isPaidToHolder := broken.PromiseHash == h.promiseHash && broken.Beneficiary == h.sender
+			isPaidInFull := broken.Paid.ToInt().Cmp(p.Penalty.ToInt()) == 0
+			j.expect(paidOnce, isPaidToHolder && isPaidInFull, "%+v was paid as %+v", p, broken)
+
+			second := timeOfDay(h.received.Truncate(time.Second))
+			if brokenBySecond[second] == nil {
+				brokenBySecond[second] = map[string]int{}
 			}
-			broken[second][t.chains[p.Legs[missed[0]].ChainID].Name]++
+			firstMissed := p.Legs[missed[0]]
+			brokenBySecond[second][j.chains[firstMissed.ChainID].Name]++
 		}
-		t.checkBinding(s, missed)
-		t.checkQueries(s, missed)
+		j.checkSequencerFaults(h, missed)
+		j.checkVerdictQueries(h, missed)
 	}
-	for _, second := range slices.Sorted(maps.Keys(broken)) {
-		t.figure("%s: promises of this second that broke, by the first chain missed: %v", second, broken[second])
+	for _, second := range slices.Sorted(maps.Keys(brokenBySecond)) {
+		j.addFigure("%s: promises of this second that broke, by the first chain missed: %v",
+			second, brokenBySecond[second])
 	}
-	t.figure("%d promises", len(t.promised))
-	t.checkLedger(lists)
+	j.addFigure("%d promises", len(j.promised))
+	j.checkLedger(blocks)
 }
 
-// rulings finds the mentions of the clients' sequence numbers.
-func (t *trial) rulings(lists []Verdicts) map[number][]ruling {
-	found := map[number][]ruling{}
-	sequence := func(i int) number { return t.promised[i].receipt.Promise.Sequence }
-	for _, v := range lists {
-		for _, span := range v.Honored {
-			i := sort.Search(len(t.promised), func(i int) bool { return sequence(i) >= span[0] })
-			for ; i < len(t.promised) && sequence(i) < span[0]+span[1]; i++ {
-				found[sequence(i)] = append(found[sequence(i)], ruling{v.SettlementBlock, nil})
+// verdictsBySequence finds every mention of the recorder's promises in the block verdicts, by sequence number. The
+// result also holds the broken promises of other clients.
+func (j *judge) verdictsBySequence(blocks []BlockVerdicts) map[number][]listedVerdict {
+	found := map[number][]listedVerdict{}
+	sequence := func(i int) number { return j.promised[i].receipt.Promise.Sequence }
+	for _, block := range blocks {
+		for _, span := range block.Honored {
+			first, count := span[0], span[1]
+			start := sort.Search(len(j.promised), func(i int) bool { return sequence(i) >= first })
+			for i := start; i < len(j.promised) && sequence(i) < first+count; i++ {
+				found[sequence(i)] = append(found[sequence(i)], listedVerdict{block.SettlementBlock, nil})
 			}
 		}
-		for _, b := range v.Broken {
-			found[b.Sequence] = append(found[b.Sequence], ruling{v.SettlementBlock, &b})
+		for _, broken := range block.Broken {
+			found[broken.Sequence] = append(found[broken.Sequence], listedVerdict{block.SettlementBlock, &broken})
 		}
 	}
 	return found
 }
 
-// dueAndMissed works out a verdict from the blocks alone.
-func (t *trial) dueAndMissed(s *story) (due number, missed []number) {
-	p := &s.receipt.Promise
+// expectedVerdict returns the settlement block in which a promise must be judged, and the indexes of its missed legs.
+// A leg is decided when its block becomes final, or else at the deadline. The promise is due when every leg is decided
+// and its statement is in the record.
+func (j *judge) expectedVerdict(h *requestHistory) (due number, missed []number) {
+	p := &h.receipt.Promise
 	for i, leg := range p.Legs {
-		final, read := t.final[Place{leg.ChainID, leg.BlockNumber, 0}]
-		if !read || final > p.Deadline {
-			final, read = p.Deadline, false
+		finalizedIn, isFinal := j.finalizedIn[blockID{leg.ChainID, leg.BlockNumber}]
+		isFinalInTime := isFinal && finalizedIn <= p.Deadline
+		if isFinalInTime {
+			due = max(due, finalizedIn)
+		} else {
+			due = max(due, p.Deadline)
 		}
-		if due = max(due, final); !read || t.landed[leg.TxHash] != leg.Place {
+		if !isFinalInTime || j.included[leg.TxHash] != leg.Location {
 			missed = append(missed, number(i))
 		}
 	}
-	i := sort.Search(len(t.history), func(i int) bool { return t.history[i].FirstSequence+t.history[i].StatementCount > p.Sequence })
-	if t.expect(keptOrPaid, i < len(t.history), "promise %d was never recorded", p.Sequence) {
-		due = max(due, t.history[i].Number)
+	i := sort.Search(len(j.settlementBlocks), func(i int) bool {
+		return j.settlementBlocks[i].FirstSequence+j.settlementBlocks[i].StatementCount > p.Sequence
+	})
+	isInRecord := i < len(j.settlementBlocks)
+	j.expect(rightVerdicts, isInRecord, "promise %d is not in the record", p.Sequence)
+	if isInRecord {
+		due = max(due, j.settlementBlocks[i].Number)
 	}
 	return due, missed
 }
 
-// checkQueries needs a verdict by the promise's hash, which shows that the record holds this very promise.
-func (t *trial) checkQueries(s *story, missed []number) {
-	status, paid, reached := "honored", new(big.Int), false
+// checkVerdictQueries checks the answers of keelhaul_getVerdict, and requires at least one final answer. That method
+// takes the promise's hash, so its answer shows that the record holds this very promise under the sequence number.
+func (j *judge) checkVerdictQueries(h *requestHistory, missed []number) {
+	wantStatus := "honored"
+	wantPaid := new(big.Int)
 	if missed != nil {
-		status, paid = "broken", s.receipt.Promise.Penalty.ToInt()
+		wantStatus = "broken"
+		wantPaid = h.receipt.Promise.Penalty.ToInt()
 	}
-	for _, call := range s.calls {
-		var v Verdict
-		if call.Method == askVerdict && json.Unmarshal(call.Result, &v) == nil && v.reached() {
-			reached = true
-			t.expect(keptOrPaid, v.Status == status && v.Paid.ToInt().Cmp(paid) == 0 && slices.Equal(v.MissedLegs, missed), "request %d is %s, but %s says %s", s.index, status, call.URL, call.Result)
-		}
-	}
-	t.expect(keptOrPaid, reached, "no oracle gave a verdict on the hash of promise %d", s.receipt.Promise.Sequence)
-}
-
-// checkLedger covers all clients' promises. It assumes that nobody moves collateral or reports a conflict.
-func (t *trial) checkLedger(lists []Verdicts) {
-	owed, paidBy, paid, count := sums[common.Address]{}, map[number]*big.Int{}, new(big.Int), 0
-	for _, v := range lists {
-		for _, b := range v.Broken {
-			owed.add(b.Beneficiary, b.Paid.ToInt())
-			paid = new(big.Int).Add(paid, b.Paid.ToInt())
-		}
-		paidBy[v.SettlementBlock], count = paid, count+len(v.Broken)
-	}
-	t.figure("%d promises of all clients broke, and %v wei were paid", count, paid)
-	t.expect(evidence, len(t.Payments) > 0 && len(t.Collateral) > 0, "the ledger was not read")
-	for _, p := range t.Payments {
-		t.expect(paidOnce, owed.equal(p.Address, p.Paid.ToInt()), "%+v, but the breaches come to %v", p, owed[p.Address])
-	}
-	var units *big.Int
-	for _, c := range t.Collateral {
-		if paidBy[c.SettlementBlock] == nil {
+	hasFinalAnswer := false
+	for _, call := range h.calls {
+		if call.Method != methodVerdict {
 			continue
 		}
-		total := new(big.Int).Add(c.Escrow.ToInt(), c.Bond.ToInt())
-		if total.Add(total, c.Burned.ToInt()).Add(total, paidBy[c.SettlementBlock]); units == nil {
-			units = total
+		var v Verdict
+		if err := json.Unmarshal(call.Result, &v); err != nil || !v.isFinal() {
+			continue
 		}
-		backed := c.Reserved.ToInt().Cmp(c.Escrow.ToInt()) <= 0 && c.Debt.ToInt().Sign() == 0 && c.Unbacked.ToInt().Sign() == 0
-		t.expect(conserved, backed && total.Cmp(units) == 0, "%+v and the payments come to %v, and at first to %v", c, total, units)
+		hasFinalAnswer = true
+		isRight := v.Status == wantStatus && v.Paid.ToInt().Cmp(wantPaid) == 0 && slices.Equal(v.MissedLegs, missed)
+		j.expect(rightVerdicts, isRight,
+			"request %d is %s, but %s answered %s", h.index, wantStatus, call.URL, call.Result)
+	}
+	j.expect(rightVerdicts, hasFinalAnswer,
+		"no oracle gave a verdict on the hash of promise %d", h.receipt.Promise.Sequence)
+}
+
+// checkLedger checks each sender's balance against the penalties that were listed for it (G1). It also checks that the
+// escrow, the bond, the burned amount and all clients' penalties keep the same total, and that the escrow covers what
+// is reserved (G36). It assumes that nobody moves collateral or reports a conflict during the run.
+func (j *judge) checkLedger(blocks []BlockVerdicts) {
+	owed := sums[common.Address]{}
+	paidUpTo := map[number]*big.Int{} // holds the sum of all penalties up to each settlement block
+	paid := new(big.Int)
+	brokenCount := 0
+	for _, block := range blocks {
+		for _, broken := range block.Broken {
+			owed.add(broken.Beneficiary, broken.Paid.ToInt())
+			paid = new(big.Int).Add(paid, broken.Paid.ToInt())
+		}
+		paidUpTo[block.SettlementBlock] = paid
+		brokenCount += len(block.Broken)
+	}
+	j.addFigure("%d promises of all clients broke, and %v wei were paid", brokenCount, paid)
+	j.expect(completeRecording, len(j.Payments) > 0 && len(j.Collateral) > 0, "the ledger was not read")
+	for _, p := range j.Payments {
+		j.expect(paidOnce, owed.equal(p.Address, p.Paid.ToInt()),
+			"%+v, but the penalties come to %v", p, owed[p.Address])
+	}
+	var firstTotal *big.Int
+	for _, c := range j.Collateral {
+		if paidUpTo[c.SettlementBlock] == nil {
+			continue // The recording ended before the verdicts of this block were read.
+		}
+		total := new(big.Int).Add(c.Escrow.ToInt(), c.Bond.ToInt())
+		total.Add(total, c.Burned.ToInt())
+		total.Add(total, paidUpTo[c.SettlementBlock])
+		if firstTotal == nil {
+			firstTotal = total
+		}
+		isCovered := c.Reserved.ToInt().Cmp(c.Escrow.ToInt()) <= 0
+		owesNothing := c.Debt.ToInt().Sign() == 0 && c.Unbacked.ToInt().Sign() == 0
+		j.expect(conserved, isCovered && owesNothing && total.Cmp(firstTotal) == 0,
+			"%+v and the payments come to %v, and at first to %v", c, total, firstTotal)
 	}
 }

@@ -9,18 +9,19 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-// follow gives every settlement member, oracle and chain a follower of its own, so that one that is down delays no other.
-func (r *recorder) follow(ctx context.Context, followers *sync.WaitGroup) {
+// startReaders starts one reader for each settlement member, oracle and chain. A reader is a goroutine that records
+// what its node shows for each settlement block. Each node has its own, so that a node that is down delays no other.
+func (r *recorder) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 	start := func(name string, read func(n number) error) {
-		r.locked(func() { r.reached[name] = 0 })
-		followers.Go(func() {
-			for n := r.first; ; n++ {
+		r.locked(func() { r.lastRead[name] = 0 })
+		readers.Go(func() {
+			for n := r.firstBlock; ; n++ {
 				err := read(n)
 				if ctx.Err() != nil {
 					return
 				}
-				r.note(err)
-				r.locked(func() { r.reached[name] = n })
+				r.noteUnfinished(err)
+				r.locked(func() { r.lastRead[name] = n })
 			}
 		})
 	}
@@ -38,27 +39,28 @@ func (r *recorder) follow(ctx context.Context, followers *sync.WaitGroup) {
 func (r *recorder) readSettlement(ctx context.Context, url string, n number) error {
 	block, err := await[SettlementBlock](ctx, []string{url}, "keelhaul_getSettlementBlock", n)
 	if err == nil {
-		r.locked(func() { r.record.Settlement[url] = append(r.record.Settlement[url], block) })
+		r.locked(func() { r.recording.Settlement[url] = append(r.recording.Settlement[url], block) })
 	}
 	return err
 }
 
+// readVerdicts records an oracle's verdicts for settlement block n, and the oracle's current collateral.
 func (r *recorder) readVerdicts(ctx context.Context, url string, n number) error {
-	verdicts, err := await[Verdicts](ctx, []string{url}, "keelhaul_getVerdicts", n)
+	verdicts, err := await[BlockVerdicts](ctx, []string{url}, "keelhaul_getVerdicts", n)
 	if err != nil {
 		return err
 	}
-	r.locked(func() { r.record.Verdicts[url] = append(r.record.Verdicts[url], verdicts) })
+	r.locked(func() { r.recording.Verdicts[url] = append(r.recording.Verdicts[url], verdicts) })
 	collateral, err := await[Collateral](ctx, []string{url}, "keelhaul_collateral")
 	if err == nil {
-		r.locked(func() { r.record.Collateral = append(r.record.Collateral, collateral) })
+		r.locked(func() { r.recording.Collateral = append(r.recording.Collateral, collateral) })
 	}
 	return err
 }
 
 // readBlocks asks a chain for those of its blocks that became final in settlement block n.
 func (r *recorder) readBlocks(ctx context.Context, chain Chain, n number) error {
-	for _, header := range r.finalAt(ctx, n) {
+	for _, header := range r.awaitHeaders(ctx, n) {
 		if header.ChainID != chain.ChainID {
 			continue
 		}
@@ -73,27 +75,35 @@ func (r *recorder) readBlocks(ctx context.Context, chain Chain, n number) error 
 		var list []byte
 		r.locked(func() {
 			for position, hash := range shown.Transactions {
-				if list = append(list, hash[:]...); r.own[hash] {
-					block.Own = append(block.Own, Leg{Place{chain.ChainID, header.Number, number(position)}, hash})
+				list = append(list, hash[:]...)
+				if r.own[hash] {
+					location := Location{chain.ChainID, header.Number, number(position)}
+					block.Own = append(block.Own, Leg{location, hash})
 				}
 			}
 		})
 		block.TxRoot = crypto.Keccak256Hash(list)
-		r.locked(func() { r.record.Blocks = append(r.record.Blocks, block) })
+		r.locked(func() { r.recording.Blocks = append(r.recording.Blocks, block) })
 	}
 	return nil
 }
 
-// finalAt waits until some member has shown settlement block n.
-func (r *recorder) finalAt(ctx context.Context, n number) (headers []Header) {
-	for found := false; !found && sleep(ctx, 50*time.Millisecond); {
+// awaitHeaders waits until some settlement member has shown block n, and returns the headers that the block made final.
+// It returns nil if ctx ends first.
+func (r *recorder) awaitHeaders(ctx context.Context, n number) (headers []Header) {
+	for sleep(ctx, 50*time.Millisecond) {
+		found := false
 		r.locked(func() {
-			for _, blocks := range r.record.Settlement {
-				if i := int(n - r.first); i < len(blocks) && blocks[i].Number == n {
-					headers, found = blocks[i].RollupBlocks, true
+			for _, blocks := range r.recording.Settlement {
+				if i := int(n - r.firstBlock); i < len(blocks) && blocks[i].Number == n {
+					headers = blocks[i].RollupBlocks
+					found = true
 				}
 			}
 		})
+		if found {
+			break
+		}
 	}
 	return headers
 }

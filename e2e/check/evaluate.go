@@ -1,0 +1,443 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The limits of the schedule rules. When a run exceeds one, fix the system and leave the limit as it is.
+const (
+	// singleLossGapMs is the longest gap between receipts after the loss of one sequencer (G18).
+	singleLossGapMs = 500
+	// failoverGapMs is the longest gap between receipts in any failover (G17).
+	failoverGapMs = 3000
+	// outageGapMs is the longest gap around an outage: the nodes are down for 1 s, and then have 16 s to serve (G22).
+	outageGapMs = 1000 + 16000
+	// lagPaymentMs is the longest wait from a lagging chain's seal to the payment for a missed leg (G26).
+	lagPaymentMs = 5000
+	// catchUpSeconds is the longest time from a sequencer's loading its log to its being trusted (G23).
+	catchUpSeconds = 20
+	// secondsBeforeFault is how far ahead a promise's block can be. A fault on a chain can therefore break a promise
+	// that was requested so long before the fault (G26).
+	secondsBeforeFault = 8
+	// secondsAfterFault is how long after the end of its fault a chain may still get promises that break (G26).
+	secondsAfterFault = 10
+	// calmP99Ms bounds the p99 latency in the 10 s before the faults (G41). In that phase, calmServedShare of the
+	// offered requests must get receipts, and that share must exceed calmReceipts of the nominal 400,000.
+	calmP99Ms       = 15
+	calmServedShare = 0.999
+	calmReceipts    = 390_000
+)
+
+// A scheduleRule is a condition on the evidence of a whole run.
+type scheduleRule struct {
+	// text begins with the numbers of the guarantees in docs/guarantees.md that the rule checks.
+	text string
+	// only names the schedules to which the rule applies. If it is empty, the rule applies to all schedules.
+	only []string
+	// check reports whether the rule held, with the figures that show it.
+	check func(*evidence) (held bool, figures string)
+	// checkerRules and auditRules take the place of check in a rule that only asks the two judges. The audit's rules
+	// are named by the words with which they begin.
+	checkerRules []rule
+	auditRules   []string
+}
+
+var scheduleRules = []scheduleRule{
+	{text: "G7 receipts verify", checkerRules: []rule{validReceipts}, auditRules: []string{"every answer"}},
+	{
+		text:         "G1, G2 a promise is honored or judged broken",
+		checkerRules: []rule{rightVerdicts},
+		auditRules:   []string{"every promise is judged", "verdicts are right"},
+	},
+	{
+		text:         "G1 a penalty is paid in full, once",
+		checkerRules: []rule{paidOnce},
+		auditRules:   []string{"a broken promise"},
+	},
+	{
+		text:         "G3 transactions are included in promise order, at their positions",
+		checkerRules: []rule{promiseOrder, includedAsPromised},
+		auditRules:   []string{"places on", "a leg that"},
+	},
+	{
+		text:         "G4 nothing is promised twice",
+		checkerRules: []rule{givenOnce, promiseOrder},
+		auditRules:   []string{"no sequence", "no position", "epochs"},
+	},
+	{
+		text:         "G6 a repeat gets the same promise",
+		checkerRules: []rule{samePromise},
+		auditRules:   []string{"the same request"},
+	},
+	{
+		text:         "G9 nothing is overcommitted",
+		checkerRules: []rule{capacity},
+		auditRules:   []string{"no block", "no recipient", "conflicting", "nonces"},
+	},
+	{text: "G10 a refusal leaves no trace", checkerRules: []rule{noTrace}, auditRules: []string{"a refused"}},
+	{text: "G11 the pending nonce counts every promise", checkerRules: []rule{pendingNonce}},
+	{text: "G13 no penalty is sure to be paid (audit only)", auditRules: []string{"a sender is refused"}},
+	{text: "G34 oracles agree", checkerRules: []rule{oraclesAgree}, auditRules: []string{"oracles agree"}},
+	{text: "G34 a replay agrees with the oracles", check: replayAgrees},
+	{text: "G35 what is final never changes", checkerRules: []rule{oneHistory}, auditRules: []string{"what is final"}},
+	{text: "G36 collateral is conserved", checkerRules: []rule{conserved}, auditRules: []string{"units"}},
+	{
+		text:         "G17 a failover takes at most 3 s",
+		checkerRules: []rule{shortGaps},
+		auditRules:   []string{"receipts resume"},
+	},
+	{text: "G18, G28 one loss breaks nothing, within 500 ms", only: []string{"single"}, check: oneLossIsHarmless},
+	{text: "G26 a chain's fault harms no other chain", only: []string{"combined"}, check: otherChainsAreUnharmed},
+	{text: "G26 a lag is paid within 5 s", only: []string{"combined"}, check: lagIsPaidSoon},
+	{text: "G23 replicas catch up, sequencers within 20 s", check: replicasCatchUp},
+	{text: "G23 no node dies unless it is killed", check: noNodeDies},
+	{text: "G22 service is back within 16 s of an outage", only: []string{"outages", "restarts"}, check: outagesEnd},
+	{
+		text:  "G18, G26 a loss after a restart breaks nothing else, within 500 ms",
+		only:  []string{"restarts"},
+		check: lossesAfterRestartsAreHarmless,
+	},
+	{
+		text:  "G17 a majority that needs a follower 4 s behind serves within 3 s",
+		only:  []string{"restarts"},
+		check: laggingFollowerIsEnough,
+	},
+	{text: "G23 a restarted replica finds its log in net[1]", only: []string{"restarts"}, check: logsAreFound},
+	{
+		text:  "G23 restarted sequencers and wiped chains are back in time for the next fault",
+		only:  []string{"restarts"},
+		check: allAimedKillsHappened,
+	},
+	{text: "G41 p99 is under 15 ms in the 10 s before the faults", check: calmPhaseIsFast},
+	{text: "every fault was injected, and neither judge found a violation", check: runIsComplete},
+}
+
+// evaluateCmd is the subcommand `check evaluate`.
+type evaluateCmd struct {
+	Out       string   `arg:"" help:"The directory that check play wrote."`
+	Schedules []string `arg:"" optional:"" help:"The schedules to evaluate. The default is all of them."`
+}
+
+// Run checks the evidence of the schedules against every schedule rule.
+func (c *evaluateCmd) Run() error {
+	chosen, err := findSchedules(c.Schedules)
+	if err != nil {
+		return err
+	}
+	var runs []*evidence
+	for _, s := range chosen {
+		e, err := loadEvidence(filepath.Join(c.Out, s.name), s)
+		if err != nil {
+			return fmt.Errorf("the evidence of %s is incomplete: %w", s.name, err)
+		}
+		runs = append(runs, e)
+	}
+	if failed := evaluate(os.Stdout, runs); len(failed) > 0 {
+		return fmt.Errorf("%d of the rules did not hold", len(failed))
+	}
+	return nil
+}
+
+// evaluate prints one line for each rule that applies to some run, and returns the texts of the rules that failed.
+func evaluate(out io.Writer, runs []*evidence) (failed []string) {
+	for _, r := range scheduleRules {
+		check := r.check
+		if check == nil {
+			check = r.askJudges
+		}
+		result := "held  "
+		var notes []string
+		for _, e := range runs {
+			if len(r.only) > 0 && !slices.Contains(r.only, e.name) {
+				continue
+			}
+			held, figures := check(e)
+			if !held {
+				result = "FAILED"
+				figures = "FAILED " + figures
+			}
+			notes = append(notes, e.name+" "+figures)
+		}
+		if len(notes) > 0 {
+			fmt.Fprintf(out, "%s %s: %s\n", result, r.text, strings.Join(notes, "; "))
+		}
+		if result == "FAILED" {
+			failed = append(failed, r.text)
+		}
+	}
+	return failed
+}
+
+// askJudges requires that neither judge found a violation, and that the checker tested each of its rules at least once.
+func (r scheduleRule) askJudges(e *evidence) (bool, string) {
+	held := true
+	for _, violation := range e.report.Violations {
+		if hasAnyPrefix(violation, r.auditRules...) {
+			held = false
+		}
+	}
+	tests := 0
+	for _, checkerRule := range r.checkerRules {
+		tests += e.findings.tested[checkerRule]
+		if e.findings.tested[checkerRule] == 0 || len(e.findings.violations[checkerRule]) > 0 {
+			held = false
+		}
+	}
+	return held, fmt.Sprintf("%d tests", tests)
+}
+
+// replayAgrees requires that every oracle that showed the replay's last block had the replay's digest, that at least
+// one oracle showed that block, and that the replay counts as many broken promises as the bench.
+func replayAgrees(e *evidence) (bool, string) {
+	var same, different int
+	for _, blocks := range e.recording.Verdicts {
+		for _, block := range blocks {
+			if uint64(block.SettlementBlock) != e.replay.SettlementBlock {
+				continue
+			}
+			if block.Digest == e.replay.Digest {
+				same++
+			} else {
+				different++
+			}
+		}
+	}
+	held := same > 0 && different == 0 && e.replay.Broken == e.brokenPromises()
+	return held, fmt.Sprintf("block %d, %d broken", e.replay.SettlementBlock, e.brokenPromises())
+}
+
+func oneLossIsHarmless(e *evidence) (bool, string) {
+	gap := e.longestGapMs()
+	held := e.brokenPromises() == 0 && gap <= singleLossGapMs && e.report.Unanswered == 0
+	return held, fmt.Sprintf("%d broken, %d unanswered, gap %.0f ms", e.brokenPromises(), e.report.Unanswered, gap)
+}
+
+func otherChainsAreUnharmed(e *evidence) (bool, string) {
+	unexcused := unexcusedMisses(e.allMisses(), e.workload.Faults)
+	figures := fmt.Sprintf("%d of the recorder's legs missed; unexcused misses: %v", len(e.recorderMisses), unexcused)
+	return len(unexcused) == 0, figures
+}
+
+// lagIsPaidSoon requires that the workload's first fault, a lag, made some legs miss, and that all were paid in time.
+func lagIsPaidSoon(e *evidence) (bool, string) {
+	lag := e.workload.Faults[0]
+	var waits []float64
+	for _, m := range e.report.Misses {
+		if m.Chain == lag.Target && m.From < lag.At+lag.For {
+			waits = append(waits, m.PaidWithinMs)
+		}
+	}
+	return len(waits) > 0 && slices.Max(waits) <= lagPaymentMs, fmt.Sprintf("%v ms", waits)
+}
+
+// replicasCatchUp requires that every sequencer and settlement member became trusted after each of its starts. Only the
+// sequencers have a time limit.
+func replicasCatchUp(e *evidence) (bool, string) {
+	var sequencerTimes []float64
+	for node, log := range e.replicaLogs() {
+		times, err := catchUpTimes(log)
+		if err != nil {
+			return false, fmt.Sprintf("%s: %v", node, err)
+		}
+		if strings.HasPrefix(node, "sequencer") {
+			sequencerTimes = append(sequencerTimes, times...)
+		}
+	}
+	if len(sequencerTimes) == 0 {
+		return false, "no sequencer logged a start"
+	}
+	slowest := slices.Max(sequencerTimes)
+	return slowest <= catchUpSeconds, fmt.Sprintf("slowest sequencer %.1f s", slowest)
+}
+
+// The patterns of the lines that the rules look for in the nodes' logs.
+var (
+	startOrTrustLine = regexp.MustCompile(`time=(\S+) .*msg="(log loaded|caught up)`)
+	logEndLine       = regexp.MustCompile(`msg="log loaded.* next=(\d+)`)
+	crashLine        = regexp.MustCompile(`(?m)^(panic:|fatal error:|keelhaul: error)`)
+)
+
+// catchUpTimes returns the seconds, to a tenth, from each start in a replica's log until the replica was trusted. It
+// fails if the replica was not trusted before its next start, or before the end of the log.
+func catchUpTimes(log string) (seconds []float64, err error) {
+	errNeverTrusted := errors.New("the replica was never trusted after one of its starts")
+	var started time.Time // It is zero unless the replica is catching up.
+	for _, line := range startOrTrustLine.FindAllStringSubmatch(log, -1) {
+		at, err := time.Parse(time.RFC3339Nano, line[1])
+		isStart := line[2] == "log loaded"
+		isCatchingUp := !started.IsZero()
+		switch {
+		case err != nil:
+			return nil, err
+		case isStart && isCatchingUp:
+			return nil, errNeverTrusted
+		case isStart:
+			started = at
+		case isCatchingUp:
+			seconds = append(seconds, math.Round(at.Sub(started).Seconds()*10)/10)
+			started = time.Time{}
+		}
+	}
+	if !started.IsZero() {
+		return nil, errNeverTrusted
+	}
+	return seconds, nil
+}
+
+func noNodeDies(e *evidence) (bool, string) {
+	var crashed []string
+	for _, node := range slices.Sorted(maps.Keys(e.logs)) {
+		if crashLine.MatchString(e.logs[node]) {
+			crashed = append(crashed, node)
+		}
+	}
+	return len(crashed) == 0 && !strings.Contains(e.benchOutput, "a node has ended"), fmt.Sprint(crashed)
+}
+
+func outagesEnd(e *evidence) (bool, string) {
+	gap := e.longestGapMs()
+	return gap <= outageGapMs, fmt.Sprintf("gap %.0f ms, of which 1 s down", gap)
+}
+
+// lossesAfterRestartsAreHarmless covers the first part of the schedule "restarts". In that part, no sequencer is lost
+// while another is not ready, and ferrow and quay are the only chains with faults.
+func lossesAfterRestartsAreHarmless(e *evidence) (bool, string) {
+	const firstPartEnds, outageBegins = 78, 82.3
+	faults := slices.Clone(e.workload.Faults)
+	for _, aimed := range e.facts.Aimed {
+		faults = append(faults, aimed.fault)
+	}
+	early := slices.DeleteFunc(e.allMisses(), func(m miss) bool { return m.From >= outageBegins-secondsBeforeFault })
+	unexcused := unexcusedMisses(early, faults)
+	gap := e.longestGapMsBetween(0, firstPartEnds)
+	held := gap <= singleLossGapMs && len(unexcused) == 0
+	return held, fmt.Sprintf("gap %.0f ms; unexcused misses: %v", gap, unexcused)
+}
+
+// laggingFollowerIsEnough covers the last part of the schedule "restarts", in which a follower is paused for 4 s and
+// the leader is killed just after that.
+func laggingFollowerIsEnough(e *evidence) (bool, string) {
+	gap := e.longestGapMsBetween(127, 146)
+	return gap <= failoverGapMs, fmt.Sprintf("gap %.0f ms", gap)
+}
+
+// logsAreFound requires that every replica restarted, and loaded a log that was not empty at each start but its first.
+// The schedule "restarts" harms no replica's disk, so an empty log means that the replica did not find its files.
+func logsAreFound(e *evidence) (bool, string) {
+	held := true
+	restarts := 0
+	for _, log := range e.replicaLogs() {
+		starts := logEndLine.FindAllStringSubmatch(log, -1)
+		if len(starts) < 2 {
+			held = false
+			continue
+		}
+		for _, start := range starts[1:] {
+			restarts++
+			held = held && start[1] != "0"
+		}
+	}
+	return held && restarts > 0, fmt.Sprintf("%d restarts", restarts)
+}
+
+// allAimedKillsHappened requires each kill of killAfterRestarts, which skips a kill if a node is not back in time.
+func allAimedKillsHappened(e *evidence) (bool, string) {
+	var targets, figures []string
+	for _, aimed := range e.facts.Aimed {
+		targets = append(targets, aimed.Target)
+		figures = append(figures, fmt.Sprintf("%s at %.1f s", aimed.Target, aimed.At))
+	}
+	return slices.Equal(targets, []string{"leader", "leader", "ferrow", "quay"}), strings.Join(figures, ", ")
+}
+
+// calmPhaseIsFast checks the workload's second phase, which follows the warm-up and has no faults.
+func calmPhaseIsFast(e *evidence) (bool, string) {
+	if len(e.report.Phases) < 2 {
+		return false, "the report has no second phase"
+	}
+	calm := e.report.Phases[1]
+	required := calmServedShare * calm.Offered
+	held := calm.LatencyMs.P99 < calmP99Ms && calm.Receipts >= required && required > calmReceipts
+	return held, fmt.Sprintf("p99 %.1f ms", calm.LatencyMs.P99)
+}
+
+// runIsComplete requires that the run was the test that its schedule describes. It also catches a violation of any rule
+// of either judge that no other schedule rule names.
+func runIsComplete(e *evidence) (bool, string) {
+	aimedFailed := slices.ContainsFunc(e.facts.Aimed, func(f aimedFault) bool { return f.Exit != 0 })
+	allInjected := len(e.report.Faults) == len(e.workload.Faults) && len(e.facts.Aimed) > 0 && !aimedFailed
+	allSucceeded := cmp.Or(e.facts.BenchExit, e.facts.RecorderExit, e.facts.ReplayExit) == 0
+	noViolations := len(e.report.Violations) == 0 && len(e.findings.violations) == 0
+	return allInjected && allSucceeded && noViolations, fmt.Sprintf("%d promises", e.report.Honored+e.report.Broken)
+}
+
+// brokenPromises counts the broken promises of all clients.
+func (e *evidence) brokenPromises() int { return e.report.Broken + e.report.Others.Broken }
+
+// allMisses returns a new list of the bench's and the recorder's misses.
+func (e *evidence) allMisses() []miss { return slices.Concat(e.report.Misses, e.recorderMisses) }
+
+// unexcusedMisses returns the misses that are not close in time to a fault on their own chain.
+func unexcusedMisses(misses []miss, faults []fault) (unexcused []miss) {
+	for _, m := range misses {
+		isExcused := slices.ContainsFunc(faults, func(f fault) bool {
+			return f.Target == m.Chain && f.At-secondsBeforeFault <= m.From && m.To <= f.At+f.For+secondsAfterFault
+		})
+		if !isExcused {
+			unexcused = append(unexcused, m)
+		}
+	}
+	return unexcused
+}
+
+// longestGapMs returns the longest gap between receipts that the bench or the recorder saw.
+func (e *evidence) longestGapMs() float64 {
+	longest := e.report.LongestGapMs
+	for _, g := range e.findings.gaps {
+		longest = max(longest, float64(g.length.Milliseconds()))
+	}
+	return longest
+}
+
+// longestGapMsBetween returns the longest of the recorder's gaps that began between two seconds of the load, and of the
+// bench's gaps after the faults between those seconds. If there is no such gap, the evidence is missing, and the result
+// is infinite so that every limit fails.
+func (e *evidence) longestGapMsBetween(from, to float64) float64 {
+	var gaps []float64
+	for _, g := range e.findings.gaps {
+		if at := e.secondOf(g.start); from <= at && at < to {
+			gaps = append(gaps, float64(g.length.Milliseconds()))
+		}
+	}
+	for _, f := range e.report.Faults {
+		if from <= f.At && f.At < to {
+			gaps = append(gaps, f.GapMs)
+		}
+	}
+	if len(gaps) == 0 {
+		return math.Inf(1)
+	}
+	return slices.Max(gaps)
+}
+
+// replicaLogs returns the logs of the nodes that run Raft, by the node's name.
+func (e *evidence) replicaLogs() map[string]string {
+	logs := maps.Clone(e.logs)
+	maps.DeleteFunc(logs, func(node, _ string) bool { return !hasAnyPrefix(node, "sequencer", "settlement") })
+	return logs
+}
+
+func hasAnyPrefix(text string, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(text, prefix) })
+}

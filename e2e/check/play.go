@@ -1,0 +1,291 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// playCmd is the subcommand `check play`.
+type playCmd struct {
+	Keelhaul  string   `arg:"" type:"existingfile" help:"The keelhaul program."`
+	Out       string   `arg:"" type:"path" help:"The directory that gets the evidence of each schedule."`
+	Schedules []string `arg:"" optional:"" help:"The schedules to play. The default is all of them."`
+	Port      int      `default:"26000" help:"The first port of the network."`
+}
+
+// Run plays the schedules one after another, each on a new network.
+func (c *playCmd) Run() error {
+	chosen, err := findSchedules(c.Schedules)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, s := range chosen {
+		out := filepath.Join(c.Out, s.name)
+		p := &player{
+			schedule:   s,
+			keelhaul:   c.Keelhaul,
+			firstPort:  c.Port,
+			outDir:     out,
+			networkDir: filepath.Join(out, s.directory),
+			facts:      runFacts{Aimed: []aimedFault{}, RecorderExit: notRun, ReplayExit: notRun},
+		}
+		if err := p.play(); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", s.name, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// roles lists the network's nodes in the order in which `keelhaul init` gives them consecutive ports.
+var roles = []struct {
+	flag  string
+	count int
+}{{"gateways", 2}, {"sequencers", 3}, {"chains", 6}, {"settlement", 3}, {"oracles", 2}}
+
+// A player runs one schedule. `keelhaul bench` starts the network, makes the load and injects the timed faults. Beside
+// the bench, the player runs the recorder and injects the aimed faults.
+type player struct {
+	schedule
+	keelhaul   string // is the path of the program
+	firstPort  int
+	outDir     string
+	networkDir string
+	start      time.Time // is when the load started
+	// facts needs no lock, because each of its fields is written by one goroutine only.
+	facts runFacts
+}
+
+// play runs the schedule, leaves its evidence in outDir, and deletes the network's data.
+func (p *player) play() error {
+	if err := os.MkdirAll(filepath.Dir(p.outDir), 0o777); err != nil {
+		return err
+	}
+	// Mkdir fails if the directory exists, so the evidence of two runs is never mixed.
+	if err := os.Mkdir(p.outDir, 0o777); err != nil {
+		return err
+	}
+	w, text, err := p.readWorkload()
+	if err != nil {
+		return err
+	}
+	workloadPath := filepath.Join(p.outDir, "workload.json")
+	if err := os.WriteFile(workloadPath, text, 0o666); err != nil {
+		return err
+	}
+	if err := p.configure(workloadPath); err != nil {
+		return err
+	}
+	runErr := p.runBench(w, workloadPath)
+	p.facts.Recycling = p.recyclingNodes()
+	factsErr := writeJSON(filepath.Join(p.outDir, factsFile), p.facts)
+	logsErr := os.Rename(filepath.Join(p.networkDir, logsDirectory), filepath.Join(p.outDir, logsDirectory))
+	return errors.Join(runErr, factsErr, logsErr, os.RemoveAll(p.networkDir))
+}
+
+func (p *player) configDir() string { return filepath.Join(p.networkDir, "config") }
+
+// configure writes the network's configuration, with the schedule's changes.
+func (p *player) configure(workloadPath string) error {
+	port := strconv.Itoa(p.firstPort)
+	args := []string{"init", "--dir", p.configDir(), "--testing", "--port", port, "--workload", workloadPath}
+	for _, role := range roles {
+		args = append(args, "--"+role.flag+"=127.0.0.1"+strings.Repeat(",127.0.0.1", role.count-1))
+	}
+	if output, err := exec.Command(p.keelhaul, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("keelhaul init: %w: %s", err, output)
+	}
+	return errors.Join(p.applyTuning(), p.applyGenesis())
+}
+
+func (p *player) applyTuning() error {
+	path := filepath.Join(p.configDir(), "network.toml")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for key, value := range p.tuning {
+		setting := regexp.MustCompile(key + ` = \d+`)
+		if !setting.Match(text) {
+			return fmt.Errorf("%s does not set %s", path, key)
+		}
+		text = setting.ReplaceAll(text, fmt.Appendf(nil, "%s = %d", key, value))
+	}
+	return os.WriteFile(path, text, 0o666)
+}
+
+func (p *player) applyGenesis() error {
+	path := filepath.Join(p.configDir(), "genesis.json")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var settings map[string]json.RawMessage
+	if err := json.Unmarshal(text, &settings); err != nil {
+		return err
+	}
+	for key, value := range p.genesis {
+		settings[key] = json.RawMessage(strconv.Itoa(value))
+	}
+	return writeJSON(path, settings)
+}
+
+// runBench runs `keelhaul bench` to its end.
+func (p *player) runBench(w workload, workloadPath string) error {
+	saved, err := os.Create(filepath.Join(p.outDir, benchOutputFile))
+	if err != nil {
+		return err
+	}
+	defer saved.Close()
+	report := filepath.Join(p.outDir, benchReportFile)
+	bench := exec.Command(p.keelhaul, "bench", "--workload", workloadPath, "--dir", p.networkDir, "--report", report)
+	output, err := bench.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	bench.Stderr = bench.Stdout
+	if err := bench.Start(); err != nil {
+		return err
+	}
+	err = p.followBench(bench.Process, bufio.NewReader(io.TeeReader(output, saved)), w)
+	p.facts.BenchExit = exitCode(bench.Wait())
+	return err
+}
+
+// loadStartLine matches the line in which the bench announces the local time of day at which its load starts.
+var loadStartLine = regexp.MustCompile(`^Running .* from (\d+:\d+:\d+)`)
+
+// followBench reads the bench's output to its end, and does the player's work at each stage that the bench announces.
+func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload) error {
+	var tasks sync.WaitGroup
+	var startErr, recordErr, injectErr, pauseErr, replayErr error
+	for {
+		line, err := output.ReadString('\n')
+		if err != nil {
+			break
+		}
+		announced := loadStartLine.FindStringSubmatch(line)
+		switch {
+		case announced != nil:
+			today := time.Now().Format(time.DateOnly)
+			p.start, startErr = time.ParseInLocation(time.DateTime, today+" "+announced[1], time.Local)
+			p.facts.Start = float64(p.start.Unix())
+			tasks.Go(func() { recordErr = p.runRecorder(w) })
+			tasks.Go(func() { injectErr = p.injectAimedFaults(p) })
+		case strings.HasPrefix(line, "Waiting for the last verdicts"):
+			// The bench is paused here, or it would stop the network while the recorder is still reading.
+			pauseErr = bench.Signal(syscall.SIGSTOP)
+			tasks.Wait()
+			pauseErr = errors.Join(pauseErr, bench.Signal(syscall.SIGCONT))
+		case strings.HasPrefix(line, "Auditing"):
+			replayErr = p.runReplay()
+		}
+	}
+	tasks.Wait()
+	return errors.Join(startErr, recordErr, injectErr, pauseErr, replayErr)
+}
+
+// runRecorder runs `check run` from the start of the load until a second before its end.
+func (p *player) runRecorder(w workload) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	output, err := os.Create(filepath.Join(p.outDir, recorderOutputFile))
+	if err != nil {
+		return err
+	}
+	var loadSeconds float64
+	for _, phase := range w.Phases {
+		loadSeconds += phase.Seconds
+	}
+	args := []string{
+		"run", filepath.Join(p.outDir, recordingFile),
+		fmt.Sprintf("--for=%gs", loadSeconds-1), fmt.Sprintf("--outages=%d", p.outages),
+	}
+	for _, role := range []string{"gateways", "settlement", "oracles"} {
+		args = append(args, "--"+role, strings.Join(p.urls(role), ","))
+	}
+	recorder := exec.Command(self, args...)
+	recorder.Stdout = output
+	recorder.Stderr = output
+	p.sleepUntil(0)
+	p.facts.RecorderExit = exitCode(recorder.Run())
+	return output.Close()
+}
+
+// runReplay replays the record up to the last settlement block whose digest the recorder received from an oracle.
+func (p *player) runReplay() error {
+	recording, err := loadRecording(filepath.Join(p.outDir, recordingFile))
+	if err != nil {
+		return err
+	}
+	var last number
+	for _, blocks := range recording.Verdicts {
+		for _, block := range blocks {
+			last = max(last, block.SettlementBlock)
+		}
+	}
+	output, err := os.Create(filepath.Join(p.outDir, replayFile))
+	if err != nil {
+		return err
+	}
+	replay := exec.Command(p.keelhaul, "replay", "--dir", p.networkDir, "--json", fmt.Sprintf("--to=%d", last))
+	replay.Stdout = output
+	replay.Stderr = os.Stderr
+	p.facts.ReplayExit = exitCode(replay.Run())
+	return output.Close()
+}
+
+// urls returns the URLs of the nodes of one role, which is named by its flag in roles.
+func (p *player) urls(flag string) (urls []string) {
+	port := p.firstPort
+	for _, role := range roles {
+		for range role.count {
+			if role.flag == flag {
+				urls = append(urls, fmt.Sprintf("http://127.0.0.1:%d", port))
+			}
+			port++
+		}
+	}
+	return urls
+}
+
+// elapsed returns the seconds since the start of the load.
+func (p *player) elapsed() float64 { return time.Since(p.start).Seconds() }
+
+// sleepUntil sleeps until the given second of the load.
+func (p *player) sleepUntil(second float64) {
+	time.Sleep(time.Duration((second - p.elapsed()) * float64(time.Second)))
+}
+
+// exitCode returns the exit code of a command that ended with err.
+func exitCode(err error) int {
+	if err == nil {
+		return 0
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return exit.ExitCode()
+	}
+	return notRun
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o666)
+}
