@@ -21,6 +21,8 @@ The first [four schedules](../../e2e/check/schedules) ran on one 32-core virtual
     go build -o bin/ ./cmd/keelhaul ./e2e/check
     e2e/check/schedules/run.py bin run/final && e2e/check/schedules/verdict.py run/final
 
+The two scripts have since [become subcommands of the checker](../schedules-in-go.md).
+
 [Schedules A to H](../../e2e/check/schedules/machines) ran on twelve 8-core virtual machines. There was one machine for
 each sequencer and for each of three gateways, three for the chains, settlement and the oracles, two for the load and
 one for the recorder. The machines' network goes through tunnels, and their speed varies: the hosts of the last set
