@@ -53,9 +53,15 @@ cell is one run, and every audit was clean.
 | --- | --- | --- |
 | 32 cores: killed 2.3 s into a stall, and down for 3.5 s | normal within 2.2 s of the restart | not run |
 | 12 cores: stalls of 4.6 s and 5 s, 0.3 s apart | normal within 6.1 s; 9,600 unanswered | normal within 4.1 s; 7,206 unanswered |
+| 12 cores: stalls of 4.6 s and 3.5 s, 1 s apart | **still overloaded when the load ended, 15.9 s later**; 23,332 unanswered | normal within 7.9 s; 3,256 unanswered |
 
-The times come from reports that are 2 s apart. **The overload that lasted over 10 s was not reproduced on one machine**,
-so only a new run of schedules N and S can show that it is gone.
+*Normal* means the full rate with no unanswered request, in reports that are 2 s apart. The first two schedules did not
+start the loop. The third was chosen to leave many promised requests unanswered and then let them grow old, and it
+reproduced the failure: 26,000 to 33,000 receipts a second for 12 s. With the fix, the network worked off its backlog
+at 54,000 to 59,000 a second, and gave 727,932 receipts in all instead of 515,807. The metric of declines was not read.
+
+After the recovery, 130 to 790 requests a second were still refused. The second schedule shows that with and without
+the fix. They are probably [the load's wrong nonces](outage.md), but their reasons were not looked at.
 
 ## A restarted chain sealed before it had its legs again
 
