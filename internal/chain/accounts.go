@@ -13,10 +13,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// pieceRows keep the log entry that carries them to a few milliseconds of a sequencer's time.
-const pieceRows = 4096
+// accountsChunkRows is the number of accounts in one chunk of a transfer to a sequencer. The sequencer puts each chunk
+// in a Raft entry, and an entry of this size takes it only a few milliseconds.
+const accountsChunkRows = 4096
 
-// AccountsAfter captures the accounts if that block is final, and otherwise returns nil.
+// AccountsAfter returns a snapshot of the current accounts if the given block is final, and nil otherwise. The snapshot
+// is the state after that block only if no later block holds a leg.
 func (s *State) AccountsAfter(block promise.BlockNumber) *accounts.Snapshot {
 	if s.final < block {
 		return nil
@@ -24,18 +26,19 @@ func (s *State) AccountsAfter(block promise.BlockNumber) *accounts.Snapshot {
 	return s.accounts.Snapshot()
 }
 
-// sendAccounts is the transfer protocol.ChainAccounts.
+// sendAccounts serves the transfer protocol.ChainAccounts, in which a sequencer imports the chain's accounts after an
+// override. Only a sequencer may ask, because the accounts reflect legs that are not public yet.
 func (a *api) sendAccounts(asker config.Node, argument []byte, w io.Writer) error {
 	var block promise.BlockNumber
 	if asker.Role != config.Sequencer || rlp.DecodeBytes(argument, &block) != nil {
 		return transport.ErrForbidden
 	}
 	var snapshot *accounts.Snapshot
-	if err := a.read(context.Background(), func(s *State) { snapshot = s.AccountsAfter(block) }); err != nil {
+	if err := a.readState(context.Background(), func(s *State) { snapshot = s.AccountsAfter(block) }); err != nil {
 		return err
 	}
 	if snapshot == nil {
 		return errors.New("that block is not yet known to be final")
 	}
-	return rlp.Encode(w, snapshot.Chunks(pieceRows))
+	return rlp.Encode(w, snapshot.Chunks(accountsChunkRows))
 }

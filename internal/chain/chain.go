@@ -1,12 +1,34 @@
-// Package chain is one rollup: a deterministic block producer with nonces, balances and a gas limit, and no EVM.
+// Package chain simulates one rollup. A chain is a deterministic block producer with nonces, balances and a gas limit,
+// but no EVM. It receives legs from the sequencers, seals a block in every slot, and posts its blocks to settlement.
+// docs/concepts.md defines the terms.
 //
-//   - A position is taken once, and only in the order of the sequencers' stream. A leg that cannot execute leaves
-//     its position void and changes nothing. A leg for a sealed block is dropped.
-//   - Blocks seal on time whether or not their legs have arrived, and are shown and posted only once durable.
-//   - What is final never changes. The disk is suspect until settlement's final block is found in it, and a history
-//     that lacks or contradicts that block is thrown away and rebuilt.
+// # Invariants
 //
-// Chain and State are pure: time is an input, and the disk and bulk transfers lie behind Store. Run adds the I/O.
+//   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
+//     leaves its position void and changes no account. A leg for a sealed block is dropped.
+//   - A block is sealed on time whether or not its legs have arrived. The one exception is a bounded wait for legs
+//     after a start or a pause. A block is shown to clients and posted to settlement only once it is durable.
+//   - A final block never changes. The chain does not trust its disk until it has found settlement's final block there.
+//     A disk that lacks or contradicts that block is erased and rebuilt.
+//
+// # Files
+//
+// Chain and State are deterministic, so the simulator can run them: time is an argument, and the disk and bulk
+// transfers are behind the Store interface.
+//
+//   - chain.go has the event handlers, the phases, and the decision when to seal.
+//   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
+//   - verify.go and state.go check legs, execute them and seal blocks.
+//   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
+//   - logrecord.go has the format of the log, and restore.go has checkpoints and replay.
+//
+// Run adds the I/O of a real node.
+//
+//   - run.go connects the parts, and prepare.go joins and verifies legs before they reach the event loop.
+//   - store.go and rebuild.go implement Store on a real disk.
+//   - history.go and index.go find old blocks and transactions in the log.
+//   - rpc.go, render.go and fees.go serve Ethereum's JSON-RPC.
+//   - usage.go describes blocks for /status, and accounts.go sends the accounts to a sequencer after an override.
 package chain
 
 import (
@@ -18,76 +40,86 @@ import (
 )
 
 const (
-	// A seal that is noticed later than this, or this soon after a pause as long, may have legs waiting in the sockets.
-	lateSeal = 100 * time.Millisecond
-	// catchUpLimit is how long overdue seals wait for those legs, if no sequencer is known to have any.
+	// pauseThreshold is the delay from which the chain assumes that its process was paused, and that legs may be
+	// waiting in its sockets. The chain then catches up before it seals. That applies to a seal that is overdue by more
+	// than pauseThreshold, and to a seal that is due within pauseThreshold after so long a gap between ticks.
+	pauseThreshold = 100 * time.Millisecond
+	// catchUpLimit is the longest that overdue seals wait if no sequencer is known to have legs for them.
 	catchUpLimit = time.Second
-	// refetchLimit is how long overdue seals wait in all, while a sequencer has legs for them. It keeps a source that
-	// trickles or lies from halting the chain. See journal/retries-and-lost-legs.md.
+	// refetchLimit is the longest that overdue seals wait in total while a sequencer has legs for them. The limit keeps
+	// a slow or lying source from halting the chain. See journal/retries-and-lost-legs.md.
 	refetchLimit = 5 * time.Second
 )
 
 // A Store is a chain's disk. Its callbacks run on the chain's event loop, and never inside the call that took them.
 type Store interface {
-	// Append writes a record, which it may not keep, and returns its number. Numbers rise.
+	// Append writes a log record and returns its number. The numbers increase. Append must not retain the slice.
 	Append(record []byte) uint64
-	// Sync calls done once every record so far would survive a power cut. A later Sync may take its place.
+	// Sync calls done once every log record appended so far would survive a power cut. A later Sync may replace a
+	// waiting one, whose done is then never called.
 	Sync(done func())
-	// Rebuild replaces all that the disk holds, and calls done with the new state, or with nil to be asked again.
-	// The chain appends nothing in between.
-	Rebuild(target Target, done func(*State))
+	// Rebuild replaces everything on the disk, and calls done with the new state. If the rebuild fails, it calls done
+	// with nil, and the chain tries again later. The chain appends nothing until done is called.
+	Rebuild(target RebuildTarget, done func(*State))
 }
 
+// A phase says how far a chain is from sealing on time. The order matters: the state is trusted from catchingUp on.
 type phase uint8
 
 const (
-	suspect    phase = iota // waiting for a View that the state agrees with
-	discarded               // the state is wrong; waiting for a View to rebuild from
-	rebuilding              // the Store is at work
-	catchingUp              // taking legs, with seals held back
-	sealing
+	suspect    phase = iota // waiting for a settlement status that agrees with the state
+	discarded               // the state is wrong; waiting for a settlement status to rebuild from
+	rebuilding              // waiting for the Store to finish a rebuild
+	catchingUp              // accepting legs, but holding back seals
+	sealing                 // accepting legs and sealing on time
 )
 
 func (p phase) String() string {
 	return [...]string{"suspect", "discarded", "rebuilding", "catching up", "sealing"}[p]
 }
 
-// Counts are totals since the start: of legs by their fate, and of the chain's own remedies.
+// Counts holds a chain's totals since its process started.
 type Counts struct {
-	Executed, Void, Repeated, Late, Rejected uint64
-	Pulls, Rebuilds                          uint64
+	Executed uint64 // legs that were executed
+	Void     uint64 // legs that could not execute, and left their position void
+	Repeated uint64 // legs that the chain already held
+	Late     uint64 // legs for a block that was already sealed
+	Rejected uint64 // legs that did not continue the stream, contradicted it, or were too far ahead
+
+	Pulls    uint64 // times that the chain chose a source and asked it for legs
+	Rebuilds uint64 // rebuilds of the disk that succeeded
 }
 
-// A Chain is the actor of a rollup's process.
+// A Chain is the state machine of one rollup. Its methods must be called from one goroutine, the event loop.
 type Chain struct {
 	Counts Counts
 
-	net   protocol.Sender
-	store Store
-	state *State
-	phase phase
-	since time.Time // when catching up began
+	net          protocol.Sender
+	store        Store
+	state        *State
+	phase        phase
+	catchUpStart time.Time // when the chain last entered the phase catchingUp
 
-	ticked     time.Time
-	stoodStill time.Time // when the process last went on after a pause
+	tickedAt  time.Time // when Tick last ran
+	resumedAt time.Time // when the process last resumed after a pause
 
-	feed     feed
+	sources  legSources
 	finality finality
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64
 }
 
-// New returns the chain that goes on from state, which it distrusts until settlement agrees.
+// New returns a chain that continues from state. The chain does not trust the state until settlement agrees with it.
 func New(topology *config.Topology, state *State, net protocol.Sender, store Store) *Chain {
 	c := &Chain{net: net, store: store, state: state, finality: finality{members: topology.Names(config.Settlement)}}
 	for _, name := range topology.Names(config.Sequencer) {
-		c.feed.replicas = append(c.feed.replicas, &replica{name: name})
+		c.sources.replicas = append(c.sources.replicas, &replica{name: name})
 	}
 	return c
 }
 
-// State returns the chain's blocks and accounts, or nil while they may be wrong.
+// State returns the chain's blocks and accounts, or nil while they are not trusted.
 func (c *Chain) State() *State {
 	if !c.trusted() {
 		return nil
@@ -95,18 +127,20 @@ func (c *Chain) State() *State {
 	return c.state
 }
 
-// Ready reports whether the chain is checked against settlement and sealing on time.
+// Ready reports whether the chain has been checked against settlement and is sealing on time.
 func (c *Chain) Ready() bool { return c.phase == sealing }
 
+// trusted reports whether the state agrees with the last settlement status.
 func (c *Chain) trusted() bool { return c.phase >= catchingUp }
 
-// Receive handles a message. Legs may come as they are, or Verified.
+// Receive handles a message from another node. Legs may arrive as *protocol.Legs, which Receive then verifies, or as
+// *VerifiedLegs.
 func (c *Chain) Receive(now time.Time, from string, message any) {
-	if view, ok := message.(*protocol.SettlementStatus); ok {
-		c.onView(now, from, view)
+	if status, ok := message.(*protocol.SettlementStatus); ok {
+		c.onSettlementStatus(now, from, status)
 		return
 	}
-	sender := c.feed.replica(from)
+	sender := c.sources.replicaNamed(from)
 	if sender == nil {
 		return
 	}
@@ -114,44 +148,49 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	case *protocol.Ping:
 		c.onPing(now, sender, m)
 	case *protocol.Legs:
-		c.onLegs(now, sender, &Verified{Legs: m})
-	case *Verified:
+		c.onLegs(now, sender, &VerifiedLegs{Legs: m})
+	case *VerifiedLegs:
 		c.onLegs(now, sender, m)
 		m.release()
 	case *protocol.Disconnected:
-		c.onHangup(now, sender)
+		c.onDisconnect(now, sender)
 	}
 }
 
-// Tick seals what is due, and repeats what may have been lost.
+// Tick seals the blocks that are due, and sends the messages that are due or may have been lost.
 func (c *Chain) Tick(now time.Time) {
-	if now.Sub(c.ticked) > lateSeal {
-		c.stoodStill = now
+	if now.Sub(c.tickedAt) > pauseThreshold {
+		c.resumedAt = now
 	}
-	c.ticked = now
-	c.askView(now)
+	c.tickedAt = now
+	c.requestSettlementStatus(now)
 	if c.trusted() {
 		c.sealDue(now)
-		c.tendFeed(now)
-		c.post(now)
+		c.chooseSource(now)
+		c.postBlocks(now)
 	}
 }
 
-// Flush answers the Pings whose legs are here.
+// Flush answers the Pings whose commit cursor the chain has reached. The event loop calls it after a burst of events.
 func (c *Chain) Flush(now time.Time) {
 	if c.trusted() {
-		for _, r := range c.feed.replicas {
-			c.pong(now, r)
+		for _, r := range c.sources.replicas {
+			c.sendPong(now, r)
 		}
 	}
 }
 
+// sealDue seals every block whose time has come, unless the chain must catch up first. Sealing right after a pause
+// would drop the legs that arrived during the pause, and so break their promises.
 func (c *Chain) sealDue(now time.Time) {
 	s := c.state
 	overdue := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, s.head().Header.Number+1)))
+	justResumed := now.Sub(c.resumedAt) < pauseThreshold
+	mayHaveUnreadLegs := overdue > pauseThreshold || (overdue >= 0 && justResumed)
 	switch {
-	case c.phase == sealing && (overdue > lateSeal || overdue >= 0 && now.Sub(c.stoodStill) < lateSeal):
-		c.phase, c.since = catchingUp, now
+	case c.phase == sealing && mayHaveUnreadLegs:
+		c.phase = catchingUp
+		c.catchUpStart = now
 		return
 	case c.phase == catchingUp && c.awaitsLegs(now):
 		return
@@ -168,16 +207,18 @@ func (c *Chain) sealDue(now time.Time) {
 }
 
 // awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs
-// before they are durable, so after a power cut it has to fetch seconds of them again, on a machine that is busy.
+// before they are durable. After a power cut it therefore has to fetch several seconds of legs again, on a busy
+// machine.
 func (c *Chain) awaitsLegs(now time.Time) bool {
-	waited := now.Sub(c.since)
+	waited := now.Sub(c.catchUpStart)
 	if c.mayLackOverdueLegs(now) {
 		return waited < refetchLimit
 	}
-	return waited < catchUpLimit && !c.feed.caughtUp(c.since)
+	return waited < catchUpLimit && !c.sources.caughtUp(c.catchUpStart)
 }
 
-// mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond it.
+// mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond
+// the cursor.
 func (c *Chain) mayLackOverdueLegs(now time.Time) bool {
 	s := c.state
 	return s.Cursor().Block <= s.genesis.BlockAt(s.chain, now.UnixMilli()) && c.isBehind()

@@ -29,12 +29,18 @@ func TestALegThatFailsLeavesItsPositionVoidAndChangesNothing(t *testing.T) {
 		"spent nonce": bob.pay(0, func(tx *types.DynamicFeeTx) { tx.Value.SetInt64(8) }),
 		"overspend":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Value = genesis.Ether(1000).ToBig() }),
 		"other chain": alice.pay(0, func(tx *types.DynamicFeeTx) { tx.ChainID.SetInt64(1) }),
-		"low fee":     alice.pay(0, func(tx *types.DynamicFeeTx) { tx.GasFeeCap, tx.GasTipCap = big.NewInt(1), big.NewInt(1) }),
-		"low gas":     alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- }),
-		"block gas":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas = 179_001 }),
-		"block bytes": alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas, tx.Data = 30_000, make([]byte, 1900) }),
-		"signature":   highS,
-		"garbage":     {1, 2, 3},
+		"low fee": alice.pay(0, func(tx *types.DynamicFeeTx) {
+			tx.GasFeeCap = big.NewInt(1)
+			tx.GasTipCap = big.NewInt(1)
+		}),
+		"low gas":   alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- }),
+		"block gas": alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas = 179_001 }),
+		"block bytes": alice.pay(0, func(tx *types.DynamicFeeTx) {
+			tx.Gas = 30_000
+			tx.Data = make([]byte, 1900)
+		}),
+		"signature": highS,
+		"garbage":   {1, 2, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReadyRig(t)
@@ -75,7 +81,7 @@ func TestALateLegIsDroppedAndTheSendersNextIsVoid(t *testing.T) {
 	wantHashes(t, r.seal().Hashes, nil, bob.pay(0))
 }
 
-func TestAPongWaitsForItsMark(t *testing.T) {
+func TestAPongWaitsUntilTheCommitCursorIsReached(t *testing.T) {
 	r := newReadyRig(t)
 	r.ping("a", protocol.Cursor{Block: 2, Next: 1})
 	r.legs(1, 0, alice.pay(0), alice.pay(1))
@@ -83,7 +89,8 @@ func TestAPongWaitsForItsMark(t *testing.T) {
 	want(t, "early pongs", len(pongs), 0)
 	r.legs(2, 0, alice.pay(2))
 	to, pongs := drain[protocol.Pong](r)
-	if len(to) != 1 || to[0] != "a" || pongs[0].Sequence != 200 || !slices.Equal(pongs[0].Held, []protocol.Cursor{{Block: 1, Next: 2}, {Block: 2, Next: 1}}) {
+	wantHeld := []protocol.Cursor{{Block: 1, Next: 2}, {Block: 2, Next: 1}}
+	if !slices.Equal(to, []string{"a"}) || pongs[0].Sequence != 200 || !slices.Equal(pongs[0].Held, wantHeld) {
 		t.Fatalf("got %v to %v", pongs, to)
 	}
 }
@@ -91,20 +98,38 @@ func TestAPongWaitsForItsMark(t *testing.T) {
 func TestTheChainChangesItsSource(t *testing.T) {
 	ahead := protocol.Cursor{Block: 1, Next: 1}
 	for name, c := range map[string]struct {
-		story func(*rig)
-		pulls string
+		events func(*rig)
+		pulls  string
 	}{
-		"not when idle":     {func(r *rig) { r.run(time.Second) }, ""},
-		"not at once":       {func(r *rig) { r.pingAll(ahead); r.run(patience - tick) }, ""},
-		"when left behind":  {func(r *rig) { r.pingAll(ahead); r.run(patience + tick) }, "stop b, pull a"},
-		"to whoever has it": {func(r *rig) { r.ping("c", ahead); r.run(patience + tick) }, "stop b, pull c"},
-		"on a hangup":       {func(r *rig) { r.deliver("b", &protocol.Disconnected{}); r.run(tick) }, "pull a"},
-		"on a gap":          {func(r *rig) { r.run(patience); r.deliver("b", &protocol.Legs{After: ahead}) }, "pull b"},
-		"not for a stray":   {func(r *rig) { r.deliver("c", &protocol.Legs{}); r.deliver("c", &protocol.Legs{}) }, "stop c"},
+		"not when idle": {func(r *rig) { r.run(time.Second) }, ""},
+		"not before the timeout": {func(r *rig) {
+			r.pingAll(ahead)
+			r.run(baseSourceTimeout - tick)
+		}, ""},
+		"when left behind": {func(r *rig) {
+			r.pingAll(ahead)
+			r.run(baseSourceTimeout + tick)
+		}, "stop b, pull a"},
+		"to the replica that is ahead": {func(r *rig) {
+			r.ping("c", ahead)
+			r.run(baseSourceTimeout + tick)
+		}, "stop b, pull c"},
+		"on a disconnect": {func(r *rig) {
+			r.deliver("b", &protocol.Disconnected{})
+			r.run(tick)
+		}, "pull a"},
+		"on a gap": {func(r *rig) {
+			r.run(baseSourceTimeout)
+			r.deliver("b", &protocol.Legs{After: ahead})
+		}, "pull b"},
+		"not for unrequested legs": {func(r *rig) {
+			r.deliver("c", &protocol.Legs{})
+			r.deliver("c", &protocol.Legs{})
+		}, "stop c"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReadyRig(t)
-			c.story(r)
+			c.events(r)
 			want(t, "pulls", r.pulls(), c.pulls)
 		})
 	}
@@ -113,7 +138,7 @@ func TestTheChainChangesItsSource(t *testing.T) {
 func TestTheChainPrefersTheLeader(t *testing.T) {
 	t.Run("as its first source", func(t *testing.T) {
 		r := newRig(t)
-		r.view(0, 0)
+		r.settlementStatus(0, 0)
 		r.deliver("a", &protocol.Ping{})
 		r.deliver("b", &protocol.Ping{Leading: true})
 		r.deliver("c", &protocol.Ping{})
@@ -127,40 +152,43 @@ func TestTheChainPrefersTheLeader(t *testing.T) {
 		want(t, "pulls while the leader trails", r.pulls(), "")
 		r.deliver("a", &protocol.Legs{Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)}})
 		want(t, "pulls", r.pulls(), "stop b")
-		want(t, "source", r.feed.source.name, "a")
+		want(t, "source", r.sources.source.name, "a")
 		wantHashes(t, r.seal().Hashes, alice.pay(0), alice.pay(1))
 	})
 	t.Run("and moves its stream back after a gap, without leaving the source", func(t *testing.T) {
 		r := newReadyRig(t)
-		afterGap := &protocol.Legs{After: protocol.Cursor{Block: 1, Next: 1}, Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)}}
+		afterGap := &protocol.Legs{
+			After: protocol.Cursor{Block: 1, Next: 1}, Block: 1, First: 1, Leading: true, Txs: [][]byte{alice.pay(1)},
+		}
 		r.deliver("a", afterGap)
 		want(t, "pulls", r.pulls(), "pull a")
-		r.run(rewindEvery - tick)
+		r.run(rewindInterval - tick)
 		r.deliver("a", afterGap)
 		want(t, "pulls soon after", r.pulls(), "")
 		r.run(tick)
 		r.deliver("a", afterGap)
 		want(t, "pulls later", r.pulls(), "pull a")
-		want(t, "source", r.feed.source.name, "b")
+		want(t, "source", r.sources.source.name, "b")
 	})
 }
 
-// The source is a replica that falls behind its leader. It delivers without pause, at a third of the rate.
-func TestTheChainLeavesASourceThatOnlyTrickles(t *testing.T) {
+// The source is a follower that falls behind its leader. It delivers without a pause, but at a third of the rate.
+func TestTheChainLeavesASlowSource(t *testing.T) {
 	r := newReadyRig(t)
-	for beat := range promise.Position(10) {
-		r.legs(1, beat, alice.pay(uint64(beat)))
-		r.ping("b", protocol.Cursor{Block: 1, Next: beat + 1})
-		r.ping("a", protocol.Cursor{Block: 1, Next: 30 + 3*beat})
-		r.ping("c", protocol.Cursor{Block: 1, Next: 30 + 3*beat})
-		if r.run(25 * time.Millisecond); r.feed.source.name != "b" {
+	for position := range promise.Position(10) {
+		r.legs(1, position, alice.pay(uint64(position)))
+		r.ping("b", protocol.Cursor{Block: 1, Next: position + 1})
+		r.ping("a", protocol.Cursor{Block: 1, Next: 30 + 3*position})
+		r.ping("c", protocol.Cursor{Block: 1, Next: 30 + 3*position})
+		r.run(25 * time.Millisecond)
+		if r.sources.source.name != "b" {
 			break
 		}
 	}
 	want(t, "pulls", r.pulls(), "stop b, pull a")
 }
 
-func TestASlowAnswerToAPullBringsNoStorm(t *testing.T) {
+func TestASlowAnswerToAPullCausesFewFurtherPulls(t *testing.T) {
 	r := newReadyRig(t)
 	for range 4 * time.Second / (25 * time.Millisecond) {
 		r.pingAll(protocol.Cursor{Block: 9, Next: 1})
@@ -175,8 +203,9 @@ func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
 	r := newReadyRig(t)
 	r.now = r.now.Add(3 * slot)
 	r.run(2 * tick)
-	r.ping("c", protocol.Cursor{})                                                // is cut off from its leader
-	r.deliver("a", &protocol.Ping{SentMs: uint64(genesisTime.UnixMilli()) + 100}) // lay in the socket
+	// Sequencer c is partitioned from its leader, and the first Ping from a has waited in the socket during the pause.
+	r.ping("c", protocol.Cursor{})
+	r.deliver("a", &protocol.Ping{SentMs: uint64(genesisTime.UnixMilli()) + 100})
 	r.run(tick)
 	r.ping("a", protocol.Cursor{Block: 1, Next: 1})
 	r.run(tick)
@@ -188,8 +217,11 @@ func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
 }
 
 // The pause ends so close to the seal that the seal itself is not late.
-func TestTheChainDoesNotSealRightAfterStandingStill(t *testing.T) {
-	for name, fromSeal := range map[string]time.Duration{"just before the seal": -4 * tick, "just after the seal": 2 * tick} {
+func TestTheChainDoesNotSealRightAfterAPause(t *testing.T) {
+	for name, fromSeal := range map[string]time.Duration{
+		"just before the seal": -4 * tick,
+		"just after the seal":  2 * tick,
+	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReadyRig(t)
 			r.now = genesisTime.Add(slot + fromSeal)
@@ -214,12 +246,17 @@ func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
 func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
 	legs := func(block promise.BlockNumber, first promise.Position, leading bool) *protocol.Legs {
 		after := protocol.Cursor{Block: block, Next: first}
-		return &protocol.Legs{After: after, Block: block, First: first, Sequence: promise.Sequence(first), Leading: leading, Txs: [][]byte{{byte(first)}}}
+		return &protocol.Legs{
+			After: after, Block: block, First: first,
+			Sequence: promise.Sequence(first), Leading: leading, Txs: [][]byte{{byte(first)}},
+		}
 	}
 	apart := func() []any {
 		return []any{&protocol.Ping{}, legs(1, 2, true), legs(1, 4, true), legs(1, 5, false), legs(2, 6, false)}
 	}
-	joined := &protocol.Legs{After: protocol.Cursor{Block: 1}, Block: 1, Sequence: 1, Leading: true, Txs: [][]byte{{0}, {1}}}
+	joined := &protocol.Legs{
+		After: protocol.Cursor{Block: 1}, Block: 1, Sequence: 1, Leading: true, Txs: [][]byte{{0}, {1}},
+	}
 	got := joinLegs(append([]any{legs(1, 0, true), legs(1, 1, true)}, apart()...))
 	if !reflect.DeepEqual(got, append([]any{joined}, apart()...)) {
 		t.Fatalf("got %d messages, the first of them %+v", len(got), got[0])
@@ -231,8 +268,8 @@ func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) 
 	r := newRig(t)
 	r.now = r.now.Add(overdue * slot)
 	r.run(2 * catchUpLimit)
-	want(t, "sealed before any View", r.sealed(), 0)
-	r.view(0, 0)
+	want(t, "sealed before any settlement status", r.sealed(), 0)
+	r.settlementStatus(0, 0)
 	r.run(catchUpLimit + tick)
 	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts before the sync", len(posts), 0)
@@ -243,21 +280,21 @@ func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) 
 		want(t, "posts", len(posts), 1)
 		want(t, "first block", posts[0].Blocks[0].Header.Number, next)
 		next += promise.BlockNumber(len(posts[0].Blocks))
-		r.view(0, next-1)
+		r.settlementStatus(0, next-1)
 	}
 }
 
 func TestABlockIsPostedUntilSettlementHasIt(t *testing.T) {
 	r := newReadyRig(t)
 	r.seal()
-	r.run(repostAfter + 2*tick)
+	r.run(repostTimeout + 2*tick)
 	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts", len(posts), 2)
-	r.view(0, 1)
-	r.run(repostAfter + tick)
+	r.settlementStatus(0, 1)
+	r.run(repostTimeout + tick)
 	_, posts = drain[protocol.PostBlocks](r)
 	want(t, "posts once accepted", len(posts), 0)
-	r.view(0, 0) // settlement's new leader never had it
+	r.settlementStatus(0, 0) // Settlement's new leader never received the block.
 	r.run(tick)
 	_, posts = drain[protocol.PostBlocks](r)
 	want(t, "posts once lost", len(posts), 1)
@@ -271,28 +308,30 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 	r := newRig(t)
 	r.now = earlier.now
 	r.pingAll(protocol.Cursor{})
-	r.view(0, 1)
+	r.settlementStatus(0, 1)
 	r.run(2 * catchUpLimit)
-	r.foreignView(1, first.hash, 2)
+	r.settlementStatusWithHash(1, first.hash, 2)
 	_, pongs := drain[protocol.Pong](r)
-	if r.State() != nil || r.sealed() > 0 || len(pongs) > 0 || r.target != nil {
-		t.Fatal("the chain acted while a block of its earlier life was not yet final")
+	isServing := r.State() != nil || r.sealed() > 0 || len(pongs) > 0
+	if isServing || r.target != nil {
+		t.Fatal("the chain acted while a block from before its restart was not yet final")
 	}
-	r.foreignView(2, second.hash, 2)
-	want(t, "target", *r.target, Target{Number: 2, Hash: second.hash, Member: "l1", Sequencer: "b"})
+	r.settlementStatusWithHash(2, second.hash, 2)
+	want(t, "target", *r.target, RebuildTarget{Number: 2, Hash: second.hash, Member: "l1", Sequencer: "b"})
 
 	finalState := bytes.NewBuffer(make([]byte, 8))
 	earlier.state.accounts.Snapshot().Write(finalState)
 	forged := second.Header
 	forged.StateDigest[0]++
-	if _, err := Adopt(r.genesis, 0, forged, 0, bufio.NewReader(bytes.NewReader(finalState.Bytes()))); err == nil {
-		t.Fatal("adopted accounts with another digest")
+	_, err := ImportState(r.genesis, 0, forged, 0, bufio.NewReader(bytes.NewReader(finalState.Bytes())))
+	if err == nil {
+		t.Fatal("imported accounts with another digest")
 	}
-	state, err := Adopt(r.genesis, 0, second.Header, 7, bufio.NewReader(finalState))
+	state, err := ImportState(r.genesis, 0, second.Header, 7, bufio.NewReader(finalState))
 	want(t, "error", err, nil)
-	want(t, "the highest promise on the rebuilt disk", state.Checkpoint(0).Sequence, 7)
+	want(t, "the highest sequence number on the rebuilt disk", state.Checkpoint(0).Sequence, 7)
 	r.rebuilt(state)
-	r.foreignView(2, second.hash, 2)
+	r.settlementStatusWithHash(2, second.hash, 2)
 	r.legs(3, 0, alice.pay(1))
 	earlier.legs(3, 0, alice.pay(1))
 	want(t, "the next block", r.seal().hash, earlier.seal().hash)
@@ -302,17 +341,18 @@ func TestAContradictedChainAnswersNothingUntilARebuildSucceeds(t *testing.T) {
 	r := newReadyRig(t)
 	own := r.seal()
 	r.state.sequence = 7
-	r.foreignView(1, common.Hash{1}, 1)
-	want(t, "the highest promise to keep", r.target.Sequence, 7)
+	r.settlementStatusWithHash(1, common.Hash{1}, 1)
+	want(t, "the highest sequence number to keep", r.target.Sequence, 7)
 	want(t, "pulls", r.pulls(), "stop b")
 	r.rebuilt(nil)
 	r.target = nil
-	r.foreignView(0, own.Header.ParentHash, 1) // an older View, which the discarded state would agree with
+	// The discarded state would agree with this older settlement status.
+	r.settlementStatusWithHash(0, own.Header.ParentHash, 1)
 	r.run(2 * slot)
 	if r.State() != nil || r.Ready() || r.sealed() != 1 {
-		t.Fatal("the chain went on from a block that lost")
+		t.Fatal("the chain continued from a block that settlement contradicts")
 	}
-	r.foreignView(1, common.Hash{1}, 1)
+	r.settlementStatusWithHash(1, common.Hash{1}, 1)
 	want(t, "asked again", r.target != nil, true)
 }
 
@@ -336,21 +376,26 @@ func TestARestartFromAnyCheckpointGivesTheSameState(t *testing.T) {
 			},
 			"seal": func(*rapid.T) { r.state.seal(r.Append) },
 			"final": func(rt *rapid.T) {
-				r.state.finalize(promise.BlockNumber(rapid.Uint64Range(uint64(r.state.final), uint64(r.sealed())).Draw(rt, "final")))
+				final := rapid.Uint64Range(uint64(r.state.final), uint64(r.sealed())).Draw(rt, "final")
+				r.state.finalize(promise.BlockNumber(final))
 			},
 			"checkpoint": func(*rapid.T) {
 				var out bytes.Buffer
 				r.state.Checkpoint(r.Next()).Write(&out)
-				checkpoint, applied = out.Bytes(), r.Next()
+				checkpoint = out.Bytes()
+				applied = r.Next()
 			},
 		})
 		s, err := r.restore(checkpoint)
 		if err != nil {
 			rt.Fatal(err)
 		}
-		if s.head().hash != r.state.head().hash || s.accounts.Digest() != r.state.accounts.Digest() || s.Cursor() != r.state.Cursor() ||
-			!slices.Equal(s.held(r.state.final), r.state.held(r.state.final)) ||
-			s.accountAt(carol, r.state.final)() != r.state.accountAt(carol, r.state.final)() {
+		final := r.state.final
+		sameBlocks := s.head().hash == r.state.head().hash && s.Cursor() == r.state.Cursor() &&
+			slices.Equal(s.heldAfter(final), r.state.heldAfter(final))
+		sameAccounts := s.accounts.Digest() == r.state.accounts.Digest() &&
+			s.accountAt(carol, final)() == r.state.accountAt(carol, final)()
+		if !sameBlocks || !sameAccounts {
 			rt.Fatal("the restored state differs")
 		}
 		if applied > 0 {

@@ -15,8 +15,10 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const maxFeeHistory = 1024 // blocks, as in go-ethereum
+// maxFeeHistory is the most blocks that eth_feeHistory describes. go-ethereum has the same limit.
+const maxFeeHistory = 1024
 
+// A feeHistory is the result of eth_feeHistory.
 type feeHistory struct {
 	Oldest   hexutil.Uint64     `json:"oldestBlock"`
 	BaseFees []hexutil.Uint64   `json:"baseFeePerGas"`
@@ -24,9 +26,10 @@ type feeHistory struct {
 	Rewards  [][]hexutil.Uint64 `json:"reward,omitempty"`
 }
 
+// feeHistory answers eth_feeHistory. The base fee is the same in every block.
 func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	var count math.HexOrDecimal64
-	var newest tag
+	var newest blockTag
 	var percentiles *[]float64
 	if err := p.Bind(&count, &newest, &percentiles); err != nil {
 		return nil, err
@@ -34,7 +37,7 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	if percentiles != nil && len(*percentiles) > 100 {
 		return nil, refusal.Malformed.Because("ask for at most 100 percentiles")
 	}
-	t, err := a.tips()
+	heads, err := a.heads()
 	if err != nil {
 		return nil, err
 	}
@@ -42,17 +45,24 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	end := min(newest.at(t), t.latest) + 1
-	first := max(end-min(end, promise.BlockNumber(count), maxFeeHistory), min(oldest, end-1))
-	fees := feeHistory{Oldest: hexutil.Uint64(first), BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.BaseFee)}, Ratios: []float64{}}
+	// The range is [first, end). It never starts before the oldest block kept, unless the newest block asked for does.
+	end := min(newest.resolve(heads), heads.latest) + 1
+	length := min(end, promise.BlockNumber(count), maxFeeHistory)
+	first := max(end-length, min(oldest, end-1))
+	fees := feeHistory{
+		Oldest:   hexutil.Uint64(first),
+		BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.BaseFee)},
+		Ratios:   []float64{},
+	}
 	for number := first; number < end; number++ {
-		e, err := a.history.block(number)
+		b, err := a.history.block(number)
 		if err != nil {
 			return nil, err
 		}
 		fees.BaseFees = append(fees.BaseFees, fees.BaseFees[0])
-		fees.Ratios = append(fees.Ratios, float64(e.header.GasUsed)/float64(a.rules.GasLimit))
-		if percentiles != nil { // Wallets take their tip from these, so they hold the tip that is needed now.
+		fees.Ratios = append(fees.Ratios, float64(b.header.GasUsed)/float64(a.rules.GasLimit))
+		if percentiles != nil {
+			// Wallets choose their tip from the rewards, so every reward is the tip that is needed now.
 			tip := hexutil.Uint64(a.chain.suggestedTip.Load())
 			fees.Rewards = append(fees.Rewards, slices.Repeat([]hexutil.Uint64{tip}, len(*percentiles)))
 		}
@@ -60,14 +70,14 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	return fees, nil
 }
 
-// suggestion returns a method that answers with base plus the tip that the sequencers suggest.
-func (a *api) suggestion(base uint64) jsonrpc.Method {
+// gasPriceMethod returns an RPC method whose result is base plus the tip that the sequencers suggest.
+func (a *api) gasPriceMethod(base uint64) jsonrpc.Method {
 	return func(context.Context, jsonrpc.Params) (any, error) {
 		return hexutil.Uint64(base + a.chain.suggestedTip.Load()), nil
 	}
 }
 
-// estimateGas returns the lowest valid gas limit, which is all that a transaction needs here.
+// estimateGas answers eth_estimateGas with the lowest valid gas limit. With no EVM, a transaction needs no more.
 func estimateGas(_ context.Context, p jsonrpc.Params) (any, error) {
 	var call struct {
 		To          *common.Address

@@ -10,109 +10,145 @@ import (
 )
 
 const (
-	viewEvery   = 100 * time.Millisecond
-	repostAfter = 400 * time.Millisecond
-	// A Post ends with the block that takes it past either bound, so it is about a megabyte.
+	// statusInterval is how often the chain asks the settlement members for the settlement status.
+	statusInterval = 100 * time.Millisecond
+	// repostTimeout is how long the chain waits for settlement to accept posted blocks before it posts them again.
+	repostTimeout = 400 * time.Millisecond
+	// maxPostBlocks and maxPostHashes keep a PostBlocks message to about a megabyte. The message ends with the block
+	// that reaches either limit.
 	maxPostBlocks = 4096
 	maxPostHashes = 1 << 15
 )
 
-// finality is the chain's exchange with settlement.
+// finality is the state of the chain's exchange with settlement, in which the chain posts its blocks and learns which
+// of them are final.
 type finality struct {
-	members  []string
-	asked    time.Time
-	leader   string // whoever sent the last View
-	height   uint64
-	accepted promise.BlockNumber // the last block that the leader holds
-	posted   promise.BlockNumber // the last block on its way there
-	postedAt time.Time
+	members  []string            // the names of the settlement members
+	askedAt  time.Time           // when the chain last asked for the settlement status
+	leader   string              // the member that sent the last settlement status
+	height   uint64              // the settlement height in that status
+	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
+	posted   promise.BlockNumber // the last block that was sent to settlement's leader
+	postedAt time.Time           // when that block was sent
 }
 
-// A Target is the final block that a rebuild must reach, and whom to fetch it from.
-type Target struct {
-	Number            promise.BlockNumber
-	Hash              common.Hash
-	Member, Sequencer string           // Sequencer is empty if none has been heard from
-	Sequence          promise.Sequence // the highest promise heard of, which the rebuilt disk must keep
+// A RebuildTarget names the final block that a rebuild must reach, and the nodes to fetch it from.
+type RebuildTarget struct {
+	Number promise.BlockNumber
+	Hash   common.Hash
+	// Member is the settlement member that supplies the blocks.
+	Member string
+	// Sequencer supplies the accounts. The name is empty if no sequencer is live.
+	Sequencer string
+	// Sequence is the highest sequence number that the chain has received. The rebuilt disk must keep it.
+	Sequence promise.Sequence
 }
 
-func (c *Chain) askView(now time.Time) {
-	if f := &c.finality; now.Sub(f.asked).Abs() >= viewEvery {
-		f.asked = now
-		for _, member := range f.members {
-			c.net.Send(member, &protocol.WantSettlementStatus{})
-		}
-	}
-}
-
-// onView holds the chain's history against settlement's, at a start and ever after: a block that an earlier life
-// of this chain posted may arrive there at any time.
-func (c *Chain) onView(now time.Time, from string, view *protocol.SettlementStatus) {
-	f, s := &c.finality, c.state
-	if c.phase == rebuilding || view.Height < f.height || s.chain >= len(view.Chains) || view.Chains[s.chain].Final < s.final {
+// requestSettlementStatus asks every member for the settlement status, at most once in each statusInterval.
+func (c *Chain) requestSettlementStatus(now time.Time) {
+	f := &c.finality
+	if now.Sub(f.askedAt).Abs() < statusInterval {
 		return
 	}
-	seen := &view.Chains[s.chain]
-	if from != f.leader {
-		f.posted = 0
+	f.askedAt = now
+	for _, member := range f.members {
+		c.net.Send(member, &protocol.WantSettlementStatus{})
 	}
-	f.leader, f.height, f.accepted = from, view.Height, max(seen.Accepted, seen.Final)
-	switch final := s.block(seen.Final); {
-	case c.phase == discarded || final == nil || final.hash != seen.FinalHash:
+}
+
+// onSettlementStatus checks the chain's blocks against settlement's final block. The check runs on every status and not
+// only at a start, because a block that the chain posted before a restart may reach settlement at any time.
+func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.SettlementStatus) {
+	f, s := &c.finality, c.state
+	if c.phase == rebuilding || s.chain >= len(status.Chains) {
+		return
+	}
+	reported := &status.Chains[s.chain]
+	isStale := status.Height < f.height || reported.Final < s.final
+	if isStale {
+		return
+	}
+	if from != f.leader {
+		f.posted = 0 // The new leader may not have received what was posted to the old one.
+	}
+	f.leader = from
+	f.height = status.Height
+	f.accepted = max(reported.Accepted, reported.Final)
+
+	own := s.block(reported.Final)
+	holdsFinalBlock := own != nil && own.hash == reported.FinalHash
+	switch {
+	case c.phase == discarded || !holdsFinalBlock:
 		c.distrust(now, discarded)
-		if f.accepted == seen.Final { // or else the target is about to move
-			c.rebuild(Target{Number: seen.Final, Hash: seen.FinalHash, Member: from})
+		// While settlement holds blocks that are not final yet, a rebuild would be out of date at once.
+		if f.accepted == reported.Final {
+			c.rebuild(RebuildTarget{Number: reported.Final, Hash: reported.FinalHash, Member: from})
 		}
 	case f.accepted > s.head().Header.Number:
-		c.distrust(now, suspect) // that block will be final in a moment, unless settlement's leader changes first
+		// Settlement holds a block that this disk lacks. That block will be final in a moment, unless settlement's
+		// leader changes first, so the chain must not seal another block with the same number.
+		c.distrust(now, suspect)
 	default:
-		s.finalize(seen.Final)
+		s.finalize(reported.Final)
 		if c.phase == suspect {
-			c.phase, c.since = catchingUp, now
+			c.phase = catchingUp
+			c.catchUpStart = now
 		}
 	}
 }
 
+// distrust enters a phase in which the state is not trusted, and stops the stream of legs.
 func (c *Chain) distrust(now time.Time, next phase) {
 	c.phase = next
-	if f := &c.feed; f.source != nil {
-		c.stop(now, f.source)
-		f.source = nil
+	if ls := &c.sources; ls.source != nil {
+		c.stopStream(now, ls.source)
+		ls.source = nil
 	}
 }
 
-func (c *Chain) rebuild(target Target) {
-	if r := c.feed.best(func(r *replica) uint64 {
-		if r.last.Leading {
-			return uint64(2 * r.last.Final)
+// rebuild picks a sequencer to supply the accounts, and has the Store rebuild the disk. The rebuilt state is suspect
+// until the next settlement status agrees with it.
+func (c *Chain) rebuild(target RebuildTarget) {
+	// The best supplier has the highest final block. Among equals, a follower is preferred to the leader.
+	rank := func(r *replica) uint64 {
+		if r.lastPing.Leading {
+			return uint64(2 * r.lastPing.Final)
 		}
-		return uint64(2*r.last.Final + 1)
-	}); r != nil {
+		return uint64(2*r.lastPing.Final + 1)
+	}
+	if r := c.sources.best(rank); r != nil {
 		target.Sequencer = r.name
 	}
-	c.phase, target.Sequence = rebuilding, c.state.sequence
+	target.Sequence = c.state.sequence
+	c.phase = rebuilding
 	c.store.Rebuild(target, func(rebuilt *State) {
 		if rebuilt == nil {
 			c.phase = discarded
 			return
 		}
-		c.state, c.phase, c.finality.posted = rebuilt, suspect, 0
+		c.state = rebuilt
+		c.phase = suspect
+		c.finality.posted = 0
 		c.Counts.Rebuilds++
 	})
 }
 
-// post offers settlement's leader the durable blocks that it lacks, one Post at a time.
-func (c *Chain) post(now time.Time) {
+// postBlocks sends settlement's leader the durable blocks that the leader lacks. One message is in flight at a time.
+func (c *Chain) postBlocks(now time.Time) {
 	f, s := &c.finality, c.state
-	if f.accepted >= s.durable || f.posted > f.accepted && now.Sub(f.postedAt) < repostAfter {
+	inFlight := f.posted > f.accepted && now.Sub(f.postedAt) < repostTimeout
+	if f.accepted >= s.durable || inFlight {
 		return
 	}
-	post, hashes := new(protocol.PostBlocks), 0
-	f.posted, f.postedAt = f.accepted, now
+	post := new(protocol.PostBlocks)
+	hashes := 0
+	f.posted = f.accepted
+	f.postedAt = now
 	for f.posted < s.durable && len(post.Blocks) < maxPostBlocks && hashes < maxPostHashes {
 		f.posted++
 		b := s.block(f.posted)
-		post.Blocks, hashes = append(post.Blocks, b.RollupBlock), hashes+len(b.Hashes)
+		post.Blocks = append(post.Blocks, b.RollupBlock)
+		hashes += len(b.Hashes)
 	}
 	c.net.Send(f.leader, post)
 }

@@ -19,76 +19,95 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// history finds sealed blocks and their transactions in the log. It follows the log by itself, away from the
-// event loop, so it is built in the same way at a start, after a rebuild and as blocks seal. It does not know
-// which blocks are durable: its callers do.
+// history finds sealed blocks and their transactions in the log. It indexes the log off the event loop, by reading the
+// log records back, so the index is built in the same way at a start, after a rebuild and as blocks are sealed. history
+// does not know which blocks are durable, so its callers must check that.
 type history struct {
 	log     *disk.Log
 	genesis *genesis.Genesis
 	chain   int
 
-	mu     sync.Mutex
-	next   uint64   // the first record not yet followed
-	blocks []*entry // consecutive and whole
-	open   []*entry // runs whose seal is still to come
-	bytes  int64    // of the blocks' records
-	index  index
-	floor  promise.BlockNumber // the last block that a restart does not need
-	failed error               // a record was followed only in part, so nothing here can be believed
+	mu       sync.Mutex     // guards the fields below
+	next     uint64         // the first log record that is not indexed yet
+	blocks   []*storedBlock // consecutive sealed blocks, each with all its log records
+	unsealed []*storedBlock // blocks whose seal record has not been indexed yet
+	bytes    int64          // the total size of the log records of blocks
+	index    hashIndex
+	// checkpointBlock is the final block of the last checkpoint. Only earlier blocks may be pruned.
+	checkpointBlock promise.BlockNumber
+	// failed is set once a log record could not be indexed completely. Every lookup fails from then on.
+	failed error
 }
 
-// An entry never changes once it is among the blocks.
-type entry struct {
+// A storedBlock says where a block lies in the log. A storedBlock never changes once it is in history.blocks, so it may
+// be read without the lock.
+type storedBlock struct {
 	header protocol.Header
 	hash   common.Hash
-	pieces []piece
-	bytes  int64
-	resume uint64 // the first record that later blocks need
+	parts  []blockPart // in the order of the log
+	bytes  int64       // the total size of the block's log records
+	resume uint64      // the first log record that later blocks need
 }
 
-// size is that of the block's hashes. The stored bytes would change with a rebuild, which brings no bodies.
-func (e *entry) size() (bytes uint64) {
-	for _, p := range e.pieces {
+// size returns the block's size as the RPC reports it, which is the size of its transaction hashes. The number of
+// stored bytes would not do: a rebuild changes that number, because it brings no transaction bodies.
+func (b *storedBlock) size() (bytes uint64) {
+	for _, p := range b.parts {
 		bytes += uint64(p.hashes) * common.HashLength
 	}
 	return bytes
 }
 
-// A piece is a record with some of a block's hashes.
-type piece struct {
+// A blockPart is one of a block's log records, with the record's number and prefix.
+type blockPart struct {
 	record uint64
-	head
+	recordPrefix
 }
 
 func newHistory(log *disk.Log, g *genesis.Genesis, chain int) *history {
 	return &history{log: log, genesis: g, chain: chain, next: log.First()}
 }
 
-// erase empties the log.
+// erase empties the log and the index.
 func (h *history) erase() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.next, h.blocks, h.open, h.bytes, h.index, h.floor, h.failed = h.log.Next(), nil, nil, 0, index{}, 0, nil
+	h.next = h.log.Next()
+	h.blocks = nil
+	h.unsealed = nil
+	h.bytes = 0
+	h.index = hashIndex{}
+	h.checkpointBlock = 0
+	h.failed = nil
 	return h.log.Reset(h.next)
 }
 
-func (h *history) checkpointed(final promise.BlockNumber) {
+// setCheckpointBlock notes the final block of a checkpoint that is on disk, which allows earlier blocks to be pruned.
+func (h *history) setCheckpointBlock(final promise.BlockNumber) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.floor = final
+	h.checkpointBlock = final
 }
 
-// tidy follows the log to its end, and prunes the blocks that are beyond either bound.
-func (h *history) tidy(now time.Time, tuning *config.Tuning) error {
+// indexAndPrune indexes the log to its end, and prunes the oldest blocks while the history is larger than RetainMiB or
+// older than RetainFor. It never prunes what a restart needs.
+func (h *history) indexAndPrune(now time.Time, tuning *config.Tuning) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.follow(); err != nil {
+	if err := h.indexNewRecords(); err != nil {
 		return err
 	}
 	expired := h.genesis.BlockAt(h.chain, now.Add(-tuning.RetainFor).UnixMilli())
-	var last *entry
-	for len(h.blocks) > 0 && h.blocks[0].header.Number < h.floor && (h.bytes > tuning.RetainMiB<<20 || h.blocks[0].header.Number <= expired) {
-		last, h.blocks[0], h.blocks = h.blocks[0], nil, h.blocks[1:]
+	var last *storedBlock
+	for len(h.blocks) > 0 && h.blocks[0].header.Number < h.checkpointBlock {
+		tooLarge := h.bytes > tuning.RetainMiB<<20
+		tooOld := h.blocks[0].header.Number <= expired
+		if !tooLarge && !tooOld {
+			break
+		}
+		last = h.blocks[0]
+		h.blocks[0] = nil // This lets the garbage collector free the block.
+		h.blocks = h.blocks[1:]
 		h.bytes -= last.bytes
 	}
 	if last == nil {
@@ -98,71 +117,81 @@ func (h *history) tidy(now time.Time, tuning *config.Tuning) error {
 	return h.log.Prune(last.resume)
 }
 
-func (h *history) follow() error {
+// indexNewRecords indexes the log records that were appended since the last call. The caller must hold mu.
+func (h *history) indexNewRecords() error {
 	for ; h.failed == nil && h.next < h.log.Next(); h.next++ {
-		if err := h.add(h.next); err != nil {
+		if err := h.indexRecord(h.next); err != nil {
 			h.failed = fmt.Errorf("index record %d: %w", h.next, err)
 		}
 	}
 	return h.failed
 }
 
-func (h *history) add(record uint64) error {
-	start := make([]byte, headBytes)
+// indexRecord adds one log record to its block. A seal record completes the block, which can then be looked up.
+func (h *history) indexRecord(record uint64) error {
+	start := make([]byte, prefixBytes)
 	if err := h.log.ReadAt(record, start, 0); err != nil {
 		return err
 	}
-	p := piece{record, readHead(&wire.Reader{Rest: start})}
-	at := slices.IndexFunc(h.open, func(e *entry) bool { return e.header.Number == p.start.Block })
+	p := blockPart{record, readPrefix(&wire.Reader{Rest: start})}
+	at := slices.IndexFunc(h.unsealed, func(b *storedBlock) bool { return b.header.Number == p.start.Block })
 	if at < 0 {
-		at, h.open = len(h.open), append(h.open, &entry{header: protocol.Header{Number: p.start.Block}})
+		at = len(h.unsealed)
+		h.unsealed = append(h.unsealed, &storedBlock{header: protocol.Header{Number: p.start.Block}})
 	}
-	e := h.open[at]
-	e.pieces, e.bytes = append(e.pieces, p), e.bytes+int64(h.log.Len(record))
+	b := h.unsealed[at]
+	b.parts = append(b.parts, p)
+	b.bytes += int64(h.log.Len(record))
 	if p.kind != sealRecord {
 		return nil
 	}
-	h.open = slices.Delete(h.open, at, at+1)
-	if e.resume = record + 1; len(h.open) > 0 {
-		e.resume = h.open[0].pieces[0].record
+	h.unsealed = slices.Delete(h.unsealed, at, at+1)
+	b.resume = record + 1
+	if len(h.unsealed) > 0 {
+		b.resume = h.unsealed[0].parts[0].record
 	}
-	if e.pieces[0].start.Next > 0 { // Pruning took this block's first runs, so history starts after it.
-		h.blocks, h.bytes = nil, 0
+	if b.parts[0].start.Next > 0 {
+		// Pruning removed this block's first legs, so the history starts after this block.
+		h.blocks = nil
+		h.bytes = 0
 		return nil
 	}
-	rest := make([]byte, max(0, h.log.Len(record)-p.size()))
-	if err := errors.Join(h.log.ReadAt(record, rest, int64(p.size())), rlp.DecodeBytes(rest, &e.header)); err != nil {
+	encodedHeader := make([]byte, max(0, h.log.Len(record)-p.payloadOffset()))
+	readErr := h.log.ReadAt(record, encodedHeader, int64(p.payloadOffset()))
+	decodeErr := rlp.DecodeBytes(encodedHeader, &b.header)
+	if err := errors.Join(readErr, decodeErr); err != nil {
 		return err
 	}
-	hashes, err := h.hashes(e)
+	hashes, err := h.hashes(b)
 	if err != nil {
 		return err
 	}
-	e.hash = e.header.Hash()
-	h.index.addBlock(e.header.Number, e.hash, hashes)
-	h.blocks, h.bytes = append(h.blocks, e), h.bytes+e.bytes
+	b.hash = b.header.Hash()
+	h.index.addBlock(b.header.Number, b.hash, hashes)
+	h.blocks = append(h.blocks, b)
+	h.bytes += b.bytes
 	return nil
 }
 
-// oldest returns the block from which the history is whole.
+// oldest returns the first block from which the history is complete. That is the genesis if nothing has been pruned.
 func (h *history) oldest() (promise.BlockNumber, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.follow(); err != nil || len(h.blocks) == 0 || h.blocks[0].header.Number == 1 {
+	if err := h.indexNewRecords(); err != nil || len(h.blocks) == 0 || h.blocks[0].header.Number == 1 {
 		return 0, err
 	}
 	return h.blocks[0].header.Number, nil
 }
 
-// block returns a block that has been sealed.
-func (h *history) block(number promise.BlockNumber) (*entry, error) {
+// block returns a sealed block, or a refusal.Pruned error if the history does not hold the block.
+func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if number == 0 {
 		header := protocol.GenesisHeader(h.genesis, h.chain)
-		return &entry{header: header, hash: header.Hash()}, nil
+		return &storedBlock{header: header, hash: header.Hash()}, nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.follow(); err != nil {
+	if err := h.indexNewRecords(); err != nil {
 		return nil, err
 	}
 	if len(h.blocks) == 0 || uint64(number-h.blocks[0].header.Number) >= uint64(len(h.blocks)) {
@@ -171,22 +200,23 @@ func (h *history) block(number promise.BlockNumber) (*entry, error) {
 	return h.blocks[number-h.blocks[0].header.Number], nil
 }
 
-func (h *history) find(hash common.Hash) (p place, found bool, err error) {
+// find looks up a block hash or a transaction hash. The result may be a false match, so the caller must confirm it.
+func (h *history) find(hash common.Hash) (p location, found bool, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	err = h.follow()
+	err = h.indexNewRecords()
 	p, found = h.index.find(hash)
 	return p, found, err
 }
 
-// hashes returns a block's list, by position.
-func (h *history) hashes(e *entry) ([]common.Hash, error) {
-	list := make([]common.Hash, 0, e.size()/common.HashLength)
+// hashes returns a block's transaction hashes by position. A void position has the zero hash.
+func (h *history) hashes(b *storedBlock) ([]common.Hash, error) {
+	list := make([]common.Hash, 0, b.size()/common.HashLength)
 	var buffer []byte
-	for _, p := range e.pieces {
-		buffer = slices.Grow(buffer[:0], p.size())[:p.size()-headBytes]
-		if err := h.log.ReadAt(p.record, buffer, headBytes); err != nil {
-			return nil, e.explain(err)
+	for _, p := range b.parts {
+		buffer = slices.Grow(buffer[:0], p.payloadOffset())[:p.payloadOffset()-prefixBytes]
+		if err := h.log.ReadAt(p.record, buffer, prefixBytes); err != nil {
+			return nil, b.prunedIfMissing(err)
 		}
 		for hash := range slices.Chunk(buffer, common.HashLength) {
 			list = append(list, common.Hash(hash))
@@ -195,21 +225,23 @@ func (h *history) hashes(e *entry) ([]common.Hash, error) {
 	return list, nil
 }
 
-// bodies returns the legs of one piece of a block.
-func (h *history) bodies(e *entry, p piece) (*run, error) {
+// readRun returns the legs in one part of a block, with their transaction bodies.
+func (h *history) readRun(b *storedBlock, p blockPart) (*legRun, error) {
 	if p.kind != runRecord {
-		return nil, refusal.Pruned.Because("block %d was rebuilt from settlement, which keeps only hashes", e.header.Number)
+		return nil, refusal.Pruned.Because(
+			"block %d was rebuilt from settlement, which keeps only hashes", b.header.Number)
 	}
 	record, err := h.log.Read(p.record)
 	if err != nil {
-		return nil, e.explain(err)
+		return nil, b.prunedIfMissing(err)
 	}
 	return decodeRun(record)
 }
 
-func (e *entry) explain(err error) error {
+// prunedIfMissing turns the error for a missing log record into a refusal that says that the block was pruned.
+func (b *storedBlock) prunedIfMissing(err error) error {
 	if errors.Is(err, disk.ErrNoRecord) {
-		return refusal.Pruned.Because("block %d", e.header.Number)
+		return refusal.Pruned.Because("block %d", b.header.Number)
 	}
 	return err
 }

@@ -12,63 +12,72 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A place is a position in a block, or the block itself.
-type place struct {
+// A location is a position in a block, or the block itself.
+type location struct {
 	block    promise.BlockNumber
 	position promise.Position
 }
 
+// wholeBlock is the position in the location of a block itself. It is the largest position, so adding 1 to it gives
+// position 0.
 const wholeBlock = 1<<32 - 1
 
-// An index finds the place of a hash, in about 11 bytes each and with no pointers. It keeps only a part of a hash, under
-// a secret seed, so callers confirm what it finds. It is a list of hash tables, and forgets by dropping whole ones, which
-// takes no time and, unlike deleting keys, needs no list of them.
-type index struct {
+// A hashIndex maps the hash of a block or a transaction to its location, in about 11 bytes for each hash and with no
+// pointers for the garbage collector to scan. It keeps only part of a key that is derived from the hash with a secret
+// seed, so callers must confirm what it finds.
+//
+// The index is a list of hash tables, and it forgets old blocks by dropping whole tables. That is fast and, unlike
+// deleting keys, needs no list of the keys.
+type hashIndex struct {
 	tables []*indexTable // oldest first
 }
 
-// An indexTable has open addressing, and numbers its places from 1 as they are added. A slot holds the upper bits of a
-// key, and below them the number of its place.
+// An indexTable is a hash table with open addressing. It numbers its locations from 1, in the order of their addition.
 type indexTable struct {
-	slots []uint64
-	count uint64
-	spans []span
+	// A bucket holds the upper bits of a key and, in the lowest numberBits, the number of a location. Zero means empty.
+	buckets []uint64
+	count   uint64 // how many locations have been numbered
+	spans   []span // these map a number back to its location
 }
 
-// A span is consecutive places of one block, of which the block itself comes before position 0.
+// A span is a range of consecutive locations in one block. The location of the block itself comes before position 0.
 type span struct {
 	firstNumber uint64
-	first       place
+	first       location
 }
 
 const (
-	// A table has twice the slots of the one before it, within these bounds. The largest holds half a minute of the
-	// busiest chain.
-	leastSlots, mostSlots = 1 << 10, 1 << numberBits
-	numberBits            = 19
-	numberMask            = 1<<numberBits - 1
+	// Each table has twice the buckets of the one before it, from minBuckets to maxBuckets. The largest table holds
+	// half a minute of the busiest chain.
+	minBuckets = 1 << 10
+	maxBuckets = 1 << numberBits
+	// numberBits is how many bits of a bucket hold the number of a location.
+	numberBits = 19
+	numberMask = 1<<numberBits - 1
 )
 
+// indexSeed is secret, so that nobody can craft transactions whose keys collide.
 var indexSeed = maphash.MakeSeed()
 
 func keyOf(hash common.Hash) uint64 { return maphash.Comparable(indexSeed, hash) }
 
-func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(len(t.slots)-1)] }
+func (t *indexTable) bucket(probe uint64) *uint64 { return &t.buckets[probe&uint64(len(t.buckets)-1)] }
 
-// addBlock adds the hash of a block, and those of its positions that are not void. Blocks must come in order.
-func (x *index) addBlock(number promise.BlockNumber, hash common.Hash, positions []common.Hash) {
+// addBlock adds the hash of a block, and the hashes at its positions that are not void. Blocks must be added in order.
+func (x *hashIndex) addBlock(number promise.BlockNumber, hash common.Hash, positions []common.Hash) {
 	const prefetchAhead = 8
-	x.add(hash, place{number, wholeBlock})
+	x.add(hash, location{number, wholeBlock})
 	for i, hash := range positions {
 		if i+prefetchAhead < len(positions) {
-			flatmap.Prefetch(unsafe.Pointer(x.tables[len(x.tables)-1].slot(keyOf(positions[i+prefetchAhead]))), 1)
+			newest := x.tables[len(x.tables)-1]
+			flatmap.Prefetch(unsafe.Pointer(newest.bucket(keyOf(positions[i+prefetchAhead]))), 1)
 		}
-		x.add(hash, place{number, promise.Position(i)})
+		x.add(hash, location{number, promise.Position(i)})
 	}
 }
 
-// add takes each place of a block in turn. A void one gets a number, but no slot.
-func (x *index) add(hash common.Hash, p place) {
+// add must be called for every location of a block, in order. A void position gets a number but no bucket.
+func (x *hashIndex) add(hash common.Hash, p location) {
 	t := x.tableWithRoom()
 	t.count++
 	if t.count == 1 || p.position == wholeBlock {
@@ -81,44 +90,51 @@ func (x *index) add(hash common.Hash, p place) {
 	*t.find(key) = key&^numberMask | t.count
 }
 
-func (x *index) tableWithRoom() *indexTable {
-	slots := leastSlots
+// tableWithRoom returns the newest table, or starts a new one if the newest is three quarters full.
+func (x *hashIndex) tableWithRoom() *indexTable {
+	buckets := minBuckets
 	if n := len(x.tables); n > 0 {
 		last := x.tables[n-1]
-		if 4*last.count < 3*uint64(len(last.slots)) {
+		if 4*last.count < 3*uint64(len(last.buckets)) {
 			return last
 		}
-		slots = min(2*len(last.slots), mostSlots)
+		buckets = min(2*len(last.buckets), maxBuckets)
 	}
-	x.tables = append(x.tables, &indexTable{slots: make([]uint64, slots)})
+	x.tables = append(x.tables, &indexTable{buckets: make([]uint64, buckets)})
 	return x.tables[len(x.tables)-1]
 }
 
-// find returns the slot of a key, or the empty one where it belongs.
+// find returns the bucket that holds a key, or the empty bucket where the key belongs.
 func (t *indexTable) find(key uint64) *uint64 {
 	for probe := key; ; probe++ {
-		if slot := t.slot(probe); *slot == 0 || *slot&^numberMask == key&^numberMask {
-			return slot
+		if bucket := t.bucket(probe); *bucket == 0 || *bucket&^numberMask == key&^numberMask {
+			return bucket
 		}
 	}
 }
 
-func (x *index) find(hash common.Hash) (place, bool) {
+// find returns the location of a hash. It searches the newest table first.
+func (x *hashIndex) find(hash common.Hash) (location, bool) {
 	key := keyOf(hash)
 	for _, t := range slices.Backward(x.tables) {
-		if slot := *t.find(key); slot != 0 {
-			return t.place(slot & numberMask), true
+		if bucket := *t.find(key); bucket != 0 {
+			return t.location(bucket & numberMask), true
 		}
 	}
-	return place{}, false
+	return location{}, false
 }
 
-func (t *indexTable) place(number uint64) place {
+// location returns the location that has the given number.
+func (t *indexTable) location(number uint64) location {
 	later := sort.Search(len(t.spans), func(i int) bool { return t.spans[i].firstNumber > number })
 	s := t.spans[later-1]
-	return place{s.first.block, s.first.position + promise.Position(number-s.firstNumber)} // wholeBlock + 1 wraps to 0
+	// In a span that starts at wholeBlock, the sum wraps around to position 0.
+	return location{s.first.block, s.first.position + promise.Position(number-s.firstNumber)}
 }
 
-func (x *index) forgetBefore(block promise.BlockNumber) {
-	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool { return t.spans[len(t.spans)-1].first.block < block })
+// forgetBefore drops the tables that hold only blocks before the given one.
+func (x *hashIndex) forgetBefore(block promise.BlockNumber) {
+	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool {
+		return t.spans[len(t.spans)-1].first.block < block
+	})
 }

@@ -9,24 +9,25 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Blocks are empty, small, and larger than a table, so that tables end at every kind of place.
-func TestIndexFindsEveryPlaceUntilItIsForgotten(t *testing.T) {
+// The blocks range from empty to larger than a table, so that tables end at every kind of location.
+func TestIndexFindsEveryLocationUntilItIsForgotten(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	randomHash := func() (hash common.Hash) {
 		source.Read(hash[:])
 		return hash
 	}
-	var x index
-	want := map[common.Hash]place{}
+	var x hashIndex
+	want := map[common.Hash]location{}
 	const blocks, kept = 200, 150
 	for number := promise.BlockNumber(1); number <= blocks; number++ {
-		hash, positions := randomHash(), make([]common.Hash, random.IntN(1<<random.IntN(14)))
-		want[hash] = place{number, wholeBlock}
+		hash := randomHash()
+		positions := make([]common.Hash, random.IntN(1<<random.IntN(14)))
+		want[hash] = location{number, wholeBlock}
 		for i := range positions {
 			if isVoid := random.IntN(10) == 0; !isVoid {
 				positions[i] = randomHash()
-				want[positions[i]] = place{number, promise.Position(i)}
+				want[positions[i]] = location{number, promise.Position(i)}
 			}
 		}
 		x.addBlock(number, hash, positions)

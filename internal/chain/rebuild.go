@@ -17,22 +17,24 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// rebuildRest keeps a failing rebuild from fetching a sequencer's accounts at every View.
-const rebuildRest = 250 * time.Millisecond
+// rebuildBackoff is the pause after a failed rebuild. Without the pause, the chain would fetch a sequencer's accounts
+// again at every settlement status.
+const rebuildBackoff = 250 * time.Millisecond
 
-func (d *diskStore) Rebuild(target Target, done func(*State)) {
-	d.chores <- func(ctx context.Context) error {
+// Rebuild implements Store. The work runs on the goroutine for long jobs.
+func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
+	d.jobs <- func(ctx context.Context) error {
 		started := time.Now()
 		state, err := d.rebuild(ctx, target)
 		if err != nil {
 			d.node.Logger.Warn("cannot rebuild yet", "block", target.Number, "error", err)
-			time.Sleep(rebuildRest)
+			time.Sleep(rebuildBackoff)
 			d.node.Post(func(time.Time) { done(nil) })
 			return nil
 		}
 		d.node.Logger.Info("rebuilt", "block", target.Number, "took", time.Since(started))
 		d.node.Post(func(time.Time) {
-			d.grown = 0
+			d.grownBytes = 0
 			d.noteCheckpoint(target.Number)
 			done(state)
 		})
@@ -40,9 +42,10 @@ func (d *diskStore) Rebuild(target Target, done func(*State)) {
 	}
 }
 
-// rebuild writes the checkpoint last. After a crash before that, the disk restores to nothing or to blocks that
-// are final, and the rebuild starts again.
-func (d *diskStore) rebuild(ctx context.Context, target Target) (*State, error) {
+// rebuild replaces the disk's contents with final blocks from settlement and accounts from a sequencer. It erases
+// nothing until it holds accounts that match the target's header, and it writes the checkpoint last. After a crash
+// before the checkpoint, the disk restores to nothing or to final blocks, and the rebuild starts again.
+func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, error) {
 	var final protocol.Header
 	err := d.fetchBlocks(ctx, target, target.Number, func(b *protocol.RollupBlock) error {
 		final = b.Header
@@ -58,46 +61,56 @@ func (d *diskStore) rebuild(ctx context.Context, target Target) (*State, error) 
 	if err := d.erase(); err != nil {
 		return nil, err
 	}
-	err = d.fetchBlocks(ctx, target, 1, func(b *protocol.RollupBlock) error { return d.log.Append(encodeSeal(&b.Header, 0, b.Hashes)) })
+	err = d.fetchBlocks(ctx, target, 1, func(b *protocol.RollupBlock) error {
+		return d.log.Append(encodeSeal(&b.Header, 0, b.Hashes))
+	})
 	if err != nil {
 		return nil, err
 	}
 	state.head().resume = d.log.Next()
-	return state, d.write(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
+	return state, d.writeCheckpoint(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
 }
 
-func (d *diskStore) fetchState(ctx context.Context, target Target, final protocol.Header) (state *State, err error) {
+// fetchState returns the state at the final block. It fetches the accounts from a sequencer, unless the header's zero
+// digest shows that no account has changed since the genesis.
+func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget, final protocol.Header) (*State, error) {
 	g := d.node.Net.Genesis
 	if final.StateDigest == (common.Hash{}) {
-		return Adopt(g, d.chain, final, target.Sequence, nil)
+		return ImportState(g, d.chain, final, target.Sequence, nil)
 	}
 	if target.Sequencer == "" {
 		return nil, errors.New("no sequencer has been heard from")
 	}
-	err = d.node.Transport.Fetch(ctx, target.Sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
-		state, err = Adopt(g, d.chain, final, target.Sequence, in)
+	var state *State
+	err := d.node.Transport.Fetch(ctx, target.Sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
+		state, err = ImportState(g, d.chain, final, target.Sequence, in)
 		return err
 	})
 	return state, err
 }
 
-// fetchBlocks visits the blocks that settlement retains, from first to the target. They are the chain's own only
-// if it succeeds, since the last one's hash vouches for the others.
-func (d *diskStore) fetchBlocks(ctx context.Context, target Target, first promise.BlockNumber, visit func(*protocol.RollupBlock) error) error {
-	argument, _ := rlp.EncodeToBytes([]uint64{uint64(first), uint64(target.Number)}) // cannot fail
+// fetchBlocks calls handle for each block from first to the target that settlement retains. The blocks are authentic
+// only if fetchBlocks succeeds, because it is the hash of the last block that proves the earlier ones.
+func (d *diskStore) fetchBlocks(
+	ctx context.Context, target RebuildTarget, first promise.BlockNumber, handle func(*protocol.RollupBlock) error,
+) error {
+	argument, _ := rlp.EncodeToBytes([]uint64{uint64(first), uint64(target.Number)}) // Integers always encode.
 	return d.node.Transport.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
 		var last common.Hash
 		for last != target.Hash {
 			var b protocol.RollupBlock
-			if err := wire.ReadRLP(in, &b); errors.Is(err, io.EOF) {
+			err := wire.ReadRLP(in, &b)
+			if errors.Is(err, io.EOF) {
 				return fmt.Errorf("the blocks end before final block %d", target.Number)
-			} else if err != nil {
+			}
+			if err != nil {
 				return err
 			}
-			if last != (common.Hash{}) && b.Header.ParentHash != last || b.Header.TxRoot != protocol.TxRoot(b.Hashes) {
+			followsParent := last == (common.Hash{}) || b.Header.ParentHash == last
+			if !followsParent || b.Header.TxRoot != protocol.TxRoot(b.Hashes) {
 				return fmt.Errorf("block %d does not match its parent or its hashes", b.Header.Number)
 			}
-			if err := visit(&b); err != nil {
+			if err := handle(&b); err != nil {
 				return err
 			}
 			last = b.Header.Hash()

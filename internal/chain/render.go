@@ -21,25 +21,26 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An object is one of Ethereum's JSON objects. Fields that mean nothing here are there for the parsers that
-// demand them.
-type object map[string]any
+// A jsonObject is one of Ethereum's JSON objects. Some of its fields have no meaning in Keelhaul, and are present only
+// because clients' parsers demand them.
+type jsonObject map[string]any
 
-// block renders a block. In the list of hashes a void position is the zero hash; a list of whole transactions
-// leaves it out, and each has its position.
-func (a *api) block(ctx context.Context, e *entry, full bool) (jsonrpc.Encoded, error) {
-	text, err := json.Marshal(a.describe(e))
+// renderBlock returns a block's JSON, with whole transactions if full is set and with their hashes otherwise. A list of
+// hashes shows a void position as the zero hash. A list of transactions omits void positions, and each transaction
+// states its own position.
+func (a *api) renderBlock(ctx context.Context, b *storedBlock, full bool) (jsonrpc.Encoded, error) {
+	text, err := json.Marshal(a.blockFields(b))
 	if err != nil {
 		return nil, err
 	}
 	text = append(bytes.TrimSuffix(text, []byte("}")), `,"transactions":[`...)
 	if full {
 		err = fairqueue.Long(ctx, func() (err error) {
-			text, err = a.appendTransactions(ctx, text, e)
+			text, err = a.appendTransactions(ctx, text, b)
 			return err
 		})
 	} else {
-		text, err = a.appendHashes(text, e)
+		text, err = a.appendHashes(text, b)
 	}
 	if err != nil {
 		return nil, err
@@ -48,8 +49,8 @@ func (a *api) block(ctx context.Context, e *entry, full bool) (jsonrpc.Encoded, 
 }
 
 // appendHashes appends a block's hashes, each followed by a comma.
-func (a *api) appendHashes(text []byte, e *entry) ([]byte, error) {
-	hashes, err := a.history.hashes(e)
+func (a *api) appendHashes(text []byte, b *storedBlock) ([]byte, error) {
+	hashes, err := a.history.hashes(b)
 	text = slices.Grow(text, len(hashes)*(len(`"0x",`)+2*common.HashLength)+len("]}"))
 	for i := range hashes {
 		text = append(text, `"0x`...)
@@ -59,14 +60,16 @@ func (a *api) appendHashes(text []byte, e *entry) ([]byte, error) {
 	return text, err
 }
 
-// appendTransactions appends a block's transactions, each followed by a comma. It lets other calls in between them.
-func (a *api) appendTransactions(ctx context.Context, text []byte, e *entry) ([]byte, error) {
-	task, list := fairqueue.Of(ctx), bytes.NewBuffer(text)
-	for tx, err := range a.transactions(e, 0, wholeBlock) {
+// appendTransactions appends a block's transactions, each followed by a comma. It yields to other RPC calls after each
+// transaction.
+func (a *api) appendTransactions(ctx context.Context, text []byte, b *storedBlock) ([]byte, error) {
+	task := fairqueue.Of(ctx)
+	list := bytes.NewBuffer(text)
+	for tx, err := range a.transactions(b, 0, wholeBlock) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		encoded, err := json.Marshal(tx.transaction(a.rules))
+		encoded, err := json.Marshal(tx.toRPC(a.rules))
 		if err != nil {
 			return nil, err
 		}
@@ -77,24 +80,37 @@ func (a *api) appendTransactions(ctx context.Context, text []byte, e *entry) ([]
 	return list.Bytes(), nil
 }
 
-// describe returns all of a block but its transactions.
-func (a *api) describe(e *entry) object {
-	h := &e.header
-	block := object{
-		"number": hexutil.Uint64(h.Number), "hash": e.hash, "parentHash": h.ParentHash,
-		"transactionsRoot": transactionsRoot(h), "stateRoot": h.StateDigest, "size": hexutil.Uint64(e.size()),
-		"gasLimit": hexutil.Uint64(a.rules.GasLimit), "gasUsed": hexutil.Uint64(h.GasUsed), "baseFeePerGas": hexutil.Uint64(a.rules.BaseFee),
-		"timestamp": hexutil.Uint64(a.history.genesis.SealMs(a.history.chain, h.Number) / 1000),
+// blockFields returns all of a block's fields except its transactions.
+func (a *api) blockFields(b *storedBlock) jsonObject {
+	h := &b.header
+	return jsonObject{
+		"number":           hexutil.Uint64(h.Number),
+		"hash":             b.hash,
+		"parentHash":       h.ParentHash,
+		"transactionsRoot": transactionsRoot(h),
+		"stateRoot":        h.StateDigest,
+		"size":             hexutil.Uint64(b.size()),
+		"gasLimit":         hexutil.Uint64(a.rules.GasLimit),
+		"gasUsed":          hexutil.Uint64(h.GasUsed),
+		"baseFeePerGas":    hexutil.Uint64(a.rules.BaseFee),
+		"timestamp":        hexutil.Uint64(a.history.genesis.SealMs(a.history.chain, h.Number) / 1000),
 
-		"miner": common.Address{}, "nonce": types.BlockNonce{}, "mixHash": common.Hash{}, "difficulty": "0x0", "totalDifficulty": "0x0",
-		"extraData": "0x", "logsBloom": types.Bloom{}, "receiptsRoot": types.EmptyReceiptsHash,
-		"sha3Uncles": types.EmptyUncleHash, "uncles": []common.Hash{},
+		// The remaining fields are the same in every block.
+		"miner":           common.Address{},
+		"nonce":           types.BlockNonce{},
+		"mixHash":         common.Hash{},
+		"difficulty":      "0x0",
+		"totalDifficulty": "0x0",
+		"extraData":       "0x",
+		"logsBloom":       types.Bloom{},
+		"receiptsRoot":    types.EmptyReceiptsHash,
+		"sha3Uncles":      types.EmptyUncleHash,
+		"uncles":          []common.Hash{},
 	}
-	return block
 }
 
-// transactionsRoot returns the root that Ethereum's clients are shown. They demand the empty trie's root of a block
-// without transactions, which is one that used no gas: it has no positions, or only void ones.
+// transactionsRoot returns the transactions root that the RPC shows. Ethereum's clients demand the root of the empty
+// trie for a block without transactions. Such a block used no gas, because it has no positions or only void ones.
 func transactionsRoot(h *protocol.Header) common.Hash {
 	if h.GasUsed == 0 {
 		return types.EmptyTxsHash
@@ -102,23 +118,25 @@ func transactionsRoot(h *protocol.Header) common.Hash {
 	return h.TxRoot
 }
 
-// landed is a transaction in its block.
-type landed struct {
+// An includedTx is a transaction together with its location in a sealed block.
+type includedTx struct {
 	ethtx.Tx
 	decoded       types.Transaction
-	block         *entry
+	block         *storedBlock
 	position      promise.Position
 	cumulativeGas uint64
 }
 
-// transactions reads a block's transactions from position first to last.
-func (a *api) transactions(e *entry, first, last promise.Position) iter.Seq2[*landed, error] {
-	return func(yield func(*landed, error) bool) {
-		for _, p := range e.pieces {
-			if p.hashes == 0 || p.start.Next+promise.Position(p.hashes) <= first || p.start.Next > last {
+// transactions iterates over a block's transactions from position first to position last, inclusive. It skips void
+// positions.
+func (a *api) transactions(b *storedBlock, first, last promise.Position) iter.Seq2[*includedTx, error] {
+	return func(yield func(*includedTx, error) bool) {
+		for _, p := range b.parts {
+			end := p.start.Next + promise.Position(p.hashes)
+			if p.hashes == 0 || end <= first || p.start.Next > last {
 				continue
 			}
-			r, err := a.history.bodies(e, p)
+			r, err := a.history.readRun(b, p)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -131,16 +149,18 @@ func (a *api) transactions(e *entry, first, last promise.Position) iter.Seq2[*la
 					return
 				}
 				parsed = ethtx.Tx{}
-				if parsed.Parse(leg.raw) != nil { // void
-					continue
+				if err := parsed.Parse(leg.raw); err != nil {
+					continue // The position is void.
 				}
 				gas += parsed.Gas
 				if position < first {
 					continue
 				}
-				tx := &landed{Tx: parsed, block: e, position: position, cumulativeGas: gas}
-				tx.Hash, tx.From = leg.hash, leg.from
-				if !yield(tx, tx.decoded.UnmarshalBinary(leg.raw)) {
+				tx := &includedTx{Tx: parsed, block: b, position: position, cumulativeGas: gas}
+				tx.Hash = leg.hash
+				tx.From = leg.from
+				err := tx.decoded.UnmarshalBinary(leg.raw)
+				if !yield(tx, err) {
 					return
 				}
 			}
@@ -148,8 +168,9 @@ func (a *api) transactions(e *entry, first, last promise.Position) iter.Seq2[*la
 	}
 }
 
-// transaction is a struct and not an object, because a block may have 30,000.
-type transaction struct {
+// An rpcTransaction is a transaction in Ethereum's JSON form. It is a struct, which encodes faster than a jsonObject,
+// because a block may have 30,000 transactions.
+type rpcTransaction struct {
 	Hash        common.Hash       `json:"hash"`
 	BlockHash   common.Hash       `json:"blockHash"`
 	BlockNumber hexutil.Uint64    `json:"blockNumber"`
@@ -172,31 +193,57 @@ type transaction struct {
 	S           *hexutil.Big      `json:"s"`
 }
 
-func (tx *landed) transaction(rules *genesis.Chain) *transaction {
+// toRPC returns the transaction in Ethereum's JSON form.
+func (tx *includedTx) toRPC(rules *genesis.Chain) *rpcTransaction {
 	v, r, s := tx.decoded.RawSignatureValues()
 	price := tx.GasPrice(rules.BaseFee)
-	t := &transaction{
-		Hash: tx.Hash, BlockHash: tx.block.hash, BlockNumber: hexutil.Uint64(tx.block.header.Number), Position: hexutil.Uint64(tx.position),
-		Type: hexutil.Uint64(tx.decoded.Type()), ChainID: hexutil.Uint64(tx.ChainID), From: tx.From, To: tx.decoded.To(),
-		Nonce: hexutil.Uint64(tx.Nonce), Value: (*hexutil.U256)(&tx.Value), Input: tx.decoded.Data(),
-		Gas: hexutil.Uint64(tx.Gas), GasPrice: (*hexutil.U256)(&price), V: (*hexutil.Big)(v), R: (*hexutil.Big)(r), S: (*hexutil.Big)(s),
+	t := &rpcTransaction{
+		Hash:        tx.Hash,
+		BlockHash:   tx.block.hash,
+		BlockNumber: hexutil.Uint64(tx.block.header.Number),
+		Position:    hexutil.Uint64(tx.position),
+		Type:        hexutil.Uint64(tx.decoded.Type()),
+		ChainID:     hexutil.Uint64(tx.ChainID),
+		From:        tx.From,
+		To:          tx.decoded.To(),
+		Nonce:       hexutil.Uint64(tx.Nonce),
+		Value:       (*hexutil.U256)(&tx.Value),
+		Input:       tx.decoded.Data(),
+		Gas:         hexutil.Uint64(tx.Gas),
+		GasPrice:    (*hexutil.U256)(&price),
+		V:           (*hexutil.Big)(v),
+		R:           (*hexutil.Big)(r),
+		S:           (*hexutil.Big)(s),
 	}
 	if t.Type != types.LegacyTxType {
-		t.AccessList, t.Parity = new(tx.decoded.AccessList()), t.V
+		t.AccessList = new(tx.decoded.AccessList())
+		t.Parity = t.V
 	}
 	if t.Type == types.DynamicFeeTxType {
-		t.FeeCap, t.TipCap = (*hexutil.U256)(&tx.FeeCap), (*hexutil.U256)(&tx.TipCap)
+		t.FeeCap = (*hexutil.U256)(&tx.FeeCap)
+		t.TipCap = (*hexutil.U256)(&tx.TipCap)
 	}
 	return t
 }
 
-// receipt renders an Ethereum receipt. What lands has succeeded, and has paid for its whole gas limit.
-func (tx *landed) receipt(rules *genesis.Chain) object {
-	t := tx.transaction(rules)
-	return object{
-		"transactionHash": t.Hash, "transactionIndex": t.Position, "blockHash": t.BlockHash, "blockNumber": t.BlockNumber,
-		"type": t.Type, "from": t.From, "to": t.To, "status": "0x1",
-		"gasUsed": t.Gas, "cumulativeGasUsed": hexutil.Uint64(tx.cumulativeGas), "effectiveGasPrice": t.GasPrice,
-		"contractAddress": nil, "logs": []types.Log{}, "logsBloom": types.Bloom{},
+// ethReceipt returns Ethereum's transaction receipt, which is not a Keelhaul receipt. Every included transaction has
+// succeeded, and has paid for its whole gas limit.
+func (tx *includedTx) ethReceipt(rules *genesis.Chain) jsonObject {
+	t := tx.toRPC(rules)
+	return jsonObject{
+		"transactionHash":   t.Hash,
+		"transactionIndex":  t.Position,
+		"blockHash":         t.BlockHash,
+		"blockNumber":       t.BlockNumber,
+		"type":              t.Type,
+		"from":              t.From,
+		"to":                t.To,
+		"status":            "0x1",
+		"gasUsed":           t.Gas,
+		"cumulativeGasUsed": hexutil.Uint64(tx.cumulativeGas),
+		"effectiveGasPrice": t.GasPrice,
+		"contractAddress":   nil,
+		"logs":              []types.Log{},
+		"logsBloom":         types.Bloom{},
 	}
 }

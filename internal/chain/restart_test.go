@@ -12,12 +12,12 @@ import (
 func newRestartedRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.now = r.now.Add(slot + tick)
-	r.view(0, 0)
+	r.settlementStatus(0, 0)
 	return r
 }
 
 func TestARestartedChainFetchesItsLostLegsBeforeItSeals(t *testing.T) {
-	const lost = 6 // They take three times catchUpLimit to arrive.
+	const lost = 6 // The lost legs take three times catchUpLimit to arrive.
 	r := newRestartedRig(t)
 	var txs [][]byte
 	for position := range promise.Position(lost) {

@@ -18,29 +18,44 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Records are what a Store has appended and not lost, as disk.Log offers them.
-type Records interface {
+// A Log gives access to the log records that a Store has appended and still holds. They have the numbers from First up
+// to, but not including, Next. disk.Log implements it.
+type Log interface {
 	First() uint64
 	Next() uint64
 	Read(number uint64) ([]byte, error)
 }
 
-// A Checkpoint spares a restart the records before Resume. Its accounts include the records before Applied, so
-// write it only once those are durable.
+// A Checkpoint is a copy of the state from which a restart replays the log. It may replace the previous checkpoint only
+// once the log records before Applied are durable. The exported fields are encoded as RLP, so their order is part of
+// the disk format.
 type Checkpoint struct {
-	Final           protocol.Header
-	Resume, Applied uint64
-	Sequence        promise.Sequence
-	accounts        *accounts.Snapshot
+	// Final is the header of the last final block.
+	Final protocol.Header
+	// Resume is the first log record that the blocks after Final need. A restart reads the log from there.
+	Resume uint64
+	// Applied is the first log record that the accounts do not reflect. A restart executes legs from there.
+	Applied uint64
+	// Sequence is the highest sequence number that the chain had received.
+	Sequence promise.Sequence
+
+	accounts *accounts.Snapshot
 }
 
-// Checkpoint captures s, when the Store's next record is next. The caller must Write it.
+// Checkpoint captures the state. next is the number of the Store's next log record. The caller must call Write on the
+// result, which releases the snapshot of the accounts.
 func (s *State) Checkpoint(next uint64) *Checkpoint {
 	final := s.block(s.final)
-	return &Checkpoint{Final: final.Header, Resume: final.resume, Applied: next, Sequence: s.sequence, accounts: s.accounts.Snapshot()}
+	return &Checkpoint{
+		Final:    final.Header,
+		Resume:   final.resume,
+		Applied:  next,
+		Sequence: s.sequence,
+		accounts: s.accounts.Snapshot(),
+	}
 }
 
-// Write may run on any goroutine, while the state goes on changing.
+// Write encodes the checkpoint to w. It may run on any goroutine, while the state goes on changing.
 func (c *Checkpoint) Write(w io.Writer) error {
 	defer c.accounts.Release()
 	if err := rlp.Encode(w, c); err != nil {
@@ -49,9 +64,9 @@ func (c *Checkpoint) Write(w io.Writer) error {
 	return c.accounts.Write(w)
 }
 
-// Restore returns the state that a checkpoint, which may be nil, and the records lead to. After an error the disk
-// is of no use: empty it, and start from NewState.
-func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Records) (*State, error) {
+// Restore loads a checkpoint, which may be nil, and replays the log on top of it. After an error the disk is unusable,
+// and the caller must empty the disk and start from NewState.
+func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Log) (*State, error) {
 	c := Checkpoint{Final: protocol.GenesisHeader(g, chain), Resume: records.First(), Applied: records.First()}
 	table := accounts.New(g.InitialBalance)
 	if checkpoint != nil {
@@ -78,8 +93,9 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Re
 		}
 	}
 	newest := s.head()
-	if s.durable = newest.Header.Number; len(s.open) > 0 {
-		newest = s.open[len(s.open)-1]
+	s.durable = newest.Header.Number
+	if len(s.unsealed) > 0 {
+		newest = s.unsealed[len(s.unsealed)-1]
 	}
 	if table.Digest() != newest.Header.StateDigest {
 		return nil, errors.New("the accounts do not match the log")
@@ -87,9 +103,12 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Re
 	return s, nil
 }
 
+// replay applies one log record to the blocks, and checks that the record follows from those before it. execute is
+// false if the accounts already reflect the record.
 func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
-	h := readHead(&wire.Reader{Rest: record})
-	if h.start.Block <= s.final { // A final block's seal may come after the first legs of a later one.
+	h := readPrefix(&wire.Reader{Rest: record})
+	if h.start.Block <= s.final {
+		// The log records of a final block can lie after Resume, since a block's seal may follow a later block's legs.
 		return nil
 	}
 	if h.kind == sealRecord {
@@ -105,7 +124,7 @@ func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
 	if err != nil {
 		return err
 	}
-	b := s.opened(r.start.Block)
+	b := s.unsealedBlock(r.start.Block)
 	if r.start != b.end() || r.start.Compare(s.Cursor()) < 0 {
 		return errors.New("the legs do not follow those before them")
 	}
@@ -119,10 +138,10 @@ func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
 	return nil
 }
 
-// replayLegs adds up to prefetchGroup stored legs to b.
+// replayLegs adds at most prefetchGroup stored legs to b. It trusts the stored hashes and senders.
 func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
-	var room [prefetchGroup]verifiedTx
-	txs := room[:len(legs)]
+	var buffer [prefetchGroup]verifiedTx
+	txs := buffer[:len(legs)]
 	for i, leg := range legs {
 		if len(leg.raw) == 0 {
 			continue
@@ -130,7 +149,9 @@ func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 		if err := txs[i].Parse(leg.raw); err != nil {
 			return err
 		}
-		txs[i].Hash, txs[i].From, txs[i].valid = leg.hash, leg.from, true
+		txs[i].Hash = leg.hash
+		txs[i].From = leg.from
+		txs[i].valid = true
 	}
 	s.prefetchAccounts(txs)
 	for i := range txs {
@@ -146,14 +167,18 @@ func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 	return nil
 }
 
-// Adopt returns the state at a final block, from what a sequencer sends as protocol.FinalState, if that matches
-// the header. An untouched table needs no transfer, so finalState may then be nil. The Store must then hold the
-// state's Checkpoint, and no record of a later block.
-func Adopt(g *genesis.Genesis, chain int, final protocol.Header, sequence promise.Sequence, finalState *bufio.Reader) (s *State, err error) {
+// ImportState returns the state at a final block. It reads the accounts from finalState, which a sequencer sends in the
+// transfer protocol.FinalState, and fails unless they match the header. finalState may be nil if no account has changed
+// since the genesis. Afterwards the Store must hold the state's Checkpoint, and no log record of a later block.
+func ImportState(
+	g *genesis.Genesis, chain int, final protocol.Header, sequence promise.Sequence, finalState *bufio.Reader,
+) (s *State, err error) {
 	table := accounts.New(g.InitialBalance)
 	if finalState != nil {
-		// The block number does not matter: after empty blocks, an earlier state is as good.
-		if _, err = finalState.Discard(8); err == nil {
+		// The transfer starts with a block number, which is skipped. Only the digest has to match, and the accounts of
+		// an earlier block are just as good if the blocks since then were empty.
+		const blockNumberBytes = 8
+		if _, err = finalState.Discard(blockNumberBytes); err == nil {
 			table, err = accounts.Load(finalState, g.InitialBalance)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"math/big"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 const (
 	slot = 2 * time.Second
 	tick = 5 * time.Millisecond
-	fee  = 21_000 * 1e9
+	fee  = 21_000 * 1e9 // the fee of a transaction from wallet.pay, in wei
 )
 
 var (
@@ -41,7 +42,7 @@ func user(n byte) wallet {
 	return wallet{key, crypto.PubkeyToAddress(key.PublicKey)}
 }
 
-// pay returns a transfer of 7 wei to carol on the first chain, with any edits.
+// pay returns a signed transfer of 7 wei to carol on the first chain. The edits are applied before signing.
 func (w wallet) pay(nonce uint64, edits ...func(*types.DynamicFeeTx)) []byte {
 	tx := &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(genesis.Default(genesisTime).Chains[0].ChainID), Nonce: nonce,
@@ -56,12 +57,13 @@ func (w wallet) pay(nonce uint64, edits ...func(*types.DynamicFeeTx)) []byte {
 
 func hashOf(raw []byte) common.Hash { return crypto.Keccak256Hash(raw) }
 
+// A sent is a message that the chain has sent.
 type sent struct {
 	to      string
 	message any
 }
 
-// A rig is the world around one chain: its clock, its network, and a disk that syncs when told to.
+// A rig runs one chain with a fake clock, network and disk. The rig is the chain's protocol.Sender, Store and Log.
 type rig struct {
 	*Chain
 	t       testing.TB
@@ -70,9 +72,9 @@ type rig struct {
 	outbox  []sent
 
 	records [][]byte
-	synced  func()
-	target  *Target
-	rebuilt func(*State)
+	synced  func()         // the callback of the last Sync, which a test calls to complete the fsync
+	target  *RebuildTarget // the target of the last Rebuild
+	rebuilt func(*State)   // the callback of the last Rebuild
 }
 
 func (r *rig) Send(to string, message any) { r.outbox = append(r.outbox, sent{to, message}) }
@@ -87,7 +89,7 @@ func (r *rig) Append(record []byte) uint64 {
 	return r.Next() - 1
 }
 
-func (r *rig) Rebuild(target Target, done func(*State)) { r.target, r.rebuilt = &target, done }
+func (r *rig) Rebuild(target RebuildTarget, done func(*State)) { r.target, r.rebuilt = &target, done }
 
 // newRig returns a chain that has just started, on an empty disk, at the genesis.
 func newRig(t testing.TB) *rig {
@@ -100,18 +102,18 @@ func newRig(t testing.TB) *rig {
 	return r
 }
 
-// newReadyRig returns a chain that is sealing, and pulls from b, while a leads. The leader was heard last, and has
-// sent no legs yet.
+// newReadyRig returns a chain that is sealing and whose source is the follower b. The leader a was the last to send a
+// Ping, and has sent no legs yet.
 func newReadyRig(t testing.TB) *rig {
 	r := newRig(t)
-	r.view(0, 0)
+	r.settlementStatus(0, 0)
 	r.now = r.now.Add(tick)
 	r.ping("b", protocol.Cursor{})
 	r.ping("c", protocol.Cursor{})
 	r.run(tick)
 	r.ping("a", protocol.Cursor{})
-	if !r.Ready() || r.feed.source.name != "b" {
-		t.Fatalf("the chain is %s and pulls from %s", r.phase, r.feed.source.name)
+	if !r.Ready() || r.sources.source.name != "b" {
+		t.Fatalf("the chain is %s and pulls from %s", r.phase, r.sources.source.name)
 	}
 	r.outbox = nil
 	return r
@@ -122,29 +124,36 @@ func (r *rig) deliver(from string, message any) {
 	r.Flush(r.now)
 }
 
-func (r *rig) ping(from string, mark protocol.Cursor) {
-	r.deliver(from, &protocol.Ping{ID: uint64(r.now.UnixMilli()), SentMs: uint64(r.now.UnixMilli()), CommitCursor: mark, Leading: from == "a"})
+// ping delivers a Ping from a sequencer. Sequencer a is the leader.
+func (r *rig) ping(from string, commitCursor protocol.Cursor) {
+	nowMs := uint64(r.now.UnixMilli())
+	r.deliver(from, &protocol.Ping{ID: nowMs, SentMs: nowMs, CommitCursor: commitCursor, Leading: from == "a"})
 }
 
-func (r *rig) pingAll(mark protocol.Cursor) {
+func (r *rig) pingAll(commitCursor protocol.Cursor) {
 	for _, name := range []string{"a", "b", "c"} {
-		r.ping(name, mark)
+		r.ping(name, commitCursor)
 	}
 }
 
+// legs delivers legs from sequencer b, with the sequence number 100*block + first.
 func (r *rig) legs(block promise.BlockNumber, first promise.Position, txs ...[]byte) {
-	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: promise.Sequence(100*block + promise.BlockNumber(first)), Txs: txs})
+	sequence := 100*promise.Sequence(block) + promise.Sequence(first)
+	r.deliver("b", &protocol.Legs{After: protocol.Cursor{}, Block: block, First: first, Sequence: sequence, Txs: txs})
 }
 
-// view shows the chain's own block as final.
-func (r *rig) view(final, accepted promise.BlockNumber) {
-	r.foreignView(final, r.state.block(final).hash, accepted)
+// settlementStatus delivers a settlement status in which the chain's own block is final.
+func (r *rig) settlementStatus(final, accepted promise.BlockNumber) {
+	r.settlementStatusWithHash(final, r.state.block(final).hash, accepted)
 }
 
-func (r *rig) foreignView(final promise.BlockNumber, hash common.Hash, accepted promise.BlockNumber) {
-	r.deliver("l1", &protocol.SettlementStatus{Chains: []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted}}})
+// settlementStatusWithHash delivers a settlement status whose final block has the given hash.
+func (r *rig) settlementStatusWithHash(final promise.BlockNumber, hash common.Hash, accepted promise.BlockNumber) {
+	chains := []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted}}
+	r.deliver("l1", &protocol.SettlementStatus{Chains: chains})
 }
 
+// run advances the clock by d, one tick at a time.
 func (r *rig) run(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); {
 		r.now = r.now.Add(tick)
@@ -171,24 +180,30 @@ func (r *rig) restore(checkpoint []byte) (*State, error) {
 	return Restore(r.genesis, 0, bufio.NewReader(bytes.NewReader(checkpoint)), r)
 }
 
-// drain returns the messages of one type that were sent since the last drain, and to whom.
+// drain empties the outbox, and returns the messages of type M in it and their recipients.
 func drain[M any](r *rig) (to []string, messages []*M) {
 	for _, s := range r.outbox {
 		if m, ok := s.message.(*M); ok {
-			to, messages = append(to, s.to), append(messages, m)
+			to = append(to, s.to)
+			messages = append(messages, m)
 		}
 	}
 	r.outbox = nil
 	return to, messages
 }
 
-// pulls describes the Pulls since the last drain, such as "stop b, pull c".
-func (r *rig) pulls() (story string) {
+// pulls describes the PullLegs messages since the last drain, for example as "stop b, pull c".
+func (r *rig) pulls() string {
 	to, pulls := drain[protocol.PullLegs](r)
+	var steps []string
 	for i, pull := range pulls {
-		story += map[bool]string{true: ", stop ", false: ", pull "}[pull.Stop] + to[i]
+		verb := "pull "
+		if pull.Stop {
+			verb = "stop "
+		}
+		steps = append(steps, verb+to[i])
 	}
-	return story[min(2, len(story)):]
+	return strings.Join(steps, ", ")
 }
 
 func want[T comparable](t testing.TB, what string, got, want T) {
@@ -198,6 +213,7 @@ func want[T comparable](t testing.TB, what string, got, want T) {
 	}
 }
 
+// wantHashes checks that got lists the hashes of txs. A nil transaction stands for a void position.
 func wantHashes(t testing.TB, got []common.Hash, txs ...[]byte) {
 	t.Helper()
 	want(t, "positions", len(got), len(txs))

@@ -15,26 +15,28 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// api answers Ethereum's JSON-RPC. It visits the event loop only for an account and for eth_syncing, and does the
-// rest beside it.
+// api answers Ethereum's JSON-RPC. Only the reads of accounts and eth_syncing run on the event loop. All other methods
+// use the history and the published progress, so they cannot delay legs or seals.
 type api struct {
 	rules     *genesis.Chain
 	history   *history
 	chain     *Chain
-	onLoop    func(context.Context, func()) error
-	published func() *progress
+	onLoop    func(context.Context, func()) error // runs a function on the event loop, and waits for it
+	published func() *progress                    // returns the progress that the event loop last published
 }
 
 func (a *api) methods() jsonrpc.Methods {
 	constant := func(result any) jsonrpc.Method {
 		return func(context.Context, jsonrpc.Params) (any, error) { return result, nil }
 	}
+	balance := func(account accounts.Account) any { return (*hexutil.U256)(&account.Balance) }
+	nonce := func(account accounts.Account) any { return hexutil.Uint64(account.Nonce) }
 	return jsonrpc.Methods{
 		"eth_chainId":              constant(hexutil.Uint64(a.rules.ChainID)),
 		"net_version":              constant(strconv.FormatUint(a.rules.ChainID, 10)),
 		"web3_clientVersion":       constant("keelhaul/" + a.rules.Name),
-		"eth_gasPrice":             a.suggestion(a.rules.BaseFee),
-		"eth_maxPriorityFeePerGas": a.suggestion(0),
+		"eth_gasPrice":             a.gasPriceMethod(a.rules.BaseFee),
+		"eth_maxPriorityFeePerGas": a.gasPriceMethod(0),
 		// With no EVM, every address is a plain account.
 		"eth_getCode": constant(hexutil.Bytes{}),
 		"eth_call":    constant(hexutil.Bytes{}),
@@ -44,17 +46,17 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_blockNumber":           a.blockNumber,
 		"eth_getBlockByNumber":      a.blockByNumber,
 		"eth_getBlockByHash":        a.blockByHash,
-		"eth_getBalance":            a.account(func(a accounts.Account) any { return (*hexutil.U256)(&a.Balance) }),
-		"eth_getTransactionCount":   a.account(func(a accounts.Account) any { return hexutil.Uint64(a.Nonce) }),
-		"eth_getTransactionByHash":  a.byHash(func(tx *landed) any { return tx.transaction(a.rules) }),
-		"eth_getTransactionReceipt": a.byHash(func(tx *landed) any { return tx.receipt(a.rules) }),
+		"eth_getBalance":            a.accountMethod(balance),
+		"eth_getTransactionCount":   a.accountMethod(nonce),
+		"eth_getTransactionByHash":  a.transactionMethod(func(tx *includedTx) any { return tx.toRPC(a.rules) }),
+		"eth_getTransactionReceipt": a.transactionMethod(func(tx *includedTx) any { return tx.ethReceipt(a.rules) }),
 		"eth_feeHistory":            a.feeHistory,
 		"eth_estimateGas":           estimateGas,
 	}
 }
 
-// read runs f on the event loop, unless the state may be wrong.
-func (a *api) read(ctx context.Context, f func(*State)) error {
+// readState runs f on the event loop. It returns a refusal instead if the state is not trusted.
+func (a *api) readState(ctx context.Context, f func(*State)) error {
 	trusted := false
 	err := a.onLoop(ctx, func() {
 		if s := a.chain.State(); s != nil {
@@ -72,23 +74,25 @@ func (a *api) errUntrusted() error {
 	return refusal.Unavailable.Because("%s has not been checked against settlement yet", a.rules.Name)
 }
 
-type tips struct{ latest, final promise.BlockNumber }
+// heads holds the numbers of the last durable block and the last final block.
+type heads struct{ latest, final promise.BlockNumber }
 
-func (a *api) tips() (tips, error) {
+// heads returns the published heads, or a refusal if the state is not trusted.
+func (a *api) heads() (heads, error) {
 	p := a.published()
 	if !p.trusted {
-		return tips{}, a.errUntrusted()
+		return heads{}, a.errUntrusted()
 	}
-	return tips{p.sealed, p.final}, nil
+	return heads{p.sealed, p.final}, nil
 }
 
-// A tag names a block.
-type tag struct {
+// A blockTag is an RPC parameter that selects a block, by a name such as "latest" or by number.
+type blockTag struct {
 	name   string // empty for a number
 	number promise.BlockNumber
 }
 
-func (t *tag) UnmarshalText(text []byte) (err error) {
+func (t *blockTag) UnmarshalText(text []byte) (err error) {
 	switch name := string(text); name {
 	case "latest", "pending", "finalized", "safe", "earliest":
 		t.name = name
@@ -100,13 +104,14 @@ func (t *tag) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// at resolves a tag, which is latest if nil. Legs are private until they land, so there is no pending block.
-func (t *tag) at(tips tips) promise.BlockNumber {
+// resolve returns the number of the block that the tag selects. A nil tag means "latest". So does "pending", because
+// legs are private until their block is sealed.
+func (t *blockTag) resolve(h heads) promise.BlockNumber {
 	switch {
 	case t == nil || t.name == "latest" || t.name == "pending":
-		return tips.latest
+		return h.latest
 	case t.name == "finalized" || t.name == "safe":
-		return tips.final
+		return h.final
 	}
 	return t.number
 }
@@ -116,7 +121,11 @@ func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 	err := a.onLoop(ctx, func() {
 		if c := a.chain; !c.Ready() {
 			head := c.state.head().Header.Number
-			progress = map[string]hexutil.Uint64{"startingBlock": 0, "currentBlock": hexutil.Uint64(head), "highestBlock": hexutil.Uint64(max(head, c.finality.accepted))}
+			progress = map[string]hexutil.Uint64{
+				"startingBlock": 0,
+				"currentBlock":  hexutil.Uint64(head),
+				"highestBlock":  hexutil.Uint64(max(head, c.finality.accepted)),
+			}
 		}
 	})
 	if err != nil {
@@ -126,28 +135,28 @@ func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 }
 
 func (a *api) blockNumber(_ context.Context, _ jsonrpc.Params) (any, error) {
-	t, err := a.tips()
+	t, err := a.heads()
 	return hexutil.Uint64(t.latest), err
 }
 
 func (a *api) blockByNumber(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var which tag
+	var which blockTag
 	var full *bool
 	if err := p.Bind(&which, &full); err != nil {
 		return nil, err
 	}
-	t, err := a.tips()
+	t, err := a.heads()
 	if err == nil && which.name == "earliest" {
 		which.number, err = a.history.oldest()
 	}
-	if err != nil || which.at(t) > t.latest {
+	if err != nil || which.resolve(t) > t.latest {
 		return nil, err
 	}
-	e, err := a.history.block(which.at(t))
+	b, err := a.history.block(which.resolve(t))
 	if err != nil {
 		return nil, err
 	}
-	return a.block(ctx, e, full != nil && *full)
+	return a.renderBlock(ctx, b, full != nil && *full)
 }
 
 func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -156,20 +165,20 @@ func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&hash, &full); err != nil {
 		return nil, err
 	}
-	e, _, err := a.locate(hash)
-	if err == nil && e == nil {
-		e, err = a.history.block(0) // the one block that is in no record
+	b, _, err := a.locate(hash)
+	if err == nil && b == nil {
+		b, err = a.history.block(0) // The genesis is the only block that is in no log record.
 	}
-	if err != nil || e.hash != hash {
+	if err != nil || b.hash != hash {
 		return nil, err
 	}
-	return a.block(ctx, e, full != nil && *full)
+	return a.renderBlock(ctx, b, full != nil && *full)
 }
 
-// locate returns the durable block that the index names for a hash, or nil. A hash that the index has forgotten
-// cannot be told from one that never landed.
-func (a *api) locate(hash common.Hash) (e *entry, position promise.Position, err error) {
-	t, err := a.tips()
+// locate returns the durable block and the position that the index holds for a hash, or a nil block. The caller must
+// confirm the match. A hash that has been pruned looks the same as a hash that was never included.
+func (a *api) locate(hash common.Hash) (b *storedBlock, position promise.Position, err error) {
+	t, err := a.heads()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -177,24 +186,26 @@ func (a *api) locate(hash common.Hash) (e *entry, position promise.Position, err
 	if err != nil || !found || p.block > t.latest {
 		return nil, 0, err
 	}
-	e, err = a.history.block(p.block)
-	return e, p.position, err
+	b, err = a.history.block(p.block)
+	return b, p.position, err
 }
 
-func (a *api) byHash(render func(*landed) any) jsonrpc.Method {
+// transactionMethod returns an RPC method that finds a transaction by its hash and answers with the result of render.
+func (a *api) transactionMethod(render func(*includedTx) any) jsonrpc.Method {
 	return func(_ context.Context, p jsonrpc.Params) (any, error) {
 		var hash common.Hash
 		if err := p.Bind(&hash); err != nil {
 			return nil, err
 		}
-		e, position, err := a.locate(hash)
-		if e == nil {
+		b, position, err := a.locate(hash)
+		if b == nil {
 			return nil, err
 		}
-		for tx, err := range a.transactions(e, position, position) {
+		for tx, err := range a.transactions(b, position, position) {
 			if err != nil {
 				return nil, err
-			} else if tx.Hash == hash {
+			}
+			if tx.Hash == hash {
 				return render(tx), nil
 			}
 		}
@@ -202,17 +213,19 @@ func (a *api) byHash(render func(*landed) any) jsonrpc.Method {
 	}
 }
 
-func (a *api) account(render func(accounts.Account) any) jsonrpc.Method {
+// accountMethod returns an RPC method that reads an account as of a block and answers with the result of render.
+func (a *api) accountMethod(render func(accounts.Account) any) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var address common.Address
-		var which *tag
+		var which *blockTag
 		if err := p.Bind(&address, &which); err != nil {
 			return nil, err
 		}
 		var number, latest promise.BlockNumber
 		var account func() accounts.Account
-		err := a.read(ctx, func(s *State) {
-			number, latest = which.at(tips{s.durable, s.final}), s.durable
+		err := a.readState(ctx, func(s *State) {
+			latest = s.durable
+			number = which.resolve(heads{s.durable, s.final})
 			account = s.accountAt(address, number)
 		})
 		switch {
@@ -221,7 +234,8 @@ func (a *api) account(render func(accounts.Account) any) jsonrpc.Method {
 		case number > latest:
 			return nil, refusal.Malformed.Because("block %d is not sealed; the latest is %d", number, latest)
 		case account == nil:
-			return nil, refusal.Pruned.Because("the accounts of block %d; they are kept from the finalized block on", number)
+			return nil, refusal.Pruned.Because(
+				"the accounts of block %d; they are kept from the finalized block on", number)
 		}
 		return render(account()), nil
 	}

@@ -26,50 +26,57 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// served is a rig whose records are copied to a real log before each call.
-type served struct {
+// An rpcRig is a rig with a JSON-RPC server. The rig's log records are copied to a real log before each call.
+type rpcRig struct {
 	*rig
 	api *api
 	url string
 	dir string
 }
 
-func serve(t *testing.T, r *rig) *served {
+func serve(t *testing.T, r *rig) *rpcRig {
 	dir := t.TempDir()
 	log, err := disk.Open(dir, disk.Options{SegmentBytes: 1})
 	want(t, "error", err, nil)
 	t.Cleanup(func() { log.Close() })
-	a := &api{rules: r.state.rules(), history: newHistory(log, r.genesis, 0), chain: r.Chain, onLoop: func(_ context.Context, f func()) error {
-		f()
-		return nil
-	}}
-	a.published = func() *progress { return new(r.progress()) }
+	a := &api{
+		rules:   r.state.rules(),
+		history: newHistory(log, r.genesis, 0),
+		chain:   r.Chain,
+		onLoop: func(_ context.Context, f func()) error {
+			f()
+			return nil
+		},
+		published: func() *progress { return new(r.progress()) },
+	}
 	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
 	t.Cleanup(server.Close)
-	return &served{r, a, server.URL, dir}
+	return &rpcRig{r, a, server.URL, dir}
 }
 
-func (s *served) flush() {
+// copyRecords appends the rig's new log records to the real log.
+func (s *rpcRig) copyRecords() {
 	for _, record := range s.records[s.api.history.log.Next():] {
 		want(s.t, "error", s.api.history.log.Append(record), nil)
 	}
 }
 
-func call[T any](s *served, method string, params ...any) (result T) {
+func call[T any](s *rpcRig, method string, params ...any) (result T) {
 	s.t.Helper()
-	s.flush()
+	s.copyRecords()
 	want(s.t, method, jsonrpc.Call(s.t.Context(), s.url, &result, method, params...), nil)
 	return result
 }
 
-func (s *served) wantRefusal(reason refusal.Reason, method string, params ...any) {
+func (s *rpcRig) wantRefusal(reason refusal.Reason, method string, params ...any) {
 	s.t.Helper()
-	s.flush()
+	s.copyRecords()
 	if err := jsonrpc.Call(s.t.Context(), s.url, nil, method, params...); !errors.Is(err, reason) {
 		s.t.Fatalf("%s: got %v, want %s", method, err, reason.String())
 	}
 }
 
+// A hashedBlock is a block as the RPC returns it without whole transactions.
 type hashedBlock struct {
 	Number       hexutil.Uint64
 	Hash         common.Hash
@@ -90,11 +97,13 @@ func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	}
 	s.seal()
 	s.seal()
-	s.view(1, 2)
+	s.settlementStatus(1, 2)
 	s.run(slot) // Block 3 is sealed but not durable, and block 4 is open.
-	for tag, number := range map[string]int64{"earliest": 0, "finalized": 1, "safe": 1, "latest": 2, "pending": 2, "0x1": 1} {
+	numbers := map[string]int64{"earliest": 0, "finalized": 1, "safe": 1, "latest": 2, "pending": 2, "0x1": 1}
+	for tag, number := range numbers {
 		want(t, tag, call[hashedBlock](s, "eth_getBlockByNumber", tag, false).Number, hexutil.Uint64(number))
-		want(t, tag, call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, tag), hexutil.Uint64(number))
+		nonce := call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, tag)
+		want(t, tag, nonce, hexutil.Uint64(number))
 		for address, change := range map[common.Address]int64{carol: 7, alice.address: -fee - 7} {
 			balance := new(big.Int).Add(genesis.Ether(1000).ToBig(), big.NewInt(number*change))
 			want(t, tag, call[string](s, "eth_getBalance", address, tag), hexutil.EncodeBig(balance))
@@ -103,23 +112,32 @@ func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	want(t, "a block that is not durable", call[*hashedBlock](s, "eth_getBlockByNumber", "0x3", false), nil)
 	want(t, "its receipt", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2))), nil)
 	s.synced()
-	want(t, "then", call[types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2))).BlockNumber.Int64(), 3)
+	receipt := call[types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2)))
+	want(t, "the receipt's block after the fsync", receipt.BlockNumber.Int64(), 3)
 }
 
 func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 	s := serve(t, newReadyRig(t))
-	signer, price := types.LatestSignerForChainID(new(big.Int).SetUint64(s.api.rules.ChainID)), big.NewInt(1e9)
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(s.api.rules.ChainID))
+	price := big.NewInt(1e9)
 	list := types.AccessList{{Address: carol, StorageKeys: []common.Hash{{1}}}}
-	gas := uint64(call[hexutil.Uint64](s, "eth_estimateGas", object{"to": carol, "input": "0x0001", "accessList": list}, "latest"))
+	estimated := jsonObject{"to": carol, "input": "0x0001", "accessList": list}
+	gas := uint64(call[hexutil.Uint64](s, "eth_estimateGas", estimated, "latest"))
 	want(t, "estimate", gas, 21_000+4+16+2400+1900)
-	legacy, _ := types.MustSignNewTx(bob.key, signer, &types.LegacyTx{To: &carol, Gas: 53_000, GasPrice: price}).MarshalBinary()
-	listed, _ := types.MustSignNewTx(bob.key, signer, &types.AccessListTx{Nonce: 1, To: &carol, Gas: gas, GasPrice: price, Data: []byte{0, 1}, AccessList: list}).MarshalBinary()
+	legacyTx := &types.LegacyTx{To: &carol, Gas: 53_000, GasPrice: price}
+	legacy, _ := types.MustSignNewTx(bob.key, signer, legacyTx).MarshalBinary()
+	listedTx := &types.AccessListTx{
+		Nonce: 1, To: &carol, Gas: gas, GasPrice: price, Data: []byte{0, 1}, AccessList: list,
+	}
+	listed, _ := types.MustSignNewTx(bob.key, signer, listedTx).MarshalBinary()
 	s.legs(1, 0, alice.pay(0), alice.pay(9))
 	s.legs(1, 2, legacy, listed)
 	b := s.seal()
 
-	wantHashes(t, call[hashedBlock](s, "eth_getBlockByHash", b.hash, false).Transactions, alice.pay(0), nil, legacy, listed)
-	want(t, "size", call[struct{ Size hexutil.Uint64 }](s, "eth_getBlockByNumber", "latest", false).Size, 4*common.HashLength)
+	hashes := call[hashedBlock](s, "eth_getBlockByHash", b.hash, false).Transactions
+	wantHashes(t, hashes, alice.pay(0), nil, legacy, listed)
+	size := call[struct{ Size hexutil.Uint64 }](s, "eth_getBlockByNumber", "latest", false).Size
+	want(t, "size", size, 4*common.HashLength)
 	want(t, "gas", call[types.Header](s, "eth_getBlockByNumber", "latest", false).GasUsed, 74_000+gas)
 	full := call[struct{ Transactions []*types.Transaction }](s, "eth_getBlockByNumber", "latest", true).Transactions
 	want(t, "transactions", len(full), 3)
@@ -128,7 +146,8 @@ func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 		want(t, "by hash", call[*types.Transaction](s, "eth_getTransactionByHash", hashOf(raw)).Hash(), hashOf(raw))
 	}
 	r := call[types.Receipt](s, "eth_getTransactionReceipt", hashOf(listed))
-	want(t, "receipt", fmt.Sprint(r.TransactionIndex, r.GasUsed, r.CumulativeGasUsed, r.Status, r.BlockHash), fmt.Sprint(3, gas, 74_000+gas, 1, b.hash))
+	want(t, "receipt", fmt.Sprint(r.TransactionIndex, r.GasUsed, r.CumulativeGasUsed, r.Status, r.BlockHash),
+		fmt.Sprint(3, gas, 74_000+gas, 1, b.hash))
 	want(t, "void", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(9))), nil)
 	want(t, "a block's hash", call[*types.Receipt](s, "eth_getTransactionReceipt", b.hash), nil)
 	want(t, "fees", string(call[json.RawMessage](s, "eth_feeHistory", 1, "0x0", []int{50})),
@@ -136,16 +155,18 @@ func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {
 }
 
 func TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied(t *testing.T) {
-	for _, followed := range []bool{false, true} {
-		s, hash := serve(t, newReadyRig(t)), hashOf(alice.pay(0))
+	for _, indexed := range []bool{false, true} {
+		s := serve(t, newReadyRig(t))
+		hash := hashOf(alice.pay(0))
 		s.legs(1, 0, alice.pay(0))
 		s.legs(1, 1, alice.pay(1))
 		s.seal()
-		s.flush()
-		if followed {
+		s.copyRecords()
+		if indexed {
 			call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false)
-		} else { // The damage is met at the seal, after its run has been read once.
-			want(t, "error", s.api.history.add(0), nil)
+		} else {
+			// Only the run record is indexed, so the history meets the damage when it indexes the seal.
+			want(t, "error", s.api.history.indexRecord(0), nil)
 			s.api.history.next++
 		}
 		files, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
@@ -155,9 +176,13 @@ func TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied(t *testing.T) {
 		want(t, "error", os.WriteFile(files[0], stored, 0o644), nil)
 
 		for range 2 {
-			for method, params := range map[string][]any{"eth_getBlockByNumber": {"0x1", false}, "eth_getTransactionReceipt": {hash}} {
-				if err := jsonrpc.Call(t.Context(), s.url, nil, method, params...); err == nil || errors.Is(err, refusal.Pruned) {
-					t.Fatalf("%s, with the block followed %v: got %v, want a failure", method, followed, err)
+			for method, params := range map[string][]any{
+				"eth_getBlockByNumber":      {"0x1", false},
+				"eth_getTransactionReceipt": {hash},
+			} {
+				err := jsonrpc.Call(t.Context(), s.url, nil, method, params...)
+				if err == nil || errors.Is(err, refusal.Pruned) {
+					t.Fatalf("%s, with the block indexed %v: got %v, want a failure", method, indexed, err)
 				}
 			}
 		}
@@ -172,12 +197,12 @@ func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	for range 4 {
 		s.seal()
 	}
-	s.flush()
+	s.copyRecords()
 	h := s.api.history
-	h.checkpointed(3)
-	want(t, "error", h.tidy(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Hour}), nil)
+	h.setCheckpointBlock(3)
+	want(t, "error", h.indexAndPrune(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Hour}), nil)
 	want(t, "within both bounds, the first record", h.log.First(), 0)
-	want(t, "error", h.tidy(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Millisecond}), nil)
+	want(t, "error", h.indexAndPrune(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Millisecond}), nil)
 	want(t, "the first record", h.log.First(), 2)
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x2", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Transactions, alice.pay(2))
@@ -192,8 +217,9 @@ func TestEthclientReadsABlockWhosePositionsAreAllVoid(t *testing.T) {
 	const nonceTooHigh = 9
 	s.legs(1, 0, alice.pay(nonceTooHigh))
 	s.seal()
-	s.flush()
-	want(t, "the positions", fmt.Sprint(call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false).Transactions), fmt.Sprint([]common.Hash{{}}))
+	s.copyRecords()
+	positions := call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false).Transactions
+	want(t, "the positions", fmt.Sprint(positions), fmt.Sprint([]common.Hash{{}}))
 
 	client, err := ethclient.Dial(s.url)
 	want(t, "error", err, nil)

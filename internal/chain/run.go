@@ -24,18 +24,26 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	p := &process{Chain: New(&n.Net.Topology, state, n.Transport, store), disk: store, rules: state.rules()}
 	p.publish()
-	p.register(n)
+	p.registerMetrics(n)
 	n.Status = p.status
 	n.Prepare = p.prepare
-	n.Transport.CoalesceReads(gatherFor)
-	reads := &api{rules: p.rules, history: store.history, chain: p.Chain, onLoop: n.PublicCall, published: p.published.Load}
+	n.Transport.CoalesceReads(coalesceDelay)
+	reads := &api{
+		rules:     p.rules,
+		history:   store.history,
+		chain:     p.Chain,
+		onLoop:    n.PublicCall,
+		published: p.published.Load,
+	}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
 	n.Transport.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()
-	return errors.Join(n.Run(ctx, p), stop())
+	err = n.Run(ctx, p)
+	return errors.Join(err, stop())
 }
 
-// A process is a Chain with what only a real node needs.
+// A process wraps a Chain with what a real node needs and the simulator does not: checkpoints, metrics, and progress
+// that other goroutines can read.
 type process struct {
 	*Chain
 	disk      *diskStore
@@ -43,18 +51,20 @@ type process struct {
 	published atomic.Pointer[progress]
 }
 
-// progress is what other goroutines may know of the chain, as of the last burst of events or tick.
+// progress is what other goroutines may know about the chain, as of the event loop's last Flush.
 type progress struct {
 	Counts
-	cursor        protocol.Cursor
-	sealed, final promise.BlockNumber
-	trusted       bool
+	cursor  protocol.Cursor
+	sealed  promise.BlockNumber // the last durable block
+	final   promise.BlockNumber
+	trusted bool
 }
 
 func (c *Chain) progress() progress {
 	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.final, c.trusted()}
 }
 
+// Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
 	if s := p.State(); s != nil {
@@ -62,30 +72,33 @@ func (p *process) Tick(now time.Time) {
 	}
 }
 
+// Flush answers Pings and publishes the chain's progress.
 func (p *process) Flush(now time.Time) {
 	p.Chain.Flush(now)
 	p.publish()
 }
 
+// publish makes the chain's progress visible to other goroutines. It allocates only if the progress has changed.
 func (p *process) publish() {
-	now := p.progress()
-	if last := p.published.Load(); last == nil || *last != now {
-		p.published.Store(new(now))
+	current := p.progress()
+	if last := p.published.Load(); last == nil || *last != current {
+		p.published.Store(new(current))
 	}
 }
 
+// status returns whether the chain is ready, and the chain's own fields of /status.
 func (p *process) status() (bool, map[string]any) {
 	extra := map[string]any{"phase": p.phase.String(), "sealed": p.state.durable, "final": p.state.final}
 	if s := p.State(); s != nil {
-		extra["blocks"] = s.fills()
+		extra["blocks"] = s.blockUsages()
 	}
-	if p.feed.source != nil {
-		extra["source"] = p.feed.source.name
+	if p.sources.source != nil {
+		extra["source"] = p.sources.source.name
 	}
 	return p.Ready(), extra
 }
 
-func (p *process) register(n *node.Node) {
+func (p *process) registerMetrics(n *node.Node) {
 	counter := func(name, help string, labels prometheus.Labels, read func(*progress) uint64) {
 		n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels},
 			func() float64 { return float64(read(p.published.Load())) })
@@ -97,10 +110,13 @@ func (p *process) register(n *node.Node) {
 		"late":     func(p *progress) uint64 { return p.Late },
 		"rejected": func(p *progress) uint64 { return p.Rejected },
 	} {
-		counter("keelhaul_chain_legs_total", "Legs received, by what became of them.", prometheus.Labels{"fate": fate}, read)
+		labels := prometheus.Labels{"fate": fate}
+		counter("keelhaul_chain_legs_total", "Legs received, by what became of them.", labels, read)
 	}
-	counter("keelhaul_chain_pulls_total", "Times that a sequencer was asked for legs.", nil, func(p *progress) uint64 { return p.Pulls })
-	counter("keelhaul_chain_rebuilds_total", "Times that the disk was replaced.", nil, func(p *progress) uint64 { return p.Rebuilds })
+	counter("keelhaul_chain_pulls_total", "Times that a sequencer was asked for legs.", nil,
+		func(p *progress) uint64 { return p.Pulls })
+	counter("keelhaul_chain_rebuilds_total", "Times that the disk was replaced.", nil,
+		func(p *progress) uint64 { return p.Rebuilds })
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_sealed_block", Help: "The last durable block."},
 		func() float64 { return float64(p.published.Load().sealed) })
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_final_block", Help: "The last final block."},

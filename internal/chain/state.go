@@ -15,55 +15,58 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// keepFinal blocks stay in memory behind the final one, for sequencers and readers who have not yet heard of it.
-const keepFinal = 8
+// keptBehindFinal is how many blocks before the final block stay in memory. They serve sequencers and RPC clients that
+// have not yet learned of the newest final block.
+const keptBehindFinal = 8
 
-// State is a chain's accounts and newest blocks.
+// State holds a chain's accounts and its newest blocks.
 //
-// A leg executes as it arrives, not at the seal. The result is the same, because the stream never goes back to a
-// block that it has left, and so a seal holds up no Pong. The accounts are therefore ahead of every block, and a
-// reader works back from them.
+// A leg is executed when it arrives, not when its block is sealed. The result is the same, because the stream of legs
+// never returns to a block that it has left. A seal therefore has little work to do, and delays no Pong. In exchange,
+// the accounts are ahead of every sealed block, and accountAt has to undo later transfers.
 type State struct {
 	genesis  *genesis.Genesis
-	chain    int
+	chain    int // the chain's index in the genesis
 	accounts *accounts.Table
-	sealed   []*block // consecutive, from the final block or a little before it
-	open     []*block // those that hold legs, in order
-	final    promise.BlockNumber
-	durable  promise.BlockNumber // the last block that may be shown
-	sequence promise.Sequence    // the highest promise heard of
+	sealed   []*block            // consecutive blocks, from the final block or a little before it; never empty
+	unsealed []*block            // the unsealed blocks that hold legs, in order
+	final    promise.BlockNumber // the last block that is known to be final
+	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be shown and posted
+	sequence promise.Sequence    // the highest sequence number that the chain has received
 
-	// These two are the room in which take builds a record.
-	legs   []storedLeg
-	record []byte
+	// legBuffer and recordBuffer are the scratch space in which acceptLegs builds a log record.
+	legBuffer    []storedLeg
+	recordBuffer []byte
 }
 
-// A block's header has its Number, GasUsed and StateDigest while it is open, and the rest once it is sealed.
+// A block is a block in memory. Until the block is sealed, its header lacks ParentHash and TxRoot.
 type block struct {
 	protocol.RollupBlock
-	hash      common.Hash
-	transfers transferList
-	bytes     uint64
-	first     uint64 // its first record
-	resume    uint64 // once sealed: the first record that later blocks need
+	hash        common.Hash  // set at the seal
+	transfers   transferList // what the block's legs did to the accounts
+	bytes       uint64       // the total size of the block's transactions
+	firstRecord uint64       // the number of the block's first log record
+	resume      uint64       // the first log record that later blocks need; set at the seal
 }
 
-// A transfer is what a leg did to the accounts. A balance covered both amounts, so they fit in 128 bits.
+// A transfer is what one leg did to the accounts: the sender lost debit, and the recipient gained value. The sender's
+// balance covered both amounts, so each fits in 128 bits.
 type transfer struct {
 	from, to     common.Address
 	debit, value [2]uint64
 }
 
+// widen converts a 128-bit amount to 256 bits.
 func widen(amount [2]uint64) *uint256.Int { return &uint256.Int{amount[0], amount[1]} }
 
 func (t *transfer) applyTo(table *accounts.Table) {
 	table.Transfer(t.from, t.to, widen(t.debit), widen(t.value))
 }
 
-// transfersPerPage fill 8 KiB.
+// transfersPerPage is the number of 72-byte transfers that fit in a page of 8 KiB.
 const transfersPerPage = 113
 
-// A transferList grows in pages, so it copies nothing and wastes little.
+// A transferList grows one page at a time, so it never copies a transfer and wastes little memory.
 type transferList [][]transfer
 
 func (list *transferList) add(t transfer) *transfer {
@@ -80,26 +83,36 @@ func NewState(g *genesis.Genesis, chain int) *State {
 	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.InitialBalance), 0)
 }
 
-// stateAt returns the state whose only block is a final one.
+// stateAt returns a state whose only block is the given final block.
 func stateAt(g *genesis.Genesis, chain int, final protocol.Header, table *accounts.Table, resume uint64) *State {
 	base := &block{RollupBlock: protocol.RollupBlock{Header: final}, hash: final.Hash(), resume: resume}
-	return &State{genesis: g, chain: chain, accounts: table, sealed: []*block{base}, final: final.Number, durable: final.Number}
+	return &State{
+		genesis:  g,
+		chain:    chain,
+		accounts: table,
+		sealed:   []*block{base},
+		final:    final.Number,
+		durable:  final.Number,
+	}
 }
 
-// Cursor returns where the chain stands in its stream of legs.
+// Cursor returns how far the chain has got in its stream of legs: the end of the newest unsealed block that holds legs,
+// or else the start of the next block to seal.
 func (s *State) Cursor() protocol.Cursor {
-	if len(s.open) == 0 {
+	if len(s.unsealed) == 0 {
 		return protocol.Cursor{Block: s.head().Header.Number + 1}
 	}
-	return s.open[len(s.open)-1].end()
+	return s.unsealed[len(s.unsealed)-1].end()
 }
 
+// end returns the cursor after the block's last position.
 func (b *block) end() protocol.Cursor {
 	return protocol.Cursor{Block: b.Header.Number, Next: promise.Position(len(b.Hashes))}
 }
 
 func (s *State) rules() *genesis.Chain { return &s.genesis.Chains[s.chain] }
 
+// head returns the last sealed block, which may not be durable yet.
 func (s *State) head() *block { return s.sealed[len(s.sealed)-1] }
 
 // block returns a sealed block, or nil if it is not in memory.
@@ -110,36 +123,39 @@ func (s *State) block(number promise.BlockNumber) *block {
 	return nil
 }
 
-func (s *State) held(after promise.BlockNumber) (held []protocol.Cursor) {
-	for _, blocks := range [][]*block{s.sealed, s.open} {
+// heldAfter returns the end of each non-empty block after the given one, whether sealed or not.
+func (s *State) heldAfter(after promise.BlockNumber) (heldAfter []protocol.Cursor) {
+	for _, blocks := range [][]*block{s.sealed, s.unsealed} {
 		for _, b := range blocks {
 			if b.Header.Number > after && len(b.Hashes) > 0 {
-				held = append(held, b.end())
+				heldAfter = append(heldAfter, b.end())
 			}
 		}
 	}
-	return held
+	return heldAfter
 }
 
-// take executes and stores the legs of a message whose After the cursor has reached.
-func (s *State) take(legs *Verified, store Store, counts *Counts) {
+// acceptLegs executes and stores the new legs of a message, and counts the outcome of each leg. The chain's cursor must
+// have reached legs.After.
+func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	s.sequence = max(s.sequence, legs.Sequence)
 	total := uint64(len(legs.Txs))
 	if legs.Block <= s.head().Header.Number {
 		counts.Late += total
 		return
 	}
-	b := s.opened(legs.Block)
-	repeats, ok := s.fit(b, legs.Legs)
+	b := s.unsealedBlock(legs.Block)
+	repeats, ok := s.countRepeats(b, legs.Legs)
 	if !ok {
 		counts.Rejected += total
 		return
 	}
-	if counts.Repeated += uint64(repeats); repeats == len(legs.Txs) {
+	counts.Repeated += uint64(repeats)
+	if repeats == len(legs.Txs) {
 		return
 	}
-	txs := legs.from(repeats, s.rules())
-	r := run{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, legs: s.legs[:0]}
+	txs := legs.txsFrom(repeats, s.rules())
+	r := legRun{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, legs: s.legBuffer[:0]}
 	for group := range slices.Chunk(txs, prefetchGroup) {
 		s.prefetchAccounts(group)
 		for i := range group {
@@ -147,16 +163,19 @@ func (s *State) take(legs *Verified, store Store, counts *Counts) {
 		}
 	}
 	r.digest = s.accounts.Digest()
-	s.record = r.appendTo(s.record[:0])
-	s.endRun(b, &r, store.Append(s.record))
-	clear(r.legs) // so that the bodies can be freed
-	s.legs = r.legs
+	s.recordBuffer = r.appendTo(s.recordBuffer[:0])
+	recordNumber := store.Append(s.recordBuffer)
+	s.endRun(b, &r, recordNumber)
+	clear(r.legs) // This lets the garbage collector free the transaction bodies.
+	s.legBuffer = r.legs
 }
 
-// prefetchGroup legs have their accounts fetched together. The table is far larger than the processor's caches, and
-// one leg alone would wait for memory six times in a row.
+// prefetchGroup is the number of legs whose accounts are prefetched together. The account table is far larger than the
+// processor's caches, and a leg on its own would wait for memory six times in a row.
 const prefetchGroup = 16
 
+// prefetchAccounts loads the senders and recipients of txs into the processor's cache. It makes two passes, because the
+// address of an account's row is known only once the hash table's slot has been loaded.
 func (s *State) prefetchAccounts(txs []verifiedTx) {
 	for i := range txs {
 		s.accounts.PrefetchSlot(&txs[i].From)
@@ -180,17 +199,19 @@ func (s *State) execute(b *block, tx *verifiedTx, counts *Counts) storedLeg {
 	return storedLeg{tx.Hash, tx.From, tx.Raw}
 }
 
-// opened returns the open block with that number, or a new one that endRun will add.
-func (s *State) opened(number promise.BlockNumber) *block {
-	if i := slices.IndexFunc(s.open, func(b *block) bool { return b.Header.Number == number }); i >= 0 {
-		return s.open[i]
+// unsealedBlock returns the unsealed block with the given number. If that block has no legs yet, the result is a new
+// block that is not part of the state until endRun or seal adds it.
+func (s *State) unsealedBlock(number promise.BlockNumber) *block {
+	if i := slices.IndexFunc(s.unsealed, func(b *block) bool { return b.Header.Number == number }); i >= 0 {
+		return s.unsealed[i]
 	}
-	return &block{RollupBlock: protocol.RollupBlock{Header: protocol.Header{ChainID: s.rules().ChainID, Number: number}}}
+	header := protocol.Header{ChainID: s.rules().ChainID, Number: number}
+	return &block{RollupBlock: protocol.RollupBlock{Header: header}}
 }
 
-// fit returns how many of the legs b already holds. It fails if one of those differs, or if the others do not
-// continue the stream.
-func (s *State) fit(b *block, legs *protocol.Legs) (repeats int, ok bool) {
+// countRepeats returns how many of a message's legs b already holds. ok is false if the message leaves a gap, differs
+// from a leg that b holds, adds legs to a block that the stream has left, or has more positions than a block can hold.
+func (s *State) countRepeats(b *block, legs *protocol.Legs) (repeats int, ok bool) {
 	if int(legs.First) > len(b.Hashes) {
 		return 0, false
 	}
@@ -201,17 +222,25 @@ func (s *State) fit(b *block, legs *protocol.Legs) (repeats int, ok bool) {
 			return 0, false
 		}
 	}
+	if repeats == len(legs.Txs) {
+		return repeats, true
+	}
 	positions := uint64(legs.First) + uint64(len(legs.Txs))
-	return repeats, repeats == len(legs.Txs) || legs.Block >= s.Cursor().Block && positions <= s.rules().GasLimit/params.TxGas
+	maxPositions := s.rules().GasLimit / params.TxGas // Every transaction needs at least TxGas.
+	return repeats, legs.Block >= s.Cursor().Block && positions <= maxPositions
 }
 
+// executable reports whether tx has its sender's next nonce, is covered by the sender's balance, and fits in b.
 func (s *State) executable(b *block, tx *ethtx.Tx) bool {
-	rules, sender := s.rules(), s.accounts.Get(tx.From)
+	rules := s.rules()
+	sender := s.accounts.Get(tx.From)
 	maxCost := tx.MaxCost()
-	return tx.Nonce == sender.Nonce && !maxCost.Gt(&sender.Balance) &&
-		b.Header.GasUsed+tx.Gas <= rules.GasLimit && b.bytes+uint64(len(tx.Raw)) <= rules.ByteLimit()
+	canPay := !maxCost.Gt(&sender.Balance)
+	fitsBlock := b.Header.GasUsed+tx.Gas <= rules.GasLimit && b.bytes+uint64(len(tx.Raw)) <= rules.ByteLimit()
+	return tx.Nonce == sender.Nonce && canPay && fitsBlock
 }
 
+// add puts tx at the block's next position, and returns the transfer for the caller to apply to the accounts.
 func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 	_, debit := tx.Cost(rules.BaseFee)
 	b.Hashes = append(b.Hashes, tx.Hash)
@@ -220,47 +249,56 @@ func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 	return b.transfers.add(transfer{tx.From, tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])})
 }
 
-func (s *State) endRun(b *block, r *run, record uint64) {
+// endRun updates b after a run of its legs has been stored in the given log record. A block's first run adds the block
+// to the state.
+func (s *State) endRun(b *block, r *legRun, record uint64) {
 	b.Header.StateDigest = r.digest
 	if r.start.Next == 0 {
-		b.first, s.open = record, append(s.open, b)
-		b.Hashes = slices.Grow(b.Hashes, len(s.head().Hashes)) // It will likely be about as full as the last.
+		b.firstRecord = record
+		s.unsealed = append(s.unsealed, b)
+		// The block will probably be about as full as the last sealed block.
+		b.Hashes = slices.Grow(b.Hashes, len(s.head().Hashes))
 	}
 }
 
-// seal closes the next block. write stores it, and returns the record's number.
+// seal closes the next block. write must store the seal record and return the record's number.
 func (s *State) seal(write func(record []byte) uint64) {
 	parent := s.head()
-	b := s.opened(parent.Header.Number + 1)
+	b := s.unsealedBlock(parent.Header.Number + 1)
 	if len(b.Hashes) == 0 {
 		b.Header.StateDigest = parent.Header.StateDigest
 	} else {
-		s.open = slices.Delete(s.open, 0, 1)
+		s.unsealed = slices.Delete(s.unsealed, 0, 1)
 	}
-	b.Header.ParentHash, b.Header.TxRoot = parent.hash, protocol.TxRoot(b.Hashes)
-	b.hash, s.sealed = b.Header.Hash(), append(s.sealed, b)
-	b.resume = write(encodeSeal(&b.Header, b.end().Next, nil)) + 1
-	if len(s.open) > 0 {
-		b.resume = s.open[0].first
+	b.Header.ParentHash = parent.hash
+	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
+	b.hash = b.Header.Hash()
+	s.sealed = append(s.sealed, b)
+	recordNumber := write(encodeSeal(&b.Header, b.end().Next, nil))
+	b.resume = recordNumber + 1
+	if len(s.unsealed) > 0 {
+		b.resume = s.unsealed[0].firstRecord
 	}
 }
 
+// finalize marks a sealed block as final, and drops from memory the blocks that are no longer needed.
 func (s *State) finalize(number promise.BlockNumber) {
-	s.final, s.durable = number, max(s.durable, number)
-	if behind := uint64(number - s.sealed[0].Header.Number); behind > keepFinal {
-		s.sealed = slices.Delete(s.sealed, 0, int(behind-keepFinal))
+	s.final = number
+	s.durable = max(s.durable, number)
+	if behind := uint64(number - s.sealed[0].Header.Number); behind > keptBehindFinal {
+		s.sealed = slices.Delete(s.sealed, 0, int(behind-keptBehindFinal))
 	}
 }
 
-// accountAt returns a function that works out an account as it was after a block, or nil if that block is not in
-// memory. The function scans every later transfer, so it is made to run on any goroutine.
+// accountAt returns a function that computes an account as it was after a block, or nil if that block is not in memory.
+// The function undoes every later transfer, which is slow, so it is safe to call off the event loop.
 func (s *State) accountAt(address common.Address, number promise.BlockNumber) func() accounts.Account {
 	if s.block(number) == nil {
 		return nil
 	}
 	account := s.accounts.Get(address)
 	var later [][]transfer
-	for _, b := range slices.Concat(s.sealed[number-s.sealed[0].Header.Number+1:], s.open) {
+	for _, b := range slices.Concat(s.sealed[number-s.sealed[0].Header.Number+1:], s.unsealed) {
 		later = append(later, b.transfers...)
 	}
 	return func() accounts.Account {

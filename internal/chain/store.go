@@ -17,37 +17,41 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A checkpoint is due when the log has grown by checkpointRatio times the last one's size. That adds a twelfth to
-// the bytes written, and a restart replays at most about two legs for every three accounts that it loads.
+// A checkpoint is due when the log has grown by checkpointRatio times the size of the last checkpoint, and by at least
+// minCheckpointBytes. Checkpoints thus add a twelfth to the bytes written, and a restart replays at most about two legs
+// for every three accounts that it loads.
 const (
 	checkpointRatio    = 12
 	minCheckpointBytes = 4 << 20
-	checkpointRate     = 10 << 20 // bytes a second
+	checkpointRate     = 10 << 20 // the speed at which a checkpoint is written, in bytes a second
 )
 
-const tidyEvery = 250 * time.Millisecond
+// pruneInterval is how often the history is indexed and pruned in the background.
+const pruneInterval = 250 * time.Millisecond
 
-// diskStore is the Store of a real node. The event loop only appends. One goroutine syncs, one indexes and prunes,
-// and one does the long chores, which are checkpoints and rebuilds.
+// diskStore is the Store of a real node. The event loop only appends to the log. One goroutine fsyncs, a second indexes
+// and prunes, and a third runs the long jobs, which are checkpoints and rebuilds.
 type diskStore struct {
 	node    *node.Node
 	chain   int
 	log     *disk.Log
 	history *history
 
-	waiting atomic.Pointer[func()] // for the next sync
-	wake    chan struct{}
-	chores  chan func(context.Context) error // at most one checkpoint and one rebuild
+	waiting atomic.Pointer[func()] // the callback for the next fsync
+	wake    chan struct{}          // wakes the goroutine that fsyncs
+	// jobs has room for one checkpoint and one rebuild. There are never more, so a send never blocks.
+	jobs chan func(context.Context) error
 
-	// These belong to the event loop.
-	failed         bool // an Append has; nothing after it may count as durable
-	checkpointing  bool
-	checkpointed   promise.BlockNumber // the final block of the last checkpoint
-	checkpointSize int64
-	grown          int64 // since then
+	// Only the event loop uses the fields below.
+	failed          bool                // whether an Append has failed, after which nothing may count as durable
+	checkpointing   bool                // whether a checkpoint is being written
+	checkpointBlock promise.BlockNumber // the final block of the last checkpoint
+	checkpointSize  int64               // the size of the last checkpoint, in bytes
+	grownBytes      int64               // how much the log has grown since the last checkpoint
 }
 
-// openStore returns whatever state the disk holds: at worst that of the genesis, which the first View corrects.
+// openStore opens a chain's disk and returns the state that the disk holds. If the disk cannot be restored, openStore
+// erases it and returns the genesis state. The first settlement status then causes a rebuild.
 func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	retainBytes := n.Net.Tuning.RetainMiB << 20
 	log, err := disk.Open(filepath.Join(n.DataDir, "blocks"), disk.Options{SegmentBytes: min(retainBytes/8, 32<<20)})
@@ -55,8 +59,12 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		return nil, nil, err
 	}
 	d := &diskStore{
-		node: n, chain: chain, log: log, history: newHistory(log, n.Net.Genesis, chain),
-		wake: make(chan struct{}, 1), chores: make(chan func(context.Context) error, 2),
+		node:    n,
+		chain:   chain,
+		log:     log,
+		history: newHistory(log, n.Net.Genesis, chain),
+		wake:    make(chan struct{}, 1),
+		jobs:    make(chan func(context.Context) error, 2),
 	}
 	var state *State
 	err = disk.ReadFile(d.checkpointPath(), func(in *bufio.Reader) (err error) {
@@ -74,15 +82,16 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		state = NewState(n.Net.Genesis, chain)
 	}
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
-		d.grown += int64(log.Len(number))
+		d.grownBytes += int64(log.Len(number))
 	}
 	d.noteCheckpoint(state.final)
-	d.history.checkpointed(state.final)
+	d.history.setCheckpointBlock(state.final)
 	return d, state, nil
 }
 
 func (d *diskStore) checkpointPath() string { return filepath.Join(d.node.DataDir, "accounts.v1") }
 
+// erase removes the checkpoint and empties the log.
 func (d *diskStore) erase() error {
 	if err := os.Remove(d.checkpointPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -90,17 +99,18 @@ func (d *diskStore) erase() error {
 	return d.history.erase()
 }
 
-// start runs the store's goroutines, until the function that it returns closes the store.
+// start starts the store's goroutines. The returned function stops them and closes the log.
 func (d *diskStore) start() (stop func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
-	ticker := time.NewTicker(tidyEvery)
-	workers.Go(func() { d.check(each(ctx, d.wake, func(struct{}) error { return d.sync() })) })
+	ticker := time.NewTicker(pruneInterval)
+	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		d.check(each(ctx, ticker.C, func(now time.Time) error { return d.history.tidy(now, &d.node.Net.Tuning) }))
+		prune := func(now time.Time) error { return d.history.indexAndPrune(now, &d.node.Net.Tuning) }
+		d.failOnError(handleEach(ctx, ticker.C, prune))
 	})
 	workers.Go(func() {
-		d.check(each(ctx, d.chores, func(chore func(context.Context) error) error { return chore(ctx) }))
+		d.failOnError(handleEach(ctx, d.jobs, func(job func(context.Context) error) error { return job(ctx) }))
 	})
 	return func() error {
 		cancel()
@@ -109,8 +119,8 @@ func (d *diskStore) start() (stop func() error) {
 	}
 }
 
-// each handles what comes, until ctx ends or the disk fails.
-func each[T any](ctx context.Context, events <-chan T, handle func(T) error) error {
+// handleEach calls handle for each event, until ctx ends or handle fails.
+func handleEach[T any](ctx context.Context, events <-chan T, handle func(T) error) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -123,7 +133,8 @@ func each[T any](ctx context.Context, events <-chan T, handle func(T) error) err
 	}
 }
 
-func (d *diskStore) sync() error {
+// fsync makes the log durable if a Sync is waiting, and then runs that Sync's callback on the event loop.
+func (d *diskStore) fsync() error {
 	done := d.waiting.Swap(nil)
 	if done == nil {
 		return nil
@@ -135,21 +146,26 @@ func (d *diskStore) sync() error {
 	return nil
 }
 
-// check stops the node if the disk has failed.
-func (d *diskStore) check(err error) (ok bool) {
+// failOnError stops the node if err is not nil. It reports whether err is nil.
+func (d *diskStore) failOnError(err error) (ok bool) {
 	if err != nil {
 		d.node.Fail(err)
 	}
 	return err == nil
 }
 
+// Append implements Store. After one failure it writes nothing more.
 func (d *diskStore) Append(record []byte) uint64 {
 	number := d.log.Next()
-	d.failed = d.failed || !d.check(d.log.Append(record))
-	d.grown += int64(len(record))
+	if !d.failed {
+		err := d.log.Append(record)
+		d.failed = !d.failOnError(err)
+	}
+	d.grownBytes += int64(len(record))
 	return number
 }
 
+// Sync implements Store. It never calls done after an Append has failed.
 func (d *diskStore) Sync(done func()) {
 	if d.failed {
 		return
@@ -161,18 +177,23 @@ func (d *diskStore) Sync(done func()) {
 	}
 }
 
-// checkpointIfDue bounds the replay at a restart, and lets pruning go on, which never passes the checkpoint.
+// checkpointIfDue starts a checkpoint if the log has grown enough or the last checkpoint is old. Checkpoints bound the
+// replay at a restart. They also let pruning advance, since pruning never passes the last checkpoint. For that reason,
+// a checkpoint is due at the latest after a quarter of RetainMiB or half of RetainFor.
 func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	tuning := &d.node.Net.Tuning
 	limit := min(max(minCheckpointBytes, checkpointRatio*d.checkpointSize), tuning.RetainMiB<<20/4)
-	age := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, d.checkpointed)))
-	if d.checkpointing || d.failed || s.final == d.checkpointed || d.grown < limit && age < tuning.RetainFor/2 {
+	age := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, d.checkpointBlock)))
+	isPossible := !d.checkpointing && !d.failed && s.final != d.checkpointBlock
+	isDue := d.grownBytes >= limit || age >= tuning.RetainFor/2
+	if !isPossible || !isDue {
 		return
 	}
 	checkpoint := s.Checkpoint(d.log.Next())
-	d.checkpointing, d.grown = true, 0
-	d.chores <- func(ctx context.Context) error {
-		if err := d.write(ctx, checkpoint, checkpointRate); err != nil {
+	d.checkpointing = true
+	d.grownBytes = 0
+	d.jobs <- func(ctx context.Context) error {
+		if err := d.writeCheckpoint(ctx, checkpoint, checkpointRate); err != nil {
 			return err
 		}
 		d.node.Post(func(time.Time) {
@@ -183,18 +204,22 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	}
 }
 
-func (d *diskStore) write(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
+// writeCheckpoint writes c at a limited rate. It fsyncs the log before the new file replaces the old one, so the log
+// records that the checkpoint reflects are never less durable than the checkpoint.
+func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
 	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error {
-		return errors.Join(c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond)), d.log.Sync())
+		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
+		return errors.Join(writeErr, d.log.Sync())
 	})
 	if err == nil {
-		d.history.checkpointed(c.Final.Number)
+		d.history.setCheckpointBlock(c.Final.Number)
 	}
 	return err
 }
 
+// noteCheckpoint remembers the final block and the size of the checkpoint on disk, which decide when the next is due.
 func (d *diskStore) noteCheckpoint(final promise.BlockNumber) {
-	d.checkpointed = final
+	d.checkpointBlock = final
 	if info, err := os.Stat(d.checkpointPath()); err == nil {
 		d.checkpointSize = info.Size()
 	}

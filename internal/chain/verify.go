@@ -9,27 +9,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// Verified is a Legs message with the costly part done, away from the event loop.
-type Verified struct {
+// VerifiedLegs is a Legs message together with the result of its verification. Verification is costly, so a real node
+// does it off the event loop.
+type VerifiedLegs struct {
 	*protocol.Legs
-	*verification // nil if the work is still to do
+	*verification // nil if the legs have not been verified yet
 }
 
-// A verification is the result of checking some legs. Its memory is used again and again.
+// A verification is the result of checking the legs of one message. Verifications are reused through a pool.
 type verification struct {
 	txs []verifiedTx // one for each leg
 
-	checked []*ethtx.Tx // those that reached the check of their signatures
-	errs    []error
+	checked []*ethtx.Tx // the legs that passed the other checks, and so had their signatures checked
+	errs    []error     // the result of the signature check for each of checked
 }
 
 var verifications = sync.Pool{New: func() any { return new(verification) }}
 
+// A verifiedTx is a parsed leg and the result of its verification.
 type verifiedTx struct {
 	ethtx.Tx
-	valid bool // by every rule that needs no state
+	valid bool // whether the leg passes every rule that needs no state
 }
 
+// verify parses and checks raw transactions, and recovers their senders in parallel.
 func verify(raws [][]byte, rules *genesis.Chain) *verification {
 	v := verifications.Get().(*verification)
 	v.txs = slices.Grow(v.txs[:0], len(raws))[:len(raws)]
@@ -46,24 +49,25 @@ func verify(raws [][]byte, rules *genesis.Chain) *verification {
 	errs := v.errs
 	for i := range v.txs {
 		if v.txs[i].valid {
-			v.txs[i].valid, errs = errs[0] == nil, errs[1:]
+			v.txs[i].valid = errs[0] == nil
+			errs = errs[1:]
 		}
 	}
 	return v
 }
 
-// from returns the legs from that index on, which it verifies if that is still to do.
-func (v *Verified) from(first int, rules *genesis.Chain) []verifiedTx {
+// txsFrom returns the message's legs from index first on. It verifies them now if the message is not verified yet.
+func (v *VerifiedLegs) txsFrom(first int, rules *genesis.Chain) []verifiedTx {
 	if v.verification == nil {
 		return verify(v.Txs[first:], rules).txs
 	}
 	return v.txs[first:]
 }
 
-// release lets the next message have the memory of this one's verification.
-func (v *Verified) release() {
+// release returns the verification to the pool. The results of txsFrom must not be used afterwards.
+func (v *VerifiedLegs) release() {
 	if v.verification != nil {
-		clear(v.txs) // so that the bodies can be freed
+		clear(v.txs) // This lets the garbage collector free the transaction bodies.
 		verifications.Put(v.verification)
 		v.verification = nil
 	}

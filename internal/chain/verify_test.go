@@ -10,7 +10,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// Legs that fail before, at and after the check of the signature's range must not shift their neighbours' results.
+// Legs can fail at parsing, at the stateless checks or at the recovery of the sender. No such failure may shift the
+// results of the neighbouring legs.
 func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
 	p := &process{rules: &genesis.Default(genesisTime).Chains[0]}
 	p.published.Store(new(progress))
@@ -18,7 +19,8 @@ func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
 	highS[len(highS)-32] = 0xf0
 	copy(noKey[len(noKey)-65:], slices.Repeat([]byte{3}, 32)) // an r that is the x of no point
 	bad := [][]byte{{1}, highS, noKey, alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Gas-- })}
-	legs, senders := &protocol.Legs{Block: 1}, []wallet{alice, bob}
+	legs := &protocol.Legs{Block: 1}
+	senders := []wallet{alice, bob}
 	for i := range 3*64 + 1 {
 		raw := senders[i%2].pay(uint64(i))
 		if i%5 == 1 {
@@ -26,8 +28,10 @@ func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
 		}
 		legs.Txs = append(legs.Txs, raw)
 	}
-	for i, tx := range p.verified(legs).(*Verified).txs {
-		if tx.valid != (i%5 != 1) || tx.valid && (tx.From != senders[i%2].address || tx.Hash != hashOf(legs.Txs[i])) {
+	for i, tx := range p.verifyIfNew(legs).(*VerifiedLegs).txs {
+		wantValid := i%5 != 1
+		isIdentified := tx.From == senders[i%2].address && tx.Hash == hashOf(legs.Txs[i])
+		if tx.valid != wantValid || (tx.valid && !isIdentified) {
 			t.Errorf("leg %d: valid is %t, with hash %v from %v", i, tx.valid, tx.Hash, tx.From)
 		}
 	}

@@ -21,7 +21,7 @@ type chainNode struct {
 	disk  chainDisk
 }
 
-// A chainDisk is a chain's write-ahead log and its checkpoint. It implements chain.Records.
+// A chainDisk is a chain's write-ahead log and its checkpoint. It implements chain.Log.
 type chainDisk struct {
 	first      uint64 // first is the number of records[0].
 	synced     uint64 // synced is the number of the first log record that a crash may lose.
@@ -91,7 +91,7 @@ func (c *chainNode) saveCheckpoints() {
 
 // Rebuild fetches a final header from a settlement member and, unless no account has changed yet, the accounts from a
 // sequencer. It passes the resulting state to done, or nil if a transfer failed.
-func (c *chainNode) Rebuild(target chain.Target, done func(*chain.State)) {
+func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State)) {
 	member := c.byName[target.Member].program.(*memberNode)
 	c.fetch(member.node, member.ready, func(ok bool) {
 		final := c.judge.final[c.chain][target.Number].Header
@@ -132,7 +132,7 @@ func (c *chainNode) fetchAccounts(
 // adopt builds the chain's state at a final block, and replaces the disk's contents with it. It returns nil if the
 // accounts are those of another block.
 func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, accounts *bufio.Reader) *chain.State {
-	state, err := chain.Adopt(c.Genesis, c.chain, final, sequence, accounts)
+	state, err := chain.ImportState(c.Genesis, c.chain, final, sequence, accounts)
 	if err != nil {
 		return nil
 	}

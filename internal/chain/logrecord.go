@@ -1,0 +1,113 @@
+package chain
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// The log has two kinds of log record. Each consists of a prefix, some of a block's transaction hashes, and a payload.
+// With this layout, the history can be indexed, and a block's hashes listed, without reading any transaction body.
+const (
+	// A runRecord holds a legRun. Its payload has the legs' senders and bodies.
+	runRecord = iota + 1
+	// A sealRecord closes a block. Its payload is the block's header. It has hashes only if the block came from
+	// settlement in a rebuild, and so has no run records.
+	sealRecord
+
+	// prefixBytes is the encoded size of a recordPrefix: the kind, the block, the position and the number of hashes.
+	prefixBytes = 1 + 8 + 4 + 4
+)
+
+// A recordPrefix starts every log record.
+type recordPrefix struct {
+	kind   byte            // runRecord or sealRecord
+	start  protocol.Cursor // the block, and the position of the record's first hash
+	hashes uint32          // how many hashes follow the prefix
+}
+
+func (h recordPrefix) appendTo(b []byte) []byte {
+	b = append(b, h.kind)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.start.Block))
+	b = binary.BigEndian.AppendUint32(b, uint32(h.start.Next))
+	return binary.BigEndian.AppendUint32(b, h.hashes)
+}
+
+// payloadOffset returns the offset in the log record at which the payload begins.
+func (h recordPrefix) payloadOffset() int { return prefixBytes + int(h.hashes)*common.HashLength }
+
+// readPrefix decodes a recordPrefix. It returns the zero prefix if the input is too short.
+func readPrefix(in *wire.Reader) (h recordPrefix) {
+	if b := in.Take(prefixBytes); b != nil {
+		h.kind = b[0]
+		h.start.Block = promise.BlockNumber(binary.BigEndian.Uint64(b[1:]))
+		h.start.Next = promise.Position(binary.BigEndian.Uint32(b[9:]))
+		h.hashes = binary.BigEndian.Uint32(b[13:])
+	}
+	return h
+}
+
+// A legRun is a series of consecutive legs of one block, which arrived together and have been executed.
+type legRun struct {
+	start     protocol.Cursor  // the block and position of the first leg
+	gasBefore uint64           // the gas that the block had used before the first leg
+	sequence  promise.Sequence // the highest sequence number that the chain had received
+	digest    common.Hash      // the digest of the accounts after the last leg
+	legs      []storedLeg
+}
+
+// A storedLeg is a leg as the log holds it. The zero storedLeg stands for a void position.
+type storedLeg struct {
+	hash common.Hash
+	from common.Address
+	raw  []byte
+}
+
+// appendTo appends the run's log record to b.
+func (r *legRun) appendTo(b []byte) []byte {
+	b = recordPrefix{runRecord, r.start, uint32(len(r.legs))}.appendTo(b)
+	for i := range r.legs {
+		b = append(b, r.legs[i].hash[:]...)
+	}
+	b = wire.AppendUint(b, r.gasBefore)
+	b = wire.AppendUint(b, uint64(r.sequence))
+	b = append(b, r.digest[:]...)
+	for i := range r.legs {
+		b = append(b, r.legs[i].from[:]...)
+		b = wire.AppendBytes(b, r.legs[i].raw)
+	}
+	return b
+}
+
+// decodeRun decodes a run record. The transaction bodies of the result point into record.
+func decodeRun(record []byte) (*legRun, error) {
+	in := wire.Reader{Rest: record}
+	h := readPrefix(&in)
+	hashes := wire.Reader{Rest: in.Take(uint64(h.payloadOffset() - prefixBytes))}
+	r := &legRun{start: h.start, gasBefore: in.Uint(), sequence: promise.Sequence(in.Uint()), digest: in.Hash()}
+	r.legs = make([]storedLeg, 0, len(hashes.Rest)/common.HashLength)
+	for hashes.More() {
+		r.legs = append(r.legs, storedLeg{hashes.Hash(), in.Address(), in.Bytes()})
+	}
+	if h.kind != runRecord || len(r.legs) == 0 || in.More() {
+		in.Fail()
+	}
+	return r, in.Err
+}
+
+// encodeSeal returns the seal record of a block. The block's first inRuns positions lie in earlier run records, and
+// hashes lists the remaining positions.
+func encodeSeal(header *protocol.Header, inRuns promise.Position, hashes []common.Hash) []byte {
+	payload, _ := rlp.EncodeToBytes(header) // A header has no field that can fail to encode.
+	start := protocol.Cursor{Block: header.Number, Next: inRuns}
+	b := recordPrefix{sealRecord, start, uint32(len(hashes))}.appendTo(nil)
+	for i := range hashes {
+		b = append(b, hashes[i][:]...)
+	}
+	return append(b, payload...)
+}

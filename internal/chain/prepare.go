@@ -1,0 +1,66 @@
+package chain
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// The leader sends a few legs every millisecond, so that legs leave before their receipts, but no receipt waits for the
+// chain to read them. Verifying and storing legs is cheapest for many at once, so the chain coalesces its reads.
+const (
+	// coalesceDelay is how long the transport lets messages accumulate before it reads them.
+	coalesceDelay = 5 * time.Millisecond
+	// maxJoinedBytes is the size of transactions at which a joined message takes no further legs.
+	maxJoinedBytes = 512 << 10
+)
+
+// prepare verifies the legs in a peer's messages before the messages reach the event loop. The messages stay in order,
+// so a Ping that follows legs waits for their verification.
+func (p *process) prepare(messages []any) []any {
+	messages = joinLegs(messages)
+	for i, message := range messages {
+		messages[i] = p.verifyIfNew(message)
+	}
+	return messages
+}
+
+// joinLegs merges Legs messages that are adjacent both in the list and in the stream of legs.
+func joinLegs(messages []any) (joined []any) {
+	var last *protocol.Legs
+	var lastBytes int
+	for _, message := range messages {
+		legs, isLegs := message.(*protocol.Legs)
+		hasRoom := last != nil && lastBytes < maxJoinedBytes
+		if isLegs && hasRoom && continues(legs, last) {
+			last.Txs = append(last.Txs, legs.Txs...)
+			last.Sequence = legs.Sequence
+		} else {
+			joined = append(joined, message)
+			last = legs // A message of another type sets last to nil.
+			lastBytes = 0
+		}
+		if isLegs {
+			for _, raw := range legs.Txs {
+				lastBytes += len(raw)
+			}
+		}
+	}
+	return joined
+}
+
+// continues reports whether legs starts exactly where earlier ends, and has the same Leading flag.
+func continues(legs, earlier *protocol.Legs) bool {
+	start := protocol.Cursor{Block: legs.Block, Next: legs.First}
+	return start == earlier.End() && legs.After == start && legs.Leading == earlier.Leading
+}
+
+// verifyIfNew turns a Legs message into VerifiedLegs, and returns any other message unchanged. It skips a message whose
+// legs are all repeated or late, because a chain that is behind can least afford to verify those.
+func (p *process) verifyIfNew(message any) any {
+	legs, isLegs := message.(*protocol.Legs)
+	if !isLegs || p.published.Load().cursor.Compare(legs.End()) >= 0 {
+		return message
+	}
+	return &VerifiedLegs{legs, verify(legs.Txs, p.rules)}
+}
