@@ -1,12 +1,16 @@
-// Package audit holds a history against everything that Keelhaul promises. It is a pure function of the history,
-// and shares no judging code with the nodes: it works each verdict out afresh from receipts and blocks.
+// Package audit checks the history of a run against the guarantees in docs/guarantees.md. The audit is a pure function
+// of the history, and shares no judging code with the nodes: it works out each verdict again from receipts and blocks.
 //
-// Memory is bounded by the number of accounts and by a window of time, plus a bit for each promise. Receipts wait
-// until no lower sequence number can still arrive, and are then judged in sequence. Since places on every chain
-// rise with the sequence number, blocks and verdicts are each read once, in order, alongside.
+// Memory is bounded by the number of accounts and by a window of time, plus one bit for each promise. Receipts wait
+// until no lower sequence number can still arrive, and are then judged in order of sequence number. Positions on every
+// chain rise with the sequence number, so blocks and verdicts are each read once, in step with the receipts.
 //
-// Other clients may have used the network, so a sequence number, position or payment that the history does not
-// explain is no violation. Missing evidence is one: a run that could not be checked is not clean.
+// Other clients may have used the network, so a sequence number, position or payment that the history does not explain
+// is no violation. Missing evidence is a violation: a run that could not be checked is not clean.
+//
+// result.go lists the rules, and audit.go holds the main loop. chain.go checks positions and blocks, nonces.go nonces,
+// record.go the settlement blocks, verdict.go verdicts, ledger.go balances and collateral, service.go gaps in service,
+// and observations.go what single nodes reported.
 package audit
 
 import (
@@ -24,12 +28,14 @@ import (
 )
 
 const (
-	// window is how long after a receipt a lower sequence number, or a duplicate, can still reach a client.
-	// The last term allows for clocks that differ between load generators.
-	window = history.Time((history.Timeout + history.MaxEcho + 3*time.Second) / time.Microsecond)
-	stride = window / 4
+	// reorderWindow is how long after a receipt a lower sequence number, or a duplicate, can still reach a client. The
+	// last term allows for clocks that differ between load generators.
+	reorderWindow = history.Time((history.Timeout + history.MaxEcho + 3*time.Second) / time.Microsecond)
+	// catchUpInterval is how much of the run's time passes between two calls of catchUp.
+	catchUpInterval = reorderWindow / 4
 )
 
+// An auditor holds the state of one audit.
 type auditor struct {
 	*history.Run
 	*Result
@@ -38,34 +44,35 @@ type auditor struct {
 	nonces  *nonces
 	service service
 
-	waiting []*history.Request           // receipts that are not yet judged
-	last    *history.Request             // the receipt judged last
-	barred  map[common.Hash]barredTx     // transactions that must not land
-	owners  map[common.Address]ownership // of the addresses whose balance was read
+	waiting       []*history.Request                   // receipts that are not yet judged
+	last          *history.Request                     // the receipt judged last
+	forbidden     map[common.Hash]forbiddenTx          // transactions that must not be included
+	beneficiaries map[common.Address]beneficiaryTotals // the addresses whose balance was read
 }
 
-type barredTx struct {
+// A forbiddenTx holds when a transaction's request ended, and the rule that the transaction's inclusion would violate.
+type forbiddenTx struct {
 	since history.Time
 	rule  Rule
 }
 
 // Check audits h, and consumes its streams, except for Usage.
 func Check(h *history.History) *Result {
-	a := &auditor{Run: &h.Run, Result: newResult(), barred: map[common.Hash]barredTx{}}
+	a := &auditor{Run: &h.Run, Result: newResult(), forbidden: map[common.Hash]forbiddenTx{}}
 	a.nonces = newNonces(a)
 	a.readBalances(h.Balances)
 	a.record = newRecord(a, h.Settlement)
 	for i, blocks := range h.Blocks {
 		a.chains = append(a.chains, newChain(a, i, blocks))
 	}
-	sightings := slices.Collect(h.Sightings)
-	a.service = newService(a, sightings)
+	observations := slices.Collect(h.Observations)
+	a.service = newService(a, observations)
 
 	var judgedAt history.Time
 	for r := range h.Requests {
 		a.service.note(r)
-		a.take(r)
-		if now := r.Done(); now > judgedAt+stride {
+		a.addRequest(r)
+		if now := r.Done(); now > judgedAt+catchUpInterval {
 			a.catchUp(now)
 			judgedAt = now
 		}
@@ -75,80 +82,86 @@ func Check(h *history.History) *Result {
 		c.advance(^promise.BlockNumber(0))
 	}
 	a.record.readThrough(^uint64(0))
-	a.service.endStretch(a.service.latest)
-	a.checkSightings(sightings)
+	a.service.endGap(a.service.latest)
+	a.checkObservations(observations)
 	a.checkLedger(h.Collateral)
 	return a.Result
 }
 
-// take deals with a request as it ends.
-func (a *auditor) take(r *history.Request) {
+// addRequest checks the answer to a request, and queues a receipt to be judged later.
+func (a *auditor) addRequest(r *history.Request) {
 	switch {
 	case r.Outcome == history.Promised:
 		a.waiting = append(a.waiting, r)
 	case r.Outcome == history.Garbled:
 		a.violate(ValidAnswers, "%s: %s", describe(r), r.Problem)
-		a.nonces.doubt(r)
+		a.nonces.noteUnknownOutcome(r)
 	case r.Kind == workload.Duplicate:
-		// Being turned away at the door is allowed. Being judged afresh is not.
-		if r.Outcome == history.Refused && r.Refusal.Code() != refusal.Overloaded.Code() && r.Refusal.Code() != refusal.Unavailable.Code() {
+		// A duplicate may be refused as overloaded or unavailable, but the book must not decide it again.
+		code := r.Refusal.Code()
+		neverDecided := code == refusal.Overloaded.Code() || code == refusal.Unavailable.Code()
+		if r.Outcome == history.Refused && !neverDecided {
 			a.violate(SamePromise, "%s was promised, and then refused with %s", describe(r), r.Refusal.String())
 		}
 	case r.Kind == workload.Overspend || r.Kind == workload.Invalid:
-		a.bar(r, r.Legs, NoiseRefused)
+		a.forbid(r, r.Legs, NoiseRefused)
 	case r.Outcome == history.Refused && r.Attempts == 1:
-		a.bar(r, r.Legs, RefusalLeavesNoTrace)
+		a.forbid(r, r.Legs, RefusalLeavesNoTrace)
 	default: // A refusal speaks of its own attempt only, so an earlier one may have been admitted.
-		a.nonces.doubt(r)
+		a.nonces.noteUnknownOutcome(r)
 	}
 }
 
-// bar notes legs of r that would violate rule by landing.
-func (a *auditor) bar(r *history.Request, legs []history.Leg, rule Rule) {
+// forbid records legs of r whose inclusion would violate rule.
+func (a *auditor) forbid(r *history.Request, legs []history.Leg, rule Rule) {
 	for i := range legs {
-		a.barred[legs[i].Hash] = barredTx{r.Done(), rule}
+		a.forbidden[legs[i].Hash] = forbiddenTx{r.Done(), rule}
 	}
 }
 
-// catchUp judges what can be judged by now, and forgets what no block that is still to be read can contain.
+// catchUp judges the receipts that are older than reorderWindow, and finishes the blocks that are older than two such
+// windows. After four windows it forgets a forbidden transaction, which no unread block can then contain.
 func (a *auditor) catchUp(now history.Time) {
-	a.judgeWaiting(now.Since(window))
+	a.judgeWaiting(now.Since(reorderWindow))
 	for i, c := range a.chains {
-		c.advance(a.Genesis.BlockAt(i, a.StartMs+now.Since(2*window).Duration().Milliseconds()))
+		c.advance(a.Genesis.BlockAt(i, a.StartMs+now.Since(2*reorderWindow).Duration().Milliseconds()))
 	}
-	for tx, barred := range a.barred {
-		if now.Since(barred.since) > 4*window {
-			delete(a.barred, tx)
+	for tx, forbidden := range a.forbidden {
+		if now.Since(forbidden.since) > 4*reorderWindow {
+			delete(a.forbidden, tx)
 		}
 	}
 }
 
-// judgeWaiting judges, in sequence, up to the last receipt that a client held before that time.
+// judgeWaiting judges the waiting receipts in order of sequence number, up to the last one that a client held before
+// the given time.
 func (a *auditor) judgeWaiting(before history.Time) {
 	slices.SortFunc(a.waiting, func(x, y *history.Request) int {
 		return cmp.Or(cmp.Compare(x.Receipt.Sequence, y.Receipt.Sequence), cmp.Compare(x.Kind, y.Kind))
 	})
-	ripe := len(a.waiting)
-	for ripe > 0 && a.waiting[ripe-1].Done() >= before {
-		ripe--
+	ready := len(a.waiting)
+	for ready > 0 && a.waiting[ready-1].Done() >= before {
+		ready--
 	}
-	for _, r := range a.waiting[:ripe] {
+	for _, r := range a.waiting[:ready] {
 		if a.isNext(r) {
 			a.judge(r)
 			a.last = r
 		}
 	}
-	a.waiting = slices.Delete(a.waiting, 0, ripe)
+	a.waiting = slices.Delete(a.waiting, 0, ready)
 }
 
-// isNext reports whether r holds a new promise, which follows the last one.
+// isNext reports whether r holds a new promise that follows the last one judged. It checks G4 and G6.
 func (a *auditor) isNext(r *history.Request) bool {
 	sequence := r.Receipt.Sequence
 	repeated := a.last != nil && sequence == a.last.Receipt.Sequence
 	switch {
 	case repeated && *r.Receipt == *a.last.Receipt && slices.Equal(r.Legs, a.last.Legs):
+	// The same request got the same promise again, which has been judged already.
 	case r.Kind == workload.Duplicate:
-		a.violate(SamePromise, "%s got promise %d, which is not what the same request got before", describe(r), sequence)
+		a.violate(SamePromise, "%s got promise %d, which is not what the same request got before",
+			describe(r), sequence)
 	case repeated:
 		a.violate(UniqueSequence, "sequence %d was given to both %s and %s", sequence, describe(a.last), describe(r))
 	case a.last != nil && sequence < a.last.Receipt.Sequence:
@@ -159,22 +172,23 @@ func (a *auditor) isNext(r *history.Request) bool {
 	return false
 }
 
-// judge follows one promise to its blocks and its verdict.
+// judge checks one promise against its blocks and its verdict.
 func (a *auditor) judge(r *history.Request) {
 	if a.last != nil && r.Receipt.Epoch < a.last.Receipt.Epoch {
-		a.violate(RisingEpochs, "promise %d has epoch %d, after epoch %d", r.Receipt.Sequence, r.Receipt.Epoch, a.last.Receipt.Epoch)
+		a.violate(RisingEpochs, "promise %d has epoch %d, after epoch %d",
+			r.Receipt.Sequence, r.Receipt.Epoch, a.last.Receipt.Epoch)
 	}
 	if r.Kind == workload.Overspend || r.Kind == workload.Invalid {
 		a.violate(NoiseRefused, "%s got promise %d", describe(r), r.Receipt.Sequence)
 	}
-	a.noteOwner(r.Receipt.Beneficiary)
+	a.noteOwnAccount(r.Receipt.Beneficiary)
 	a.record.readThrough(r.Receipt.Deadline)
-	fates := make([]fate, len(r.Legs))
+	outcomes := make([]legOutcome, len(r.Legs))
 	for i := range r.Legs {
-		fates[i] = a.chains[r.Legs[i].Chain].place(r, &r.Legs[i])
-		a.nonces.follow(r, &r.Legs[i], fates[i].landing)
+		outcomes[i] = a.chains[r.Legs[i].Chain].checkPosition(r, &r.Legs[i])
+		a.nonces.checkLeg(r, &r.Legs[i], outcomes[i].inclusion)
 	}
-	a.checkVerdict(r, fates)
+	a.checkVerdict(r, outcomes)
 }
 
 func describe(r *history.Request) string {

@@ -15,17 +15,18 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// A plant tampers with the promises before the chains see them, with the blocks before they are final, or with
-// the finished history. It must violate its rule, or none if that is empty.
-type plant struct {
+// A plantedFault tampers with the promises before the chains see them, with the blocks before they are final, or with
+// the finished history. The audit must report a violation of rule, or no violation if rule is empty.
+type plantedFault struct {
 	name                      string
 	rule                      Rule
 	promises, blocks, history func(*world)
 }
 
-func (p plant) check() *Result {
+func (p plantedFault) check() *Result {
 	w := new(world)
-	for _, step := range []func(*world){(*world).promise, p.promises, (*world).seal, p.blocks, (*world).settle, p.history} {
+	steps := []func(*world){(*world).promise, p.promises, (*world).seal, p.blocks, (*world).settle, p.history}
+	for _, step := range steps {
 		if step != nil {
 			step(w)
 		}
@@ -34,14 +35,16 @@ func (p plant) check() *Result {
 }
 
 func TestAnHonestRunIsCleanAndCounted(t *testing.T) {
-	r := plant{}.check()
+	r := plantedFault{}.check()
 	if v := r.Violations(); v == nil || len(v) > 0 {
 		t.Fatalf("violations: %#v", v)
 	}
-	if want := (Verdicts{Honored: promised - 2, Broken: 1, Paid: uint256.Int{penalty}}); r.Own != want || r.All.Honored != 2*(promised-1) {
+	want := Verdicts{Honored: promised - 2, Broken: 1, Paid: uint256.Int{penalty}}
+	if r.Own != want || r.All.Honored != 2*(promised-1) {
 		t.Errorf("own verdicts are %+v, want %+v; all are %+v", r.Own, want, r.All)
 	}
-	if !maps.Equal(r.Misses, map[Miss]int{{Chain: 1, Second: 50}: 1}) || !maps.Equal(r.ToPayment, map[uint64]int{1000: 1}) || len(r.Epochs) != 3 {
+	missesMatch := maps.Equal(r.Misses, map[Miss]int{{Chain: 1, Second: 50}: 1})
+	if !missesMatch || !maps.Equal(r.ToPayment, map[uint64]int{1000: 1}) || len(r.Epochs) != 3 {
 		t.Errorf("misses %v, times to payment %v, epochs %v", r.Misses, r.ToPayment, r.Epochs)
 	}
 	if at := r.FirstReceipt[Miss{Chain: 1, Second: 50}].Duration(); at.Truncate(time.Second) != 50*time.Second {
@@ -50,9 +53,13 @@ func TestAnHonestRunIsCleanAndCounted(t *testing.T) {
 }
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
-	for _, p := range slices.Concat(answerPlants, placePlants, noncePlants, verdictPlants, recordPlants, servicePlants) {
+	all := slices.Concat(answerPlants, positionPlants, noncePlants, verdictPlants, recordPlants, servicePlants)
+	for _, p := range all {
 		t.Run(p.name, func(t *testing.T) {
-			if r := p.check(); p.rule == "" && len(r.Counts) > 0 || p.rule != "" && r.Counts[p.rule] == 0 {
+			r := p.check()
+			falseAlarm := p.rule == "" && len(r.Counts) > 0
+			overlooked := p.rule != "" && r.Counts[p.rule] == 0
+			if falseAlarm || overlooked {
 				t.Errorf("want a violation of %q, got:\n%s", p.rule, strings.Join(r.Violations(), "\n"))
 			}
 		})
@@ -60,99 +67,179 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 }
 
 func TestAFloodOfViolationsIsSummedUp(t *testing.T) {
-	r := plant{history: func(w *world) { w.settlement = w.settlement[:2] }}.check()
+	r := plantedFault{history: func(w *world) { w.settlement = w.settlement[:2] }}.check()
 	if v := r.Violations(); len(v) > 3*(examples+1) || !slices.Contains(v, string(JudgedOnce)+": 1494 more") {
 		t.Errorf("violations:\n%s", strings.Join(v, "\n"))
 	}
 }
 
-func smuggle(w *world, chain, block int, tx common.Hash) {
+func insertTx(w *world, chain, block int, tx common.Hash) {
 	w.blocks[chain][block].Hashes = append(w.blocks[chain][block].Hashes, tx)
 }
 
-var answerPlants = []plant{
+var answerPlants = []plantedFault{
 	{name: "a forged receipt", rule: ValidAnswers, history: func(w *world) { w.promises[7].Outcome = history.Garbled }},
-	{name: "a duplicate with a new sequence", rule: SamePromise, history: func(w *world) { w.duplicate.Receipt.Sequence += 11 }},
-	{name: "a duplicate with a new position", rule: SamePromise, history: func(w *world) { w.duplicate.Legs[0].Position++ }},
+	{name: "a duplicate with a new sequence", rule: SamePromise, history: func(w *world) {
+		w.duplicate.Receipt.Sequence += 11
+	}},
+	{name: "a duplicate with a new position", rule: SamePromise, history: func(w *world) {
+		w.duplicate.Legs[0].Position++
+	}},
 	{name: "a duplicate with a new epoch", rule: SamePromise, history: func(w *world) { w.duplicate.Receipt.Epoch++ }},
-	{name: "a duplicate judged afresh", rule: SamePromise, history: func(w *world) { w.duplicate.Outcome, w.duplicate.Refusal = history.Refused, refusal.NonceTooLow }},
-	{name: "a duplicate turned away", history: func(w *world) { w.duplicate.Outcome, w.duplicate.Refusal = history.Refused, refusal.Overloaded }},
-	{name: "a sequence given twice", rule: UniqueSequence, promises: func(w *world) { w.promises[8].Receipt.Sequence -= 2 }},
-	{name: "a sequence given again much later", rule: UniqueSequence, history: func(w *world) { w.promises[1400].Receipt.Sequence = 3 }},
+	{name: "a duplicate judged afresh", rule: SamePromise, history: func(w *world) {
+		w.duplicate.Outcome, w.duplicate.Refusal = history.Refused, refusal.NonceTooLow
+	}},
+	{name: "a duplicate turned away", history: func(w *world) {
+		w.duplicate.Outcome, w.duplicate.Refusal = history.Refused, refusal.Overloaded
+	}},
+	{name: "a sequence given twice", rule: UniqueSequence, promises: func(w *world) {
+		w.promises[8].Receipt.Sequence -= 2
+	}},
+	{name: "a sequence given again much later", rule: UniqueSequence, history: func(w *world) {
+		w.promises[1400].Receipt.Sequence = 3
+	}},
 	{name: "a falling epoch", rule: RisingEpochs, promises: func(w *world) { w.promises[900].Receipt.Epoch-- }},
-	{name: "a promised overspend", rule: NoiseRefused, promises: func(w *world) { w.promises[9].Kind = workload.Overspend }},
-	{name: "a promised invalid request", rule: NoiseRefused, promises: func(w *world) { w.promises[9].Kind = workload.Invalid }},
-	{name: "a promised conflict", rule: NoiseRefused, promises: func(w *world) { w.promises[1499].Kind = workload.Conflict; w.promises[1499].Legs[0].Nonce-- }},
-	{name: "a conflict with a leg that missed", promises: func(w *world) { w.promises[unlucky+100].Kind = workload.Conflict }},
-	{name: "noise that lands", rule: NoiseRefused, blocks: func(w *world) { smuggle(w, 0, 12, w.noise.Legs[0].Hash) }},
-	{name: "a refused request that lands", rule: RefusalLeavesNoTrace, blocks: func(w *world) { smuggle(w, 0, 18, w.refused.Legs[0].Hash) }},
-	{name: "a refused resend that lands", blocks: func(w *world) { w.refused.Attempts = 2; smuggle(w, 0, 12, w.refused.Legs[0].Hash) }},
+	{name: "a promised overspend", rule: NoiseRefused, promises: func(w *world) {
+		w.promises[9].Kind = workload.Overspend
+	}},
+	{name: "a promised invalid request", rule: NoiseRefused, promises: func(w *world) {
+		w.promises[9].Kind = workload.Invalid
+	}},
+	{name: "a promised conflict", rule: NoiseRefused, promises: func(w *world) {
+		w.promises[1499].Kind = workload.Conflict
+		w.promises[1499].Legs[0].Nonce--
+	}},
+	{name: "a conflict with a leg that missed", promises: func(w *world) {
+		w.promises[brokenIndex+100].Kind = workload.Conflict
+	}},
+	{name: "noise that is included", rule: NoiseRefused, blocks: func(w *world) { insertTx(w, 0, 12, w.noise.Legs[0].Hash) }},
+	{name: "a refused request that is included", rule: RefusalLeavesNoTrace, blocks: func(w *world) {
+		insertTx(w, 0, 18, w.refused.Legs[0].Hash)
+	}},
+	{name: "a refused resend that is included", blocks: func(w *world) {
+		w.refused.Attempts = 2
+		insertTx(w, 0, 12, w.refused.Legs[0].Hash)
+	}},
 }
 
-var placePlants = []plant{
-	{name: "a position given twice", rule: UniquePosition, promises: func(w *world) { w.promises[9].Legs[0].Position-- }},
-	{name: "a position taken by a stranger", rule: UniquePosition, blocks: func(w *world) { w.blocks[0][5].Hashes[3] = hashOf("stranger") }},
-	{name: "positions swapped", rule: PromiseOrder, promises: func(w *world) { w.promises[8].Legs[0].Position++; w.promises[9].Legs[0].Position-- }},
-	{name: "a closed block reopened", rule: PromiseOrder, promises: func(w *world) { leg := &w.promises[21].Legs[0]; leg.Block, leg.Position = leg.Block-1, 20 }},
-	{name: "too much gas promised", rule: Capacity, history: func(w *world) { w.promises[9].Legs[0].Gas = gasLimit - 19*30_000 + 1 }},
+var positionPlants = []plantedFault{
+	{name: "a position given twice", rule: UniquePosition, promises: func(w *world) {
+		w.promises[9].Legs[0].Position--
+	}},
+	{name: "a position taken by another transaction", rule: UniquePosition, blocks: func(w *world) {
+		w.blocks[0][5].Hashes[3] = hashOf("stranger")
+	}},
+	{name: "positions swapped", rule: PromiseOrder, promises: func(w *world) {
+		w.promises[8].Legs[0].Position++
+		w.promises[9].Legs[0].Position--
+	}},
+	{name: "a closed block reopened", rule: PromiseOrder, promises: func(w *world) {
+		leg := &w.promises[21].Legs[0]
+		leg.Block, leg.Position = leg.Block-1, 20
+	}},
+	{name: "too much gas promised", rule: Capacity, history: func(w *world) {
+		w.promises[9].Legs[0].Gas = gasLimit - 19*30_000 + 1
+	}},
 	{name: "gas promised to the limit", promises: func(w *world) { w.promises[9].Legs[0].Gas = gasLimit - 19*30_000 }},
-	{name: "too much gas used", rule: Capacity, blocks: func(w *world) { w.blocks[1][lastBlock].Header.GasUsed = gasLimit + 1 }},
-	{name: "too many bytes", rule: Capacity, promises: func(w *world) { w.promises[9].Legs[0].Bytes = gasLimit/100 - 19*200 + 1 }},
+	{name: "too much gas used", rule: Capacity, blocks: func(w *world) {
+		w.blocks[1][lastBlock].Header.GasUsed = gasLimit + 1
+	}},
+	{name: "too many bytes", rule: Capacity, promises: func(w *world) {
+		w.promises[9].Legs[0].Bytes = gasLimit/100 - 19*200 + 1
+	}},
 	{name: "one recipient takes a block", rule: RecipientShare, promises: func(w *world) {
 		for _, r := range w.promises[:17] {
 			r.Legs[0].Recipient = 0
 		}
 	}},
-	{name: "a missed leg carried over", rule: NoCarryOver, blocks: func(w *world) { smuggle(w, 1, unlucky/20+3, hashOf(unlucky, 1)) }},
+	{name: "a missed leg carried over", rule: NoCarryOver, blocks: func(w *world) {
+		insertTx(w, 1, brokenIndex/20+3, hashOf(brokenIndex, 1))
+	}},
 }
 
-// behindTheGap gives the unlucky sender a further leg on chain 1, in a promise that has none, behind the one that missed.
+// behindTheGap replaces promise i with one for the broken promise's sender. Its only leg is on chain 1, and has the
+// nonce after that of the missed leg.
 func behindTheGap(w *world, i int) {
-	r, leg := w.promises[i], w.promises[unlucky].Legs[1]
-	leg.Nonce, leg.Hash, leg.Block, leg.Position = leg.Nonce+1, hashOf("behind"), r.Legs[0].Block, 5
-	w.promises[i] = &history.Request{Scheduled: r.Scheduled, Attempts: 1, Outcome: history.Promised, Legs: []history.Leg{leg}, Receipt: r.Receipt}
-	r.Receipt.Beneficiary = w.promises[unlucky].Receipt.Beneficiary
+	r := w.promises[i]
+	leg := w.promises[brokenIndex].Legs[1]
+	leg.Nonce = leg.Nonce + 1
+	leg.Hash = hashOf("behind")
+	leg.Block = r.Legs[0].Block
+	leg.Position = 5
+	w.promises[i] = &history.Request{
+		Scheduled: r.Scheduled,
+		Attempts:  1,
+		Outcome:   history.Promised,
+		Legs:      []history.Leg{leg},
+		Receipt:   r.Receipt,
+	}
+	r.Receipt.Beneficiary = w.promises[brokenIndex].Receipt.Beneficiary
 	for later := i + senders; later < promised; later += senders {
 		w.promises[later].Legs[0].Nonce--
 	}
 	w.dropped[leg.Hash] = true
 }
 
-var noncePlants = []plant{
+var noncePlants = []plantedFault{
 	{name: "a nonce skipped", rule: ContiguousNonces, promises: func(w *world) { w.promises[1499].Legs[0].Nonce++ }},
 	{name: "a nonce repeated", rule: ContiguousNonces, promises: func(w *world) { w.promises[1499].Legs[0].Nonce-- }},
-	{name: "a leg that lands behind a gap", rule: ContiguousNonces, promises: func(w *world) { behindTheGap(w, unlucky+19); delete(w.dropped, hashOf("behind")) }},
-	{name: "a leg promised before the gap was known", promises: func(w *world) { behindTheGap(w, unlucky+19) }},
-	{name: "a leg promised after the gap was known", rule: NoSurePenalty, promises: func(w *world) { behindTheGap(w, unlucky+59) }},
+	{name: "a leg that is included behind a gap", rule: ContiguousNonces, promises: func(w *world) {
+		behindTheGap(w, brokenIndex+19)
+		delete(w.dropped, hashOf("behind"))
+	}},
+	{name: "a leg promised before the gap was known", promises: func(w *world) { behindTheGap(w, brokenIndex+19) }},
+	{name: "a leg promised after the gap was known", rule: NoSurePenalty, promises: func(w *world) {
+		behindTheGap(w, brokenIndex+59)
+	}},
 }
 
 // finalAt moves the finality of chain 1's last full block, whose promises have their deadline at 2*lastBlock+28.
 func finalAt(w *world, height int) {
-	from, to := w.settlement[2*lastBlock-1], w.settlement[height]
-	to.Final, from.Final = append(to.Final, from.Final[1]), from.Final[:1]
+	from := w.settlement[2*lastBlock-1]
+	to := w.settlement[height]
+	to.Final = append(to.Final, from.Final[1])
+	from.Final = from.Final[:1]
 	last := w.settlement[min(height, 2*lastBlock+28)]
-	last.Honored, from.Honored = from.Honored, nil
+	last.Honored = from.Honored
+	from.Honored = nil
 }
 
-var verdictPlants = []plant{
-	{name: "no verdict", rule: JudgedOnce, history: func(w *world) { w.unjudge(40) }},
-	{name: "a verdict repeated much later", rule: JudgedOnce, history: func(w *world) { w.settlement[140].Broken = []history.Broken{*w.payment()} }},
-	{name: "a verdict after the deadline", history: func(w *world) { w.settlement[90].Honored = []history.Range{w.unjudge(40)} }},
-	{name: "a verdict before finality", rule: RightVerdict, history: func(w *world) { w.settlement[8].Honored = []history.Range{w.unjudge(40)} }},
+var verdictPlants = []plantedFault{
+	{name: "no verdict", rule: JudgedOnce, history: func(w *world) { w.removeVerdict(40) }},
+	{name: "a verdict repeated much later", rule: JudgedOnce, history: func(w *world) {
+		w.settlement[140].Broken = []history.Broken{*w.payment()}
+	}},
+	{name: "a verdict after the deadline", history: func(w *world) {
+		w.settlement[90].Honored = []history.Range{w.removeVerdict(40)}
+	}},
+	{name: "a verdict before finality", rule: RightVerdict, history: func(w *world) {
+		w.settlement[8].Honored = []history.Range{w.removeVerdict(40)}
+	}},
 	{name: "a miss judged honored", rule: RightVerdict, history: func(w *world) {
-		at := w.judgedIn(w.promises[unlucky])
-		at.Honored, at.Broken = append(at.Honored, history.Range{First: w.payment().Sequence, Count: 1}), nil
+		at := w.judgedIn(w.promises[brokenIndex])
+		at.Honored = append(at.Honored, history.Range{First: w.payment().Sequence, Count: 1})
+		at.Broken = nil
 	}},
 	{name: "a kept promise judged broken", rule: RightVerdict, history: func(w *world) {
 		r := w.promises[40]
-		w.judgedIn(r).Broken = []history.Broken{{Sequence: w.unjudge(40).First, PromiseHash: r.PromiseHash(w.Genesis), Beneficiary: r.Receipt.Beneficiary, Paid: r.Receipt.Penalty}}
+		w.judgedIn(r).Broken = []history.Broken{{
+			Sequence:    w.removeVerdict(40).First,
+			PromiseHash: r.PromiseHash(w.Genesis),
+			Beneficiary: r.Receipt.Beneficiary,
+			Paid:        r.Receipt.Penalty,
+		}}
 	}},
 	{name: "a block final at the deadline", history: func(w *world) { finalAt(w, 2*lastBlock+28) }},
 	{name: "a block final too late", rule: RightVerdict, history: func(w *world) { finalAt(w, 2*lastBlock+29) }},
-	{name: "the wrong leg blamed", rule: RightVerdict, history: func(w *world) { w.payment().MissedLegs = []uint64{0} }},
+	{name: "the wrong leg blamed", rule: RightVerdict, history: func(w *world) {
+		w.payment().MissedLegs = []uint64{0}
+	}},
 	{name: "another promise judged", rule: RightVerdict, history: func(w *world) { w.payment().PromiseHash[0]++ }},
-	{name: "a short payment", rule: PaidInFull, history: func(w *world) { w.payment().Paid[0]--; w.balances[0].Paid[0]-- }},
-	{name: "a stranger paid", rule: PaidInFull, history: func(w *world) {
+	{name: "a short payment", rule: PaidInFull, history: func(w *world) {
+		w.payment().Paid[0]--
+		w.balances[0].Paid[0]--
+	}},
+	{name: "the wrong beneficiary paid", rule: PaidInFull, history: func(w *world) {
 		w.payment().Beneficiary = w.balances[1].Address
 		w.balances[0].Paid, w.balances[1].Paid = w.balances[1].Paid, w.balances[0].Paid
 	}},
@@ -160,31 +247,47 @@ var verdictPlants = []plant{
 	{name: "a payment credited twice", rule: PaidInFull, history: func(w *world) { w.balances[0].Paid[0] *= 2 }},
 }
 
-var recordPlants = []plant{
-	{name: "units from nowhere", rule: Conservation, history: func(w *world) { w.collateral[1].Escrow = w.collateral[0].Escrow }},
-	{name: "more reserved than there is", rule: Conservation, history: func(w *world) { w.collateral[1].Reserved = w.collateral[0].Escrow }},
-	{name: "a block's content changed", rule: Finality, history: func(w *world) { smuggle(w, 0, 9, hashOf("late")) }},
-	{name: "a chain that forked", rule: Finality, blocks: func(w *world) { w.blocks[0][9].Header.ParentHash = hashOf("fork") }},
-	{name: "a chain at odds with settlement", rule: Finality, history: func(w *world) { w.settlement[9].Final[0].Hash[0]++ }},
-	{name: "a block final twice", rule: Finality, history: func(w *world) { w.settlement[10].Final = w.settlement[9].Final }},
-	{name: "a final block that changed later", rule: Finality, history: func(w *world) { w.sightings[1].Hash[0]++ }},
+var recordPlants = []plantedFault{
+	{name: "units from nowhere", rule: Conservation, history: func(w *world) {
+		w.collateral[1].Escrow = w.collateral[0].Escrow
+	}},
+	{name: "more reserved than there is", rule: Conservation, history: func(w *world) {
+		w.collateral[1].Reserved = w.collateral[0].Escrow
+	}},
+	{name: "a block's content changed", rule: Finality, history: func(w *world) { insertTx(w, 0, 9, hashOf("late")) }},
+	{name: "a chain that forked", rule: Finality, blocks: func(w *world) {
+		w.blocks[0][9].Header.ParentHash = hashOf("fork")
+	}},
+	{name: "a chain at odds with settlement", rule: Finality, history: func(w *world) {
+		w.settlement[9].Final[0].Hash[0]++
+	}},
+	{name: "a block final twice", rule: Finality, history: func(w *world) {
+		w.settlement[10].Final = w.settlement[9].Final
+	}},
+	{name: "a final block that changed later", rule: Finality, history: func(w *world) { w.observations[1].Hash[0]++ }},
 	{name: "settlement forked", rule: Finality, history: func(w *world) { w.settlement[9].ParentHash[0]++ }},
-	{name: "an oracle with another digest", rule: OraclesAgree, history: func(w *world) { w.sightings[0].Hash[0]++ }},
-	{name: "a lookup with another verdict", rule: OraclesAgree, history: func(w *world) { w.judgedIn(w.promises[unlucky]).Lookups[0].Status = "honored" }},
-	{name: "a block not collected", rule: Evidence, history: func(w *world) { w.blocks[0] = slices.Delete(w.blocks[0], 9, 10) }},
+	{name: "an oracle with another digest", rule: OraclesAgree, history: func(w *world) {
+		w.observations[0].Hash[0]++
+	}},
+	{name: "a lookup with another verdict", rule: OraclesAgree, history: func(w *world) {
+		w.judgedIn(w.promises[brokenIndex]).Lookups[0].Status = "honored"
+	}},
+	{name: "a block not collected", rule: Evidence, history: func(w *world) {
+		w.blocks[0] = slices.Delete(w.blocks[0], 9, 10)
+	}},
 	{name: "balances not read", rule: Evidence, history: func(w *world) { w.balances = nil }},
 	{name: "collateral not read", rule: Evidence, history: func(w *world) { w.collateral = nil }},
 }
 
-// outage stalls service from 70 s to 78 s, with the majority down for some of those seconds.
+// outage stalls service from 70 s to 78 s, and reports the majority as down from second from to second to.
 func outage(w *world, from, to history.Time) {
 	w.stall(700, 8*second)
 	for ; from <= to; from++ {
-		w.sightings = append(w.sightings, &history.Observation{Subject: history.Outage, At: from * second})
+		w.observations = append(w.observations, &history.Observation{Subject: history.Outage, At: from * second})
 	}
 }
 
-var servicePlants = []plant{
+var servicePlants = []plantedFault{
 	{name: "a short gap", history: func(w *world) { w.stall(700, 29*second/10) }},
 	{name: "a long gap", rule: FailoverGap, history: func(w *world) { w.stall(700, 31*second/10) }},
 	{name: "a long gap without a majority", history: func(w *world) { outage(w, 71, 76) }},

@@ -12,106 +12,129 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A landing says whether a leg is at its place.
-type landing uint8
+// An inclusion says whether a leg is at its promised block and position.
+type inclusion uint8
 
 const (
-	unknown landing = iota // its block is not in the history
-	landed
+	unknown inclusion = iota // the leg's block is not in the history
+	included
 	missed
 )
 
-// A fate is what became of a leg.
-type fate struct {
-	landing landing
-	finalAt uint64 // the settlement height, or never
+// A legOutcome says whether a leg was included, and when its block became final.
+type legOutcome struct {
+	inclusion inclusion
+	finalAt   uint64 // the settlement height at which the block became final, or never
 }
 
+// never stands for the settlement height of an event that did not happen.
 const never = ^uint64(0)
 
-// A chain walks along one rollup's final blocks, and along the legs promised on it.
+// gasPerByte relates a block's two limits: a block holds one byte of transactions for each 100 of its gas limit.
+const gasPerByte = 100
+
+// basisPoints is the number of basis points in a whole.
+const basisPoints = 10_000
+
+// A chain reads one rollup's final blocks in order, in step with the legs that were promised on that rollup.
 type chain struct {
 	*auditor
 	genesis.Chain
 	index  int
 	pull   func() (*history.Block, bool)
-	ahead  *history.Block // read, but not yet reached
+	ahead  *history.Block // the next block, which has been read but not yet reached
 	hashes map[promise.BlockNumber]common.Hash
 
-	number promise.BlockNumber // of the block that has been reached
-	block  *history.Block      // that block, if the history has it
-	booked booking
+	number promise.BlockNumber // the number of the current block
+	block  *history.Block      // the current block, or nil if the history lacks it
+	totals blockTotals
 }
 
-// A booking sums up the run's own legs in one block.
-type booking struct {
+// blockTotals sums up the run's own legs in one block.
+type blockTotals struct {
 	legs, gas, bytes uint64
-	asked            history.Time
-	byRecipient      map[uint32]uint64
-	position         promise.Position // of the last leg
-	sequence         promise.Sequence
+	asked            history.Time      // the sum of the legs' scheduled times
+	byRecipient      map[uint32]uint64 // the gas promised to each recipient
+	position         promise.Position  // the position of the last leg
+	sequence         promise.Sequence  // the sequence number of the last leg
 }
 
 func newChain(a *auditor, index int, blocks iter.Seq[*history.Block]) *chain {
 	c := &chain{auditor: a, Chain: a.Genesis.Chains[index], index: index, hashes: map[promise.BlockNumber]common.Hash{}}
-	c.pull, _ = iter.Pull(blocks) // needs no stop: Check reads every stream to its end
+	// The iterator needs no call of stop, because Check reads every stream to its end.
+	c.pull, _ = iter.Pull(blocks)
 	c.ahead, _ = c.pull()
-	c.booked.byRecipient = map[uint32]uint64{}
+	c.totals.byRecipient = map[uint32]uint64{}
 	return c
 }
 
-// place books a promised leg, and finds out what became of it.
-func (c *chain) place(r *history.Request, leg *history.Leg) fate {
-	sequence, b := r.Receipt.Sequence, &c.booked
+// checkPosition checks a promised leg's position against the previous leg's (G3, G4), adds the leg to its block's
+// totals, and returns the leg's outcome.
+func (c *chain) checkPosition(r *history.Request, leg *history.Leg) legOutcome {
+	sequence := r.Receipt.Sequence
+	b := &c.totals
 	c.advance(leg.Block)
-	switch order := cmp.Or(cmp.Compare(leg.Block, c.number), cmp.Compare(leg.Position, b.position)); {
+	order := cmp.Or(cmp.Compare(leg.Block, c.number), cmp.Compare(leg.Position, b.position))
+	switch {
 	case order < 0:
-		c.violate(PromiseOrder, "promise %d has %s block %d position %d, when block %d position %d had been reached", sequence, c.Name, leg.Block, leg.Position, c.number, b.position)
+		c.violate(PromiseOrder, "promise %d has %s block %d position %d, when block %d position %d had been reached",
+			sequence, c.Name, leg.Block, leg.Position, c.number, b.position)
 	case order == 0 && b.legs > 0:
-		c.violate(UniquePosition, "promises %d and %d both have %s block %d position %d", b.sequence, sequence, c.Name, leg.Block, leg.Position)
+		c.violate(UniquePosition, "promises %d and %d both have %s block %d position %d",
+			b.sequence, sequence, c.Name, leg.Block, leg.Position)
 	}
-	f := fate{finalAt: c.record.finalAt(c.index, leg.Block)}
+	f := legOutcome{finalAt: c.record.finalAt(c.index, leg.Block)}
 	if leg.Block < c.number {
 		return f
 	}
-	b.legs, b.gas, b.bytes, b.asked = b.legs+1, b.gas+uint64(leg.Gas), b.bytes+uint64(leg.Bytes), b.asked+r.Scheduled
-	b.position, b.sequence = leg.Position, sequence
+	b.legs++
+	b.gas += uint64(leg.Gas)
+	b.bytes += uint64(leg.Bytes)
+	b.asked += r.Scheduled
+	b.position = leg.Position
+	b.sequence = sequence
 	b.byRecipient[leg.Recipient] += uint64(leg.Gas)
 	if c.block != nil {
-		f.landing = c.look(r, leg)
+		f.inclusion = c.findLeg(r, leg)
 	}
 	return f
 }
 
-func (c *chain) look(r *history.Request, leg *history.Leg) landing {
+// findLeg looks for a leg at its promised position in the current block. A leg that is not there must not be included
+// anywhere else (G3).
+func (c *chain) findLeg(r *history.Request, leg *history.Leg) inclusion {
 	var found common.Hash
 	if int(leg.Position) < len(c.block.Hashes) {
 		found = c.block.Hashes[leg.Position]
 	}
 	if found == leg.Hash {
-		return landed
+		return included
 	}
 	if found != (common.Hash{}) {
-		c.violate(UniquePosition, "promise %d has %s block %d position %d, where %s landed", r.Receipt.Sequence, c.Name, leg.Block, leg.Position, found)
+		c.violate(UniquePosition, "promise %d has %s block %d position %d, where %s was included",
+			r.Receipt.Sequence, c.Name, leg.Block, leg.Position, found)
 	}
-	c.bar(r, []history.Leg{*leg}, NoCarryOver)
+	c.forbid(r, []history.Leg{*leg}, NoCarryOver)
 	return missed
 }
 
-// advance leaves every block before that number.
+// advance makes number the current block, and finishes the checks of every block before it.
 func (c *chain) advance(number promise.BlockNumber) {
 	for c.number < number {
-		c.leave()
-		c.number, c.block = number, nil
+		c.finishBlock()
+		c.number = number
+		c.block = nil
 		if c.ahead != nil && c.ahead.Header.Number <= number {
-			c.number, c.block = c.ahead.Header.Number, c.ahead
+			c.number = c.ahead.Header.Number
+			c.block = c.ahead
 			c.ahead, _ = c.pull()
 			c.checkHeader()
 		}
 	}
 }
 
-// checkHeader ties the block's list of hashes to its hash, and that to its parent's.
+// checkHeader checks that the current block's hash covers its transactions, and that the block builds on its parent
+// (G35).
 func (c *chain) checkHeader() {
 	header := &c.block.Header
 	if protocol.TxRoot(c.block.Hashes) != header.TxRoot || header.Hash() != c.block.Hash {
@@ -123,35 +146,41 @@ func (c *chain) checkHeader() {
 	c.hashes[c.number] = c.block.Hash
 }
 
-// leave checks a block once all its promises are known.
-func (c *chain) leave() {
-	b, gas, busiest := &c.booked, c.booked.gas, uint64(0)
+// finishBlock checks the current block's capacity (G9) and content, once all its promises are known.
+func (c *chain) finishBlock() {
+	b := &c.totals
+	gas := c.totals.gas
+	busiest := uint64(0)
 	if c.block != nil {
 		gas = max(gas, c.block.Header.GasUsed)
 		c.checkContent()
 	}
-	if gas > c.GasLimit || b.bytes > c.GasLimit/100 {
-		c.violate(Capacity, "%s block %d has %d gas and %d bytes, and room for %d and %d", c.Name, c.number, gas, b.bytes, c.GasLimit, c.GasLimit/100)
+	maxBytes := c.GasLimit / gasPerByte
+	if gas > c.GasLimit || b.bytes > maxBytes {
+		c.violate(Capacity, "%s block %d has %d gas and %d bytes, and room for %d and %d",
+			c.Name, c.number, gas, b.bytes, c.GasLimit, maxBytes)
 	}
 	for _, gas := range b.byRecipient {
 		busiest = max(busiest, gas)
 	}
-	if busiest*10_000 > c.GasLimit*c.Genesis.AccountGasShareBps {
-		c.violate(RecipientShare, "one recipient was promised %d of the %d gas of %s block %d", busiest, c.GasLimit, c.Name, c.number)
+	if busiest*basisPoints > c.GasLimit*c.Genesis.AccountGasShareBps {
+		c.violate(RecipientShare, "one recipient was promised %d of the %d gas of %s block %d",
+			busiest, c.GasLimit, c.Name, c.number)
 	}
 	clear(b.byRecipient)
-	*b = booking{byRecipient: b.byRecipient}
+	*b = blockTotals{byRecipient: b.byRecipient}
 }
 
+// checkContent checks that the current block includes no forbidden transaction, and records how full the block is.
 func (c *chain) checkContent() {
 	for position, tx := range c.block.Hashes {
-		if barred, ok := c.barred[tx]; ok {
-			c.violate(barred.rule, "%s landed in %s block %d, at position %d", tx, c.Name, c.number, position)
+		if forbidden, ok := c.forbidden[tx]; ok {
+			c.violate(forbidden.rule, "%s was included in %s block %d, at position %d", tx, c.Name, c.number, position)
 		}
 	}
 	fill := Fill{Chain: c.index, GasUsed: c.block.Header.GasUsed, Asked: c.At(c.Genesis.SealMs(c.index, c.number))}
-	if c.booked.legs > 0 {
-		fill.Asked = c.booked.asked / history.Time(c.booked.legs)
+	if c.totals.legs > 0 {
+		fill.Asked = c.totals.asked / history.Time(c.totals.legs)
 	}
 	c.Blocks = append(c.Blocks, fill)
 }

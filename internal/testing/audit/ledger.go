@@ -11,43 +11,50 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
 
-// ownership compares an address's balance with its verdicts. Only for the run's own accounts must they be equal:
-// others may have been paid before it began.
-type ownership struct {
+// beneficiaryTotals holds an address's balance and the sum that verdicts awarded to it. The two must be equal only for
+// the run's own accounts, because another account may have been paid before the run began.
+type beneficiaryTotals struct {
 	own              bool
 	balance, awarded uint256.Int
 }
 
 func (a *auditor) readBalances(balances iter.Seq[*history.Balance]) {
-	a.owners = map[common.Address]ownership{}
+	a.beneficiaries = map[common.Address]beneficiaryTotals{}
 	for b := range balances {
-		a.owners[b.Address] = ownership{balance: b.Paid}
+		a.beneficiaries[b.Address] = beneficiaryTotals{balance: b.Paid}
 	}
 }
 
-func (a *auditor) noteOwner(address common.Address) {
-	if o, ok := a.owners[address]; ok && !o.own {
+// noteOwnAccount records that address is one of the run's own accounts.
+func (a *auditor) noteOwnAccount(address common.Address) {
+	if o, ok := a.beneficiaries[address]; ok && !o.own {
 		o.own = true
-		a.owners[address] = o
+		a.beneficiaries[address] = o
 	}
 }
 
+// notePayment adds a broken promise's payment to the total awarded to its beneficiary.
 func (a *auditor) notePayment(broken *history.Broken) {
-	o, ok := a.owners[broken.Beneficiary]
+	o, ok := a.beneficiaries[broken.Beneficiary]
 	if !ok {
-		a.violate(Evidence, "the balance of %s, who was paid for promise %d, was not read", broken.Beneficiary, broken.Sequence)
+		a.violate(Evidence, "the balance of %s, who was paid for promise %d, was not read",
+			broken.Beneficiary, broken.Sequence)
 		return
 	}
 	o.awarded.Add(&o.awarded, &broken.Paid)
-	a.owners[broken.Beneficiary] = o
+	a.beneficiaries[broken.Beneficiary] = o
 }
 
-// checkLedger checks balances, and that units only move from the collateral to those whom verdicts name.
-// Nobody deposits or withdraws during a run.
+// checkLedger checks the beneficiaries' balances (G1), and that wei move only from the collateral to the beneficiaries
+// whom verdicts name (G36). It assumes that nobody deposits or withdraws during a run.
 func (a *auditor) checkLedger(samples iter.Seq[*history.Collateral]) {
-	for _, address := range slices.SortedFunc(maps.Keys(a.owners), common.Address.Cmp) {
-		if o := a.owners[address]; o.balance.Lt(&o.awarded) || o.own && o.balance != o.awarded {
-			a.violate(PaidInFull, "verdicts paid %s to %s, whose balance is %s", o.awarded.Dec(), address, o.balance.Dec())
+	for _, address := range slices.SortedFunc(maps.Keys(a.beneficiaries), common.Address.Cmp) {
+		o := a.beneficiaries[address]
+		underpaid := o.balance.Lt(&o.awarded)
+		ownBalanceDiffers := o.own && o.balance != o.awarded
+		if underpaid || ownBalanceDiffers {
+			a.violate(PaidInFull, "verdicts paid %s to %s, whose balance is %s",
+				o.awarded.Dec(), address, o.balance.Dec())
 		}
 	}
 	var first *uint256.Int
@@ -62,10 +69,12 @@ func (a *auditor) checkLedger(samples iter.Seq[*history.Collateral]) {
 			first = units
 		}
 		if !units.Eq(first) {
-			a.violate(Conservation, "collateral and payments came to %s, and to %s after settlement block %d", first.Dec(), units.Dec(), c.Height)
+			a.violate(Conservation, "collateral and payments came to %s, and to %s after settlement block %d",
+				first.Dec(), units.Dec(), c.Height)
 		}
 		if c.Reserved.Gt(&c.Escrow) {
-			a.violate(Conservation, "%s is reserved of an escrow of %s after settlement block %d", c.Reserved.Dec(), c.Escrow.Dec(), c.Height)
+			a.violate(Conservation, "%s is reserved of an escrow of %s after settlement block %d",
+				c.Reserved.Dec(), c.Escrow.Dec(), c.Height)
 		}
 	}
 	if first == nil {

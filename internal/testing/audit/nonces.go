@@ -10,64 +10,78 @@ import (
 // clockSlack allows for a client's clock that is ahead of the sequencer's.
 const clockSlack = history.Time(100 * time.Millisecond / time.Microsecond)
 
-// nonces follows every sender on every chain. A lane is one such pair. The run's accounts are new, and nobody else
-// has their keys, so each lane starts at 0.
+// nonces follows the nonce of every sender on every chain. The run's accounts are new, and nobody else has their keys,
+// so each nonce starts at 0. The fields are indexed by the result of indexOf.
 type nonces struct {
 	*auditor
-	landed []uint32 // by lane: the next nonce, counting the legs that landed
+	// included holds the next nonce, counting only the legs that were included.
+	included []uint32
 
-	// Few lanes are ever in these.
-	gaps     map[int]gap
-	doubtful map[int]uint32 // nonces below this may have been promised without the client's knowledge
+	// gaps holds the open nonce gaps. Few senders ever have one.
+	gaps map[int]gap
+	// maybePromised holds the nonce below which legs may have been promised without the client's knowledge.
+	maybePromised map[int]uint32
 }
 
-// A gap is open from a missed leg until the sender goes on from the chain's nonce.
+// A gap in a sender's nonces is open from a missed leg until the sender continues from the chain's nonce.
 type gap struct {
-	since history.Time // the missed seal
-	next  uint32       // the next nonce, counting the legs that were promised behind it
+	since history.Time // the seal of the block that the leg missed
+	next  uint32       // the next nonce, counting the legs that were promised after the missed leg
 }
 
 func newNonces(a *auditor) *nonces {
-	return &nonces{auditor: a, landed: make([]uint32, a.Workload.Accounts*len(a.Genesis.Chains)), gaps: map[int]gap{}, doubtful: map[int]uint32{}}
+	return &nonces{
+		auditor:       a,
+		included:      make([]uint32, a.Workload.Accounts*len(a.Genesis.Chains)),
+		gaps:          map[int]gap{},
+		maybePromised: map[int]uint32{},
+	}
 }
 
-func (n *nonces) lane(r *history.Request, leg *history.Leg) int {
+// indexOf returns the index of the pair of r's sender and the leg's chain.
+func (n *nonces) indexOf(r *history.Request, leg *history.Leg) int {
 	return int(r.Sender)*len(n.Genesis.Chains) + int(leg.Chain)
 }
 
-// doubt notes a request that may or may not have been admitted.
-func (n *nonces) doubt(r *history.Request) {
+// noteUnknownOutcome records a request that may or may not have been admitted.
+func (n *nonces) noteUnknownOutcome(r *history.Request) {
 	for i := range r.Legs {
-		lane := n.lane(r, &r.Legs[i])
-		n.doubtful[lane] = max(n.doubtful[lane], r.Legs[i].Nonce+1)
+		index := n.indexOf(r, &r.Legs[i])
+		n.maybePromised[index] = max(n.maybePromised[index], r.Legs[i].Nonce+1)
 	}
 }
 
-// follow takes the promised legs in sequence.
-func (n *nonces) follow(r *history.Request, leg *history.Leg, landing landing) {
-	lane, name := n.lane(r, leg), n.Genesis.Chains[leg.Chain].Name
-	open, hasGap := n.gaps[lane]
-	fresh := leg.Nonce == n.landed[lane] || leg.Nonce > n.landed[lane] && leg.Nonce <= n.doubtful[lane]
+// checkLeg checks the nonce of a promised leg. It must be called in order of sequence number.
+func (n *nonces) checkLeg(r *history.Request, leg *history.Leg, outcome inclusion) {
+	index := n.indexOf(r, leg)
+	name := n.Genesis.Chains[leg.Chain].Name
+	open, hasGap := n.gaps[index]
+	followsUnknownOutcome := leg.Nonce > n.included[index] && leg.Nonce <= n.maybePromised[index]
+	fresh := leg.Nonce == n.included[index] || followsUnknownOutcome
+	continuesGap := hasGap && leg.Nonce == open.next
 	switch {
 	case fresh:
-		delete(n.gaps, lane)
+		delete(n.gaps, index)
 		open = gap{since: n.Seal(leg)}
-	case r.Kind == workload.Conflict && (!hasGap || leg.Nonce != open.next):
-		n.violate(NoiseRefused, "%s got promise %d, for a nonce on %s that was taken", describe(r), r.Receipt.Sequence, name)
+	case r.Kind == workload.Conflict && !continuesGap:
+		n.violate(NoiseRefused, "%s got promise %d, for a nonce on %s that was taken",
+			describe(r), r.Receipt.Sequence, name)
 		return
-	case !hasGap || leg.Nonce != open.next || landing == landed:
-		n.violate(ContiguousNonces, "promise %d has nonce %d on %s, where account %d had reached %d", r.Receipt.Sequence, leg.Nonce, name, r.Sender, n.landed[lane])
+	case !continuesGap || outcome == included:
+		n.violate(ContiguousNonces, "promise %d has nonce %d on %s, where account %d had reached %d",
+			r.Receipt.Sequence, leg.Nonce, name, r.Sender, n.included[index])
 		open = gap{since: n.Seal(leg)}
 	case r.Scheduled > open.since+clockSlack:
-		n.violate(NoSurePenalty, "%s got promise %d, though its leg on %s had missed the seal at %s", describe(r), r.Receipt.Sequence, name, open.since.Duration())
+		n.violate(NoSurePenalty, "%s got promise %d, though its leg on %s had missed the seal at %s",
+			describe(r), r.Receipt.Sequence, name, open.since.Duration())
 	}
-	switch landing {
-	case landed:
-		n.landed[lane] = leg.Nonce + 1
-		delete(n.gaps, lane)
+	switch outcome {
+	case included:
+		n.included[index] = leg.Nonce + 1
+		delete(n.gaps, index)
 	case missed:
-		n.gaps[lane] = gap{open.since, leg.Nonce + 1}
+		n.gaps[index] = gap{open.since, leg.Nonce + 1}
 	case unknown:
-		n.doubtful[lane] = max(n.doubtful[lane], leg.Nonce+1)
+		n.maybePromised[index] = max(n.maybePromised[index], leg.Nonce+1)
 	}
 }

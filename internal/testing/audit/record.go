@@ -11,23 +11,23 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A record reads the settlement blocks as far as the promises need them.
+// A record reads the history's settlement blocks, as far as the promises judged so far need them.
 type record struct {
 	*auditor
 	pull func() (*history.Settlement, bool)
 
-	summaries []summary // of consecutive heights, from first
+	summaries []summary // one for each height, from first on
 	first     uint64
 	finals    map[rollupBlock]finality
-	pages     map[uint64]*page
-	broken    map[promise.Sequence]*history.Broken // until the promise is judged here too
+	pages     map[uint64]*page                     // by sequence number divided by pageSize
+	broken    map[promise.Sequence]*history.Broken // the broken verdicts that the audit has not checked yet
 }
 
 // A summary is what is kept of a settlement block.
 type summary struct {
 	hash, digest common.Hash
 	timeMs       int64
-	paid         uint256.Int // by this block and the ones before
+	paid         uint256.Int // the total paid by this block and all earlier blocks
 }
 
 type rollupBlock struct {
@@ -35,6 +35,7 @@ type rollupBlock struct {
 	number promise.BlockNumber
 }
 
+// A finality holds the settlement height at which a rollup block became final, and that rollup block's hash.
 type finality struct {
 	height uint64
 	hash   common.Hash
@@ -42,19 +43,26 @@ type finality struct {
 
 const pageSize = 4096
 
-// A page says which of pageSize sequence numbers have a verdict. It keeps their heights only while they are needed.
+// A page is a bitmap of which of pageSize sequence numbers have a verdict. It keeps the verdicts' settlement heights
+// only until the audit has passed the page.
 type page struct {
 	judged  [pageSize / 64]uint64
 	heights *[pageSize]uint64
 }
 
 func newRecord(a *auditor, blocks iter.Seq[*history.Settlement]) *record {
-	r := &record{auditor: a, finals: map[rollupBlock]finality{}, pages: map[uint64]*page{}, broken: map[promise.Sequence]*history.Broken{}}
-	r.pull, _ = iter.Pull(blocks) // needs no stop: Check reads every stream to its end
+	r := &record{
+		auditor: a,
+		finals:  map[rollupBlock]finality{},
+		pages:   map[uint64]*page{},
+		broken:  map[promise.Sequence]*history.Broken{},
+	}
+	// The iterator needs no call of stop, because Check reads every stream to its end.
+	r.pull, _ = iter.Pull(blocks)
 	return r
 }
 
-// summary returns what is known of that height, or nil.
+// summary returns the summary of the settlement block at height, or nil if that block has not been read.
 func (r *record) summary(height uint64) *summary {
 	if height < r.first || height-r.first >= uint64(len(r.summaries)) {
 		return nil
@@ -62,7 +70,7 @@ func (r *record) summary(height uint64) *summary {
 	return &r.summaries[height-r.first]
 }
 
-// readThrough reports whether the history reaches that height.
+// readThrough reads the settlement blocks up to height, and reports whether the history reaches that far.
 func (r *record) readThrough(height uint64) bool {
 	for len(r.summaries) == 0 || r.first+uint64(len(r.summaries)) <= height {
 		block, ok := r.pull()
@@ -74,6 +82,7 @@ func (r *record) readThrough(height uint64) bool {
 	return true
 }
 
+// read checks the next settlement block, and indexes its final blocks and its verdicts.
 func (r *record) read(block *history.Settlement) {
 	if len(r.summaries) == 0 {
 		r.first = block.Height
@@ -83,7 +92,8 @@ func (r *record) read(block *history.Settlement) {
 	for _, final := range block.Final {
 		key := rollupBlock{int(final.Chain), final.Number}
 		if earlier, ok := r.finals[key]; ok {
-			r.violate(Finality, "%s block %d is final in settlement blocks %d and %d", r.Genesis.Chains[key.chain].Name, key.number, earlier.height, block.Height)
+			r.violate(Finality, "%s block %d is final in settlement blocks %d and %d",
+				r.Genesis.Chains[key.chain].Name, key.number, earlier.height, block.Height)
 			continue
 		}
 		r.finals[key] = finality{block.Height, final.Hash}
@@ -106,8 +116,10 @@ func (r *record) read(block *history.Settlement) {
 	r.summaries = append(r.summaries, summary{block.Hash, block.Digest, int64(block.TimeMs), r.All.Paid})
 }
 
+// note records that a promise was judged at height. A second verdict violates G1.
 func (r *record) note(sequence promise.Sequence, height uint64) {
-	p, i := r.pages[uint64(sequence/pageSize)], sequence%pageSize
+	p := r.pages[uint64(sequence/pageSize)]
+	i := sequence % pageSize
 	if p == nil {
 		p = &page{heights: new([pageSize]uint64)}
 		r.pages[uint64(sequence/pageSize)] = p
@@ -124,20 +136,25 @@ func (r *record) note(sequence promise.Sequence, height uint64) {
 
 func (p *page) has(i uint64) bool { return p != nil && p.judged[i/64]&(1<<(i%64)) != 0 }
 
-// checkLookups holds the verdicts that were asked for one by one against those that came in bulk.
+// checkLookups checks the verdicts that were requested one by one against those that came with the block (G34).
 func (r *record) checkLookups(block *history.Settlement) {
 	for _, got := range block.Lookups {
-		status, want := "honored", new(history.Broken)
+		status := "honored"
+		want := new(history.Broken)
 		if broken := r.broken[got.Sequence]; broken != nil {
-			status, want = "broken", broken
+			status = "broken"
+			want = broken
 		}
-		if got.Status != status || got.Height != block.Height || got.Paid != want.Paid || !slices.Equal(got.MissedLegs, want.MissedLegs) {
-			r.violate(OraclesAgree, "promise %d is %s in settlement block %d, but by its hash it is %s in block %d, with %s paid for legs %v",
+		samePayment := got.Paid == want.Paid && slices.Equal(got.MissedLegs, want.MissedLegs)
+		if got.Status != status || got.Height != block.Height || !samePayment {
+			r.violate(OraclesAgree,
+				"promise %d is %s in settlement block %d, but by its hash it is %s in block %d, with %s paid for legs %v",
 				got.Sequence, status, block.Height, got.Status, got.Height, got.Paid.Dec(), got.MissedLegs)
 		}
 	}
 }
 
+// finalAt returns the settlement height at which a rollup block became final, or never.
 func (r *record) finalAt(chain int, number promise.BlockNumber) uint64 {
 	if final, ok := r.finals[rollupBlock{chain, number}]; ok {
 		return final.height
@@ -145,10 +162,11 @@ func (r *record) finalAt(chain int, number promise.BlockNumber) uint64 {
 	return never
 }
 
-// verdict returns the height at which a promise was judged, or never, and the verdict if it was broken.
-// It is called in sequence.
+// verdict returns the height at which a promise was judged, or never, and the verdict if the promise was broken. It
+// must be called in order of sequence number.
 func (r *record) verdict(receipt *history.Receipt) (uint64, *history.Broken) {
-	number, i := receipt.Sequence/pageSize, receipt.Sequence%pageSize
+	number := receipt.Sequence / pageSize
+	i := receipt.Sequence % pageSize
 	if passed := r.pages[uint64(number-1)]; passed != nil {
 		passed.heights = nil
 	}

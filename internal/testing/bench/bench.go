@@ -1,5 +1,8 @@
-// Package bench runs a workload against a network and leaves a history of it. Package load plays the clients,
-// watch collects the network's side, and report judges and measures, from the history alone.
+// Package bench runs a workload against a network, and writes the run's history. Package load runs the clients, package
+// watch collects the network's side, and package report judges and measures from the history alone.
+//
+// bench.go sets up and runs the load, faults.go injects the workload's faults, and progress.go writes the requests to
+// the history and prints the progress.
 package bench
 
 import (
@@ -23,15 +26,16 @@ import (
 )
 
 const (
-	// The generator needs about a core for this many requests a second, and some to spare. Given more, Go's
+	// The generator gets one core for each ratePerCore requests a second, plus extraCores. With more cores, Go's
 	// scheduler spends them on looking for work, and both the generator and the nodes beside it get slower.
-	ratePerCore, spareCores = 8000, 4
+	ratePerCore = 8000
+	extraCores  = 4
 	// leadIn lets the pollers see every node before the first request.
 	leadIn = time.Second
 )
 
-// garbagePerRate is how many bytes of garbage may pile up in the generator for each request a second. A collection
-// delays requests for some 30 ms, and this allowance makes one come about every 20 s.
+// garbagePerRate is how many bytes of garbage may accumulate in the generator for each request a second. A garbage
+// collection delays requests for about 30 ms, and with this allowance one happens about every 20 s.
 const garbagePerRate = 50 << 10
 
 // maxGarbage bounds that allowance at high rates.
@@ -39,8 +43,8 @@ const maxGarbage = 2 << 30
 
 var heapIsPrepared sync.Once
 
-// prepareHeap keeps the generator's own collections and page faults out of the latencies that it measures.
-// The first run in a process decides.
+// prepareHeap keeps the generator's own garbage collections and page faults out of the latencies that it measures. Only
+// the first call in a process has an effect.
 func prepareHeap(rate int) {
 	heapIsPrepared.Do(func() {
 		garbage := min(maxGarbage, rate*garbagePerRate)
@@ -52,31 +56,34 @@ func prepareHeap(rate int) {
 // Options describe one load generator's part in a run.
 type Options struct {
 	Workload *workload.Workload
-	// Config describes a network that is running. Local is the same network if this process owns it, which
-	// faults need.
+	// Config describes a network that is running.
 	Config *config.Network
-	Local  *devnet.Network
-	// Start is when the load begins, rounded up to a slot. Zero is as soon as possible, and suits a single share.
-	Start         time.Time
-	Share, Shares int // Share counts from 0
-	// Enough, once it holds a signal, ends the load before the workload does. The run goes on to its verdicts.
-	Enough   <-chan os.Signal
-	History  string
+	// Local is the same network if this process owns it, and otherwise nil. Faults need it.
+	Local *devnet.Network
+	// Start is when the load begins, rounded up to a slot. Zero means as soon as possible, and suits a single share.
+	Start time.Time
+	// Shares is the number of load generators in the run, and Share is this one's index, from 0.
+	Share, Shares int
+	// Enough ends the load early, once it holds a signal. The run still waits for its verdicts.
+	Enough <-chan os.Signal
+	// History is the new directory that the history is written to.
+	History string
+	// Progress receives the lines that show how the run goes.
 	Progress io.Writer
 }
 
-// A session is a run in progress.
-type session struct {
+// A runner holds the state of a run in progress.
+type runner struct {
 	Options
 	run       *history.Run
 	out       *history.Writer
 	generator *load.Generator
 	watcher   *watch.Watcher // on share 0 only
 
-	mu sync.Mutex // for run.Faults and Progress
+	mu sync.Mutex // guards run.Faults, and writes to Progress
 }
 
-// Run plays the workload, waits for every verdict, and leaves the history in the directory o.History.
+// Run sends the workload, waits for every verdict, and writes the history to the directory o.History.
 func Run(ctx context.Context, o Options) (err error) {
 	if err := o.check(); err != nil {
 		return err
@@ -85,7 +92,12 @@ func Run(ctx context.Context, o Options) (err error) {
 	prepareHeap(rate)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	s := &session{Options: o, run: &history.Run{Genesis: o.Config.Genesis, Workload: o.Workload, Share: o.Share, Shares: o.Shares}}
+	s := &runner{Options: o, run: &history.Run{
+		Genesis:  o.Config.Genesis,
+		Workload: o.Workload,
+		Share:    o.Share,
+		Shares:   o.Shares,
+	}}
 	if s.out, err = history.Create(o.History, s.run); err != nil {
 		return err
 	}
@@ -93,13 +105,15 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
-	cores := spareCores + rate/ratePerCore
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(cores, runtime.GOMAXPROCS(0))))
+	cores := extraCores + rate/ratePerCore
+	previous := runtime.GOMAXPROCS(min(cores, runtime.GOMAXPROCS(0)))
+	defer runtime.GOMAXPROCS(previous)
 	s.play(ctx, fail)
 	s.run.Workload = s.Workload.Until(s.generator.Lasted)
 	return context.Cause(ctx)
 }
 
+// check returns an error if the workload cannot run on this network with these options.
 func (o *Options) check() error {
 	if o.Local == nil && len(o.Workload.Faults) > 0 {
 		return errors.New("faults can be done only to a network that bench starts; remove them from the workload, and do them by other means while it runs")
@@ -120,16 +134,16 @@ func (o *Options) check() error {
 	return nil
 }
 
-// prepare does everything that takes time, and then fixes the start.
-func (s *session) prepare(ctx context.Context) (err error) {
+// prepare does all the setup that takes time, and then sets the start time.
+func (s *runner) prepare(ctx context.Context) (err error) {
 	gateways := s.Config.URLs(config.Gateway)()
-	// Accounts are named after a time, so that they are new even on a network that has run this workload before.
-	named := s.Start
-	if named.IsZero() {
-		named = time.Now()
+	// The accounts' label includes a time, so that they are new even on a network that has run this workload before.
+	labelTime := s.Start
+	if labelTime.IsZero() {
+		labelTime = time.Now()
 	}
-	s.say("Making %d accounts, and connecting to %d gateways.", s.Workload.Accounts, len(gateways))
-	s.generator = load.New(s.run, gateways, fmt.Sprint(s.Workload.Seed, "@", named.UnixNano()))
+	s.printf("Making %d accounts, and connecting to %d gateways.", s.Workload.Accounts, len(gateways))
+	s.generator = load.New(s.run, gateways, fmt.Sprint(s.Workload.Seed, "@", labelTime.UnixNano()))
 	s.generator.Enough = s.Enough
 	if err := s.generator.Connect(ctx); err != nil {
 		return err
@@ -144,10 +158,12 @@ func (s *session) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	start, g := s.Start, s.Config.Genesis
+	start := s.Start
+	g := s.Config.Genesis
 	if start.IsZero() {
 		start = time.Now().Add(leadIn)
 	}
+	// The start is rounded up to a slot boundary.
 	s.run.StartMs = g.TimeMs + (start.UnixMilli()-g.TimeMs+g.SlotMs-1)/g.SlotMs*g.SlotMs
 	if late := time.Since(s.run.Start()); late > 0 {
 		return fmt.Errorf("this machine was ready %s after the start; choose a later one", late.Round(time.Millisecond))
@@ -155,7 +171,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	return nil
 }
 
-func (s *session) nodes() (nodes []devnet.Node) {
+func (s *runner) nodes() (nodes []devnet.Node) {
 	if s.Local != nil {
 		return s.Local.Nodes()
 	}
@@ -165,46 +181,49 @@ func (s *session) nodes() (nodes []devnet.Node) {
 	return nodes
 }
 
-func (s *session) play(ctx context.Context, fail context.CancelCauseFunc) {
+// play runs the load, the faults and the watcher, and returns once the last verdicts have been collected.
+func (s *runner) play(ctx context.Context, fail context.CancelCauseFunc) {
 	var pollers, follower, players sync.WaitGroup
-	watching, stopWatching := context.WithCancel(ctx)
+	watchCtx, stopWatching := context.WithCancel(ctx)
 	defer pollers.Wait()
 	defer stopWatching()
-	pollers.Go(func() { watch.PollSelf(watching, s.run, s.History, s.out) })
+	pollers.Go(func() { watch.PollSelf(watchCtx, s.run, s.History, s.out) })
 	if s.watcher != nil {
-		pollers.Go(func() { s.watcher.Poll(watching) })
+		pollers.Go(func() { s.watcher.Poll(watchCtx) })
 		follower.Go(func() {
-			// The audit reports what is missing, so the run goes on to it.
-			if err := s.watcher.Follow(watching); err != nil && ctx.Err() == nil {
-				s.say("The history is incomplete: %v", err)
+			// The run continues after an error here, because the audit reports what is missing.
+			if err := s.watcher.Follow(watchCtx); err != nil && ctx.Err() == nil {
+				s.printf("The history is incomplete: %v", err)
 			}
 		})
 	}
-	s.say("Running %s for %s, from %s.", s.Workload.Name, s.Workload.Duration(), s.run.Start().Format(time.TimeOnly))
-	loaded, endedEarly := context.WithCancel(ctx)
+	s.printf("Running %s for %s, from %s.", s.Workload.Name, s.Workload.Duration(), s.run.Start().Format(time.TimeOnly))
+	loadCtx, endedEarly := context.WithCancel(ctx)
 	defer endedEarly()
 	for _, fault := range s.Workload.Faults {
 		players.Go(func() {
-			if err := s.inflict(ctx, loaded, fault); err != nil {
+			if err := s.injectFault(ctx, loadCtx, fault); err != nil {
 				fail(fmt.Errorf("the fault %s %s at %g s: %w", fault.Do, fault.Target, fault.At, err))
 			}
 		})
 	}
 	players.Go(func() {
-		if s.generator.Run(ctx); s.generator.Lasted < s.Workload.Duration() {
+		s.generator.Run(ctx)
+		if s.generator.Lasted < s.Workload.Duration() {
 			endedEarly()
 		}
 	})
-	s.record(s.generator.Ended())
+	s.recordRequests(s.generator.Ended())
 	players.Wait()
 	if s.watcher != nil && ctx.Err() == nil {
-		s.say("Waiting for the last verdicts.")
-		defer time.AfterFunc(s.watcher.ExpectNoMore(), stopWatching).Stop()
+		s.printf("Waiting for the last verdicts.")
+		giveUp := time.AfterFunc(s.watcher.ExpectNoMore(), stopWatching)
+		defer giveUp.Stop()
 	}
 	follower.Wait()
 }
 
-func (s *session) say(format string, args ...any) {
+func (s *runner) printf(format string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fmt.Fprintf(s.Progress, format+"\n", args...)

@@ -10,21 +10,23 @@ import (
 )
 
 const (
-	progressEvery = 2 * time.Second
-	// Resting when the queue is empty spares each reader from waking this goroutine.
-	recordRest = 5 * time.Millisecond
+	progressInterval = 2 * time.Second
+	// emptyQueueDelay is how long recordRequests sleeps when no request has ended. Sleeping instead of blocking on the
+	// channel saves the clients' reading goroutines the cost of waking it.
+	emptyQueueDelay = 5 * time.Millisecond
 )
 
-// progress covers the valid requests that ended since the last line.
+// progress counts the valid requests that ended since the last line was printed.
 type progress struct {
 	outcomes          [history.Garbled + 1]int
 	latency, lateness report.Histogram
 }
 
-// record takes every request into the history, and shows how the run goes.
-func (s *session) record(ended <-chan *history.Request) {
+// recordRequests writes every request to the history, and prints a line of progress at intervals. It returns when ended
+// is closed.
+func (s *runner) recordRequests(ended <-chan *history.Request) {
 	start := s.run.Start()
-	next := start.Add(progressEvery)
+	next := start.Add(progressInterval)
 	var p progress
 	for {
 		select {
@@ -38,11 +40,12 @@ func (s *session) record(ended <-chan *history.Request) {
 			}
 			p.add(r)
 		default:
-			time.Sleep(recordRest)
+			time.Sleep(emptyQueueDelay)
 		}
 		if time.Until(next) <= 0 {
-			s.show(next.Sub(start), &p)
-			p, next = progress{}, next.Add(progressEvery)
+			s.printProgress(next.Sub(start), &p)
+			p = progress{}
+			next = next.Add(progressInterval)
 		}
 	}
 }
@@ -55,13 +58,14 @@ func (p *progress) add(r *history.Request) {
 	}
 }
 
-func (s *session) show(at time.Duration, p *progress) {
+func (s *runner) printProgress(at time.Duration, p *progress) {
 	line := fmt.Sprintf("%6.1f s  %6.0f receipts/s  %5d refused  %d unanswered  p50 %6.2f  p99 %7.2f ms (sent late %.2f)",
-		at.Seconds(), float64(p.outcomes[history.Promised])/progressEvery.Seconds(), p.outcomes[history.Refused],
-		p.outcomes[history.Unanswered]+p.outcomes[history.Garbled], p.latency.Ms(0.5), p.latency.Ms(0.99), p.lateness.Ms(0.99))
+		at.Seconds(), float64(p.outcomes[history.Promised])/progressInterval.Seconds(), p.outcomes[history.Refused],
+		p.outcomes[history.Unanswered]+p.outcomes[history.Garbled],
+		p.latency.Ms(0.5), p.latency.Ms(0.99), p.lateness.Ms(0.99))
 	if s.watcher != nil {
 		seen := s.watcher.Progress()
 		line += fmt.Sprintf("  %s, epoch %d  %d honored  %d broken", seen.Leader, seen.Epoch, seen.Honored, seen.Broken)
 	}
-	s.say("%s", line)
+	s.printf("%s", line)
 }

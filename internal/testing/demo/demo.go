@@ -1,6 +1,6 @@
-// Package demo tells Keelhaul's story on a real local network. It sees the network only as a user does, through
-// package client and the wallet endpoints, and says nothing that it has not checked: a step that does not hold
-// ends the story with an error.
+// Package demo shows Keelhaul at work on a real local network. It sees the network only as a user does, through package
+// client and the wallet endpoints. It prints nothing that it has not checked: a step that fails ends the demo with an
+// error. demo.go holds the steps, and swap.go the requests and checks that they share.
 package demo
 
 import (
@@ -22,28 +22,29 @@ import (
 const (
 	// openAtKill is how many promises are made just before the leader is killed.
 	openAtKill = 50
-	// patience ends a story that is stuck. It normally takes about twenty seconds.
-	patience = 2 * time.Minute
+	// timeout ends a demo that is stuck. The demo normally takes about twenty seconds.
+	timeout = 2 * time.Minute
 )
 
-type story struct {
+// A demo holds the state of one run of the demo.
+type demo struct {
 	out      io.Writer
 	network  *devnet.Network
 	gateway  string
 	keelhaul *client.Client
-	chains   []client.Chain // of every bundle
+	chains   []client.Chain // the chains of every bundle
 }
 
-// Run starts a network in dir, tells the story to out, and stops the network.
+// Run starts a network in dir, runs the demo's steps with their output going to out, and stops the network.
 func Run(ctx context.Context, dir string, out io.Writer) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		return err
 	}
 	defer release()
-	s := &story{out: out}
+	s := &demo{out: out}
 	fmt.Fprintln(out, "Starting a network on this machine. Every node is a process with its own sockets and files.")
 	if s.network, err = devnet.Up(ctx, devnet.Options{Dir: dir, Port: port}); err != nil {
 		return err
@@ -52,16 +53,16 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	if err := s.connect(ctx); err != nil {
 		return err
 	}
-	for i, chapter := range []struct {
+	for i, step := range []struct {
 		title string
-		tell  func(context.Context) error
+		run   func(context.Context) error
 	}{
 		{"A promise, and where it lands", s.promiseKept},
 		{"The leader dies with promises open", s.leaderDies},
 		{"Quay lags, and a bundle breaks", s.quayLags},
 	} {
-		fmt.Fprintf(out, "\n%d. %s\n", i+1, chapter.title)
-		if err := chapter.tell(ctx); err != nil {
+		fmt.Fprintf(out, "\n%d. %s\n", i+1, step.title)
+		if err := step.run(ctx); err != nil {
 			return fmt.Errorf("step %d did not hold: %w", i+1, err)
 		}
 	}
@@ -69,9 +70,9 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	return nil
 }
 
-func (s *story) say(format string, args ...any) { fmt.Fprintf(s.out, "   "+format+"\n", args...) }
+func (s *demo) printf(format string, args ...any) { fmt.Fprintf(s.out, "   "+format+"\n", args...) }
 
-func (s *story) connect(ctx context.Context) (err error) {
+func (s *demo) connect(ctx context.Context) (err error) {
 	nodes := s.network.Config
 	s.gateway = nodes.Of(config.Gateway)[0].URL()
 	if s.keelhaul, err = client.Dial(ctx, s.gateway); err != nil {
@@ -85,33 +86,35 @@ func (s *story) connect(ctx context.Context) (err error) {
 		s.chains = append(s.chains, chain)
 	}
 	count := func(role config.Role) int { return len(nodes.Of(role)) }
-	s.say("%d gateways, %d sequencers, %d chains, %d settlement members and %d oracles are up, at %s.",
-		count(config.Gateway), count(config.Sequencer), count(config.ChainRole), count(config.Settlement), count(config.Oracle), s.gateway)
-	s.say("Watch it in a browser: %s", s.gateway+dashboard.Path)
+	s.printf("%d gateways, %d sequencers, %d chains, %d settlement members and %d oracles are up, at %s.",
+		count(config.Gateway), count(config.Sequencer), count(config.ChainRole),
+		count(config.Settlement), count(config.Oracle), s.gateway)
+	s.printf("Watch it in a browser: %s", s.gateway+dashboard.Path)
 	return nil
 }
 
-func (s *story) promiseKept(ctx context.Context) error {
-	s.say("Alice signs a swap with two legs, one on Ferrow and one on Quay, and asks for a promise.")
+func (s *demo) promiseKept(ctx context.Context) error {
+	s.printf("Alice signs a swap with two legs, one on Ferrow and one on Quay, and asks for a promise.")
 	r, took, err := s.swap(ctx)
 	if err != nil {
 		return err
 	}
-	s.say("After %.1f ms she holds a receipt, and has checked its proof and signature herself. It says:", took.Seconds()*1000)
-	s.sayPromise(r)
+	s.printf("After %.1f ms she holds a receipt, and has checked its proof and signature herself. It says:",
+		took.Seconds()*1000)
+	s.printPromise(r)
 	for i := range r.Promise.Legs {
-		if err := s.sayLanding(ctx, r, i, true); err != nil {
+		if err := s.checkInclusion(ctx, r, i, true); err != nil {
 			return err
 		}
 	}
 	verdict, err := s.verdict(ctx, r, client.Honored)
 	if err == nil {
-		s.say("The oracle's verdict, in settlement block %d: honored.", verdict.SettlementBlock)
+		s.printf("The oracle's verdict, in settlement block %d: honored.", verdict.SettlementBlock)
 	}
 	return err
 }
 
-func (s *story) leaderDies(ctx context.Context) error {
+func (s *demo) leaderDies(ctx context.Context) error {
 	open, err := s.openPromises(ctx)
 	if err != nil {
 		return err
@@ -130,11 +133,13 @@ func (s *story) leaderDies(ctx context.Context) error {
 	if unsealed == 0 {
 		return errors.New("no promise was open any more when the leader died")
 	}
-	s.say("%d more swaps are promised. With the blocks of %d of them still to seal, the leader, %s, gets SIGKILL.", len(open), unsealed, killed[0])
+	s.printf("%d more swaps are promised. With the blocks of %d of them still to seal, the leader, %s, gets SIGKILL.",
+		len(open), unsealed, killed[0])
 	if next.Batch.Epoch <= last.Batch.Epoch {
 		return fmt.Errorf("epoch %d goes on without its leader", last.Batch.Epoch)
 	}
-	s.say("%d ms later a successor, in epoch %d, has promised the next swap.", time.Since(killedAt).Milliseconds(), next.Batch.Epoch)
+	s.printf("%d ms later a successor, in epoch %d, has promised the next swap.",
+		time.Since(killedAt).Milliseconds(), next.Batch.Epoch)
 	for _, r := range append(open, next) {
 		again, err := s.keelhaul.GetReceipt(ctx, r.Promise.RequestID)
 		if err != nil || again == nil || again.Promise.Hash() != r.Promise.Hash() {
@@ -144,12 +149,12 @@ func (s *story) leaderDies(ctx context.Context) error {
 			return err
 		}
 	}
-	s.say("It knows all %d of its predecessor's promises, and the oracle finds every one honored.", len(open))
+	s.printf("It knows all %d of its predecessor's promises, and the oracle finds every one honored.", len(open))
 	return restart(ctx)
 }
 
 // openPromises asks for many promises at once.
-func (s *story) openPromises(ctx context.Context) ([]*promise.Receipt, error) {
+func (s *demo) openPromises(ctx context.Context) ([]*promise.Receipt, error) {
 	receipts := make([]*promise.Receipt, openAtKill)
 	var requests errgroup.Group
 	for i := range receipts {
@@ -161,8 +166,8 @@ func (s *story) openPromises(ctx context.Context) ([]*promise.Receipt, error) {
 	return receipts, requests.Wait()
 }
 
-// unsealed counts the promises whose first block was not due at that time.
-func (s *story) unsealed(receipts []*promise.Receipt, at time.Time) (count int) {
+// unsealed counts the promises whose first leg's block was not yet due to seal at the given time.
+func (s *demo) unsealed(receipts []*promise.Receipt, at time.Time) (count int) {
 	for _, r := range receipts {
 		if s.keelhaul.Network().Seal(r.Promise.Legs[0]).After(at) {
 			count++
@@ -171,20 +176,21 @@ func (s *story) unsealed(receipts []*promise.Receipt, at time.Time) (count int) 
 	return count
 }
 
-func (s *story) quayLags(ctx context.Context) error {
+func (s *demo) quayLags(ctx context.Context) error {
 	r, heal, err := s.swapIntoLag(ctx)
 	if err != nil {
 		return err
 	}
-	s.say("Quay starts to receive its transactions %v late. Before the sequencer can notice, Bob gets this promise:", lag)
-	s.sayPromise(r)
-	if err := errors.Join(s.sayLanding(ctx, r, 0, true), s.sayLanding(ctx, r, 1, false)); err != nil {
+	s.printf("Quay starts to receive its transactions %v late. Before the sequencer can notice, Bob gets this promise:",
+		lag)
+	s.printPromise(r)
+	if err := errors.Join(s.checkInclusion(ctx, r, 0, true), s.checkInclusion(ctx, r, 1, false)); err != nil {
 		return err
 	}
 	if _, err := s.askForSwap(ctx); !errors.Is(err, client.ErrChainLagging) {
 		return errors.Join(errors.New("a swap that needs the lagging chain was not refused for that"), err)
 	}
-	s.say("By now the lag is known, and new swaps that need Quay are refused with %s.", client.ErrChainLagging)
+	s.printf("By now the lag is known, and new swaps that need Quay are refused with %s.", client.ErrChainLagging)
 	if _, err := s.verdict(ctx, r, client.Broken); err != nil {
 		return err
 	}
@@ -195,6 +201,7 @@ func (s *story) quayLags(ctx context.Context) error {
 	if paid.Cmp(r.Promise.Penalty.ToBig()) != 0 {
 		return fmt.Errorf("the beneficiary was paid %v wei, not %v", paid, r.Promise.Penalty.Dec())
 	}
-	s.say("The oracle's verdict: broken. Bob did not have to ask, and has been paid %s ether from the escrow.", ether(paid))
+	s.printf("The oracle's verdict: broken. Bob did not have to ask, and has been paid %s ether from the escrow.",
+		ether(paid))
 	return heal(ctx)
 }

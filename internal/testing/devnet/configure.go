@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// configure makes the configuration in dir, or brings the one that is there in line with o.
+// configure creates the configuration in dir, or updates an existing one to match o.
 func configure(dir string, o Options) (*config.Network, error) {
 	if _, err := os.Stat(filepath.Join(dir, config.GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
 		return reconfigure(dir, o)
@@ -45,7 +45,8 @@ func reconfigure(dir string, o Options) (*config.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	rules, before := c.Genesis.Hash(), c.Topology
+	rules := c.Genesis.Hash()
+	before := c.Topology
 	o.apply(c.Genesis, &c.Tuning)
 	counts := map[config.Role]int{}
 	for _, node := range c.Nodes {
@@ -59,7 +60,8 @@ func reconfigure(dir string, o Options) (*config.Network, error) {
 		if c.Nodes, err = placeLocally(c.Genesis, counts, o.Port); err != nil {
 			return nil, err
 		}
-		for i, name := range before.Names(config.Gateway) { // They come first, and a removal leaves a gap in their numbers.
+		// The gateways come first. They keep their names, because a removal leaves a gap in their numbers.
+		for i, name := range before.Names(config.Gateway) {
 			c.Nodes[i].Name = name
 		}
 	}

@@ -11,8 +11,9 @@ import (
 	"time"
 )
 
-// One connection to control.sock carries one request, which gets a reply. A fault then lasts until the client stops
-// writing, so one that is killed leaves nothing in force. A second reply follows the undo.
+// A request is the one message that a client sends on a connection to control.sock. It gets a reply. A fault then lasts
+// until the client closes its side of the connection, so a client that is killed leaves no fault in force. A second
+// reply follows the undo.
 type request struct {
 	Fault
 	AddGateway    bool   `json:"addGateway,omitempty"`
@@ -25,7 +26,8 @@ type reply struct {
 	Error   string   `json:"error,omitempty"`
 }
 
-// controlPath goes through the open directory, because a socket's address holds only 107 bytes.
+// controlPath returns the path of control.sock through the open directory, because a socket's address holds only 107
+// bytes.
 func controlPath(dir *os.File) string { return fmt.Sprintf("/proc/self/fd/%d/control.sock", dir.Fd()) }
 
 func (n *Network) listen() (net.Listener, error) {
@@ -36,7 +38,7 @@ func (n *Network) listen() (net.Listener, error) {
 }
 
 func (n *Network) serveControl(ctx context.Context, l net.Listener) {
-	n.chores.Go(func() {
+	n.background.Go(func() {
 		<-ctx.Done()
 		l.Close()
 	})
@@ -45,7 +47,7 @@ func (n *Network) serveControl(ctx context.Context, l net.Listener) {
 		if err != nil {
 			return
 		}
-		n.chores.Go(func() { n.serveRequest(ctx, conn) })
+		n.background.Go(func() { n.serveRequest(ctx, conn) })
 	}
 }
 
@@ -78,8 +80,8 @@ func (n *Network) serveRequest(ctx context.Context, conn net.Conn) {
 	}
 }
 
-// askOwner sends a request that gets one reply to the process that runs the network in dir.
-func askOwner(ctx context.Context, dir string, asked request) (r reply, err error) {
+// callOwner sends a request to the process that runs the network in dir, and returns its one reply.
+func callOwner(ctx context.Context, dir string, asked request) (r reply, err error) {
 	conn, err := dialControl(dir)
 	if err != nil {
 		return r, notRunning(dir)
@@ -99,8 +101,8 @@ func notRunning(dir string) error {
 	return fmt.Errorf("no network is running in %s; start one with keelhaul up --dir %[1]s", dir)
 }
 
-// InjectAt applies a fault to the network that another process runs in dir, and tells applied which nodes it hit.
-// It returns when the fault has been undone, which is after d, or as soon as ctx ends.
+// InjectAt applies a fault to the network that another process runs in dir, and calls applied with the nodes that the
+// fault hit. The fault is undone after d, or as soon as ctx ends, and InjectAt then returns.
 func InjectAt(ctx context.Context, dir string, f Fault, d time.Duration, applied func(targets []string)) error {
 	conn, err := dialControl(dir)
 	if err != nil {
@@ -123,7 +125,8 @@ func InjectAt(ctx context.Context, dir string, f Fault, d time.Duration, applied
 	}
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = conn.CloseWrite() }) // if the owner is gone, receive says so
+	// If the owner is gone, receive reports that.
+	context.AfterFunc(ctx, func() { _ = conn.CloseWrite() })
 	applied(r.Targets)
 	return receive()
 }

@@ -1,12 +1,17 @@
-// Package devnet runs a whole network on one Linux machine, each node a process, and injects faults into it.
-// A network lives in one directory:
+// Package devnet runs a whole network on one Linux machine, with one process for each node, and injects faults into it.
+// A network lives in one directory, which holds config/, data/NAME/, logs/NAME.log, cluster.json, control.sock,
+// kept/NAME/ and trash/.
 //
-//	config/   data/NAME/   logs/NAME.log   cluster.json   control.sock   kept/NAME/   trash/
+// The process that called Up owns the network. The owner holds a lock on the directory, and is the parent of every node
+// that Keelhaul starts. Only the owner writes cluster.json and knows which faults are in force. Other processes send it
+// requests through control.sock, to inject faults and to add and remove gateways.
 //
-// The process that called Up owns the network. It holds a lock on the directory, is the parent of every node that
-// Keelhaul starts, and alone writes cluster.json and knows which faults are in force. Other processes ask it for
-// faults, and to add and remove gateways, through control.sock. A node is recognised by its command line, so one that a user restarted by hand is
-// found too, and a process that inherited a dead node's pid is never signalled.
+// A node is recognised by its command line. So a node that a user restarted by hand is found too, and a process that
+// got a dead node's pid is never signalled.
+//
+// devnet.go, configure.go and layout.go start a network, stop.go stops it, and gateways.go adds and removes gateways.
+// fault.go, postfault.go and disks.go inject faults. process.go, status.go and leader.go track the nodes. control.go
+// serves control.sock, and dashboard.go and swap.go implement the dashboard's buttons.
 package devnet
 
 import (
@@ -31,19 +36,21 @@ import (
 // Options describe a network. Only Dir is required.
 type Options struct {
 	Dir string
-	// Port is the first of the network's ports. Zero keeps those of a resumed network, and is DefaultPort otherwise.
-	Port                 int
+	// Port is the first of the network's ports. Zero keeps the ports of a resumed network, and means DefaultPort for a
+	// new one.
+	Port int
+	// Gateways and Sequencers are the numbers of nodes in those roles. Zero means 2 and 3 for a new network.
 	Gateways, Sequencers int
 	// Binary is the keelhaul command; by default, the running program.
 	Binary string
 	// Genesis and Tuning change the defaults. A network is not resumed if Genesis would change its rules.
 	Genesis func(*genesis.Genesis)
 	Tuning  func(*config.Tuning)
-	// Log is told of faults, and of nodes that die unasked.
+	// Log receives messages about faults, and about nodes that exit unexpectedly.
 	Log *slog.Logger
 }
 
-// A Node is an entry of cluster.json. PID is that of the last process that Keelhaul itself started.
+// A Node is an element of the list in cluster.json. PID is that of the last process that Keelhaul itself started.
 type Node struct {
 	Name    string      `json:"name"`
 	Role    config.Role `json:"role"`
@@ -60,32 +67,34 @@ type Cluster struct {
 
 // A Network is a running network, as its owner sees it. Its methods may be called concurrently.
 type Network struct {
-	Config *config.Network // as it was at the start; CurrentNodes follows the gateways
+	// Config is the configuration as it was at the start. Config.CurrentNodes also reflects the gateways that were
+	// added or removed since.
+	Config *config.Network
 
-	dir      string
-	log      *slog.Logger
-	lock     *os.File
-	binary   string
-	roster   atomic.Pointer[[]*member] // replaced under mu, and never changed in place
-	scaling  sync.Mutex                // held while a gateway is added or removed
-	children sync.WaitGroup            // one for each child that is not yet reaped
-	chores   sync.WaitGroup            // the goroutines that run until Stop
-	dismiss  context.CancelFunc
-	stopOnce func() error
+	dir            string
+	log            *slog.Logger
+	lock           *os.File
+	binary         string
+	memberList     atomic.Pointer[[]*member] // replaced under mu, and never changed in place
+	scaling        sync.Mutex                // held while a gateway is added or removed
+	children       sync.WaitGroup            // one for each child that is not yet reaped
+	background     sync.WaitGroup            // the goroutines that run until Stop
+	stopBackground context.CancelFunc
+	stopOnce       func() error
 
-	mu         sync.Mutex // guards what follows, and the members
+	mu         sync.Mutex // guards the fields below, and the members' fields
 	serving    bool       // from when cluster.json is written until Stop begins
 	lastLeader *member
 }
 
-// A member is a node, and what has been done to it.
+// A member is a node of the network, with its process and its faults.
 type member struct {
 	Node
-	process process  // the last one seen; it may have ended
-	faults  []*Fault // in force
+	process process  // the last process seen; it may have ended
+	faults  []*Fault // the faults in force
 
-	telling sync.Mutex // orders the posts to /fault, and guards told
-	told    toldFault
+	postMu sync.Mutex // orders the posts to /fault, and guards posted
+	posted postedFault
 }
 
 // ConfigDir returns the configuration directory of the network in dir.
@@ -100,23 +109,23 @@ func LogFile(dir, name string) string { return filepath.Join(dir, "logs", name+"
 // ClusterFile returns the file that lists the nodes of the network in dir. It exists only while they serve.
 func ClusterFile(dir string) string { return filepath.Join(dir, "cluster.json") }
 
-// Up makes or resumes the network in o.Dir, and returns once promises are served. The context bounds only the
-// start: the network runs until Stop, or until this process dies.
+// Up creates or resumes the network in o.Dir, and returns once promises are served. The context bounds only the start:
+// the network runs until Stop, or until this process dies.
 func Up(ctx context.Context, o Options) (*Network, error) {
 	n, err := open(o)
 	if err != nil {
 		return nil, err
 	}
-	var chores context.Context
-	chores, n.dismiss = context.WithCancel(context.Background())
+	var background context.Context
+	background, n.stopBackground = context.WithCancel(context.Background())
 	n.stopOnce = sync.OnceValue(n.stop)
-	if err := n.launch(ctx, chores); err != nil {
+	if err := n.launch(ctx, background); err != nil {
 		return nil, errors.Join(err, n.Stop())
 	}
 	return n, nil
 }
 
-// open takes the directory and settles the configuration. If it fails, it has changed no file.
+// open locks the directory, and creates or updates the configuration. If it fails, it has changed no file.
 func open(o Options) (_ *Network, err error) {
 	n := &Network{log: cmp.Or(o.Log, slog.New(slog.DiscardHandler))}
 	if n.binary, err = findBinary(o.Binary); err != nil {
@@ -139,7 +148,7 @@ func open(o Options) (_ *Network, err error) {
 	if err := n.checkScratch(); err != nil {
 		return nil, err
 	}
-	n.endStrays()
+	n.terminateLeftovers()
 	if n.Config, err = configure(ConfigDir(n.dir), o); err != nil {
 		return nil, err
 	}
@@ -157,9 +166,9 @@ func (n *Network) newMember(c config.Node) *member {
 	return &member{Node: Node{Name: c.Name, Role: c.Role, URL: c.URL(), DataDir: data, Argv: argv}}
 }
 
-func (n *Network) members() []*member { return *n.roster.Load() }
+func (n *Network) members() []*member { return *n.memberList.Load() }
 
-func (n *Network) setMembers(members []*member) { n.roster.Store(&members) }
+func (n *Network) setMembers(members []*member) { n.memberList.Store(&members) }
 
 func findBinary(path string) (string, error) {
 	if path == "" {
@@ -183,9 +192,9 @@ func lockDir(dir string) (*os.File, error) {
 	return f, nil
 }
 
-// launch starts the nodes, and the owner's chores once they serve.
-func (n *Network) launch(ctx, chores context.Context) error {
-	// An owner that was killed leaves its cluster.json, which must not pass for this one's.
+// launch starts the nodes. Once they serve, it starts the owner's background goroutines and writes cluster.json.
+func (n *Network) launch(ctx, background context.Context) error {
+	// An owner that was killed leaves its cluster.json behind, which must not be mistaken for this owner's.
 	if err := errors.Join(os.RemoveAll(ClusterFile(n.dir)), n.KeepDisks()); err != nil {
 		return err
 	}
@@ -204,14 +213,14 @@ func (n *Network) launch(ctx, chores context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.chores.Go(func() { n.serveControl(chores, control) })
-	n.chores.Go(func() { n.watch(chores) })
-	n.chores.Go(func() { n.emptyTrash(chores) })
+	n.background.Go(func() { n.serveControl(background, control) })
+	n.background.Go(func() { n.monitor(background) })
+	n.background.Go(func() { n.emptyTrash(background) })
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.serving = true
-	return n.publish()
+	return n.writeClusterFile()
 }
 
 // Nodes returns what cluster.json holds now.
@@ -228,8 +237,8 @@ func (n *Network) cluster() (c Cluster) {
 	return c
 }
 
-// publish writes cluster.json in one step, so that a reader never sees half of it. The caller holds n.mu.
-func (n *Network) publish() error {
+// writeClusterFile replaces cluster.json atomically, so that a reader never sees half of it. The caller holds n.mu.
+func (n *Network) writeClusterFile() error {
 	text, _ := json.MarshalIndent(n.cluster(), "", "  ") // has no field that can fail
 	path := ClusterFile(n.dir)
 	if err := os.WriteFile(path+".new", append(text, '\n'), 0o644); err != nil {

@@ -19,20 +19,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// All nodes share one disk, and a burst of writes or deletions on it delays the sequencers' fsync. So a node's
-// disk is never emptied or copied in bulk: it is moved aside and deleted slowly, and a copy shares most files.
+// All nodes share one disk, and a burst of writes or deletions on it delays the sequencers' fsync. So a node's data
+// directory is never emptied or copied in bulk: it is moved aside and deleted slowly, and a copy shares most files with
+// the original.
 const (
+	// trashBytesPerSecond is the rate at which discarded files are deleted.
 	trashBytesPerSecond = 256 << 20
-	// liveSegments is how many segments of a log a node may still change: the newest, and the one before it.
-	// All its other files are only ever deleted or replaced whole, while they have a second name.
+	// liveSegments is how many segments of a log a node may still change: the newest, and the one before it. A node
+	// only deletes or replaces its other files whole, as long as they have a second hard link.
 	liveSegments = 2
-	chunk        = 64 << 10
+	// chunkBytes is how much of a file usedLength reads at a time.
+	chunkBytes = 64 << 10
 )
 
 func (n *Network) keptDir(name string) string { return filepath.Join(n.dir, "kept", name) }
 func (n *Network) trashDir() string           { return filepath.Join(n.dir, "trash") }
 
-// checkScratch fails if the directories that a network deletes are somebody else's.
+// checkScratch fails if the directories kept/ and trash/, which a network deletes, exist and belong to no network.
 func (n *Network) checkScratch() error {
 	if _, err := os.Stat(filepath.Join(ConfigDir(n.dir), config.GenesisFile)); err == nil {
 		return nil
@@ -45,8 +48,8 @@ func (n *Network) checkScratch() error {
 	return nil
 }
 
-// KeepDisks takes the copy of every disk that a rewind goes back to. Up takes the first, before any node starts.
-// The copy of a running node is what a power cut could have left.
+// KeepDisks copies every node's data directory, for the fault rewind to restore. Up makes the first copies, before any
+// node starts. The copy of a running node's directory is what a power cut could have left.
 func (n *Network) KeepDisks() error {
 	if err := n.discard(n.keptDir("")); err != nil {
 		return err
@@ -58,8 +61,8 @@ func (n *Network) KeepDisks() error {
 	return copies.Wait()
 }
 
-// harmDisk does to the disk of m, which is down, whatever f does to disks.
-func (n *Network) harmDisk(m *member, f Fault) error {
+// damageDisk applies f's effect on disks, if it has one, to the data directory of m. The node must be down.
+func (n *Network) damageDisk(m *member, f Fault) error {
 	switch f.Do {
 	case wipe:
 		return errors.Join(n.discard(m.DataDir), os.MkdirAll(m.DataDir, 0o700))
@@ -80,6 +83,7 @@ func (n *Network) discard(dir string) error {
 	return ignoreMissing(os.Rename(dir, filepath.Join(n.trashDir(), name)))
 }
 
+// emptyTrash deletes discarded files, at a limited rate, until ctx ends.
 func (n *Network) emptyTrash(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		for _, f := range filesUnder(n.trashDir()) {
@@ -109,15 +113,15 @@ func filesUnder(dir string) (files []file) {
 	return files
 }
 
-func isSpare(f file) bool { return filepath.Ext(f.path) == disk.RecycledSuffix }
+func isRecycled(f file) bool { return filepath.Ext(f.path) == disk.RecycledSuffix }
 
-// clone makes to a copy of the directory from. Files that can no longer change are shared, as hard links.
+// clone copies the directory from to the directory to. Files that can no longer change are shared, as hard links.
 func clone(from, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
 	copied := map[string]int{}
-	for _, f := range slices.DeleteFunc(filesUnder(from), isSpare) {
+	for _, f := range slices.DeleteFunc(filesUnder(from), isRecycled) {
 		target := filepath.Join(to, f.path[len(from):])
 		dir := filepath.Dir(target)
 		if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -137,7 +141,7 @@ func clone(from, to string) error {
 	return nil
 }
 
-// copySparse copies a file and its time of change, but does not write the zeros at its end.
+// copySparse copies a file and its modification time, but does not write the unused bytes at its end.
 func copySparse(f file, target string) error {
 	in, err := os.Open(f.path)
 	if err != nil {
@@ -161,9 +165,10 @@ func usedLength(f *os.File, size int64) (int64, error) {
 	if used, err := disk.SegmentLength(f.Name()); err == nil {
 		return used, nil
 	}
-	buffer, zeros := make([]byte, chunk), make([]byte, chunk)
-	for end := size; end > 0; end -= chunk {
-		start := max(0, end-chunk)
+	buffer := make([]byte, chunkBytes)
+	zeros := make([]byte, chunkBytes)
+	for end := size; end > 0; end -= chunkBytes {
+		start := max(0, end-chunkBytes)
 		read, err := f.ReadAt(buffer[:end-start], start)
 		if err != nil && err != io.EOF {
 			return 0, err
@@ -175,10 +180,10 @@ func usedLength(f *os.File, size int64) (int64, error) {
 	return 0, nil
 }
 
-// corruptNewest flips bytes in the middle of the most recently changed file that holds data, if any does: a
-// gateway has none.
+// corruptNewest flips bytes in the middle of the most recently changed file that holds data. It does nothing if there
+// is no such file, as on a gateway.
 func corruptNewest(dir string) error {
-	for _, f := range slices.DeleteFunc(filesUnder(dir), isSpare) {
+	for _, f := range slices.DeleteFunc(filesUnder(dir), isRecycled) {
 		if flipped, err := flipMiddle(f); flipped || err != nil {
 			return err
 		}
@@ -186,8 +191,10 @@ func corruptNewest(dir string) error {
 	return nil
 }
 
+// flipMiddle inverts 16 bytes near the middle of a file's data, and reports whether the file had enough data for that.
 func flipMiddle(f file) (flipped bool, err error) {
-	if f.Sys().(*syscall.Stat_t).Nlink > 1 { // The copy that a rewind goes back to must stay whole.
+	// A file that is shared with the kept copy is copied first, because the kept copy must stay intact.
+	if f.Sys().(*syscall.Stat_t).Nlink > 1 {
 		if err = copySparse(f, f.path+".own"); err == nil {
 			err = os.Rename(f.path+".own", f.path)
 		}

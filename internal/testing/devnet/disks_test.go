@@ -40,7 +40,8 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func preallocated(data string) []byte { return append([]byte(data), make([]byte, 3*chunk+5)...) }
+// preallocated returns data followed by the zeros of a preallocated file.
+func preallocated(data string) []byte { return append([]byte(data), make([]byte, 3*chunkBytes+5)...) }
 
 func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
 	dir := t.TempDir()
@@ -59,11 +60,11 @@ func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
 		check(t, os.Remove(segment(0)))
 		writeAged(t, segment(4), bytes.Repeat([]byte("later "), 20), 0)
 		writeAged(t, segment(5), nil, 0)
-		check(t, n.harmDisk(m, Fault{Do: do}))
+		check(t, n.damageDisk(m, Fault{Do: do}))
 		if left := contents(t, m.DataDir); (do == wipe) != (len(left) == 0) {
 			t.Fatalf("%s left %d files", do, len(left))
 		}
-		check(t, n.harmDisk(m, Fault{Do: rewind}))
+		check(t, n.damageDisk(m, Fault{Do: rewind}))
 		if !maps.Equal(contents(t, m.DataDir), kept) {
 			t.Fatalf("after %s and rewind, the disk is not the one that was kept", do)
 		}
@@ -73,7 +74,7 @@ func TestEveryRewindGoesBackToTheKeptDisk(t *testing.T) {
 func TestCorruptFlipsTheMiddleOfTheNewestData(t *testing.T) {
 	dir := t.TempDir()
 	check(t, corruptNewest(dir)) // a gateway's disk is empty
-	data := string(bytes.Repeat([]byte{1}, 2*chunk+100))
+	data := string(bytes.Repeat([]byte{1}, 2*chunkBytes+100))
 	writeAged(t, filepath.Join(dir, "old"), preallocated(data), 2*time.Hour)
 	writeAged(t, filepath.Join(dir, "log", "newest"), preallocated(data), time.Hour)
 	writeAged(t, filepath.Join(dir, "log", "unused"), preallocated(""), 0)
@@ -88,12 +89,18 @@ func TestCorruptFlipsTheMiddleOfTheNewestData(t *testing.T) {
 	}
 }
 
-func TestCorruptHitsARecordAndNotTheOldBytesOfASpareOrAReusedSegment(t *testing.T) {
-	dir, options := t.TempDir(), disk.Options{SegmentBytes: chunk}
+func TestCorruptHitsALogRecordAndNotTheOldBytesOfARecycledFile(t *testing.T) {
+	dir := t.TempDir()
+	options := disk.Options{SegmentBytes: chunkBytes}
 	log, err := disk.Open(dir, options)
 	check(t, err)
-	data := bytes.Repeat([]byte{1}, chunk)
-	check(t, errors.Join(log.Append(data), log.Append(data), log.Prune(1), log.Append(data[:100]), log.Prune(2), log.Close()))
+	data := bytes.Repeat([]byte{1}, chunkBytes)
+	check(
+		t,
+		errors.Join(
+			log.Append(data), log.Append(data), log.Prune(1), log.Append(data[:100]), log.Prune(2), log.Close(),
+		),
+	)
 	writeAged(t, filepath.Join(dir, "checkpoint"+disk.RecycledSuffix), data, -time.Hour)
 
 	check(t, corruptNewest(dir))
@@ -105,8 +112,9 @@ func TestCorruptHitsARecordAndNotTheOldBytesOfASpareOrAReusedSegment(t *testing.
 	}
 }
 
-func TestCorruptSparesTheKeptCopy(t *testing.T) {
-	live, kept := t.TempDir(), t.TempDir()
+func TestCorruptLeavesTheKeptCopyIntact(t *testing.T) {
+	live := t.TempDir()
+	kept := t.TempDir()
 	writeAged(t, filepath.Join(live, "checkpoint"), bytes.Repeat([]byte("state "), 20), 0)
 	whole := contents(t, live)
 	check(t, errors.Join(clone(live, kept), corruptNewest(live)))

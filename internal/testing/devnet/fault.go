@@ -13,13 +13,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// A Fault is one of docs/workloads.md. Ms is the delay of a lag.
+// A Fault is one of the faults that docs/workloads.md describes. Ms is the delay of a lag.
 type Fault struct {
 	Do     string `json:"do"`
 	Target string `json:"target"`
 	Ms     int    `json:"ms,omitempty"`
 }
 
+// These are the values of Fault.Do.
 const (
 	kill    = "kill"
 	wipe    = "wipe"
@@ -32,23 +33,23 @@ const (
 	lag     = "lag"
 )
 
-func (f Fault) harmsDisk() bool { return f.Do == wipe || f.Do == rewind || f.Do == corrupt }
-func (f Fault) kills() bool     { return f.Do == kill || f.harmsDisk() }
-func (f Fault) pauses() bool    { return f.Do == pause }
+func (f Fault) damagesDisk() bool { return f.Do == wipe || f.Do == rewind || f.Do == corrupt }
+func (f Fault) kills() bool       { return f.Do == kill || f.damagesDisk() }
+func (f Fault) pauses() bool      { return f.Do == pause }
 
-// under reports whether a fault of that kind is in force on m. The caller holds n.mu.
-func (m *member) under(kind func(Fault) bool) bool {
+// hasFault reports whether a fault of the given kind is in force on m. The caller holds n.mu.
+func (m *member) hasFault(kind func(Fault) bool) bool {
 	return slices.ContainsFunc(m.faults, func(f *Fault) bool { return kind(*f) })
 }
 
-// Inject applies f, and returns the names of the nodes that it hit. Faults may overlap: a node is restarted or
-// woken when the last fault that holds it down is undone. An undo that restarts a node returns once the process
-// is started, not once it is ready. After Stop, undo does nothing.
+// Inject applies f, and returns the names of the nodes that it hit. Faults may overlap: a node is restarted or resumed
+// when the last fault that keeps it down is undone. An undo that restarts a node returns once the process has started,
+// not once it is ready. After Stop, undo does nothing.
 func (n *Network) Inject(ctx context.Context, f Fault) (targets []string, undo func(context.Context) error, err error) {
 	if f.Target == "leader" || f.Target == "follower" {
 		n.noteLeader(ctx)
 	}
-	hit, killed, err := n.strike(&f)
+	hit, killed, err := n.applyFault(&f)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -60,7 +61,7 @@ func (n *Network) Inject(ctx context.Context, f Fault) (targets []string, undo f
 	for _, m := range hit {
 		targets = append(targets, m.Name)
 		if err == nil {
-			err = errors.Join(n.harmDisk(m, f), n.tellFault(ctx, m))
+			err = errors.Join(n.damageDisk(m, f), n.postFault(ctx, m))
 		}
 	}
 	undo = func(ctx context.Context) error { return n.undo(ctx, &f, hit) }
@@ -71,16 +72,17 @@ func (n *Network) Inject(ctx context.Context, f Fault) (targets []string, undo f
 	return targets, undo, nil
 }
 
-// strike chooses the targets, puts f in force on them and sends its signal, all in one step.
-func (n *Network) strike(f *Fault) (hit []*member, killed []process, err error) {
+// applyFault chooses the targets, puts f in force on them and sends f's signal, all under one lock.
+func (n *Network) applyFault(f *Fault) (hit []*member, killed []process, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if hit, err = n.aim(*f); err != nil {
+	if hit, err = n.chooseTargets(*f); err != nil {
 		return nil, nil, err
 	}
 	for _, m := range hit {
 		m.faults = append(m.faults, f)
-		switch p := m.locate(); {
+		p := m.locate()
+		switch {
 		case f.kills():
 			p.signal(syscall.SIGKILL)
 			killed = append(killed, p)
@@ -91,8 +93,8 @@ func (n *Network) strike(f *Fault) (hit []*member, killed []process, err error) 
 	return hit, killed, nil
 }
 
-// aim returns the nodes that f would hit, or why it cannot be applied. The caller holds n.mu.
-func (n *Network) aim(f Fault) ([]*member, error) {
+// chooseTargets returns the nodes that f would hit, or why f cannot be applied. The caller holds n.mu.
+func (n *Network) chooseTargets(f Fault) ([]*member, error) {
 	switch {
 	case !n.serving:
 		return nil, errors.New("the network is stopping")
@@ -103,7 +105,8 @@ func (n *Network) aim(f Fault) ([]*member, error) {
 	case f.Do == lag && f.Ms <= 0:
 		return nil, errors.New("say how long the lag is, with ms above zero")
 	case f.Do == lag && n.Config.Genesis.ChainByName(f.Target) < 0:
-		return nil, fmt.Errorf("only a chain can lag; name one of %s", strings.Join(n.Config.Names(config.ChainRole), ", "))
+		return nil, fmt.Errorf("only a chain can lag; name one of %s",
+			strings.Join(n.Config.Names(config.ChainRole), ", "))
 	}
 	hit, err := n.resolve(f)
 	if err != nil {
@@ -119,30 +122,33 @@ func (n *Network) aim(f Fault) ([]*member, error) {
 	return hit, nil
 }
 
+// resolve returns the members that f's target names. The caller holds n.mu.
 func (n *Network) resolve(f Fault) ([]*member, error) {
 	switch f.Target {
 	case "leader":
 		return slices.DeleteFunc(n.of(config.Sequencer), func(m *member) bool { return m != n.lastLeader }), nil
 	case "follower":
-		return oneSound(slices.DeleteFunc(n.of(config.Sequencer), func(m *member) bool { return m == n.lastLeader })), nil
+		followers := slices.DeleteFunc(n.of(config.Sequencer), func(m *member) bool { return m == n.lastLeader })
+		return firstHealthy(followers), nil
 	case "sequencers":
 		return n.of(config.Sequencer), nil
 	case "gateway", "oracle":
-		return oneSound(n.of(config.Role(f.Target))), nil
+		return firstHealthy(n.of(config.Role(f.Target))), nil
 	case "settlement":
-		if f.harmsDisk() {
-			return oneSound(n.of(config.Settlement)), nil
+		if f.damagesDisk() {
+			return firstHealthy(n.of(config.Settlement)), nil
 		}
 		return n.of(config.Settlement), nil
 	}
 	if i := slices.IndexFunc(n.members(), func(m *member) bool { return m.Name == f.Target }); i >= 0 {
 		return []*member{n.members()[i]}, nil
 	}
-	return nil, fmt.Errorf("%q is no target; use leader, follower, sequencers, gateway, oracle, settlement, or a name in %s", f.Target, ClusterFile(n.dir))
+	return nil, fmt.Errorf("%q is no target; use leader, follower, sequencers, gateway, oracle, settlement, or a name in %s",
+		f.Target, ClusterFile(n.dir))
 }
 
-// oneSound returns the first of members that runs under no fault, if there is one.
-func oneSound(members []*member) []*member {
+// firstHealthy returns the first of members that is running and has no fault, if there is one.
+func firstHealthy(members []*member) []*member {
 	for _, m := range members {
 		if len(m.faults) == 0 && m.locate().awake() {
 			return []*member{m}
@@ -156,12 +162,12 @@ func (n *Network) undo(ctx context.Context, f *Fault, hit []*member) (err error)
 		err = errors.Join(err, n.release(m, f))
 	}
 	for _, m := range hit {
-		err = errors.Join(err, n.tellFault(ctx, m))
+		err = errors.Join(err, n.postFault(ctx, m))
 	}
 	return err
 }
 
-// release takes f off m, and restarts or wakes m unless another fault forbids it.
+// release removes f from m, and restarts or resumes m unless another fault keeps it down.
 func (n *Network) release(m *member, f *Fault) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -172,13 +178,13 @@ func (n *Network) release(m *member, f *Fault) error {
 	m.faults = slices.Delete(m.faults, i, i+1)
 	n.log.Info("fault undone", "do", f.Do, "node", m.Name)
 	switch {
-	case f.pauses() && !m.under(Fault.pauses):
+	case f.pauses() && !m.hasFault(Fault.pauses):
 		m.locate().signal(syscall.SIGCONT)
-	case f.kills() && !m.under(Fault.kills) && !m.locate().alive():
+	case f.kills() && !m.hasFault(Fault.kills) && !m.locate().alive():
 		if err := n.start(m); err != nil {
 			return err
 		}
-		return n.publish()
+		return n.writeClusterFile()
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// DefaultPort is where Ethereum tools look for a node unless told otherwise. The first gateway gets it.
+// DefaultPort is where Ethereum tools look for a node by default. The first gateway gets it.
 const DefaultPort = 8545
 
 // On one host, nodes take HTTP ports from the first port up, and peer ports from peerOffset above it. That leaves
@@ -23,8 +23,8 @@ const (
 	loopback   = "127.0.0.1"
 )
 
-// Place names one node for each host that is listed for a role, and gives it ports from port upward. A host may
-// be listed many times. The hosts of config.Rollup go with the chains of g, in order.
+// Place creates one node for each host that is listed for a role, and gives it ports from port upward. A host may be
+// listed many times. The hosts of config.ChainRole go with the chains of g, in order.
 func Place(g *genesis.Genesis, hosts map[config.Role][]string, port int) ([]config.Node, error) {
 	if port < 1 || port > 1<<16-portSpan {
 		return nil, fmt.Errorf("set --port to between 1 and %d", 1<<16-portSpan)
@@ -59,14 +59,15 @@ func NodeArgs(node config.Node, configDir, dataDir string) []string {
 	return []string{string(node.Role), "--config", configDir, "--name", node.Name, "--data", dataDir}
 }
 
-// ReservePorts finds a free range for Options.Port, which no other caller on this machine gets until release.
-// It lies below the ports that the kernel gives to outgoing connections, so a restarted node finds its own free.
+// ReservePorts finds a free range for Options.Port, which no other caller on this machine gets until release is called.
+// The range lies below the ports that the kernel gives to outgoing connections, so a restarted node finds its ports
+// still free.
 func ReservePorts() (port int, release func(), err error) {
 	const lowest, ranges = 10_000, 100
 	address := func(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
 	for _, i := range rand.Perm(ranges) {
 		port = lowest + i*portSpan
-		claim, err := net.Listen("tcp", address(port+portSpan-1))
+		reservation, err := net.Listen("tcp", address(port+portSpan-1))
 		if err != nil {
 			continue
 		}
@@ -74,9 +75,9 @@ func ReservePorts() (port int, release func(), err error) {
 			err = tryListen(address(p))
 		}
 		if err == nil {
-			return port, func() { claim.Close() }, nil
+			return port, func() { reservation.Close() }, nil
 		}
-		claim.Close()
+		reservation.Close()
 	}
 	return 0, nil, fmt.Errorf("no %d free ports in a row from %d up; stop some other networks", portSpan, lowest)
 }
@@ -88,7 +89,8 @@ func checkPorts(nodes []config.Node) error {
 			err = tryListen(node.Peer)
 		}
 		if err != nil {
-			return fmt.Errorf("%s cannot have its port: %w; stop what uses it, or choose another range of %d ports with --port", node.Name, err, portSpan)
+			return fmt.Errorf("%s cannot have its port: %w; stop what uses it, or choose another range of %d ports with --port",
+				node.Name, err, portSpan)
 		}
 	}
 	return nil

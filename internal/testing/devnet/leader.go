@@ -6,9 +6,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// findLeader returns the sequencer that leads now and its status, or nil. A deposed leader may not know it, so a
-// claim counts only if nobody who answered has a higher epoch. Once a majority has answered, nobody else can
-// have led in a higher one, and a slow replica is not waited for.
+// findLeader returns the sequencer that leads now and its status, or nil. A deposed leader may still believe that it
+// leads, so its answer counts only if no other answer has a higher epoch. Once a majority has answered, no other
+// sequencer can have led in a higher epoch, so findLeader does not wait for a slow replica.
 func (n *Network) findLeader(ctx context.Context) (leader *member, status Status) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -30,23 +30,30 @@ func (n *Network) findLeader(ctx context.Context) (leader *member, status Status
 			answers <- answer{m, s, err}
 		}()
 	}
-	for heard := 0; asked > 0 && (leader == nil || heard <= len(sequencers)/2); asked-- {
+	answered := 0
+	for range asked {
+		if leader != nil && answered > len(sequencers)/2 {
+			break
+		}
 		a := <-answers
 		if a.err != nil {
 			continue
 		}
-		heard++
+		answered++
 		if a.status.Epoch > status.Epoch {
-			leader, status = nil, a.status
+			leader = nil
+			status = a.status
 		}
 		if a.status.Leader && a.status.Epoch == status.Epoch {
-			leader, status = a.from, a.status
+			leader = a.from
+			status = a.status
 		}
 	}
 	return leader, status
 }
 
-// paused does not search for a node that was restarted by hand, because findLeader must be quick.
+// paused reports whether m's last known process is paused. It does not search for a node that was restarted by hand,
+// because findLeader must be quick.
 func (n *Network) paused(m *member) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

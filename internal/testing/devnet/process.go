@@ -15,13 +15,13 @@ import (
 	"time"
 )
 
-// A process is known by its pid and its time of birth, because pids are reused. The zero process never ran.
+// A process is identified by its pid and its start time, because pids are reused. The zero process never ran.
 type process struct {
-	pid  int
-	born string
+	pid       int
+	startTime string
 }
 
-// The states of /proc/PID/stat that matter here.
+// These are the process states of /proc/PID/stat that matter here.
 const (
 	stateGone   = "X"
 	statePaused = "T"
@@ -29,14 +29,18 @@ const (
 
 // inspect returns whichever process has that pid now, and its state.
 func inspect(pid int) (process, string) {
-	const state, threads, born = 0, 17, 19 // fields of proc_pid_stat(5), counted from after the program's name
+	// These are indexes of the fields of proc_pid_stat(5), counted from after the program's name.
+	const state, threads, startTime = 0, 17, 19
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	f := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	// A zombie holds its ports and locks until the last of its threads has ended.
-	if len(f) <= born || f[state] == "Z" && f[threads] == "1" {
+	if len(f) <= startTime {
 		return process{}, stateGone
 	}
-	return process{pid, f[born]}, f[state]
+	// A zombie holds its ports and locks until the last of its threads has ended.
+	if f[state] == "Z" && f[threads] == "1" {
+		return process{}, stateGone
+	}
+	return process{pid, f[startTime]}, f[state]
 }
 
 func (p process) state() string {
@@ -54,8 +58,8 @@ func (p process) awake() bool {
 	return state != stateGone && state != statePaused
 }
 
-// signal does nothing to a process that has ended. The handle is taken before the check, and Go backs it with
-// a pidfd, so the signal cannot reach a successor.
+// signal sends sig to the process, unless the process has ended. The handle is taken before that check, and Go backs it
+// with a pidfd, so the signal cannot reach a new process with the same pid.
 func (p process) signal(sig syscall.Signal) {
 	handle, _ := os.FindProcess(p.pid) // never fails on Unix
 	defer handle.Release()
@@ -75,7 +79,7 @@ func (p process) await(deadline time.Time) bool {
 	return true
 }
 
-// findProcesses returns the processes whose arguments, the program's name left out, match.
+// findProcesses returns the processes whose arguments, without the program's name, satisfy match.
 func findProcesses(match func(args []string) bool) (found []process) {
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
@@ -87,7 +91,7 @@ func findProcesses(match func(args []string) bool) (found []process) {
 			line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 			return match(strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")[1:])
 		}
-		// The second look shows that the pid did not change hands before it was inspected.
+		// The second call of matches shows that the pid was not reused before it was inspected.
 		if matches() {
 			if p, state := inspect(pid); state != stateGone && matches() {
 				found = append(found, p)
@@ -101,7 +105,8 @@ func findProcesses(match func(args []string) bool) (found []process) {
 func (m *member) locate() process {
 	if !m.process.alive() {
 		m.process = process{}
-		if found := findProcesses(func(args []string) bool { return slices.Equal(args, m.Argv[1:]) }); len(found) > 0 {
+		found := findProcesses(func(args []string) bool { return slices.Equal(args, m.Argv[1:]) })
+		if len(found) > 0 {
 			m.process = found[0]
 		}
 	}
@@ -120,7 +125,8 @@ func (n *Network) start(m *member) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(m.Argv[0], m.Argv[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	// A session of its own keeps the terminal's Ctrl-C from the node, so that Stop decides the order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 
@@ -140,12 +146,14 @@ func (n *Network) start(m *member) error {
 	return <-started
 }
 
+// reap waits for a child to exit, and logs a warning if neither a fault nor a stop ended it.
 func (n *Network) reap(m *member, cmd *exec.Cmd) {
 	_ = cmd.Wait() // ProcessState says the same
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	wanted := n.serving && slices.Contains(n.members(), m)
-	if wanted && m.PID == cmd.Process.Pid && !m.under(Fault.kills) {
-		n.log.Warn("a node has ended; its argv in cluster.json restarts it", "node", m.Name, "how", cmd.ProcessState.String(), "log", LogFile(n.dir, m.Name))
+	if wanted && m.PID == cmd.Process.Pid && !m.hasFault(Fault.kills) {
+		n.log.Warn("a node has ended; its argv in cluster.json restarts it",
+			"node", m.Name, "how", cmd.ProcessState.String(), "log", LogFile(n.dir, m.Name))
 	}
 }

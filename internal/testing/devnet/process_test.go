@@ -7,21 +7,22 @@ import (
 	"time"
 )
 
-func TestASignalSparesTheHeirOfAPid(t *testing.T) {
+func TestASignalDoesNotReachANewProcessWithTheSamePid(t *testing.T) {
 	cmd := exec.CommandContext(t.Context(), "sleep", "600")
 	check(t, cmd.Start())
-	heir, _ := inspect(cmd.Process.Pid)
-	predecessor := process{pid: heir.pid, born: "1"}
-	if predecessor.alive() || !heir.alive() {
-		t.Fatalf("the predecessor is in state %s, and the heir in state %s", predecessor.state(), heir.state())
+	successor, _ := inspect(cmd.Process.Pid)
+	predecessor := process{pid: successor.pid, startTime: "1"}
+	if predecessor.alive() || !successor.alive() {
+		t.Fatalf("the predecessor is in state %s, and the successor in state %s",
+			predecessor.state(), successor.state())
 	}
 	predecessor.signal(syscall.SIGKILL)
-	heir.signal(syscall.SIGTERM)
-	if !heir.await(time.Now().Add(time.Minute)) {
+	successor.signal(syscall.SIGTERM)
+	if !successor.await(time.Now().Add(time.Minute)) {
 		t.Fatal("a process that is not yet reaped counts as alive")
 	}
 	_ = cmd.Wait()
 	if got := cmd.ProcessState.Sys().(syscall.WaitStatus).Signal(); got != syscall.SIGTERM {
-		t.Fatalf("the heir was ended by %v", got)
+		t.Fatalf("the successor was ended by %v", got)
 	}
 }

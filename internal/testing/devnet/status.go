@@ -18,14 +18,15 @@ import (
 )
 
 const (
-	// startLimit allows for large logs to be replayed, and for the empty blocks of a long stop to be sealed.
-	startLimit = 5 * time.Minute
-	// askLimit is how long a node that is awake gets to answer.
-	askLimit  = 2 * time.Second
-	pollEvery = 50 * time.Millisecond
+	// startTimeout allows for large logs to be replayed, and for the empty blocks of a long stop to be sealed.
+	startTimeout = 5 * time.Minute
+	// requestTimeout is how long a running node has to answer.
+	requestTimeout = 2 * time.Second
+	pollInterval   = 50 * time.Millisecond
 )
 
-// A Status is what a node's /status says. The last five fields belong to sequencers and to oracles.
+// A Status is a node's answer to /status. Leader, Epoch and Outstanding are set for sequencers, and SettlementBlock and
+// Digest for oracles.
 type Status struct {
 	Name            string
 	PID             int
@@ -36,26 +37,29 @@ type Status struct {
 	Outstanding     uint64
 	SettlementBlock uint64
 	Digest          string
-	StallInjected   bool // a test has stopped its disk
+	StallInjected   bool // a test has stalled the node's disk
 }
 
 // Status asks the node for its /status.
 func (node Node) Status(ctx context.Context) (Status, error) { return statusAt(ctx, node.URL) }
 
 // Ready returns nil if the node's /readyz answers 200.
-func (node Node) Ready(ctx context.Context) error { return ask(ctx, node.URL+"/readyz", nil, nil) }
+func (node Node) Ready(ctx context.Context) error { return httpJSON(ctx, node.URL+"/readyz", nil, nil) }
 
 func statusAt(ctx context.Context, url string) (s Status, err error) {
-	err = ask(ctx, url+"/status", nil, &s)
+	err = httpJSON(ctx, url+"/status", nil, &s)
 	return s, err
 }
 
-// Nodes restart at the same address, where a kept connection would fail the first POST.
-var loopbackClient = &http.Client{Timeout: askLimit, Transport: &http.Transport{DisableKeepAlives: true}}
+// loopbackClient keeps no connections alive. Nodes restart at the same address, and the first POST on an old connection
+// would fail.
+var loopbackClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// ask posts body as JSON, or gets url if body is nil, and decodes the answer unless result is nil.
-func ask(ctx context.Context, url string, body, result any) error {
-	method, payload := http.MethodGet, []byte(nil)
+// httpJSON posts body to url as JSON, or gets url if body is nil. It decodes the answer into result, unless result is
+// nil.
+func httpJSON(ctx context.Context, url string, body, result any) error {
+	method := http.MethodGet
+	payload := []byte(nil)
 	if body != nil {
 		method = http.MethodPost
 		payload, _ = json.Marshal(body) // callers pass plain data
@@ -84,7 +88,7 @@ func ask(ctx context.Context, url string, body, result any) error {
 
 // awaitService waits until every node is ready, and every gateway shows every chain accepting.
 func (n *Network) awaitService(ctx context.Context) error {
-	deadline := time.Now().Add(startLimit)
+	deadline := time.Now().Add(startTimeout)
 	for {
 		var waiting error
 		for _, m := range n.members() {
@@ -92,23 +96,23 @@ func (n *Network) awaitService(ctx context.Context) error {
 				return fmt.Errorf("%s ended as the network started: %s", m.Name, logTail(LogFile(n.dir, m.Name)))
 			}
 			if waiting == nil {
-				waiting = m.serves(ctx)
+				waiting = m.checkServing(ctx)
 			}
 		}
 		if waiting == nil {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("no service after %v: %w; see %s", startLimit, waiting, LogFile(n.dir, "*"))
+			return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
 		}
-		if !sleep(ctx, pollEvery) {
+		if !sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w while %w", ctx.Err(), waiting)
 		}
 	}
 }
 
-// serves returns why m does not serve yet, or nil.
-func (m *member) serves(ctx context.Context) error {
+// checkServing returns why m does not serve yet, or nil.
+func (m *member) checkServing(ctx context.Context) error {
 	if err := m.Ready(ctx); err != nil {
 		return fmt.Errorf("%s is not ready (%w)", m.Name, err)
 	}
@@ -117,20 +121,25 @@ func (m *member) serves(ctx context.Context) error {
 	}
 	type slot struct{ Accepting bool }
 	var slots []slot
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if err := jsonrpc.Call(ctx, m.URL, &slots, "keelhaul_slots"); len(slots) == 0 || slices.Contains(slots, slot{Accepting: false}) {
+	err := jsonrpc.Call(ctx, m.URL, &slots, "keelhaul_slots")
+	if len(slots) == 0 || slices.Contains(slots, slot{Accepting: false}) {
 		return errors.Join(fmt.Errorf("%s does not show every chain accepting", m.Name), err)
 	}
 	return nil
 }
 
-// watch remembers who led last, and repeats stalls and the faults on links to nodes that were down or paused.
-func (n *Network) watch(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, 2*pollEvery) {
+// monitor keeps track of the last leader until ctx ends. It also posts stalls and network faults to the nodes that were
+// down or paused when those faults changed.
+func (n *Network) monitor(ctx context.Context) {
+	for {
 		n.noteLeader(ctx)
 		for _, m := range n.members() {
-			_ = n.tellFault(ctx, m) // tried again in the next round
+			_ = n.postFault(ctx, m) // tried again in the next round
+		}
+		if !sleep(ctx, 2*pollInterval) {
+			return
 		}
 	}
 }
@@ -145,6 +154,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// logTail returns the last five lines of a log file, for an error message.
 func logTail(path string) string {
 	text, _ := os.ReadFile(path)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")

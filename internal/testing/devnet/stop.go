@@ -12,14 +12,15 @@ import (
 )
 
 const (
-	// exitLimit is how long a node gets to end, after SIGTERM and again after SIGKILL.
-	exitLimit = 5 * time.Second
-	// drainSlots covers a promise with the default maxBlocksAhead, made just before the stop.
+	// exitTimeout is how long a node has to exit, after SIGTERM and again after SIGKILL.
+	exitTimeout = 5 * time.Second
+	// drainSlots is how many slots drain waits at most. That covers a promise with the default maxBlocksAhead that was
+	// made just before the stop.
 	drainSlots = 4
 )
 
-// Stop ends every node, whoever started it, in an order that keeps the open promises if the nodes that are left
-// can keep them. It may be called again, and then waits for the first call.
+// Stop ends every node, whoever started it. It stops them in an order that lets the open promises be honored, if the
+// running nodes are able to honor them. A second call waits for the first.
 func (n *Network) Stop() error { return n.stopOnce() }
 
 func (n *Network) stop() error {
@@ -33,20 +34,20 @@ func (n *Network) stop() error {
 	}
 	n.mu.Unlock()
 	err := os.RemoveAll(ClusterFile(n.dir))
-	n.dismiss()
-	n.chores.Wait()
+	n.stopBackground()
+	n.background.Wait()
 	for _, m := range n.members() {
-		_ = n.tellFault(context.Background(), m) // a node that cannot be healed is about to end anyway
+		_ = n.postFault(context.Background(), m) // a node that cannot be healed is about to end anyway
 	}
 
-	n.end(n.processesOf(config.Gateway))
+	n.terminate(n.processesOf(config.Gateway))
 	if served {
 		n.drain()
 	}
 	// Settlement goes last, so that its record reaches at least as far as any oracle has judged.
-	n.end(n.processesOf(config.Sequencer, config.ChainRole, config.Oracle))
-	n.end(n.processesOf(config.Settlement))
-	n.endStrays()
+	n.terminate(n.processesOf(config.Sequencer, config.ChainRole, config.Oracle))
+	n.terminate(n.processesOf(config.Settlement))
+	n.terminateLeftovers()
 	n.children.Wait()
 	return errors.Join(err, os.RemoveAll(n.keptDir("")), os.RemoveAll(n.trashDir()))
 }
@@ -61,7 +62,7 @@ func (n *Network) drain() {
 		if leader, status := n.findLeader(ctx); leader != nil && status.Outstanding == 0 {
 			return
 		}
-		if !sleep(ctx, pollEvery) {
+		if !sleep(ctx, pollInterval) {
 			n.log.Warn("stopping with promises that may be open; they are judged when the network resumes")
 			return
 		}
@@ -79,9 +80,9 @@ func (n *Network) processesOf(roles ...config.Role) (running []process) {
 	return running
 }
 
-// endStrays ends every process that has the command line of one of this network's nodes.
-func (n *Network) endStrays() {
-	n.end(findProcesses(func(args []string) bool {
+// terminateLeftovers ends every process that has the command line of one of this network's nodes.
+func (n *Network) terminateLeftovers() {
+	n.terminate(findProcesses(func(args []string) bool {
 		if len(args) < 5 || !slices.Contains(config.Roles, config.Role(args[0])) {
 			return false
 		}
@@ -90,18 +91,18 @@ func (n *Network) endStrays() {
 	}))
 }
 
-// end asks processes to end, and kills those that do not.
-func (n *Network) end(processes []process) {
+// terminate sends SIGTERM to the processes, and kills those that do not exit in time.
+func (n *Network) terminate(processes []process) {
 	for _, p := range processes {
 		p.signal(syscall.SIGTERM)
 		p.signal(syscall.SIGCONT)
 	}
-	deadline := time.Now().Add(exitLimit)
+	deadline := time.Now().Add(exitTimeout)
 	for _, p := range processes {
 		if !p.await(deadline) {
 			n.log.Warn("killing a node that did not end in time", "pid", p.pid)
 			p.signal(syscall.SIGKILL)
-			p.await(time.Now().Add(exitLimit))
+			p.await(time.Now().Add(exitTimeout))
 		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 // SignSwap signs a leg for each chain with a new key. On a local network every address has funds.
 func SignSwap(chainIDs ...uint64) (txs []*types.Transaction) {
 	key, _ := crypto.GenerateKey() // the system's randomness does not fail
-	pool, price := common.HexToAddress("0x5eaf00d"), big.NewInt(params.GWei)
+	pool := common.HexToAddress("0x5eaf00d")
+	price := big.NewInt(params.GWei)
 	for _, chainID := range chainIDs {
 		id := new(big.Int).SetUint64(chainID)
 		txs = append(txs, types.MustSignNewTx(key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{

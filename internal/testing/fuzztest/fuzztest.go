@@ -1,5 +1,5 @@
-// Package fuzztest holds decoders to their second duty: besides not panicking, not to allocate what their input
-// merely claims.
+// Package fuzztest checks a decoder's second duty in fuzz tests. Besides not panicking, a decoder must not allocate
+// memory for lengths that its input merely claims.
 package fuzztest
 
 import (
@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// LimitAllocations fails the test if decode allocates more than a fixed 64 MiB, and a thousand times the input.
+// LimitAllocations fails the test if decode allocates more than 64 MiB plus a thousand times the input's length.
 func LimitAllocations(t *testing.T, input []byte, decode func()) {
 	t.Helper()
 	before := allocated()

@@ -21,15 +21,22 @@ const perShare = 5000 // several chunks
 func request(i int) *Request {
 	r := &Request{Sender: uint32(i), Scheduled: Time(i), Legs: []Leg{{Nonce: 3, Hash: common.Hash{byte(i)}}}}
 	if i%3 == 0 {
-		r.Outcome, r.Receipt = Promised, &Receipt{Sequence: promise.Sequence(i), Beneficiary: common.Address{1}}
+		r.Outcome = Promised
+		r.Receipt = &Receipt{Sequence: promise.Sequence(i), Beneficiary: common.Address{1}}
 	}
 	return r
 }
 
-// writeShare gives each of three shares every third request.
+// writeShare writes the history of one of three shares, which holds every third request.
 func writeShare(t *testing.T, share int, startMs int64) string {
 	dir := filepath.Join(t.TempDir(), "history")
-	w, err := Create(dir, &Run{Genesis: genesis.Default(time.UnixMilli(1)), Workload: new(workload.Workload), StartMs: startMs, Share: share, Shares: 3})
+	w, err := Create(dir, &Run{
+		Genesis:  genesis.Default(time.UnixMilli(1)),
+		Workload: new(workload.Workload),
+		StartMs:  startMs,
+		Share:    share,
+		Shares:   3,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +66,8 @@ func TestSharesMergeInOrderOfTime(t *testing.T) {
 }
 
 func TestOnlyAWholeRunOpens(t *testing.T) {
-	a, b := writeShare(t, 0, 0), writeShare(t, 1, 0)
+	a := writeShare(t, 0, 0)
+	b := writeShare(t, 1, 0)
 	for want, dirs := range map[string][]string{
 		"every share":  {a, b},
 		"share, once":  {a, b, b},

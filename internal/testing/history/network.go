@@ -8,13 +8,13 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Block is a final rollup block, as its own chain gave it.
+// A Block is a final rollup block, as its chain served it, or as settlement did if the chain could not.
 type Block struct {
 	Hash common.Hash
 	protocol.RollupBlock
 }
 
-// A Settlement is one settlement block's header, from a member, with its verdicts, from an oracle.
+// A Settlement is a settlement block's header, read from a settlement member, and its verdicts, read from an oracle.
 type Settlement struct {
 	Height           uint64
 	Hash, ParentHash common.Hash
@@ -48,7 +48,7 @@ type Broken struct {
 	MissedLegs  []uint64
 }
 
-// A Lookup is what keelhaul_getVerdict said of one of the block's promises, asked for by its hash.
+// A Lookup is the answer of keelhaul_getVerdict for one of a settlement block's promises, requested by its hash.
 type Lookup struct {
 	Sequence   promise.Sequence
 	Status     string
@@ -57,18 +57,18 @@ type Lookup struct {
 	Height     uint64
 }
 
-// A Subject is what a sighting is about.
+// A Subject is what an observation is about.
 type Subject uint8
 
-// The subjects. Histories hold their values.
+// These are the subjects of observations. Their values are stored in histories, and must not change.
 const (
-	OracleDigest Subject = iota // Hash, after settlement block Number
-	FinalBlock                  // Hash, of Chain's block Number, read again later
-	Leader                      // of epoch Number
+	OracleDigest Subject = iota // an oracle had digest Hash after settlement block Number
+	FinalBlock                  // block Number of Chain had Hash when it was read again later
+	Leader                      // Node leads epoch Number
 	Outage                      // so many nodes were down that nobody is owed a promise
 )
 
-// A Observation is one thing that a node said when it was polled.
+// An Observation is one fact that polling the nodes revealed. Subject says which fields are set.
 type Observation struct {
 	At      Time
 	Subject Subject

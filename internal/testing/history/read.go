@@ -18,13 +18,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// A Reader is a History on disk. Its streams end early on an error, so whoever reads them checks Err afterwards.
+// A Reader is a History on disk. Its streams end early on an error, so the caller must check Err after reading them.
 type Reader struct {
 	History
 	parts []part // by share
 	err   error
 }
 
+// A part is the history of one load generator.
 type part struct {
 	dir string
 	manifest
@@ -43,21 +44,24 @@ func Open(dirs ...string) (*Reader, error) {
 	slices.SortFunc(r.parts, func(a, b part) int { return cmp.Compare(a.Share, b.Share) })
 	first := r.parts[0]
 	for i, p := range r.parts {
-		if p.StartMs != first.StartMs || p.Genesis.Hash() != first.Genesis.Hash() || !reflect.DeepEqual(p.Workload, first.Workload) {
-			return nil, fmt.Errorf("%s and %s differ in start, network, workload or seed; name the histories of one run", first.dir, p.dir)
+		sameNetwork := p.Genesis.Hash() == first.Genesis.Hash()
+		if p.StartMs != first.StartMs || !sameNetwork || !reflect.DeepEqual(p.Workload, first.Workload) {
+			return nil, fmt.Errorf("%s and %s differ in start, network, workload or seed; name the histories of one run",
+				first.dir, p.dir)
 		}
 		if p.Share != i || p.Shares != len(dirs) {
-			return nil, fmt.Errorf("%s is share %d of %d; name the history of every share, once", p.dir, p.Share+1, p.Shares)
+			return nil, fmt.Errorf("%s is share %d of %d; name the history of every share, once",
+				p.dir, p.Share+1, p.Shares)
 		}
 	}
 	r.History = History{
-		Run:        first.Run,
-		Requests:   merged(r, requestsStream, (*Request).Done),
-		Usage:      merged(r, usageStream, func(u *Usage) Time { return u.At }),
-		Settlement: stream[Settlement](r, first, settlementStream),
-		Sightings:  stream[Observation](r, first, sightingsStream),
-		Collateral: stream[Collateral](r, first, collateralStream),
-		Balances:   stream[Balance](r, first, balancesStream),
+		Run:          first.Run,
+		Requests:     merged(r, requestsStream, (*Request).Done),
+		Usage:        merged(r, usageStream, func(u *Usage) Time { return u.At }),
+		Settlement:   stream[Settlement](r, first, settlementStream),
+		Observations: stream[Observation](r, first, observationsStream),
+		Collateral:   stream[Collateral](r, first, collateralStream),
+		Balances:     stream[Balance](r, first, balancesStream),
 	}
 	for _, chain := range first.Genesis.Chains {
 		r.Blocks = append(r.Blocks, stream[Block](r, first, blocksStream+chain.Name))
@@ -83,15 +87,19 @@ func openPart(dir string) (part, error) {
 	return p, nil
 }
 
+// stream returns the named stream of one part. It records any error in r.err.
 func stream[T any](r *Reader, p part, name string) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		path := filepath.Join(p.dir, name)
 		if err := readItems(path, p.Counts[name], yield); err != nil {
-			r.err = errors.Join(r.err, fmt.Errorf("%s is damaged; copy it again from where the run was made: %w", path, err))
+			r.err = errors.Join(
+				r.err, fmt.Errorf("%s is damaged; copy it again from where the run was made: %w", path, err),
+			)
 		}
 	}
 }
 
+// readItems yields the items of the log at path. It fails if the log holds fewer than count items.
 func readItems[T any](path string, count uint64, yield func(*T) bool) error {
 	if count == 0 {
 		return nil
@@ -106,22 +114,26 @@ func readItems[T any](path string, count uint64, yield func(*T) bool) error {
 		if err != nil {
 			return err
 		}
-		for items := rlp.NewStream(bytes.NewReader(chunk), 0); ; count-- {
+		items := rlp.NewStream(bytes.NewReader(chunk), 0)
+		for {
 			item := new(T)
-			if err := items.Decode(item); err == io.EOF {
+			err := items.Decode(item)
+			if err == io.EOF {
 				break
-			} else if err != nil {
+			}
+			if err != nil {
 				return err
 			}
 			if !yield(item) {
 				return nil
 			}
+			count--
 		}
 	}
 	return nil
 }
 
-// merged interleaves a stream of every share by time.
+// merged interleaves the named stream of all shares, in order of time.
 func merged[T any](r *Reader, name string, at func(*T) Time) iter.Seq[*T] {
 	all := stream[T](r, r.parts[0], name)
 	for _, p := range r.parts[1:] {
@@ -130,16 +142,18 @@ func merged[T any](r *Reader, name string, at func(*T) Time) iter.Seq[*T] {
 	return all
 }
 
+// interleave merges two streams that are each in order of time. Of two items with equal times, that of a comes first.
 func interleave[T any](a, b iter.Seq[*T], at func(*T) Time) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		pull, stop := iter.Pull(b)
 		defer stop()
 		next, ok := pull()
 		for item := range a {
-			for ; ok && at(next) < at(item); next, ok = pull() {
+			for ok && at(next) < at(item) {
 				if !yield(next) {
 					return
 				}
+				next, ok = pull()
 			}
 			if !yield(item) {
 				return

@@ -13,7 +13,7 @@ import (
 // An Outcome is how a request ended.
 type Outcome uint8
 
-// The outcomes. Histories hold their values.
+// These are the outcomes of a request. Their values are stored in histories, and must not change.
 const (
 	Unanswered Outcome = iota
 	Promised           // with a receipt that the client verified
@@ -21,17 +21,17 @@ const (
 	Garbled // an answer that was neither a documented refusal nor a valid receipt for this request
 )
 
-// A Request is one request and its end.
+// A Request is one request that a client made, and how it ended.
 type Request struct {
 	Kind      workload.Kind
 	Sender    uint32
 	Scheduled Time
-	Lateness  Time // until the client first wrote it to a socket
-	Latency   Time // until the client held the answer; Timeout if it never did
+	Lateness  Time // from Scheduled until the client first wrote the request to a socket
+	Latency   Time // from Scheduled until the client held the answer, or Timeout if it never did
 	Attempts  uint32
 	Outcome   Outcome
 	Refusal   refusal.Reason
-	Problem   string // with Garbled
+	Problem   string // what was wrong with the answer, if Outcome is Garbled
 	Legs      []Leg
 	Receipt   *Receipt `rlp:"nil"`
 }
@@ -39,7 +39,7 @@ type Request struct {
 // Done returns when the request ended.
 func (r *Request) Done() Time { return r.Scheduled + r.Latency }
 
-// A Leg is one transaction, and with a receipt also its promised place.
+// A Leg is one transaction of a request. Position and Block are set only if the request got a receipt.
 type Leg struct {
 	Chain     uint8 // index in the genesis
 	Nonce     uint32
@@ -51,7 +51,7 @@ type Leg struct {
 	Block     promise.BlockNumber
 }
 
-// A Receipt holds what the legs do not already say of a promise.
+// A Receipt holds the fields of a promise that are not in its legs.
 type Receipt struct {
 	Sequence    promise.Sequence
 	Epoch       promise.Epoch
@@ -76,7 +76,12 @@ func (r *Request) PromiseHash(g *genesis.Genesis) common.Hash {
 		Penalty: r.Receipt.Penalty, Deadline: r.Receipt.Deadline,
 	}
 	for _, leg := range r.Legs {
-		p.Legs = append(p.Legs, promise.Leg{ChainID: g.Chains[leg.Chain].ChainID, BlockNumber: leg.Block, Position: leg.Position, TxHash: leg.Hash})
+		p.Legs = append(p.Legs, promise.Leg{
+			ChainID:     g.Chains[leg.Chain].ChainID,
+			BlockNumber: leg.Block,
+			Position:    leg.Position,
+			TxHash:      leg.Hash,
+		})
 	}
 	return p.Hash()
 }

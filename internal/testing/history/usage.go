@@ -2,32 +2,34 @@ package history
 
 import "github.com/keelhaul/keelhaul/internal/platform/config"
 
-// Usage is a sample of one process.
+// Usage is one sample of the resources that a process has used.
 type Usage struct {
 	At                     Time
 	Node, Role             string
 	MemoryBytes, DiskBytes uint64
 
-	// These count from the process's start.
+	// CPU, WrittenBytes and Buckets count from the process's start.
 	CPU          Time
 	WrittenBytes uint64 // to disk
 	Buckets      []Bucket
 
-	// These are its host's, and zero unless it is the only node there.
+	// SentBytes and ReceivedBytes count the whole host's traffic. They are zero unless the node has the host to itself.
 	SentBytes, ReceivedBytes uint64
 
-	// Only of a load generator: the CPU time that its machine, if virtual, wanted and was not given.
+	// Stolen is the CPU time that a virtual machine wanted and was not given. Only a load generator reports it.
 	Stolen Time `rlp:"optional"`
 }
 
-// A Bucket counts the times that a stage took at most Within. A stage's buckets ascend to one without a bound.
+// A Bucket counts how often a stage took at most Within. A stage's buckets are in ascending order, and the last has no
+// bound.
 type Bucket struct {
 	Stage  uint8 // index in Stages
 	Within Time  // zero for no bound
 	Count  uint64
 }
 
-// Stages are the parts of a request's latency that nodes measure. Histories hold their indexes.
+// Stages are the parts of a request's latency that nodes measure. Histories store indexes into this list, so its order
+// must not change.
 var Stages = []struct {
 	Role         config.Role
 	Name, Metric string

@@ -14,24 +14,27 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
-// On disk, one load generator's history is a directory. Each stream is a disk.Log, whose records are runs of RLP
-// items. The manifest is written last, and its counts reveal a stream that has lost its end.
+// On disk, one load generator's history is a directory. Each stream is a disk.Log, and each log record is a chunk of
+// RLP items. The manifest is written last, and its counts reveal a stream that has lost its end.
 const (
 	manifestFile = "run.json"
 	format       = 3
 	chunkBytes   = 128 << 10
-	// A log takes its space a segment at a time, and keeps a file open for each.
-	busySegment, quietSegment = 8 << 20, 1 << 20
+	// A log allocates its space one segment at a time, and keeps a file open for each segment. So streams with many
+	// items get large segments, and the other streams get small ones.
+	busySegment  = 8 << 20
+	quietSegment = 1 << 20
 
-	requestsStream   = "requests"
-	blocksStream     = "blocks-" // and the chain's name
-	settlementStream = "settlement"
-	sightingsStream  = "sightings"
-	collateralStream = "collateral"
-	balancesStream   = "balances"
-	usageStream      = "usage"
+	requestsStream     = "requests"
+	blocksStream       = "blocks-" // followed by the chain's name
+	settlementStream   = "settlement"
+	observationsStream = "sightings" // the name is part of the format
+	collateralStream   = "collateral"
+	balancesStream     = "balances"
+	usageStream        = "usage"
 )
 
+// A manifest is the content of run.json. Counts holds the number of items in each stream.
 type manifest struct {
 	Format int `json:"format"`
 	Run
@@ -40,20 +43,20 @@ type manifest struct {
 
 // A Writer streams a history to disk.
 type Writer struct {
-	Requests   Stream[Request]
-	Blocks     []Stream[Block]
-	Settlement Stream[Settlement]
-	Sightings  Stream[Observation]
-	Collateral Stream[Collateral]
-	Balances   Stream[Balance]
-	Usage      Stream[Usage]
+	Requests     Stream[Request]
+	Blocks       []Stream[Block]
+	Settlement   Stream[Settlement]
+	Observations Stream[Observation]
+	Collateral   Stream[Collateral]
+	Balances     Stream[Balance]
+	Usage        Stream[Usage]
 
 	dir   string
 	run   *Run
 	files []*file
 }
 
-// A Stream takes the items of one kind. It is safe for concurrent use, and leaves errors for Writer.Close.
+// A Stream appends items of one kind to a history. It is safe for concurrent use. Writer.Close reports its errors.
 type Stream[T any] struct{ file *file }
 
 // Add appends an item.
@@ -74,7 +77,7 @@ func Create(dir string, run *Run) (*Writer, error) {
 	}
 	w.Requests.file = open(requestsStream, busySegment)
 	w.Settlement.file = open(settlementStream, quietSegment)
-	w.Sightings.file = open(sightingsStream, quietSegment)
+	w.Observations.file = open(observationsStream, quietSegment)
 	w.Collateral.file = open(collateralStream, quietSegment)
 	w.Balances.file = open(balancesStream, quietSegment)
 	w.Usage.file = open(usageStream, quietSegment)
@@ -84,7 +87,7 @@ func Create(dir string, run *Run) (*Writer, error) {
 	return w, failure
 }
 
-// Close completes the history.
+// Close syncs the streams, and then writes the manifest, which makes the history complete.
 func (w *Writer) Close() (err error) {
 	m := manifest{Format: format, Run: *w.run, Counts: map[string]uint64{}}
 	for _, f := range w.files {
@@ -99,6 +102,7 @@ func (w *Writer) Close() (err error) {
 	return os.WriteFile(filepath.Join(w.dir, manifestFile), append(text, '\n'), 0o644)
 }
 
+// A file is the log of one stream, with the chunk of items that has not been appended yet.
 type file struct {
 	name string
 	log  *disk.Log
@@ -106,7 +110,7 @@ type file struct {
 	mu    sync.Mutex
 	chunk bytes.Buffer
 	count uint64
-	err   error // the first
+	err   error // the first error; later items are dropped
 }
 
 func (f *file) add(item any) {

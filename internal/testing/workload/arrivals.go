@@ -11,10 +11,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// A Kind says whether a request is valid, or which noise it is.
+// A Kind says whether a request is valid, or else which kind of noise it is. Noise is the extra requests that must not
+// get a promise of their own.
 type Kind uint8
 
-// The kinds of request. Histories hold their values.
+// These are the kinds of request. Their values are stored in histories, and must not change.
 const (
 	Valid Kind = iota
 	Duplicate
@@ -47,13 +48,16 @@ type Leg struct {
 // Arrivals yields the whole run's requests in order of time, for a network that has the workload's chains.
 func (w *Workload) Arrivals(g *genesis.Genesis) iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
-		random, serial := rand.New(rand.NewPCG(uint64(w.Seed), 0)), uint64(0)
+		random := rand.New(rand.NewPCG(uint64(w.Seed), 0))
+		serial := uint64(0)
 		for i, phase := range w.Phases {
-			t, begins := w.traffic(i, g), w.Begins(i)
-			for seconds := range phase.moments(random, t.kinds.total()) {
+			t := w.traffic(i, g)
+			begins := w.Begins(i)
+			for seconds := range phase.arrivalTimes(random, t.kinds.total()) {
 				a := t.draw(random)
 				serial++
-				a.Serial, a.At = serial, begins+Seconds(seconds)
+				a.Serial = serial
+				a.At = begins + Seconds(seconds)
 				if !yield(a) {
 					return
 				}
@@ -62,12 +66,14 @@ func (w *Workload) Arrivals(g *genesis.Genesis) iter.Seq[Arrival] {
 	}
 }
 
-// moments yields a Poisson process at scale times the phase's rate. A ramp is drawn at its peak, and thinned.
-func (p *Phase) moments(random *rand.Rand, scale float64) iter.Seq[float64] {
+// arrivalTimes yields the times of a Poisson process at scale times the phase's rate, in seconds. For a ramp it draws
+// at the peak rate, and keeps each arrival with a probability that follows the ramp.
+func (p *Phase) arrivalTimes(random *rand.Rand, scale float64) iter.Seq[float64] {
 	peak := max(p.Rate, p.lastRate())
 	return func(yield func(float64) bool) {
 		for at := 0.0; peak > 0; {
-			if at += random.ExpFloat64() / (peak * scale); at >= p.Seconds {
+			at += random.ExpFloat64() / (peak * scale)
+			if at >= p.Seconds {
 				return
 			}
 			if random.Float64()*peak < p.rateAt(at) && !yield(at) {
@@ -80,8 +86,8 @@ func (p *Phase) moments(random *rand.Rand, scale float64) iter.Seq[float64] {
 // traffic is one phase's mix, ready to draw from.
 type traffic struct {
 	workload                          *Workload
-	kinds, legs, chains, transactions shares
-	senders, recipients               crowd
+	kinds, legs, chains, transactions weightedChoice
+	senders, recipients               accountPicker
 	nextBlockOnly                     float64
 }
 
@@ -89,7 +95,7 @@ func (w *Workload) traffic(phase int, g *genesis.Genesis) *traffic {
 	m := w.mix(phase)
 	t := &traffic{
 		workload: w, nextBlockOnly: *m.NextBlockOnly,
-		senders: newCrowd(w.Accounts, *m.Senders), recipients: newCrowd(w.Accounts, *m.Recipients),
+		senders: newAccountPicker(w.Accounts, *m.Senders), recipients: newAccountPicker(w.Accounts, *m.Recipients),
 	}
 	for _, share := range []float64{1, m.Noise.Duplicate, m.Noise.Conflict, m.Noise.Overspend, m.Noise.Invalid} {
 		t.kinds.add(share)
@@ -104,9 +110,15 @@ func (w *Workload) traffic(phase int, g *genesis.Genesis) *traffic {
 	return t
 }
 
+// draw returns a random request. The order of its draws decides what a seed produces, and must not change.
 func (t *traffic) draw(random *rand.Rand) Arrival {
-	a := Arrival{Kind: Kind(t.kinds.draw(random)), Sender: t.senders.draw(random), NextBlockOnly: random.Float64() < t.nextBlockOnly}
-	for count := 1 + t.legs.draw(random); len(a.Legs) < count; {
+	a := Arrival{
+		Kind:          Kind(t.kinds.draw(random)),
+		Sender:        t.senders.draw(random),
+		NextBlockOnly: random.Float64() < t.nextBlockOnly,
+	}
+	count := 1 + t.legs.draw(random)
+	for len(a.Legs) < count {
 		chain := uint8(t.chains.draw(random))
 		if slices.ContainsFunc(a.Legs, func(l Leg) bool { return l.Chain == chain }) {
 			continue
@@ -118,39 +130,41 @@ func (t *traffic) draw(random *rand.Rand) Arrival {
 	return a
 }
 
-// shares holds running sums of weights, to draw an index in proportion to its weight.
-type shares []float64
+// A weightedChoice draws an index with a probability in proportion to its weight. It holds the running sums of the
+// weights.
+type weightedChoice []float64
 
-func (s *shares) add(weight float64) { *s = append(*s, s.total()+weight) }
+func (s *weightedChoice) add(weight float64) { *s = append(*s, s.total()+weight) }
 
-func (s *shares) total() float64 {
+func (s *weightedChoice) total() float64 {
 	if len(*s) == 0 {
 		return 0
 	}
 	return (*s)[len(*s)-1]
 }
 
-func (s *shares) draw(random *rand.Rand) int {
+func (s *weightedChoice) draw(random *rand.Rand) int {
 	point := random.Float64() * s.total()
 	return sort.Search(len(*s)-1, func(i int) bool { return (*s)[i] > point })
 }
 
-// A crowd draws accounts. It has a table of its own because math/rand's Zipf needs an exponent above 1.
-type crowd struct {
+// An accountPicker draws accounts with a Skew. It has a table of its own, because math/rand's Zipf needs an exponent
+// above 1.
+type accountPicker struct {
 	Skew
 	accounts int
-	ranks    shares
+	ranks    weightedChoice
 }
 
-func newCrowd(accounts int, skew Skew) crowd {
-	c := crowd{Skew: skew, accounts: accounts}
+func newAccountPicker(accounts int, skew Skew) accountPicker {
+	c := accountPicker{Skew: skew, accounts: accounts}
 	for rank := range skew.Hot {
 		c.ranks.add(math.Pow(float64(rank+1), -skew.Zipf))
 	}
 	return c
 }
 
-func (c *crowd) draw(random *rand.Rand) uint32 {
+func (c *accountPicker) draw(random *rand.Rand) uint32 {
 	if c.Hot == c.accounts || random.Float64() < c.HotShare {
 		return uint32(c.ranks.draw(random))
 	}

@@ -22,19 +22,21 @@ func (w *Workload) Begins(phase int) (at time.Duration) {
 // Duration returns how long the phases last.
 func (w *Workload) Duration() time.Duration { return w.Begins(len(w.Phases)) }
 
-// Until returns the workload without what comes after end.
+// Until returns the workload shortened to the given end. It does not change w.
 func (w *Workload) Until(end time.Duration) *Workload {
 	if end >= w.Duration() {
 		return w
 	}
-	cut, last := *w, w.PhaseAt(end)
-	cut.Phases = slices.Clone(w.Phases[:last+1])
-	p, seconds := &cut.Phases[last], (end - w.Begins(last)).Seconds()
+	shortened := *w
+	last := w.PhaseAt(end)
+	shortened.Phases = slices.Clone(w.Phases[:last+1])
+	p := &shortened.Phases[last]
+	seconds := (end - w.Begins(last)).Seconds()
 	if p.RampTo != nil {
 		p.RampTo = new(p.rateAt(seconds))
 	}
 	p.Seconds = seconds
-	return &cut
+	return &shortened
 }
 
 // PeakRate returns the highest rate of valid requests.
@@ -54,7 +56,8 @@ func (w *Workload) Scale(peak float64) error {
 	}
 	for i := range w.Phases {
 		p := &w.Phases[i]
-		if p.Rate = p.Rate * peak / before; p.RampTo != nil {
+		p.Rate = p.Rate * peak / before
+		if p.RampTo != nil {
 			p.RampTo = new(*p.RampTo * peak / before)
 		}
 	}
@@ -65,15 +68,17 @@ func (w *Workload) Scale(peak float64) error {
 		w.Chains[name] = chain
 	}
 	if err := w.validate(); err != nil {
-		return fmt.Errorf("the workload does not scale to %g a second; choose a rate nearer to %g, or %w", peak, before, err)
+		return fmt.Errorf("the workload does not scale to %g a second; choose a rate nearer to %g, or %w",
+			peak, before, err)
 	}
 	return nil
 }
 
-// PhaseAt returns the phase that a moment belongs to, or the nearest one.
+// PhaseAt returns the index of the phase that contains a moment, or of the nearest phase.
 func (w *Workload) PhaseAt(at time.Duration) (phase int) {
 	for ; phase < len(w.Phases)-1; phase++ {
-		if at -= Seconds(w.Phases[phase].Seconds); at < 0 {
+		at -= Seconds(w.Phases[phase].Seconds)
+		if at < 0 {
 			break
 		}
 	}
@@ -104,5 +109,5 @@ func (w *Workload) mix(phase int) Mix {
 	return m
 }
 
-// Seconds converts the unit of workload files.
+// Seconds converts a number of seconds, as workload files give it, to a duration.
 func Seconds(s float64) time.Duration { return time.Duration(math.Round(s * float64(time.Second))) }

@@ -21,37 +21,40 @@ const (
 	maxDataBytes = ethtx.MaxBytes - 256
 )
 
-// problems gathers everything that is wrong with a file, so that it can be mended in one go.
+// problems collects everything that is wrong with a file, so that the user can fix it all at once.
 type problems []error
 
-func (p *problems) need(ok bool, format string, args ...any) {
+func (p *problems) require(ok bool, format string, args ...any) {
 	if !ok {
 		*p = append(*p, fmt.Errorf(format, args...))
 	}
 }
 
-func (p *problems) fraction(name string, share float64) {
-	p.need(share >= 0 && share <= 1, "set %s to between 0 and 1", name)
+func (p *problems) requireFraction(name string, share float64) {
+	p.require(share >= 0 && share <= 1, "set %s to between 0 and 1", name)
 }
 
 func (w *Workload) validate() error {
 	var p problems
-	p.need(w.Accounts >= 1 && w.Accounts <= maxAccounts, "set accounts to between 1 and %d", maxAccounts)
-	p.need(w.Connections >= 1, "set connections to at least 1")
-	p.need(w.Addresses >= 0 && w.Addresses <= 1<<16, "set addresses to at most 65,536, or leave it out")
+	p.require(w.Accounts >= 1 && w.Accounts <= maxAccounts, "set accounts to between 1 and %d", maxAccounts)
+	p.require(w.Connections >= 1, "set connections to at least 1")
+	p.require(w.Addresses >= 0 && w.Addresses <= 1<<16, "set addresses to at most 65,536, or leave it out")
 	w.validateNetwork(&p)
 	w.validateTransactions(&p)
 	w.validateMix(&p, "", w.Mix)
-	p.need(len(w.Phases) > 0, "list at least one phase in phases")
+	p.require(len(w.Phases) > 0, "list at least one phase in phases")
 	for i := range w.Phases {
 		w.validatePhase(&p, i)
 	}
 	for i, f := range w.Faults {
-		p.need(f.At >= 0 && f.At <= w.Duration().Seconds(), "set faults[%d].at to between 0 and %g, when the phases end", i, w.Duration().Seconds())
-		p.need(slices.Contains(FaultKinds, f.Do), "faults[%d].do is %q; use one of %v", i, f.Do, FaultKinds)
-		p.need(f.Target != "", "give faults[%d] a target", i)
-		p.need(f.For == nil || *f.For >= 0 && *f.For <= maxSeconds, "set faults[%d].for to a number of seconds, or leave it out", i)
-		p.need(f.Do != "lag" || f.Ms > 0, "set faults[%d].ms to the lag in milliseconds", i)
+		p.require(f.At >= 0 && f.At <= w.Duration().Seconds(),
+			"set faults[%d].at to between 0 and %g, when the phases end",
+			i, w.Duration().Seconds())
+		p.require(slices.Contains(FaultKinds, f.Do), "faults[%d].do is %q; use one of %v", i, f.Do, FaultKinds)
+		p.require(f.Target != "", "give faults[%d] a target", i)
+		validDuration := f.For == nil || (*f.For >= 0 && *f.For <= maxSeconds)
+		p.require(validDuration, "set faults[%d].for to a number of seconds, or leave it out", i)
+		p.require(f.Do != "lag" || f.Ms > 0, "set faults[%d].ms to the lag in milliseconds", i)
 	}
 	return errors.Join(p...)
 }
@@ -64,40 +67,55 @@ func (w *Workload) validateNetwork(p *problems) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.Chains)) {
 		c := w.Chains[name]
-		p.need(slices.Contains(known, name), "chains has %q; use names from %v", name, known)
-		p.need(c.Weight >= 0, "set chains.%s.weight to 0 or more", name)
-		p.need(c.GasLimit == 0 || c.GasLimit >= params.TxGas && c.GasLimit < 1<<40, "set chains.%s.gasLimit to between 21000 and 2^40", name)
-		p.need(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set chains.%s.offsetMs to between 0 and %d", name, g.SlotMs-1)
+		p.require(slices.Contains(known, name), "chains has %q; use names from %v", name, known)
+		p.require(c.Weight >= 0, "set chains.%s.weight to 0 or more", name)
+		gasLimitInRange := c.GasLimit >= params.TxGas && c.GasLimit < 1<<40
+		p.require(c.GasLimit == 0 || gasLimitInRange, "set chains.%s.gasLimit to between 21000 and 2^40", name)
+		p.require(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set chains.%s.offsetMs to between 0 and %d",
+			name, g.SlotMs-1)
 	}
 	n := w.Network
-	p.need(w.Gateways() >= 1, "set network.gateways to at least 1")
-	p.need(n.EscrowEther == nil || *n.EscrowEther >= 0 && *n.EscrowEther <= maxEscrowEther, "set network.escrowEther to between 0 and %g", maxEscrowEther)
-	p.need(n.AccountGasShare == nil || *n.AccountGasShare >= 0.0001 && *n.AccountGasShare <= 1, "set network.accountGasShare to between 0.0001 and 1")
+	p.require(w.Gateways() >= 1, "set network.gateways to at least 1")
+	if ether := n.EscrowEther; ether != nil {
+		p.require(*ether >= 0 && *ether <= maxEscrowEther, "set network.escrowEther to between 0 and %g",
+			maxEscrowEther)
+	}
+	if share := n.AccountGasShare; share != nil {
+		p.require(*share >= 0.0001 && *share <= 1, "set network.accountGasShare to between 0.0001 and 1")
+	}
 }
 
 func (w *Workload) validateTransactions(p *problems) {
 	total := 0.0
 	for i, t := range w.Transactions {
 		total += t.Share
+		// This floor is the least gas that EIP-7623 allows if no byte of the data is zero.
 		floor := params.TxGas + uint64(max(0, t.DataBytes))*params.TxTokenPerNonZeroByte*params.TxCostFloorPerToken
-		p.fraction(fmt.Sprintf("transactions[%d].share", i), t.Share)
-		p.need(t.DataBytes >= 0 && t.DataBytes <= maxDataBytes, "set transactions[%d].dataBytes to between 0 and %d", i, maxDataBytes)
-		p.need(t.Gas >= floor && t.Gas <= ethtx.MaxGas, "set transactions[%d].gas to between %d, the floor for its data, and %d", i, floor, ethtx.MaxGas)
+		p.requireFraction(fmt.Sprintf("transactions[%d].share", i), t.Share)
+		p.require(t.DataBytes >= 0 && t.DataBytes <= maxDataBytes, "set transactions[%d].dataBytes to between 0 and %d",
+			i, maxDataBytes)
+		p.require(t.Gas >= floor && t.Gas <= ethtx.MaxGas,
+			"set transactions[%d].gas to between %d, the floor for its data, and %d",
+			i, floor, ethtx.MaxGas)
 	}
-	p.need(total > 0, "list in transactions at least one kind with a share above 0")
+	p.require(total > 0, "list in transactions at least one kind with a share above 0")
 }
 
 func (w *Workload) validatePhase(p *problems, i int) {
-	phase, name := w.Phases[i], fmt.Sprintf("phases[%d].", i)
-	p.need(phase.Seconds > 0 && phase.Seconds <= maxSeconds, "set %sseconds to above 0 and at most %d", name, maxSeconds)
-	p.need(phase.Rate >= 0 && (phase.RampTo == nil || *phase.RampTo >= 0), "set %srate and rampTo to 0 or more", name)
+	phase := w.Phases[i]
+	name := fmt.Sprintf("phases[%d].", i)
+	p.require(phase.Seconds > 0 && phase.Seconds <= maxSeconds, "set %sseconds to above 0 and at most %d",
+		name, maxSeconds)
+	p.require(phase.Rate >= 0 && (phase.RampTo == nil || *phase.RampTo >= 0), "set %srate and rampTo to 0 or more",
+		name)
 	w.validateMix(p, name, phase.Mix)
 	for _, chain := range slices.Sorted(maps.Keys(phase.Weights)) {
 		_, known := w.Chains[chain]
-		p.need(known, "%sweights has %q; add it to chains, or remove it", name, chain)
-		p.need(phase.Weights[chain] >= 0, "set %sweights.%s to 0 or more", name, chain)
+		p.require(known, "%sweights has %q; add it to chains, or remove it", name, chain)
+		p.require(phase.Weights[chain] >= 0, "set %sweights.%s to 0 or more", name, chain)
 	}
-	chains, most := 0, 0
+	chains := 0
+	most := 0
 	for chain := range w.Chains {
 		if w.Weight(i, chain) > 0 {
 			chains++
@@ -108,29 +126,32 @@ func (w *Workload) validatePhase(p *problems, i int) {
 			most = max(most, legs)
 		}
 	}
-	p.need(most > 0, "give some number of legs a share above 0 in phases[%d]", i)
-	p.need(most <= chains, "phases[%d] has requests of %d legs, each for another chain, but only %d chains have a weight above 0", i, most, chains)
+	p.require(most > 0, "give some number of legs a share above 0 in phases[%d]", i)
+	p.require(most <= chains,
+		"phases[%d] has requests of %d legs, each for another chain, but only %d chains have a weight above 0",
+		i, most, chains)
 }
 
 func (w *Workload) validateMix(p *problems, name string, m Mix) {
 	skew := func(name string, s *Skew) {
 		if s != nil {
-			p.fraction(name+".hotShare", s.HotShare)
-			p.need(s.Hot >= 0 && s.Hot <= w.Accounts, "set %s.hot to between 0 and accounts", name)
-			p.need(s.Hot > 0 || s.HotShare == 0, "set %s.hot above 0, or hotShare to 0", name)
-			p.need(s.Zipf >= 0, "set %s.zipf to 0 or more", name)
+			p.requireFraction(name+".hotShare", s.HotShare)
+			p.require(s.Hot >= 0 && s.Hot <= w.Accounts, "set %s.hot to between 0 and accounts", name)
+			p.require(s.Hot > 0 || s.HotShare == 0, "set %s.hot above 0, or hotShare to 0", name)
+			p.require(s.Zipf >= 0, "set %s.zipf to 0 or more", name)
 		}
 	}
 	skew(name+"senders", m.Senders)
 	skew(name+"recipients", m.Recipients)
 	for _, legs := range slices.Sorted(maps.Keys(m.Legs)) {
-		p.need(legs >= 1, "%slegs has %d; a request has at least 1 leg", name, legs)
-		p.fraction(fmt.Sprintf("%slegs.%d", name, legs), m.Legs[legs])
+		p.require(legs >= 1, "%slegs has %d; a request has at least 1 leg", name, legs)
+		p.requireFraction(fmt.Sprintf("%slegs.%d", name, legs), m.Legs[legs])
 	}
 	if m.NextBlockOnly != nil {
-		p.fraction(name+"nextBlockOnly", *m.NextBlockOnly)
+		p.requireFraction(name+"nextBlockOnly", *m.NextBlockOnly)
 	}
 	if n := m.Noise; n != nil {
-		p.need(min(n.Duplicate, n.Conflict, n.Overspend, n.Invalid) >= 0, "set every share in %snoise to 0 or more", name)
+		p.require(min(n.Duplicate, n.Conflict, n.Overspend, n.Invalid) >= 0, "set every share in %snoise to 0 or more",
+			name)
 	}
 }

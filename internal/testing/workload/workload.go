@@ -1,5 +1,8 @@
-// Package workload reads the files that docs/workloads.md describes, and draws their traffic. It has no clock and
-// no I/O beyond Load: the same file and seed give the same arrivals on every machine.
+// Package workload reads the files that docs/workloads.md describes, and draws their traffic. It has no clock and no
+// I/O beyond Load: the same file and seed give the same arrivals on every machine.
+//
+// workload.go defines the file format, validate.go checks a file, phases.go answers questions about the phases, and
+// arrivals.go draws the requests.
 package workload
 
 import (
@@ -18,12 +21,14 @@ import (
 
 // A Workload is a network, its traffic and its faults.
 type Workload struct {
-	Name         string           `json:"name"`
-	About        string           `json:"about"`
-	Seed         int64            `json:"seed"`
-	Accounts     int              `json:"accounts"`
-	Connections  int              `json:"connections"`
-	Addresses    int              `json:"addresses,omitempty"` // of loopback, that the connections come from
+	Name        string `json:"name"`
+	About       string `json:"about"`
+	Seed        int64  `json:"seed"`
+	Accounts    int    `json:"accounts"`
+	Connections int    `json:"connections"`
+	// Addresses is the number of loopback addresses that the connections come from. Zero leaves the choice to the
+	// system.
+	Addresses    int              `json:"addresses,omitempty"`
 	Chains       map[string]Chain `json:"chains"`
 	Transactions []Transaction    `json:"transactions"`
 	Mix
@@ -46,7 +51,7 @@ type Transaction struct {
 	DataBytes int     `json:"dataBytes"`
 }
 
-// A Mix holds what a phase may replace. Nil is a field that the file leaves out.
+// A Mix holds the settings of the traffic that a phase may override. A field that the file leaves out is nil.
 type Mix struct {
 	Senders       *Skew           `json:"senders,omitempty"`
 	Recipients    *Skew           `json:"recipients,omitempty"`
@@ -70,7 +75,7 @@ type Noise struct {
 	Invalid   float64 `json:"invalid"`
 }
 
-// A Phase is a stretch of traffic.
+// A Phase is a period of traffic at a constant rate, or at a rate that ramps linearly to RampTo.
 type Phase struct {
 	Seconds float64            `json:"seconds"`
 	Rate    float64            `json:"rate"`
@@ -98,7 +103,7 @@ type Network struct {
 	AccountGasShare *float64 `json:"accountGasShare,omitempty"`
 }
 
-// A Fault is done At seconds into the run, and undone For seconds later, or never.
+// A Fault is injected At seconds into the run. It is undone For seconds later, or never if For is nil.
 type Fault struct {
 	At     float64  `json:"at"`
 	Do     string   `json:"do"`
@@ -145,10 +150,12 @@ func Parse(text []byte) (*Workload, error) {
 func (w *Workload) Shape(g *genesis.Genesis) {
 	for i := range g.Chains {
 		if chain, ok := w.Chains[g.Chains[i].Name]; ok {
-			g.Chains[i].GasLimit, g.Chains[i].OffsetMs = cmp.Or(chain.GasLimit, g.Chains[i].GasLimit), chain.OffsetMs
+			g.Chains[i].GasLimit = cmp.Or(chain.GasLimit, g.Chains[i].GasLimit)
+			g.Chains[i].OffsetMs = chain.OffsetMs
 		}
 	}
 	if ether := w.Network.EscrowEther; ether != nil {
+		// The amount is rounded to a millionth of an ether, which is 1e12 wei.
 		g.Escrow = new(uint256.Int).Mul(uint256.NewInt(uint64(math.Round(*ether*1e6))), uint256.NewInt(1e12))
 	}
 	if share := w.Network.AccountGasShare; share != nil {

@@ -65,7 +65,8 @@ func TestErrorsNameTheField(t *testing.T) {
 		{`"lag"`, `"melt"`, `faults[0].do is "melt"`},
 		{`, "ms": 250`, ``, "faults[0].ms"},
 	} {
-		if _, err := Parse([]byte(strings.Replace(example, c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
+		_, err := Parse([]byte(strings.Replace(example, c[0], c[1], 1)))
+		if err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %s: got %v, want %q", c[1], err, c[2])
 		}
 	}
@@ -74,8 +75,10 @@ func TestErrorsNameTheField(t *testing.T) {
 func TestShape(t *testing.T) {
 	w, g := parseExample(t)
 	w.Shape(g)
-	ferrow, quay := g.Chains[0], g.Chains[3]
-	if ferrow.GasLimit != 5e6 || ferrow.OffsetMs != 300 || quay.GasLimit != 2e9 || g.Escrow.Uint64() != 5e17 || g.AccountGasShareBps != 2500 {
+	ferrow := g.Chains[0]
+	quay := g.Chains[3]
+	chainsMatch := ferrow.GasLimit == 5e6 && ferrow.OffsetMs == 300 && quay.GasLimit == 2e9
+	if !chainsMatch || g.Escrow.Uint64() != 5e17 || g.AccountGasShareBps != 2500 {
 		t.Errorf("the genesis is %+v", g)
 	}
 }
@@ -86,7 +89,8 @@ func TestTheSeedFixesEveryDraw(t *testing.T) {
 	if !reflect.DeepEqual(first, slices.Collect(w.Arrivals(g))) {
 		t.Error("one seed gave two runs")
 	}
-	if w.Seed++; reflect.DeepEqual(first, slices.Collect(w.Arrivals(g))) {
+	w.Seed++
+	if reflect.DeepEqual(first, slices.Collect(w.Arrivals(g))) {
 		t.Error("two seeds gave one run")
 	}
 }
@@ -110,7 +114,9 @@ func TestArrivalsFollowTheFile(t *testing.T) {
 	expect("conflicts", 0, 10, 4000, func(a Arrival) bool { return a.Kind == Conflict })
 	expect("the hottest sender", 0, 10, sent*0.3, func(a Arrival) bool { return a.Sender == 0 })
 	expect("the third", 0, 10, sent*0.1, func(a Arrival) bool { return a.Sender == 2 })
-	expect("bundles", 0, 10, sent*0.2, func(a Arrival) bool { return len(a.Legs) == 2 && a.Legs[0].Chain != a.Legs[1].Chain })
+	expect("bundles", 0, 10, sent*0.2, func(a Arrival) bool {
+		return len(a.Legs) == 2 && a.Legs[0].Chain != a.Legs[1].Chain
+	})
 	expect("first on Quay", 0, 10, sent*0.25, func(a Arrival) bool { return a.Legs[0].Chain == 3 })
 	expect("with data", 0, 10, sent*0.1, func(a Arrival) bool { return a.Legs[0].Transaction.DataBytes == 100 })
 	expect("next block only", 0, 10, sent*0.25, func(a Arrival) bool { return a.NextBlockOnly })
@@ -130,7 +136,10 @@ func TestScalingKeepsBlocksAsFull(t *testing.T) {
 	if err := w.Scale(10_000); err != nil {
 		t.Fatal(err)
 	}
-	got := [...]float64{w.Phases[0].Rate, *w.Phases[0].RampTo, w.Phases[1].Rate, float64(w.Chains["otterby"].GasLimit), float64(w.Chains["quay"].GasLimit)}
+	got := [...]float64{
+		w.Phases[0].Rate, *w.Phases[0].RampTo, w.Phases[1].Rate, float64(w.Chains["otterby"].GasLimit),
+		float64(w.Chains["quay"].GasLimit),
+	}
 	if want := [...]float64{2500, 10_000, 10_000, 360e6, 500e6}; got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -141,8 +150,9 @@ func TestARampThatIsCutShortEndsAtTheRateThatItReached(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cut := w.Until(17500 * time.Millisecond)
-	if cut.Duration() != 17500*time.Millisecond || cut.PeakRate() != 6000 || w.PeakRate() != 8000 {
-		t.Errorf("it lasts %v and peaks at %v, and the whole peaks at %v", cut.Duration(), cut.PeakRate(), w.PeakRate())
+	shortened := w.Until(17500 * time.Millisecond)
+	if shortened.Duration() != 17500*time.Millisecond || shortened.PeakRate() != 6000 || w.PeakRate() != 8000 {
+		t.Errorf("it lasts %v and peaks at %v, and the whole peaks at %v",
+			shortened.Duration(), shortened.PeakRate(), w.PeakRate())
 	}
 }

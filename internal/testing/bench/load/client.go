@@ -20,49 +20,59 @@ import (
 )
 
 const (
-	silenceLimit = history.Time(2 * time.Second / time.Microsecond)
-	redialRest   = 100 * time.Millisecond
+	// silenceTimeout is how long a gateway may owe an answer and send nothing, before the client moves to the next one.
+	silenceTimeout = history.Time(2 * time.Second / time.Microsecond)
+	// redialDelay is the pause after every gateway has failed to accept a connection.
+	redialDelay = 100 * time.Millisecond
 )
 
-// A client is one connection and the senders who keep to it. One goroutine signs and writes, and another reads.
+// A client is one connection and the senders that use it. One goroutine signs and writes, and another reads.
 type client struct {
 	*Generator
-	http      *http.Client
-	neighbour *client                 // began on another gateway, and lends the requests that this one duplicates
-	promised  atomic.Pointer[request] // the last valid request that got a receipt; it no longer changes
+	http *http.Client
+	// neighbour is the client whose requests this client duplicates. It started on another gateway.
+	neighbour *client
+	// promised is the last valid request that got a receipt. That request no longer changes.
+	promised atomic.Pointer[request]
 
-	// The inbox has a lock of its own, so that the pacer never waits for a signature or a socket. No dial or
-	// write blocks for longer than silenceLimit, which bounds it.
+	// inboxMu guards inbox alone, so that pace never waits for a signature or a socket. No dial or write blocks for
+	// longer than silenceTimeout, which bounds the length of the inbox.
 	inboxMu sync.Mutex
 	inbox   []workload.Arrival
 	wake    chan struct{}
 
+	// mu guards wallet, conn and quietSince.
 	mu         sync.Mutex
 	wallet     wallet
-	conn       *websocket.Conn // nil between gateways
-	gateway    int
-	quietSince history.Time
+	conn       *websocket.Conn // nil while the client has no connection
+	gateway    int             // the gateway to dial next, modulo the number of gateways; only dial uses it
+	quietSince history.Time    // the time of the last answer, or of the first write when no answer was owed
 }
 
+// post hands an arrival to the writing goroutine.
 func (c *client) post(a workload.Arrival) {
 	c.inboxMu.Lock()
 	c.inbox = append(c.inbox, a)
 	c.inboxMu.Unlock()
-	c.rouse()
+	c.wakeWriter()
 }
 
-func (c *client) rouse() {
+func (c *client) wakeWriter() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
 }
 
-// write is the writing goroutine. Run rouses it when ctx ends: thousands of goroutines that select on one Done
-// channel would queue for its lock.
+// write is the writing goroutine. It does not select on ctx.Done, because thousands of goroutines would queue for that
+// channel's lock. Run wakes it instead when ctx ends.
 func (c *client) write(ctx context.Context) {
 	var arrivals []workload.Arrival
-	for <-c.wake; ctx.Err() == nil; <-c.wake {
+	for {
+		<-c.wake
+		if ctx.Err() != nil {
+			return
+		}
 		c.inboxMu.Lock()
 		arrivals, c.inbox = c.inbox, arrivals[:0]
 		c.inboxMu.Unlock()
@@ -70,36 +80,45 @@ func (c *client) write(ctx context.Context) {
 			c.prepare(&arrivals[i])
 			c.flush()
 		}
-		if c.connection() == nil && c.dial(ctx, silenceLimit.Duration()/2) != nil {
-			time.Sleep(redialRest)
-			c.rouse()
+		if c.connection() == nil {
+			if err := c.dial(ctx, silenceTimeout.Duration()/2); err != nil {
+				time.Sleep(redialDelay)
+				c.wakeWriter()
+			}
 		}
 		c.flush()
 	}
 }
 
-// prepare turns an arrival into a pending request.
+// prepare turns an arrival into a pending request. It drops a duplicate or a conflict that has no promised request to
+// refer to.
 func (c *client) prepare(a *workload.Arrival) {
-	r := &history.Request{Kind: a.Kind, Sender: a.Sender, Scheduled: history.TimeOf(a.At), Legs: make([]history.Leg, len(a.Legs))}
+	r := &history.Request{
+		Kind:      a.Kind,
+		Sender:    a.Sender,
+		Scheduled: history.TimeOf(a.At),
+		Legs:      make([]history.Leg, len(a.Legs)),
+	}
 	for i, leg := range a.Legs {
-		r.Legs[i].Chain, r.Legs[i].Recipient = leg.Chain, leg.Recipient
+		r.Legs[i].Chain = leg.Chain
+		r.Legs[i].Recipient = leg.Recipient
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if a.Kind != workload.Duplicate && a.Kind != workload.Conflict {
-		c.wallet.number(r)
+		c.wallet.assignNonces(r)
 		c.wallet.add(r, c.compose(a, r))
-	} else if call := c.echo(a, r); call != nil {
+	} else if call := c.composeRepeat(a, r); call != nil {
 		c.wallet.add(r, call)
 	} else {
 		c.open.Add(-1)
 	}
 }
 
-// echo makes r a duplicate of a promised request, or a conflict with one, and returns its call. It returns nil if
-// no promise is fresh enough. With any other request, or one whose block might have been missed, the noise could
-// rightly be admitted, and would take a nonce from a valid request.
-func (c *client) echo(a *workload.Arrival, r *history.Request) []byte {
+// composeRepeat makes r a duplicate of a promised request, or a conflict with one, and returns r's call. It returns nil
+// if no promise is recent enough. Noise that referred to a request without a promise, or to a leg that may have missed
+// its block, could rightly be admitted, and would then take a nonce from a valid request.
+func (c *client) composeRepeat(a *workload.Arrival, r *history.Request) []byte {
 	original := c.promised.Load()
 	if a.Kind == workload.Duplicate {
 		original = c.neighbour.promised.Load()
@@ -117,20 +136,27 @@ func (c *client) echo(a *workload.Arrival, r *history.Request) []byte {
 		return nil
 	}
 	r.Legs = r.Legs[:1]
-	r.Legs[0].Chain, r.Legs[0].Nonce = taken.Chain, taken.Nonce
+	r.Legs[0].Chain = taken.Chain
+	r.Legs[0].Nonce = taken.Nonce
 	return c.compose(a, r)
 }
 
 // flush writes every unsent request, in order.
 func (c *client) flush() {
-	for conn, message := c.nextMessage(); message != nil; conn, message = c.nextMessage() {
-		// A write that blocks is ended by inspect, which costs less than a deadline for each.
-		if conn.Write(context.Background(), websocket.MessageText, message) != nil {
+	for {
+		conn, message := c.nextMessage()
+		if message == nil {
+			return
+		}
+		// If a write blocks, checkTimeouts ends it. That costs less than a deadline for each write.
+		if err := conn.Write(context.Background(), websocket.MessageText, message); err != nil {
 			c.abandon(conn)
 		}
 	}
 }
 
+// nextMessage counts an attempt for the next unsent request, and returns the connection and the message to write. It
+// returns nil if there is no connection or no such request.
 func (c *client) nextMessage() (*websocket.Conn, []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -146,7 +172,8 @@ func (c *client) nextMessage() (*websocket.Conn, []byte) {
 	if idle {
 		c.quietSince = now
 	}
-	if r.Attempts++; r.Attempts == 1 {
+	r.Attempts++
+	if r.Attempts == 1 {
 		r.Lateness = now.Since(r.Scheduled)
 	}
 	return c.conn, r.message
@@ -158,12 +185,12 @@ func (c *client) connection() *websocket.Conn {
 	return c.conn
 }
 
-// dial tries each gateway once, in turn.
-func (c *client) dial(ctx context.Context, patience time.Duration) (err error) {
+// dial tries each gateway once, in turn, until one accepts. It starts the new connection's reading goroutine.
+func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error) {
 	for range c.gateways {
 		url := c.gateways[c.gateway%len(c.gateways)]
 		c.gateway++
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		attempt, cancel := context.WithTimeout(ctx, dialTimeout)
 		conn, _, dialErr := websocket.Dial(attempt, url, &websocket.DialOptions{HTTPClient: c.http})
 		cancel()
 		if dialErr != nil {
@@ -180,7 +207,7 @@ func (c *client) dial(ctx context.Context, patience time.Duration) (err error) {
 	return err
 }
 
-// abandon leaves a connection. Its unanswered requests go to the next gateway.
+// abandon closes a connection. Its unanswered requests are sent again, to the next gateway.
 func (c *client) abandon(conn *websocket.Conn) {
 	c.mu.Lock()
 	if c.conn == conn {
@@ -189,17 +216,19 @@ func (c *client) abandon(conn *websocket.Conn) {
 	}
 	c.mu.Unlock()
 	conn.CloseNow()
-	c.rouse()
+	c.wakeWriter()
 }
 
-// inspect gives up on old requests, and on a silent gateway.
-func (c *client) inspect(now history.Time) {
+// checkTimeouts ends the requests that have timed out, and abandons a gateway that has been silent for too long.
+func (c *client) checkTimeouts(now history.Time) {
 	var expired []*request
 	c.mu.Lock()
-	for w := &c.wallet; len(w.pending) > 0 && now.Since(w.pending[0].Scheduled) >= timeout; {
+	w := &c.wallet
+	for len(w.pending) > 0 && now.Since(w.pending[0].Scheduled) >= timeout {
 		expired = append(expired, w.take(w.first))
 	}
-	conn, silent := c.conn, c.wallet.awaiting() && now.Since(c.quietSince) >= silenceLimit
+	conn := c.conn
+	silent := c.wallet.awaiting() && now.Since(c.quietSince) >= silenceTimeout
 	c.mu.Unlock()
 	for _, r := range expired {
 		r.Latency = timeout
@@ -232,7 +261,8 @@ func (c *client) read(ctx context.Context, conn *websocket.Conn) {
 	}
 }
 
-// receive deals with an answer that has been held since now, and reports whether to stay with this gateway.
+// receive handles an answer that arrived at now, and reports whether to stay with this gateway. After a malformed
+// answer or outcome_unknown, the client moves on and sends its pending requests again.
 func (c *client) receive(now history.Time, message []byte) bool {
 	parser := parsers.Get()
 	defer parsers.Put(parser)
@@ -240,7 +270,7 @@ func (c *client) receive(now history.Time, message []byte) bool {
 	if err != nil || !answer.Exists("id") || answer.Get("id").Type() != fastjson.TypeNumber {
 		return false
 	}
-	d := c.readDenial(answer.Get("error"))
+	d := c.readRefusal(answer.Get("error"))
 	if d.reason == refusal.OutcomeUnknown {
 		return false
 	}
@@ -254,8 +284,9 @@ func (c *client) receive(now history.Time, message []byte) bool {
 	if r == nil {
 		return true
 	}
-	if r.Latency = min(timeout, now.Since(r.Scheduled)); r.Latency < timeout {
-		c.settle(r.Request, answer, d.reason)
+	r.Latency = min(timeout, now.Since(r.Scheduled))
+	if r.Latency < timeout {
+		c.recordOutcome(r.Request, answer, d.reason)
 	}
 	if r.Kind == workload.Valid && r.Outcome == history.Promised {
 		c.promised.Store(r)

@@ -20,10 +20,12 @@ import (
 
 const (
 	gasPrice = params.GWei
-	// A call ends with its id, so that a duplicate can share all that comes before.
+	// callStart begins every call. A call ends with its ID, so that a duplicate can share all the bytes before the ID.
 	callStart = `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[{"txs":[`
-	// Enough for the rest of a call, and for a transaction's other fields in hex.
-	callRoom, legRoom = 128, 288
+	// callOverhead is enough bytes for a call without its legs, and legOverhead for a transaction in hex without its
+	// data.
+	callOverhead = 128
+	legOverhead  = 288
 )
 
 // A transaction is an EIP-1559 transaction without an access list. It is encoded here because go-ethereum's type
@@ -35,7 +37,7 @@ type transaction struct {
 	data                []byte
 }
 
-// encode returns the transaction in buffer, or without a signature what is signed.
+// encode encodes the transaction into buffer. If sig is nil, it returns the bytes that are signed.
 func (t *transaction) encode(buffer []byte, sig *signature) []byte {
 	w := rlp.NewEncoderBuffer(nil)
 	defer w.Flush() // with no writer, this only releases w
@@ -48,7 +50,8 @@ func (t *transaction) encode(buffer []byte, sig *signature) []byte {
 	w.WriteBytes(t.data)
 	w.ListEnd(w.List())
 	if sig != nil {
-		r, s := sig.r.Bytes(), sig.s.Bytes()
+		r := sig.r.Bytes()
+		s := sig.s.Bytes()
 		w.WriteBool(sig.odd)
 		w.WriteBytes(common.TrimLeftZeroes(r[:]))
 		w.WriteBytes(common.TrimLeftZeroes(s[:]))
@@ -57,7 +60,7 @@ func (t *transaction) encode(buffer []byte, sig *signature) []byte {
 	return w.AppendToBytes(append(buffer[:0], types.DynamicFeeTxType))
 }
 
-// scratch is reused memory for composing.
+// scratch is memory that compose reuses.
 type scratch struct {
 	data, raw []byte
 	keccak    crypto.KeccakState
@@ -66,28 +69,38 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return &scratch{keccak: crypto.NewKeccakState()} }}
 
 func (s *scratch) randomData(random *rand.PCG, size int) []byte {
-	for s.data = s.data[:0]; len(s.data) < size; {
+	s.data = s.data[:0]
+	for len(s.data) < size {
 		s.data = binary.LittleEndian.AppendUint64(s.data, random.Uint64())
 	}
 	return s.data[:size]
 }
 
-// compose signs the legs of a, with the nonces that r has for them, and returns the call up to its id.
-// Noise spoils only the last leg, so that a bundle which leaves a trace of the others is found out.
+// compose signs the legs of a, with the nonces that r holds, and returns the call up to its ID. It fills in each leg's
+// gas, size and hash in r.
+//
+// Noise spoils only the last leg, so that the audit notices if a refused bundle's other legs leave a trace. An invalid
+// leg has either a signature with a high s, or an encoding that lacks its last byte.
 func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	size := callRoom
+	size := callOverhead
 	for _, leg := range a.Legs {
-		size += legRoom + 2*leg.Transaction.DataBytes
+		size += legOverhead + 2*leg.Transaction.DataBytes
 	}
-	call, random := append(make([]byte, 0, size), callStart...), rand.NewPCG(uint64(g.run.Workload.Seed), a.Serial)
+	call := append(make([]byte, 0, size), callStart...)
+	random := rand.NewPCG(uint64(g.run.Workload.Seed), a.Serial)
 	for i := range r.Legs {
-		leg, kind := &r.Legs[i], a.Legs[i].Transaction
+		leg := &r.Legs[i]
+		kind := a.Legs[i].Transaction
 		// The value is small, and makes every transaction of the run distinct, even if it retries a refused nonce.
 		tx := transaction{
-			chainID: g.run.Genesis.Chains[leg.Chain].ChainID, nonce: uint64(leg.Nonce), gas: kind.Gas,
-			to: g.keys.addresses[leg.Recipient], value: uint256.Int{a.Serial}, data: s.randomData(random, kind.DataBytes),
+			chainID: g.run.Genesis.Chains[leg.Chain].ChainID,
+			nonce:   uint64(leg.Nonce),
+			gas:     kind.Gas,
+			to:      g.keys.addresses[leg.Recipient],
+			value:   uint256.Int{a.Serial},
+			data:    s.randomData(random, kind.DataBytes),
 		}
 		last := i == len(r.Legs)-1
 		if last && a.Kind == workload.Overspend {
@@ -99,10 +112,13 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 		if invalid && a.Serial%2 == 0 {
 			sig.flip()
 		}
-		if s.raw = tx.encode(s.raw, &sig); invalid && a.Serial%2 == 1 {
+		s.raw = tx.encode(s.raw, &sig)
+		if invalid && a.Serial%2 == 1 {
 			s.raw = s.raw[:len(s.raw)-1]
 		}
-		leg.Gas, leg.Bytes, leg.Hash = uint32(kind.Gas), uint32(len(s.raw)), crypto.HashData(s.keccak, s.raw)
+		leg.Gas = uint32(kind.Gas)
+		leg.Bytes = uint32(len(s.raw))
+		leg.Hash = crypto.HashData(s.keccak, s.raw)
 		call = append(hex.AppendEncode(append(call, `"0x`...), s.raw), `",`...)
 	}
 	call[len(call)-1] = ']'
@@ -112,4 +128,5 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 	return append(call, `}],"id":`...)
 }
 
+// finishCall appends the ID and the closing brace to a call.
 func finishCall(call []byte, id uint64) []byte { return append(strconv.AppendUint(call, id, 10), '}') }

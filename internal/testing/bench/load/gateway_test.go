@@ -21,29 +21,36 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An operator admits requests as Keelhaul would, reading them with go-ethereum alone.
-type operator struct {
+// A fakeOperator admits requests as Keelhaul would. It decodes them with go-ethereum alone, and so checks the
+// generator's own encoding.
+type fakeOperator struct {
 	genesis *genesis.Genesis
 	key     *ecdsa.PrivateKey
-	tamper  func(*promise.Promise) // before signing
+	tamper  func(*promise.Promise) // changes a promise before it is signed
 
 	mu       sync.Mutex
-	nonces   map[lane]uint64
+	nonces   map[senderChain]uint64
 	receipts map[common.Hash]*promise.Receipt
 }
 
-type lane struct {
+type senderChain struct {
 	sender common.Address
 	chain  uint64
 }
 
-func newOperator(g *genesis.Genesis) *operator {
+func newFakeOperator(g *genesis.Genesis) *fakeOperator {
 	key, _ := crypto.GenerateKey()
 	g.Signers = []common.Address{crypto.PubkeyToAddress(key.PublicKey)}
-	return &operator{genesis: g, key: key, tamper: func(*promise.Promise) {}, nonces: map[lane]uint64{}, receipts: map[common.Hash]*promise.Receipt{}}
+	return &fakeOperator{
+		genesis:  g,
+		key:      key,
+		tamper:   func(*promise.Promise) {},
+		nonces:   map[senderChain]uint64{},
+		receipts: map[common.Hash]*promise.Receipt{},
+	}
 }
 
-func (o *operator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.Error) {
+func (o *fakeOperator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.Error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	p := promise.Promise{Sequence: promise.Sequence(len(o.receipts) + 1)}
@@ -51,7 +58,8 @@ func (o *operator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.Error
 	for _, raw := range raws {
 		hashes = append(hashes, crypto.Keccak256Hash(raw))
 	}
-	if p.RequestID = promise.RequestID(hashes, common.Hash{}); o.receipts[p.RequestID] != nil {
+	p.RequestID = promise.RequestID(hashes, common.Hash{})
+	if o.receipts[p.RequestID] != nil {
 		return o.receipts[p.RequestID], nil
 	}
 	for _, raw := range raws {
@@ -60,17 +68,22 @@ func (o *operator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.Error
 		}
 	}
 	for _, leg := range p.Legs {
-		o.nonces[lane{p.Beneficiary, leg.ChainID}]++
+		o.nonces[senderChain{p.Beneficiary, leg.ChainID}]++
 	}
 	id := p.RequestID
 	o.tamper(&p)
-	r := &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	r := &promise.Receipt{Promise: p, Batch: promise.Batch{
+		Epoch:         1,
+		FirstSequence: p.Sequence,
+		Count:         1,
+		Root:          p.Hash(),
+	}}
 	r.Signature, _ = o.genesis.Domain().Sign(r.Batch, o.key)
 	o.receipts[id] = r
 	return r, nil
 }
 
-func (o *operator) addLeg(p *promise.Promise, raw []byte) *jsonrpc.Error {
+func (o *fakeOperator) addLeg(p *promise.Promise, raw []byte) *jsonrpc.Error {
 	var tx types.Transaction
 	err := tx.UnmarshalBinary(raw)
 	if err != nil {
@@ -80,12 +93,13 @@ func (o *operator) addLeg(p *promise.Promise, raw []byte) *jsonrpc.Error {
 		return refuse(refusal.BadSignature)
 	}
 	chain := tx.ChainId().Uint64()
-	if expected := o.nonces[lane{p.Beneficiary, chain}]; tx.Nonce() != expected {
+	if expected := o.nonces[senderChain{p.Beneficiary, chain}]; tx.Nonce() != expected {
 		failure := refuse(refusal.NonceTooHigh)
 		if tx.Nonce() < expected {
 			failure = refuse(refusal.NonceTooLow)
 		}
-		failure.Data.ChainID, failure.Data.ExpectedNonce = hexutil.Uint64(chain), hexutil.Uint64(expected)
+		failure.Data.ChainID = hexutil.Uint64(chain)
+		failure.Data.ExpectedNonce = hexutil.Uint64(expected)
 		return failure
 	}
 	if tx.Cost().Cmp(o.genesis.InitialBalance.ToBig()) > 0 {
@@ -100,18 +114,18 @@ func refuse(reason refusal.Reason) *jsonrpc.Error {
 	return &jsonrpc.Error{Code: reason.Code(), Data: jsonrpc.ErrorData{Reason: reason.String()}}
 }
 
-// A mishap is what a gateway does with a request that it has forwarded, in place of answering.
-type mishap int
+// A gatewayFault is what a gateway does with a request that it has forwarded, instead of answering it.
+type gatewayFault int
 
 const (
-	none mishap = iota
+	none gatewayFault = iota
 	hangUp
 	fallSilent
-	loseTrack
+	answerUnknown
 )
 
-// gateway serves the operator, and has the mishap with the tenth request of each connection.
-func (o *operator) gateway(t *testing.T, m mishap) string {
+// gateway starts a gateway for the operator, and returns its URL. Fault m hits the tenth request of each connection.
+func (o *fakeOperator) gateway(t *testing.T, m gatewayFault) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if conn, err := websocket.Accept(w, r, nil); err == nil {
 			defer conn.CloseNow()
@@ -122,7 +136,7 @@ func (o *operator) gateway(t *testing.T, m mishap) string {
 	return server.URL
 }
 
-func (o *operator) serve(ctx context.Context, conn *websocket.Conn, m mishap) {
+func (o *fakeOperator) serve(ctx context.Context, conn *websocket.Conn, m gatewayFault) {
 	for count := 1; ; count++ {
 		var call struct {
 			ID     uint64
@@ -141,7 +155,7 @@ func (o *operator) serve(ctx context.Context, conn *websocket.Conn, m mishap) {
 			return
 		case m == fallSilent:
 			continue
-		case m == loseTrack:
+		case m == answerUnknown:
 			failure = refuse(refusal.OutcomeUnknown)
 		}
 		answer := map[string]any{"id": call.ID, "result": receipt}

@@ -11,22 +11,25 @@ import (
 )
 
 const (
-	deriveRun     = 4096 // accounts that share one field inversion
-	presignatures = 256  // one for each first byte of a digest
+	deriveBatchSize = 4096 // the number of accounts that share one field inversion
+	presignatures   = 256  // one for each first byte of a digest
 )
 
-// A keyring signs for millions of accounts, in a few microseconds each time.
+// A keyring signs for millions of accounts, in a few microseconds for each signature.
 //
-// The costly half of an ECDSA signature does not depend on the message or the key, so it is computed before the
-// run, and a transaction can be signed at its scheduled time with whatever nonce its sender has then. Those halves
-// are reused, and the keys are consecutive numbers. Nodes get ordinary signatures, at the full cost of recovery,
-// but an observer could work out the keys. Never do this for an account that holds anything.
+// The costly part of an ECDSA signature does not depend on the message or the key, so it is computed before the run, as
+// a presignature. A transaction can then be signed at its scheduled time, with whatever nonce its sender has then.
+//
+// Presignatures are reused, and the keys are consecutive numbers. Nodes get ordinary signatures, at the full cost of
+// recovery, but an observer could work out the keys. Never do this for an account that holds anything of value.
 type keyring struct {
 	first     secp256k1.ModNScalar // the key of account 0
 	addresses []common.Address
-	halves    [presignatures]presignature
+	presigned [presignatures]presignature
 }
 
+// A presignature holds the values of an ECDSA signature that depend only on its secret nonce k. The field odd is the
+// parity of the y coordinate of k's point.
 type presignature struct {
 	r, kInverse secp256k1.ModNScalar
 	odd         bool
@@ -37,19 +40,19 @@ type signature struct {
 	odd  bool
 }
 
-// newKeyring makes the accounts that belong to label.
+// newKeyring derives the given number of accounts from label.
 func newKeyring(label string, accounts int) *keyring {
 	k := &keyring{first: scalarOf(label), addresses: make([]common.Address, accounts)}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for from := 0; from < accounts; from += deriveRun {
+	for from := 0; from < accounts; from += deriveBatchSize {
 		workers.Go(func() error {
-			deriveAddresses(k.key(uint32(from)), k.addresses[from:min(accounts, from+deriveRun)])
+			deriveAddresses(k.key(uint32(from)), k.addresses[from:min(accounts, from+deriveBatchSize)])
 			return nil
 		})
 	}
-	for i := range k.halves {
-		k.halves[i] = presign(scalarOf(fmt.Sprint(label, "/", i)))
+	for i := range k.presigned {
+		k.presigned[i] = presign(scalarOf(fmt.Sprint(label, "/", i)))
 	}
 	_ = workers.Wait() // no worker fails
 	return k
@@ -65,21 +68,25 @@ func (k *keyring) key(account uint32) (key secp256k1.ModNScalar) {
 	return key
 }
 
-// deriveAddresses fills in the addresses of consecutive keys. Each public key is the last one plus the generator,
-// and Montgomery's trick inverts all their Z at once, which is far cheaper than multiplying for each.
+// deriveAddresses fills in the addresses of consecutive keys. Each public key is the previous one plus the curve's
+// generator, and Montgomery's trick inverts all their Z coordinates at once. That is far cheaper than one scalar
+// multiplication for each key.
 func deriveAddresses(first secp256k1.ModNScalar, addresses []common.Address) {
 	var generator, next secp256k1.JacobianPoint
 	secp256k1.ScalarBaseMultNonConst(new(secp256k1.ModNScalar).SetInt(1), &generator)
 	generator.ToAffine()
 	secp256k1.ScalarBaseMultNonConst(&first, &next)
-	points, before := make([]secp256k1.JacobianPoint, len(addresses)), make([]secp256k1.FieldVal, len(addresses))
+	points := make([]secp256k1.JacobianPoint, len(addresses))
+	before := make([]secp256k1.FieldVal, len(addresses))
 	product := new(secp256k1.FieldVal).SetInt(1)
 	for i := range points {
-		points[i], before[i] = next, *product
+		points[i] = next
+		before[i] = *product
 		product.Mul(&next.Z)
 		secp256k1.AddNonConst(&points[i], &generator, &next)
 	}
-	inverse, keccak := product.Inverse(), crypto.NewKeccakState()
+	inverse := product.Inverse()
+	keccak := crypto.NewKeccakState()
 	var public [64]byte
 	for i := len(points) - 1; i >= 0; i-- {
 		var zInverse, scale secp256k1.FieldVal
@@ -93,29 +100,32 @@ func deriveAddresses(first secp256k1.ModNScalar, addresses []common.Address) {
 	}
 }
 
-func presign(k secp256k1.ModNScalar) (half presignature) {
+func presign(k secp256k1.ModNScalar) (pre presignature) {
 	var point secp256k1.JacobianPoint
 	secp256k1.ScalarBaseMultNonConst(&k, &point)
 	point.ToAffine()
-	half.r.SetBytes(point.X.Bytes())
-	half.kInverse.InverseValNonConst(&k)
-	half.odd = point.Y.IsOdd()
-	return half
+	pre.r.SetBytes(point.X.Bytes())
+	pre.kInverse.InverseValNonConst(&k)
+	pre.odd = point.Y.IsOdd()
+	return pre
 }
 
 // sign returns a signature with a low s.
 func (k *keyring) sign(account uint32, digest common.Hash) signature {
-	half, key := &k.halves[digest[0]], k.key(account)
+	pre := &k.presigned[digest[0]]
+	key := k.key(account)
 	var z secp256k1.ModNScalar
 	z.SetByteSlice(digest[:])
-	sig := signature{r: half.r, odd: half.odd}
-	if sig.s.Mul2(&key, &half.r).Add(&z).Mul(&half.kInverse).IsOverHalfOrder() {
+	sig := signature{r: pre.r, odd: pre.odd}
+	sig.s.Mul2(&key, &pre.r).Add(&z).Mul(&pre.kInverse) // s = (key·r + z) / k
+	if sig.s.IsOverHalfOrder() {
 		sig.flip()
 	}
 	return sig
 }
 
-// flip turns a signature into its twin, which has the other s.
+// flip negates s. The result is the other ECDSA signature with the same r; Ethereum accepts only the one with the low
+// s.
 func (s *signature) flip() {
 	s.s.Negate()
 	s.odd = !s.odd

@@ -1,7 +1,11 @@
-// Package load plays the clients of a workload against a network's gateways.
+// Package load runs the clients of a workload against a network's gateways.
 //
-// The load is open. A request's clock starts at its scheduled time, so any delay in the generator itself counts
-// against the network, and is also recorded apart, as lateness. Every request that is made ends exactly once.
+// The load is open-loop: requests are sent on schedule, whether or not earlier ones have been answered. A request's
+// latency counts from its scheduled time, so any delay in the generator itself counts against the network. That delay
+// is also recorded separately, as lateness. Every request that is made ends exactly once.
+//
+// load.go schedules the requests, and client.go sends them and reads the answers. wallet.go tracks nonces and pending
+// requests, compose.go encodes requests, keys.go signs them, and verify.go checks the answers.
 package load
 
 import (
@@ -24,18 +28,20 @@ import (
 )
 
 const (
-	timeout      = history.Time(history.Timeout / time.Microsecond)
-	inspectEvery = 50 * time.Millisecond
-	// endedQueue is three seconds of the heaviest workload, for a disk that stalls.
-	endedQueue  = 1 << 18
-	dialsAtOnce = 64
+	timeout              = history.Time(history.Timeout / time.Microsecond)
+	timeoutCheckInterval = 50 * time.Millisecond
+	// endedQueueLength holds three seconds of the heaviest workload, so that a stall of the history's disk does not
+	// block the clients.
+	endedQueueLength   = 1 << 18
+	maxConcurrentDials = 64
 )
 
-// A Generator plays one share of a run. Connection i has the senders whose number is i modulo the number of
-// connections, and belongs to share i modulo the number of shares.
+// A Generator sends one share of a run's load. A sender uses the connection whose index is the sender's number modulo
+// the number of connections. Connection i belongs to share i modulo the number of shares.
 type Generator struct {
-	// Enough, once it holds a signal, ends the arrivals early. Lasted is how long they went on, once Run has returned.
+	// Enough ends the arrivals early, once it holds a signal.
 	Enough <-chan os.Signal
+	// Lasted is how long the arrivals went on. It is valid once Run has returned.
 	Lasted time.Duration
 
 	run        *history.Run
@@ -51,18 +57,26 @@ type Generator struct {
 	goroutines sync.WaitGroup
 }
 
-// New derives the accounts that belong to label. No two runs on a network may have the same label, because every
-// account starts from nonce 0; all the shares of a run must, so that they mean the same recipients.
+// New returns a generator whose accounts are derived from label. No two runs on a network may have the same label,
+// because every account starts from nonce 0. All the shares of one run must have the same label, so that they agree on
+// the recipients.
 func New(run *history.Run, gateways []string, label string) *Generator {
-	w, chains := run.Workload, len(run.Genesis.Chains)
+	w := run.Workload
+	chains := len(run.Genesis.Chains)
 	g := &Generator{
 		run: run, gateways: gateways, domain: run.Genesis.Domain(), keys: newKeyring(label, w.Accounts),
-		ended: make(chan *history.Request, endedQueue),
+		ended: make(chan *history.Request, endedQueueLength),
 	}
 	g.start.Store(new(time.Now()))
-	next := slices.Repeat([]uint32{0}, w.Accounts*chains) // unlike make, this takes its page faults now
+	// Unlike make, Repeat touches every page now, so that the page faults do not happen during the run.
+	next := slices.Repeat([]uint32{0}, w.Accounts*chains)
 	for i := run.Share; i < w.Connections; i += run.Shares {
-		c := &client{Generator: g, wake: make(chan struct{}, 1), gateway: len(g.clients), wallet: wallet{nonces: nonces{chains, next}}}
+		c := &client{
+			Generator: g,
+			wake:      make(chan struct{}, 1),
+			gateway:   len(g.clients),
+			wallet:    wallet{nonces: nonces{chains, next}},
+		}
 		c.http = httpClientOf(i, w.Addresses)
 		g.clients = append(g.clients, c)
 	}
@@ -72,8 +86,8 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 	return g
 }
 
-// httpClientOf returns the client that dials a connection. With addresses above zero, it dials from one of that many
-// in 127.1.0.0/16, and so reaches only this machine.
+// httpClientOf returns the HTTP client that dials a connection. If addresses is above zero, the client dials from one
+// of that many addresses in 127.1.0.0/16, and so can reach only this machine.
 func httpClientOf(connection, addresses int) *http.Client {
 	var dialer net.Dialer
 	if addresses > 0 {
@@ -86,22 +100,24 @@ func httpClientOf(connection, addresses int) *http.Client {
 // Connect opens the connections, which last until ctx ends.
 func (g *Generator) Connect(ctx context.Context) error {
 	dials, failed := errgroup.WithContext(ctx)
-	dials.SetLimit(dialsAtOnce)
+	dials.SetLimit(maxConcurrentDials)
 	for _, c := range g.clients {
 		if failed.Err() == nil {
 			dials.Go(func() error { return c.dial(ctx, history.Timeout) })
 		}
 	}
 	if err := dials.Wait(); err != nil {
-		return fmt.Errorf("%w; check that the gateways run, and that ulimit -n allows %d connections", err, len(g.clients))
+		return fmt.Errorf("%w; check that the gateways run, and that ulimit -n allows %d connections",
+			err, len(g.clients))
 	}
 	return nil
 }
 
-// Ended yields each request as it ends, and is closed when Run returns. It must be drained.
+// Ended returns a channel that delivers each request as it ends, and is closed when Run returns. The caller must drain
+// it.
 func (g *Generator) Ended() <-chan *history.Request { return g.ended }
 
-// Run sends the workload from the run's start on, and returns once every request has ended, or ctx has.
+// Run sends the workload, beginning at the run's start. It returns once every request has ended, or ctx has ended.
 func (g *Generator) Run(ctx context.Context) {
 	defer close(g.ended)
 	g.start.Store(new(g.run.Start()))
@@ -115,10 +131,11 @@ func (g *Generator) Run(ctx context.Context) {
 		g.Lasted = g.now().Duration()
 		paced.Store(true)
 	})
-	for ctx.Err() == nil && (!paced.Load() || g.open.Load() > 0) {
-		time.Sleep(inspectEvery)
+	busy := func() bool { return !paced.Load() || g.open.Load() > 0 }
+	for ctx.Err() == nil && busy() {
+		time.Sleep(timeoutCheckInterval)
 		for _, c := range g.clients {
-			c.inspect(g.now())
+			c.checkTimeouts(g.now())
 		}
 	}
 	cancel()
@@ -126,7 +143,7 @@ func (g *Generator) Run(ctx context.Context) {
 		if conn := c.connection(); conn != nil {
 			conn.CloseNow()
 		}
-		c.rouse()
+		c.wakeWriter()
 	}
 	g.goroutines.Wait()
 }
@@ -135,7 +152,8 @@ func (g *Generator) Run(ctx context.Context) {
 func (g *Generator) pace(ctx context.Context) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	w, start := g.run.Workload, *g.start.Load()
+	w := g.run.Workload
+	start := *g.start.Load()
 	for a := range w.Arrivals(g.run.Genesis) {
 		connection := int(a.Sender) % w.Connections
 		if connection%g.run.Shares != g.run.Share {
@@ -150,21 +168,24 @@ func (g *Generator) pace(ctx context.Context) {
 	sleepUntil(ctx, start.Add(w.Duration()))
 }
 
-// sleepUntil sleeps in the kernel, because Go's timers wake an idle process up to a millisecond late.
+// sleepUntil reports whether the given time came before ctx ended. It sleeps in the kernel, because Go's timers wake an
+// idle process up to a millisecond late.
 func sleepUntil(ctx context.Context, at time.Time) bool {
 	for ctx.Err() == nil {
 		wait := time.Until(at)
 		if wait <= 0 {
 			return true
 		}
-		span := unix.NsecToTimeval(min(wait, inspectEvery).Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &span) // an interruption only means looking at the clock sooner
+		span := unix.NsecToTimeval(min(wait, timeoutCheckInterval).Nanoseconds())
+		// If the sleep is interrupted, the loop only reads the clock sooner.
+		_, _ = unix.Select(0, nil, nil, nil, &span)
 	}
 	return false
 }
 
 func (g *Generator) now() history.Time { return history.TimeOf(time.Since(*g.start.Load())) }
 
+// end delivers a request that has ended to the channel of Ended.
 func (g *Generator) end(r *history.Request) {
 	g.ended <- r
 	g.open.Add(-1)

@@ -20,7 +20,10 @@ func newRun(t *testing.T, seconds float64) *history.Run {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.Accounts, w.Connections, w.Senders, w.Recipients = 10, 4, nil, nil
+	w.Accounts = 10
+	w.Connections = 4
+	w.Senders = nil
+	w.Recipients = nil
 	w.Noise = &workload.Noise{Duplicate: 0.1, Conflict: 0.1, Overspend: 0.1, Invalid: 0.1}
 	w.Phases = []workload.Phase{{Seconds: seconds, Rate: 150}}
 	return &history.Run{Genesis: genesis.Default(time.Now()), Workload: w, Shares: 1}
@@ -52,19 +55,24 @@ func countValid(run *history.Run) (count int) {
 	return count
 }
 
-func TestEveryValidRequestIsPromisedOnceThroughNoiseAndMishaps(t *testing.T) {
+func TestEveryValidRequestIsPromisedOnceThroughNoiseAndGatewayFaults(t *testing.T) {
 	endings := map[workload.Kind][]refusal.Reason{
 		workload.Valid: {refusal.None}, workload.Duplicate: {refusal.None}, workload.Conflict: {refusal.NonceTooLow},
-		workload.Overspend: {refusal.InsufficientFunds, refusal.NonceTooLow}, // the second if it is sent again
+		workload.Overspend: {refusal.InsufficientFunds, refusal.NonceTooLow}, // NonceTooLow if the request is resent
 		workload.Invalid:   {refusal.Malformed, refusal.BadSignature, refusal.NonceTooLow},
 	}
-	for name, m := range map[string]mishap{"none": none, "hang up": hangUp, "fall silent": fallSilent, "lose track": loseTrack} {
+	faults := map[string]gatewayFault{
+		"none": none, "hang up": hangUp, "fall silent": fallSilent, "outcome unknown": answerUnknown,
+	}
+	for name, m := range faults {
 		t.Run(name, func(t *testing.T) {
 			run := newRun(t, 1.5)
-			o := newOperator(run.Genesis)
-			kinds, resent := map[workload.Kind]int{}, false
+			o := newFakeOperator(run.Genesis)
+			kinds := map[workload.Kind]int{}
+			resent := false
 			for _, r := range play(t, run, o.gateway(t, m), o.gateway(t, none)) {
-				if !slices.Contains(endings[r.Kind], r.Refusal) || r.Outcome != history.Promised && r.Outcome != history.Refused {
+				answered := r.Outcome == history.Promised || r.Outcome == history.Refused
+				if !slices.Contains(endings[r.Kind], r.Refusal) || !answered {
 					t.Fatalf("a %s request ended as %+v", r.Kind, r)
 				}
 				kinds[r.Kind]++
@@ -72,33 +80,39 @@ func TestEveryValidRequestIsPromisedOnceThroughNoiseAndMishaps(t *testing.T) {
 			}
 			o.mu.Lock()
 			defer o.mu.Unlock()
-			if want := countValid(run); kinds[workload.Valid] != want || len(o.receipts) != want || len(kinds) != len(endings) || m != none && !resent {
-				t.Errorf("%d valid requests gave %d promises; ended: %v; resent: %v", want, len(o.receipts), kinds, resent)
+			want := countValid(run)
+			promisedOnce := kinds[workload.Valid] == want && len(o.receipts) == want
+			faultHadNoEffect := m != none && !resent
+			if !promisedOnce || len(kinds) != len(endings) || faultHadNoEffect {
+				t.Errorf("%d valid requests gave %d promises; ended: %v; resent: %v",
+					want, len(o.receipts), kinds, resent)
 			}
 		})
 	}
 }
 
-// Everything that is scheduled during a stall must be charged the rest of it, whoever stalls.
+// TestNoDelayIsHidden checks that the latency of a request that is scheduled during a stall includes the rest of the
+// stall, whether the gateway or the generator stalls.
 func TestNoDelayIsHidden(t *testing.T) {
 	const stall = 600 * time.Millisecond
-	for culprit, begin := range map[string]func(*operator) time.Time{
-		"gateway": func(o *operator) time.Time {
+	for culprit, begin := range map[string]func(*fakeOperator) time.Time{
+		"gateway": func(o *fakeOperator) time.Time {
 			o.mu.Lock()
 			defer time.AfterFunc(stall, o.mu.Unlock)
 			return time.Now()
 		},
-		"generator": func(*operator) time.Time { return time.Now().Add(-stall) },
+		"generator": func(*fakeOperator) time.Time { return time.Now().Add(-stall) },
 	} {
 		t.Run(culprit, func(t *testing.T) {
 			run := newRun(t, 1)
 			run.Workload.Noise = nil
-			o := newOperator(run.Genesis)
+			o := newFakeOperator(run.Genesis)
 			var latency report.Histogram
 			ended := playFrom(t, func() time.Time { return begin(o) }, run, o.gateway(t, none))
 			for _, r := range ended {
 				latency.Add(r.Latency)
-				if r.Done().Duration() < stall || culprit == "generator" && (r.Scheduled+r.Lateness).Duration() < stall {
+				latenessHidden := culprit == "generator" && (r.Scheduled+r.Lateness).Duration() < stall
+				if r.Done().Duration() < stall || latenessHidden {
 					t.Fatalf("a request escaped the stall: %+v", r)
 				}
 			}
@@ -111,7 +125,8 @@ func TestNoDelayIsHidden(t *testing.T) {
 
 func TestSharesSplitTheSenders(t *testing.T) {
 	run := newRun(t, 0.5)
-	gateway, valid := newOperator(run.Genesis).gateway(t, none), 0
+	gateway := newFakeOperator(run.Genesis).gateway(t, none)
+	valid := 0
 	for run.Shares = 3; run.Share < run.Shares; run.Share++ {
 		for _, r := range play(t, run, gateway) {
 			if r.Kind == workload.Valid && r.Outcome == history.Promised {
@@ -125,18 +140,21 @@ func TestSharesSplitTheSenders(t *testing.T) {
 }
 
 func TestFalseReceiptsAreNotAccepted(t *testing.T) {
-	tamper := func(change func(*promise.Promise)) func(*operator) { return func(o *operator) { o.tamper = change } }
-	for name, spoil := range map[string]func(*operator){
+	tamper := func(change func(*promise.Promise)) func(*fakeOperator) {
+		return func(o *fakeOperator) { o.tamper = change }
+	}
+	for name, spoil := range map[string]func(*fakeOperator){
 		"request":     tamper(func(p *promise.Promise) { p.RequestID[0]++ }),
 		"transaction": tamper(func(p *promise.Promise) { p.Legs[0].TxHash[0]++ }),
 		"chain":       tamper(func(p *promise.Promise) { p.Legs[0].ChainID++ }),
 		"beneficiary": tamper(func(p *promise.Promise) { p.Beneficiary[0]++ }),
 		"penalty":     tamper(func(p *promise.Promise) { p.Penalty[0]-- }),
-		"signer":      func(o *operator) { o.key, _ = crypto.GenerateKey() },
+		"signer":      func(o *fakeOperator) { o.key, _ = crypto.GenerateKey() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newRun(t, 0.1)
-			o, garbled := newOperator(run.Genesis), 0
+			o := newFakeOperator(run.Genesis)
+			garbled := 0
 			spoil(o)
 			for _, r := range play(t, run, o.gateway(t, none)) {
 				if r.Outcome == history.Garbled {
@@ -151,8 +169,8 @@ func TestFalseReceiptsAreNotAccepted(t *testing.T) {
 }
 
 func TestAddressesBelongToTheirKeys(t *testing.T) {
-	keys := newKeyring("test", deriveRun+2)
-	for _, account := range []uint32{0, 1, deriveRun - 1, deriveRun, deriveRun + 1} {
+	keys := newKeyring("test", deriveBatchSize+2)
+	for _, account := range []uint32{0, 1, deriveBatchSize - 1, deriveBatchSize, deriveBatchSize + 1} {
 		scalar := keys.key(account)
 		secret := scalar.Bytes()
 		key, err := crypto.ToECDSA(secret[:])

@@ -16,8 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// readDenial reads a JSON-RPC error. The reason is refusal.None unless it is a documented one, with its own code.
-func (g *Generator) readDenial(failure *fastjson.Value) (d denial) {
+// readRefusal reads a JSON-RPC error. The reason is refusal.None unless the error has a documented reason with that
+// reason's code.
+func (g *Generator) readRefusal(failure *fastjson.Value) (d refusalDetails) {
 	if failure == nil {
 		return d
 	}
@@ -27,17 +28,19 @@ func (g *Generator) readDenial(failure *fastjson.Value) (d denial) {
 			d.reason = reason
 		}
 	}
-	// Only the nonce reasons have these. Without them, the denial names no chain.
+	// Only the two nonce reasons have these fields. Without them, d.chain is negative and matches no chain.
 	chainID, _ := hexutil.DecodeUint64(string(failure.GetStringBytes("data", "chainId")))
 	expected, _ := hexutil.DecodeUint64(string(failure.GetStringBytes("data", "expectedNonce")))
-	d.chain, d.expected = g.run.Genesis.ChainByID(chainID), uint32(expected)
+	d.chain = g.run.Genesis.ChainByID(chainID)
+	d.expected = uint32(expected)
 	return d
 }
 
-// settle gives r the outcome of its answer.
-func (g *Generator) settle(r *history.Request, answer *fastjson.Value, reason refusal.Reason) {
+// recordOutcome sets the outcome of r from its answer, and verifies the receipt if there is one.
+func (g *Generator) recordOutcome(r *history.Request, answer *fastjson.Value, reason refusal.Reason) {
 	if reason != refusal.None {
-		r.Outcome, r.Refusal = history.Refused, reason
+		r.Outcome = history.Refused
+		r.Refusal = reason
 		return
 	}
 	var receipt promise.Receipt
@@ -48,20 +51,29 @@ func (g *Generator) settle(r *history.Request, answer *fastjson.Value, reason re
 		err = g.verify(r, &receipt)
 	}
 	if err != nil {
-		r.Outcome, r.Problem = history.Garbled, err.Error()
+		r.Outcome = history.Garbled
+		r.Problem = err.Error()
 		return
 	}
 	p := &receipt.Promise
 	r.Outcome = history.Promised
-	r.Receipt = &history.Receipt{Sequence: p.Sequence, Epoch: promise.Epoch(receipt.Batch.Epoch), Deadline: p.Deadline, Penalty: p.Penalty, Beneficiary: p.Beneficiary}
+	r.Receipt = &history.Receipt{
+		Sequence:    p.Sequence,
+		Epoch:       promise.Epoch(receipt.Batch.Epoch),
+		Deadline:    p.Deadline,
+		Penalty:     p.Penalty,
+		Beneficiary: p.Beneficiary,
+	}
 	for i, leg := range p.Legs {
-		r.Legs[i].Block, r.Legs[i].Position = leg.BlockNumber, leg.Position
+		r.Legs[i].Block = leg.BlockNumber
+		r.Legs[i].Position = leg.Position
 	}
 }
 
-// verify checks that the receipt binds the operator, and to what r asked for.
+// verify checks that the receipt binds the operator, and that it promises what r requested (G7).
 func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
-	p, genesis := &receipt.Promise, g.run.Genesis
+	p := &receipt.Promise
+	genesis := g.run.Genesis
 	sameLeg := func(asked history.Leg, got promise.Leg) bool {
 		return got.TxHash == asked.Hash && got.ChainID == genesis.Chains[asked.Chain].ChainID
 	}
@@ -69,7 +81,8 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	for i := range r.Legs {
 		penalty.AddUint64(&penalty, uint64(r.Legs[i].Gas)*gasPrice)
 	}
-	if penalty.Mul(&penalty, &uint256.Int{genesis.PenaltyMultiple}).Gt(genesis.MaxPenalty) {
+	penalty.Mul(&penalty, &uint256.Int{genesis.PenaltyMultiple})
+	if penalty.Gt(genesis.MaxPenalty) {
 		penalty = *genesis.MaxPenalty
 	}
 	switch {
@@ -83,8 +96,8 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	return errors.Join(receipt.VerifyProof(), g.checkSignature(receipt))
 }
 
-// signatures remembers recent batches, each in the slot that its root picks. Every garbage collection has to walk
-// them while requests wait, so it holds only a few seconds' worth.
+// signatures caches the signature checks of recent batches, indexed by the first 12 bits of a batch's root. Every
+// garbage collection has to scan the cache while requests wait, so the cache holds only a few seconds of batches.
 type signatures [1 << 12]atomic.Pointer[signedBatch]
 
 type signedBatch struct {
@@ -93,15 +106,18 @@ type signedBatch struct {
 	check     func() error // runs once, though a batch's receipts arrive on many connections together
 }
 
+// checkSignature checks that one of the genesis's signers signed the receipt's batch.
 func (g *Generator) checkSignature(receipt *promise.Receipt) error {
-	batch, signature := receipt.Batch, receipt.Signature
+	batch := receipt.Batch
+	signature := receipt.Signature
 	slot := &g.signatures[int(batch.Root[0])<<4|int(batch.Root[1])>>4]
 	known := slot.Load()
 	if known == nil || known.batch != batch || known.signature != signature {
 		known = &signedBatch{batch, signature, sync.OnceValue(func() error {
 			signer, err := g.domain.Signer(batch, signature)
 			if err == nil && !slices.Contains(g.run.Genesis.Signers, signer) {
-				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer", batch.FirstSequence, signer)
+				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer",
+					batch.FirstSequence, signer)
 			}
 			return err
 		})}

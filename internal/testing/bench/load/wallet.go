@@ -19,46 +19,55 @@ func (n nonces) of(sender uint32, chain uint8) *uint32 {
 	return &n.next[int(sender)*n.chains+int(chain)]
 }
 
-// A request is one that has not ended.
+// A request is a history.Request that has not ended, with the bytes that are sent for it.
 type request struct {
 	*history.Request
-	call    []byte // up to the id
+	// call is the JSON-RPC call up to its ID, and message is the whole call.
+	call    []byte
 	message []byte
-	rewound uint16 // by leg: the sender has gone back to this nonce or an earlier one since
+	// rewound has a bit for each leg. The bit is set if the sender has gone back to that leg's nonce, or to an earlier
+	// one, since the request was made.
+	rewound uint16
 }
 
-// A wallet numbers the transactions of one connection's senders, and keeps their requests in order until they end.
-// It has no I/O and no clock.
+// A wallet assigns the nonces of one connection's senders, and keeps their requests in order until they end. It has no
+// I/O and no clock.
 type wallet struct {
-	nonces  nonces
-	pending []*request // by id, from first; nil once ended, except that the first never is
+	nonces nonces
+	// pending holds the request with ID first+i at index i. An element is nil once its request has ended, but the first
+	// element is never nil.
+	pending []*request
 	first   uint64
-	unsent  uint64 // the id from which requests have not been written to the present connection
+	// unsent is the ID from which requests have not been written to the current connection.
+	unsent uint64
 }
 
-// number gives the legs of r their nonces. Only a valid request uses them up.
-func (w *wallet) number(r *history.Request) {
+// assignNonces gives the legs of r their nonces. Only a valid request uses its nonces up.
+func (w *wallet) assignNonces(r *history.Request) {
 	for i := range r.Legs {
 		next := w.nonces.of(r.Sender, r.Legs[i].Chain)
-		if r.Legs[i].Nonce = *next; r.Kind == workload.Valid {
+		r.Legs[i].Nonce = *next
+		if r.Kind == workload.Valid {
 			*next++
 		}
 	}
 }
 
+// add gives r the next ID, and makes it pending.
 func (w *wallet) add(r *history.Request, call []byte) {
 	id := w.first + uint64(len(w.pending))
 	w.pending = append(w.pending, &request{Request: r, call: call, message: finishCall(call, id)})
 }
 
-// awaiting reports whether the present connection owes an answer.
+// awaiting reports whether the current connection owes an answer.
 func (w *wallet) awaiting() bool { return w.unsent > w.first }
 
 // nextUnsent returns the next request to write, or nil.
 func (w *wallet) nextUnsent() *request {
 	for w.unsent-w.first < uint64(len(w.pending)) {
 		r := w.pending[w.unsent-w.first]
-		if w.unsent++; r != nil {
+		w.unsent++
+		if r != nil {
 			return r
 		}
 	}
@@ -76,46 +85,52 @@ func (w *wallet) take(id uint64) *request {
 	r := w.pending[id-w.first]
 	w.pending[id-w.first] = nil
 	for len(w.pending) > 0 && w.pending[0] == nil {
-		w.pending, w.first = w.pending[1:], w.first+1
+		w.pending = w.pending[1:]
+		w.first++
 	}
 	w.unsent = max(w.unsent, w.first)
 	return r
 }
 
-// A denial is a refusal. Chain and expected go with the two nonce reasons.
-type denial struct {
+// refusalDetails holds the reason for a refusal. The chain's index and the expected nonce are set only for the two
+// nonce reasons.
+type refusalDetails struct {
 	reason   refusal.Reason
 	chain    int
 	expected uint32
 }
 
-// refused takes the sender of r back to the nonces that r left unused. It decides leg by leg: a bundle that was
-// refused for standing behind a gap on one chain is the first to leave a gap on its others.
-func (w *wallet) refused(r *request, d denial) {
+// refused rewinds the sender of r to the nonces that r left unused. It decides leg by leg: a bundle that was refused
+// because of a nonce gap on one chain may be the first to leave a gap on its other chains.
+func (w *wallet) refused(r *request, d refusalDetails) {
 	if r.Kind != workload.Valid {
 		return
 	}
 	for i, leg := range r.Legs {
 		named := int(leg.Chain) == d.chain
-		switch next := w.nonces.of(r.Sender, leg.Chain); {
-		case r.rewound&(1<<i) != 0:
+		next := w.nonces.of(r.Sender, leg.Chain)
+		switch {
+		case r.rewound&(1<<i) != 0: // Another refusal has already rewound this leg.
 		case named && d.reason == refusal.NonceTooLow:
 			*next = max(*next, d.expected)
 		case named && d.reason == refusal.NonceTooHigh:
-			w.goBack(r.Sender, leg.Chain, min(leg.Nonce, d.expected))
+			w.rewind(r.Sender, leg.Chain, min(leg.Nonce, d.expected))
 		default:
-			w.goBack(r.Sender, leg.Chain, leg.Nonce)
+			w.rewind(r.Sender, leg.Chain, leg.Nonce)
 		}
 	}
 }
 
-func (w *wallet) goBack(sender uint32, chain uint8, nonce uint32) {
+// rewind makes nonce the sender's next nonce on the chain. It marks the sender's pending legs from that nonce on, so
+// that their refusals do not rewind the sender again.
+func (w *wallet) rewind(sender uint32, chain uint8, nonce uint32) {
 	*w.nonces.of(sender, chain) = nonce
 	for _, r := range w.pending {
 		if r == nil || r.Sender != sender {
 			continue
 		}
-		if i := slices.IndexFunc(r.Legs, func(l history.Leg) bool { return l.Chain == chain }); i >= 0 && r.Legs[i].Nonce >= nonce {
+		i := slices.IndexFunc(r.Legs, func(l history.Leg) bool { return l.Chain == chain })
+		if i >= 0 && r.Legs[i].Nonce >= nonce {
 			r.rewound |= 1 << i
 		}
 	}

@@ -10,14 +10,14 @@ import (
 // precisionBits makes a bucket at most 1/256 of its value wide.
 const precisionBits = 8
 
-// A Histogram counts spans of time in buckets of equal relative width. The zero value is empty.
+// A Histogram counts durations in buckets of equal relative width. The zero value is empty.
 type Histogram struct {
 	buckets []uint32
 	count   uint64
 	max     history.Time
 }
 
-// Add counts one span.
+// Add counts one duration. Its bucket is chosen by its magnitude and its leading precisionBits+1 bits.
 func (h *Histogram) Add(span history.Time) {
 	shift := max(0, bits.Len64(uint64(span))-precisionBits-1)
 	bucket := shift<<precisionBits + int(span>>shift)
@@ -29,11 +29,13 @@ func (h *Histogram) Add(span history.Time) {
 	h.max = max(h.max, span)
 }
 
-// Ms returns, in milliseconds, the span that this fraction of all is within. It errs upward.
+// Ms returns the quantile at fraction, in milliseconds. It rounds up to the top of a bucket, so it is never too low.
 func (h *Histogram) Ms(fraction float64) float64 {
-	rank, seen := uint64(math.Ceil(fraction*float64(h.count))), uint64(0)
+	rank := uint64(math.Ceil(fraction * float64(h.count)))
+	seen := uint64(0)
 	for bucket, count := range h.buckets {
-		if seen += uint64(count); seen >= rank {
+		seen += uint64(count)
+		if seen >= rank {
 			shift := max(0, bucket>>precisionBits-1)
 			top := history.Time(bucket-shift<<precisionBits+1)<<shift - 1
 			return ms(min(top, h.max))

@@ -28,12 +28,14 @@ func (r *Report) HTML() ([]byte, error) {
 	}
 	var page bytes.Buffer
 	err = t.Execute(&page, map[string]any{
-		"R": r, "Curve": r.Search.curve(), "Timeline": r.timeline(), "Slowest": slowest, "Summary": strings.TrimSpace(summary.String()),
+		"R": r, "Curve": r.Search.curve(), "Timeline": r.timeline(), "Slowest": slowest,
+		"Summary": strings.TrimSpace(summary.String()),
 	})
 	return page.Bytes(), err
 }
 
-func each[T any](name string, items []T, value func(T) float64) series {
+// seriesOf returns a series with one value for each item.
+func seriesOf[T any](name string, items []T, value func(T) float64) series {
 	s := series{name: name}
 	for _, item := range items {
 		s.ys = append(s.ys, value(item))
@@ -41,40 +43,46 @@ func each[T any](name string, items []T, value func(T) float64) series {
 	return s
 }
 
+// curve returns the chart of latency against load, or nil if there was no search.
 func (s *Search) curve() *chart {
 	if s == nil {
 		return nil
 	}
 	latency := func(name, key string) series {
-		return each(name, s.Trials, func(t Trial) float64 { return t.LatencyMs[key] })
+		return seriesOf(name, s.Trials, func(t Trial) float64 { return t.LatencyMs[key] })
 	}
-	rates := each("", s.Trials, func(t Trial) float64 { return t.Rate }).ys
+	rates := seriesOf("", s.Trials, func(t Trial) float64 { return t.Rate }).ys
 	c := chart{Title: "Latency against load, in ms", XUnit: "requests a second", Dots: true}
-	return new(c.draw(linear(1.03*slices.Max(rates), 10), rates, s.P99Ms, latency("p50", "p50"), latency("p99", "p99"), latency("p99 in the worst 10 s", "worstWindowP99")))
+	c = c.draw(linear(1.03*slices.Max(rates), 10), rates, s.P99Ms,
+		latency("p50", "p50"), latency("p99", "p99"), latency("p99 in the worst 10 s", "worstWindowP99"))
+	return &c
 }
 
+// timeline returns the charts of the run, second by second, with its faults marked.
 func (r *Report) timeline() []chart {
 	end := float64(len(r.Seconds))
-	x, middles := linear(end, 12), make([]float64, len(r.Seconds))
+	x := linear(end, 12)
+	middles := make([]float64, len(r.Seconds))
 	for i := range middles {
 		middles[i] = float64(i) + 0.5
 	}
-	var faults []mark
+	var faults []axisLabel
 	for i, f := range r.Faults {
 		until := end
 		if f.For != nil {
 			until = min(end, f.At+*f.For)
 		}
-		faults = append(faults, mark{x.across(f.At), max(0, x.across(until-f.At)), fmt.Sprint(i + 1)})
+		faults = append(faults, axisLabel{x.toX(f.At), max(0, x.toX(until-f.At)), fmt.Sprint(i + 1)})
 	}
 	draw := func(title string, limitMs float64, all ...series) chart {
 		return chart{Title: title, XUnit: "seconds", Faults: faults}.draw(x, middles, limitMs, all...)
 	}
 	charts := []chart{
-		draw("Latency from the scheduled time, in ms", recoveredMs, r.latencies("p50"), r.latencies("p99"), r.latencies("max")),
+		draw("Latency from the scheduled time, in ms",
+			recoveredMs, r.latencies("p50"), r.latencies("p99"), r.latencies("max")),
 		draw("Requests a second", 0,
-			each("receipts", r.Seconds, func(s Second) float64 { return float64(s.Arrived) }),
-			each("offered", r.Seconds, func(s Second) float64 { return float64(s.Offered) })),
+			seriesOf("receipts", r.Seconds, func(s Second) float64 { return float64(s.Arrived) }),
+			seriesOf("offered", r.Seconds, func(s Second) float64 { return float64(s.Offered) })),
 	}
 	if refusals := r.refusals(); len(refusals) > 0 {
 		charts = append(charts, draw("Without a receipt, each second", 0, refusals...))
@@ -83,7 +91,7 @@ func (r *Report) timeline() []chart {
 }
 
 func (r *Report) latencies(key string) series {
-	return each(key, r.Seconds, func(s Second) float64 {
+	return seriesOf(key, r.Seconds, func(s Second) float64 {
 		if s.Offered == 0 {
 			return math.NaN()
 		}
@@ -97,10 +105,10 @@ func (r *Report) refusals() (all []series) {
 		maps.Copy(reasons, s.Refused)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
-		all = append(all, each(reason, r.Seconds, func(s Second) float64 { return float64(s.Refused[reason]) }))
+		all = append(all, seriesOf(reason, r.Seconds, func(s Second) float64 { return float64(s.Refused[reason]) }))
 	}
 	if slices.ContainsFunc(r.Seconds, func(s Second) bool { return s.Unanswered > 0 }) {
-		all = append(all, each("unanswered", r.Seconds, func(s Second) float64 { return float64(s.Unanswered) }))
+		all = append(all, seriesOf("unanswered", r.Seconds, func(s Second) float64 { return float64(s.Unanswered) }))
 	}
 	return all
 }

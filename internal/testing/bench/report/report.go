@@ -1,5 +1,9 @@
-// Package report turns a history into the bench report of docs/api.md, and a summary for people. Every figure
+// Package report turns a history into the bench report of docs/api.md, and into a summary for people. Every figure
 // comes from the requests themselves, so the report of several load generators is as exact as that of one.
+//
+// report.go defines the report. tally.go computes the figures that come from requests, and usage.go and stages.go those
+// that come from the nodes' metrics. summary.go prints the text, and page.go and chart.go draw the HTML page. search.go
+// searches for the highest rate that meets a latency target.
 package report
 
 import (
@@ -20,13 +24,16 @@ type Report struct {
 	Counts
 	ReceiptsPerSecond float64            `json:"receiptsPerSecond"`
 	LatencyMs         map[string]float64 `json:"latencyMs"`
-	LatenessMs        map[string]float64 `json:"latenessMs"`       // the part of the latency before a request was first written
-	RefusalLatencyMs  map[string]float64 `json:"refusalLatencyMs"` // LatencyMs is of all requests, however they ended
-	StolenCores       float64            `json:"stolenCores"`      // from a load generator's virtual machine, in the worst second
-	ToSealMs          map[string]float64 `json:"toSealMs"`
-	LongestGapMs      float64            `json:"longestGapMs"`
-	Faults            []Fault            `json:"faults"`
-	Stages            []Stage            `json:"stages"`
+	// LatenessMs is the part of the latency before a request was first written to a socket.
+	LatenessMs map[string]float64 `json:"latenessMs"`
+	// RefusalLatencyMs covers the refused requests alone. LatencyMs covers all requests, however they ended.
+	RefusalLatencyMs map[string]float64 `json:"refusalLatencyMs"`
+	// StolenCores is the CPU that a load generator's virtual machine wanted and was not given, in the worst second.
+	StolenCores  float64            `json:"stolenCores"`
+	ToSealMs     map[string]float64 `json:"toSealMs"`
+	LongestGapMs float64            `json:"longestGapMs"`
+	Faults       []Fault            `json:"faults"`
+	Stages       []Stage            `json:"stages"`
 
 	// These cover the whole run.
 	LeaderChanges int                `json:"leaderChanges"`
@@ -41,19 +48,19 @@ type Report struct {
 	Seconds       []Second           `json:"seconds"`
 	Violations    []string           `json:"violations"`
 
-	// By role, summed over its nodes. Nodes has each node's own figures.
+	// These figures are by role, summed over the role's nodes. Nodes has each node's own figures.
 	Cores         map[string]float64 `json:"cores"`
 	PeakMemoryMiB map[string]float64 `json:"peakMemoryMiB"`
 	DiskMiB       map[string]float64 `json:"diskMiB"`
 	WrittenMBps   map[string]float64 `json:"writtenMBps"`
-	SentMBps      map[string]float64 `json:"sentMBps"` // only of roles whose nodes all have hosts of their own
+	SentMBps      map[string]float64 `json:"sentMBps"` // only for roles whose nodes have their own hosts
 	ReceivedMBps  map[string]float64 `json:"receivedMBps"`
 	Nodes         map[string]*Usage  `json:"nodes"`
 
-	Search *Search `json:"search,omitempty"` // that chose this run
+	Search *Search `json:"search,omitempty"` // the search that chose this run, if any
 }
 
-// Counts says how requests ended. A garbled answer counts as none.
+// Counts says how requests ended. A request with a garbled answer counts as unanswered.
 type Counts struct {
 	Offered    uint64            `json:"offered"`
 	Receipts   uint64            `json:"receipts"`
@@ -61,12 +68,13 @@ type Counts struct {
 	Refused    map[string]uint64 `json:"refused"`
 }
 
-// A Fault is one that was done, and what clients felt from then until the next.
+// A Fault is an injected fault, and its effect on clients from then until the next fault.
 type Fault struct {
 	history.Fault
 	Outstanding uint64  `json:"outstanding"` // promises that clients held, with a block still to seal
 	GapMs       float64 `json:"gapMs"`
-	// RecoveryMs lasts until the first whole second of the run with a p99 under 15 ms begins; null if none does.
+	// RecoveryMs is the time from the fault to the start of the first whole second with a p99 under 15 ms. It is null
+	// if the run has no such second.
 	RecoveryMs *float64 `json:"recoveryMs"`
 }
 
@@ -77,13 +85,14 @@ type Others struct {
 	Broken  uint64 `json:"broken"`
 }
 
-// Misses counts the legs that missed on one chain, of promises that were asked for in a stretch of seconds.
+// Misses counts the legs that missed their block on one chain, of the promises requested from second From until second
+// To.
 type Misses struct {
 	Chain        string `json:"chain"`
 	From         int    `json:"from"`
 	To           int    `json:"to"`
 	Legs         int    `json:"legs"`
-	PaidWithinMs uint64 `json:"paidWithinMs"` // of their seals
+	PaidWithinMs uint64 `json:"paidWithinMs"` // the longest time from a missed seal to its payment
 	// FirstReceiptAt is when a client first held one of these receipts, in seconds of the run.
 	FirstReceiptAt float64 `json:"firstReceiptAt"`
 }
@@ -102,27 +111,30 @@ type Phase struct {
 type Second struct {
 	Counts
 	LatencyMs map[string]float64 `json:"latencyMs"`
-	Arrived   uint64             `json:"arrived"` // receipts that came in it, whenever they were asked for
+	Arrived   uint64             `json:"arrived"` // receipts that arrived in this second, whenever requested
 }
 
-// A Chain is one rollup in one phase. A block belongs to the phase in which its legs were, on average, asked for.
+// A Chain holds one rollup's figures in one phase. A block belongs to the phase that contains the mean scheduled time
+// of its legs.
 type Chain struct {
 	Name         string  `json:"name"`
 	LegsPromised uint64  `json:"legsPromised"`
 	LegsRefused  uint64  `json:"legsRefused"`
 	Blocks       int     `json:"blocks"`
-	MeanFull     float64 `json:"meanFull"` // of the gas limit
+	MeanFull     float64 `json:"meanFull"` // as a fraction of the gas limit
 	MedianFull   float64 `json:"medianFull"`
 	MostFull     float64 `json:"mostFull"`
 }
 
-// Of audits and measures h, in one pass.
+// Of audits and measures h in one pass, and returns the report.
 func Of(h history.History) *Report {
 	r := &Report{Workload: h.Workload.Name, Seed: h.Workload.Seed, Rate: h.Workload.PeakRate()}
-	t, requests := newTally(&h.Run, r), h.Requests
+	t := newTally(&h.Run, r)
+	requests := h.Requests
 	h.Requests = func(yield func(*history.Request) bool) {
 		for request := range requests {
-			if t.add(request); !yield(request) {
+			t.add(request)
+			if !yield(request) {
 				return
 			}
 		}
@@ -141,9 +153,13 @@ func (r *Report) JSON() ([]byte, error) {
 	return append(text, '\n'), err
 }
 
+// addVerdicts adds the audit's violations and verdicts. It joins a chain's misses in consecutive seconds into one item.
 func (r *Report) addVerdicts(run *history.Run, result *audit.Result) {
-	r.Violations, r.LeaderChanges = result.Violations(), max(0, len(result.Epochs)-1)
-	r.Honored, r.Broken, r.Paid = result.Own.Honored, result.Own.Broken, result.Own.Paid.Dec()
+	r.Violations = result.Violations()
+	r.LeaderChanges = max(0, len(result.Epochs)-1)
+	r.Honored = result.Own.Honored
+	r.Broken = result.Own.Broken
+	r.Paid = result.Own.Paid.Dec()
 	r.Others = Others{result.All.Honored - r.Honored, result.All.Broken - r.Broken}
 	var toPayment Histogram
 	for waitMs, count := range result.ToPayment {
@@ -155,17 +171,20 @@ func (r *Report) addVerdicts(run *history.Run, result *audit.Result) {
 
 	r.Misses = []Misses{}
 	for _, miss := range slices.SortedFunc(maps.Keys(result.Misses), audit.Miss.Compare) {
-		name, firstReceiptAt := run.Genesis.Chains[miss.Chain].Name, result.FirstReceipt[miss].Duration().Seconds()
+		name := run.Genesis.Chains[miss.Chain].Name
+		firstReceiptAt := result.FirstReceipt[miss].Duration().Seconds()
 		if last := len(r.Misses) - 1; last < 0 || r.Misses[last].Chain != name || r.Misses[last].To != miss.Second {
 			r.Misses = append(r.Misses, Misses{Chain: name, From: miss.Second, FirstReceiptAt: firstReceiptAt})
 		}
-		stretch := &r.Misses[len(r.Misses)-1]
-		stretch.To, stretch.Legs = miss.Second+1, stretch.Legs+result.Misses[miss]
-		stretch.FirstReceiptAt = min(stretch.FirstReceiptAt, firstReceiptAt)
-		stretch.PaidWithinMs = max(stretch.PaidWithinMs, result.PaidWithin[miss])
+		period := &r.Misses[len(r.Misses)-1]
+		period.To = miss.Second + 1
+		period.Legs += result.Misses[miss]
+		period.FirstReceiptAt = min(period.FirstReceiptAt, firstReceiptAt)
+		period.PaidWithinMs = max(period.PaidWithinMs, result.PaidWithin[miss])
 	}
 }
 
+// addBlocks adds how full each chain's blocks were in each phase.
 func (r *Report) addBlocks(run *history.Run, blocks []audit.Fill) {
 	fills := map[*Chain][]float64{}
 	for _, b := range blocks {
@@ -176,7 +195,9 @@ func (r *Report) addBlocks(run *history.Run, blocks []audit.Fill) {
 	}
 	for chain, full := range fills {
 		slices.Sort(full)
-		chain.Blocks, chain.MedianFull, chain.MostFull = len(full), full[len(full)/2], full[len(full)-1]
+		chain.Blocks = len(full)
+		chain.MedianFull = full[len(full)/2]
+		chain.MostFull = full[len(full)-1]
 		for _, fraction := range full {
 			chain.MeanFull += fraction / float64(len(full))
 		}

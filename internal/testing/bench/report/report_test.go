@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func TestPercentilesAreCloseAndNeverFlatter(t *testing.T) {
+func TestPercentilesAreCloseAndNeverTooLow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		spans := rapid.SliceOfN(rapid.Uint64Range(0, 1e8), 1, 300).Draw(t, "spans")
 		fraction := rapid.Float64Range(0.01, 1).Draw(t, "fraction")
@@ -33,8 +33,8 @@ func TestPercentilesAreCloseAndNeverFlatter(t *testing.T) {
 	})
 }
 
-// A hundred requests a second are answered in 2 ms. After 2 s of warm-up, one is refused and one is lost. A fault
-// at 15.5 s holds the answers until 16.7 s.
+// stalledRun returns a run in which a hundred requests a second are answered in 2 ms. After 2 s of warm-up, one request
+// is refused and one is lost. A fault at 15.5 s delays the answers until 16.7 s.
 func stalledRun() (*history.Run, []*history.Request) {
 	g := genesis.Default(time.UnixMilli(1e12))
 	run := &history.Run{
@@ -43,16 +43,24 @@ func stalledRun() (*history.Run, []*history.Request) {
 	}
 	var requests []*history.Request
 	for at := history.Time(0); at < 22*second; at += second / 100 {
-		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Legs: []history.Leg{{Block: promise.BlockNumber(at/(2*second)) + 1}}}
+		r := &history.Request{Scheduled: at, Latency: 2000, Outcome: history.Promised, Legs: []history.Leg{{
+			Block: promise.BlockNumber(at/(2*second)) + 1,
+		}}}
 		if at >= 155*second/10 {
 			r.Latency = max(r.Latency, (167 * second / 10).Since(at))
 		}
 		requests = append(requests, r)
 	}
 	requests[0].Latency = 9 * second
-	requests[300].Outcome, requests[300].Refusal = history.Refused, refusal.BlockFull
-	requests[400].Outcome, requests[400].Latency = history.Unanswered, 10*second
-	requests = append(requests, &history.Request{Kind: workload.Duplicate, Scheduled: 16 * second, Outcome: history.Promised})
+	requests[300].Outcome = history.Refused
+	requests[300].Refusal = refusal.BlockFull
+	requests[400].Outcome = history.Unanswered
+	requests[400].Latency = 10 * second
+	requests = append(requests, &history.Request{
+		Kind:      workload.Duplicate,
+		Scheduled: 16 * second,
+		Outcome:   history.Promised,
+	})
 	slices.SortStableFunc(requests, func(a, b *history.Request) int { return cmp.Compare(a.Done(), b.Done()) })
 	return run, requests
 }
@@ -65,7 +73,8 @@ func TestTheFiguresOfAKnownRun(t *testing.T) {
 		tally.add(request)
 	}
 	tally.finish()
-	if r.Offered != 2000 || r.Receipts != 1998 || r.Unanswered != 1 || !maps.Equal(r.Refused, map[string]uint64{"block_full": 1}) {
+	totalsMatch := r.Offered == 2000 && r.Receipts == 1998 && r.Unanswered == 1
+	if !totalsMatch || !maps.Equal(r.Refused, map[string]uint64{"block_full": 1}) {
 		t.Errorf("counts are %+v", r.Counts)
 	}
 	fault := r.Faults[0]
@@ -98,7 +107,14 @@ func TestCoresSurviveARestart(t *testing.T) {
 		if at > 10 {
 			cpu -= 5 * second
 		}
-		samples = append(samples, &history.Usage{At: at * second, Node: "a", Role: "oracle", CPU: cpu, MemoryBytes: uint64(at) << 20, Stolen: at / 15 * 3 * second})
+		samples = append(samples, &history.Usage{
+			At:          at * second,
+			Node:        "a",
+			Role:        "oracle",
+			CPU:         cpu,
+			MemoryBytes: uint64(at) << 20,
+			Stolen:      at / 15 * 3 * second,
+		})
 	}
 	r := new(Report)
 	r.addUsage(&history.History{Run: *run, Usage: slices.Values(samples)})
@@ -107,19 +123,24 @@ func TestCoresSurviveARestart(t *testing.T) {
 	}
 }
 
-// A gateway decodes 1,000 requests a second: slowly in the warm-up, and then 98% within 1 ms and the rest within 2.
-// It restarts after 10 s, too soon for its CPU time to show that. Its host's counters run on.
+// In this test, a gateway decodes 1,000 requests a second: slowly in the warm-up, and then 98% within 1 ms and the rest
+// within 2 ms. It restarts after 10 s, which its CPU time does not show. Its host's counters keep counting.
 func TestStagesAndBytesLeaveOutTheWarmUpAndSurviveARestart(t *testing.T) {
 	run, _ := stalledRun()
 	var samples []*history.Usage
 	for at := range uint64(30) {
-		age, good := at, at-min(at, 2)
+		age := at
+		good := at - min(at, 2)
 		if at > 10 {
-			age, good = at-10, at-10
+			age = at - 10
+			good = at - 10
 		}
 		samples = append(samples, &history.Usage{
 			At: history.Time(at) * second, Node: "a", Role: "gateway", SentBytes: (at + 1) * 3e6,
-			Buckets: []history.Bucket{{Within: 1000, Count: 980 * good}, {Within: 2000, Count: 1000 * good}, {Within: 9000, Count: 1000 * age}, {Count: 1000 * age}},
+			Buckets: []history.Bucket{
+				{Within: 1000, Count: 980 * good}, {Within: 2000, Count: 1000 * good},
+				{Within: 9000, Count: 1000 * age}, {Count: 1000 * age},
+			},
 		}, &history.Usage{At: history.Time(at) * second, Node: "b", Role: "oracle", WrittenBytes: age * 2e6})
 	}
 	r := new(Report)

@@ -9,13 +9,16 @@ import (
 )
 
 const (
+	// minReceiptShare is the fraction of its requests that must get a receipt for a trial to pass.
 	minReceiptShare = 0.999
-	maxToSealMs     = 1750
-	// A search ends when a rate has failed that is at most this many times the highest that held.
+	// maxToSealMs bounds a trial's median time to the promised seal, which grows if requests spill into later blocks.
+	maxToSealMs = 1750
+	// resolution ends a search once a rate has failed that is at most this many times the highest rate that passed.
 	resolution = 1.05
 )
 
-// A Search looks for the highest rate that holds a p99, and keeps the curve of latency against load.
+// A Search looks for the highest rate at which the p99 latency stays under P99Ms. Its trials form the curve of latency
+// against load.
 type Search struct {
 	P99Ms   float64 `json:"p99Ms"`
 	Highest float64 `json:"highest"` // zero if no rate held
@@ -33,8 +36,9 @@ type Trial struct {
 	Failures          []string           `json:"failures"`
 }
 
-// Next returns the rate to try, or zero at the end. A quarter of start, half and all of it give the curve its foot.
-// Then the highest rate that held is doubled until that fails, and the interval is halved.
+// Next returns the rate to try, or zero at the end of the search. The first three rates are a quarter of start, half of
+// start and start, which give the curve its low end. Then the highest rate that passed is doubled until a rate fails,
+// and the interval between the two is bisected.
 func (s *Search) Next(start float64) float64 {
 	if done := len(s.Trials); done < 3 {
 		return start / float64(int(4)>>done)
@@ -43,13 +47,14 @@ func (s *Search) Next(start float64) float64 {
 	if above < 0 {
 		return 2 * s.Highest
 	}
-	if failed := s.Trials[above].Rate; s.Highest > 0 && failed > max(s.Highest*resolution, s.Highest+2) {
+	failed := s.Trials[above].Rate
+	if s.Highest > 0 && failed > max(s.Highest*resolution, s.Highest+2) {
 		return math.Round((s.Highest + failed) / 2)
 	}
 	return 0
 }
 
-// Add judges a run.
+// Add records a run as a trial, with the reasons why it failed, if it did.
 func (s *Search) Add(r *Report) {
 	t := Trial{
 		Rate: r.Rate, ReceiptsPerSecond: r.ReceiptsPerSecond, LatencyMs: r.LatencyMs, LatenessMs: r.LatenessMs,
@@ -63,11 +68,13 @@ func (s *Search) Add(r *Report) {
 			t.Failures = append(t.Failures, fmt.Sprintf(format, args...))
 		}
 	}
-	p99, broken := r.LatencyMs["worstWindowP99"], r.Broken+r.Others.Broken
+	p99 := r.LatencyMs["worstWindowP99"]
+	broken := r.Broken + r.Others.Broken
 	need(len(r.Violations) == 0, "the audit is not clean")
 	need(broken == 0, "%d broken", broken)
 	need(p99 < s.P99Ms, "a p99 of %.1f ms", p99)
-	need(r.Receipts > 0 && float64(r.Receipts) >= minReceiptShare*float64(r.Offered), "%d receipts for %d requests", r.Receipts, r.Offered)
+	need(r.Receipts > 0 && float64(r.Receipts) >= minReceiptShare*float64(r.Offered), "%d receipts for %d requests",
+		r.Receipts, r.Offered)
 	need(r.ToSealMs["p50"] < maxToSealMs, "%.0f ms to the seal", r.ToSealMs["p50"])
 	if len(t.Failures) == 0 {
 		s.Highest = max(s.Highest, t.Rate)
@@ -76,10 +83,10 @@ func (s *Search) Add(r *Report) {
 	slices.SortFunc(s.Trials, func(a, b Trial) int { return cmp.Compare(a.Rate, b.Rate) })
 }
 
-// Verdict says that the trial held, or why not.
+// Verdict returns "held" if the trial passed, or else the reasons why it failed.
 func (t Trial) Verdict() string { return cmp.Or(strings.Join(t.Failures, "; "), "held") }
 
-// Conclusion says what was found.
+// Conclusion states the result of the search in one sentence.
 func (s *Search) Conclusion() string {
 	if s.Highest == 0 {
 		return fmt.Sprintf("No rate held, with a p99 under %g ms.", s.P99Ms)

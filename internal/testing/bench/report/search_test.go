@@ -15,7 +15,7 @@ func goodRun(rate float64) *Report {
 	}
 }
 
-func TestASearchStopsJustBelowTheWall(t *testing.T) {
+func TestASearchStopsJustBelowTheHighestRateThatHolds(t *testing.T) {
 	flaws := []func(*Report){
 		func(r *Report) { r.LatencyMs["worstWindowP99"] = 15 },
 		func(r *Report) { r.ToSealMs["p50"] = 1750 },
@@ -26,18 +26,21 @@ func TestASearchStopsJustBelowTheWall(t *testing.T) {
 		func(r *Report) { r.Violations = []string{"lost"} },
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		wall, spoil := float64(rapid.IntRange(0, 100).Draw(t, "wall"))*3001, rapid.SampledFrom(flaws).Draw(t, "flaw")
+		limit := float64(rapid.IntRange(0, 100).Draw(t, "wall")) * 3001
+		spoil := rapid.SampledFrom(flaws).Draw(t, "flaw")
 		s := &Search{P99Ms: 15}
 		for rate := s.Next(40_000); rate > 0; rate = s.Next(40_000) {
 			r := goodRun(rate)
-			if rate > wall {
+			if rate > limit {
 				spoil(r)
 			}
-			if s.Add(r); len(s.Trials) > 11 {
+			s.Add(r)
+			if len(s.Trials) > 11 {
 				t.Fatalf("the search does not end: %v", s.Trials)
 			}
 		}
-		if s.Highest > wall || wall >= 10_000 && s.Highest*resolution < wall {
+		stoppedEarly := limit >= 10_000 && s.Highest*resolution < limit
+		if s.Highest > limit || stoppedEarly {
 			t.Fatalf("found %v", s.Highest)
 		}
 	})

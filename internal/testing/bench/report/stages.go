@@ -18,7 +18,7 @@ type Stage struct {
 	P999Ms  float64 `json:"p999Ms"`
 }
 
-// A distribution sums one stage's buckets.
+// A distribution sums one stage's buckets. The field within holds the cumulative count for each upper bound.
 type distribution struct {
 	within map[history.Time]float64
 	all    float64
@@ -35,12 +35,15 @@ func (d *distribution) add(b history.Bucket, share float64) {
 	}
 }
 
-// ms interpolates within a bucket, and stops at the last bound.
+// ms returns the quantile at fraction, in milliseconds. It interpolates within a bucket, and never exceeds the last
+// bound.
 func (d *distribution) ms(fraction float64) float64 {
-	rank, lower := fraction*d.all, history.Time(0)
+	rank := fraction * d.all
+	lower := history.Time(0)
 	for _, upper := range slices.Sorted(maps.Keys(d.within)) {
 		if d.within[upper] >= rank {
-			return ms(lower + history.Time(float64(upper-lower)*(rank-d.within[lower])/(d.within[upper]-d.within[lower])))
+			above := float64(upper-lower) * (rank - d.within[lower]) / (d.within[upper] - d.within[lower])
+			return ms(lower + history.Time(above))
 		}
 		lower = upper
 	}
@@ -51,7 +54,9 @@ func (r *Report) addStages(distributions []distribution) {
 	r.Stages = []Stage{}
 	for i, d := range distributions {
 		if stage := history.Stages[i]; d.all > 0 {
-			r.Stages = append(r.Stages, Stage{string(stage.Role), stage.Name, uint64(math.Round(d.all)), d.ms(0.5), d.ms(0.99), d.ms(0.999)})
+			r.Stages = append(r.Stages, Stage{
+				string(stage.Role), stage.Name, uint64(math.Round(d.all)), d.ms(0.5), d.ms(0.99), d.ms(0.999),
+			})
 		}
 	}
 }

@@ -11,7 +11,10 @@ import (
 
 // Print writes the summary for people.
 func (r *Report) Print(w io.Writer) {
-	for _, section := range []func(io.Writer){r.printTraffic, r.printPhases, r.printFaults, r.printStages, r.printUsage, r.printVerdicts, r.printSearch} {
+	sections := []func(io.Writer){
+		r.printTraffic, r.printPhases, r.printFaults, r.printStages, r.printUsage, r.printVerdicts, r.printSearch,
+	}
+	for _, section := range sections {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		section(table)
 		table.Flush()
@@ -27,20 +30,24 @@ func (c *Counts) describe() string {
 }
 
 func describeMs(percentiles map[string]float64) string {
-	return fmt.Sprintf("p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms", percentiles["p50"], percentiles["p99"], percentiles["p999"], percentiles["max"])
+	return fmt.Sprintf("p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms",
+		percentiles["p50"], percentiles["p99"], percentiles["p999"], percentiles["max"])
 }
 
 func (r *Report) printTraffic(w io.Writer) {
 	fmt.Fprintf(w, "\n%s, seed %d\n", r.Workload, r.Seed)
 	fmt.Fprintf(w, "  requests\t%s\n", r.describe())
 	fmt.Fprintf(w, "  rate\t%.0f receipts a second; the longest gap was %.0f ms\n", r.ReceiptsPerSecond, r.LongestGapMs)
-	fmt.Fprintf(w, "  latency\t%s; p99 %.2f ms in the worst 10 s\n", describeMs(r.LatencyMs), r.LatencyMs["worstWindowP99"])
+	fmt.Fprintf(w, "  latency\t%s; p99 %.2f ms in the worst 10 s\n",
+		describeMs(r.LatencyMs), r.LatencyMs["worstWindowP99"])
 	fmt.Fprintf(w, "  of it, sending late\t%s\n", describeMs(r.LatenessMs))
 	if len(r.Refused) > 0 {
 		fmt.Fprintf(w, "  of refusals alone\t%s\n", describeMs(r.RefusalLatencyMs))
 	}
 	if r.StolenCores >= 0.5 {
-		fmt.Fprintf(w, "  stolen CPU\tup to %.1f cores in a second: this machine is virtual and its host is busy, which adds to the latency\n", r.StolenCores)
+		fmt.Fprintf(w,
+			"  stolen CPU\tup to %.1f cores in a second: this machine is virtual and its host is busy, which adds to the latency\n",
+			r.StolenCores)
 	}
 	fmt.Fprintf(w, "  to the promised seal\tp50 %.0f, p99 %.0f ms\n", r.ToSealMs["p50"], r.ToSealMs["p99"])
 	fmt.Fprintf(w, "  leader changes\t%d\n", r.LeaderChanges)
@@ -58,7 +65,8 @@ func (r *Report) printPhases(w io.Writer) {
 		fmt.Fprintf(w, ": %s\n  latency %s\n", phase.describe(), describeMs(phase.LatencyMs))
 		fmt.Fprintln(w, "  chain\tlegs promised\trefused\tblocks\tfull: mean\tmedian\tmost")
 		for _, c := range phase.Chains {
-			fmt.Fprintf(w, "  %s\t%d\t%d\t%d\t%.1f%%\t%.1f%%\t%.1f%%\n", c.Name, c.LegsPromised, c.LegsRefused, c.Blocks, 100*c.MeanFull, 100*c.MedianFull, 100*c.MostFull)
+			fmt.Fprintf(w, "  %s\t%d\t%d\t%d\t%.1f%%\t%.1f%%\t%.1f%%\n",
+				c.Name, c.LegsPromised, c.LegsRefused, c.Blocks, 100*c.MeanFull, 100*c.MedianFull, 100*c.MostFull)
 		}
 	}
 }
@@ -68,11 +76,12 @@ func (r *Report) printFaults(w io.Writer) {
 		fmt.Fprintln(w, "\nFault\thit\tat\toutstanding\tgap\trecovery\tready")
 	}
 	for _, f := range r.Faults {
-		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\t%s\n", f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, f.Recovery(), f.Ready())
+		fmt.Fprintf(w, "  %s %s\t%s\t%g s\t%d\t%.0f ms\t%s\t%s\n",
+			f.Do, f.Target, strings.Join(f.Nodes, ", "), f.At, f.Outstanding, f.GapMs, f.Recovery(), f.Ready())
 	}
 }
 
-// Recovery puts RecoveryMs in words.
+// Recovery formats RecoveryMs for the summary and the page.
 func (f Fault) Recovery() string {
 	if f.RecoveryMs == nil {
 		return "never"
@@ -80,7 +89,7 @@ func (f Fault) Recovery() string {
 	return fmt.Sprintf("%.0f ms", *f.RecoveryMs)
 }
 
-// Ready puts ReadyMs in words.
+// Ready formats ReadyMs for the summary and the page.
 func (f Fault) Ready() string {
 	if f.ReadyMs == nil {
 		return "-"
@@ -101,7 +110,8 @@ func (r *Report) printUsage(w io.Writer) {
 		var largest Usage
 		for _, node := range r.Nodes {
 			if node.Role == role {
-				largest.PeakMemoryMiB, largest.DiskMiB = max(largest.PeakMemoryMiB, node.PeakMemoryMiB), max(largest.DiskMiB, node.DiskMiB)
+				largest.PeakMemoryMiB = max(largest.PeakMemoryMiB, node.PeakMemoryMiB)
+				largest.DiskMiB = max(largest.DiskMiB, node.DiskMiB)
 			}
 		}
 		network := "-"
@@ -109,21 +119,24 @@ func (r *Report) printUsage(w io.Writer) {
 			network = fmt.Sprintf("%.1f, %.1f MB/s", sent, r.ReceivedMBps[role])
 		}
 		fmt.Fprintf(w, "  %s\t%.2f\t%.0f MiB\t%.0f\t%.0f MiB\t%.0f\t%.1f MB/s\t%s\n",
-			role, r.Cores[role], r.PeakMemoryMiB[role], largest.PeakMemoryMiB, r.DiskMiB[role], largest.DiskMiB, r.WrittenMBps[role], network)
+			role, r.Cores[role], r.PeakMemoryMiB[role], largest.PeakMemoryMiB,
+			r.DiskMiB[role], largest.DiskMiB, r.WrittenMBps[role], network)
 	}
 }
 
 func (r *Report) printVerdicts(w io.Writer) {
 	fmt.Fprintf(w, "\nOver the whole run, %d promises were honored and %d broken.\n", r.Honored, r.Broken)
 	if r.Broken > 0 {
-		fmt.Fprintf(w, "  %s wei was paid: p50 %.0f ms and at most %.0f ms after the missed seal.\n", r.Paid, r.ToPaymentMs["p50"], r.ToPaymentMs["max"])
+		fmt.Fprintf(w, "  %s wei was paid: p50 %.0f ms and at most %.0f ms after the missed seal.\n",
+			r.Paid, r.ToPaymentMs["p50"], r.ToPaymentMs["max"])
 	}
 	for _, m := range r.Misses {
 		fmt.Fprintf(w, "  %d legs missed on %s, of promises made from %d to %d s, and were paid within %d ms. The first of their receipts came at %.3f s.\n",
 			m.Legs, m.Chain, m.From, m.To, m.PaidWithinMs, m.FirstReceiptAt)
 	}
 	if r.Others != (Others{}) {
-		fmt.Fprintf(w, "  Of promises that no client of this run holds, %d were honored and %d broken.\n", r.Others.Honored, r.Others.Broken)
+		fmt.Fprintf(w, "  Of promises that no client of this run holds, %d were honored and %d broken.\n",
+			r.Others.Honored, r.Others.Broken)
 	}
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(w, "The audit is clean.")
@@ -140,7 +153,8 @@ func (r *Report) printSearch(w io.Writer) {
 	for _, t := range r.Search.Trials {
 		l := t.LatencyMs
 		fmt.Fprintf(w, "  %.0f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f ms\t%.1f\t%.1f\t%s\n",
-			t.Rate, t.ReceiptsPerSecond, l["p50"], l["p99"], l["p999"], l["worstWindowP99"], t.LatenessMs["p99"], t.NodeCores, t.BenchCores, t.Verdict())
+			t.Rate, t.ReceiptsPerSecond, l["p50"], l["p99"], l["p999"], l["worstWindowP99"],
+			t.LatenessMs["p99"], t.NodeCores, t.BenchCores, t.Verdict())
 	}
 	fmt.Fprintln(w, r.Search.Conclusion())
 }

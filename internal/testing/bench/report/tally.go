@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	second       = history.Time(time.Second / time.Microsecond)
+	second = history.Time(time.Second / time.Microsecond)
+	// windowLength is the length of the windows whose worst p99 is reported.
 	windowLength = 10 * second
-	recoveredMs  = 15
+	// recoveredMs is the p99 latency under which a second counts as recovered from a fault.
+	recoveredMs = 15
 )
 
 // A tally fills in the part of a report that comes from the requests alone.
@@ -21,8 +23,8 @@ type tally struct {
 	latency, refusals, lateness, toSeal Histogram
 	phases                              []Histogram
 	seconds, windows                    []Histogram // by scheduled time; windows count from the first measured phase
-	measured                            []span
-	faults                              []span // each until the next
+	measured                            []span      // the measured phases
+	faults                              []span      // from each fault until the next
 	lastReceipt                         history.Time
 }
 
@@ -36,26 +38,35 @@ func newTally(run *history.Run, r *Report) *tally {
 	w := run.Workload
 	end := history.TimeOf(w.Duration())
 	t := &tally{run: run, report: r, phases: make([]Histogram, len(w.Phases)), measured: measuredSpans(w)}
-	t.seconds, t.windows = make([]Histogram, end/second+1), make([]Histogram, end/windowLength+1)
-	r.Counts, r.Noise, r.Faults = newCounts(), map[string]*Counts{}, []Fault{}
+	t.seconds = make([]Histogram, end/second+1)
+	t.windows = make([]Histogram, end/windowLength+1)
+	r.Counts = newCounts()
+	r.Noise = map[string]*Counts{}
+	r.Faults = []Fault{}
 	for range t.seconds {
 		r.Seconds = append(r.Seconds, Second{Counts: newCounts()})
 	}
 	for i := range w.Phases {
-		phase := Phase{Measured: w.Phases[i].Measured(), From: w.Begins(i).Seconds(), To: w.Begins(i + 1).Seconds(), Counts: newCounts()}
+		phase := Phase{
+			Measured: w.Phases[i].Measured(),
+			From:     w.Begins(i).Seconds(),
+			To:       w.Begins(i + 1).Seconds(),
+			Counts:   newCounts(),
+		}
 		for _, chain := range run.Genesis.Chains {
 			phase.Chains = append(phase.Chains, Chain{Name: chain.Name})
 		}
 		r.Phases = append(r.Phases, phase)
 	}
 	for _, fault := range run.Faults {
-		felt := span{history.TimeOf(workload.Seconds(fault.At)), end}
+		affected := span{history.TimeOf(workload.Seconds(fault.At)), end}
 		for _, other := range run.Faults {
 			if other.At > fault.At {
-				felt.to = min(felt.to, history.TimeOf(workload.Seconds(other.At)))
+				affected.to = min(affected.to, history.TimeOf(workload.Seconds(other.At)))
 			}
 		}
-		t.faults, r.Faults = append(t.faults, felt), append(r.Faults, Fault{Fault: fault})
+		t.faults = append(t.faults, affected)
+		r.Faults = append(r.Faults, Fault{Fault: fault})
 	}
 	return t
 }
@@ -88,6 +99,7 @@ func (c *Counts) add(r *history.Request) {
 	}
 }
 
+// add counts a request. Requests must be added in the order in which they ended.
 func (t *tally) add(r *history.Request) {
 	if r.Kind != workload.Valid {
 		if t.report.Noise[r.Kind.String()] == nil {
@@ -139,19 +151,22 @@ func (t *tally) addReceipt(r *history.Request, phase *Phase) {
 	t.endGap(r.Done())
 }
 
+// endGap ends the current gap between receipts, and counts it against the measured phases and the faults that it
+// overlaps.
 func (t *tally) endGap(at history.Time) {
 	gap := span{t.lastReceipt, max(t.lastReceipt, at)}
 	t.lastReceipt = gap.to
 	for _, measured := range t.measured {
 		t.report.LongestGapMs = max(t.report.LongestGapMs, ms(gap.overlap(measured)))
 	}
-	for i, felt := range t.faults {
-		if fault := &t.report.Faults[i]; gap.overlap(felt) > 0 {
+	for i, affected := range t.faults {
+		if fault := &t.report.Faults[i]; gap.overlap(affected) > 0 {
 			fault.GapMs = max(fault.GapMs, ms(gap.to-gap.from))
 		}
 	}
 }
 
+// finish computes the percentiles and the rates, once every request has been added.
 func (t *tally) finish() {
 	r := t.report
 	t.endGap(history.TimeOf(t.run.Workload.Duration()))
@@ -162,7 +177,8 @@ func (t *tally) finish() {
 	if measured > 0 {
 		r.ReceiptsPerSecond = float64(r.Receipts) / measured.Duration().Seconds()
 	}
-	r.LatencyMs, r.LatenessMs = t.latency.percentiles(), t.lateness.percentiles()
+	r.LatencyMs = t.latency.percentiles()
+	r.LatenessMs = t.lateness.percentiles()
 	r.RefusalLatencyMs = t.refusals.percentiles()
 	r.ToSealMs = map[string]float64{"p50": t.toSeal.Ms(0.5), "p99": t.toSeal.Ms(0.99)}
 	for i := range t.windows {
@@ -171,15 +187,16 @@ func (t *tally) finish() {
 	for i := range t.phases {
 		r.Phases[i].LatencyMs = t.phases[i].percentiles()
 	}
-	r.Seconds = r.Seconds[:len(r.Seconds)-1] // The last is not whole.
+	r.Seconds = r.Seconds[:len(r.Seconds)-1] // The last second is not a whole one.
 	for i := range r.Seconds {
 		r.Seconds[i].LatencyMs = t.seconds[i].percentiles()
 	}
-	for i, felt := range t.faults {
-		r.Faults[i].RecoveryMs = t.recovery(felt.from)
+	for i, affected := range t.faults {
+		r.Faults[i].RecoveryMs = t.recovery(affected.from)
 	}
 }
 
+// recovery returns the milliseconds from a fault to the first whole second with a p99 under recoveredMs, or nil.
 func (t *tally) recovery(from history.Time) *float64 {
 	for i := (from + second - 1) / second; int(i) < len(t.seconds); i++ {
 		if h := &t.seconds[i]; h.count > 0 && h.Ms(0.99) < recoveredMs {

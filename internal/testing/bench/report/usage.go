@@ -7,7 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
 
-// Usage is one process's means in the measured phases, and its peaks over the whole run.
+// Usage holds one process's mean use of resources in the measured phases, and its peaks over the whole run.
 type Usage struct {
 	Role          string  `json:"role"`
 	Cores         float64 `json:"cores"`
@@ -20,8 +20,11 @@ type Usage struct {
 	last *history.Usage
 }
 
+// addUsage adds the use of resources and the stages' latencies. The growth between two samples counts in proportion to
+// how much of that interval lies in the measured phases.
 func (r *Report) addUsage(h *history.History) {
-	measured, length := measuredSpans(h.Workload), 0.0
+	measured := measuredSpans(h.Workload)
+	length := 0.0
 	for _, s := range measured {
 		length += float64(s.to - s.from)
 	}
@@ -33,43 +36,54 @@ func (r *Report) addUsage(h *history.History) {
 			node = &Usage{Role: sample.Role, last: sample}
 			r.Nodes[sample.Node] = node
 		}
-		between, grown := span{node.last.At, sample.At}, growth(node.last, sample)
+		between := span{node.last.At, sample.At}
+		grown := growth(node.last, sample)
 		for _, s := range measured {
 			if overlap := between.overlap(s); overlap > 0 {
 				share := float64(overlap) / float64(between.to-between.from)
 				node.add(grown, share/length)
-				r.StolenCores = max(r.StolenCores, float64(sample.Stolen.Since(node.last.Stolen))/float64(between.to-between.from))
+				stolen := float64(sample.Stolen.Since(node.last.Stolen)) / float64(between.to-between.from)
+				r.StolenCores = max(r.StolenCores, stolen)
 				for _, b := range grown.Buckets {
 					stages[b.Stage].add(b, share)
 				}
 			}
 		}
-		node.PeakMemoryMiB, node.DiskMiB = max(node.PeakMemoryMiB, float64(sample.MemoryBytes)/(1<<20)), max(node.DiskMiB, float64(sample.DiskBytes)/(1<<20))
+		node.PeakMemoryMiB = max(node.PeakMemoryMiB, float64(sample.MemoryBytes)/(1<<20))
+		node.DiskMiB = max(node.DiskMiB, float64(sample.DiskBytes)/(1<<20))
 		node.last = sample
 	}
 	r.addStages(stages)
 	r.addRoles()
 }
 
-// growth returns what the counters gained between two samples. If one of the process's fell, it has restarted.
+// growth returns what the counters gained between two samples. If one of the process's own counters fell, the process
+// has restarted, and its counters count from zero.
 func growth(before, after *history.Usage) history.Usage {
 	grown := history.Usage{
-		CPU: after.CPU - before.CPU, WrittenBytes: after.WrittenBytes - before.WrittenBytes,
-		SentBytes: after.SentBytes - min(after.SentBytes, before.SentBytes), ReceivedBytes: after.ReceivedBytes - min(after.ReceivedBytes, before.ReceivedBytes),
+		CPU:           after.CPU - before.CPU,
+		WrittenBytes:  after.WrittenBytes - before.WrittenBytes,
+		SentBytes:     after.SentBytes - min(after.SentBytes, before.SentBytes),
+		ReceivedBytes: after.ReceivedBytes - min(after.ReceivedBytes, before.ReceivedBytes),
 	}
-	restarted := after.CPU < before.CPU || after.WrittenBytes < before.WrittenBytes || len(after.Buckets) != len(before.Buckets)
+	restarted := after.CPU < before.CPU || after.WrittenBytes < before.WrittenBytes ||
+		len(after.Buckets) != len(before.Buckets)
 	for i := 0; !restarted && i < len(after.Buckets); i++ {
 		b := after.Buckets[i]
-		restarted, b.Count = b.Count < before.Buckets[i].Count, b.Count-before.Buckets[i].Count
+		restarted = b.Count < before.Buckets[i].Count
+		b.Count -= before.Buckets[i].Count
 		grown.Buckets = append(grown.Buckets, b)
 	}
 	if restarted {
-		grown.CPU, grown.WrittenBytes, grown.Buckets = after.CPU, after.WrittenBytes, after.Buckets
+		grown.CPU = after.CPU
+		grown.WrittenBytes = after.WrittenBytes
+		grown.Buckets = after.Buckets
 	}
 	return grown
 }
 
-// add takes a weight per microsecond, and a byte a microsecond is a megabyte a second.
+// add adds the growth of the counters, times weight. The weight is per microsecond, and one byte per microsecond is one
+// megabyte per second.
 func (u *Usage) add(grown history.Usage, weight float64) {
 	u.Cores += weight * float64(grown.CPU)
 	u.WrittenMBps += weight * float64(grown.WrittenBytes)
@@ -77,6 +91,7 @@ func (u *Usage) add(grown history.Usage, weight float64) {
 	u.ReceivedMBps += weight * float64(grown.ReceivedBytes)
 }
 
+// addRoles sums the nodes' figures by role. A role gets no network figures if any of its nodes has none.
 func (r *Report) addRoles() {
 	byRole := func(figure func(*Usage) float64) map[string]float64 {
 		sums := map[string]float64{}

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	callLimit   = 5 * time.Second
-	retryRest   = 200 * time.Millisecond
-	callsAtOnce = 4
+	callTimeout        = 5 * time.Second
+	retryDelay         = 200 * time.Millisecond
+	maxConcurrentCalls = 4
 )
 
 var errNotYet = errors.New("the node does not have it yet")
@@ -25,7 +25,7 @@ var errNotYet = errors.New("the node does not have it yet")
 // attempt go to one node, so that they see one state, and a node that is merely behind counts as failed.
 func retry(ctx context.Context, pool *rpcclient.Pool, attempt func(url string) error) error {
 	var lastFailure error
-	succeeded := pool.Retry(ctx, rpcclient.Backoff{AfterAttempt: retryRest}, func(url string) bool {
+	succeeded := pool.Retry(ctx, rpcclient.Backoff{AfterAttempt: retryDelay}, func(url string) bool {
 		err := attempt(url)
 		if err != nil {
 			lastFailure = fmt.Errorf("%s: %w", url, err)
@@ -38,9 +38,9 @@ func retry(ctx context.Context, pool *rpcclient.Pool, attempt func(url string) e
 	return cmp.Or(lastFailure, ctx.Err())
 }
 
-// call is jsonrpc.Call with a time limit, for which a null result is errNotYet.
+// call is jsonrpc.Call with a timeout. It returns errNotYet for a null result.
 func call[T any](ctx context.Context, url string, result *T, method string, params ...any) error {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := jsonrpc.Call(ctx, url, &result, method, params...)
 	if err == nil && result == nil {
@@ -49,10 +49,10 @@ func call[T any](ctx context.Context, url string, result *T, method string, para
 	return err
 }
 
-// inParallel does jobs 0 to count-1, a few at a time, and starts no more after an error.
+// inParallel runs jobs 0 to count-1, a few at a time, and starts no more after an error.
 func inParallel(count int, job func(i int) error) error {
 	jobs, failed := errgroup.WithContext(context.Background())
-	jobs.SetLimit(callsAtOnce)
+	jobs.SetLimit(maxConcurrentCalls)
 	for i := 0; i < count && failed.Err() == nil; i++ {
 		jobs.Go(func() error { return job(i) })
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// A quantity is a number in the hexadecimal form of JSON-RPC.
 type quantity = hexutil.Uint64
 
 // collect writes the next settlement block to the history, after the rollup blocks that it makes final.
@@ -29,16 +30,26 @@ func (w *Watcher) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	block := &history.Settlement{Height: w.height, Hash: header.Hash, ParentHash: header.ParentHash, TimeMs: uint64(header.TimeMs)}
+	block := &history.Settlement{
+		Height:     w.height,
+		Hash:       header.Hash,
+		ParentHash: header.ParentHash,
+		TimeMs:     uint64(header.TimeMs),
+	}
 	for i, rollup := range header.RollupBlocks {
 		chain := w.run.Genesis.ChainByID(uint64(rollup.ChainID))
 		if chain < 0 {
-			return fmt.Errorf("it has a block of chain %d, which the genesis does not list; use this network's configuration", rollup.ChainID)
+			return fmt.Errorf("it has a block of chain %d, which the genesis does not list; use this network's configuration",
+				rollup.ChainID)
 		}
 		if err := w.collectRollup(ctx, chain, i, &rollup); err != nil {
 			return err
 		}
-		block.Final = append(block.Final, history.Final{Chain: uint8(chain), Number: promise.BlockNumber(rollup.Number), Hash: rollup.Hash})
+		block.Final = append(block.Final, history.Final{
+			Chain:  uint8(chain),
+			Number: promise.BlockNumber(rollup.Number),
+			Hash:   rollup.Hash,
+		})
 	}
 	if err := retry(ctx, w.oracles, func(url string) error { return w.readVerdicts(ctx, url, block) }); err != nil {
 		return err
@@ -48,7 +59,7 @@ func (w *Watcher) collect(ctx context.Context) error {
 	return nil
 }
 
-// readVerdicts fills in all that one oracle says of a block.
+// readVerdicts fills in a block's digest, verdicts and lookups from the oracle at url, and samples its collateral.
 func (w *Watcher) readVerdicts(ctx context.Context, url string, block *history.Settlement) error {
 	var verdicts struct {
 		Digest  common.Hash
@@ -64,15 +75,24 @@ func (w *Watcher) readVerdicts(ctx context.Context, url string, block *history.S
 	if err := call(ctx, url, &verdicts, "keelhaul_getVerdicts", quantity(block.Height)); err != nil {
 		return err
 	}
-	block.Digest, block.Honored, block.Broken = verdicts.Digest, nil, nil
+	block.Digest = verdicts.Digest
+	block.Honored = nil
+	block.Broken = nil
 	for _, honored := range verdicts.Honored {
-		block.Honored = append(block.Honored, history.Range{First: promise.Sequence(honored[0]), Count: uint64(honored[1])})
+		block.Honored = append(block.Honored, history.Range{
+			First: promise.Sequence(honored[0]),
+			Count: uint64(honored[1]),
+		})
 	}
 	hashes := w.samplesIn(block.Honored)
 	for _, b := range verdicts.Broken {
 		hashes[promise.Sequence(b.Sequence)] = b.PromiseHash
 		block.Broken = append(block.Broken, history.Broken{
-			Sequence: promise.Sequence(b.Sequence), PromiseHash: b.PromiseHash, Beneficiary: b.Beneficiary, Paid: b.Paid, MissedLegs: numbers(b.MissedLegs),
+			Sequence:    promise.Sequence(b.Sequence),
+			PromiseHash: b.PromiseHash,
+			Beneficiary: b.Beneficiary,
+			Paid:        b.Paid,
+			MissedLegs:  numbers(b.MissedLegs),
 		})
 	}
 	sequences := slices.Sorted(maps.Keys(hashes))
@@ -87,12 +107,15 @@ func (w *Watcher) readVerdicts(ctx context.Context, url string, block *history.S
 	return err
 }
 
+// samplesIn returns the hashes of the sampled promises whose sequence numbers are in ranges.
 func (w *Watcher) samplesIn(ranges []history.Range) map[promise.Sequence]common.Hash {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	found := map[promise.Sequence]common.Hash{}
 	for _, r := range ranges {
-		for sequence := (r.First + sampleEvery - 1) / sampleEvery * sampleEvery; sequence < r.First+promise.Sequence(r.Count); sequence += sampleEvery {
+		firstSampled := (r.First + sampleEvery - 1) / sampleEvery * sampleEvery
+		end := r.First + promise.Sequence(r.Count)
+		for sequence := firstSampled; sequence < end; sequence += sampleEvery {
 			if hash, ok := w.samples[sequence]; ok {
 				found[sequence] = hash
 			}
@@ -101,6 +124,7 @@ func (w *Watcher) samplesIn(ranges []history.Range) map[promise.Sequence]common.
 	return found
 }
 
+// lookUp requests the verdict on one promise by its hash.
 func lookUp(ctx context.Context, url string, sequence promise.Sequence, hash common.Hash) (history.Lookup, error) {
 	var verdict struct {
 		Status          string
@@ -109,13 +133,19 @@ func lookUp(ctx context.Context, url string, sequence promise.Sequence, hash com
 		SettlementBlock *quantity
 	}
 	err := call(ctx, url, &verdict, "keelhaul_getVerdict", quantity(sequence), hash)
-	lookup := history.Lookup{Sequence: sequence, Status: verdict.Status, Paid: verdict.Paid, MissedLegs: numbers(verdict.MissedLegs)}
+	lookup := history.Lookup{
+		Sequence:   sequence,
+		Status:     verdict.Status,
+		Paid:       verdict.Paid,
+		MissedLegs: numbers(verdict.MissedLegs),
+	}
 	if verdict.SettlementBlock != nil {
 		lookup.Height = uint64(*verdict.SettlementBlock)
 	}
 	return lookup, err
 }
 
+// noteVerdicts updates the watcher's progress with a collected block.
 func (w *Watcher) noteVerdicts(block *history.Settlement) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -133,7 +163,7 @@ func (w *Watcher) noteVerdicts(block *history.Settlement) {
 	}
 }
 
-// readCollateral adds an oracle's ledger to the history, and returns its height.
+// readCollateral adds an oracle's ledger to the history, and returns the settlement height of that ledger.
 func (w *Watcher) readCollateral(ctx context.Context, url string) (uint64, error) {
 	var ledger struct {
 		history.Collateral

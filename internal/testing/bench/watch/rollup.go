@@ -15,8 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// chainLimit is short, so that a paused chain does not hold up the rest of the record.
-const chainLimit = time.Second
+// chainTimeout is short, so that a paused chain does not delay the collection of the rest of the record.
+const chainTimeout = time.Second
 
 // A rollupHeader is an item of a settlement block's rollupBlocks.
 type rollupHeader struct {
@@ -24,17 +24,18 @@ type rollupHeader struct {
 	Hash, ParentHash, TxRoot, StateDigest common.Hash
 }
 
-// collectRollup writes a final block to the history, as its chain gives it. A chain may be down, or may have been
-// rebuilt without its old blocks: then the block comes from settlement, and the chain is asked again at the end.
+// collectRollup writes a final block to the history, as its chain serves it. A chain may be down, or may have been
+// rebuilt without its old blocks. The block then comes from settlement, and some such blocks are requested from the
+// chain again at the end.
 func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *rollupHeader) error {
 	number := promise.BlockNumber(header.Number)
-	block, err := w.askChain(ctx, chain, number)
+	block, err := w.blockFromChain(ctx, chain, number)
 	if err != nil {
 		if rereads := w.rereads[chain]; len(rereads) == 0 || rereads[len(rereads)-1]+genesis.MaxBlocksAhead < number {
 			w.rereads[chain] = append(rereads, number)
 		}
 		err = retry(ctx, w.members, func(url string) (err error) {
-			block, err = w.askSettlement(ctx, url, index, header)
+			block, err = w.blockFromSettlement(ctx, url, index, header)
 			return err
 		})
 	}
@@ -45,8 +46,8 @@ func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *r
 	return err
 }
 
-func (w *Watcher) askChain(ctx context.Context, chain int, number promise.BlockNumber) (*history.Block, error) {
-	ctx, cancel := context.WithTimeout(ctx, chainLimit)
+func (w *Watcher) blockFromChain(ctx context.Context, chain int, number promise.BlockNumber) (*history.Block, error) {
+	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
 	defer cancel()
 	rules := w.run.Genesis.Chains[chain]
 	node := w.nodes[slices.IndexFunc(w.nodes, func(n devnet.Node) bool { return n.Name == rules.Name })]
@@ -57,19 +58,33 @@ func (w *Watcher) askChain(ctx context.Context, chain int, number promise.BlockN
 	}
 	err := call(ctx, node.URL, &b, "eth_getBlockByNumber", quantity(number), false)
 	header := protocol.Header{
-		ChainID: rules.ChainID, Number: number, ParentHash: b.ParentHash, TxRoot: b.TransactionsRoot, StateDigest: b.StateRoot, GasUsed: uint64(b.GasUsed),
+		ChainID:     rules.ChainID,
+		Number:      number,
+		ParentHash:  b.ParentHash,
+		TxRoot:      b.TransactionsRoot,
+		StateDigest: b.StateRoot,
+		GasUsed:     uint64(b.GasUsed),
 	}
 	if b.GasUsed == 0 && b.TransactionsRoot == types.EmptyTxsHash {
-		// The chain shows this root in place of the header's. The audit still holds the list against the block's hash.
+		// For an empty block, the chain serves Ethereum's empty root in place of the header's. The audit still checks
+		// the list of transactions against the block's hash.
 		header.TxRoot = protocol.TxRoot(b.Transactions)
 	}
 	return &history.Block{Hash: b.Hash, RollupBlock: protocol.RollupBlock{Header: header, Hashes: b.Transactions}}, err
 }
 
-func (w *Watcher) askSettlement(ctx context.Context, url string, index int, h *rollupHeader) (*history.Block, error) {
+// blockFromSettlement reads, page by page, the rollup block at index in the settlement block that is being collected.
+func (w *Watcher) blockFromSettlement(
+	ctx context.Context, url string, index int, h *rollupHeader,
+) (*history.Block, error) {
 	block := &history.Block{Hash: h.Hash}
 	block.Header = protocol.Header{
-		ChainID: uint64(h.ChainID), Number: promise.BlockNumber(h.Number), ParentHash: h.ParentHash, TxRoot: h.TxRoot, StateDigest: h.StateDigest, GasUsed: uint64(h.GasUsed),
+		ChainID:     uint64(h.ChainID),
+		Number:      promise.BlockNumber(h.Number),
+		ParentHash:  h.ParentHash,
+		TxRoot:      h.TxRoot,
+		StateDigest: h.StateDigest,
+		GasUsed:     uint64(h.GasUsed),
 	}
 	for offset := new(quantity); offset != nil; {
 		var page struct {
@@ -80,17 +95,25 @@ func (w *Watcher) askSettlement(ctx context.Context, url string, index int, h *r
 		if err := call(ctx, url, &page, "keelhaul_getSettlementBlock", quantity(w.height), which); err != nil {
 			return nil, err
 		}
-		block.Hashes, offset = append(block.Hashes, page.Items...), page.Next
+		block.Hashes = append(block.Hashes, page.Items...)
+		offset = page.Next
 	}
 	return block, nil
 }
 
-// reread asks each chain again for its last final block, and for some of those that it could not give before.
+// reread requests from each chain its last final block, and some of the blocks that the chain could not serve before.
+// The audit checks that they have not changed (G35).
 func (w *Watcher) reread(ctx context.Context) {
 	for chain, numbers := range w.rereads {
 		for _, number := range append(numbers, w.final[chain]) {
-			if block, err := w.askChain(ctx, chain, number); err == nil && number > 0 {
-				w.out.Sightings.Add(&history.Observation{At: w.now(), Subject: history.FinalBlock, Chain: uint8(chain), Number: uint64(number), Hash: block.Hash})
+			if block, err := w.blockFromChain(ctx, chain, number); err == nil && number > 0 {
+				w.out.Observations.Add(&history.Observation{
+					At:      w.now(),
+					Subject: history.FinalBlock,
+					Chain:   uint8(chain),
+					Number:  uint64(number),
+					Hash:    block.Hash,
+				})
 			}
 		}
 	}

@@ -12,33 +12,34 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 )
 
-const statusEvery = 250 * time.Millisecond
+const statusInterval = 250 * time.Millisecond
 
-// health says whether a node counts as up. One that has been ready stays up while it answers, because a replica
-// may call itself unready for want of a leader, which is just the delay that the audit must not excuse.
+// health holds what decides whether a node counts as up. A node that has been ready stays up for as long as it answers.
+// A replica may report that it is not ready only because it has no leader, and that is exactly the delay that the audit
+// must not excuse.
 type health struct {
-	trusted bool // has been ready since it last failed to answer, or started
-	faults  int  // that this run has injected
-	stalled bool // by a fault that anyone has injected
+	up      bool // the node has been ready since it last started or failed to answer
+	faults  int  // the number of this run's faults that are in force on the node
+	stalled bool // the node's disk is stalled by a fault, whoever injected it
 }
 
-// Poll samples every node's status and resources, until ctx ends.
+// Poll samples every node's status and resources, and records outages, until ctx ends.
 func (w *Watcher) Poll(ctx context.Context) {
 	var pollers sync.WaitGroup
 	for _, node := range w.nodes {
 		var last devnet.Status
-		pollers.Go(func() { every(ctx, statusEvery, func() { last = w.pollStatus(ctx, node, last) }) })
-		pollers.Go(func() { every(ctx, usageEvery, func() { w.pollUsage(ctx, node) }) })
+		pollers.Go(func() { every(ctx, statusInterval, func() { last = w.pollStatus(ctx, node, last) }) })
+		pollers.Go(func() { every(ctx, usageInterval, func() { w.pollUsage(ctx, node) }) })
 	}
-	every(ctx, statusEvery, func() {
+	every(ctx, statusInterval, func() {
 		if now := w.now(); w.outage(now) {
-			w.out.Sightings.Add(&history.Observation{At: now, Subject: history.Outage})
+			w.out.Observations.Add(&history.Observation{At: now, Subject: history.Outage})
 		}
 	})
 	pollers.Wait()
 }
 
-// Faulted adds to the number of faults that are in force on each of the nodes.
+// Faulted adds change to the number of faults that are in force on each of the nodes.
 func (w *Watcher) Faulted(nodes []string, change int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -49,44 +50,57 @@ func (w *Watcher) Faulted(nodes []string, change int) {
 	}
 }
 
+// pollStatus updates a node's health, records a new oracle digest or a new leader, and returns the node's status.
 func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.Status) devnet.Status {
 	status, err := node.Status(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	h := w.health[node.Name]
-	// A quick restart can fall between two polls, or within one that waits.
-	h.trusted = err == nil && (h.trusted && status.PID == last.PID || status.Ready)
+	// A quick restart can fall between two polls, or within one slow poll. Only the PID then shows it.
+	stillUp := h.up && status.PID == last.PID
+	h.up = err == nil && (stillUp || status.Ready)
 	h.stalled = status.StallInjected
 	w.health[node.Name] = h
-	switch sighting := (history.Observation{At: w.now(), Node: node.Name}); {
+	observation := history.Observation{At: w.now(), Node: node.Name}
+	switch {
 	case node.Role == config.Oracle && status.Digest != "" && status != last:
-		sighting.Subject, sighting.Number, sighting.Hash = history.OracleDigest, status.SettlementBlock, common.HexToHash(status.Digest)
-		w.out.Sightings.Add(&sighting)
+		observation.Subject = history.OracleDigest
+		observation.Number = status.SettlementBlock
+		observation.Hash = common.HexToHash(status.Digest)
+		w.out.Observations.Add(&observation)
 	case node.Role == config.Sequencer && status.Leader && status.Epoch > w.progress.Epoch:
-		w.progress.Leader, w.progress.Epoch = node.Name, status.Epoch
-		sighting.Subject, sighting.Number = history.Leader, status.Epoch
-		w.out.Sightings.Add(&sighting)
+		w.progress.Leader = node.Name
+		w.progress.Epoch = status.Epoch
+		observation.Subject = history.Leader
+		observation.Number = status.Epoch
+		w.out.Observations.Add(&observation)
 	}
 	return status
 }
 
-// outage reports whether a role that promises depend on lacks the nodes that it needs.
+// outage reports whether a role that promises depend on lacks the nodes that it needs. Promises need a majority of the
+// sequencers, a majority of the settlement members, a gateway, and a chain that has traffic in the current phase.
 func (w *Watcher) outage(now history.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	phase := w.run.Workload.PhaseAt(now.Duration())
-	all, up := map[config.Role]int{}, map[config.Role]int{}
+	all := map[config.Role]int{}
+	up := map[config.Role]int{}
 	for _, node := range w.nodes {
 		all[node.Role]++
 		idle := node.Role == config.ChainRole && w.run.Workload.Weight(phase, node.Name) == 0
-		if h := w.health[node.Name]; h.trusted && h.faults == 0 && !h.stalled && !idle {
+		h := w.health[node.Name]
+		healthy := h.up && h.faults == 0 && !h.stalled
+		if healthy && !idle {
 			up[node.Role]++
 		}
 	}
 	minority := func(role config.Role) bool { return 2*up[role] <= all[role] }
-	return minority(config.Sequencer) || minority(config.Settlement) || up[config.Gateway] == 0 || up[config.ChainRole] == 0
+	lacksMajority := minority(config.Sequencer) || minority(config.Settlement)
+	return lacksMajority || up[config.Gateway] == 0 || up[config.ChainRole] == 0
 }
 
+// every calls do once in each period, until ctx ends.
 func every(ctx context.Context, period time.Duration, do func()) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()

@@ -14,7 +14,9 @@ import (
 
 func TestANodeThatWasReadyIsUpUntilItRestarts(t *testing.T) {
 	answers := make(chan devnet.Status, 1)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(<-answers) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(<-answers)
+	}))
 	defer server.Close()
 	w := &Watcher{run: new(history.Run), health: map[string]health{}}
 	var last devnet.Status
@@ -23,7 +25,8 @@ func TestANodeThatWasReadyIsUpUntilItRestarts(t *testing.T) {
 		ready, up bool
 	}{{1, false, false}, {1, true, true}, {1, false, true}, {2, false, false}, {2, false, false}, {2, true, true}} {
 		answers <- devnet.Status{PID: step.pid, Ready: step.ready}
-		if last = w.pollStatus(t.Context(), devnet.Node{URL: server.URL}, last); w.health[""].trusted != step.up {
+		last = w.pollStatus(t.Context(), devnet.Node{URL: server.URL}, last)
+		if w.health[""].up != step.up {
 			t.Fatalf("after poll %d, up is %v", i, !step.up)
 		}
 	}
@@ -41,7 +44,7 @@ func TestAStallIsAnOutageOnlyIfItHitsMostSequencers(t *testing.T) {
 		"gateway": config.Gateway, "settlement": config.Settlement, "quay": config.ChainRole,
 	} {
 		w.nodes = append(w.nodes, devnet.Node{Name: name, Role: role})
-		w.health[name] = health{trusted: true}
+		w.health[name] = health{up: true}
 	}
 	for _, step := range []struct {
 		node   string

@@ -1,5 +1,8 @@
-// Package watch collects the network's side of a history while a run goes on, because nodes prune long before a
-// long run ends. It asks for each thing once, through the public interface, from whichever node can answer.
+// Package watch collects the network's side of a history while a run goes on, because nodes prune their data long
+// before a long run ends. It requests each item once, through the public interface, from whichever node can answer.
+//
+// Follow collects the settlement blocks with their verdicts (record.go) and their rollup blocks (rollup.go). Poll
+// samples the nodes' status (status.go) and resources (usage.go). calls.go retries failed calls.
 package watch
 
 import (
@@ -21,27 +24,29 @@ import (
 )
 
 const (
-	// One honored promise in sampleEvery is also looked up by its hash; every broken one is.
+	// One honored promise in sampleEvery is also looked up by its hash. Every broken promise is looked up.
 	sampleEvery = 512
-	// The balances of this many unpaid senders are read at the end; that of every paid one is.
+	// unpaidBalances bounds the number of sampled senders whose balance is read at the end. The balance of every
+	// beneficiary who was paid is read too.
 	unpaidBalances = 500
 	// finishLimit is how long the record may take, beyond the grace period, to judge the last promise.
-	finishLimit = 90 * time.Second
+	finishTimeout = 90 * time.Second
 )
 
-// A Watcher follows one network.
+// A Watcher collects the history of one network. Follow and Poll run concurrently with its other methods.
 type Watcher struct {
 	run   *history.Run
 	nodes []devnet.Node
 	out   *history.Writer
 
-	// These belong to Follow.
+	// Only Follow uses this group of fields.
 	members, oracles *rpcclient.Pool
-	height           uint64                // the next to collect
-	judged           promise.Sequence      // the highest sequence number with a verdict
-	final            []promise.BlockNumber // by chain
-	rereads          [][]promise.BlockNumber
+	height           uint64                  // the next settlement block to collect
+	judged           promise.Sequence        // the highest sequence number with a verdict
+	final            []promise.BlockNumber   // each chain's last final block
+	rereads          [][]promise.BlockNumber // for each chain, the blocks to request again at the end
 
+	// mu guards the fields below it.
 	mu            sync.Mutex
 	goal          goal
 	samples       map[promise.Sequence]common.Hash // promises to look up, by sequence
@@ -65,13 +70,19 @@ type Progress struct {
 	Epoch           uint64
 }
 
-// New returns a watcher that begins at the present settlement block.
+// New returns a watcher that begins at the current settlement block.
 func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *history.Writer) (*Watcher, error) {
 	chains := len(run.Genesis.Chains)
 	w := &Watcher{
-		run: run, nodes: nodes, out: out, final: make([]promise.BlockNumber, chains), rereads: make([][]promise.BlockNumber, chains),
-		goal: goal{blocks: make([]promise.BlockNumber, chains)}, samples: map[promise.Sequence]common.Hash{},
-		beneficiaries: map[common.Address]bool{}, health: map[string]health{},
+		run:           run,
+		nodes:         nodes,
+		out:           out,
+		final:         make([]promise.BlockNumber, chains),
+		rereads:       make([][]promise.BlockNumber, chains),
+		goal:          goal{blocks: make([]promise.BlockNumber, chains)},
+		samples:       map[promise.Sequence]common.Hash{},
+		beneficiaries: map[common.Address]bool{},
+		health:        map[string]health{},
 	}
 	var members, oracles []string
 	for _, node := range nodes {
@@ -84,7 +95,7 @@ func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *histor
 	}
 	w.members = rpcclient.NewPool(rpcclient.Fixed(members...))
 	w.oracles = rpcclient.NewPool(rpcclient.Fixed(oracles...))
-	ctx, cancel := context.WithTimeout(ctx, 3*callLimit)
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
 	err := retry(ctx, w.oracles, func(url string) (err error) {
 		w.height, err = w.readCollateral(ctx, url)
@@ -96,12 +107,13 @@ func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *histor
 	return w, nil
 }
 
-// Expect tells the watcher of a request that got a receipt.
+// Expect registers a request that got a receipt, so that Follow waits for its verdict.
 func (w *Watcher) Expect(r *history.Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	g := &w.goal
-	g.sequence, g.deadline = max(g.sequence, r.Receipt.Sequence), max(g.deadline, r.Receipt.Deadline)
+	g.sequence = max(g.sequence, r.Receipt.Sequence)
+	g.deadline = max(g.deadline, r.Receipt.Deadline)
 	for _, leg := range r.Legs {
 		g.blocks[leg.Chain] = max(g.blocks[leg.Chain], leg.Block)
 	}
@@ -113,12 +125,14 @@ func (w *Watcher) Expect(r *history.Request) {
 	}
 }
 
-// ExpectNoMore lets Follow return, and says how long that may take.
+// ExpectNoMore allows Follow to return once the expected promises are judged. It returns how long that may take.
 func (w *Watcher) ExpectNoMore() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	g := w.run.Genesis
-	if w.run.Shares > 1 { // The other shares' promises are not known here, so allow for the latest that they can be.
+	if w.run.Shares > 1 {
+		// The other shares' promises are not known here, so allow for the latest that they can be: a request may be
+		// answered until its timeout, and its block is then a few slots ahead.
 		afterMs := history.Timeout.Milliseconds() + 4*g.SlotMs
 		for chain := range w.goal.blocks {
 			w.goal.blocks[chain] = g.BlockAt(chain, w.run.StartMs+w.run.Workload.Duration().Milliseconds()+afterMs)
@@ -126,7 +140,7 @@ func (w *Watcher) ExpectNoMore() time.Duration {
 		w.goal.deadline += uint64(afterMs / g.SettlementBlockMs)
 	}
 	w.goal.closed = true
-	return time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs)*time.Millisecond + finishLimit
+	return time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs)*time.Millisecond + finishTimeout
 }
 
 // Progress returns what has been seen so far.
@@ -136,10 +150,10 @@ func (w *Watcher) Progress() Progress {
 	return w.progress
 }
 
-// Follow collects settlement blocks, with their rollup blocks and verdicts, until the goal is reached. Then it
-// reads the balances.
+// Follow collects settlement blocks, with their rollup blocks and verdicts, until the goal is reached. Then it reads
+// the balances, and reads some final blocks again from their chains.
 func (w *Watcher) Follow(ctx context.Context) error {
-	for ; !w.reached(); w.height++ {
+	for ; !w.reachedGoal(); w.height++ {
 		if err := w.collect(ctx); err != nil {
 			return fmt.Errorf("collect settlement block %d: %w", w.height, err)
 		}
@@ -151,7 +165,8 @@ func (w *Watcher) Follow(ctx context.Context) error {
 	return nil
 }
 
-func (w *Watcher) reached() bool {
+// reachedGoal reports whether the collected blocks hold the verdicts on all of the run's promises.
+func (w *Watcher) reachedGoal() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for chain, block := range w.goal.blocks {
@@ -159,10 +174,12 @@ func (w *Watcher) reached() bool {
 			return false
 		}
 	}
-	// Statements are recorded in order, so a verdict on the last shows that all are.
+	// Statements are recorded in order, so a verdict on the last promise shows that all are recorded.
 	return w.goal.closed && w.judged >= w.goal.sequence
 }
 
+// readBalances adds the beneficiaries' balances to the history. The oracle at url must have applied every collected
+// block.
 func (w *Watcher) readBalances(ctx context.Context, url string) error {
 	if height, err := w.readCollateral(ctx, url); err != nil || height+1 < w.height {
 		return errors.Join(err, errNotYet)

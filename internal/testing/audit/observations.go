@@ -10,11 +10,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// checkSightings holds what single nodes said, and the chains' blocks, against the settlement record.
-func (a *auditor) checkSightings(sightings []*history.Observation) {
+// checkObservations checks the chains' blocks (G35), and what single nodes reported (G34, G35), against the record.
+func (a *auditor) checkObservations(observations []*history.Observation) {
 	checkFinal := func(chain int, number promise.BlockNumber, hash common.Hash) {
 		if final := a.record.finals[rollupBlock{chain, number}]; final.hash != hash {
-			a.violate(Finality, "%s gave %s for its final block %d, and settlement has %s", a.Genesis.Chains[chain].Name, hash, number, final.hash)
+			a.violate(Finality, "%s gave %s for its final block %d, and settlement has %s",
+				a.Genesis.Chains[chain].Name, hash, number, final.hash)
 		}
 	}
 	for _, c := range a.chains {
@@ -22,13 +23,14 @@ func (a *auditor) checkSightings(sightings []*history.Observation) {
 			checkFinal(c.index, promise.BlockNumber(number), c.hashes[number])
 		}
 	}
-	for _, s := range sightings {
+	for _, s := range observations {
 		switch s.Subject {
 		case history.FinalBlock:
 			checkFinal(int(s.Chain), promise.BlockNumber(s.Number), s.Hash)
 		case history.OracleDigest:
 			if block := a.record.summary(s.Number); block != nil && block.digest != s.Hash {
-				a.violate(OraclesAgree, "after settlement block %d, %s had digest %s and the verdicts came with %s", s.Number, s.Node, s.Hash, block.digest)
+				a.violate(OraclesAgree, "after settlement block %d, %s had digest %s and the verdicts came with %s",
+					s.Number, s.Node, s.Hash, block.digest)
 			}
 		case history.Leader:
 			a.Epochs[promise.Epoch(s.Number)] = true
