@@ -17,70 +17,80 @@ import (
 )
 
 const (
-	// adminTransfer takes the RLP of an Order, and gives that of a Condition.
+	// adminTransfer names the transfer that takes the RLP of an AdminRequest, and returns the RLP of an AdminStatus.
 	adminTransfer = "admin"
-	orderTimeout  = 3 * time.Second
+	// adminTimeout is how long a replica waits for an admin request to take effect.
+	adminTimeout = 3 * time.Second
 )
 
-// An AdminRequest is what the operator asks of one replica. The zero Order asks only for its Condition.
+// An AdminRequest is what the operator asks of one replica. The zero value asks only for the AdminStatus.
 type AdminRequest struct {
-	Pause      *admission.Pause `rlp:"nil"`
-	HandOver   bool
-	To         string // with HandOver; empty for the best replica
-	OverrideAt uint64 // the time of the decision, in Unix seconds
+	Pause      *admission.Pause `rlp:"nil"` // if set, pauses or resumes a chain
+	HandOver   bool             // makes the leader hand over
+	To         string           // the successor in a hand-over, or empty for the best replica
+	OverrideAt uint64           // if not 0, starts an override that was decided at this time, in Unix seconds
 }
 
-// A AdminStatus is a replica's state as it took an Order.
+// An AdminStatus is a replica's state just before the replica carried out an AdminRequest.
 type AdminStatus struct {
 	Name    string
 	Serving bool
 	Epoch   promise.Epoch
-	Last    raftlog.EntryID
+	Last    raftlog.EntryID // the last entry in the replica's log
 }
 
-// Send gives the order to a replica. Only the operator's mesh may.
-func (o AdminRequest) Send(ctx context.Context, operator *transport.Transport, to string) (c AdminStatus, err error) {
-	argument, _ := rlp.EncodeToBytes(&o) // has no field that can fail
-	err = operator.Fetch(ctx, to, adminTransfer, argument, func(in *bufio.Reader) error { return rlp.Decode(in, &c) })
-	return c, err
+// Send sends the request to a replica. Replicas accept admin requests only from the operator's transport.
+func (r AdminRequest) Send(ctx context.Context, operator *transport.Transport, to string) (AdminStatus, error) {
+	argument, _ := rlp.EncodeToBytes(&r) // No field of the request can fail to encode.
+	var status AdminStatus
+	read := func(in *bufio.Reader) error { return rlp.Decode(in, &status) }
+	err := operator.Fetch(ctx, to, adminTransfer, argument, read)
+	return status, err
 }
 
-func (h *nodeHost) obey(asker config.Node, argument []byte, w io.Writer) error {
-	if asker.Name != config.OperatorName {
+// handleAdmin serves adminTransfer. The answer is written only once the request has taken effect.
+func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writer) error {
+	if requester.Name != config.OperatorName {
 		return transport.ErrForbidden
 	}
-	var order AdminRequest
-	if err := rlp.DecodeBytes(argument, &order); err != nil {
+	var request AdminRequest
+	if err := rlp.DecodeBytes(argument, &request); err != nil {
 		return err
 	}
-	var condition AdminStatus
+	var status AdminStatus
 	done := make(chan error, 1)
 	h.Post(func(time.Time) {
 		s := h.sequencer
-		condition = AdminStatus{h.Name, s.Serving(), promise.Epoch(s.Replica.Term()), s.Replica.Last()}
-		s.carryOut(&order, done)
+		status = AdminStatus{
+			Name:    h.Name,
+			Serving: s.Serving(),
+			Epoch:   promise.Epoch(s.Replica.Term()),
+			Last:    s.Replica.Last(),
+		}
+		s.handleAdminRequest(&request, done)
 	})
 	select {
 	case err := <-done:
 		if err != nil {
 			return err
 		}
-		return rlp.Encode(w, &condition)
-	case <-time.After(orderTimeout):
-		return errors.New("the order is not confirmed, and may or may not take effect; give it again")
+		return rlp.Encode(w, &status)
+	case <-time.After(adminTimeout):
+		return errors.New("the request is not confirmed, and may or may not take effect; send it again")
 	}
 }
 
-func (s *Sequencer) carryOut(o *AdminRequest, done chan<- error) {
+// handleAdminRequest starts an admin request, and sends at most one result to done, which must have room for it.
+func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error) {
 	switch {
-	case o.Pause != nil:
-		if err := s.Pause(*o.Pause, func() { done <- nil }); err != nil {
+	case request.Pause != nil:
+		if err := s.Pause(*request.Pause, func() { done <- nil }); err != nil {
 			done <- err
 		}
-	case o.HandOver:
-		done <- s.Replica.HandOver(o.To)
-	case o.OverrideAt > 0:
-		done <- s.Override(time.Unix(int64(o.OverrideAt), 0))
+	case request.HandOver:
+		done <- s.Replica.HandOver(request.To)
+	case request.OverrideAt > 0:
+		done <- s.Override(time.Unix(int64(request.OverrideAt), 0))
 	default:
 		done <- nil
 	}

@@ -19,28 +19,29 @@ import (
 // clusterStep is how far a cluster's clock moves at once, and how long a message or an fsync takes.
 const clusterStep = time.Millisecond
 
-// A cluster is three sequencers on one clock, with disks that can stand still. Its chains answer every Ping at once.
+// A cluster is three sequencers on one clock, with disks that can stall. Its chains answer every Ping at once.
 type cluster struct {
 	pullsAfterEachTick bool // the first chain asks every replica for all its legs
 
 	t        *testing.T
 	network  *config.Network
-	now      time.Time // It has a monotonic reading, as the time of a real node has.
+	now      time.Time // has a monotonic reading, as the time of a real node has.
 	replicas []*replica
-	inFlight []letter
+	inFlight []envelope
 	stalled  bool // no disk finishes a write
 
 	resignationsToLose int
 	decisionTime       time.Duration // how long a leader takes to decide one entry
-	legsTime           time.Duration // to send one message of legs
-	replyTime          time.Duration // and to pass on one reply
+	legsTime           time.Duration // how long a leader takes to send one message of legs
+	replyTime          time.Duration // how long a leader takes to pass on one reply
 
-	held    []protocol.Cursor // by the first chain, which is the only one that gets legs
+	held    []protocol.Cursor // the legs that the first chain holds; no other chain gets legs
 	outputs []output
 	frames  uint64
 }
 
-type letter struct {
+// An envelope is a message in transit.
+type envelope struct {
 	from, to string
 	message  any
 }
@@ -60,11 +61,11 @@ type replica struct {
 	name    string
 	writes  int
 	gone    bool
-	busy    bool // it is at work, so its letters wait
+	busy    bool // the replica is inside a call, so its messages wait
 }
 
 func (r *replica) Send(to string, message any) {
-	r.cluster.inFlight = append(r.cluster.inFlight, letter{r.name, to, message})
+	r.cluster.inFlight = append(r.cluster.inFlight, envelope{r.name, to, message})
 }
 
 func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
@@ -101,7 +102,10 @@ func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
 	c.network = &config.Network{Genesis: genesis.Default(c.now)}
 	c.network.Tuning = config.DefaultTuning()
-	c.network.Nodes = []config.Node{{Name: "gateway", Role: config.Gateway}, {Name: "settlement", Role: config.Settlement}}
+	c.network.Nodes = []config.Node{
+		{Name: "gateway", Role: config.Gateway},
+		{Name: "settlement", Role: config.Settlement},
+	}
 	names := []string{"a", "b", "c"}
 	for _, name := range names {
 		c.network.Nodes = append(c.network.Nodes, config.Node{Name: name, Role: config.Sequencer})
@@ -151,9 +155,9 @@ func (c *cluster) runUntil(end time.Time) {
 
 func (c *cluster) step() {
 	c.now = c.now.Add(clusterStep)
-	letters := c.inFlight
+	envelopes := c.inFlight
 	c.inFlight = nil
-	for _, l := range letters {
+	for _, l := range envelopes {
 		c.deliver(l)
 	}
 	for _, r := range c.replicas {
@@ -167,16 +171,17 @@ func (c *cluster) step() {
 		}
 		r.Tick(c.now)
 		if c.pullsAfterEachTick {
-			r.takePull(0, &protocol.PullLegs{})
+			r.handlePull(0, &protocol.PullLegs{})
 		}
 		r.Flush(c.now)
 	}
 }
 
-// deliver passes a letter to its sequencer, or answers it as a chain or settlement would.
-func (c *cluster) deliver(l letter) {
-	g, nowMs := c.network.Genesis, c.now.UnixMilli()
-	answer := func(message any) { c.inFlight = append(c.inFlight, letter{l.to, l.from, message}) }
+// deliver passes a message to its sequencer, or answers the message as a chain or settlement would.
+func (c *cluster) deliver(l envelope) {
+	g := c.network.Genesis
+	nowMs := c.now.UnixMilli()
+	answer := func(message any) { c.inFlight = append(c.inFlight, envelope{l.to, l.from, message}) }
 	switch m := l.message.(type) {
 	case *protocol.Legs:
 		c.held = slices.DeleteFunc(c.held, func(held protocol.Cursor) bool { return held.Block == m.Block })
@@ -194,7 +199,11 @@ func (c *cluster) deliver(l letter) {
 			return
 		}
 	case *protocol.WantSettlementStatus:
-		answer(&protocol.SettlementStatus{Height: 1, Escrow: genesis.Ether(100), Chains: make([]protocol.ChainFinality, len(g.Chains))})
+		answer(&protocol.SettlementStatus{
+			Height: 1,
+			Escrow: genesis.Ether(100),
+			Chains: make([]protocol.ChainFinality, len(g.Chains)),
+		})
 	}
 	for _, r := range c.replicas {
 		if r.name == l.to && r.busy {
@@ -221,7 +230,7 @@ func (c *cluster) suspend(d time.Duration) {
 	}
 }
 
-// propose has the leader put a transfer on the first chain in its log. It returns the block that is open for it.
+// propose has the leader put a transfer on the first chain in the log, and returns the block that is open.
 func (c *cluster) propose() (open promise.BlockNumber) {
 	c.t.Helper()
 	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, c.frames)))
@@ -230,13 +239,19 @@ func (c *cluster) propose() (open promise.BlockNumber) {
 	}
 	leader := c.leader()
 	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
-	leader.Receive(c.now, "gateway", &protocol.Submit{Incarnation: 1, Session: 1, Frame: c.frames, Epoch: promise.Epoch(leader.Replica.Term()), Requests: frame})
+	leader.Receive(c.now, "gateway", &protocol.Submit{
+		Incarnation: 1,
+		Session:     1,
+		Frame:       c.frames,
+		Epoch:       promise.Epoch(leader.Replica.Term()),
+		Requests:    frame,
+	})
 	c.frames++
 	leader.Flush(c.now)
 	if len(leader.serving.queue) > 0 {
 		c.t.Fatal("the leader has not proposed the frame")
 	}
-	return leader.gate(0, 0).First
+	return leader.blockWindow(0, 0).First
 }
 
 // promisedBlocks returns the block of each promise that a leader has passed on to be signed.
@@ -258,13 +273,13 @@ func (c *cluster) promisedBlocks() (blocks []promise.BlockNumber) {
 }
 
 // expectLegsIn checks that every request was placed in that block: in each living replica's book, and in all legs that
-// were sent. They must have left before the block sealed.
+// were sent. The legs must have left before the block sealed.
 func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 	c.t.Helper()
 	want := protocol.Cursor{Block: block, Next: promise.Position(c.frames)}
 	for _, r := range c.replicas {
-		if mark := r.book.CommitCursor(0); !r.gone && mark != want {
-			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, mark, want)
+		if cursor := r.book.CommitCursor(0); !r.gone && cursor != want {
+			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, cursor, want)
 		}
 	}
 	if !slices.Equal(c.held, []protocol.Cursor{want}) {

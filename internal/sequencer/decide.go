@@ -11,61 +11,71 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// An entry's gates say which blocks its requests may have. They are chosen before the fsync, and a disk may then stand
-// still for seconds. So a committed entry is held, and no replica decides it until the leader has looked at the clock:
+// An entry's block windows say which blocks its requests may get. The leader chooses the windows before the fsync, and
+// a disk may then stall for seconds. So a committed entry is held, and no replica decides the entry until the leader
+// has checked the time:
 //
-//   - If the entry's blocks can still be reached, the leader decides it at once. It tells the others in its next entry,
-//     and in a protocol.Decided.
-//   - If not, the entry is late. The leader proposes one that places it anew: all held entries then take that one's gates.
-//     That entry may be late too, and is treated in the same way.
-//   - A new leader cannot know what earlier ones have signed. It commits an empty entry, which tells its own successors that
-//     it too may have decided something. Then it decides all held entries as they stand, unless their leaders have said in a
-//     protocol.Resigned which of them they never decided. Those it places anew.
+//   - If the entry's blocks can still be reached, the leader decides the entry at once. The followers learn of that
+//     from the leader's next entry, and from a protocol.Decided.
+//   - If not, the entry is late. The leader proposes an entry that places it anew: all held entries then take the
+//     windows of the new entry. The new entry may be late too, and is treated in the same way.
+//   - A new leader cannot know what earlier leaders have signed. The new leader commits an empty entry, which shows its
+//     own successors that it too may have decided something. Then the new leader decides all held entries unchanged,
+//     unless their leaders have each said in a protocol.Resigned which entries they never decided. Those entries are
+//     placed anew.
 //
-// The clock only chooses what the leader writes. What an entry comes to follows from the log alone, so replicas agree.
-// A late entry has made no promise, so there is nothing to undo.
+// The clock only chooses what the leader writes. The decisions follow from the log alone, so the replicas agree. A late
+// entry has made no promise, so there is nothing to undo.
 
 const (
 	// commitAllowance is the part of the cut-off that an entry may spend on its commit, with no further check.
 	commitAllowance = 50 * time.Millisecond
 	// maxCommitLead is the most by which blocks close earlier because commits are slow. It is a part of maxLead.
 	maxCommitLead = 1500 * time.Millisecond
-	// leastReach is how long before its seal a block counts as lost, when a new leader inherits an entry for it.
-	leastReach = 50 * time.Millisecond
+	// closingCommitLead exceeds maxLead, so as a commit lead it closes every block window, and requests are refused.
+	closingCommitLead = maxLead + time.Millisecond
+	// lostBlockMargin is how long before its seal a block counts as lost, when a new leader inherits an entry for it.
+	lostBlockMargin = 50 * time.Millisecond
 )
 
-// A heldEntry is committed, and not yet decided.
+// A heldEntry is an entry that is committed and not yet decided.
 type heldEntry struct {
 	at raftlog.EntryID
 	*admission.Entry
-	placedBy *heldEntry // whose gates count: itself, or the last entry that placed it anew
-	stamp    stamp      // zero unless this replica proposed it, in the term that it leads
+	// placedBy is the entry whose block windows count: this entry, or the last entry that placed it anew.
+	placedBy *heldEntry
+	// proposal is zero unless this replica proposed the entry, in the term that the replica now leads.
+	proposal proposalTime
 }
 
-// A stamp is when an entry's gates were chosen, and how long a commit they allow for beyond commitAllowance.
-type stamp struct {
-	at   time.Time
-	lead time.Duration
+// A proposalTime says when an entry's block windows were chosen, and how slow a commit they allow for.
+type proposalTime struct {
+	at         time.Time
+	commitLead time.Duration // the time allowed beyond commitAllowance
 }
 
-// leadership is the state of a replica for one term in which it leads. It begins before the replica serves.
+// A leadership is the state of a replica for one term in which the replica leads. A leadership begins before the
+// replica serves, because the entries of earlier leaders must be decided first. See leaderState for the rest.
 type leadership struct {
-	term  uint64
-	clock time.Time // up to which entries have accounted for elapsed time
+	term uint64
+	// accountedUntil is the time up to which the ElapsedMs of this leader's entries has advanced the book's clock.
+	accountedUntil time.Time
 
-	opened       bool    // its first entry has been proposed, or there was nothing to inherit
-	declared     uint64  // the highest Decided of its entries
-	lastProposed uint64  // the index of its last entry
-	stamps       []stamp // of its entries that are not yet committed
-	placingAnew  bool    // such an entry is among those
+	opened          bool           // the term's first entry has been proposed, or there was nothing to inherit
+	declaredDecided uint64         // the highest Entry.Decided that this leader has proposed
+	lastProposed    uint64         // the index of this leader's last entry
+	uncommitted     []proposalTime // one for each entry that is proposed and not yet committed, oldest first
+	placingAnew     bool           // one of the uncommitted entries places the held entries anew
 
-	waitingSince time.Time // for the resignations of earlier leaders
+	// waitingSince is when this leader began to wait for the resignations of earlier leaders.
+	waitingSince time.Time
 
-	// commitLead is how much earlier blocks close, because commits are slow. It is zero while they are not.
+	// commitLead is how much earlier blocks close because commits are slow. It is zero while commits are fast.
 	commitLead time.Duration
 }
 
-// Apply is part of raftlog.Machine.
+// Apply is part of raftlog.Machine. Apply holds a committed entry, and decides the earlier entries that the new entry
+// declares to be decided.
 func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	entry, err := admission.DecodeEntry(data)
 	if err != nil {
@@ -75,7 +85,8 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	held := &heldEntry{at: at, Entry: entry}
 	held.placedBy = held
 	if l := s.leadership; l != nil && l.term == at.Term {
-		held.stamp, l.stamps = l.stamps[0], l.stamps[1:]
+		held.proposal = l.uncommitted[0]
+		l.uncommitted = l.uncommitted[1:]
 		l.placingAnew = l.placingAnew && !entry.PlacesAnew
 	}
 	s.held = append(s.held, held)
@@ -84,17 +95,58 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	}
 	for i, late := range s.held {
 		late.placedBy = held
-		if i > 0 { // The book's clock must have passed the whole delay before it dates these promises.
+		if i > 0 { // The book's clock must have passed the whole delay before the book dates these promises.
 			s.held[0].ElapsedMs += late.ElapsedMs
 			late.ElapsedMs = 0
 		}
 	}
 }
 
-// decideThrough gives the book the held entries up to an index, and keeps the replies to this leader's own.
+// decide gives the book the held entries that may be decided now. A follower decides what the leader has decided. The
+// leader decides the entries that are not late, and places the others anew.
+func (s *Sequencer) decide() {
+	s.followLeaderDecisions()
+	l := s.leadership
+	if l == nil {
+		return
+	}
+	if !l.opened {
+		s.openTerm()
+	}
+	if len(s.held) > 0 && !l.placingAnew {
+		hasInherited := s.held[0].placedBy.at.Term < l.term
+		firstEntryCommitted := s.held[len(s.held)-1].at.Term == l.term
+		if hasInherited && firstEntryCommitted {
+			s.resolveInherited()
+		}
+	}
+	for !l.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == l.term {
+		placing := s.held[0].placedBy
+		late := s.isLate(placing)
+		l.adjustCommitLead(placing, elapsed(placing.proposal.at, s.now), late)
+		if late {
+			s.placeAnew(max(s.decided.Index, l.declaredDecided))
+			return
+		}
+		s.decideThrough(placing.at.Index)
+	}
+}
+
+// followLeaderDecisions decides up to the entry that the newest protocol.Decided names, if that very entry is held.
+func (s *Sequencer) followLeaderDecisions() {
+	last := s.leaderDecided
+	if len(s.held) == 0 || last.Index < s.held[0].at.Index {
+		return
+	}
+	if slices.ContainsFunc(s.held, func(held *heldEntry) bool { return held.at == last }) {
+		s.decideThrough(last.Index)
+	}
+}
+
+// decideThrough gives the book the held entries up to an index.
 //
 // Entries that were placed anew are decided together, and may be all that was in flight. On a busy core that takes
-// longer than an election timeout, so a leader sends heartbeats between them. See journal/overload.md.
+// longer than an election timeout, so a leader sends Raft heartbeats between the entries. See journal/overload.md.
 func (s *Sequencer) decideThrough(index uint64) {
 	for count := 0; len(s.held) > 0 && s.held[0].at.Index <= index; count++ {
 		if count > 0 {
@@ -103,100 +155,88 @@ func (s *Sequencer) decideThrough(index uint64) {
 		held := s.held[0]
 		s.held[0] = nil
 		s.held = s.held[1:]
-		held.Windows, held.Stale = held.placedBy.Windows, held.placedBy.Stale
-		s.decided = held.at
-		s.noteEpoch(promise.Epoch(held.at.Term))
-
-		r := s.serving
-		own := r != nil && uint64(r.epoch) == held.at.Term
-		s.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
-			if own {
-				reply := r.takeProposed()
-				reply.Decisions, reply.Committed = decisions, s.now
-				s.replies = append(s.replies, reply)
-			}
-		})
-		if own {
-			r.confirm(len(held.Pauses))
-		}
-		s.host.Decided(held.at)
+		s.decideEntry(held)
 	}
 }
 
-// decideHeld decides what may be decided: as a follower, what the leader has; as the leader, what is not late.
-func (s *Sequencer) decideHeld() {
-	if claim := s.claim; len(s.held) > 0 && claim.Index >= s.held[0].at.Index {
-		if slices.ContainsFunc(s.held, func(held *heldEntry) bool { return held.at == claim }) {
-			s.decideThrough(claim.Index)
-		}
-	}
-	l := s.leadership
-	if l == nil {
-		return
-	}
-	if !l.opened {
-		s.open()
-	}
-	inherits := len(s.held) > 0 && s.held[0].placedBy.at.Term < l.term
-	if inherits && !l.placingAnew && s.held[len(s.held)-1].at.Term == l.term {
-		s.settleInherited()
-	}
-	for !l.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == l.term {
-		placing := s.held[0].placedBy
-		late := s.isLate(placing)
-		l.adjustLead(placing, elapsed(placing.stamp.at, s.now), late)
-		if late {
-			s.placeAnew(max(s.decided.Index, l.declared))
+// decideEntry gives the book one entry. If this replica proposed the entry and still serves, the reply of each frame
+// gets the frame's decisions, and then waits in s.replies to be signed.
+func (s *Sequencer) decideEntry(held *heldEntry) {
+	held.Windows = held.placedBy.Windows
+	held.Stale = held.placedBy.Stale
+	s.decided = held.at
+	s.countLeaderChange(promise.Epoch(held.at.Term))
+
+	serving := s.serving
+	isOwn := serving != nil && uint64(serving.epoch) == held.at.Term
+	frame := 0
+	s.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
+		if !isOwn {
 			return
 		}
-		s.decideThrough(placing.at.Index)
+		reply := serving.takeReply(loggedFrame{entry: held.at.Index, frame: frame, bytes: len(held.Frames[frame])})
+		reply.Decisions = decisions
+		reply.Committed = s.now
+		s.replies = append(s.replies, reply)
+		frame++
+	})
+	if isOwn {
+		serving.confirmPauses(len(held.Pauses))
 	}
+	s.host.Decided(held.at)
 }
 
-// isLate reports whether the leader must not decide requests by the gates of one of its own entries.
+// isLate reports whether the leader must not decide requests by the block windows of one of its own entries. An entry
+// is late if its commit was slow, and one of its open windows has since closed, moved on or become unhealthy.
 func (s *Sequencer) isLate(placing *heldEntry) bool {
 	placesRequests := len(placing.Frames) > 0 || placing.PlacesAnew
-	if !placesRequests || elapsed(placing.stamp.at, s.now) <= commitAllowance+placing.stamp.lead {
+	if !placesRequests || elapsed(placing.proposal.at, s.now) <= commitAllowance+placing.proposal.commitLead {
 		return false
 	}
-	for chain, was := range placing.Windows {
-		is := s.gate(chain, 0)
-		changed := is.First == 0 || is.First > was.First || was.Healthy && !is.Healthy
-		if was.First > 0 && changed {
+	for chain, proposed := range placing.Windows {
+		current := s.blockWindow(chain, 0)
+		wasOpen := proposed.First > 0
+		blockHasClosed := current.First == 0 || current.First > proposed.First
+		becameUnhealthy := proposed.Healthy && !current.Healthy
+		outdated := blockHasClosed || becameUnhealthy
+		if wasOpen && outdated {
 			return true
 		}
 	}
 	return false
 }
 
-// adjustLead follows the time that commits take. One stall says nothing about the next commit. But if the entry that
-// places others anew is late too, the disks are slow, and without a lead no entry would ever be on time.
-func (l *leadership) adjustLead(placing *heldEntry, took time.Duration, late bool) {
-	enough := max(took*3/2-commitAllowance, 0)
+// adjustCommitLead makes the commit lead follow the time that commits take. One stall says nothing about the next
+// commit, so one late entry never raises the lead. But if the entry that places others anew is late too, the disks are
+// slow, and without a lead no entry would ever be on time.
+func (l *leadership) adjustCommitLead(placing *heldEntry, took time.Duration, late bool) {
+	allowedCommit := took * 3 / 2 // The next commit may take half as long again as this one.
+	enough := max(allowedCommit-commitAllowance, 0)
 	switch {
 	case !late || !placing.PlacesAnew:
 		l.commitLead = min(l.commitLead, enough)
-	case placing.stamp.lead < maxCommitLead:
+	case placing.proposal.commitLead < maxCommitLead:
 		l.commitLead = min(enough, maxCommitLead)
-	default: // This closes every gate, so that the requests are refused.
-		l.commitLead = maxLead + time.Millisecond
+	default:
+		l.commitLead = closingCommitLead
 	}
 }
 
-// placeAnew proposes an entry whose gates count for the held entries after an index.
+// placeAnew proposes an entry whose block windows count for the held entries after the index decided.
 func (s *Sequencer) placeAnew(decided uint64) {
 	if !s.mayPropose() {
-		return // It is tried again, unless this replica is deposed first.
+		return // The next Flush tries again, unless this replica is deposed first.
 	}
 	entry := s.newEntry()
-	entry.Decided, entry.PlacesAnew = decided, true
+	entry.Decided = decided
+	entry.PlacesAnew = true
 	s.proposeEntry(entry)
 	s.leadership.placingAnew = true
 	s.placedAnew++
 }
 
-// open proposes a leader's first entry, if it has inherited any that are held.
-func (s *Sequencer) open() {
+// openTerm proposes a new leader's first, empty entry, if the leader has inherited held entries.
+func (s *Sequencer) openTerm() {
 	if len(s.held) > 0 {
 		if !s.mayPropose() {
 			return
@@ -206,39 +246,44 @@ func (s *Sequencer) open() {
 	s.leadership.opened = true
 }
 
-// settleInherited decides the held entries of earlier leaders, or places them anew. This leader's first is committed.
-func (s *Sequencer) settleInherited() {
+// resolveInherited decides the held entries of earlier leaders, or places them anew. This leader's first entry must be
+// committed, and is the last held entry.
+func (s *Sequencer) resolveInherited() {
 	l := s.leadership
 	if l.waitingSince.IsZero() {
 		l.waitingSince = s.now
 	}
 	inherited := s.held[:len(s.held)-1]
 	last := inherited[len(inherited)-1].at.Index
-	// Only the leader of one of these entries can have decided more than the log says.
-	decided, allResigned := s.decided.Index, true
+	// Only the leader of one of the inherited entries can have decided more than the log says.
+	decided := s.decided.Index
+	allResigned := true
 	for _, held := range inherited {
 		index, resigned := s.resignations[held.at.Term]
-		decided, allResigned = max(decided, index), allResigned && resigned
+		decided = max(decided, index)
+		allResigned = allResigned && resigned
 	}
-	mayPlaceAnew := allResigned && s.view != nil
+	mayPlaceAnew := allResigned && s.settlement != nil
 	switch {
 	case mayPlaceAnew && decided < last:
 		s.placeAnew(decided)
 	case !mayPlaceAnew && s.holdsLostBlocks() && s.now.Sub(l.waitingSince) < s.network.Tuning.Election:
-		// Those promises would break anyway, so it costs nothing to wait for word from their leader.
+		// Promises for lost blocks would break anyway, so waiting for the resignations costs nothing.
 	default:
 		s.decideThrough(last)
-		l.clock = s.now // The time for which the book remembers these promises must not include the wait for them.
+		// The time for which the book remembers these promises must not include the wait for their decision.
+		l.accountedUntil = s.now
 	}
 }
 
-// holdsLostBlocks reports whether a held entry has requests for a block that its legs could no longer reach.
+// holdsLostBlocks reports whether a held entry has requests for a block that their legs could no longer reach.
 func (s *Sequencer) holdsLostBlocks() bool {
 	for _, held := range s.held {
-		for chain, gate := range held.placedBy.Windows {
-			sighting := s.chains[chain].best(s.now)
-			lost := s.network.Genesis.BlockAt(chain, int64(sighting.ArrivalMs)+leastReach.Milliseconds())
-			if len(held.Frames) > 0 && sighting.Known && gate.First > 0 && gate.First <= lost {
+		for chain, window := range held.placedBy.Windows {
+			status := s.chains[chain].bestStatus(s.now)
+			lastLost := s.network.Genesis.BlockAt(chain, int64(status.ArrivalMs)+lostBlockMargin.Milliseconds())
+			placesRequests := len(held.Frames) > 0 && window.First > 0
+			if placesRequests && status.Known && window.First <= lastLost {
 				return true
 			}
 		}
@@ -246,28 +291,33 @@ func (s *Sequencer) holdsLostBlocks() bool {
 	return false
 }
 
-// checkLeadership notices that this replica has begun or ceased to lead.
-func (s *Sequencer) checkLeadership() {
+// updateLeadership notices that this replica has begun or ceased to lead. A replica that ceases to lead resigns.
+func (s *Sequencer) updateLeadership() {
 	if l := s.leadership; l != nil && !s.Replica.LeadsIn(l.term) {
 		s.leadership = nil
-		s.resigned = &resignation{protocol.Resigned{Term: l.term, Decided: max(s.decided.Index, l.declared)}, l.lastProposed}
-		s.takeResignation(&s.resigned.Resigned)
+		s.resigned = &resignation{
+			Resigned:     protocol.Resigned{Term: l.term, Decided: max(s.decided.Index, l.declaredDecided)},
+			lastProposed: l.lastProposed,
+		}
+		s.handleResignation(&s.resigned.Resigned)
 		s.stopStreaming()
 		s.announceDecisions()
 	}
 	if s.leadership == nil && s.Replica.Leading() {
-		s.leadership = &leadership{term: s.Replica.Term(), clock: s.now}
+		s.leadership = &leadership{term: s.Replica.Term(), accountedUntil: s.now}
 		s.startStreaming()
 	}
 }
 
-// A resignation is what this replica says of the last term in which it led.
+// A resignation says how far this replica decided in the last term that it led. The replica signed nothing beyond that
+// index, so a successor may place the later entries anew.
 type resignation struct {
 	protocol.Resigned
-	lastProposed uint64
+	lastProposed uint64 // the index of the last entry that the replica proposed in the term
 }
 
-func (s *Sequencer) takeResignation(m *protocol.Resigned) {
+// handleResignation keeps a resignation, and forgets those of the terms that are wholly decided.
+func (s *Sequencer) handleResignation(m *protocol.Resigned) {
 	maps.DeleteFunc(s.resignations, func(term, _ uint64) bool { return term < s.decided.Term })
 	s.resignations[m.Term] = m.Decided
 }
@@ -277,7 +327,14 @@ func (s *Sequencer) owesResignation() bool {
 	return s.resigned != nil && s.decided.Term <= s.resigned.Term
 }
 
-// announceDecisions tells the other replicas how far this one has decided, as the leader or as the last leader.
+// announceIfIdle announces the leader's new decisions at once if no entry is in flight that would carry them.
+func (s *Sequencer) announceIfIdle() {
+	if s.leadership != nil && s.undecided() == 0 && s.announced != s.decided {
+		s.announceDecisions()
+	}
+}
+
+// announceDecisions sends the other replicas how far this replica has decided, as the leader or as a former leader.
 func (s *Sequencer) announceDecisions() {
 	for _, peer := range s.peers {
 		if s.leadership != nil {
@@ -286,7 +343,7 @@ func (s *Sequencer) announceDecisions() {
 		if !s.owesResignation() {
 			continue
 		}
-		// One long stall can outlast several leaders, and the successor needs the word of each.
+		// One long stall can outlast several leaders, and the successor needs the resignation of each.
 		for _, term := range slices.Sorted(maps.Keys(s.resignations)) {
 			s.host.Send(peer, &protocol.Resigned{Term: term, Decided: s.resignations[term]})
 		}
@@ -294,25 +351,25 @@ func (s *Sequencer) announceDecisions() {
 	s.announced = s.decided
 }
 
-// undecided returns how many entries the log holds that the book has not seen.
+// undecided returns how many entries of the log the book has not decided.
 func (s *Sequencer) undecided() int { return s.Replica.Pending() + len(s.held) }
 
-// Retire is for a replica that is about to stop. It takes no more requests and hands over. It reports whether the replica
-// can now go, which a leader cannot while one of its entries may still have to be placed anew.
+// Retire prepares the replica to stop: the replica takes no more requests, and hands over the leadership. Retire
+// reports whether the replica may stop now. A leader may not while one of its entries may have to be placed anew.
 func (s *Sequencer) Retire() bool {
 	s.retiring = true
-	mayGo := s.Replica.Retire()
+	mayStop := s.Replica.Retire()
 	switch {
 	case s.leadership != nil:
-		return mayGo && s.leadership.lastProposed <= s.decided.Index
+		return mayStop && s.leadership.lastProposed <= s.decided.Index
 	case s.owesResignation():
-		return mayGo && s.resigned.lastProposed <= s.decided.Index
+		return mayStop && s.resigned.lastProposed <= s.decided.Index
 	}
-	return mayGo
+	return mayStop
 }
 
-// elapsed returns the time between two readings of the clock. A monotonic clock may stand still while its machine is
-// suspended, and the wall clock does not, so the longer counts.
+// elapsed returns the time between two readings of the clock. A monotonic clock may stop while its machine is
+// suspended, and the wall clock does not, so the longer of their two differences counts.
 func elapsed(from, to time.Time) time.Duration {
 	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// settleTime is far more than a cluster needs to place an entry anew, and far less than a slot.
-const settleTime = 500 * time.Millisecond
+// recoveryTime is far more than a cluster needs to place an entry anew, and far less than a slot.
+const recoveryTime = 500 * time.Millisecond
 
 func (c *cluster) expectPromises(blocks ...promise.BlockNumber) {
 	c.t.Helper()
@@ -19,7 +19,7 @@ func (c *cluster) expectPromises(blocks ...promise.BlockNumber) {
 }
 
 func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
-	for name, story := range map[string]struct {
+	for name, scenario := range map[string]struct {
 		stallEnds   time.Duration // from the seal of the block that was open
 		blocksLater uint64
 	}{
@@ -34,12 +34,12 @@ func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
 			open := c.propose()
 			c.run(10 * time.Millisecond)
 			c.propose()
-			c.runUntil(c.seal(open).Add(story.stallEnds))
+			c.runUntil(c.seal(open).Add(scenario.stallEnds))
 			c.expectPromises()
 
 			c.stalled = false
-			c.run(settleTime)
-			block := open + promise.BlockNumber(story.blocksLater)
+			c.run(recoveryTime)
+			block := open + promise.BlockNumber(scenario.blocksLater)
 			c.expectPromises(block, block)
 			c.expectLegsIn(block)
 			if placedAnew := c.leader().placedAnew > 0; placedAnew != (block != open) {
@@ -54,7 +54,7 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	term := c.leader().Replica.Term()
 	c.stalled = true
 	var open promise.BlockNumber
-	const entries = entriesInFlight / 2
+	const entries = maxEntriesInFlight / 2
 	for range entries {
 		open = c.propose()
 		c.run(10 * time.Millisecond)
@@ -65,7 +65,7 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	c.decisionTime = c.network.Tuning.Election / 4
 	c.legsTime = c.network.Tuning.Election / 2
 	c.replyTime = c.network.Tuning.Election / 2 / entries
-	c.run(settleTime)
+	c.run(recoveryTime)
 	for _, r := range c.replicas {
 		if r.Replica.Term() != term {
 			t.Errorf("%s has gone from term %d to %d", r.name, term, r.Replica.Term())
@@ -90,7 +90,7 @@ func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 	c.expectPromises()
 
 	c.stalled = false
-	c.run(settleTime)
+	c.run(recoveryTime)
 	c.expectPromises(open + 2)
 	c.expectLegsIn(open + 2)
 }
@@ -99,7 +99,7 @@ func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {
 	c := newCluster(t)
 	open := c.propose()
 	c.suspend(c.seal(open).Sub(c.now))
-	c.run(settleTime)
+	c.run(recoveryTime)
 	c.expectPromises(open + 1)
 	c.expectLegsIn(open + 1)
 }
@@ -108,9 +108,9 @@ func TestLegsAreSentBeforeTheirReply(t *testing.T) {
 	c := newCluster(t)
 	for range 20 {
 		c.propose()
-		c.run(2 * clusterStep) // Several entries are on their way at once.
+		c.run(2 * clusterStep) // Several entries are in flight at once.
 	}
-	c.run(settleTime)
+	c.run(recoveryTime)
 
 	var sent promise.Sequence
 	var replies uint64
@@ -133,17 +133,18 @@ func TestLegsAreSentBeforeTheirReplyJustAfterAPull(t *testing.T) {
 	c := newCluster(t)
 	c.pullsAfterEachTick = true
 	c.propose()
-	c.run(settleTime)
+	c.run(recoveryTime)
 	if c.outputs[0].legs == nil {
 		t.Fatal("the reply was passed on before its legs were sent")
 	}
 }
 
-// In a short stall the leader hands over, and its successor places the entry anew. After a second no follower is fit
-// to lead, so the leader must do that itself.
-func TestARetiringLeaderSettlesItsLateEntriesFirst(t *testing.T) {
-	for name, story := range map[string]struct {
-		beforeSeal, askedAfter time.Duration // when the stall begins, and how long after that the leader is asked to stop
+// In a short stall the leader hands over, and its successor places the entry anew. After a second no follower can
+// lead, so the leader must place the entry anew itself.
+func TestARetiringLeaderResolvesItsLateEntriesFirst(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		beforeSeal time.Duration // when the stall begins
+		askedAfter time.Duration // how long after that the leader is asked to stop
 	}{
 		"in a short stall":      {500 * time.Millisecond, 10 * time.Millisecond},
 		"early in a long stall": {1800 * time.Millisecond, 10 * time.Millisecond},
@@ -152,27 +153,29 @@ func TestARetiringLeaderSettlesItsLateEntriesFirst(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			leader := c.leader()
-			c.resignationsToLose = len(leader.peers) // The leader must stay to repeat it.
-			c.runUntil(c.seal(2).Add(-story.beforeSeal))
+			c.resignationsToLose = len(leader.peers) // The leader must stay to repeat its resignation.
+			c.runUntil(c.seal(2).Add(-scenario.beforeSeal))
 			c.stalled = true
 			open := c.propose()
-			c.run(story.askedAfter)
+			c.run(scenario.askedAfter)
 
 			stallEnds := c.seal(open).Add(100 * time.Millisecond)
 			for !leader.Retire() {
-				if c.now.Sub(stallEnds) > settleTime {
-					t.Fatal("the leader does not go")
+				if c.now.Sub(stallEnds) > recoveryTime {
+					t.Fatal("the leader does not stop")
 				}
 				c.stalled = c.now.Before(stallEnds)
 				c.step()
 			}
 			if c.stalled {
-				t.Fatal("the leader went during the stall")
+				t.Fatal("the leader stopped during the stall")
 			}
 
 			leader.gone = true
-			c.inFlight = slices.DeleteFunc(c.inFlight, func(l letter) bool { return l.from == leader.name && l.to != "ferrow" })
-			c.run(settleTime)
+			c.inFlight = slices.DeleteFunc(c.inFlight, func(l envelope) bool {
+				return l.from == leader.name && l.to != "ferrow"
+			})
+			c.run(recoveryTime)
 			c.leader()
 			c.expectLegsIn(open + 1)
 			if slices.Contains(c.promisedBlocks(), open) {

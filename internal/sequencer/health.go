@@ -10,34 +10,40 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// What is in this file runs only when someone asks for /status or /metrics.
+// The code in this file runs only when someone asks for /status or /metrics.
 
 func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
 	health := api.ChainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
-	if sighting := s.chains[chain].best(s.now); sighting.Known {
-		health.DelayMs = &sighting.DelayMs
+	if status := s.chains[chain].bestStatus(s.now); status.Known {
+		health.DelayMs = &status.DelayMs
 	}
-	health.Accepting = s.Serving() && s.slot(chain).Accepting
+	health.Accepting = s.Serving() && s.openSlot(chain).Accepting
 	return health
 }
 
+// status returns whether the replica is ready, and the fields that a sequencer adds to /status.
 func (s *Sequencer) status() (ready bool, extra map[string]any) {
 	chains := make([]api.ChainHealth, len(s.chains))
 	for i := range chains {
 		chains[i] = s.chainHealth(i)
 	}
 	return s.Replica.Current(), map[string]any{
-		"leader": s.Serving(), "epoch": s.Replica.Term(), "sequence": s.book.NextSequence - 1,
-		"outstanding": s.book.Outstanding(time.Now().UnixMilli()), "chains": chains,
-		"signer": *s.signer, "registered": s.view != nil && !s.unregistered(),
+		"leader":      s.Serving(),
+		"epoch":       s.Replica.Term(),
+		"sequence":    s.book.NextSequence - 1,
+		"outstanding": s.book.Outstanding(time.Now().UnixMilli()),
+		"chains":      chains,
+		"signer":      *s.signer,
+		"registered":  s.settlement != nil && !s.unregistered(),
 	}
 }
 
-// measure registers the replica's gauges.
-func (h *nodeHost) measure() {
+// registerMetrics registers the replica's gauges and counters.
+func (h *nodeHost) registerMetrics() {
 	s := h.sequencer
 	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(s.Serving))
-	h.Gauge("keelhaul_sequencer_signer_unknown", "1 if settlement does not list this replica's key, so that it cannot lead.", nil,
+	h.Gauge("keelhaul_sequencer_signer_unknown",
+		"1 if settlement does not list this replica's key, so that it cannot lead.", nil,
 		node.OneIf(s.unregistered))
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(s.Replica.Term()) })
@@ -49,41 +55,50 @@ func (h *nodeHost) measure() {
 		func() float64 { return genesis.InEther(s.book.Reserved()) })
 	h.Gauge("keelhaul_sequencer_escrow_ether", "The escrow that may back promises, reserved or not.", nil,
 		func() float64 { return genesis.InEther(s.book.Escrow) })
-	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_leader_changes_total", Help: "New leaders that this replica has seen since it caught up."},
-		h.Reading(func() float64 { return float64(s.leaderChanges) }))
-	h.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "keelhaul_sequencer_placed_anew_total", Help: "Times that this leader found entries late, and chose their blocks again."},
-		h.Reading(func() float64 { return float64(s.placedAnew) }))
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_leader_changes_total",
+		Help: "New leaders that this replica has seen since it caught up.",
+	}, h.Reading(func() float64 { return float64(s.leaderChanges) }))
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_placed_anew_total",
+		Help: "Times that this leader found entries late, and chose their blocks again.",
+	}, h.Reading(func() float64 { return float64(s.placedAnew) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_repeats_declined_total",
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
 	}, func() float64 { return float64(h.repeats.declined.Load()) })
 	for i, c := range s.chains {
 		chain := prometheus.Labels{"chain": c.name}
-		h.Gauge("keelhaul_sequencer_chain_delay_seconds", "The round trip of a leg from the replica that is nearest, or the wait so far.", chain,
-			func() float64 { return float64(s.chains[i].best(s.now).DelayMs) / 1000 })
+		h.Gauge("keelhaul_sequencer_chain_delay_seconds",
+			"The round trip of a leg from the replica that is nearest, or the wait so far.", chain,
+			func() float64 { return float64(s.chains[i].bestStatus(s.now).DelayMs) / 1000 })
 		h.Gauge("keelhaul_sequencer_chain_accepting", "1 if this replica leads and makes promises on the chain.", chain,
 			node.OneIf(func() bool { return s.chainHealth(i).Accepting }))
 		h.Gauge("keelhaul_sequencer_chain_paused", "1 if the operator has paused the chain.", chain,
 			node.OneIf(func() bool { return s.book.Paused(i) }))
-		h.measureBudget(i)
+		h.registerChainMetrics(i)
 	}
 }
 
-func (h *nodeHost) measureBudget(chain int) {
+// registerChainMetrics registers the gauges for one chain's penalty budget and gas price.
+func (h *nodeHost) registerChainMetrics(chain int) {
 	s := h.sequencer
 	labels := prometheus.Labels{"chain": s.chains[chain].name}
-	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio", "The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
+	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio",
+		"The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
 		func() float64 {
 			use := s.book.BudgetUse(chain)
 			return genesis.InEther(use.Ordinary) / genesis.InEther(use.OrdinaryLimit)
 		})
-	h.Gauge("keelhaul_sequencer_large_budget_used_ratio", "The part of the chain's budget for large penalties that is open.", labels,
+	h.Gauge("keelhaul_sequencer_large_budget_used_ratio",
+		"The part of the chain's budget for large penalties that is open.", labels,
 		func() float64 {
 			use := s.book.BudgetUse(chain)
 			return genesis.InEther(use.Large) / genesis.InEther(use.LargeLimit)
 		})
-	h.Gauge("keelhaul_sequencer_large_loss", "1 while large penalties are off sale because the chain has had a large loss.", labels,
+	h.Gauge("keelhaul_sequencer_large_loss",
+		"1 while large penalties are off sale because the chain has had a large loss.", labels,
 		node.OneIf(func() bool { return s.book.BudgetUse(chain).CoolingDown }))
 	h.Gauge("keelhaul_sequencer_suggested_gas_price_gwei", "The gas price that wallets are told to pay.", labels,
-		func() float64 { return float64(s.slot(chain).SuggestedGasPrice) / 1e9 })
+		func() float64 { return float64(s.openSlot(chain).SuggestedGasPrice) / 1e9 })
 }

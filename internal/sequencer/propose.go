@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,47 +10,55 @@ import (
 )
 
 const (
-	// While an entry is on its way, frames gather for the next, until it is full or entrySpacing has passed. That
-	// needs no timer, since under such load the loop is never idle for long.
-	entrySpacing    = 600 * time.Microsecond
-	entriesInFlight = 16
-	entryBytes      = 256 << 10
-	// joinedFrameBytes is about a hundred ordinary requests.
+	// entrySpacing is how long frames gather for the next entry while another entry is in flight, unless the next entry
+	// fills up first. The wait needs no timer, because under such load the event loop is never idle for long.
+	entrySpacing = 600 * time.Microsecond
+	// fullEntryBytes is the size of requests from which an entry takes no further frame.
+	fullEntryBytes = 256 << 10
+	// joinedFrameBytes bounds a frame that is made by joining others. It is about a hundred ordinary requests.
 	joinedFrameBytes = 64 << 10
-	// bytesInFlight keeps large requests from making the log slow, which would leave a chosen block out of reach.
-	bytesInFlight = 4 << 20
-	// Requests that the book will refuse cost their senders nothing, and take up the log like any others. So the log
-	// takes requests no faster than the chains' blocks could, except in a burst of this long, or up to leastLogRate.
-	logBurst     = 500 * time.Millisecond
-	leastLogRate = 32 << 20 // bytes a second
-	// A second of the design load is 27 MB. Beyond the bound frames are dropped, and their gateways send them again.
-	queueBytes = 64 << 20
+	// maxEntriesInFlight bounds the entries that are proposed and not yet committed.
+	maxEntriesInFlight = 16
+	// maxBytesInFlight keeps large requests from making commits so slow that legs would miss their chosen blocks.
+	maxBytesInFlight = 4 << 20
+	// logBurst is how far the log may run ahead of its rate limit; see chargeLog.
+	logBurst = 500 * time.Millisecond
+	// minLogRate is the lowest value of the log's rate limit, in bytes a second.
+	minLogRate = 32 << 20
+	// maxQueueBytes bounds the frames that wait to be proposed. A second of the design load is 27 MB. Frames beyond the
+	// bound are dropped, and their gateways send them again.
+	maxQueueBytes = 64 << 20
 )
 
-// take queues a gateway's frame, or drops it.
-func (s *Sequencer) take(gateway string, m *protocol.Submit) {
-	r := s.serving
-	if r == nil || !s.sessions.advance(s.now, gateway, m) {
+// handleSubmit queues a gateway's frame, or drops the frame if it is out of order or the queue is full.
+func (s *Sequencer) handleSubmit(gateway string, m *protocol.Submit) {
+	serving := s.serving
+	if serving == nil {
 		return
 	}
-	from := caller{gateway, m.Incarnation}
-	if m.Frame == 0 {
-		r.abandon(from)
+	inOrder := s.sessions.advance(s.now, gateway, m)
+	if !inOrder {
+		return
 	}
-	if r.queued > queueBytes {
+	from := gatewayIncarnation{gateway, m.Incarnation}
+	if m.Frame == 0 {
+		serving.dropQueued(from)
+	}
+	if serving.queuedBytes > maxQueueBytes {
 		s.sessions.end(from)
 		return
 	}
-	r.queued += len(m.Requests)
-	if !r.joinLast(gateway, m) {
-		r.queue = append(r.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now})
+	serving.queuedBytes += len(m.Requests)
+	joined := serving.joinLast(gateway, m)
+	if !joined {
+		serving.queue = append(serving.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now})
 	}
 }
 
-// joinLast adds a frame to the one before it, if that is still in the queue and both are small. It reports whether it
-// did. The two then share a signature and an answer, so a gateway can send often at little cost.
-func (r *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
-	for _, reply := range slices.Backward(r.queue) {
+// joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and reports
+// whether it did so. Joined frames share a signature and an answer, so a gateway can send often at little cost.
+func (l *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
+	for _, reply := range slices.Backward(l.queue) {
 		last := reply.Submit
 		if reply.Gateway != gateway || last.Incarnation != m.Incarnation {
 			continue
@@ -57,7 +66,7 @@ func (r *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
 		if last.Session != m.Session || len(last.Requests)+len(m.Requests) > joinedFrameBytes {
 			return false
 		}
-		if !reply.isJoined { // A message that has been sent must not change.
+		if !reply.isJoined { // A message that has been sent must not change, so the reply gets a copy.
 			reply.Submit = new(*last)
 			reply.Submit.Requests = slices.Clip(last.Requests)
 			reply.isJoined = true
@@ -68,126 +77,166 @@ func (r *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
 	return false
 }
 
-// abandon drops what is queued of a gateway's earlier sessions, as if the link had lost it. Nobody would read those
-// answers, and on a slow disk the frames would hold up their own copies until the gateway gave up on them too.
-func (r *leaderState) abandon(c caller) {
-	r.queue = slices.DeleteFunc(r.queue, func(reply *Reply) bool {
-		stale := c == caller{reply.Gateway, reply.Submit.Incarnation}
-		if stale {
-			r.queued -= len(reply.Submit.Requests)
+// dropQueued drops the queued frames of a gateway that starts a new session, as if the network had lost them. Nobody
+// would read their answers, and on a slow disk the frames would delay their own copies until those timed out too.
+func (l *leaderState) dropQueued(from gatewayIncarnation) {
+	l.queue = slices.DeleteFunc(l.queue, func(reply *Reply) bool {
+		superseded := from == gatewayIncarnation{reply.Gateway, reply.Submit.Incarnation}
+		if superseded {
+			l.queuedBytes -= len(reply.Submit.Requests)
 		}
-		return stale
+		return superseded
 	})
 }
 
-// propose puts one entry in the log, if there is room and reason.
-func (s *Sequencer) propose() bool {
-	if !s.mayPropose() || !s.hasRoom() || s.unregistered() || s.retiring {
-		return false
+// propose appends entries to the log for as long as the log has room and there is something to put in them.
+func (s *Sequencer) propose() {
+	for s.serving != nil {
+		mayTakeRequests := !s.unregistered() && !s.retiring
+		if !mayTakeRequests || !s.mayPropose() || !s.logHasRoom() {
+			return
+		}
+		proposed := s.proposeNext()
+		if !proposed {
+			return
+		}
 	}
-	r := s.serving
-	override := !r.overridden && s.overriding()
-	news := s.view.Height >= r.viewHeight || len(r.adoptions) > 0 || len(r.pauses) > 0 || override
-	chores := r.mayIdle && s.undecided() == 0 && s.book.Busy()
-	if len(r.queue) == 0 && !news && !chores {
+}
+
+// proposeNext proposes one entry, and reports whether there was a reason to: queued frames, a new settlement height, a
+// request of the operator, or cleanup that the book does only when it gets an entry.
+func (s *Sequencer) proposeNext() bool {
+	serving := s.serving
+	needsOverride := !serving.overrideProposed && s.overridePending()
+	hasOperatorWork := len(serving.accountsChunks) > 0 || len(serving.pauses) > 0 || needsOverride
+	needsSettlement := s.settlement.Height >= serving.nextSettlementHeight || hasOperatorWork
+	needsCleanup := serving.mayProposeCleanup && s.undecided() == 0 && s.book.Busy()
+	if len(serving.queue) == 0 && !needsSettlement && !needsCleanup {
 		return false
 	}
 	entry := s.newEntry()
-	s.addOrders(entry, override)
-	if news {
-		entry.Settlement, r.viewHeight = s.view, s.view.Height+1
+	s.addOperatorWork(entry, needsOverride)
+	if needsSettlement {
+		entry.Settlement = s.settlement
+		serving.nextSettlementHeight = s.settlement.Height + 1
 	}
-	entry.Frames = r.dequeue(s.now)
+	entry.Frames = serving.dequeue(s.now, s.Replica.Last().Index+1)
 	s.chargeLog(entry.Frames)
-	r.proposedAt, r.mayIdle = s.now, false
+	serving.proposedAt = s.now
+	serving.mayProposeCleanup = false
 	s.proposeEntry(entry)
 	return true
 }
 
-// mayPropose reports whether this leader can put an entry in the log, and knows the chains well enough to choose its gates.
+// mayPropose reports whether this replica leads, and knows the chains well enough to choose block windows.
 func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Before(s.resumeAt) }
 
-// hasRoom reports whether the log should take another entry of requests now.
-func (s *Sequencer) hasRoom() bool {
-	r := s.serving
-	// An entry that is held has been found late. Whatever followed it now would have to wait with it.
-	if len(s.held) > 0 || r.logPaidUntil.Sub(s.now) > logBurst {
+// logHasRoom reports whether the log should take another entry of requests now.
+func (s *Sequencer) logHasRoom() bool {
+	serving := s.serving
+	// An entry that is still held has been found late. Any entry that followed now would have to wait with it.
+	if len(s.held) > 0 || serving.logPaidUntil.Sub(s.now) > logBurst {
 		return false
 	}
-	pending := s.Replica.Pending()
-	pipelineFull := pending >= entriesInFlight || r.proposedBytes >= bytesInFlight
-	gathered := r.queued >= entryBytes || s.now.Sub(r.proposedAt) >= entrySpacing
-	return pending == 0 || gathered && !pipelineFull
+	inFlight := s.Replica.Pending()
+	if inFlight == 0 {
+		return true
+	}
+	pipelineFull := inFlight >= maxEntriesInFlight || serving.proposedBytes >= maxBytesInFlight
+	gathered := serving.queuedBytes >= fullEntryBytes || s.now.Sub(serving.proposedAt) >= entrySpacing
+	return gathered && !pipelineFull
 }
 
-// proposeEntry appends an entry to the log. The caller has checked mayPropose.
+// proposeEntry appends an entry to the log. The caller must have checked mayPropose.
 func (s *Sequencer) proposeEntry(entry *admission.Entry) {
-	s.encoded = entry.Append(s.encoded[:0])
-	if !s.Replica.Propose(s.encoded) {
-		panic("a leader could not propose") // The replies would fall out of step.
+	s.entryBuffer = entry.Append(s.entryBuffer[:0])
+	accepted := s.Replica.Propose(s.entryBuffer)
+	if !accepted {
+		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}
 	l := s.leadership
-	l.stamps = append(l.stamps, stamp{at: s.now, lead: l.commitLead})
-	l.declared, l.lastProposed = entry.Decided, s.Replica.Last().Index
+	l.uncommitted = append(l.uncommitted, proposalTime{at: s.now, commitLead: l.commitLead})
+	l.declaredDecided = entry.Decided
+	l.lastProposed = s.Replica.Last().Index
 }
 
-// chargeLog counts frames against the rate at which the log takes requests.
+// chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their senders nothing,
+// and take up the log like any others. So the log takes requests no faster than the chains' blocks could.
 func (s *Sequencer) chargeLog(frames [][]byte) {
-	g, r := s.network.Genesis, s.serving
+	g := s.network.Genesis
+	serving := s.serving
 	var bytesPerSlot uint64
 	for i := range g.Chains {
 		bytesPerSlot += g.Chains[i].ByteLimit()
 	}
-	bytesPerSecond := max(bytesPerSlot*1000/uint64(g.SlotMs), leastLogRate)
-	if r.logPaidUntil.Before(s.now) {
-		r.logPaidUntil = s.now
+	bytesPerSecond := max(bytesPerSlot*1000/uint64(g.SlotMs), minLogRate)
+	if serving.logPaidUntil.Before(s.now) {
+		serving.logPaidUntil = s.now
 	}
 	for _, frame := range frames {
-		r.logPaidUntil = r.logPaidUntil.Add(time.Duration(len(frame)) * time.Second / time.Duration(bytesPerSecond))
+		cost := time.Duration(len(frame)) * time.Second / time.Duration(bytesPerSecond)
+		serving.logPaidUntil = serving.logPaidUntil.Add(cost)
 	}
 }
 
-// newEntry returns an entry with what the leader knows of the world now.
+// newEntry returns an entry without requests, which has the time since the last entry and the current block windows.
 func (s *Sequencer) newEntry() *admission.Entry {
 	l := s.leadership
-	passed := s.now.Sub(l.clock).Truncate(time.Millisecond)
-	l.clock = l.clock.Add(passed)
-	entry := &admission.Entry{ElapsedMs: millis(passed), Stale: s.stale(), Decided: max(s.decided.Index, l.declared)}
+	passed := s.now.Sub(l.accountedUntil).Truncate(time.Millisecond)
+	l.accountedUntil = l.accountedUntil.Add(passed)
+	entry := &admission.Entry{
+		ElapsedMs: millis(passed),
+		Stale:     s.settlementIsStale(),
+		Decided:   max(s.decided.Index, l.declaredDecided),
+	}
 	for chain := range s.chains {
-		entry.Windows = append(entry.Windows, s.gate(chain, l.commitLead))
+		entry.Windows = append(entry.Windows, s.blockWindow(chain, l.commitLead))
 	}
 	return entry
 }
 
-// addOrders adds what the operator has set in motion.
-func (s *Sequencer) addOrders(entry *admission.Entry, override bool) {
-	r := s.serving
-	entry.Pauses, r.pauses = r.pauses, nil
-	if len(r.adoptions) > 0 {
-		entry.AccountsChunk, r.adoptions = &r.adoptions[0], r.adoptions[1:]
-	}
-	if override {
-		entry.Override, r.overridden = s.planOverride(entry.Windows), true
-	}
+// A loggedFrame identifies a frame in the log of one term.
+type loggedFrame struct {
+	entry uint64 // the entry's index in the log
+	frame int    // the frame's index in the entry
+	bytes int    // the frame's length
 }
 
-// dequeue returns the frames for one entry. Their replies wait in proposed, until the entry is decided.
-func (r *leaderState) dequeue(now time.Time) (frames [][]byte) {
-	for bytes := 0; len(r.queue) > 0 && bytes < entryBytes; r.queue[0], r.queue = nil, r.queue[1:] {
-		reply := r.queue[0]
-		reply.Proposed, r.proposed = now, append(r.proposed, reply)
-		r.proposedBytes += len(reply.Submit.Requests)
-		frames = append(frames, reply.Submit.Requests)
-		bytes, r.queued = bytes+len(reply.Submit.Requests), r.queued-len(reply.Submit.Requests)
+// dequeue returns the frames for the entry that will get the given index. The frames' replies wait in l.proposed until
+// the entry is decided.
+func (l *leaderState) dequeue(now time.Time, entry uint64) (frames [][]byte) {
+	entryBytes := 0
+	for len(l.queue) > 0 && entryBytes < fullEntryBytes {
+		reply := l.queue[0]
+		l.queue[0] = nil
+		l.queue = l.queue[1:]
+
+		frame := reply.Submit.Requests
+		reply.Proposed = now
+		reply.logged = loggedFrame{entry: entry, frame: len(frames), bytes: len(frame)}
+		l.proposed = append(l.proposed, reply)
+		l.proposedBytes += len(frame)
+		l.queuedBytes -= len(frame)
+		frames = append(frames, frame)
+		entryBytes += len(frame)
 	}
 	return frames
 }
 
-// takeProposed returns the reply of the oldest frame that is in the log and not yet decided.
-func (r *leaderState) takeProposed() *Reply {
-	reply := r.proposed[0]
-	r.proposed[0] = nil
-	r.proposed = r.proposed[1:]
-	r.proposedBytes -= len(reply.Submit.Requests)
+// takeReply returns the reply of a frame that the book has just decided.
+//
+// Frames are decided in the order of their proposal, so the reply is the oldest in l.proposed. Any other frame means a
+// bug that would send clients the promises of other requests, so takeReply panics before anything is signed.
+func (l *leaderState) takeReply(decided loggedFrame) *Reply {
+	if len(l.proposed) == 0 {
+		panic(fmt.Sprintf("the book decided the frame %+v, but no reply is waiting", decided))
+	}
+	reply := l.proposed[0]
+	if reply.logged != decided {
+		panic(fmt.Sprintf("the book decided the frame %+v, but the next reply is for %+v", decided, reply.logged))
+	}
+	l.proposed[0] = nil
+	l.proposed = l.proposed[1:]
+	l.proposedBytes -= len(reply.Submit.Requests)
 	return reply
 }

@@ -17,11 +17,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// After an outage, clients repeat seconds of requests at once, and in another order than that of their promises. A client
-// that gets outcome_unknown repeats all its pending requests again, so declining a repeat makes more of them. The limits
-// below therefore let such a burst through, and only a flood reaches them. See journal/retries-and-lost-legs.md.
+// After an outage, clients repeat seconds of requests at once, and in another order than that of their promises. A
+// client that gets outcome_unknown repeats all its pending requests again, so declining a repeat causes more repeats.
+// The limits below therefore let such a burst through, and only a flood reaches them.
+// See journal/retries-and-lost-legs.md.
 const (
-	// maxRepeatWait is how long a repeat may wait for its turn. It is well within the time after which a gateway gives up.
+	// maxRepeatWait is how long a repeat may wait in the queue. It is well within a gateway's timeout.
 	maxRepeatWait = 2 * time.Second
 	// The queue's memory is bounded by its requests, which are ten seconds of the design load, and by its frames.
 	maxQueuedRepeats = 400_000

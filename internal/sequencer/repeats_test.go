@@ -71,12 +71,17 @@ func newOutage(t *testing.T) *outage {
 	o.check(err)
 	o.book, err = admission.Restore(g, store.Reader())
 	o.check(err)
-	o.apply(admission.Entry{Settlement: &protocol.SettlementStatus{Height: 1, Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 1)}})
+	o.apply(admission.Entry{
+		Settlement: &protocol.SettlementStatus{Height: 1, Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 1)},
+	})
 
 	for i := range oldBatchCount * oldBatchSize {
 		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(g.Chains[0].ChainID, uint64(i))))
 		o.check(err)
-		o.requests = append(o.requests, protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 3}))
+		o.requests = append(o.requests, protocol.AppendRequest(nil, &protocol.Request{
+			Txs:            []ethtx.Tx{tx},
+			MaxBlocksAhead: 3,
+		}))
 	}
 	key, err := crypto.ToECDSA(common.Hash{31: 1}.Bytes())
 	o.check(err)

@@ -2,52 +2,56 @@ package sequencer
 
 import "sync"
 
-// A gateway has at most some dozens of frames in flight. Replies beyond the bound are dropped, and asked for again.
-const replyQueue = 256
+// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
+// Replies beyond the bound are dropped, and the gateway sends their requests again.
+const maxQueuedReplies = 256
 
 // replyQueues answers each gateway's replies in order, and those of different gateways side by side. A gateway has a
-// queue and a goroutine only while its replies are being answered, so one that has gone leaves nothing behind.
+// queue and a goroutine only while its replies are being answered, so a removed gateway leaves nothing behind.
 type replyQueues struct {
-	answer func(decided)
+	answer func(decidedReply) // signs a reply and sends the answer
 
-	mu      sync.Mutex
-	waiting map[string][]decided // has an entry, which may be empty, for each gateway whose goroutine runs
+	mu sync.Mutex
+	// waiting has a queue, which may be empty, for each gateway whose goroutine runs.
+	waiting map[string][]decidedReply
 }
 
-// add never waits for an answer.
-func (q *replyQueues) add(reply decided) {
+// add queues a reply, and starts the gateway's goroutine if none runs. add never waits for an answer.
+func (q *replyQueues) add(reply decidedReply) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	waiting, running := q.waiting[reply.Gateway]
 	switch {
 	case !running:
 		if q.waiting == nil {
-			q.waiting = map[string][]decided{}
+			q.waiting = map[string][]decidedReply{}
 		}
 		q.waiting[reply.Gateway] = nil
 		go q.run(reply)
-	case len(waiting) < replyQueue:
+	case len(waiting) < maxQueuedReplies:
 		q.waiting[reply.Gateway] = append(waiting, reply)
 	}
 }
 
-func (q *replyQueues) run(reply decided) {
-	for more := true; more; reply, more = q.next(reply.Gateway) {
+// run answers a reply, and then the gateway's other replies until the queue is empty.
+func (q *replyQueues) run(reply decidedReply) {
+	for more := true; more; {
 		q.answer(reply)
+		reply, more = q.next(reply.Gateway)
 	}
 }
 
-// next takes a gateway's oldest reply. If there is none, it forgets the gateway.
-func (q *replyQueues) next(gateway string) (reply decided, ok bool) {
+// next takes a gateway's oldest reply. If there is none, next forgets the gateway.
+func (q *replyQueues) next(gateway string) (reply decidedReply, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	waiting := q.waiting[gateway]
 	if len(waiting) == 0 {
 		delete(q.waiting, gateway)
-		return decided{}, false
+		return decidedReply{}, false
 	}
 	reply = waiting[0]
-	waiting[0] = decided{}
+	waiting[0] = decidedReply{}
 	q.waiting[gateway] = waiting[1:]
 	return reply, true
 }

@@ -15,12 +15,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// A restart replays the log since the last checkpoint. At the design load it grows by checkpointBytes in a second.
 const (
+	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. At the
+	// design load the log grows by checkpointBytes in a second.
 	checkpointEvery = time.Second
 	checkpointBytes = 28 << 20
+	// logMemoryDivisor gives the part of the log's size limit that is also kept in memory.
+	logMemoryDivisor = 12
 )
 
+// A nodeHost is the Host of a Sequencer that runs on a real node.
 type nodeHost struct {
 	*node.Node
 	sequencer *Sequencer
@@ -28,11 +32,13 @@ type nodeHost struct {
 	replies   replyQueues
 	repeats   *repeatQueue
 
+	// These histograms time the steps of a frame.
 	queueing, replication, admission, signing prometheus.Observer
 }
 
-// The end of admission is timed here, because the core's clock stands still while it admits.
-type decided struct {
+// A decidedReply is a Reply with the time at which the host received it, which is the end of admission. The Sequencer
+// cannot take that time, because its clock does not advance within a call.
+type decidedReply struct {
 	*Reply
 	admitted time.Time
 }
@@ -44,29 +50,40 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h := &nodeHost{
-		Node: n, signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
-		queueing:    n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
-		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
-		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time from a frame's commit until its requests are admitted or refused."),
-		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's admission to its signed answer."),
+		Node:   n,
+		signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
+		queueing: n.Latency("keelhaul_sequencer_queue_seconds",
+			"Time from a frame's arrival to its proposal."),
+		replication: n.Latency("keelhaul_sequencer_replication_seconds",
+			"Time from a frame's proposal to its commit."),
+		admission: n.Latency("keelhaul_sequencer_admission_seconds",
+			"Time from a frame's commit until its requests are admitted or refused."),
+		signing: n.Latency("keelhaul_sequencer_signing_seconds",
+			"Time from a frame's admission to its signed answer."),
 	}
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Logger)
 	h.sequencer = s
 	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
 	logBytes := n.Net.Tuning.LogMiB << 20
-	c := raftlog.Config{ElectionTimeout: n.Net.Tuning.Election, CheckpointEvery: checkpointEvery, CheckpointBytes: checkpointBytes, MemoryBytes: int(logBytes / 12)}
-	if s.Replica, err = raftlog.Open(n, c, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s); err != nil {
+	raftConfig := raftlog.Config{
+		ElectionTimeout: n.Net.Tuning.Election,
+		CheckpointEvery: checkpointEvery,
+		CheckpointBytes: checkpointBytes,
+		MemoryBytes:     int(logBytes / logMemoryDivisor),
+	}
+	s.Replica, err = raftlog.Open(n, raftConfig, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s)
+	if err != nil {
 		return err
 	}
 	h.replies.answer = h.answer
 	h.repeats = newRepeatQueue(&h.signer, h)
 	go func() { h.Fail(h.repeats.run()) }()
 	n.Status = s.status
-	h.measure()
+	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return s.Retire() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Transport.Offer(protocol.FinalState, h.sendFinalState)
-	n.Transport.Offer(adminTransfer, h.obey)
+	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	return n.Run(ctx, s)
 }
 
@@ -76,13 +93,14 @@ func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
 func (h *nodeHost) Decided(raftlog.EntryID) {}
 
-// SendLegs writes to the chain's socket before it returns, and so before any later reply is signed. The kernel sends
-// what it has been given even if this process dies. A chain whose socket is full or closed is not waited for.
+// SendLegs writes to the chain's socket before returning, and so before any later reply is signed. The kernel sends
+// the written bytes even if this process dies. A chain whose socket is full or closed is not waited for.
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) { h.Transport.SendNow(chain, legs) }
 
-func (h *nodeHost) Reply(reply *Reply) { h.replies.add(decided{reply, time.Now()}) }
+func (h *nodeHost) Reply(reply *Reply) { h.replies.add(decidedReply{reply, time.Now()}) }
 
-func (h *nodeHost) answer(reply decided) {
+// answer signs a reply and sends the answer to the gateway. answer runs on that gateway's goroutine in replyQueues.
+func (h *nodeHost) answer(reply decidedReply) {
 	answer, repeats, err := h.signer.Answer(reply.Reply)
 	if err != nil {
 		h.Fail(err)

@@ -22,12 +22,18 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 	if err != nil {
 		t.Fatal(err)
 	}
-	g, topology := genesis.Default(time.Now()), config.Topology{Tuning: config.DefaultTuning()}
+	g := genesis.Default(time.Now())
+	topology := config.Topology{Tuning: config.DefaultTuning()}
 	g.Chains = g.Chains[:1]
 	g.Chains[0].Name = string(config.ChainRole)
 	address := listener.Addr().String()
 	for _, role := range config.Roles {
-		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: address, Peer: address})
+		topology.Nodes = append(topology.Nodes, config.Node{
+			Name: string(role),
+			Role: role,
+			HTTP: address,
+			Peer: address,
+		})
 	}
 	network, err := config.Create(t.TempDir(), g, topology)
 	if err != nil {
@@ -51,14 +57,14 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 
 	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}}
 	replied := make(chan struct{}, 1)
-	h.replies.answer = func(decided) { replied <- struct{}{} }
+	h.replies.answer = func(decidedReply) { replied <- struct{}{} }
 	for !h.Transport.SendNow(string(config.ChainRole), &protocol.Ping{}) {
 		time.Sleep(time.Millisecond)
 	}
 	return h, replied
 }
 
-// The chain reads slowly. If it read nothing, its connection would time out, and that would end any wait for it.
+// The chain reads slowly. If the chain read nothing, its connection would time out, which would end any wait.
 func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 	const messages = 400 // Half of them are far more than a socket holds.
 	var read atomic.Int64
@@ -66,7 +72,7 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 		read.Add(1)
 		time.Sleep(50 * time.Millisecond)
 	})
-	legs := &protocol.Legs{Txs: [][]byte{make([]byte, streamBytes)}}
+	legs := &protocol.Legs{Txs: [][]byte{make([]byte, legsMessageBytes)}}
 	for range messages {
 		h.SendLegs(string(config.ChainRole), legs)
 	}

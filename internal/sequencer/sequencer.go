@@ -1,14 +1,3 @@
-// Package sequencer is the promiser: one of the replicas that keep the same book of promises on a replicated log.
-//
-// The way of a request is short, and Flush shows it. The leader puts gateways' frames into an entry, with what it knows
-// of the chains and of settlement. Once a majority has fsynced the entry, and the leader has found that it is not late,
-// every replica's book decides it. The leader then sends the legs to their chains, and only then signs. There is nothing
-// to sign before that, since no promise exists outside the book.
-//
-// Every replica watches the chains' delay, gives statements to settlement, and streams legs to a chain that asks. So none
-// of that depends on the leader.
-//
-// A Sequencer is pure. Run connects it to a node.
 package sequencer
 
 import (
@@ -27,118 +16,195 @@ import (
 )
 
 const (
-	beatEvery      = 25 * time.Millisecond  // pings to the chains, reports to the leader, its standing to the gateways
-	slowBeatEvery  = 100 * time.Millisecond // asking for views, and what followers say to all but the leader
+	// heartbeatInterval is how often a replica pings the chains and reports their status to the leader, and how often
+	// the leader sends heartbeats to the gateways.
+	heartbeatInterval = 25 * time.Millisecond
+	// slowHeartbeatInterval is how often a replica asks for the settlement status, and how often a follower sends its
+	// reports and heartbeats to nodes other than the leader.
+	slowHeartbeatInterval = 100 * time.Millisecond
+	// statementBytes is about the most that one message of statements to settlement holds.
 	statementBytes = 1 << 20
-	manyEntries    = entriesInFlight / 2 // for one Flush to decide
+	// manyEntries is the number of entries, decided in one Flush, from which the leader sends extra Raft heartbeats.
+	manyEntries = maxEntriesInFlight / 2
 )
 
-// A Host is the world around a Sequencer. No method blocks, or calls the sequencer before it returns.
+// A Host does the I/O of a Sequencer. No method blocks, or calls the sequencer before the method returns.
 type Host interface {
 	protocol.Sender
-	// SendLegs sends legs to a chain. It drops them rather than wait for the chain.
+	// SendLegs sends legs to a chain. SendLegs drops the legs rather than wait for the chain.
 	SendLegs(chain string, legs *protocol.Legs)
-	// Reply signs the reply with a Signer, and sends it to its gateway. The legs of all earlier calls of SendLegs
-	// leave this process first.
+	// Reply signs the reply with a Signer, and sends the answer to the reply's gateway. The legs of all earlier calls
+	// of SendLegs leave this process first.
 	Reply(*Reply)
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
-	// FetchAccounts fetches protocol.ChainAccounts, and calls Adopt.
+	// FetchAccounts fetches protocol.ChainAccounts, and later calls Sequencer.ImportAccounts with the result.
 	FetchAccounts(chain int, block promise.BlockNumber)
-	// Decided is told of each entry that the book has applied, for a simulation to check.
+	// Decided is called for each entry that the book has decided, so that a simulation can check the book.
 	Decided(at raftlog.EntryID)
 }
 
-// A Sequencer is one replica. Its methods must run on one goroutine.
+// A Sequencer is one replica. Its methods must run on one goroutine, the event loop.
 type Sequencer struct {
-	// Replica must be set, to a replica with this Sequencer as its machine, before any other call.
+	// Replica is the Raft replica whose state machine is this Sequencer. Replica must be set before any other call.
 	Replica *raftlog.Replica
 
 	network *config.Network
 	host    Host
 	logger  *slog.Logger
 	book    *admission.Book
-	now     time.Time
-	signer  *common.Address // see SignAs
+	now     time.Time       // the time given to the current call of Receive, Tick or Flush
+	signer  *common.Address // the address of the host's signing key, or nil before SignAs
 
-	peers, members []string
+	peers             []string // the names of the other sequencers
+	settlementMembers []string
 
-	sessions  sessions
-	standings uint64 // sent so far
+	sessions       sessions
+	heartbeatsSent uint64 // numbers the heartbeats to the gateways
 
 	chains   []chainLink
-	progress []progress
-	view     *protocol.SettlementStatus // the newest
-	viewAt   time.Time                  // when its height was first seen
-	witness  promise.Sequence           // the highest promise that settlement or a chain has heard of
-	readyAt  time.Time                  // when this replica caught up
+	progress []progress // where the book stood at each recent heartbeat, oldest first
 
-	held                             []*heldEntry      // see decide.go
-	decided, checkpointed, announced raftlog.EntryID   // the last entry that the book, its checkpoint, and a protocol.Decided have had
-	claim                            raftlog.EntryID   // from the newest protocol.Decided
-	resignations                     map[uint64]uint64 // by term, from protocol.Resigned
-	resigned                         *resignation      // this replica's own
+	settlement   *protocol.SettlementStatus // the newest settlement status, or nil before the first
+	settlementAt time.Time                  // when the height of that status was first seen
+	// highestKnown is the highest sequence number that settlement or a chain has reported.
+	highestKnown promise.Sequence
+	caughtUpAt   time.Time // when this replica first caught up with the log, or zero until then
 
-	leadership *leadership  // nil unless this replica leads
-	serving    *leaderState // nil unless it also serves requests
-	replies    []*Reply     // decided, and waiting for their legs to be sent
-	encoded    []byte       // the last proposal, whose memory the next one reuses
-	retiring   bool
-	resumeAt   time.Time // before which a leader that has stood still takes no requests
+	held          []*heldEntry    // the entries that are committed and not yet decided, in log order
+	decided       raftlog.EntryID // the last entry that the book has decided
+	checkpointed  raftlog.EntryID // the last entry in the newest checkpoint
+	announced     raftlog.EntryID // the value of decided at the last announceDecisions
+	leaderDecided raftlog.EntryID // the entry that the newest protocol.Decided names
+	// resignations maps a term to the last index that the term's leader decided, as sent in a protocol.Resigned.
+	resignations map[uint64]uint64
+	resigned     *resignation // this replica's own last resignation, or nil
 
-	appliedEpoch              promise.Epoch
-	leaderChanges, placedAnew uint64
+	leadership  *leadership  // nil unless this replica leads
+	serving     *leaderState // nil unless this replica also takes requests
+	replies     []*Reply     // the replies that are decided, and wait for their legs to be sent
+	entryBuffer []byte       // the last proposal, whose memory the next proposal reuses
+	retiring    bool         // set for good by Retire
+	resumeAt    time.Time    // the time before which a leader that has stalled proposes nothing
 
-	lastFlush, lastBeat, lastSlowBeat, lastWarned, lastStepped time.Time
+	appliedEpoch  promise.Epoch // the epoch of the last decided entry
+	leaderChanges uint64        // a metric; see countLeaderChange
+	placedAnew    uint64        // a metric: how often this replica has placed entries anew
+
+	lastFlush         time.Time
+	lastHeartbeat     time.Time
+	lastSlowHeartbeat time.Time
+	lastWarning       time.Time // of missing promises
+	lastHandOver      time.Time // because of an unregistered key
 }
 
-// New returns the sequencer name, with an empty book. The seed differs at every start.
+// New returns the sequencer with the given name, and with an empty book. The seed must differ at every start, so that
+// the answer to a ping from an earlier start is not taken for the answer to a new ping.
 func New(network *config.Network, name string, seed uint64, host Host, logger *slog.Logger) *Sequencer {
+	isSelf := func(peer string) bool { return peer == name }
 	s := &Sequencer{
-		network: network, host: host, logger: logger, book: admission.New(network.Genesis), resignations: map[uint64]uint64{},
-		members: network.Names(config.Settlement),
-		peers:   slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name }),
+		network:           network,
+		host:              host,
+		logger:            logger,
+		book:              admission.New(network.Genesis),
+		resignations:      map[uint64]uint64{},
+		settlementMembers: network.Names(config.Settlement),
+		peers:             slices.DeleteFunc(network.Names(config.Sequencer), isSelf),
 	}
+	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
 	for _, c := range network.Genesis.Chains {
-		s.chains = append(s.chains, chainLink{name: c.Name, nextPing: seed >> 1, reports: make([]report, len(s.peers))})
+		s.chains = append(s.chains, chainLink{name: c.Name, nextPing: firstPing, reports: make([]report, len(s.peers))})
 	}
 	return s
 }
 
-// Book returns the book as of the last decided entry, for reading.
+// Book returns the book as of the last decided entry. The caller must only read the book.
 func (s *Sequencer) Book() *admission.Book { return s.book }
 
 // Serving reports whether this replica leads and takes requests.
 func (s *Sequencer) Serving() bool { return s.serving != nil && s.Replica.Leading() }
 
-// Receive takes a message from another node.
+// Flush moves every request as far along its path as the request can go now. The package comment explains the steps.
+// Proposing comes after the other steps, because a decided entry makes room in the log for the next one.
+func (s *Sequencer) Flush(now time.Time) {
+	s.beginFlush(now)
+	decidedBefore := s.decided.Index
+
+	s.replicate()
+	s.decide()
+	s.deliver(decidedBefore)
+	s.sign()
+
+	s.updateServing()
+	s.propose()
+	s.announceIfIdle()
+	s.book.FinishEntry() // The book's cleanup comes last, because no request waits for it.
+}
+
+// beginFlush sets the time, and notices whether the event loop has stalled. After a stall, this replica's knowledge of
+// the chains is as old as the stall, so proposals wait one heartbeat interval for the chains to answer again.
+func (s *Sequencer) beginFlush(now time.Time) {
+	if elapsed(s.lastFlush, now) > s.network.Tuning.SilenceLimit {
+		s.resumeAt = now.Add(heartbeatInterval)
+	}
+	s.now = now
+	s.lastFlush = now
+}
+
+// replicate lets Raft write and send entries. Raft passes each newly committed entry to Apply, which holds the entry.
+func (s *Sequencer) replicate() {
+	s.updateLeadership() // Apply must know whether an entry is this leader's own.
+	s.Replica.Flush(s.now)
+	s.updateLeadership()
+}
+
+// deliver sends the legs of the new promises to their chains. decidedBefore is the index of the last entry that
+// was decided before this Flush.
+func (s *Sequencer) deliver(decidedBefore uint64) {
+	s.streamNewLegs()
+	if s.decided.Index >= decidedBefore+manyEntries {
+		// Sending so many legs takes about as long as deciding them, and could cost the leadership; see decideThrough.
+		s.Replica.SendHeartbeats()
+	}
+}
+
+// sign passes the decided replies to the host, which signs them and answers the gateways. sign must follow deliver.
+func (s *Sequencer) sign() {
+	for _, reply := range s.replies {
+		s.host.Reply(reply)
+	}
+	clear(s.replies)
+	s.replies = s.replies[:0]
+}
+
+// Receive handles a message from another node.
 func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	s.now = now
 	switch m := message.(type) {
 	case *protocol.Submit:
-		s.take(from, m)
+		s.handleSubmit(from, m)
 	case *protocol.Pong:
-		s.chains[s.network.Genesis.ChainByName(from)].pong(now, m)
-		s.witness = max(s.witness, m.Sequence)
+		s.chains[s.network.Genesis.ChainByName(from)].handlePong(now, m)
+		s.highestKnown = max(s.highestKnown, m.Sequence)
 	case *protocol.PullLegs:
-		s.takePull(s.network.Genesis.ChainByName(from), m)
+		s.handlePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:
-		s.claim = raftlog.EntryID{Index: m.Index, Term: m.Term}
+		s.leaderDecided = raftlog.EntryID{Index: m.Index, Term: m.Term}
 	case *protocol.Resigned:
-		s.takeResignation(m)
+		s.handleResignation(m)
 	case *protocol.ChainStatusReport:
-		s.takeReport(from, m)
+		s.handleReport(from, m)
 	case *protocol.WantStatements:
-		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overriding() {
+		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overridePending() {
 			s.host.Send(from, statements)
 		}
 	case *protocol.SettlementStatus:
-		s.takeView(m)
+		s.handleSettlementStatus(m)
 	case *protocol.RelayedSettlementStatus:
-		s.see(m.Status)
+		s.keepSettlementStatus(m.Status)
 	case *protocol.Disconnected:
 		if chain := s.network.Genesis.ChainByName(from); chain >= 0 {
-			s.chains[chain].closedAt, s.chains[chain].clock = now, clockReading{} // Its clock may be set while it is down.
+			s.chains[chain].handleDisconnect(now)
 		}
 		s.Replica.Receive(now, from, message)
 	default:
@@ -146,84 +212,54 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	}
 }
 
-// Tick does what is due. Call it every few milliseconds.
+// Tick does the periodic work that is due. Call Tick every few milliseconds.
 func (s *Sequencer) Tick(now time.Time) {
 	s.now = now
 	s.Replica.Tick(now)
 	if !s.Replica.CaughtUp() {
 		return
 	}
-	if s.readyAt.IsZero() {
-		s.readyAt = now
+	if s.caughtUpAt.IsZero() {
+		s.caughtUpAt = now
 	}
 	s.streamBacklogs()
-	if now.Sub(s.lastBeat) >= beatEvery {
-		s.lastBeat = now
-		s.beat()
+	if now.Sub(s.lastHeartbeat) >= heartbeatInterval {
+		s.lastHeartbeat = now
+		s.heartbeat()
 	}
 	if s.serving != nil {
-		s.serving.mayIdle = true
+		s.serving.mayProposeCleanup = true
 		s.fetchAccounts()
 	}
 }
 
-func (s *Sequencer) beat() {
-	slow := s.now.Sub(s.lastSlowBeat) >= slowBeatEvery
+// heartbeat does the work of one heartbeatInterval, and that of a slowHeartbeatInterval if one has passed.
+func (s *Sequencer) heartbeat() {
+	slow := s.now.Sub(s.lastSlowHeartbeat) >= slowHeartbeatInterval
 	s.announceDecisions()
-	s.report(slow)
-	s.ping()
+	s.reportChainStatus(slow)
+	s.pingChains()
 	if slow || s.serving != nil {
-		s.stand()
+		s.sendGatewayHeartbeats()
 	}
-	s.stepAside()
+	s.handOverIfUnregistered()
 	if slow {
-		s.lastSlowBeat = s.now
-		s.askForView()
+		s.lastSlowHeartbeat = s.now
+		s.askForSettlementStatus()
 		s.sessions.forget(s.now, s.host.Gateways())
 	}
 }
 
-// Flush takes requests along their way: it replicates, decides, delivers and signs. Then it proposes what has been waiting.
-func (s *Sequencer) Flush(now time.Time) {
-	if elapsed(s.lastFlush, now) > s.network.Tuning.SilenceLimit {
-		// What this replica knows of the chains is as old as its pause. By the next beat they have answered again.
-		s.resumeAt = now.Add(beatEvery)
-	}
-	s.now, s.lastFlush = now, now
-
-	decidedBefore := s.decided.Index
-	s.checkLeadership() // before a new leader's entries are applied
-	s.Replica.Flush(now)
-	s.checkLeadership()
-	s.decideHeld()
-	s.streamNewLegs()
-	if s.decided.Index >= decidedBefore+manyEntries {
-		s.Replica.SendHeartbeats() // To send so many legs takes about as long as to decide them; see decideThrough.
-	}
-	for _, reply := range s.replies {
-		s.host.Reply(reply)
-	}
-	clear(s.replies)
-	s.replies = s.replies[:0]
-
-	s.checkReign()
-	for s.serving != nil && s.propose() {
-	}
-	if s.leadership != nil && s.undecided() == 0 && s.announced != s.decided {
-		s.announceDecisions() // No entry is on its way that would say it.
-	}
-	s.book.FinishEntry() // last, since no request waits for it
-}
-
-// noteEpoch counts the leaders that commit an entry, except those that this replica meets while it catches up.
-func (s *Sequencer) noteEpoch(epoch promise.Epoch) {
-	if epoch != s.appliedEpoch && s.appliedEpoch != 0 && !s.readyAt.IsZero() {
+// countLeaderChange is given the epoch of each decided entry, and counts the leaders that commit an entry. Leaders
+// whose entries this replica meets while catching up do not count.
+func (s *Sequencer) countLeaderChange(epoch promise.Epoch) {
+	if epoch != s.appliedEpoch && s.appliedEpoch != 0 && !s.caughtUpAt.IsZero() {
 		s.leaderChanges++
 	}
 	s.appliedEpoch = epoch
 }
 
-// Checkpoint is part of raftlog.Machine. It leaves out the held entries, which a restart finds in the log.
+// Checkpoint is part of raftlog.Machine. A checkpoint leaves out the held entries, which a restart finds in the log.
 func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	if s.decided == s.checkpointed {
 		return s.decided, nil
@@ -232,8 +268,9 @@ func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	return s.decided, s.book.Checkpoint()
 }
 
-// Restore is part of raftlog.Machine.
+// Restore is part of raftlog.Machine. Restore reads a book from a checkpoint, and install puts that book in use.
 func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
+	// The book refers to transactions inside log entries, and must read each entry as the entry was proposed.
 	proposals := *in
 	proposals.Entry = func(index uint64) ([]byte, error) {
 		stored, err := in.Entry(index)
@@ -244,7 +281,10 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 	}
 	book, err := admission.Restore(s.network.Genesis, &proposals)
 	return func() {
-		s.book, s.held, s.serving = book, nil, nil
-		s.decided, s.checkpointed = in.At, in.At
+		s.book = book
+		s.held = nil
+		s.serving = nil
+		s.decided = in.At
+		s.checkpointed = in.At
 	}, err
 }

@@ -21,57 +21,74 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A rig is a sequencer that leads a log of its own, and whose messages go nowhere. Whatever takes several replicas
-// is tested in package sim.
+// A rig is a sequencer that leads a log of its own, and whose messages go nowhere. Behaviour that takes several
+// replicas is tested with a cluster, and in package sim.
 type rig struct {
 	*Sequencer
-	host *deafHost
+	host *recordingHost
 	now  time.Time
 }
 
-// A deafHost has only the methods that such a sequencer calls.
-type deafHost struct {
+// A recordingHost records what a rig's sequencer sends. It has only the methods that such a sequencer calls.
+type recordingHost struct {
 	raftlog.Host
-	writes   int
-	answered []*protocol.Submit
-	holding  map[string]protocol.FrameID
+	writes        int
+	answered      []*protocol.Submit
+	oldestWaiting map[string]protocol.FrameID
 }
 
-func (h *deafHost) Send(to string, message any) {
+func (h *recordingHost) Send(to string, message any) {
 	if m, ok := message.(*protocol.Heartbeat); ok {
-		h.holding[to] = m.OldestWaiting
+		h.oldestWaiting[to] = m.OldestWaiting
 	}
 }
 
-func (h *deafHost) Reply(r *Reply)                       { h.answered = append(h.answered, r.Submit) }
-func (*deafHost) Gateways() []string                     { return []string{"a", "b"} }
-func (*deafHost) FetchAccounts(int, promise.BlockNumber) {}
-func (*deafHost) SendLegs(string, *protocol.Legs)        {}
-func (*deafHost) Decided(raftlog.EntryID)                {}
-func (*deafHost) Wake()                                  {}
-func (h *deafHost) Write(raftlog.Write)                  { h.writes++ }
+func (h *recordingHost) Reply(r *Reply)                       { h.answered = append(h.answered, r.Submit) }
+func (*recordingHost) Gateways() []string                     { return []string{"a", "b"} }
+func (*recordingHost) FetchAccounts(int, promise.BlockNumber) {}
+func (*recordingHost) SendLegs(string, *protocol.Legs)        {}
+func (*recordingHost) Decided(raftlog.EntryID)                {}
+func (*recordingHost) Wake()                                  {}
+func (h *recordingHost) Write(raftlog.Write)                  { h.writes++ }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{host: &deafHost{holding: map[string]protocol.FrameID{}}, now: time.Unix(1e9, 0)}
-	network, quiet := &config.Network{Genesis: genesis.Default(r.now)}, slog.New(slog.DiscardHandler)
+	r := &rig{host: &recordingHost{oldestWaiting: map[string]protocol.FrameID{}}, now: time.Unix(1e9, 0)}
+	network := &config.Network{Genesis: genesis.Default(r.now)}
+	quiet := slog.New(slog.DiscardHandler)
 	network.Tuning = config.DefaultTuning()
-	network.Nodes = []config.Node{{Name: "leader", Role: config.Sequencer}, {Name: "follower", Role: config.Sequencer}, {Name: "a", Role: config.Gateway}, {Name: "b", Role: config.Gateway}}
+	network.Nodes = []config.Node{
+		{Name: "leader", Role: config.Sequencer},
+		{Name: "follower", Role: config.Sequencer},
+		{Name: "a", Role: config.Gateway},
+		{Name: "b", Role: config.Gateway},
+	}
 	r.Sequencer = New(network, "leader", 1, r.host, quiet)
-	c := raftlog.Config{Members: []string{"leader"}, Self: "leader", ElectionTimeout: network.Tuning.Election, CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, Log: quiet}
+	c := raftlog.Config{
+		Members:         []string{"leader"},
+		Self:            "leader",
+		ElectionTimeout: network.Tuning.Election,
+		CheckpointEvery: time.Hour,
+		CheckpointBytes: 1 << 40,
+		Log:             quiet,
+	}
 	var err error
 	if r.Replica, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
 	}
-	r.Receive(r.now, "settlement", &protocol.SettlementStatus{Escrow: new(uint256.Int), Chains: make([]protocol.ChainFinality, len(r.chains))})
-	if r.run(2 * witnessWait); !r.Serving() {
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+		Escrow: new(uint256.Int),
+		Chains: make([]protocol.ChainFinality, len(r.chains)),
+	})
+	r.run(2 * silentChainWait)
+	if !r.Serving() {
 		t.Fatal("the sequencer does not serve")
 	}
 	return r
 }
 
 func (r *rig) run(d time.Duration) {
-	for range d / beatEvery {
-		r.now = r.now.Add(beatEvery)
+	for range d / heartbeatInterval {
+		r.now = r.now.Add(heartbeatInterval)
 		r.Tick(r.now)
 		r.flush()
 	}
@@ -94,27 +111,37 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 	}{{0, true}, {100 * time.Millisecond, true}, {600 * time.Millisecond, false}} {
 		r := newRig(t)
 		reached := r.book.NextSequence
-		for range c.trails / beatEvery {
+		for range c.trails / heartbeatInterval {
 			r.book.NextSequence++
-			r.run(beatEvery)
+			r.run(heartbeatInterval)
 		}
-		r.now = r.now.Add(beatEvery) // The lag counts from the first beat that saw the book move on.
+		r.now = r.now.Add(heartbeatInterval) // The lag counts from the first heartbeat that saw the book move on.
 		chainMs := uint64(r.now.UnixMilli())
-		r.Receive(r.now, "follower", &protocol.ChainStatusReport{Next: reached, Chains: []protocol.ChainStatus{{Known: true, DelayMs: delayMs, ArrivalMs: chainMs + delayMs}}})
+		r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+			Next:   reached,
+			Chains: []protocol.ChainStatus{{Known: true, DelayMs: delayMs, ArrivalMs: chainMs + delayMs}},
+		})
 
 		want := delayMs + millis(c.trails)
-		if got := r.chains[0].best(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
-			t.Errorf("%v behind: the delay is %d ms and legs arrive in %d; want %d", c.trails, got.DelayMs, got.ArrivalMs-chainMs, want)
+		if got := r.chains[0].bestStatus(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
+			t.Errorf("%v behind: the delay is %d ms and legs arrive in %d; want %d",
+				c.trails, got.DelayMs, got.ArrivalMs-chainMs, want)
 		}
-		if open := r.gate(0, 0).First > 0; open != c.open {
+		if open := r.blockWindow(0, 0).First > 0; open != c.open {
 			t.Errorf("%v behind: the chain gets promises: %t", c.trails, open)
 		}
 	}
 }
 
 // submit sends a frame of that size, which the book will refuse as malformed.
-func (r *rig) submit(gateway string, boot, session, frame uint64, size int) *protocol.Submit {
-	m := &protocol.Submit{Incarnation: boot, Session: session, Frame: frame, Epoch: promise.Epoch(r.Replica.Term()), Requests: bytes.Repeat([]byte{0xff}, size)}
+func (r *rig) submit(gateway string, incarnation, session, frame uint64, size int) *protocol.Submit {
+	m := &protocol.Submit{
+		Incarnation: incarnation,
+		Session:     session,
+		Frame:       frame,
+		Epoch:       promise.Epoch(r.Replica.Term()),
+		Requests:    bytes.Repeat([]byte{0xff}, size),
+	}
 	r.Receive(r.now, gateway, m)
 	return m
 }
@@ -122,21 +149,23 @@ func (r *rig) submit(gateway string, boot, session, frame uint64, size int) *pro
 func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	r := newRig(t)
 	want := []*protocol.Submit{r.submit("a", 1, 1, 0, 1)}
-	r.Flush(r.now) // That one is in the log, and waits for the disk.
+	r.Flush(r.now) // The last frame is now in the log, and waits for the disk.
 	r.submit("a", 1, 1, 1, 1)
 	want = append(want, r.submit("b", 1, 1, 0, 1), r.submit("a", 2, 1, 0, 1))
 	r.submit("a", 1, 1, 2, 1)
 	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, joinedFrameBytes))
 	r.submit("a", 1, 1, 0, 1) // A late copy starts no session.
-	if r.run(time.Second); !slices.Equal(r.host.answered, want) || r.serving.queued != 0 {
-		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order", len(r.host.answered), r.serving.queued, len(want))
+	r.run(time.Second)
+	if !slices.Equal(r.host.answered, want) || r.serving.queuedBytes != 0 {
+		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order",
+			len(r.host.answered), r.serving.queuedBytes, len(want))
 	}
 }
 
 func TestOnlyConsecutiveSmallFramesOfOneSessionAreJoined(t *testing.T) {
 	r := newRig(t)
 	r.submit("a", 1, 1, 0, 1)
-	r.Flush(r.now) // That one is in the log, and waits for the disk.
+	r.Flush(r.now) // The last frame is now in the log, and waits for the disk.
 	first := r.submit("a", 1, 1, 1, 2)
 	r.submit("b", 1, 1, 0, 4)
 	r.submit("a", 2, 1, 0, 8)
@@ -152,35 +181,38 @@ func TestOnlyConsecutiveSmallFramesOfOneSessionAreJoined(t *testing.T) {
 	}
 	want := []frame{{0, 1}, {1, 18}, {0, 4}, {0, 8}, {3, joinedFrameBytes - 16}}
 	if !slices.Equal(got, want) || len(first.Requests) != 2 {
-		t.Errorf("the answered frames are %v, and not %v; a received frame has %d bytes", got, want, len(first.Requests))
+		t.Errorf("the answered frames are %v, and not %v; a received frame has %d bytes",
+			got, want, len(first.Requests))
 	}
 }
 
 func TestAFullQueueStillMakesRoomForANewSessionAndLeavesNoHole(t *testing.T) {
 	r := newRig(t)
-	r.submit("a", 1, 1, 0, queueBytes+1)
-	r.submit("b", 1, 1, 0, 1) // dropped
+	r.submit("a", 1, 1, 0, maxQueueBytes+1)
+	r.submit("b", 1, 1, 0, 1) // The queue is full, so this frame is dropped.
 	want := []*protocol.Submit{r.submit("a", 1, 2, 0, 1)}
-	r.submit("b", 1, 1, 1, 1) // There is room now, but it would overtake frame 0.
+	r.submit("b", 1, 1, 1, 1) // There is room now, but this frame would overtake frame 0.
 	r.run(time.Second)
 	want = append(want, r.submit("b", 1, 2, 0, 1))
-	if r.run(time.Second); !slices.Equal(r.host.answered, want) {
+	r.run(time.Second)
+	if !slices.Equal(r.host.answered, want) {
 		t.Errorf("%d frames were answered; want the first of each second session", len(r.host.answered))
 	}
 }
 
-func TestEachGatewayHearsOfItsOldestFrameUntilThatIsDecided(t *testing.T) {
+func TestEachGatewayIsSentItsOldestWaitingFrameUntilThatIsDecided(t *testing.T) {
 	r := newRig(t)
 	expect := func(a, b protocol.FrameID) {
 		t.Helper()
-		if r.stand(); r.host.holding["a"] != a || r.host.holding["b"] != b {
-			t.Fatalf("holds %v, want %v and %v", r.host.holding, a, b)
+		r.sendGatewayHeartbeats()
+		if r.host.oldestWaiting["a"] != a || r.host.oldestWaiting["b"] != b {
+			t.Fatalf("the oldest waiting frames are %v, want %v and %v", r.host.oldestWaiting, a, b)
 		}
 	}
 	r.submit("a", 1, 1, 0, 1)
 	r.run(time.Second)
 	r.submit("a", 1, 1, 1, 1)
-	r.Flush(r.now) // That one is in the log, and waits for the disk.
+	r.Flush(r.now) // The last frame is now in the log, and waits for the disk.
 	r.submit("a", 1, 1, 2, 1)
 	expect(protocol.FrameID{Incarnation: 1, Session: 1, Frame: 1}, protocol.FrameID{})
 	r.submit("b", 1, 3, 0, 1)
@@ -190,70 +222,85 @@ func TestEachGatewayHearsOfItsOldestFrameUntilThatIsDecided(t *testing.T) {
 	expect(protocol.FrameID{}, protocol.FrameID{})
 }
 
-// FuzzOrder lets the operator choose the order. One that a book cannot apply would be in the log of every replica.
-func FuzzOrder(f *testing.F) {
-	for _, order := range []AdminRequest{
+// FuzzAdminRequest checks that any admin request is answered exactly once, and crashes nothing. A request that a book
+// cannot apply would be in the log of every replica.
+func FuzzAdminRequest(f *testing.F) {
+	for _, request := range []AdminRequest{
 		{}, {Pause: &admission.Pause{Chain: 1, Paused: true}}, {Pause: &admission.Pause{Chain: 6}},
 		{HandOver: true}, {HandOver: true, To: "nobody"}, {OverrideAt: 1e9}, {OverrideAt: 1<<64 - 1},
 	} {
-		argument, _ := rlp.EncodeToBytes(&order)
+		argument, _ := rlp.EncodeToBytes(&request)
 		f.Add(argument)
 	}
 	f.Fuzz(func(t *testing.T, argument []byte) {
-		var order AdminRequest
+		var request AdminRequest
 		var err error
-		if fuzztest.LimitAllocations(t, argument, func() { err = rlp.DecodeBytes(argument, &order) }); err != nil {
+		fuzztest.LimitAllocations(t, argument, func() { err = rlp.DecodeBytes(argument, &request) })
+		if err != nil {
 			return
 		}
-		r, done := newRig(t), make(chan error, 2)
-		r.carryOut(&order, done)
-		if r.run(time.Second); len(done) != 1 {
-			t.Fatalf("%+v was answered %d times", order, len(done))
+		r := newRig(t)
+		done := make(chan error, 2)
+		r.handleAdminRequest(&request, done)
+		r.run(time.Second)
+		if len(done) != 1 {
+			t.Fatalf("%+v was answered %d times", request, len(done))
 		}
 	})
 }
 
-// answerPings has Ferrow answer the newest Ping at once, holding those legs.
+// answerPings has the first chain, Ferrow, answer the newest Ping at once, and acknowledge the given legs.
 func (r *rig) answerPings(held ...protocol.Cursor) {
-	r.Receive(r.now, "ferrow", &protocol.Pong{ID: r.chains[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Held: held})
+	r.Receive(r.now, "ferrow", &protocol.Pong{
+		ID:      r.chains[0].nextPing - 1,
+		ChainMs: uint64(r.now.UnixMilli()),
+		Held:    held,
+	})
 }
 
-func (r *rig) expectGate(t *testing.T, when string, open, healthy bool) {
+func (r *rig) expectWindow(t *testing.T, when string, open, healthy bool) {
 	t.Helper()
-	if gate := r.gate(0, 0); gate.First > 0 != open || gate.Healthy != healthy {
-		t.Fatalf("%s, the gate is %+v; want open %t, healthy %t", when, gate, open, healthy)
+	if window := r.blockWindow(0, 0); (window.First > 0) != open || window.Healthy != healthy {
+		t.Fatalf("%s, the block window is %+v; want open %t, healthy %t", when, window, open, healthy)
 	}
 }
 
 func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 	r := newRig(t)
 	r.answerPings()
-	r.expectGate(t, "after an answer", true, true)
+	r.expectWindow(t, "after an answer", true, true)
 	r.run(100 * time.Millisecond)
-	r.expectGate(t, "after 100 ms of silence", true, false)
+	r.expectWindow(t, "after 100 ms of silence", true, false)
 
 	r.answerPings()
 	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
-	r.expectGate(t, "once its connection has closed", false, false)
-	r.run(beatEvery)
-	r.Receive(r.now, "follower", &protocol.ChainStatusReport{Next: 1, Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}}})
-	r.expectGate(t, "once a follower has heard from it since", true, true)
+	r.expectWindow(t, "once its connection has closed", false, false)
+	r.run(heartbeatInterval)
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+		Next:   1,
+		Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}},
+	})
+	r.expectWindow(t, "once a follower has heard from it since", true, true)
 
 	firstSeal := time.UnixMilli(r.network.Genesis.SealMs(0, 1))
 	r.run(firstSeal.Add(2 * time.Second).Sub(r.now))
 	r.answerPings()
-	r.expectGate(t, "when a block has waited 2 s for finality", true, true)
-	r.run(beatEvery)
+	r.expectWindow(t, "when a block has waited 2 s for finality", true, true)
+	r.run(heartbeatInterval)
 	r.answerPings()
-	r.expectGate(t, "when it has waited longer", true, false)
+	r.expectWindow(t, "when it has waited longer", true, false)
 }
 
 func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	r := newRig(t)
 	r.network.Tuning.ChainLegsPerSecond = 1
-	r.Receive(r.now, "settlement", &protocol.SettlementStatus{Height: 1, Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains))})
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+		Height: 1,
+		Escrow: genesis.Ether(1),
+		Chains: make([]protocol.ChainFinality, len(r.chains)),
+	})
 	r.answerPings()
-	open := r.gate(0, 0).First
+	open := r.blockWindow(0, 0).First
 
 	var frame []byte
 	for nonce := range uint64(2) {
@@ -263,14 +310,19 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 		}
 		frame = protocol.AppendRequest(frame, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
 	}
-	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: promise.Epoch(r.Replica.Term()), Requests: frame})
-	r.run(2 * beatEvery)
-	if gate := r.gate(0, 0); gate.First != open+1 || gate.Healthy {
-		t.Fatalf("with a slot's work unacknowledged, the gate is %+v; block %d was open", gate, open)
+	r.Receive(r.now, "a", &protocol.Submit{
+		Incarnation: 1,
+		Session:     1,
+		Epoch:       promise.Epoch(r.Replica.Term()),
+		Requests:    frame,
+	})
+	r.run(2 * heartbeatInterval)
+	if window := r.blockWindow(0, 0); window.First != open+1 || window.Healthy {
+		t.Fatalf("with a slot's work unacknowledged, the block window is %+v; block %d was open", window, open)
 	}
 	r.answerPings(protocol.Cursor{Block: open, Next: 2})
-	if gate := r.gate(0, 0); gate.First != open || !gate.Healthy {
-		t.Fatalf("with every leg acknowledged, the gate is %+v; block %d was open", gate, open)
+	if window := r.blockWindow(0, 0); window.First != open || !window.Healthy {
+		t.Fatalf("with every leg acknowledged, the block window is %+v; block %d was open", window, open)
 	}
 }
 
@@ -278,7 +330,9 @@ func TestTheSuggestedPriceStaysUpForHalfAMinute(t *testing.T) {
 	var peak recentPeak
 	start := time.Unix(1e9, 0)
 	peak.observe(start, 100)
-	if during, after := peak.observe(start.Add(29*time.Second), 1), peak.observe(start.Add(30*time.Second), 1); during != 100 || after != 1 {
+	during := peak.observe(start.Add(29*time.Second), 1)
+	after := peak.observe(start.Add(30*time.Second), 1)
+	if during != 100 || after != 1 {
 		t.Fatalf("the peak is %d after 29 s, and %d after 30 s", during, after)
 	}
 }
@@ -287,17 +341,18 @@ func TestTheLogTakesRequestsNoFasterThanBlocksCould(t *testing.T) {
 	r := newRig(t)
 	const frameBytes, blockBytesPerSecond = 1_000_000, 6 * 20_000_000 / 2
 	var frames uint64
-	for range 4 * time.Second / beatEvery {
-		for r.serving.queued < 8*frameBytes {
+	for range 4 * time.Second / heartbeatInterval {
+		for r.serving.queuedBytes < 8*frameBytes {
 			r.submit("a", 1, 1, frames, frameBytes)
 			frames++
 		}
-		r.run(beatEvery)
+		r.run(heartbeatInterval)
 		for r.Replica.Pending() > 0 {
 			r.flush()
 		}
 	}
-	if logged := len(r.host.answered) * frameBytes; logged < 4*blockBytesPerSecond || logged > 4.6*blockBytesPerSecond {
+	logged := len(r.host.answered) * frameBytes
+	if logged < 4*blockBytesPerSecond || logged > 4.6*blockBytesPerSecond {
 		t.Fatalf("in 4 s the log took %d bytes of refused requests", logged)
 	}
 }

@@ -9,41 +9,43 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// sessionMemory is how long the session of a gateway that has gone or restarted is kept. It is far longer than a copy of
-// one of its frames can be on its way.
+// sessionMemory is how long the session of a gateway that has gone or restarted is kept. That is far longer than a
+// copy of one of the session's frames can be in transit.
 const sessionMemory = time.Minute
 
-// sessions keeps each gateway's frames in order, as protocol.Submit says. It lasts for an epoch, which may see more
-// than one reign, as after a hand-over that failed.
+// sessions keeps each gateway's frames in order, as protocol.Submit describes. The state lasts for an epoch, in which
+// the leader may stop and start serving more than once, as after a hand-over that failed.
 type sessions struct {
 	epoch  promise.Epoch
-	latest map[caller]session
+	latest map[gatewayIncarnation]session
 }
 
-// A caller is one start of a gateway.
-type caller struct {
-	gateway string
-	boot    uint64
+// A gatewayIncarnation identifies one run of a gateway process.
+type gatewayIncarnation struct {
+	gateway     string
+	incarnation uint64
 }
 
+// A session is the newest session of one gateway incarnation.
 type session struct {
-	number, nextFrame uint64
-	heard             time.Time // when its last frame was taken
+	number      uint64
+	nextFrame   uint64    // the only frame that is accepted next; math.MaxUint64 once the session has ended
+	lastFrameAt time.Time // when the last frame was accepted
 }
 
-// restart ends every session, for a new reign. Within an epoch it keeps their numbers, so that a late copy of an old
-// frame cannot pass for the start of a new session.
+// restart ends every session, when the leader starts to serve. Within an epoch the sessions' numbers are kept, so that
+// a late copy of an old frame cannot pass for the start of a new session.
 func (s *sessions) restart(epoch promise.Epoch) {
 	if s.latest == nil || s.epoch != epoch {
-		*s = sessions{epoch, map[caller]session{}}
+		*s = sessions{epoch, map[gatewayIncarnation]session{}}
 	}
 	for c := range s.latest {
 		s.end(c)
 	}
 }
 
-// end takes no more frames of a caller's session, since one is missing.
-func (s *sessions) end(c caller) {
+// end stops a session from accepting frames, because one of its frames is missing.
+func (s *sessions) end(c gatewayIncarnation) {
 	ended := s.latest[c]
 	ended.nextFrame = math.MaxUint64
 	s.latest[c] = ended
@@ -52,26 +54,29 @@ func (s *sessions) end(c caller) {
 // forget drops the sessions that have been silent for sessionMemory, except the newest of each connected gateway.
 func (s *sessions) forget(now time.Time, connected []string) {
 	for c, known := range s.latest {
-		silent := now.Sub(known.heard) > sessionMemory
-		if silent && (!slices.Contains(connected, c.gateway) || s.heardSince(c.gateway, known.heard)) {
+		silent := now.Sub(known.lastFrameAt) > sessionMemory
+		if !silent {
+			continue
+		}
+		if !slices.Contains(connected, c.gateway) || s.acceptedSince(c.gateway, known.lastFrameAt) {
 			delete(s.latest, c)
 		}
 	}
 }
 
-// heardSince reports whether any start of a gateway has had a frame taken after a time.
-func (s *sessions) heardSince(gateway string, since time.Time) bool {
+// acceptedSince reports whether a frame of any incarnation of a gateway has been accepted after a time.
+func (s *sessions) acceptedSince(gateway string, since time.Time) bool {
 	for c, known := range s.latest {
-		if c.gateway == gateway && known.heard.After(since) {
+		if c.gateway == gateway && known.lastFrameAt.After(since) {
 			return true
 		}
 	}
 	return false
 }
 
-// advance reports whether the frame is the next of its gateway, and if so counts it as taken.
+// advance reports whether a frame is the next of its gateway, and if so counts the frame as accepted.
 func (s *sessions) advance(now time.Time, gateway string, m *protocol.Submit) bool {
-	from := caller{gateway, m.Incarnation}
+	from := gatewayIncarnation{gateway, m.Incarnation}
 	current := s.latest[from]
 	if m.Frame == 0 && m.Session > current.number {
 		current = session{number: m.Session}
@@ -80,7 +85,7 @@ func (s *sessions) advance(now time.Time, gateway string, m *protocol.Submit) bo
 		return false
 	}
 	current.nextFrame++
-	current.heard = now
+	current.lastFrameAt = now
 	s.latest[from] = current
 	return true
 }

@@ -19,18 +19,22 @@ import (
 type Reply struct {
 	Gateway   string
 	Submit    *protocol.Submit
-	Decisions *admission.Decisions
-	isJoined  bool // Submit is a copy, to which the requests of later frames have been added
+	Decisions *admission.Decisions // nil until the frame is decided
 
+	isJoined bool        // Submit is a copy, to which the requests of later frames have been added
+	logged   loggedFrame // where the frame was proposed; takeReply checks the decided frame against it
+
+	// Received, Proposed and Committed are the times at which the frame was queued, proposed and decided.
 	Received, Proposed, Committed time.Time
 }
 
-// A Signer turns decisions into receipts. It does all the hashing that a promise needs, off the loop.
+// A Signer turns decisions into receipts. A Signer does all the hashing that a promise needs, off the event loop.
 type Signer struct {
 	Domain promise.Domain
 	Key    *ecdsa.PrivateKey
 
-	// The newest signed batches are kept, so that a request which comes again soon costs only its proof.
+	// The newest signed batches are kept, so that a request which is repeated soon costs only its Merkle proof.
+	// The cache has two generations: when newer exceeds generationBytes, newer replaces older. mu guards both.
 	mu           sync.Mutex
 	newer, older map[*admission.Batch]*signedTree
 	newerBytes   int
@@ -39,17 +43,18 @@ type Signer struct {
 	oldBatches batchCache
 }
 
-// generationBytes is about three seconds of the design load.
+// generationBytes bounds one generation of a Signer's cache. It is about three seconds of the design load.
 const generationBytes = 8 << 20
 
+// A signedTree is a signed batch with its Merkle tree and its promises.
 type signedTree struct {
 	protocol.SignedBatch // without its flat tree
 	tree                 promise.Tree
 	source               *admission.Batch
 }
 
-// Answer signs the batch of a frame, and nothing else. If it has had to defer some outcomes, it also returns Repeats,
-// which must get a late answer after this one.
+// Answer signs the batch of a frame, and nothing else. If a repeated request needs an old batch to be signed again,
+// its outcome is deferred. Answer then also returns Repeats, which must get a late answer after this answer.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))
@@ -67,7 +72,8 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 			answer.addPromise(d.Sequence(), own)
 			continue
 		}
-		r, isRepeat := repeat{decision: d}, false
+		r := repeat{decision: d}
+		isRepeat := false
 		if d.Earlier != nil {
 			r.sequence, isRepeat = decisions.FindEarlier(d.Earlier)
 		}
@@ -109,7 +115,8 @@ func (a *answerBuilder) addDecision(d admission.Decision) {
 	a.Outcomes = append(a.Outcomes, protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Number: d.Number})
 }
 
-// addRepeat adds the earlier promise if it is really the request's. The archive's index knows only a part of each id.
+// addRepeat adds the earlier promise if that is really the request's, and otherwise the book's refusal. The check is
+// needed because the archive's index holds only a part of each request ID.
 func (a *answerBuilder) addRepeat(r repeat, signed *signedTree) {
 	if signed.source.RequestID(int(r.sequence-signed.source.First)) == *r.decision.Earlier {
 		a.addPromise(r.sequence, signed)
@@ -118,6 +125,7 @@ func (a *answerBuilder) addRepeat(r repeat, signed *signedTree) {
 	}
 }
 
+// addPromise adds the outcome for a promise. The outcome has a proof unless the answer carries the batch's whole tree.
 func (a *answerBuilder) addPromise(sequence promise.Sequence, signed *signedTree) {
 	index := slices.Index(a.batches, signed)
 	if index < 0 {
@@ -125,13 +133,18 @@ func (a *answerBuilder) addPromise(sequence promise.Sequence, signed *signedTree
 		a.addBatch(signed)
 	}
 	leaf := int(sequence - signed.source.First)
-	outcome := protocol.Outcome{Number: uint64(sequence), Batch: uint16(index), Statement: signed.source.Statement(leaf)}
+	outcome := protocol.Outcome{
+		Number:    uint64(sequence),
+		Batch:     uint16(index),
+		Statement: signed.source.Statement(leaf),
+	}
 	if len(a.Batches[index].Tree) == 0 {
 		outcome.Proof = signed.tree.Proof(leaf, signed.source.Count())
 	}
 	a.Outcomes = append(a.Outcomes, outcome)
 }
 
+// flatten returns the hashes of a tree as one run of bytes.
 func flatten(tree promise.Tree) []byte {
 	flat := make([]byte, 0, len(tree)*common.HashLength)
 	for i := range tree {
@@ -140,6 +153,7 @@ func flatten(tree promise.Tree) []byte {
 	return flat
 }
 
+// cached returns the signed form of a batch if the cache has it, and otherwise nil.
 func (s *Signer) cached(batch *admission.Batch) *signedTree {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -153,7 +167,12 @@ func (s *Signer) sign(batch *admission.Batch) (*signedTree, error) {
 		batch.Promise(i, &promises[i])
 	}
 	signed := &signedTree{source: batch, tree: promise.NewTree(promise.HashAll(promises))}
-	signed.Batch = promise.Batch{Epoch: batch.Epoch, FirstSequence: batch.First, Count: uint32(len(promises)), Root: signed.tree.Root()}
+	signed.Batch = promise.Batch{
+		Epoch:         batch.Epoch,
+		FirstSequence: batch.First,
+		Count:         uint32(len(promises)),
+		Root:          signed.tree.Root(),
+	}
 	signature, err := s.Domain.Sign(signed.Batch, s.Key)
 	if err != nil {
 		return nil, err
@@ -172,7 +191,9 @@ func (s *Signer) signAndKeep(batch *admission.Batch) (*signedTree, error) {
 	defer s.mu.Unlock()
 	s.newerBytes += len(signed.tree)*common.HashLength + int(unsafe.Sizeof(*signed))
 	if s.newer == nil || s.newerBytes > generationBytes {
-		s.newer, s.older, s.newerBytes = map[*admission.Batch]*signedTree{}, s.newer, 0
+		s.older = s.newer
+		s.newer = map[*admission.Batch]*signedTree{}
+		s.newerBytes = 0
 	}
 	s.newer[batch] = signed
 	return signed, nil

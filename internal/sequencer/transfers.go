@@ -19,57 +19,68 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// fetchRetryDelay is the wait before a failed fetch of a chain's accounts is tried again.
+const fetchRetryDelay = time.Second
+
+// FetchAccounts is part of Host.
 func (h *nodeHost) FetchAccounts(chain int, block promise.BlockNumber) {
 	go func() {
-		var pieces [][]byte
-		err := h.Transport.Fetch(context.Background(), h.Net.Genesis.Chains[chain].Name, protocol.ChainAccounts, rlp.AppendUint64(nil, uint64(block)), func(in *bufio.Reader) (err error) {
-			pieces, err = h.readPieces(in)
+		var chunks [][]byte
+		read := func(in *bufio.Reader) (err error) {
+			chunks, err = h.readAccountsChunks(in)
 			return err
-		})
+		}
+		name := h.Net.Genesis.Chains[chain].Name
+		argument := rlp.AppendUint64(nil, uint64(block))
+		err := h.Transport.Fetch(context.Background(), name, protocol.ChainAccounts, argument, read)
 		if err != nil {
 			h.Logger.Warn("could not fetch a chain's accounts; will try again", "error", err)
-			time.Sleep(time.Second)
+			time.Sleep(fetchRetryDelay)
 		}
-		h.Post(func(time.Time) { h.sequencer.Adopt(chain, block, pieces) })
+		h.Post(func(time.Time) { h.sequencer.ImportAccounts(chain, block, chunks) })
 	}()
 }
 
-// readPieces returns all of a chain's accounts, or none. It cannot use wire.ReadRLP, which stops short of the chain's
-// word that the transfer is whole, and bounds a value to fewer accounts than a chain may have.
-func (h *nodeHost) readPieces(in *bufio.Reader) ([][]byte, error) {
+// readAccountsChunks returns all of a chain's accounts, or none. wire.ReadRLP would not do here: that function
+// stops before the marker that says that the transfer is complete, and allows fewer accounts than a chain may have.
+func (h *nodeHost) readAccountsChunks(in *bufio.Reader) ([][]byte, error) {
 	whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length the chain claims.
 	if err != nil {
 		return nil, err
 	}
-	var pieces [][]byte
-	if err := rlp.DecodeBytes(whole, &pieces); err != nil {
+	var chunks [][]byte
+	if err := rlp.DecodeBytes(whole, &chunks); err != nil {
 		return nil, err
 	}
-	for _, piece := range pieces { // A bad one must not reach the log, where nothing could be done about it.
-		if _, err := accounts.Load(bufio.NewReader(bytes.NewReader(piece)), h.Net.Genesis.InitialBalance); err != nil {
+	for _, chunk := range chunks { // A malformed chunk must not reach the log, where no replica could apply it.
+		if _, err := accounts.Load(bufio.NewReader(bytes.NewReader(chunk)), h.Net.Genesis.InitialBalance); err != nil {
 			return nil, err
 		}
 	}
-	return pieces, nil
+	return chunks, nil
 }
 
-// sendFinalState is the transfer protocol.FinalState.
-func (h *nodeHost) sendFinalState(asker config.Node, _ []byte, w io.Writer) error {
-	if asker.Role != config.ChainRole {
+// sendFinalState serves the transfer protocol.FinalState, which gives a chain its final accounts from the book.
+func (h *nodeHost) sendFinalState(requester config.Node, _ []byte, w io.Writer) error {
+	if requester.Role != config.ChainRole {
 		return transport.ErrForbidden
 	}
 	var block promise.BlockNumber
 	var snapshot *accounts.Snapshot
-	for current := true; snapshot == nil; time.Sleep(node.TickEvery) {
+	// The book has no snapshot while it closes a final block, which takes only a few entries.
+	for snapshot == nil {
+		var current bool
 		err := h.Call(context.Background(), func() {
-			chain := h.Net.Genesis.ChainByName(asker.Name)
-			if current = h.sequencer.Replica.Current() && !h.sequencer.book.ImportingAccounts(chain); current {
+			chain := h.Net.Genesis.ChainByName(requester.Name)
+			current = h.sequencer.Replica.Current() && !h.sequencer.book.ImportingAccounts(chain)
+			if current {
 				block, snapshot = h.sequencer.book.FinalAccounts(chain)
 			}
 		})
 		if err != nil || !current {
 			return errors.Join(errors.New("this sequencer has not caught up"), err)
 		}
+		time.Sleep(node.TickEvery)
 	}
 	return errors.Join(binary.Write(w, binary.BigEndian, block), snapshot.Write(w))
 }

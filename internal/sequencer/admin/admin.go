@@ -1,5 +1,6 @@
-// Package admin is the operator's side of the orders that sequencers take. Each goes over the mesh, under the
-// operator's certificate, and returns only once its effect has been seen.
+// Package admin is the operator's client for the sequencers: it hands over the leadership, pauses chains and starts an
+// override. Each admin request goes over the transport, under the operator's certificate. A method returns without an
+// error only once the effect of its request has been seen. The sequencers' side is sequencer.AdminRequest.
 package admin
 
 import (
@@ -24,71 +25,83 @@ const (
 	leaderWait = 5 * time.Second
 	// overrideWait allows for replaying a whole log.
 	overrideWait = 2 * time.Minute
-	surveyLimit  = 2 * time.Second
-	surveyRest   = 50 * time.Millisecond
+	// pollTimeout bounds one round of asking every replica for its status.
+	pollTimeout = 2 * time.Second
+	// pollInterval is the delay between two such rounds.
+	pollInterval = 50 * time.Millisecond
 )
 
-// An Operator gives orders to one network.
+// An Operator sends admin requests to the sequencers of one network.
 type Operator struct {
-	network *config.Network
-	mesh    *transport.Transport
+	network   *config.Network
+	transport *transport.Transport
 }
 
-// Open needs the operator's certificate in the configuration directory.
+// Open returns the Operator of the network in a configuration directory, which must hold the operator's certificate.
 func Open(configDir string) (*Operator, error) {
 	network, err := config.Load(configDir)
 	if err != nil {
 		return nil, err
 	}
-	m, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
-	return &Operator{network, m}, err
+	operatorTransport, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
+	return &Operator{network, operatorTransport}, err
 }
 
-// survey returns the conditions of the replicas that answer, and why the others do not.
-func (o *Operator) survey(ctx context.Context) ([]sequencer.AdminStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+// pollStatuses returns the admin status of each replica that answers, and the errors of the other replicas.
+func (o *Operator) pollStatuses(ctx context.Context) ([]sequencer.AdminStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	names := o.network.Names(config.Sequencer)
-	conditions, failures := make([]sequencer.AdminStatus, len(names)), make([]error, len(names))
-	var asks sync.WaitGroup
+	statuses := make([]sequencer.AdminStatus, len(names))
+	failures := make([]error, len(names))
+	var requests sync.WaitGroup
 	for i, name := range names {
-		asks.Go(func() { conditions[i], failures[i] = sequencer.AdminRequest{}.Send(ctx, o.mesh, name) })
+		requests.Go(func() { statuses[i], failures[i] = sequencer.AdminRequest{}.Send(ctx, o.transport, name) })
 	}
-	asks.Wait()
-	return slices.DeleteFunc(conditions, func(c sequencer.AdminStatus) bool { return c.Name == "" }), errors.Join(failures...)
+	requests.Wait()
+	isMissing := func(status sequencer.AdminStatus) bool { return status.Name == "" }
+	return slices.DeleteFunc(statuses, isMissing), errors.Join(failures...)
 }
 
-// leader waits for a replica that serves in an epoch after the one given.
-func (o *Operator) leader(ctx context.Context, after promise.Epoch, wait time.Duration) (leader sequencer.AdminStatus, err error) {
-	for deadline := time.Now().Add(wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(surveyRest) {
-		var conditions []sequencer.AdminStatus
-		conditions, err = o.survey(ctx)
-		for _, c := range conditions {
-			if c.Serving && c.Epoch > max(after, leader.Epoch) {
-				leader = c
+// awaitLeader waits for a replica that serves in an epoch after the given one. Of several, the newest epoch wins.
+func (o *Operator) awaitLeader(
+	ctx context.Context, after promise.Epoch, wait time.Duration,
+) (leader sequencer.AdminStatus, err error) {
+	deadline := time.Now().Add(wait)
+	for time.Now().Before(deadline) && ctx.Err() == nil {
+		var statuses []sequencer.AdminStatus
+		statuses, err = o.pollStatuses(ctx)
+		for _, status := range statuses {
+			if status.Serving && status.Epoch > max(after, leader.Epoch) {
+				leader = status
 			}
 		}
 		if leader.Serving {
 			return leader, nil
 		}
+		time.Sleep(pollInterval)
 	}
 	return leader, errors.Join(errors.New("no sequencer has taken the lead; see their logs"), err, ctx.Err())
 }
 
 // HandOver moves the leadership to the replica named, or to the best one if the name is empty.
 func (o *Operator) HandOver(ctx context.Context, to string) (sequencer.AdminStatus, error) {
-	old, err := o.leader(ctx, 0, leaderWait)
+	old, err := o.awaitLeader(ctx, 0, leaderWait)
 	if err != nil || old.Name == to {
 		return old, err
 	}
-	if _, err := (sequencer.AdminRequest{HandOver: true, To: to}).Send(ctx, o.mesh, old.Name); err != nil {
+	if _, err := (sequencer.AdminRequest{HandOver: true, To: to}).Send(ctx, o.transport, old.Name); err != nil {
 		return old, err
 	}
-	next, err := o.leader(ctx, old.Epoch, leaderWait)
-	if err == nil && (next.Name == old.Name || to != "" && next.Name != to) {
-		err = fmt.Errorf("an election came between, and %s won it; try again", next.Name)
+	next, err := o.awaitLeader(ctx, old.Epoch, leaderWait)
+	if err != nil {
+		return next, err
 	}
-	return next, err
+	wrongSuccessor := to != "" && next.Name != to
+	if next.Name == old.Name || wrongSuccessor {
+		return next, fmt.Errorf("an election came between, and %s won it; try again", next.Name)
+	}
+	return next, nil
 }
 
 // Pause stops new promises on a chain, or lets them resume.
@@ -97,33 +110,37 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
 	if index < 0 {
 		return fmt.Errorf("there is no chain %q; use one of %v", chain, o.network.Names(config.ChainRole))
 	}
-	leader, err := o.leader(ctx, 0, leaderWait)
-	if err == nil {
-		_, err = sequencer.AdminRequest{Pause: &admission.Pause{Chain: uint8(index), Paused: paused}}.Send(ctx, o.mesh, leader.Name)
+	leader, err := o.awaitLeader(ctx, 0, leaderWait)
+	if err != nil {
+		return err
 	}
+	request := sequencer.AdminRequest{Pause: &admission.Pause{Chain: uint8(index), Paused: paused}}
+	_, err = request.Send(ctx, o.transport, leader.Name)
 	return err
 }
 
 // Override makes the sequencers go on from the best disk that is left, and returns the new leader.
 func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) {
-	if leader, err := o.leader(ctx, 0, leaderWait); err == nil {
+	if leader, err := o.awaitLeader(ctx, 0, leaderWait); err == nil {
 		return leader, fmt.Errorf("%s serves, so there is nothing to override", leader.Name)
 	}
-	conditions, err := o.survey(ctx)
+	statuses, err := o.pollStatuses(ctx)
 	majority := len(o.network.Of(config.Sequencer))/2 + 1
-	if len(conditions) < majority {
-		return sequencer.AdminStatus{}, fmt.Errorf("an override needs %d sequencers running, if only on empty disks; start or replace these: %w", majority, err)
+	if len(statuses) < majority {
+		return sequencer.AdminStatus{}, fmt.Errorf(
+			"an override needs %d sequencers running, if only on empty disks; start or replace these: %w",
+			majority, err)
 	}
-	// A bare majority must all agree, so only the best of their logs can win. Any more, and empty disks could
-	// outvote it.
-	slices.SortFunc(conditions, func(a, b sequencer.AdminStatus) int {
+	// Only a bare majority gets the override, namely the replicas with the best logs. A leader then needs all of their
+	// votes, so only the best log can win. With more replicas, those with empty disks could outvote the best log.
+	slices.SortFunc(statuses, func(a, b sequencer.AdminStatus) int {
 		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
 	})
-	order := sequencer.AdminRequest{OverrideAt: uint64(time.Now().Unix())}
-	for _, c := range conditions[:majority] {
-		if _, err := order.Send(ctx, o.mesh, c.Name); err != nil {
-			return c, fmt.Errorf("%w; if the sequencers stay down, override again", err)
+	request := sequencer.AdminRequest{OverrideAt: uint64(time.Now().Unix())}
+	for _, status := range statuses[:majority] {
+		if _, err := request.Send(ctx, o.transport, status.Name); err != nil {
+			return status, fmt.Errorf("%w; if the sequencers stay down, override again", err)
 		}
 	}
-	return o.leader(ctx, 0, overrideWait)
+	return o.awaitLeader(ctx, 0, overrideWait)
 }

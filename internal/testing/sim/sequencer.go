@@ -122,7 +122,7 @@ func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
 			s.note("accounts imported")
 		}
 		return snapshot != nil
-	}, func(bool) { s.core.Adopt(chain, block, pieces) })
+	}, func(bool) { s.core.ImportAccounts(chain, block, pieces) })
 }
 
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }

@@ -1,0 +1,52 @@
+// Package sequencer makes promises. Each sequencer is one replica of a Raft log, and keeps the same book (package
+// admission), which decides the requests in that log. docs/concepts.md defines the terms, and docs/guarantees.md lists
+// the guarantees (G1, G2 and so on).
+//
+// A Sequencer does no I/O and reads no clock when it decides, so a simulation can drive it. Run connects a Sequencer to
+// a real node.
+//
+// # The path of a request
+//
+// A gateway sends its requests in frames. The leader queues each frame, with a Reply that follows the frame to the end
+// (sessions.go, propose.go). Sequencer.Flush then takes the frame through these steps:
+//
+//  1. Propose (propose.go). The leader puts queued frames into a log entry, with the settlement status (settlement.go)
+//     and a block window for each chain, which says which blocks the requests may get (window.go).
+//  2. Replicate (package raftlog). The entry is committed once a majority of the replicas has fsynced it.
+//  3. Decide (decide.go). The leader checks that the commit was not too late for the entry's block windows. Then the
+//     book of every replica turns each request into a promise or a refusal.
+//  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains.
+//  5. Sign (replies.go, sign.go). Off the event loop, the leader signs one batch for each frame, and answers the
+//     gateway. Requests whose promises are old get a second, later answer (repeats.go).
+//
+// # Invariants
+//
+//   - Only what the book has decided is signed, and the book decides only committed entries (G5).
+//   - Decisions follow from the log alone. Clocks and measurements only choose what the leader writes into an entry, so
+//     all replicas keep the same book.
+//   - A leader does not decide an entry of its own that is late. The leader places the entry anew, and nothing has been
+//     promised until then (G19).
+//   - The legs of a promise are sent before the promise is signed, unless their chain is far behind or unreachable.
+//   - The frames of a gateway's session enter the log in order and without gaps (G12).
+//   - A Reply gets the decisions of its own frame. The leader checks that, and crashes rather than sign a mismatch.
+//   - A leader does not serve while settlement or a chain knows of a promise that the book lacks (G4, serving.go).
+//
+// # How a promise survives a failover
+//
+// A signed promise comes from a committed entry, so every later leader has the entry in its log. A new leader cannot
+// know which of the last entries its predecessor decided and signed. The new leader therefore decides them with the
+// block windows that the log gives them, which yields the same promises again, and places an entry anew only if the
+// earlier leaders have said that they never decided the entry. The new leader serves once all of those entries are
+// decided.
+//
+// Delivery does not wait for the election. Every replica measures the chains' delay (chainstatus.go), sends legs to a
+// chain that asks for them, and sends statements to settlement. A new leader also sends each chain the legs that the
+// chain has not acknowledged (G18). Gateways send their unanswered requests again, and a request that already has a
+// promise gets the same promise (G6).
+//
+// # Other files
+//
+// The operator's requests arrive in admin.go, and are carried out in operator.go. signerkey.go keeps a replica from
+// leading with a key that settlement does not list. transfers.go exchanges accounts with the chains, and health.go
+// provides the status page and the metrics.
+package sequencer

@@ -1,0 +1,143 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// eraShift splits a Raft term. The upper bits are the term's era: the Unix time of the last override, or 0.
+	// Elections count in the lower bits. Nobody knows which terms and sequence numbers the lost disks reached, but
+	// numbers that are derived from the date lie beyond them, even after an earlier override, because the date adds
+	// 2^20, about a million, in each second.
+	eraShift = 20
+	// overrideSequenceGap is the least by which an override skips past the highest sequence number that is still known.
+	// Lost promises may have gone beyond that number, but 2^32 promises are more than a day of the design load.
+	overrideSequenceGap = 1 << 32
+	// overrideRoundingBlocks is added to the blocks that an override skips. One block makes up for rounding a time down
+	// to whole slots. The other is needed because a block window starts one block after the last closed block.
+	overrideRoundingBlocks = 2
+)
+
+// operatorWork is what a serving leader has to propose because of the operator's pauses and overrides.
+type operatorWork struct {
+	pauses           []admission.Pause // the pauses that wait to be proposed
+	pauseCallbacks   []func()          // one for each pause that is not yet decided, whether or not it is proposed
+	overrideProposed bool
+	// accountsRequested has, for each chain, the block whose accounts have been requested after an override, or 0.
+	accountsRequested [genesis.MaxChains]promise.BlockNumber
+	accountsChunks    []admission.AccountsChunk // the chunks that wait to be proposed, one in each entry
+}
+
+// addOperatorWork adds the waiting pauses and the next accounts chunk to an entry, and an override if one is needed.
+func (s *Sequencer) addOperatorWork(entry *admission.Entry, needsOverride bool) {
+	work := &s.serving.operatorWork
+	entry.Pauses = work.pauses
+	work.pauses = nil
+	if len(work.accountsChunks) > 0 {
+		entry.AccountsChunk = &work.accountsChunks[0]
+		work.accountsChunks = work.accountsChunks[1:]
+	}
+	if needsOverride {
+		entry.Override = s.planOverride(entry.Windows)
+		work.overrideProposed = true
+	}
+}
+
+// Pause stops new promises on a chain, or lets them resume. Open promises are still delivered. Pause calls done once
+// the change is committed and decided, and never calls done if this replica is deposed first.
+func (s *Sequencer) Pause(p admission.Pause, done func()) error {
+	if !s.Serving() {
+		return errors.New("this replica does not lead; try again")
+	}
+	if int(p.Chain) >= len(s.chains) {
+		return fmt.Errorf("there is no chain %d; use this network's genesis", p.Chain)
+	}
+	s.serving.pauses = append(s.serving.pauses, p)
+	s.serving.pauseCallbacks = append(s.serving.pauseCallbacks, done)
+	return nil
+}
+
+// confirmPauses calls the callbacks of the oldest count pauses, which the book has just decided.
+func (w *operatorWork) confirmPauses(count int) {
+	for _, done := range w.pauseCallbacks[:count] {
+		done()
+	}
+	w.pauseCallbacks = w.pauseCallbacks[count:]
+}
+
+// Override carries out an operator's decision to go on from the disks that are left, even if promises are lost. The
+// replica stops waiting for trusted replicas, and for the promises that only settlement or a chain knows. Lost promises
+// still bind, and are paid if they break. Every replica must be given the same time of decision.
+//
+// Override sets no flag that could take effect later. A leader that is elected with this replica's vote has a term of
+// the new era, and that term alone makes the leader begin with an admission.Override, whether or not the operator
+// reached the leader.
+func (s *Sequencer) Override(decided time.Time) error {
+	era := uint64(decided.Unix())
+	if era < s.Replica.Term()>>eraShift {
+		return errors.New("the last override was dated later than this one; set the clock right")
+	}
+	s.logger.Warn("an operator has overridden the wait for lost disks")
+	s.Replica.Override(era << eraShift)
+	return nil
+}
+
+// overridePending reports whether the term belongs to an override that the book has yet to decide.
+func (s *Sequencer) overridePending() bool {
+	return s.Replica.Term()>>eraShift > uint64(s.book.OverriddenIn>>eraShift)
+}
+
+// planOverride returns an override that skips every sequence number and block that a lost promise could have (G33).
+func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Override {
+	g := s.network.Genesis
+	tuning := &s.network.Tuning
+
+	pastKnown := max(s.highestKnown, s.book.NextSequence) + overrideSequenceGap
+	fromDate := promise.Sequence(s.Replica.Term()) // See eraShift.
+	override := &admission.Override{NextSequence: max(fromDate, pastKnown)}
+
+	// blockWindow looks at most longestLead ahead for the first open block. A request may go MaxBlocksAhead further.
+	longestLead := tuning.Cutoff + tuning.LagLimit + maxLead
+	leadBlocks := promise.BlockNumber(longestLead.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
+	for chain, window := range windows {
+		lastSealed := max(window.Due, g.BlockAt(chain, s.now.UnixMilli()))
+		override.Closed = append(override.Closed, lastSealed+leadBlocks+genesis.MaxBlocksAhead)
+	}
+	return override
+}
+
+// fetchAccounts requests the accounts of each chain whose accounts the book must import after an override.
+func (s *Sequencer) fetchAccounts() {
+	for chain := range s.chains {
+		if block, wanted := s.book.AccountsWanted(chain); wanted && s.serving.accountsRequested[chain] != block {
+			s.serving.accountsRequested[chain] = block
+			s.host.FetchAccounts(chain, block)
+		}
+	}
+}
+
+// ImportAccounts takes the result of Host.FetchAccounts, and queues the chunks for the log. No chunks mean that the
+// fetch failed, and the next tick then tries again.
+func (s *Sequencer) ImportAccounts(chain int, block promise.BlockNumber, chunks [][]byte) {
+	serving := s.serving
+	if serving == nil || serving.accountsRequested[chain] != block {
+		return
+	}
+	if len(chunks) == 0 {
+		serving.accountsRequested[chain] = 0
+	}
+	for i, chunk := range chunks {
+		serving.accountsChunks = append(serving.accountsChunks, admission.AccountsChunk{
+			Chain:    uint8(chain),
+			First:    i == 0,
+			Last:     i == len(chunks)-1,
+			Accounts: chunk,
+		})
+	}
+}

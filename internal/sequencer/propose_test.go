@@ -1,0 +1,47 @@
+package sequencer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAReplyThatDoesNotMatchItsFrameIsNeverSigned(t *testing.T) {
+	// Each case plants a bug in the waiting replies. The first entry has two frames and the second entry has one,
+	// all of the same length.
+	for name, corrupt := range map[string]func(waiting []*Reply) []*Reply{
+		"two frames of an entry are swapped":    func(w []*Reply) []*Reply { return []*Reply{w[1], w[0], w[2]} },
+		"the frames of two entries are swapped": func(w []*Reply) []*Reply { return []*Reply{w[2], w[1], w[0]} },
+		"a reply is duplicated":                 func(w []*Reply) []*Reply { return []*Reply{w[0], w[0], w[1], w[2]} },
+		"all replies are lost":                  func([]*Reply) []*Reply { return nil },
+		"the length differs": func(w []*Reply) []*Reply {
+			w[0].logged.bytes++
+			return w
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit("a", 1, 1, 0, 1)
+			r.submit("b", 1, 1, 0, 1)
+			r.Flush(r.now)
+			r.now = r.now.Add(entrySpacing)
+			r.submit("a", 1, 1, 1, 1)
+			r.Flush(r.now)
+			if len(r.serving.proposed) != 3 {
+				t.Fatalf("%d frames are proposed, want 3", len(r.serving.proposed))
+			}
+			r.serving.proposed = corrupt(r.serving.proposed)
+
+			defer func() {
+				if message := fmt.Sprint(recover()); !strings.Contains(message, "the book decided the frame") {
+					t.Errorf("the mismatch was not noticed; the panic is %s", message)
+				}
+				if len(r.host.answered) > 0 {
+					t.Errorf("%d replies were passed on to be signed", len(r.host.answered))
+				}
+			}()
+			r.run(time.Second)
+		})
+	}
+}

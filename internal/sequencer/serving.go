@@ -1,0 +1,118 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// silentChainWait is how long after catching up a replica waits for every chain to report the highest promise that
+	// the chain knows. After that time the replica may serve without the chains that have not answered.
+	silentChainWait = time.Second
+	// warningInterval is the shortest time between two warnings that the book lacks promises.
+	warningInterval = 5 * time.Second
+)
+
+// A leaderState is the state of a leader that serves requests. A leaderState lasts for at most one epoch.
+type leaderState struct {
+	epoch         promise.Epoch
+	queue         []*Reply // the frames that wait to be proposed, oldest first
+	queuedBytes   int      // the size of their requests
+	proposed      []*Reply // the frames that are proposed and not yet decided, in log order
+	proposedBytes int      // the size of their requests
+
+	proposedAt time.Time // when the last entry was proposed
+	// logPaidUntil is when the frames so far would all have been proposed at the log's rate limit; see chargeLog.
+	logPaidUntil time.Time
+	// nextSettlementHeight is the lowest settlement height that has not been proposed.
+	nextSettlementHeight uint64
+	// mayProposeCleanup is set by each tick and cleared by each proposal, so cleanup gets at most one entry in a tick.
+	mayProposeCleanup bool
+
+	operatorWork
+}
+
+// updateServing starts or ends this replica's service, and sends the gateways a heartbeat if either happens.
+//
+// A leader starts to serve only when its whole log is decided, so every undecided frame of the epoch has a waiting
+// reply. Service may end and resume within one epoch, but the sessions end with it. The gateways then start new
+// sessions, so no session continues with frames missing.
+func (s *Sequencer) updateServing() {
+	mayServe := s.Replica.Leading() && !s.unregistered() && !s.retiring
+	allDecided := s.undecided() == 0
+	if s.serving != nil {
+		epochEnded := s.serving.epoch != promise.Epoch(s.Replica.Term())
+		drained := !mayServe && allDecided
+		if epochEnded || drained || s.lacksPromises() {
+			s.serving = nil
+			s.sendGatewayHeartbeats()
+		}
+		return
+	}
+	ready := mayServe && allDecided && s.knowsHighestPromise()
+	if ready && !s.lacksPromises() {
+		s.serving = &leaderState{epoch: promise.Epoch(s.Replica.Term())}
+		s.sessions.restart(s.serving.epoch)
+		s.logger.Info("serving", "epoch", s.serving.epoch, "nextSequence", s.book.NextSequence)
+		s.sendGatewayHeartbeats()
+	}
+}
+
+// knowsHighestPromise reports whether settlement and the chains have had their chance to raise s.highestKnown.
+func (s *Sequencer) knowsHighestPromise() bool {
+	someChainSilent := slices.ContainsFunc(s.chains, func(c chainLink) bool { return !c.bestStatus(s.now).Known })
+	doneWithChains := !someChainSilent || s.now.Sub(s.caughtUpAt) > silentChainWait
+	return s.settlement != nil && doneWithChains
+}
+
+// lacksPromises reports whether settlement or a chain knows of a promise that this book lacks, and logs a warning if
+// so. The check is the last defence when a majority of the disks has lost the end of the log. To go on serving would
+// give the lost promise's position away again.
+func (s *Sequencer) lacksPromises() bool {
+	if s.highestKnown < s.book.NextSequence || s.undecided() > 0 || s.overridePending() {
+		return false
+	}
+	if s.now.Sub(s.lastWarning) > warningInterval {
+		s.lastWarning = s.now
+		s.logger.Warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
+			"known", s.highestKnown, "own", s.book.NextSequence-1)
+	}
+	return true
+}
+
+// sendGatewayHeartbeats sends every gateway a heartbeat, which says whether this replica takes requests.
+func (s *Sequencer) sendGatewayHeartbeats() {
+	s.heartbeatsSent++
+	heartbeat := protocol.Heartbeat{
+		Epoch:   promise.Epoch(s.Replica.Term()),
+		Counter: s.heartbeatsSent,
+		Leading: s.Serving(),
+	}
+	oldestWaiting := map[string]protocol.FrameID{}
+	if heartbeat.Leading {
+		for i := range s.chains {
+			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
+		}
+		s.serving.findOldestWaiting(oldestWaiting)
+	}
+	for _, gateway := range s.host.Gateways() {
+		heartbeat.OldestWaiting = oldestWaiting[gateway]
+		s.host.Send(gateway, new(heartbeat))
+	}
+}
+
+// findOldestWaiting stores in oldest, for each gateway, the first undecided frame of the gateway's last session.
+func (l *leaderState) findOldestWaiting(oldest map[string]protocol.FrameID) {
+	for _, replies := range [][]*Reply{l.proposed, l.queue} {
+		for _, reply := range replies {
+			m := reply.Submit
+			known := oldest[reply.Gateway]
+			if m.Incarnation != known.Incarnation || m.Session != known.Session {
+				oldest[reply.Gateway] = protocol.FrameID{Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame}
+			}
+		}
+	}
+}

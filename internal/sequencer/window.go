@@ -1,0 +1,119 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+)
+
+// maxLead bounds how much earlier than usual a block may close, for a chain's backlog and slow commits together. A
+// chain that would need more gets no promises. An override relies on the bound to know which blocks may hold a promise.
+const maxLead = 2 * time.Second
+
+// blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitLead longer than
+// usual. The window is closed, and its First is 0, if the chain may get no promises now.
+func (s *Sequencer) blockWindow(chain int, commitLead time.Duration) admission.BlockWindow {
+	g := s.network.Genesis
+	tuning := &s.network.Tuning
+	link := &s.chains[chain]
+	status := link.bestStatus(s.now)
+	if !status.Known || s.settlement == nil {
+		return admission.BlockWindow{}
+	}
+	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
+	window := admission.BlockWindow{Known: status.Final, Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
+	for _, held := range status.Held {
+		if held.Block <= window.Due {
+			window.Held = append(window.Held, held)
+		}
+	}
+	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
+	firstUnfinal := s.settlement.Chains[chain].Final + 1
+	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
+	if link.disconnected() || status.DelayMs > millis(tuning.LagLimit) || finalityLag > s.halfGrace() {
+		return window
+	}
+
+	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in the delay.
+	backlog := s.backlogTime(chain, &status)
+	if backlog+commitLead > maxLead {
+		return window
+	}
+	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
+	lastClosed := max(g.BlockAt(chain, arrivalMs+(commitLead+tuning.Cutoff).Milliseconds()), window.Due)
+	window.First = lastClosed + 1
+
+	untilSealMs := g.SealMs(chain, window.First) - chainMs
+	statusAgeMs := s.now.Sub(s.settlementAt).Milliseconds()
+	window.SealHeight = s.settlement.Height + uint64((statusAgeMs+untilSealMs)/g.SettlementBlockMs)
+
+	silence := elapsed(link.lastAlive(), s.now)
+	delay := max(silence, backlog+commitLead, time.Duration(status.DelayMs)*time.Millisecond)
+	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
+	return window
+}
+
+// backlogTime returns how long a chain may need for the legs that the chain has not acknowledged.
+func (s *Sequencer) backlogTime(chain int, status *protocol.ChainStatus) time.Duration {
+	legs, bytes := s.book.Backlog(chain, acknowledged(status))
+	tuning := &s.network.Tuning
+	forLegs := time.Duration(legs) * time.Second / time.Duration(tuning.ChainLegsPerSecond)
+	// Counting in KiB keeps the product with time.Second from overflowing.
+	forBytes := time.Duration(bytes>>10) * time.Second / time.Duration(tuning.ChainMiBPerSecond<<10)
+	return max(forLegs, forBytes)
+}
+
+// acknowledged returns how far a chain is known to have come in its stream of legs.
+func acknowledged(status *protocol.ChainStatus) protocol.Cursor {
+	cursor := protocol.Cursor{Block: status.Sealed + 1}
+	for _, held := range status.Held {
+		if held.Compare(cursor) > 0 {
+			cursor = held
+		}
+	}
+	return cursor
+}
+
+// openSlot returns the block, prices and limits that a request on a chain would meet now.
+func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
+	var commitLead time.Duration
+	if s.leadership != nil {
+		commitLead = s.leadership.commitLead
+	}
+	window := s.blockWindow(chain, commitLead)
+	slot := s.book.Slot(chain, &window)
+	slot.Accepting = slot.Accepting && !s.settlementIsStale()
+	if !slot.Accepting {
+		slot.MaxPenalty.Clear()
+	}
+	slot.SuggestedGasPrice = s.chains[chain].gasPricePeak.observe(s.now, slot.SuggestedGasPrice)
+	return slot
+}
+
+// peakSeconds is how long the suggested gas price stays up. The price falls at every cut-off, and whoever fills the
+// blocks raises the price again a moment later. A wallet that was given the price of that moment would be refused.
+const peakSeconds = 30
+
+// A recentPeak tracks the highest value of the last peakSeconds. It is a ring with the highest value of each second.
+type recentPeak [peakSeconds]struct {
+	second int64
+	value  uint64
+}
+
+// observe adds a value, and returns the peak.
+func (p *recentPeak) observe(now time.Time, value uint64) (peak uint64) {
+	second := now.Unix()
+	current := &p[second%peakSeconds]
+	if current.second != second {
+		current.second = second
+		current.value = 0
+	}
+	current.value = max(current.value, value)
+	for _, earlier := range p {
+		if earlier.second > second-peakSeconds && earlier.second <= second {
+			peak = max(peak, earlier.value)
+		}
+	}
+	return peak
+}
