@@ -1,9 +1,10 @@
-# Everything here needs Go, a C compiler and make, and some tests npm. Go fetches the modules and staticcheck that go.mod pins.
+# Everything here needs Go, a C compiler and make. Some tests also need npm.
+# Go fetches the modules and the tools that go.mod pins.
 
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build demo test lint portable
+.PHONY: browser build demo test lint portable vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -11,13 +12,19 @@ build:
 demo: build
 	bin/keelhaul demo
 
-# The tests against real processes get the machine to themselves. They build the command, which Go's test cache
-# does not see, so they always run.
-test: lint browser
-	go test -race -timeout 30m $$(go list ./... | grep -v /e2e)
+# The tests run in three stages, so that tests which use real clocks never compete with tests that take every core.
+#  1. The unit tests run one package for every four cores.
+#  2. The simulation, which takes every core, runs alone.
+#  3. The tests against real processes run one network for every eight cores (see e2e/harness). They build the
+#     command, which Go's test cache does not see, so they always run.
+SIMULATION = internal/testing/sim
+PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+test: lint vulncheck browser
+	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)$$')
+	go test -race -timeout 30m ./$(SIMULATION)
 	go test -race -timeout 30m -count=1 ./e2e/...
 
-# The dashboard's test is skipped without Chromium. Where that takes no password, install it.
+# The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.
 browser:
 	@command -v chromium >/dev/null || { [ "$$(id -u)" = 0 ] && apt-get update -qq && apt-get install -qq --no-install-recommends chromium fonts-dejavu-core; } \
 		|| echo "The dashboard will not be tested in a browser; install chromium for that."
@@ -27,6 +34,17 @@ lint: portable
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; fi
 	go vet ./...
 	go tool staticcheck ./...
+
+# govulncheck fails if the code calls a function with a known vulnerability. It downloads its database on every run.
+# Only a failed download skips the check; any other error fails it.
+vulncheck:
+	@output=$$(go tool govulncheck ./... 2>&1); status=$$?; \
+	echo "$$output"; \
+	if [ $$status -ne 0 ] && echo "$$output" | grep -q '^govulncheck: fetching vulnerabilities: '; then \
+		echo "SKIPPED: govulncheck could not reach its database, so nothing was checked for known vulnerabilities."; \
+	else \
+		exit $$status; \
+	fi
 
 # The public packages must compile on other systems without a C compiler, and must import no server code.
 PUBLIC = ./client/... ./promise/...

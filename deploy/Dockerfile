@@ -1,5 +1,5 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t keelhaul .
-# docs/operating.md says how to run it.
+# Build the image from the repository's root: docker build -f deploy/Dockerfile -t keelhaul .
+# docs/operating.md says how to run the image.
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -15,7 +15,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "Settlement cuts no blocks, so nothing is final or paid, and promising stops."
+          summary: "Settlement makes no blocks, so nothing is final or paid, and promising stops."
           runbook: docs/operating.md#settlementstalled
 
       - alert: KeelhaulChainRefusing

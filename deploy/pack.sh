@@ -1,6 +1,6 @@
 #!/bin/sh
-# Writes a tar of all that one host needs, to be unpacked at its root: the binary, the configuration, a systemd unit
-# for each of its nodes, and those nodes' keys and no others.
+# This script writes a tar archive to be unpacked at one host's root directory. The archive holds the binary, the
+# configuration, a systemd unit for each of the host's nodes, and the keys of those nodes only.
 set -eu
 [ $# -eq 2 ] || { echo "usage: $0 CONFIG_DIR HOST > HOST.tar" >&2; exit 2; }
 config=$1 host=$2 deploy=$(dirname "$0")
@@ -21,5 +21,5 @@ for node in $nodes; do
 	install -m 600 "$config/keys/$node".* "$root/etc/keelhaul/keys"
 	ln -s ../keelhaul@.service "$units/keelhaul.target.wants/keelhaul@$node.service"
 done
-# Directories are left out, so that unpacking changes the owner and mode of none.
+# Directories are left out, so that unpacking changes no directory's owner or mode.
 (cd "$root" && find . ! -type d | tar -c --owner=0 --group=0 -T -)

@@ -9,5 +9,5 @@ scrape_configs:
   - job_name: keelhaul
     file_sd_configs:
       - files: [targets.json]
-    # While the gateways serve the certificates that keelhaul init --https made:
+    # Enable the next line if the gateways serve the certificates that keelhaul init --https made.
     # tls_config: {ca_file: gateways.crt}

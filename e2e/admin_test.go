@@ -19,26 +19,29 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
+// TestAnOperatorsOrders runs the commands of keelhaul admin under load. A paused chain stays paused while a sequencer's
+// machine is replaced and the leader changes, and nodes of other roles can move too (G31, G45).
 func TestAnOperatorsOrders(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.LogMiB = 1 }})
-	testOrdersNeedCredentials(t, s)
+	testAdminRequestsNeedCredentials(t, s)
 
 	open := s.g.promise(t, bundle(s.a.next(quay)))
 	succeeds(t, s.admin("pause", "quay")...)
 	onQuay := bundle(s.a.next(quay))
 	staysPaused := func() {
 		t.Helper()
-		s.serves()
+		s.checkServes()
 		answers, err := s.g.post(onQuay)
 		check(t, err)
 		equal(t, "the answer for a paused chain", answers[0].reason(), "chain_lagging")
 		s.g.awaitAccepting(t, ferrow, true)
-		equal(t, "whether Quay accepts", call[[]struct{ Accepting bool }](t, s.g.url, "keelhaul_slots")[quay].Accepting, false)
+		slots := call[[]struct{ Accepting bool }](t, s.g.url, "keelhaul_slots")
+		equal(t, "whether Quay accepts", slots[quay].Accepting, false)
 	}
 	staysPaused()
-	s.g.kept(t, open)
+	s.g.checkHonored(t, open)
 
-	// The new machine gets the pause in a checkpoint, and is needed for a majority once it leads.
+	// The follower's new machine learns of the pause from a checkpoint. It then leads, and is needed for a majority.
 	leader, followers := s.leader(config.Sequencer)
 	segments, err := filepath.Glob(filepath.Join(s.node(leader).DataDir, "log", "*.log"))
 	check(t, errors.Join(err, expect(len(segments) > 0, "the leader's log was not found")))
@@ -55,21 +58,23 @@ func TestAnOperatorsOrders(t *testing.T) {
 	s.inject("kill", leader)
 	staysPaused()
 	succeeds(t, s.admin("resume", "quay")...)
-	s.g.kept(t, s.g.promise(t, onQuay))
-	// Bench does not know the new address, and counts that replica as down.
+	s.g.checkHonored(t, s.g.promise(t, onQuay))
+	// The bench does not know the new address, and counts that replica as down.
 	s.auditUnharmed()
 
-	// With every one of them elsewhere, gateways and oracles have to find the new HTTP addresses.
-	for _, name := range slices.Concat(s.Config.Names(config.Oracle), s.Config.Names(config.Settlement), []string{"almsgate"}) {
+	// All oracles and settlement members move, and one chain, so their callers have to find the new HTTP addresses.
+	moved := slices.Concat(s.Config.Names(config.Oracle), s.Config.Names(config.Settlement), []string{"almsgate"})
+	for _, name := range moved {
 		s.inject("wipe", name)
 		s.replace(name)
 	}
-	s.serves()
+	s.checkServes()
 	call[any](t, s.g.url, "keelhaul_getSettlementBlock", "latest")
 }
 
-// handOver insists, because the leader hears a moment later than /readyz shows it that a replica is ready.
-func (s *scene) handOver(to string) {
+// handOver makes a sequencer the leader. It repeats the command, because the leader learns that a replica is ready a
+// moment after the replica's /readyz shows it.
+func (s *loadedNetwork) handOver(to string) {
 	s.t.Helper()
 	harness.Eventually(s.t, to+" leads", func() error {
 		output, err := keelhaul(s.t, s.admin("hand-over", "--to", to)...).CombinedOutput()
@@ -77,8 +82,8 @@ func (s *scene) handOver(to string) {
 	})
 }
 
-// replace starts a node that is down at another address.
-func (s *scene) replace(name string) {
+// replace starts a stopped node at another address.
+func (s *loadedNetwork) replace(name string) {
 	s.t.Helper()
 	const host = "127.0.0.2"
 	advice := succeeds(s.t, s.admin("replace", name, "--host", host)...)
@@ -94,20 +99,27 @@ func (s *scene) replace(name string) {
 	awaitReady(s.t, []devnet.Node{node})
 }
 
-func testOrdersNeedCredentials(t *testing.T, s *scene) {
+// testAdminRequestsNeedCredentials checks that the leader takes no admin request from a gateway, from a follower, or
+// from the operator of another network.
+func testAdminRequestsNeedCredentials(t *testing.T, s *loadedNetwork) {
 	leader, followers := s.leader(config.Sequencer)
 	foreign, err := config.Create(t.TempDir(), genesis.Default(time.Now()), s.Config.Topology)
 	check(t, err)
 	ours, err := os.ReadFile(filepath.Join(s.Config.Dir, "ca.crt"))
 	check(t, errors.Join(err, os.WriteFile(filepath.Join(foreign.Dir, "ca.crt"), ours, 0o600)))
 
-	orders := []sequencer.AdminRequest{{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {OverrideAt: 1 << 31}}
-	for name, network := range map[string]*config.Network{"gateway-1": s.Config, followers[0]: s.Config, config.OperatorName: foreign} {
+	adminRequests := []sequencer.AdminRequest{
+		{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {OverrideAt: 1 << 31},
+	}
+	senders := map[string]*config.Network{"gateway-1": s.Config, followers[0]: s.Config, config.OperatorName: foreign}
+	for name, network := range senders {
 		m, err := transport.New(network, name, slog.New(slog.DiscardHandler))
 		check(t, err)
-		for _, order := range orders {
-			_, err := order.Send(t.Context(), m, leader)
-			check(t, expect(err != nil && (network == foreign || strings.Contains(err.Error(), transport.ErrForbidden.Error())), "%s gave the order %+v: %v", name, order, err))
+		for _, adminRequest := range adminRequests {
+			_, err := adminRequest.Send(t.Context(), m, leader)
+			forbidden := err != nil && strings.Contains(err.Error(), transport.ErrForbidden.Error())
+			foreignFailed := err != nil && network == foreign
+			check(t, expect(forbidden || foreignFailed, "%s sent the admin request %+v: %v", name, adminRequest, err))
 		}
 	}
 	check(t, os.Remove(filepath.Join(foreign.Dir, "keys", config.OperatorName+".key")))

@@ -20,7 +20,9 @@ const lightWorkload = `{
   "phases": [{"seconds": 4, "rate": 50}]
 }`
 
-// The second run finds the network used, and each of its shares finds another client on it.
+// TestBenchLoadsARunningNetworkAloneAndInShares runs a workload on a network once whole, and then split between two
+// bench processes. The audit, on which most guarantees rely, must pass although the network has been used before and
+// has another client.
 func TestBenchLoadsARunningNetworkAloneAndInShares(t *testing.T) {
 	dir := t.TempDir()
 	file, reportFile := filepath.Join(dir, "light.json"), filepath.Join(dir, "report.json")
@@ -32,7 +34,8 @@ func TestBenchLoadsARunningNetworkAloneAndInShares(t *testing.T) {
 	readReport := func() report.Report {
 		r, err := readJSON[report.Report](reportFile)
 		check(t, err)
-		check(t, expect(r.Receipts > 0 && r.Honored+r.Broken == r.Receipts, "%d receipts got %d verdicts", r.Receipts, r.Honored+r.Broken))
+		check(t, expect(r.Receipts > 0 && r.Honored+r.Broken == r.Receipts,
+			"%d receipts got %d verdicts", r.Receipts, r.Honored+r.Broken))
 		return r
 	}
 

@@ -22,7 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// command prepares a program that is asked to end when its test does, or when the tests are killed.
+// command prepares a program that gets SIGTERM when its test ends, and SIGKILL if the test process dies.
 func command(t *testing.T, argv ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*harness.Timeout)
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
@@ -31,7 +31,7 @@ func command(t *testing.T, argv ...string) *exec.Cmd {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	t.Cleanup(func() {
 		cancel()
-		_ = cmd.Wait() // in case the test has not
+		_ = cmd.Wait() // The test may have waited already.
 	})
 	return cmd
 }
@@ -40,7 +40,7 @@ func keelhaul(t *testing.T, args ...string) *exec.Cmd {
 	return command(t, append([]string{harness.Binary}, args...)...)
 }
 
-// succeeds returns what the command wrote to its standard output.
+// succeeds runs keelhaul, checks that the command succeeds, and returns its standard output.
 func succeeds(t *testing.T, args ...string) string {
 	t.Helper()
 	cmd := keelhaul(t, args...)
@@ -50,10 +50,12 @@ func succeeds(t *testing.T, args ...string) string {
 	return string(output)
 }
 
+// fails runs keelhaul, and checks that the command fails and prints the advice.
 func fails(t *testing.T, advice string, args ...string) {
 	t.Helper()
 	output, err := keelhaul(t, args...).CombinedOutput()
-	check(t, expect(err != nil && strings.Contains(string(output), advice), "keelhaul %v: %v, and no word of %q in:\n%s", args, err, advice, output))
+	check(t, expect(err != nil && strings.Contains(string(output), advice),
+		"keelhaul %v: %v, and no word of %q in:\n%s", args, err, advice, output))
 }
 
 func readJSON[T any](path string) (v T, err error) {
@@ -82,7 +84,7 @@ func up(t *testing.T, dir string, port int) *exec.Cmd {
 	return cmd
 }
 
-// nodesOf reads cluster.json.
+// nodesOf returns the nodes in a network's cluster.json, by name.
 func nodesOf(t *testing.T, dir string) map[string]devnet.Node {
 	cluster, err := readJSON[devnet.Cluster](devnet.ClusterFile(dir))
 	check(t, err)
@@ -93,7 +95,7 @@ func nodesOf(t *testing.T, dir string) map[string]devnet.Node {
 	return nodes
 }
 
-// startFault runs keelhaul fault for an hour, and returns once it has named its target.
+// startFault starts keelhaul fault with a duration of an hour, and returns once the command has named its target.
 func startFault(t *testing.T, dir, do, target string) (cmd *exec.Cmd, name string) {
 	cmd = keelhaul(t, "fault", "--dir", dir, do, target, "--for", "1h")
 	cmd.Stderr = t.Output()
@@ -121,9 +123,11 @@ func runningIn(dir string) (found []string) {
 	return found
 }
 
+// TestUpStopsAndResumes stops a local network with a promise open, and starts the network again. No process is left
+// behind, the promise is remembered and honored (G1, G6), and a replay gives the live digest (G34).
 func TestUpStopsAndResumes(t *testing.T) {
 	t.Parallel()
-	dir, port := harness.Room(t)
+	dir, port := harness.Reserve(t)
 	owner := up(t, dir, port)
 	nodes := nodesOf(t, dir)
 	equal(t, "the number of nodes", len(nodes), 16)
@@ -132,10 +136,10 @@ func TestUpStopsAndResumes(t *testing.T) {
 	g := connect(t, nodes["gateway-1"].URL)
 	a := g.newAccount()
 	judged := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
-	g.kept(t, judged)
+	g.checkHonored(t, judged)
 	testFaultCommand(t, dir)
 
-	// The stop must reach a node that is paused and one that was restarted by hand, and keep an open promise.
+	// The stop must reach a paused node and a node that was restarted by hand, and must not break an open promise.
 	byHand := restartByHand(t, nodes["oracle-1"])
 	live, err := nodes["oracle-1"].Status(t.Context())
 	check(t, err)
@@ -152,7 +156,8 @@ func TestUpStopsAndResumes(t *testing.T) {
 		SettlementBlock, Honored, Broken uint64
 		Digest, Paid                     string
 	}
-	check(t, json.Unmarshal([]byte(succeeds(t, "replay", "--dir", dir, "--json", "--to", fmt.Sprint(live.SettlementBlock))), &replayed))
+	check(t, json.Unmarshal([]byte(succeeds(t, "replay", "--dir", dir,
+		"--json", "--to", fmt.Sprint(live.SettlementBlock))), &replayed))
 	equal(t, "the replay", fmt.Sprint(replayed), fmt.Sprintf("{%d 1 0 %s 0}", live.SettlementBlock, live.Digest))
 
 	port, release, err := devnet.ReservePorts()
@@ -163,12 +168,15 @@ func TestUpStopsAndResumes(t *testing.T) {
 	samePromise(t, g, request, open)
 	later := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
 	equal(t, "the next sequence number", later.Promise.Sequence, open.Promise.Sequence+1)
-	g.kept(t, judged, open, later)
+	g.checkHonored(t, judged, open, later)
 
 	check(t, owner.Process.Kill())
-	harness.Eventually(t, "the nodes follow their owner", func() error { return expect(len(runningIn(dir)) == 0, "%q", runningIn(dir)) })
+	harness.Eventually(t, "the nodes follow their owner", func() error {
+		return expect(len(runningIn(dir)) == 0, "%q", runningIn(dir))
+	})
 }
 
+// testFaultCommand checks that keelhaul fault rejects bad arguments, picks its targets and undoes its faults.
 func testFaultCommand(t *testing.T, dir string) {
 	fails(t, "use one of kill", "fault", "--dir", dir, "melt", "leader")
 	fails(t, "use leader, follower", "fault", "--dir", dir, "kill", "nobody")
@@ -177,10 +185,12 @@ func testFaultCommand(t *testing.T, dir string) {
 	before := nodesOf(t, dir)["gateway-2"]
 	succeeds(t, "fault", "--dir", dir, "kill", "gateway-2", "--for", "10ms")
 	after := nodesOf(t, dir)["gateway-2"]
-	check(t, expect(after.PID != before.PID && syscall.Kill(after.PID, 0) == nil, "cluster.json has pid %d, and had %d", after.PID, before.PID))
+	check(t, expect(after.PID != before.PID && syscall.Kill(after.PID, 0) == nil,
+		"cluster.json has pid %d, and had %d", after.PID, before.PID))
 	equal(t, "signalling the old process", syscall.Kill(before.PID, 0), error(syscall.ESRCH))
 
-	// An isolated follower looks sound from outside, so only the memory of the first fault can spare it the second.
+	// An isolated follower looks healthy from outside. The second fault can avoid that follower only if the command
+	// remembers the first fault.
 	first, isolated := startFault(t, dir, "isolate", "follower")
 	second, paused := startFault(t, dir, "pause", "follower")
 	check(t, expect(isolated != paused, "%s is the target of both faults", paused))
@@ -193,9 +203,12 @@ func testFaultCommand(t *testing.T, dir string) {
 	awaitReady(t, []devnet.Node{after, nodesOf(t, dir)[isolated], nodesOf(t, dir)[paused]})
 }
 
+// restartByHand kills a node, and starts the node again outside the control of keelhaul up.
 func restartByHand(t *testing.T, node devnet.Node) *exec.Cmd {
 	check(t, syscall.Kill(node.PID, syscall.SIGKILL))
-	harness.Eventually(t, node.Name+" is reaped", func() error { return expect(syscall.Kill(node.PID, 0) != nil, "it is there") })
+	harness.Eventually(t, node.Name+" is reaped", func() error {
+		return expect(syscall.Kill(node.PID, 0) != nil, "it is there")
+	})
 	cmd := command(t, node.Argv...)
 	cmd.Stderr = t.Output()
 	check(t, cmd.Start())
@@ -203,7 +216,9 @@ func restartByHand(t *testing.T, node devnet.Node) *exec.Cmd {
 	return cmd
 }
 
-func TestBadInputSaysHowToMendIt(t *testing.T) {
+// TestBadInputSaysHowToFixIt gives the commands wrong flags and files. Each error must say what to do, and a failed
+// command must leave no directory behind (G45).
+func TestBadInputSaysHowToFixIt(t *testing.T) {
 	t.Parallel()
 	port, release, err := devnet.ReservePorts()
 	check(t, err)
@@ -224,15 +239,20 @@ func TestBadInputSaysHowToMendIt(t *testing.T) {
 	absent(t, dir)
 
 	const host = "127.0.0.1"
-	initialize := []string{"init", "--dir", configDir, "--port", strconv.Itoa(port), "--gateways", host, "--sequencers", "a,b,c", "--chains", "a,b", "--settlement", "a,b,c", "--oracles", "c"}
-	check(t, expect(strings.Contains(succeeds(t, initialize...), "keelhaul sequencer --config"), "init does not say what to run"))
+	initialize := []string{
+		"init", "--dir", configDir, "--port", strconv.Itoa(port), "--gateways", host, "--sequencers", "a,b,c",
+		"--chains", "a,b", "--settlement", "a,b,c", "--oracles", "c",
+	}
+	check(t, expect(strings.Contains(succeeds(t, initialize...), "keelhaul sequencer --config"),
+		"init does not say what to run"))
 	fails(t, "already holds a network", initialize...)
 	made, err := config.Load(configDir)
 	check(t, err)
 	equal(t, "whether init allows faults unasked", made.Genesis.Testing, false)
 	equal(t, "the limits that init makes unasked", made.Tuning.Limits, config.DefaultLimits())
 	for _, flags := range [][]string{{"--testing"}, {"--workload", "../workloads/smoke.json"}} {
-		equal(t, "the limits of init "+flags[0], initOnLoopback(t, nil, t.TempDir(), port, flags...).Tuning.Limits, config.LoadTestLimits())
+		equal(t, "the limits of init "+flags[0], initOnLoopback(t, nil, t.TempDir(), port, flags...).Tuning.Limits,
+			config.LoadTestLimits())
 	}
 	fails(t, "is in use", node...)
 	fails(t, "sequencer-3", "sequencer", "--config", configDir, "--name", "sequencer-4", "--data", data)
@@ -243,20 +263,25 @@ func TestBadInputSaysHowToMendIt(t *testing.T) {
 	absent(t, data)
 }
 
+// TestDemo runs keelhaul demo to its end, where every promise is honored or paid (G1), and checks that no process is
+// left behind.
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	dir, _ := harness.Room(t)
+	dir, _ := harness.Reserve(t)
 	story := succeeds(t, "demo", "--dir", dir)
 	check(t, expect(strings.Contains(story, "/dashboard"), "the demo did not give the dashboard's address:\n%s", story))
 	check(t, expect(strings.Contains(story, "kept or paid"), "the demo did not reach its end:\n%s", story))
 	check(t, expect(len(runningIn(dir)) == 0, "left behind: %q", runningIn(dir)))
 }
 
+// TestBenchOnTheSmokeWorkload runs the smoke workload, in which the leader changes and a chain lags. The audit must
+// find every promise honored or paid (G1).
 func TestBenchOnTheSmokeWorkload(t *testing.T) {
 	t.Parallel()
-	dir, port := harness.Room(t)
+	dir, port := harness.Reserve(t)
 	path := filepath.Join(t.TempDir(), "report.json")
-	t.Log(succeeds(t, "bench", "--workload", "../workloads/smoke.json", "--dir", dir, "--port", strconv.Itoa(port), "--report", path))
+	t.Log(succeeds(t, "bench", "--workload", "../workloads/smoke.json", "--dir", dir, "--port", strconv.Itoa(port),
+		"--report", path))
 	check(t, expect(len(runningIn(dir)) == 0, "left behind: %q", runningIn(dir)))
 	report, err := readJSON[struct {
 		Receipts, Honored, Broken, LeaderChanges int
@@ -264,8 +289,10 @@ func TestBenchOnTheSmokeWorkload(t *testing.T) {
 		Faults, Violations                       []any
 	}](path)
 	check(t, err)
-	check(t, expect(report.Violations != nil && len(report.Violations) == 0, "the violations are %#v", report.Violations))
-	check(t, expect(report.Receipts > 0 && report.Honored+report.Broken >= report.Receipts, "not every receipt has a verdict: %+v", report))
+	check(t, expect(report.Violations != nil && len(report.Violations) == 0,
+		"the violations are %#v", report.Violations))
+	check(t, expect(report.Receipts > 0 && report.Honored+report.Broken >= report.Receipts,
+		"not every receipt has a verdict: %+v", report))
 	check(t, expect(len(report.Faults) == 2 && report.LeaderChanges > 0, "the faults did not strike: %+v", report))
 	check(t, expect(report.Broken > 0 && report.Paid != "0", "the lag broke nothing, or nothing was paid: %+v", report))
 }

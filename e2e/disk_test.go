@@ -23,10 +23,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// leastSequenceJump is more than the promises that any of these tests makes, and less than an override skips.
+const leastSequenceJump = 1 << 20
+
+// TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning restarts a node of every role on a corrupt, an old and an empty disk,
+// under load (G23). It does so again after every node has pruned its history (G42).
 func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	s := underLoad(t, devnet.Options{
-		Genesis: func(g *genesis.Genesis) { shortSlots(g); g.GraceBlocks, g.ClaimWindow = 40, 5 },
-		Tuning:  func(u *config.Tuning) { u.LogMiB, u.RetainMiB, u.RetainFor = 1, 1, 5*time.Second },
+		Genesis: func(g *genesis.Genesis) {
+			shortSlots(g)
+			g.GraceBlocks = 40
+			g.ClaimWindow = 5
+		},
+		Tuning: func(u *config.Tuning) { u.LogMiB, u.RetainMiB, u.RetainFor = 1, 1, 5*time.Second },
 	})
 	harmEveryRole := func() {
 		for _, do := range []string{"corrupt", "rewind", "wipe"} {
@@ -38,7 +47,7 @@ func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 			}
 		}
 		awaitReady(t, s.Nodes())
-		s.g.kept(t, s.g.awaitAnswer(t, bundle(s.a.next(ferrow), s.a.next(brindle)), ""))
+		s.g.checkHonored(t, s.g.awaitAnswer(t, bundle(s.a.next(ferrow), s.a.next(brindle)), ""))
 	}
 	check(t, s.KeepDisks())
 	harmEveryRole()
@@ -49,12 +58,15 @@ func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	missedOnly(t, s.audit(), "brindle")
 }
 
+// hasPruned returns nil if a node has deleted the start of its history, or keeps no history.
 func hasPruned(t *testing.T, node devnet.Node) error {
 	var err error
-	switch first := hexutil.Uint64(1); node.Role {
+	const first = hexutil.Uint64(1)
+	switch node.Role {
 	case config.Sequencer:
 		segments, _ := filepath.Glob(filepath.Join(node.DataDir, "log", "*.log"))
-		return expect(len(segments) > 0 && !strings.HasPrefix(strings.TrimLeft(filepath.Base(segments[0]), "0"), "1."), "its log is %v", segments)
+		hasFirst := len(segments) == 0 || strings.HasPrefix(strings.TrimLeft(filepath.Base(segments[0]), "0"), "1.")
+		return expect(!hasFirst, "its log is %v", segments)
 	case config.ChainRole:
 		err = jsonrpc.Call(t.Context(), node.URL, nil, "eth_getBlockByNumber", first, false)
 	case config.Settlement:
@@ -67,6 +79,8 @@ func hasPruned(t *testing.T, node devnet.Node) error {
 	return expect(errors.Is(err, refusal.Pruned), "asked for block 1, it answers %v", err)
 }
 
+// TestOnlyAFullCopyBringsServiceBack leaves one sequencer empty and one stale while the only full copy is paused.
+// Nothing is served until that copy returns, and then every promise is still known (G6, G22).
 func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	check(t, s.KeepDisks())
@@ -76,19 +90,22 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		if paused == "follower" {
 			full, others[0] = others[0], leader
 		}
-		// All three may stop before the last has reached the chain, so no later nonce depends on it.
+		// All three sequencers may stop before the last request reaches its chain. That request therefore has a sender
+		// of its own, so that no later nonce depends on it.
 		a, b := s.g.newAccount(), s.g.newAccount()
 		request, lastRequest := bundle(a.next(ferrow)), bundle(b.next(ferrow))
 		before := s.g.promise(t, request)
 		_, empty := s.inject("wipe", others[0])
-		s.g.kept(t, before)                 // The loss of one may break nothing.
-		last := s.g.promise(t, lastRequest) // which the full copy must hold, with all before it
+		// The loss of one sequencer must break nothing.
+		s.g.checkHonored(t, before)
+		// The full copy must hold this promise, and all earlier ones.
+		last := s.g.promise(t, lastRequest)
 		_, stale := s.inject("rewind", others[1])
 		_, resume := s.inject("pause", full)
 		empty()
 		stale()
 		held := bundle(s.a.next(ferrow))
-		s.isDown(held)
+		s.checkUnavailable(held)
 		for _, name := range others {
 			status, err := s.node(name).Status(t.Context())
 			check(t, errors.Join(err, expect(!status.Ready && !status.Leader, "%s has taken over: %+v", name, status)))
@@ -99,8 +116,8 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		t.Logf("service resumed %s after the paused %s", time.Since(resumed), paused)
 		samePromise(t, s.g, request, before)
 		samePromise(t, s.g, lastRequest, last)
-		s.g.kept(t, after)
-		s.keptOrPaid(last, b)
+		s.g.checkHonored(t, after)
+		s.checkHonoredOrPaid(last, b)
 	}
 
 	awaitReady(t, s.Nodes())
@@ -108,7 +125,7 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 	for range 50 {
 		requests = append(requests, bundle(s.a.next(ferrow), s.a.next(quay)))
 	}
-	answers := s.g.ask(t, s.g.post, requests...)
+	answers := s.g.sendUntilDecided(t, s.g.post, requests...)
 	_, start := s.inject("kill", "sequencers")
 	start()
 	for i, a := range answers {
@@ -118,36 +135,40 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 	s.audit()
 }
 
+// TestLostPromisesKeepTheSequencersDownUntilAnOverride twice destroys every copy of some promises. The sequencers serve
+// nothing until the operator orders an override, which skips all that the lost promises could hold (G4, G33).
 func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { shortSlots(g); g.SlotMs = 200 }})
 	fails(t, "nothing to override", s.admin("override", "--accept-lost-promises")...)
 
-	// Every disk goes back, by more blocks than settlement's view describes.
+	// Every sequencer's disk is rewound, by more blocks than the settlement status describes.
 	check(t, s.KeepDisks())
 	var lost *promise.Receipt
 	for range protocol.MaxInclusions + 8 {
 		lost = s.g.promise(t, bundle(s.a.next(ferrow)))
 		time.Sleep(time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond)
 	}
-	s.g.kept(t, lost)
+	s.g.checkHonored(t, lost)
 	_, start := s.inject("rewind", "sequencers")
 	start()
-	// They agree with each other and elect a leader. Only the witnesses keep it from serving.
+	// The sequencers agree with each other and elect a leader. Only what the other nodes have seen of the lost promises
+	// keeps that leader from serving.
 	awaitReady(t, slices.DeleteFunc(s.Nodes(), func(n devnet.Node) bool { return n.Role == config.Gateway }))
-	first := s.overrides(lost)
+	first := s.checkOverride(lost)
 
-	// A deposed leader is left, with entries that were never committed. One replica is empty, and one out of reach.
+	// The only surviving copy belongs to a deposed leader, and has entries that were never committed. One other replica
+	// is empty, and the third is unreachable.
 	deposed, others := s.leader(config.Sequencer)
 	_, heal := s.inject("isolate", deposed)
 	lost = s.g.promise(t, bundle(s.a.next(ferrow)))
 	_, survivor := s.inject("kill", deposed)
 	heal()
-	s.g.kept(t, lost)
+	s.g.checkHonored(t, lost)
 	_, empty := s.inject("wipe", others[0])
 	_, missing := s.inject("pause", others[1])
 	survivor()
 	empty()
-	second := s.overrides(lost)
+	second := s.checkOverride(lost)
 	missing()
 	s.awaitExit(others[1])
 	s.awaitText(s.logOf(others[1]), "empty the data directory")
@@ -155,29 +176,31 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	start()
 	awaitReady(t, s.Nodes())
 
-	// No replica is left to override again when its turn comes.
+	// No replica may repeat the override when it becomes the leader.
 	for _, name := range s.Config.Names(config.Sequencer) {
 		before := s.g.promise(t, bundle(s.a.next(ferrow)))
 		s.handOver(name)
 		after := s.g.promise(t, bundle(s.a.next(ferrow)))
-		check(t, expect(uint64(after.Promise.Sequence-before.Promise.Sequence) < 1<<20, "%s jumped the sequence number again", name))
+		check(t, expect(uint64(after.Promise.Sequence-before.Promise.Sequence) < leastSequenceJump,
+			"%s jumped the sequence number again", name))
 	}
-	// A chain takes the sequencers' accounts only if they match the digest in its last final block.
+	// A chain imports the sequencers' accounts only if the accounts match the digest in its last final block.
 	_, start = s.inject("wipe", "ferrow")
 	start()
 	awaitReady(t, s.Nodes())
-	s.auditDisaster(first, second)
+	s.auditOverrides(first, second)
 }
 
-// A disaster is an override, and the last promise known to be in the record before it.
-type disaster struct {
-	recorded      promise.Sequence
-	ordered, done time.Time
+// override describes one override, for the audit.
+type override struct {
+	recorded      promise.Sequence // recorded is the last promise known to be in the record before the override.
+	ordered, done time.Time        // The override command ran between these two times.
 }
 
-// auditDisaster excuses just what an override gives up: the time of the outage, the same answer to a request from
-// before it, and a verdict, unless its holder claims it, on a lost promise that settlement had not heard of.
-func (s *scene) auditDisaster(disasters ...disaster) {
+// auditOverrides ends the load, and audits the run. It excuses only the three things that an override gives up: the
+// length of the outage, the same answer to a request from before the override, and the verdict on a lost promise that
+// is neither recorded nor claimed.
+func (s *loadedNetwork) auditOverrides(overrides ...override) {
 	s.endLoad()
 	dirs, _ := filepath.Glob(filepath.Join(s.output, "history", "*"))
 	saved, err := history.Open(dirs...)
@@ -188,14 +211,20 @@ func (s *scene) auditDisaster(disasters ...disaster) {
 		for r := range all {
 			if r.Kind == workload.Valid && r.Outcome == history.Promised {
 				receipts++
-				if slices.ContainsFunc(disasters, func(d disaster) bool { return uint64(r.Receipt.Sequence-d.recorded) < 1<<20 }) {
+				if slices.ContainsFunc(overrides, func(d override) bool {
+					return uint64(r.Receipt.Sequence-d.recorded) < leastSequenceJump
+				}) {
 					mayBeLost++
 				}
 			}
-			spans := slices.ContainsFunc(disasters, func(d disaster) bool {
+			spans := slices.ContainsFunc(overrides, func(d override) bool {
 				return r.Scheduled < saved.At(d.done.UnixMilli()) && r.Done() > saved.At(d.ordered.UnixMilli())
 			})
-			if forgotten := spans && r.Kind == workload.Duplicate && r.Refusal == refusal.ChainLagging; !forgotten && !yield(r) {
+			forgotten := spans && r.Kind == workload.Duplicate && r.Refusal == refusal.ChainLagging
+			if forgotten {
+				continue
+			}
+			if !yield(r) {
 				return
 			}
 		}
@@ -206,22 +235,26 @@ func (s *scene) auditDisaster(disasters ...disaster) {
 	s.t.Logf("%d receipts, %d broken, %d lost and unjudged", receipts, result.Own.Broken, unjudged)
 	check(s.t, expect(unjudged <= int(mayBeLost), "only %d receipts lay between the record and an override", mayBeLost))
 	for rule, count := range result.Counts {
-		check(s.t, expect(rule == audit.FailoverGap || rule == audit.JudgedOnce && count == unjudged, "the audit found %q", result.Violations()))
+		onlyLostPromises := rule == audit.JudgedOnce && count == unjudged
+		check(s.t, expect(rule == audit.FailoverGap || onlyLostPromises, "the audit found %q", result.Violations()))
 	}
 }
 
-// overrides checks that nothing is served before an override, and that the sender of a lost promise goes on after it.
-func (s *scene) overrides(lost *promise.Receipt) disaster {
+// checkOverride checks that nothing is served, orders an override, and checks that the sender of a lost promise is
+// served again.
+func (s *loadedNetwork) checkOverride(lost *promise.Receipt) override {
 	t := s.t
 	next := bundle(s.a.next(ferrow))
-	s.isDown(next)
+	s.checkUnavailable(next)
 	fails(t, "--accept-lost-promises", s.admin("override")...)
-	d := disaster{recorded: lost.Promise.Sequence, ordered: time.Now()}
+	d := override{recorded: lost.Promise.Sequence, ordered: time.Now()}
 	succeeds(t, s.admin("override", "--accept-lost-promises")...)
 	d.done = time.Now()
 	r := s.g.promise(t, next)
 	p, q := lost.Promise, r.Promise
-	check(t, expect(r.Batch.Epoch > lost.Batch.Epoch && q.Sequence > p.Sequence+1<<20 && q.Legs[0].BlockNumber > p.Legs[0].BlockNumber, "%+v does not step over %+v", r, lost))
-	s.g.kept(t, r)
+	skipsSequences := r.Batch.Epoch > lost.Batch.Epoch && q.Sequence > p.Sequence+leastSequenceJump
+	skipsBlocks := q.Legs[0].BlockNumber > p.Legs[0].BlockNumber
+	check(t, expect(skipsSequences && skipsBlocks, "%+v does not step over %+v", r, lost))
+	s.g.checkHonored(t, r)
 	return d
 }

@@ -18,104 +18,121 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-func shortSlots(g *genesis.Genesis) { g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 500, 200, 150 }
+// shortSlots speeds up the chains and settlement, so that verdicts come sooner. The grace period is 30 s.
+func shortSlots(g *genesis.Genesis) {
+	g.SlotMs = 500
+	g.SettlementBlockMs = 200
+	g.GraceBlocks = 150
+}
 
-// Each fault lasts until a promise made under it has been judged.
+// TestTheLossOfOneNodeHarmsNobody kills, pauses, isolates and cuts off the leader under load, and then kills a gateway,
+// an oracle and a settlement member. Each fault lasts until a promise made during the fault has been judged, and no
+// promise may break (G18, G28).
 func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for _, do := range []string{"kill", "pause", "isolate", "cut"} {
 		leader, _ := s.leader(config.Sequencer)
 		_, undo := s.inject(do, leader)
-		s.serves()
+		s.checkServes()
 		undo()
 	}
 	member, _ := s.leader(config.Settlement)
 	for _, target := range []string{"gateway", "oracle", member} {
 		s.inject("kill", target)
 	}
-	s.serves()
+	s.checkServes()
 	r := s.auditUnharmed()
 	check(t, expect(r.LeaderChanges >= 3, "the leader changed only %d times", r.LeaderChanges))
 }
 
-// Promising stops once the view of settlement is half the grace period old, so the cut lasts longer than that.
+// TestALeaderThatCannotReachSettlementServesOn blocks the leader's connections to settlement (G20). Promising stops
+// once the settlement status is half a grace period old, so the fault lasts longer than that.
 func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 	const grace = 24 * time.Second
-	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = uint64(grace.Milliseconds() / g.SettlementBlockMs) }})
+	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
+		g.GraceBlocks = uint64(grace.Milliseconds() / g.SettlementBlockMs)
+	}})
 	leader, _ := s.leader(config.Sequencer)
-	response, err := http.Post(s.node(leader).URL+"/fault", "application/json", strings.NewReader(`{"block":["settlement"]}`))
+	response, err := http.Post(s.node(leader).URL+"/fault", "application/json",
+		strings.NewReader(`{"block":["settlement"]}`))
 	check(t, err)
 	response.Body.Close()
 	check(t, expect(response.StatusCode < 300, "the cut was refused: %s", response.Status))
 	for cut := time.Now(); time.Since(cut) < grace*2/3; {
-		s.serves()
+		s.checkServes()
 	}
 	s.auditUnharmed()
 }
 
+// TestFiveSequencersSurviveTheLossOfTwo twice takes away the leader and a follower under load. Service continues, and
+// no promise breaks (G21).
 func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Sequencers: 5})
 	leader, followers := s.leader(config.Sequencer)
 	_, first := s.inject("wipe", followers[0])
 	_, second := s.inject("wipe", leader)
-	s.serves()
+	s.checkServes()
 	first()
 	second()
 	leader, _ = s.leader(config.Sequencer)
 	s.inject("pause", "follower")
 	s.inject("kill", leader)
-	s.serves()
+	s.checkServes()
 	s.auditUnharmed()
 }
 
+// TestALaggingAndAHaltedChainHarmNoOther delays Quay and pauses Tallis under load. Their open promises break and are
+// paid, and no leg misses on another chain (G26).
 func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
 	halted := s.g.promise(t, bundle(s.a.next(ferrow), s.a.next(tallis)))
 	_, resume := s.inject("pause", "tallis")
 	b := s.g.newAccount()
 	lagged, heal := promiseIntoLag(t, s.Network, s.g, bundle(b.next(ferrow), b.draft(quay)))
-	s.serves()
+	s.checkServes()
 	equal(t, "the verdict on the lagging chain", s.g.awaitVerdict(t, lagged).Status, "broken")
 	equal(t, "the verdict on the halted chain", s.g.awaitVerdict(t, halted).Status, "broken")
 	equal(t, "the payment for the halted chain", s.g.paidTo(t, s.a), halted.Promise.Penalty.Dec())
 
 	resume()
 	heal()
-	s.g.kept(t, s.g.awaitAnswer(t, bundle(b.next(quay), b.next(tallis)), ""))
+	s.g.checkHonored(t, s.g.awaitAnswer(t, bundle(b.next(quay), b.next(tallis)), ""))
 	r := s.audit()
 	missedOnly(t, r, "quay", "tallis")
 	check(t, expect(r.Broken > 0 && r.Refused["chain_lagging"] > 0, "the load did not feel the faults: %+v", r.Counts))
 }
 
-// With a follower paused, the leader's own disk is needed for a majority.
+// TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging pauses a follower, so that a majority needs the leader's own
+// disk, and then makes the leader's writes fail. The leader must exit without giving a receipt (G5, G25).
 func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	s.serves()
+	s.checkServes()
 	leader, followers := s.leader(config.Sequencer)
 	_, resume := s.inject("pause", followers[0])
-	// The limit is on any one file. It lies inside the replicated log, and leaves room for last words.
+	// The limit applies to each file. The replicated log exceeds the limit, but the text log has room for an error.
 	size := uint64(len(read(s.logOf(leader))) + 4096)
 	check(t, unix.Prlimit(s.node(leader).PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: size}, nil))
 	b := s.g.newAccount()
 	request := bundle(b.next(ferrow))
-	s.isDown(request)
+	s.checkUnavailable(request)
 	s.awaitExit(leader)
 	s.awaitText(s.logOf(leader), "free or replace the disk")
 
 	resume()
-	// The other follower may hold the request, and commit it only now, too late for its block.
-	s.keptOrPaid(s.g.promise(t, request), b)
-	s.serves()
+	// The other follower may hold the request's entry, and commit the entry only now, too late for its block.
+	s.checkHonoredOrPaid(s.g.promise(t, request), b)
+	s.checkServes()
 	s.restart(leader)
 	s.inject("kill", followers[1])
-	s.serves()
+	s.checkServes()
 	s.audit()
 }
 
-// A chain is one process, so its restart cannot pass unnoticed, and is left out.
+// TestARollingRestartRefusesAndBreaksNothing restarts the nodes one at a time under load, and no request may be refused
+// (G30). The chains are left out, because a chain is one process and its restart cannot go unnoticed.
 func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	terminate := func(name string) (lastWords string) {
+	terminate := func(name string) (finalLog string) {
 		before := len(read(s.logOf(name)))
 		check(t, syscall.Kill(s.node(name).PID, syscall.SIGTERM))
 		s.awaitExit(name)
@@ -127,29 +144,33 @@ func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 		for _, name := range followers {
 			terminate(name)
 		}
-		s.serves() // by when the leader has heard that both are fit again
+		s.checkServes() // By the end of this call, the leader knows that both followers can lead again.
 		leader, _ := s.leader(role)
-		lastWords := terminate(leader)
-		check(t, expect(strings.Contains(lastWords, "new leader"), "%s left without a successor:\n%s", leader, lastWords))
+		finalLog := terminate(leader)
+		check(t, expect(strings.Contains(finalLog, "new leader"), "%s left without a successor:\n%s", leader, finalLog))
 	}
 	for _, name := range slices.Concat(s.Config.Names(config.Gateway), s.Config.Names(config.Oracle)) {
 		terminate(name)
 	}
-	s.serves()
+	s.checkServes()
 	refusedNothing(t, s.auditUnharmed())
 	testGatewayDrains(t, s)
 }
 
-// refusedNothing allows for a machine so slow that a gateway sheds load, which leaves gaps in nonces too.
+// refusedNothing checks that the load met no refusal. Without -brisk, it allows for a machine so slow that a gateway
+// sheds load, which also leaves gaps in nonces.
 func refusedNothing(t *testing.T, r report.Report) {
 	t.Helper()
 	for reason, count := range r.Refused {
-		shed := reason == "overloaded" || reason == "nonce_too_high" && r.Refused["overloaded"] > 0
-		check(t, expect(count == 0 || shed && !*brisk, "%d requests were refused as %s", count, reason))
+		causedByOverload := reason == "nonce_too_high" && r.Refused["overloaded"] > 0
+		shed := reason == "overloaded" || causedByOverload
+		excused := shed && !*brisk
+		check(t, expect(count == 0 || excused, "%d requests were refused as %s", count, reason))
 	}
 }
 
-func testGatewayDrains(t *testing.T, s *scene) {
+// testGatewayDrains checks that a gateway that is asked to stop still answers the request that it holds.
+func testGatewayDrains(t *testing.T, s *loadedNetwork) {
 	_, resume := s.inject("pause", "sequencers")
 	answered := make(chan error, 1)
 	go func() {
@@ -160,7 +181,9 @@ func testGatewayDrains(t *testing.T, s *scene) {
 		return expect(!strings.Contains(get(s.g.url+"/status"), `"backlog":0`), "its backlog is empty")
 	})
 	check(t, syscall.Kill(s.node("gateway-2").PID, syscall.SIGTERM))
-	harness.Eventually(t, "the gateway takes no more connections", func() error { return expect(get(s.g.url+"/healthz") == "", "it answers") })
+	harness.Eventually(t, "the gateway takes no more connections", func() error {
+		return expect(get(s.g.url+"/healthz") == "", "it answers")
+	})
 	resume()
 	check(t, <-answered)
 	s.awaitExit("gateway-2")

@@ -16,7 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// longGrace lets a test pause settlement: promising goes on for half of the grace period.
+// longGrace is a grace period, in settlement blocks, that lets a test pause settlement. Promising continues for half of
+// the grace period.
 const longGrace = 300
 
 // inject applies a fault until undo is called or the test ends.
@@ -39,7 +40,8 @@ func awaitReady(t *testing.T, nodes []devnet.Node) {
 	}
 }
 
-// awaitAnswer repeats a request until it is refused for that reason, or is promised if the reason is empty.
+// awaitAnswer repeats a request until the request is refused for the given reason, or is promised if the reason is
+// empty.
 func (g *gateway) awaitAnswer(t *testing.T, r request, reason string) *promise.Receipt {
 	t.Helper()
 	var got answer
@@ -54,6 +56,7 @@ func (g *gateway) awaitAnswer(t *testing.T, r request, reason string) *promise.R
 	return got.Result
 }
 
+// awaitAccepting waits until keelhaul_slots shows that a chain does, or does not, accept requests.
 func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
 	t.Helper()
 	harness.Eventually(t, "keelhaul_slots changes", func() error {
@@ -62,16 +65,19 @@ func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
 	})
 }
 
+// TestALagBreaksABundleAndItIsPaidOnce makes one of a bundle's two legs miss its block. The whole penalty is paid once,
+// even if the holder also claims it (G2), and the sender is refused on that chain until the miss is final (G13).
 func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = longGrace }})
 	g := connect(t, network.Gateway(0))
 	a := g.newAccount()
-	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"}) // so that the miss is not final yet
+	// Settlement is paused so that the miss does not become final yet.
+	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"})
 	r, heal := promiseIntoLag(t, network, g, bundle(a.next(ferrow), a.draft(quay)))
 
-	equal(t, "whether the leg on Ferrow landed", g.landed(t, r.Promise.Legs[0]), true)
-	equal(t, "whether the leg on Quay landed", g.landed(t, r.Promise.Legs[1]), false)
+	equal(t, "whether the leg on Ferrow was included", g.isIncluded(t, r.Promise.Legs[0]), true)
+	equal(t, "whether the leg on Quay was included", g.isIncluded(t, r.Promise.Legs[1]), false)
 	g.awaitAccepting(t, quay, false)
 	answers, err := g.post(bundle(g.newAccount().next(quay)))
 	check(t, err)
@@ -87,13 +93,15 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	equal(t, "the payment", v.Paid.ToInt().String(), r.Promise.Penalty.Dec())
 
 	call[any](t, g.url, "keelhaul_claim", r)
-	g.kept(t, elsewhere, g.awaitAnswer(t, afresh, ""))
+	g.checkHonored(t, elsewhere, g.awaitAnswer(t, afresh, ""))
 	equal(t, "the beneficiary's balance", g.paidTo(t, a), r.Promise.Penalty.Dec())
 	g.awaitCollateral(t, new(big.Int).Sub(ether(1_000_000), r.Promise.Penalty.ToBig()))
 }
 
 // promiseIntoLag gets a promise in the moment between the start of a lag on Quay and its detection.
-func promiseIntoLag(t *testing.T, network *harness.Network, g *gateway, r request) (receipt *promise.Receipt, heal func()) {
+func promiseIntoLag(
+	t *testing.T, network *harness.Network, g *gateway, r request,
+) (receipt *promise.Receipt, heal func()) {
 	harness.Eventually(t, "a request is quicker than the lag's detection", func() error {
 		g.awaitAccepting(t, quay, true)
 		_, heal = inject(t, network, devnet.Fault{Do: "lag", Target: "quay", Ms: 60_000})
@@ -107,12 +115,12 @@ func promiseIntoLag(t *testing.T, network *harness.Network, g *gateway, r reques
 	return receipt, heal
 }
 
-// Each fault strikes while a promise is open. The promise must be kept and remembered, and unless all of a role
-// is struck, others must be made meanwhile.
+// TestPromisesOutliveFaults injects one fault after another, each while a promise is open. The promise must be honored
+// and remembered (G1, G6). Unless all sequencers are down, new promises must be made during the fault.
 func TestPromisesOutliveFaults(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
-	g := connect(t, network.Gateway(1)) // the target "gateway" is the first
+	g := connect(t, network.Gateway(1)) // The fault target "gateway" means the other one.
 	a := g.newAccount()
 	for _, f := range []devnet.Fault{
 		{Do: "kill", Target: "leader"},
@@ -137,10 +145,11 @@ func TestPromisesOutliveFaults(t *testing.T) {
 
 			meanwhile := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
 			if f.Target == "leader" && f.Do != "cut" {
-				check(t, expect(meanwhile.Batch.Epoch > open.Batch.Epoch, "epoch %d goes on without its leader", open.Batch.Epoch))
+				check(t, expect(meanwhile.Batch.Epoch > open.Batch.Epoch,
+					"epoch %d goes on without its leader", open.Batch.Epoch))
 			}
 			samePromise(t, g, request, open)
-			g.kept(t, open, since, meanwhile)
+			g.checkHonored(t, open, since, meanwhile)
 			undo()
 			awaitReady(t, network.Nodes())
 		})
@@ -148,14 +157,15 @@ func TestPromisesOutliveFaults(t *testing.T) {
 			return
 		}
 	}
-	t.Run("kill sequencers", func(t *testing.T) { testPowerCut(t, network, g) })
+	t.Run("kill sequencers", func(t *testing.T) { testKillAllSequencers(t, network, g) })
 }
 
-func testPowerCut(t *testing.T, network *harness.Network, g *gateway) {
+// testKillAllSequencers checks that a restart of all sequencers forgets no promise and skips no sequence number.
+func testKillAllSequencers(t *testing.T, network *harness.Network, g *gateway) {
 	a := g.newAccount()
 	request := bundle(a.next(brindle))
 	before := g.promise(t, request)
-	g.kept(t, before)
+	g.checkHonored(t, before)
 	targets, undo := inject(t, network, devnet.Fault{Do: "kill", Target: "sequencers"})
 	equal(t, "the number of targets", len(targets), 3)
 	_, _, err := network.Inject(t.Context(), devnet.Fault{Do: "pause", Target: "follower"})
@@ -164,15 +174,18 @@ func testPowerCut(t *testing.T, network *harness.Network, g *gateway) {
 	held := bundle(a.next(brindle))
 	answers, err := g.post(held)
 	check(t, err)
-	check(t, expect(answers[0].Error != nil && answers[0].Error.Code == -32002, "with no sequencer, the answer is %+v", answers[0]))
+	check(t, expect(answers[0].Error != nil && answers[0].Error.Code == -32002,
+		"with no sequencer, the answer is %+v", answers[0]))
 
 	undo()
 	samePromise(t, g, request, before)
 	after := g.promise(t, held)
 	equal(t, "the next sequence number", after.Promise.Sequence, before.Promise.Sequence+1)
-	g.kept(t, after)
+	g.checkHonored(t, after)
 }
 
+// TestAStallOfAllSequencersHoldsUpReceiptsAndAStalledNodeCanStop checks that no receipt is signed while no sequencer
+// can write (G5), and that a node with a stalled disk still exits on SIGTERM.
 func TestAStallOfAllSequencersHoldsUpReceiptsAndAStalledNodeCanStop(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})

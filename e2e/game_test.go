@@ -26,24 +26,26 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-type books struct {
+// collateralStatus is the result of keelhaul_collateral.
+type collateralStatus struct {
 	Escrow, Reserved, Withdrawing, Bond, Burned, Debt hexutil.Big
 	SettlementBlock                                   hexutil.Uint64
 }
 
-func booksOf(t *testing.T, network *config.Network) books {
+func collateralOf(t *testing.T, network *config.Network) collateralStatus {
 	t.Helper()
-	return call[books](t, network.Of(config.Oracle)[0].URL(), "keelhaul_collateral")
+	return call[collateralStatus](t, network.Of(config.Oracle)[0].URL(), "keelhaul_collateral")
 }
 
 func inEther(wei *hexutil.Big) string { return new(big.Rat).SetFrac(wei.ToInt(), ether(1)).RatString() }
 
-func (b books) String() string {
+func (b collateralStatus) String() string {
 	return fmt.Sprintf("escrow %s, reserved %s, withdrawing %s, bond %s, burned %s, debt %s",
-		inEther(&b.Escrow), inEther(&b.Reserved), inEther(&b.Withdrawing), inEther(&b.Bond), inEther(&b.Burned), inEther(&b.Debt))
+		inEther(&b.Escrow), inEther(&b.Reserved), inEther(&b.Withdrawing),
+		inEther(&b.Bond), inEther(&b.Burned), inEther(&b.Debt))
 }
 
-// A game is a network as its users see it without the operator: through a settlement member and an oracle.
+// game is the commitment game as users can play it without the operator: through a settlement member and an oracle.
 type game struct {
 	*harness.Network
 	t      *testing.T
@@ -56,11 +58,11 @@ func startGame(t *testing.T, o devnet.Options) *game {
 	return &game{n, t, n.Config.Of(config.Settlement)[1].URL(), &gateway{url: n.Config.Of(config.Oracle)[0].URL()}}
 }
 
-func (g *game) awaitBooks(want string) {
+func (g *game) awaitCollateral(want string) {
 	g.t.Helper()
-	harness.Eventually(g.t, "the books are "+want, func() error {
-		got := booksOf(g.t, g.Config)
-		return expect(got.String() == want, "they are %s", got)
+	harness.Eventually(g.t, "the collateral is "+want, func() error {
+		got := collateralOf(g.t, g.Config)
+		return expect(got.String() == want, "it is %s", got)
 	})
 }
 
@@ -71,6 +73,7 @@ func (g *game) claim(receipts ...*promise.Receipt) {
 	}
 }
 
+// refuses checks that the settlement member refuses a call for the given reason.
 func (g *game) refuses(want refusal.Reason, method string, params ...any) {
 	g.t.Helper()
 	var err error
@@ -81,8 +84,8 @@ func (g *game) refuses(want refusal.Reason, method string, params ...any) {
 	check(g.t, expect(errors.Is(err, want), "%s got %v, want %s", method, err, want.String()))
 }
 
-// judged checks a verdict, and all that its beneficiary has ever been paid.
-func (g *game) judged(r *promise.Receipt, status, paidEther string) {
+// checkVerdict checks a promise's verdict, and the total that its beneficiary has ever been paid.
+func (g *game) checkVerdict(r *promise.Receipt, status, paidEther string) {
 	g.t.Helper()
 	v := g.oracle.awaitVerdict(g.t, r)
 	balance := call[hexutil.Big](g.t, g.oracle.url, "keelhaul_getBalance", r.Promise.Beneficiary)
@@ -90,6 +93,7 @@ func (g *game) judged(r *promise.Receipt, status, paidEther string) {
 		fmt.Sprintln(v.Status, inEther(&v.Paid), inEther(&balance)), fmt.Sprintln(status, paidEther, paidEther))
 }
 
+// collateral runs keelhaul collateral as the operator.
 func (g *game) collateral(args ...string) {
 	g.t.Helper()
 	succeeds(g.t, slices.Concat([]string{"collateral"}, args, []string{"--config", g.Config.Dir})...)
@@ -99,99 +103,123 @@ func (g *game) awaitRecorded(r *promise.Receipt) {
 	g.t.Helper()
 	harness.Eventually(g.t, "the statement is recorded", func() error {
 		b := call[struct{ FirstSequence hexutil.Uint64 }](g.t, g.oracle.url, "keelhaul_getSettlementBlock", "latest")
-		return expect(promise.Sequence(b.FirstSequence) > r.Promise.Sequence, "the log stands at %d", b.FirstSequence)
+		return expect(promise.Sequence(b.FirstSequence) > r.Promise.Sequence,
+			"the record is at sequence number %d", b.FirstSequence)
 	})
 }
 
+// TestALyingOperatorPaysForEveryLie replaces the sequencers with one that reorders, drops, hides and double-books
+// promises, and then disappears. Every broken promise is paid once (G37), a conflict slashes the bond (G38), and the
+// oracles agree (G34).
 func TestALyingOperatorPaysForEveryLie(t *testing.T) {
 	t.Parallel()
 	g := startGame(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
-		g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow, g.Escrow, g.Bond = 200, 150, 1500, genesis.Ether(100), genesis.Ether(2000)
+		g.SettlementBlockMs = 200
+		g.GraceBlocks = 150
+		g.ClaimWindow = 1500
+		g.Escrow = genesis.Ether(100)
+		g.Bond = genesis.Ether(2000)
 	}})
 	front := connect(t, g.Gateway(0))
 	user := front.newAccount()
 	one, two := front.promise(t, bundle(user.next(ferrow))), front.promise(t, bundle(user.next(ferrow)))
-	front.kept(t, one, two)
+	front.checkHonored(t, one, two)
 	for _, name := range append(g.Config.Names(config.Gateway), g.Config.Names(config.Sequencer)...) {
 		_, _, err := g.Inject(t.Context(), devnet.Fault{Do: "kill", Target: name})
 		check(t, err)
 	}
 
-	l, f := impersonate(t, g.Config, "sequencer-1"), newForger(t, front, g.Config, "sequencer-1", 6*time.Second, 150)
+	l := impersonate(t, g.Config, "sequencer-1")
+	f := newForger(t, front, g.Config, "sequencer-1", 6*time.Second, 150)
 	f.next = two.Promise.Sequence + 1
-	kept, first, second, dropped := f.promise(0, 1), f.promise(1, 2), f.promise(2, 3), f.promise(4, 4)
-	claimedFirst, paidFirst, hidden, hiddenButKept, twin := f.promise(5, 5), f.promise(6, 6), f.promise(7, 7), f.promise(3, 8), f.promise(0, 9)
+	kept := f.promise(0, 1)
+	first := f.promise(1, 2) // The chain gets first and second in the wrong order.
+	second := f.promise(2, 3)
+	dropped := f.promise(4, 4)      // The chain never gets this transaction, nor those of the next three.
+	claimedFirst := f.promise(5, 5) // This promise is claimed before it is published.
+	paidFirst := f.promise(6, 6)    // This promise is paid before it is published.
+	hidden := f.promise(7, 7)       // This promise is never published.
+	hiddenButKept := f.promise(3, 8)
+	twin := f.promise(0, 9) // This promise has the same position as kept.
 	l.deliver(f.block, kept, second, first, hiddenButKept)
 	l.publish(kept.Receipt, first.Receipt, second.Receipt, dropped.Receipt)
 	g.claim(claimedFirst.Receipt, paidFirst.Receipt, dropped.Receipt)
 	l.publish(claimedFirst.Receipt)
-	g.judged(paidFirst.Receipt, "broken", "6")
+	g.checkVerdict(paidFirst.Receipt, "broken", "6")
 	l.publish(paidFirst.Receipt)
 	g.awaitRecorded(paidFirst.Receipt)
 	l.Close()
 
-	// Nothing of the operator's runs from here on.
-	unknown := call[verdict](t, g.oracle.url, "keelhaul_getVerdict", hexutil.Uint64(hidden.Promise.Sequence), hidden.Promise.Hash())
+	// No gateway or sequencer runs from here on.
+	unknown := call[verdict](t, g.oracle.url, "keelhaul_getVerdict", hexutil.Uint64(hidden.Promise.Sequence),
+		hidden.Promise.Hash())
 	equal(t, "the status of a hidden promise", unknown.Status, "unknown")
-	paid := map[*lie]string{first: "2", second: "3", dropped: "4", claimedFirst: "5", paidFirst: "6", hidden: "7"}
+	paid := map[*forgedReceipt]string{first: "2", second: "3", dropped: "4", claimedFirst: "5", paidFirst: "6",
+		hidden: "7"}
 	replica := newForger(t, front, g.Config, "sequencer-2", 0, 0)
-	for lie := range paid {
-		g.claim(lie.Receipt, lie.Receipt, replica.sign(lie.Promise))
+	for r := range paid {
+		g.claim(r.Receipt, r.Receipt, replica.sign(r.Promise))
 	}
 	g.claim(hiddenButKept.Receipt, kept.Receipt)
-	g.judged(hiddenButKept.Receipt, "honored", "0")
-	g.judged(kept.Receipt, "honored", "0")
-	for lie, penalty := range paid {
-		g.judged(lie.Receipt, "broken", penalty)
+	g.checkVerdict(hiddenButKept.Receipt, "honored", "0")
+	g.checkVerdict(kept.Receipt, "honored", "0")
+	for r, penalty := range paid {
+		g.checkVerdict(r.Receipt, "broken", penalty)
 	}
 	testBadReceipts(g, f, hidden.Receipt)
-	g.awaitBooks("escrow 73, reserved 0, withdrawing 0, bond 2000, burned 0, debt 0")
+	g.awaitCollateral("escrow 73, reserved 0, withdrawing 0, bond 2000, burned 0, debt 0")
 
 	reporter := common.Address{0xee}
 	g.refuses(refusal.NoConflict, "keelhaul_reportConflict", one, two, reporter)
 	g.refuses(refusal.NoConflict, "keelhaul_reportConflict", kept.Receipt, replica.sign(kept.Promise), reporter)
-	for _, pair := range [][2]*promise.Receipt{{kept.Receipt, twin.Receipt}, {replica.sign(twin.Promise), kept.Receipt}} {
+	conflicts := [][2]*promise.Receipt{{kept.Receipt, twin.Receipt}, {replica.sign(twin.Promise), kept.Receipt}}
+	for _, pair := range conflicts {
 		call[bool](t, g.member, "keelhaul_reportConflict", pair[0], pair[1], reporter)
 	}
-	g.judged(twin.Receipt, "broken", "9")
-	g.awaitBooks("escrow 64, reserved 0, withdrawing 0, bond 1980, burned 19, debt 0")
-	equal(t, "the reporter's reward", inEther(call[*hexutil.Big](t, g.oracle.url, "keelhaul_getBalance", reporter)), "1")
+	g.checkVerdict(twin.Receipt, "broken", "9")
+	g.awaitCollateral("escrow 64, reserved 0, withdrawing 0, bond 1980, burned 19, debt 0")
+	equal(t, "the reporter's reward", inEther(call[*hexutil.Big](t, g.oracle.url, "keelhaul_getBalance", reporter)),
+		"1")
 
 	ruinous := f.promise(8, 2050)
 	g.claim(ruinous.Receipt)
-	g.judged(ruinous.Receipt, "broken", "2044")
-	g.awaitBooks("escrow 0, reserved 0, withdrawing 0, bond 0, burned 19, debt 6")
+	g.checkVerdict(ruinous.Receipt, "broken", "2044")
+	g.awaitCollateral("escrow 0, reserved 0, withdrawing 0, bond 0, burned 19, debt 6")
 	g.collateral("deposit", "10")
 	g.collateral("deposit", "--bond", "50")
-	g.awaitBooks("escrow 4, reserved 0, withdrawing 0, bond 50, burned 19, debt 0")
-	g.judged(ruinous.Receipt, "broken", "2050")
+	g.awaitCollateral("escrow 4, reserved 0, withdrawing 0, bond 50, burned 19, debt 0")
+	g.checkVerdict(ruinous.Receipt, "broken", "2050")
 	testOraclesAgree(g)
 }
 
+// testBadReceipts checks that settlement refuses a receipt that is altered, has an unknown signer, or belongs to
+// another network.
 func testBadReceipts(g *game, f *forger, good *promise.Receipt) {
-	raised, stranger, foreign := *good, *f, *f
+	raised, outsider, foreign := *good, *f, *f
 	raised.Promise.Penalty = *genesis.Ether(70)
-	stranger.key, _ = crypto.GenerateKey()
+	outsider.key, _ = crypto.GenerateKey()
 	foreign.gateway = &gateway{Domain: promise.Domain{ChainID: f.Domain.ChainID, Salt: common.Hash{1}}}
-	for _, r := range []*promise.Receipt{&raised, stranger.sign(raised.Promise), foreign.sign(raised.Promise)} {
+	for _, r := range []*promise.Receipt{&raised, outsider.sign(raised.Promise), foreign.sign(raised.Promise)} {
 		g.refuses(refusal.InvalidReceipt, "keelhaul_claim", r)
 		g.refuses(refusal.InvalidReceipt, "keelhaul_reportConflict", good, r, common.Address{1})
 	}
 }
 
-type ruling struct {
+// blockVerdicts is the part of the result of keelhaul_getVerdicts that identifies all verdicts up to a block.
+type blockVerdicts struct {
 	SettlementBlock hexutil.Uint64
 	Digest          common.Hash
 }
 
-// testOraclesAgree holds an oracle that never stopped against one that restarts, and then starts afresh on one core.
+// testOraclesAgree checks an oracle that never stopped against another oracle. The other one first restarts, and then
+// starts with an empty disk on one core.
 func testOraclesAgree(g *game) {
-	want := call[ruling](g.t, g.oracle.url, "keelhaul_getVerdicts", "latest")
+	want := call[blockVerdicts](g.t, g.oracle.url, "keelhaul_getVerdicts", "latest")
 	nodes := g.Nodes()
 	other := nodes[slices.IndexFunc(nodes, func(n devnet.Node) bool { return n.Name == "oracle-2" })]
 	agrees := func() {
 		harness.Eventually(g.t, "the oracles agree", func() error {
-			got := call[ruling](g.t, other.URL, "keelhaul_getVerdicts", want.SettlementBlock)
+			got := call[blockVerdicts](g.t, other.URL, "keelhaul_getVerdicts", want.SettlementBlock)
 			return expect(got == want, "%+v is not %+v", got, want)
 		})
 	}
@@ -204,62 +232,76 @@ func testOraclesAgree(g *game) {
 	agrees()
 }
 
+// TestTheOperatorsCommands withdraws the collateral and rotates the signing keys, and neither lets the operator escape
+// a claim (G39). A replay from a checkpoint or from the archive then gives the live digest (G34).
 func TestTheOperatorsCommands(t *testing.T) {
 	t.Parallel()
 	g := startGame(t, devnet.Options{
-		Genesis: func(g *genesis.Genesis) { // The horizon is 27 s.
-			g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow, g.Escrow, g.Bond = 600, 100, 80, 20, genesis.Ether(100), genesis.Ether(10)
+		Genesis: func(g *genesis.Genesis) {
+			// With these settings, a deadline can lie at most 27 s ahead.
+			g.SlotMs = 600
+			g.SettlementBlockMs = 100
+			g.GraceBlocks = 80
+			g.ClaimWindow = 20
+			g.Escrow = genesis.Ether(100)
+			g.Bond = genesis.Ether(10)
 		},
 		Tuning: func(u *config.Tuning) { u.RetainMiB, u.RetainFor = 1, time.Millisecond },
 	})
-	archive, front := filepath.Join(t.TempDir(), "archive"), connect(t, g.Gateway(0))
+	archive := filepath.Join(t.TempDir(), "archive")
+	front := connect(t, g.Gateway(0))
 	stopArchiving := keepArchiving(g, archive)
-	user, requests := front.newAccount(), []request{}
-	for range 600 { // enough to fill a file of the record, so that it can be pruned
+	user := front.newAccount()
+	var requests []request
+	for range 600 { // These promises fill a file of the record, so that the file can be pruned.
 		requests = append(requests, bundle(user.next(quay)))
 	}
-	receipts, reason := untilRefusal(front.ask(t, front.post, requests...))
+	receipts, reason := untilRefusal(front.sendUntilDecided(t, front.post, requests...))
 	equal(t, "the reason for a refusal", reason, "")
-	front.kept(t, receipts[len(receipts)-1])
-	g.awaitBooks("escrow 100, reserved 0, withdrawing 0, bond 10, burned 0, debt 0")
+	front.checkHonored(t, receipts[len(receipts)-1])
+	g.awaitCollateral("escrow 100, reserved 0, withdrawing 0, bond 10, burned 0, debt 0")
 
-	// The operator signs a promise, hides it, and makes for the door.
+	// The operator signs a promise, hides the promise, and tries to withdraw all collateral.
 	f := newForger(t, front, g.Config, "sequencer-1", 0, 160)
 	hidden, expired := f.promise(1000, 30), f.promise(1001, 1)
 	g.collateral("withdraw", "100")
 	harness.Eventually(t, "the collateral runs out", func() error {
-		a := front.ask(t, front.post, bundle(front.newAccount().next(ferrow)))[0]
+		a := front.sendUntilDecided(t, front.post, bundle(front.newAccount().next(ferrow)))[0]
 		return expect(a.reason() == "collateral_exhausted", "the reason is %q", a.reason())
 	})
 	g.claim(hidden.Receipt)
-	g.judged(hidden.Receipt, "broken", "30")
-	g.awaitBooks("escrow 0, reserved 0, withdrawing 0, bond 10, burned 0, debt 0")
+	g.checkVerdict(hidden.Receipt, "broken", "30")
+	g.awaitCollateral("escrow 0, reserved 0, withdrawing 0, bond 10, burned 0, debt 0")
 	g.refuses(refusal.ClaimExpired, "keelhaul_claim", expired.Receipt)
 	g.collateral("deposit", "50")
 	testRotation(g, front, front.awaitAnswer(t, bundle(front.newAccount().next(ferrow)), ""))
 
 	harness.Eventually(t, "every member has pruned", func() (err error) {
 		for _, member := range g.Config.Of(config.Settlement) {
-			err = errors.Join(err, expect(errors.Is(jsonrpc.Call(t.Context(), member.URL(), nil, "keelhaul_getVerdicts", "0x1"), refusal.Pruned), "%s has not", member.Name))
+			answer := jsonrpc.Call(t.Context(), member.URL(), nil, "keelhaul_getVerdicts", "0x1")
+			err = errors.Join(err, expect(errors.Is(answer, refusal.Pruned), "%s has not", member.Name))
 		}
 		return err
 	})
-	live := call[ruling](t, g.oracle.url, "keelhaul_getVerdicts", "latest")
+	live := call[blockVerdicts](t, g.oracle.url, "keelhaul_getVerdicts", "latest")
 	stopArchiving()
-	for _, name := range g.Config.Names(config.Settlement) { // at once, so that no checkpoint passes that block
+	// Settlement is killed at once, so that no checkpoint is taken after that block.
+	for _, name := range g.Config.Names(config.Settlement) {
 		_, _, err := g.Inject(t.Context(), devnet.Fault{Do: "kill", Target: name})
 		check(t, err)
 	}
 	testReplays(t, g.Dir, archive, live)
 }
 
+// keepArchiving runs keelhaul archive every five seconds until stop is called.
 func keepArchiving(g *game, archive string) (stop func()) {
 	ctx, cancel := context.WithCancel(g.t.Context())
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for ctx.Err() == nil {
-			if output, err := keelhaul(g.t, "archive", "--dir", g.Dir, "--out", archive).CombinedOutput(); err != nil && ctx.Err() == nil {
+			output, err := keelhaul(g.t, "archive", "--dir", g.Dir, "--out", archive).CombinedOutput()
+			if err != nil && ctx.Err() == nil {
 				g.t.Errorf("keelhaul archive: %v\n%s", err, output)
 			}
 			select {
@@ -268,15 +310,19 @@ func keepArchiving(g *game, archive string) (stop func()) {
 			}
 		}
 	}()
-	stop = func() { cancel(); <-stopped }
+	stop = func() {
+		cancel()
+		<-stopped
+	}
 	g.t.Cleanup(stop)
 	return stop
 }
 
 // testRotation retires every key, and gives sequencer-3 a new one.
 func testRotation(g *game, front *gateway, old *promise.Receipt) {
-	t, retired := g.t, newForger(g.t, front, g.Config, "sequencer-3", 0, 160)
-	front.kept(t, old)
+	t := g.t
+	retired := newForger(t, front, g.Config, "sequencer-3", 0, 160)
+	front.checkHonored(t, old)
 	_, printed, _ := strings.Cut(succeeds(t, "key", "signer", "--config", g.Config.Dir, "--name", "sequencer-3"), "0x")
 	fresh := common.HexToAddress(printed[:40])
 	_, restart := inject(t, g.Network, devnet.Fault{Do: "kill", Target: "sequencer-3"})
@@ -293,21 +339,24 @@ func testRotation(g *game, front *gateway, old *promise.Receipt) {
 	g.collateral("add-signer", fresh.Hex())
 	receipt := front.awaitAnswer(t, r, "")
 	check(t, receipt.Verify(front.Domain, []common.Address{fresh}))
-	front.kept(t, receipt)
+	front.checkHonored(t, receipt)
 	listed := connect(t, front.url).Signers
 	check(t, errors.Join(receipt.Verify(front.Domain, listed), old.Verify(front.Domain, listed)))
 
-	// A retired key that clients still accept still binds, even for the farthest fair deadline.
-	retired.deadline, retired.next = uint64(booksOf(t, g.Config).SettlementBlock)+250, 1<<41
+	// A retired key binds the operator for as long as clients accept the key, even for the latest fair deadline.
+	retired.deadline = uint64(collateralOf(t, g.Config).SettlementBlock) + 250
+	retired.next = 1 << 41
 	late := retired.promise(1000, 2)
 	check(t, late.Verify(front.Domain, listed))
 	g.claim(late.Receipt)
-	g.judged(late.Receipt, "broken", "2")
+	g.checkVerdict(late.Receipt, "broken", "2")
 }
 
-func testReplays(t *testing.T, dir, archive string, live ruling) {
+// testReplays replays the record from a checkpoint and from the archive, and checks that a damaged archive is rejected.
+func testReplays(t *testing.T, dir, archive string, live blockVerdicts) {
 	replay := []string{"replay", "--dir", dir, "--json", "--to", fmt.Sprint(uint64(live.SettlementBlock))}
-	for fromCheckpoint, args := range map[bool][]string{true: replay, false: append(slices.Clone(replay), "--archive", archive)} {
+	replays := map[bool][]string{true: replay, false: append(slices.Clone(replay), "--archive", archive)}
+	for fromCheckpoint, args := range replays {
 		var notes strings.Builder
 		cmd := keelhaul(t, args...)
 		cmd.Stderr = &notes

@@ -20,6 +20,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
+// TestGatewaysComeAndGoAndNothingIsRefused adds and removes gateways under load. No request is refused, and the key of
+// a removed gateway is not accepted again (G32).
 func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)
@@ -27,7 +29,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 
 	succeeds(t, "admin", "--dir", s.Dir, "add-gateway")
 	added := connect(t, nodesOf(t, s.Dir)["gateway-3"].URL)
-	added.kept(t, added.promise(t, bundle(s.a.next(ferrow), s.a.next(quay))))
+	added.checkHonored(t, added.promise(t, bundle(s.a.next(ferrow), s.a.next(quay))))
 	for name, node := range before {
 		equal(t, "the process of "+name, nodesOf(t, s.Dir)[name].PID, node.PID)
 	}
@@ -36,7 +38,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	check(t, err)
 
 	_, restartLeader := s.inject("kill", "leader")
-	added.kept(t, added.promise(t, bundle(s.a.next(ferrow))))
+	added.checkHonored(t, added.promise(t, bundle(s.a.next(ferrow))))
 	succeeds(t, "admin", "--dir", s.Dir, "remove-gateway", "gateway-1")
 	check(t, expect(syscall.Kill(before["gateway-1"].PID, 0) != nil, "the removed gateway still runs"))
 	restartLeader()
@@ -45,7 +47,8 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	check(t, err)
 	fails(t, "no gateway named", before["gateway-1"].Argv[1:]...)
 
-	// A thief has the removed gateway's key, and a configuration that still lists it. The leader has lost its disk since.
+	// A thief has the removed gateway's key, and a configuration that still lists the gateway. The leader has lost its
+	// disk since the removal.
 	_, followers := s.leader(config.Sequencer)
 	_, restartFollower := s.inject("wipe", followers[0])
 	restartFollower()
@@ -60,9 +63,9 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	refusedNothing(t, s.auditUnharmed())
 }
 
-// testAGatewayThatNoOtherNodeHasHeardOf goes the way of separate machines, where the operator has a configuration directory
-// apart from the nodes'.
-func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *scene) {
+// testAGatewayThatNoOtherNodeHasHeardOf adds and removes a gateway as on separate machines, where the operator's
+// configuration directory is not the one that the nodes read.
+func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *loadedNetwork) {
 	const name = "gateway-4"
 	operators := copyConfig(t, s.Config.Dir)
 	advice := succeeds(t, "admin", "--config", operators, "add-gateway", "--host", "127.0.0.2")
@@ -70,12 +73,14 @@ func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *scene) {
 	node, log, _ := s.startGateway(copyConfig(t, operators), name)
 	awaitReady(t, []devnet.Node{node})
 	added := connect(t, node.URL)
-	added.kept(t, added.promise(t, bundle(s.a.next(ferrow))))
+	added.checkHonored(t, added.promise(t, bundle(s.a.next(ferrow))))
 
 	fails(t, "still runs", "admin", "--config", operators, "remove-gateway", name)
 	succeeds(t, "admin", "--config", operators, "remove-gateway", name, "--force")
-	status, _ := keelhaul(t, "status", "--config", operators).CombinedOutput() // It fails, since there is a problem.
-	check(t, expect(strings.Contains(string(status), "sequencer-1 has an old network.toml"), "the status is:\n%s", status))
+	// The command fails, because it finds a problem.
+	status, _ := keelhaul(t, "status", "--config", operators).CombinedOutput()
+	check(t, expect(strings.Contains(string(status), "sequencer-1 has an old network.toml"),
+		"the status is:\n%s", status))
 
 	shipped, err := os.ReadFile(filepath.Join(operators, config.TopologyFile))
 	check(t, errors.Join(err, os.WriteFile(filepath.Join(s.Config.Dir, config.TopologyFile), shipped, 0o644)))
@@ -90,8 +95,8 @@ func copyConfig(t *testing.T, dir string) string {
 	return copied
 }
 
-// startGateway runs a gateway that is no part of the local network, and returns the path of its log.
-func (s *scene) startGateway(configDir, name string) (node devnet.Node, logPath string, stop func()) {
+// startGateway runs a gateway that keelhaul up does not manage, and returns the path of the gateway's log.
+func (s *loadedNetwork) startGateway(configDir, name string) (node devnet.Node, logPath string, stop func()) {
 	network, err := config.Load(configDir)
 	check(s.t, err)
 	gateway := network.Locate(name)
@@ -105,15 +110,16 @@ func (s *scene) startGateway(configDir, name string) (node devnet.Node, logPath 
 }
 
 // awaitRejection waits until a gateway's log says that every sequencer refuses its certificate.
-func (s *scene) awaitRejection(logPath string) {
+func (s *loadedNetwork) awaitRejection(logPath string) {
 	s.t.Helper()
 	for _, sequencer := range s.Config.Names(config.Sequencer) {
 		s.awaitText(logPath, "peer="+sequencer+` error="remote error: tls: bad certificate"`)
 	}
 }
 
-// awaitGatewayLists waits until cluster.json, keelhaul status, the dashboard and keelhaul_network all have these gateways.
-func (s *scene) awaitGatewayLists(names ...string) {
+// awaitGatewayLists waits until cluster.json, keelhaul status, the dashboard and keelhaul_network all list exactly the
+// named gateways.
+func (s *loadedNetwork) awaitGatewayLists(names ...string) {
 	s.t.Helper()
 	var urls []string
 	for name, node := range nodesOf(s.t, s.Dir) {
@@ -135,7 +141,8 @@ func (s *scene) awaitGatewayLists(names ...string) {
 		return expect(slices.Equal(shown, names), "%s shows %v", what, shown)
 	}
 	var status monitor.Overview
-	check(s.t, json.Unmarshal([]byte(succeeds(s.t, "status", "--dir", s.Dir, "--json", "--wait", harness.Timeout.String())), &status))
+	check(s.t, json.Unmarshal([]byte(succeeds(s.t, "status", "--dir", s.Dir,
+		"--json", "--wait", harness.Timeout.String())), &status))
 	check(s.t, shows("keelhaul status", status))
 
 	harness.Eventually(s.t, "a gateway lists the others", func() error {
@@ -153,6 +160,7 @@ func (s *scene) awaitGatewayLists(names ...string) {
 		if err := json.NewDecoder(response.Body).Decode(&overview); err != nil {
 			return err
 		}
-		return errors.Join(shows("the dashboard", overview), expect(slices.Equal(described.Gateways, urls), "keelhaul_network has %v", described.Gateways))
+		listed := expect(slices.Equal(described.Gateways, urls), "keelhaul_network has %v", described.Gateways)
+		return errors.Join(shows("the dashboard", overview), listed)
 	})
 }

@@ -31,13 +31,16 @@ import (
 const (
 	nodesAddress = "127.0.0.1"
 	freshAddress = "127.0.0.9"
-	// hoardLife is how long a node waits for the rest of a message. Service that returns only then does not count.
-	hoardLife = 30 * time.Second
+	// messageTimeout is how long a node waits for the rest of a message. An honest client must be served before the
+	// timeout frees what the hoarders hold.
+	messageTimeout = 30 * time.Second
 )
 
-// hoarderAddresses include the one that the nodes use, and honest clients too.
+// hoarderAddresses are the addresses from which hoarders connect. The nodes and some honest clients use the first too.
 var hoarderAddresses = []string{nodesAddress, "127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}
 
+// TestHoardersShutNobodyOut lets hostile clients take all the memory and connections that they can, in six ways. Honest
+// clients must still be served, even at a hoarder's address (G44).
 func TestHoardersShutNobodyOut(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Gateways: 1, Tuning: func(u *config.Tuning) {
@@ -48,7 +51,7 @@ func TestHoardersShutNobodyOut(t *testing.T) {
 	receipt := g.promise(t, bundle(g.newAccount().next(ferrow)))
 	gateways := network.Config.Of(config.Gateway)
 	all := slices.Concat(gateways, network.Config.Of(config.Settlement), network.Config.Of(config.Oracle))
-	// Calls that are relayed to this chain are slow.
+	// Calls that a gateway relays to this paused chain are slow.
 	_, _, err := network.Inject(t.Context(), devnet.Fault{Do: "pause", Target: g.Chains[otterby].Name})
 	check(t, err)
 
@@ -72,34 +75,38 @@ func TestHoardersShutNobodyOut(t *testing.T) {
 			}
 			hoarding.Wait()
 			for _, address := range []string{freshAddress, nodesAddress} {
-				v := &visitor{t: t, address: address, deadline: began.Add(hoardLife)}
+				v := &honestClient{t: t, address: address, deadline: began.Add(messageTimeout)}
 				v.useGateway(g, receipt)
 				for _, member := range network.Config.Of(config.Settlement) {
 					v.call(member.URL(), nil, "keelhaul_claim", receipt)
 				}
 			}
-			v := &visitor{t: t, address: freshAddress, deadline: began.Add(hoardLife)}
+			v := &honestClient{t: t, address: freshAddress, deadline: began.Add(messageTimeout)}
 			v.watchOracles(network.Config.Of(config.Oracle))
 		})
 	}
 }
 
-// A stranger at the nodes' own address spends that address's rate at a chain and at every settlement member.
+// TestPublicLimitsDoNotChokeTheNodes lets an unauthenticated client at the nodes' own address use up that address's
+// rate limit at a chain and at every settlement member. The nodes must still reach each other (G44).
 func TestPublicLimitsDoNotChokeTheNodes(t *testing.T) {
 	t.Parallel()
-	network := harness.Start(t, devnet.Options{Gateways: 1, Tuning: func(u *config.Tuning) { u.Limits = config.DefaultLimits() }})
+	network := harness.Start(t, devnet.Options{Gateways: 1, Tuning: func(u *config.Tuning) {
+		u.Limits = config.DefaultLimits()
+	}})
 	g := connect(t, network.Gateway(0))
-	stranger := &visitor{t: t, address: nodesAddress}
-	costly := strings.Repeat(" ", jsonrpc.MaxMessageBytes-1<<10) // more than hoardLife of an address's rate
+	outsider := &honestClient{t: t, address: nodesAddress}
+	// This parameter costs more than an address's rate restores within messageTimeout.
+	costly := strings.Repeat(" ", jsonrpc.MaxMessageBytes-1<<10)
 	chain, _ := network.Config.Node(g.Chains[ferrow].Name)
 	for _, node := range append(network.Config.Of(config.Settlement), chain) {
-		harness.Eventually(t, "the stranger has spent its rate", func() error {
-			_ = stranger.post(node.URL(), nil, "unknown", costly)
-			err := stranger.post(node.URL(), nil, "unknown")
+		harness.Eventually(t, "the outsider has spent its rate", func() error {
+			_ = outsider.post(node.URL(), nil, "unknown", costly)
+			err := outsider.post(node.URL(), nil, "unknown")
 			return expect(errors.Is(err, refusal.RateLimited), "%s answers %v", node.Name, err)
 		})
 	}
-	v := &visitor{t: t, address: freshAddress, deadline: time.Now().Add(hoardLife)}
+	v := &honestClient{t: t, address: freshAddress, deadline: time.Now().Add(messageTimeout)}
 	v.call(g.chainURL(ferrow), nil, "eth_blockNumber")
 	v.call(g.url, nil, "keelhaul_getSettlementBlock", "latest")
 	v.watchOracles(network.Config.Of(config.Oracle))
@@ -109,7 +116,8 @@ func dialerFrom(address string) *net.Dialer {
 	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}
 }
 
-// A hoarder takes all that it can of one node, and keeps it until its context ends. It expects to be refused and cut off.
+// hoarder is a hostile client that takes all the resources that it can from one node, and holds them until its context
+// ends. It expects to be refused and disconnected.
 type hoarder struct {
 	ctx    context.Context
 	node   config.Node
@@ -128,7 +136,7 @@ func (h *hoarder) send(text string) {
 	conn.Write([]byte(text))
 }
 
-// inFallingSizes fills the room that is left by each size with messages of the next.
+// inFallingSizes sends large messages and then smaller ones, which take the memory that the larger ones left.
 func (h *hoarder) inFallingSizes(message func(size int) string) {
 	for _, size := range []int{4 << 20, 512 << 10, 64 << 10, 17 << 10} {
 		text := message(size)
@@ -146,7 +154,8 @@ func postHeader(path string, size int) string {
 const upgrade = "GET / HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 	"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
 
-// frame returns a WebSocket frame of text, with a mask of zeros. Unless it is final, more of its message must follow.
+// frame returns a WebSocket text frame with a mask of zeros. Unless the frame is final, more of its message must
+// follow.
 func frame(text string, final bool) string {
 	const textFrame, finalFrame, maskedAndLong = 0x01, 0x80, 0xff
 	header := binary.BigEndian.AppendUint64([]byte{textFrame, maskedAndLong}, uint64(len(text)))
@@ -196,19 +205,21 @@ func (h *hoarder) callSlowChain() {
 	}
 }
 
-// A visitor is an honest client, which opens a new connection for each call.
-type visitor struct {
+// honestClient is a well-behaved client that opens a new connection for each call.
+type honestClient struct {
 	t        *testing.T
 	address  string
 	deadline time.Time
 }
 
-func (v *visitor) web() *http.Client {
-	return &http.Client{Transport: &http.Transport{DialContext: dialerFrom(v.address).DialContext, DisableKeepAlives: true}}
+func (v *honestClient) web() *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: dialerFrom(v.address).DialContext,
+		DisableKeepAlives: true}}
 }
 
-// insist repeats what may fail on a busy machine. It does not accept a refusal for a limit.
-func (v *visitor) insist(what string, try func() error) {
+// retry repeats a call that may fail on a busy machine, until the client's deadline. A refusal that is due to a limit
+// fails the test at once.
+func (v *honestClient) retry(what string, try func() error) {
 	v.t.Helper()
 	for err := try(); err != nil; err = try() {
 		isLimited := errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
@@ -239,7 +250,7 @@ func callObject(method string, params ...any) map[string]any {
 	return map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
 }
 
-func (v *visitor) post(url string, result any, method string, params ...any) error {
+func (v *honestClient) post(url string, result any, method string, params ...any) error {
 	body, _ := json.Marshal(callObject(method, params...))
 	response, err := v.web().Post(url, "application/json", bytes.NewReader(body))
 	if err != nil {
@@ -253,12 +264,13 @@ func (v *visitor) post(url string, result any, method string, params ...any) err
 	return answer.decode(result)
 }
 
-func (v *visitor) call(url string, result any, method string, params ...any) {
+func (v *honestClient) call(url string, result any, method string, params ...any) {
 	v.t.Helper()
-	v.insist(method+" at "+url, func() error { return v.post(url, result, method, params...) })
+	v.retry(method+" at "+url, func() error { return v.post(url, result, method, params...) })
 }
 
-func (v *visitor) useGateway(g *gateway, receipt *promise.Receipt) {
+// useGateway makes each kind of call that the hoarders try to block.
+func (v *honestClient) useGateway(g *gateway, receipt *promise.Receipt) {
 	sender := g.newAccount()
 	v.call(g.url, nil, "keelhaul_network")
 	v.call(g.url, nil, "keelhaul_slots")
@@ -268,14 +280,16 @@ func (v *visitor) useGateway(g *gateway, receipt *promise.Receipt) {
 
 	var large []*types.Transaction
 	for range 8 {
-		large = append(large, sender.next(ferrow, gas(1_300_000), func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 120_000) }))
+		large = append(large, sender.next(ferrow, gas(1_300_000), func(tx *types.DynamicFeeTx) {
+			tx.Data = make([]byte, 120_000)
+		}))
 	}
 	v.call(g.url, nil, "keelhaul_promise", bundle(large...))
-	v.insist("a subscription", func() error { return v.subscribe(g.url) })
+	v.retry("a subscription", func() error { return v.subscribe(g.url) })
 	v.call(g.url, nil, "keelhaul_claim", receipt)
 }
 
-func (v *visitor) subscribe(url string) error {
+func (v *honestClient) subscribe(url string) error {
 	ws, _, err := websocket.Dial(v.t.Context(), url, &websocket.DialOptions{HTTPClient: v.web()})
 	if err != nil {
 		return err
@@ -291,11 +305,11 @@ func (v *visitor) subscribe(url string) error {
 	return answer.decode(nil)
 }
 
-// watchOracles waits until each oracle has a settlement block that was cut after the hoarders had done their work.
-func (v *visitor) watchOracles(oracles []config.Node) {
+// watchOracles waits until each oracle has a settlement block that was made after this call began.
+func (v *honestClient) watchOracles(oracles []config.Node) {
 	since := time.Now()
 	for _, oracle := range oracles {
-		v.insist("following the record at "+oracle.Name, func() error {
+		v.retry("following the record at "+oracle.Name, func() error {
 			var head struct{ TimeMs hexutil.Uint64 }
 			if err := v.post(oracle.URL(), &head, "keelhaul_getSettlementBlock", "latest"); err != nil {
 				return err

@@ -26,20 +26,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-var measure = flag.Bool("measure", false, "measure honest clients beside hostile ones, which needs a large and idle machine")
+var measure = flag.Bool("measure", false,
+	"measure honest clients beside hostile ones, which needs a large and idle machine")
 
-// An attack is a hostile client at 127.0.0.2, or next door: at the honest clients' address. It runs until its context ends.
+// attack is a hostile client that runs until its context ends. Its address is 127.0.0.2, or the honest clients' address
+// in the case "next-door".
 type attack struct {
 	*gateway
 	ctx     context.Context
 	t       *testing.T
 	dialer  net.Dialer
-	delay   time.Duration // before it sends
+	delay   time.Duration // delay is how long the client waits before it sends.
 	running sync.WaitGroup
-	sent    atomic.Int64 // calls
+	sent    atomic.Int64 // sent counts calls.
 }
 
-// TestBesideHostileClients prints the figures of journal/limits.md.
+// TestBesideHostileClients measures what each kind of attack costs honest clients (G44). It runs only with -measure,
+// and prints the figures of journal/limits.md.
 func TestBesideHostileClients(t *testing.T) {
 	if !*measure {
 		t.Skip("run with -measure -v")
@@ -68,20 +71,27 @@ func TestBesideHostileClients(t *testing.T) {
 	}
 }
 
+// measureBeside runs an honest workload during an attack, and logs the results. The nonzero rates in changed replace
+// the network's limits.
 func measureBeside(t *testing.T, begin func(*attack), changed config.Limits) {
-	path := calmWorkload(t, "steady", `{"seconds": 2, "rate": 5000, "measure": false}, {"seconds": 15, "rate": 5000}`)
+	path := faultlessWorkload(t, "steady",
+		`{"seconds": 2, "rate": 5000, "measure": false}, {"seconds": 15, "rate": 5000}`)
 	w, err := workload.Load(path)
 	check(t, err)
 	network := harness.Start(t, devnet.Options{Gateways: 1, Genesis: w.Shape, Tuning: func(u *config.Tuning) {
 		l := &u.Limits
-		l.AddressRate, l.ConnectionRate, l.SenderRate = cmp.Or(changed.AddressRate, l.AddressRate), cmp.Or(changed.ConnectionRate, l.ConnectionRate), cmp.Or(changed.SenderRate, l.SenderRate)
+		l.AddressRate = cmp.Or(changed.AddressRate, l.AddressRate)
+		l.ConnectionRate = cmp.Or(changed.ConnectionRate, l.ConnectionRate)
+		l.SenderRate = cmp.Or(changed.SenderRate, l.SenderRate)
 	}})
 	ctx, cancel := context.WithCancel(t.Context())
-	a := &attack{gateway: connect(t, network.Gateway(0)), ctx: ctx, t: t, dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
+	a := &attack{gateway: connect(t, network.Gateway(0)), ctx: ctx, t: t,
+		dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
 	defer a.running.Wait()
 	defer cancel()
 	begin(a)
-	began, report := time.Now(), filepath.Join(t.TempDir(), "report.json")
+	began := time.Now()
+	report := filepath.Join(t.TempDir(), "report.json")
 	succeeds(t, "bench", "--workload", path, "--config", network.Config.Dir, "--dir", t.TempDir(), "--report", report)
 	got, err := readJSON[struct {
 		Offered, Receipts, Broken int
@@ -92,20 +102,26 @@ func measureBeside(t *testing.T, begin func(*attack), changed config.Limits) {
 	t.Logf("honest: %+v; hostile: %.0f calls a second", got, float64(a.sent.Load())/time.Since(began).Seconds())
 }
 
-// send writes messages of that many calls to a new WebSocket, round and round, as fast as they are taken.
+// send writes the messages to a new WebSocket in a loop, as fast as the gateway reads them. Each message holds the
+// given number of calls.
 func (a *attack) send(messages []string, calls int64, readAnswers bool) {
 	web := &http.Client{Transport: &http.Transport{DialContext: a.dialer.DialContext}}
 	a.running.Go(func() {
-		for time.Sleep(a.delay); a.ctx.Err() == nil; {
+		time.Sleep(a.delay)
+		for a.ctx.Err() == nil {
 			ws, _, err := websocket.Dial(a.ctx, a.url, &websocket.DialOptions{HTTPClient: web})
 			if err != nil {
 				time.Sleep(100 * time.Millisecond)
 				continue
 			}
-			if ws.SetReadLimit(-1); readAnswers {
+			ws.SetReadLimit(-1)
+			if readAnswers {
 				go io.Copy(io.Discard, websocket.NetConn(a.ctx, ws, websocket.MessageText))
 			}
-			for i := 0; ws.Write(a.ctx, websocket.MessageText, []byte(messages[i%len(messages)])) == nil; i++ {
+			for i := 0; ; i++ {
+				if err := ws.Write(a.ctx, websocket.MessageText, []byte(messages[i%len(messages)])); err != nil {
+					break
+				}
 				a.sent.Add(calls)
 			}
 			ws.CloseNow()
@@ -113,6 +129,7 @@ func (a *attack) send(messages []string, calls int64, readAnswers bool) {
 	})
 }
 
+// hostileBatch is the number of calls in one message of an attack.
 const hostileBatch = 100
 
 func inBatches(requests []request) (messages []string) {
@@ -127,10 +144,11 @@ func inBatches(requests []request) (messages []string) {
 	return messages
 }
 
-// flood sends well-signed requests that only the sequencers can refuse, so each goes through the log.
+// flood sends well-signed requests that only the sequencers can refuse, so each request goes through the log.
 func flood(connections int) func(*attack) {
 	return func(a *attack) {
-		sender, requests := a.newAccount(), make([]request, 1000)
+		sender := a.newAccount()
+		requests := make([]request, 1000)
 		sender.nonces[ferrow] = 1
 		for i := range requests {
 			requests[i] = bundle(sender.next(ferrow))
@@ -151,7 +169,7 @@ func garbage(a *attack) {
 	}
 }
 
-// slow leaves 2,000 large requests unfinished, and on ten WebSockets never reads.
+// slow leaves 2,000 large requests unfinished, and opens ten WebSockets that it never reads.
 func slow(a *attack) {
 	for range 10 {
 		a.send([]string{`{"jsonrpc":"2.0","id":1,"method":"keelhaul_slots"}`}, 1, false)
@@ -166,21 +184,22 @@ func slow(a *attack) {
 
 // replay sends promised requests again, in an order that makes the leader sign another old batch for each.
 func replay(a *attack) {
-	sender, requests := a.newAccount(), make([]request, 10_000)
+	sender := a.newAccount()
+	requests := make([]request, 10_000)
 	for i := range requests {
 		requests[i] = bundle(sender.next(ferrow))
 	}
 	for chunk := range slices.Chunk(requests, 20) {
-		a.ask(a.t, a.post, chunk...)
+		a.sendUntilDecided(a.t, a.post, chunk...)
 	}
 	rand.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 	a.send(inBatches(requests), hostileBatch, true)
 }
 
-// reads has the gateway relay large answers from a chain.
+// reads makes the gateway relay large answers from a chain.
 func reads(a *attack) {
-	hash := landCostlyTransactions(a.t, a.gateway).Promise.Legs[0].TxHash
-	s := newSiege(a.ctx, nil)
+	hash := includeCostlyTransactions(a.t, a.gateway).Promise.Legs[0].TxHash
+	s := newPortFlood(a.ctx, nil)
 	s.calls(32, a.chainURL(quay), "eth_getTransactionByHash", hash)
 	a.running.Go(s.running.Wait)
 }

@@ -1,5 +1,11 @@
-// Package e2e tests Keelhaul from outside: real processes, reached only through the command and docs/api.md,
-// except where a test plays a peer.
+// Package e2e tests Keelhaul from outside. The nodes are real processes. The tests reach them only through the
+// keelhaul command and the API in docs/api.md, except where a test plays a peer. Each test's comment cites the
+// guarantees in docs/guarantees.md that the test checks, as G1, G2 and so on.
+//
+// Every test starts a network of its own. Tests wait for conditions with harness.Eventually, and none asserts on speed.
+//
+// The helpers that most tests share are in three files. main_test.go has a client: gateway, account and request.
+// command_test.go runs the keelhaul command. loaded_network_test.go puts a network under load, and audits the run.
 package e2e
 
 import (
@@ -27,7 +33,7 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// The chains, by their place in keelhaul_network.
+// These constants are the chains' indexes in the result of keelhaul_network.
 const (
 	ferrow = iota
 	almsgate
@@ -71,7 +77,7 @@ func call[T any](t *testing.T, url, method string, params ...any) (result T) {
 	return result
 }
 
-// A gateway is what a client knows: an address, and the answer of keelhaul_network.
+// gateway is what a client knows of a gateway: its URL, and the result of keelhaul_network.
 type gateway struct {
 	url     string
 	Domain  promise.Domain
@@ -103,12 +109,15 @@ func (g *gateway) newAccount() *account {
 	return &account{key: key, address: crypto.PubkeyToAddress(key.PublicKey), gateway: g}
 }
 
+// edit changes a transaction before it is signed.
 type edit = func(*types.DynamicFeeTx)
 
-// draft signs a transfer to a new address at 1 gwei a gas, with the next nonce, which stays the next.
+// draft signs a transfer to a new address at 1 gwei a gas. The transfer has the account's next nonce, but does not use
+// the nonce up, so draft suits a transaction that is meant to be refused.
 func (a *account) draft(chain int, edits ...edit) *types.Transaction {
 	tx := &types.DynamicFeeTx{
-		ChainID: new(big.Int).SetUint64(uint64(a.gateway.Chains[chain].ChainID)), Nonce: a.nonces[chain], To: new(common.Address),
+		ChainID: new(big.Int).SetUint64(uint64(a.gateway.Chains[chain].ChainID)), Nonce: a.nonces[chain],
+		To:  new(common.Address),
 		Gas: params.TxGas, GasTipCap: big.NewInt(params.GWei), GasFeeCap: big.NewInt(params.GWei), Value: big.NewInt(1),
 	}
 	rand.Read(tx.To[:])
@@ -118,7 +127,7 @@ func (a *account) draft(chain int, edits ...edit) *types.Transaction {
 	return types.MustSignNewTx(a.key, types.LatestSignerForChainID(tx.ChainID), tx)
 }
 
-// next is draft for a transaction that is meant to be promised.
+// next signs a transfer as draft does, and uses up the nonce. It suits a transaction that is meant to be promised.
 func (a *account) next(chain int, edits ...edit) *types.Transaction {
 	defer func() { a.nonces[chain]++ }()
 	return a.draft(chain, edits...)
@@ -127,6 +136,7 @@ func (a *account) next(chain int, edits ...edit) *types.Transaction {
 func gas(limit uint64) edit  { return func(tx *types.DynamicFeeTx) { tx.Gas = limit } }
 func ether(n int64) *big.Int { return new(big.Int).Mul(big.NewInt(n), big.NewInt(params.Ether)) }
 
+// request is the parameter of keelhaul_promise.
 type request struct {
 	Txs        []hexutil.Bytes `json:"txs"`
 	MinPenalty *hexutil.Big    `json:"minPenalty,omitempty"`
@@ -144,13 +154,14 @@ func (r request) message(id int) map[string]any {
 	return map[string]any{"jsonrpc": "2.0", "id": id, "method": "keelhaul_promise", "params": []any{r}}
 }
 
+// answer is the JSON-RPC response to a request.
 type answer struct {
 	ID     int
 	Result *promise.Receipt
 	Error  *jsonrpc.Error
 }
 
-// reason is empty for a receipt.
+// reason returns the reason for a refusal, or the empty string for a receipt.
 func (a answer) reason() string {
 	if a.Error == nil {
 		return ""
@@ -158,10 +169,10 @@ func (a answer) reason() string {
 	return a.Error.Data.Reason
 }
 
-// passing reports whether the answer tells of an election or of a busy machine, and not of the request.
-func (a answer) passing() bool { return isPassing(a.reason()) }
+// isTransient reports whether the answer is due to an election or a busy machine, and not to the request itself.
+func (a answer) isTransient() bool { return isTransientReason(a.reason()) }
 
-func isPassing(reason string) bool {
+func isTransientReason(reason string) bool {
 	return slices.Contains([]string{"unavailable", "outcome_unknown", "overloaded", "chain_lagging"}, reason)
 }
 
@@ -179,15 +190,18 @@ func (g *gateway) post(requests ...request) (answers []answer, err error) {
 	defer response.Body.Close()
 	err = json.NewDecoder(response.Body).Decode(&answers)
 	slices.SortFunc(answers, func(a, b answer) int { return a.ID - b.ID })
-	return answers, errors.Join(err, expect(len(answers) == len(requests), "%d answers to %d requests", len(answers), len(requests)))
+	complete := expect(len(answers) == len(requests), "%d answers to %d requests", len(answers), len(requests))
+	return answers, errors.Join(err, complete)
 }
 
-// ask sends requests as a wallet would: again, until no answer is a passing one. It verifies the receipts.
-func (g *gateway) ask(t *testing.T, send func(...request) ([]answer, error), requests ...request) (answers []answer) {
+// sendUntilDecided repeats the requests, as a wallet would, until no answer is transient. It verifies the receipts.
+func (g *gateway) sendUntilDecided(
+	t *testing.T, send func(...request) ([]answer, error), requests ...request,
+) (answers []answer) {
 	t.Helper()
 	harness.Eventually(t, "the requests are decided", func() (err error) {
 		answers, err = send(requests...)
-		if i := slices.IndexFunc(answers, answer.passing); i >= 0 {
+		if i := slices.IndexFunc(answers, answer.isTransient); i >= 0 {
 			return answers[i].Error
 		}
 		return err
@@ -210,22 +224,25 @@ func (g *gateway) ask(t *testing.T, send func(...request) ([]answer, error), req
 	return answers
 }
 
+// promise returns the receipt for a request, and fails the test if the request is refused.
 func (g *gateway) promise(t *testing.T, r request) *promise.Receipt {
 	t.Helper()
-	a := g.ask(t, g.post, r)[0]
+	a := g.sendUntilDecided(t, g.post, r)[0]
 	check(t, expect(a.Error == nil, "refused: %w", a.Error))
 	return a.Result
 }
 
+// refuses checks that a request is refused with the given code and reason, and with a message that says more.
 func (g *gateway) refuses(t *testing.T, r request, code int, reason string) *jsonrpc.Error {
 	t.Helper()
-	a := g.ask(t, g.post, r)[0]
+	a := g.sendUntilDecided(t, g.post, r)[0]
 	equal(t, "the reason for refusing", a.reason(), reason)
 	equal(t, "the code of "+reason, a.Error.Code, code)
 	check(t, expect(len(a.Error.Message) > len(reason), "the message %q does not say what to do", a.Error.Message))
 	return a.Error
 }
 
+// verdict is the result of keelhaul_getVerdict.
 type verdict struct {
 	Status     string
 	Paid       hexutil.Big
@@ -241,8 +258,8 @@ func (g *gateway) awaitVerdict(t *testing.T, r *promise.Receipt) (v verdict) {
 	return v
 }
 
-// landed waits for the block of a leg, and reports whether the leg is at its position.
-func (g *gateway) landed(t *testing.T, leg promise.Leg) bool {
+// isIncluded waits for the block of a leg, and reports whether the leg is at its promised position.
+func (g *gateway) isIncluded(t *testing.T, leg promise.Leg) bool {
 	t.Helper()
 	type block struct{ Transactions []common.Hash }
 	var b *block
@@ -254,18 +271,20 @@ func (g *gateway) landed(t *testing.T, leg promise.Leg) bool {
 	return int(leg.Position) < len(b.Transactions) && b.Transactions[leg.Position] == leg.TxHash
 }
 
-// kept checks that the chains and the oracle agree that the promises were honored.
-func (g *gateway) kept(t *testing.T, receipts ...*promise.Receipt) {
+// checkHonored checks that the chains and the oracle agree that the promises were honored.
+func (g *gateway) checkHonored(t *testing.T, receipts ...*promise.Receipt) {
 	t.Helper()
 	for _, r := range receipts {
 		v := g.awaitVerdict(t, r)
-		check(t, expect(v.Status == "honored" && v.Paid.ToInt().Sign() == 0 && len(v.MissedLegs) == 0, "%+v got the verdict %+v", r.Promise, v))
+		honored := v.Status == "honored" && v.Paid.ToInt().Sign() == 0 && len(v.MissedLegs) == 0
+		check(t, expect(honored, "%+v got the verdict %+v", r.Promise, v))
 		for _, leg := range r.Promise.Legs {
-			check(t, expect(g.landed(t, leg), "%+v is not where it was promised", leg))
+			check(t, expect(g.isIncluded(t, leg), "%+v is not where it was promised", leg))
 		}
 	}
 }
 
+// paidTo returns the sum of all penalties that an account has been paid, in wei.
 func (g *gateway) paidTo(t *testing.T, a *account) string {
 	t.Helper()
 	return call[*hexutil.Big](t, g.url, "keelhaul_getBalance", a.address).ToInt().String()
@@ -273,26 +292,31 @@ func (g *gateway) paidTo(t *testing.T, a *account) string {
 
 type collateral struct{ Escrow, Reserved hexutil.Big }
 
+// awaitCollateral waits until the escrow holds the given amount and none of the escrow is reserved.
 func (g *gateway) awaitCollateral(t *testing.T, escrow *big.Int) {
 	t.Helper()
 	harness.Eventually(t, "no penalty is reserved", func() error {
 		c := call[collateral](t, g.url, "keelhaul_collateral")
-		return expect(c.Reserved.ToInt().Sign() == 0 && c.Escrow.ToInt().Cmp(escrow) == 0, "%v of %v is reserved, want 0 of %v", c.Reserved.ToInt(), c.Escrow.ToInt(), escrow)
+		settled := c.Reserved.ToInt().Sign() == 0 && c.Escrow.ToInt().Cmp(escrow) == 0
+		return expect(settled, "%v of %v is reserved, want 0 of %v", c.Reserved.ToInt(), c.Escrow.ToInt(), escrow)
 	})
 }
 
-// inOrder checks that promises with one leg each, all on one chain, rise in both sequence and position.
+// inOrder checks that the promises are consecutive in both sequence number and position. Each promise must have one
+// leg, and all legs must be on one chain.
 func inOrder(t *testing.T, receipts []*promise.Receipt) {
 	t.Helper()
 	for i := 1; i < len(receipts); i++ {
 		p, q := receipts[i-1].Promise, receipts[i].Promise
 		a, b := p.Legs[0], q.Legs[0]
-		follows := b.BlockNumber == a.BlockNumber && b.Position == a.Position+1 || b.BlockNumber > a.BlockNumber && b.Position == 0
+		nextPosition := b.BlockNumber == a.BlockNumber && b.Position == a.Position+1
+		startsLaterBlock := b.BlockNumber > a.BlockNumber && b.Position == 0
+		follows := nextPosition || startsLaterBlock
 		check(t, expect(follows && q.Sequence == p.Sequence+1, "%+v does not follow %+v", q, p))
 	}
 }
 
-// untilRefusal returns the receipts before the first refusal, and its reason.
+// untilRefusal returns the receipts before the first refusal, and the reason for that refusal.
 func untilRefusal(answers []answer) (receipts []*promise.Receipt, reason string) {
 	for _, a := range answers {
 		if a.Error != nil {

@@ -16,6 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
+// TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange cuts one oracle off from settlement, and then stops
+// settlement. A stale oracle refuses questions about the present, but still gives old verdicts (G27).
 func TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
@@ -32,9 +34,9 @@ func TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange(t *testing.T)
 	g := connect(t, network.Gateway(0))
 	alice := g.newAccount()
 	old := g.promise(t, bundle(alice.next(ferrow)))
-	g.kept(t, old)
+	g.checkHonored(t, old)
 
-	// The first oracle is cut off from settlement, which goes on.
+	// The first oracle is cut off from settlement, which continues to make blocks.
 	setConnected(false)
 	awaitReadyz(first, http.StatusServiceUnavailable)
 	fresh := g.promise(t, bundle(alice.next(ferrow)))
@@ -46,9 +48,10 @@ func TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange(t *testing.T)
 		"keelhaul_collateral":  {},
 	} {
 		err := jsonrpc.Call(t.Context(), first, nil, method, params...)
-		check(t, expect(errors.Is(err, refusal.Unavailable), "the stale oracle answered %s with the error %v", method, err))
+		check(t, expect(errors.Is(err, refusal.Unavailable),
+			"the stale oracle answered %s with the error %v", method, err))
 	}
-	g.kept(t, fresh)
+	g.checkHonored(t, fresh)
 	setConnected(true)
 	awaitReadyz(first, http.StatusOK)
 
@@ -59,7 +62,7 @@ func TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange(t *testing.T)
 		awaitReadyz(oracle.URL(), http.StatusServiceUnavailable)
 	}
 	newcomer := connect(t, network.Gateway(1))
-	newcomer.kept(t, old, fresh)
+	newcomer.checkHonored(t, old, fresh)
 	call[map[string]any](t, newcomer.url, "keelhaul_getVerdicts", hexutil.Uint64(1))
 }
 

@@ -28,32 +28,36 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// A deluge is large requests whose nonces are too high. They are free, and only the sequencers can refuse them.
-type deluge struct {
+// largeFlood is a flood of large requests whose nonces are too high. The requests cost their sender nothing, and only
+// the sequencers can refuse them.
+type largeFlood struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	decided atomic.Int64 // by the sequencers
-	shed    atomic.Int64 // refused as overloaded
+	decided atomic.Int64 // decided counts the requests that the sequencers refused.
+	shed    atomic.Int64 // shed counts the requests that a gateway refused as overloaded.
 }
 
-// startDeluge opens that many connections from each of several addresses, in turn to each gateway. Each connection
-// sends a request of legs times 128 KB as soon as its last one is answered.
-func startDeluge(t *testing.T, gateways []*gateway, addresses, connections, legs int) *deluge {
+// startLargeFlood opens the given number of connections from each of several addresses, spread over the gateways. Each
+// connection sends a request of legs times 128 KB as soon as its previous request is answered.
+func startLargeFlood(t *testing.T, gateways []*gateway, addresses, connections, legs int) *largeFlood {
 	sender := gateways[0].newAccount()
 	sender.nonces[ferrow] = 1
 	var txs []*types.Transaction
 	for range legs {
-		txs = append(txs, sender.next(ferrow, gas(1_400_000), func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 128_000) }))
+		txs = append(txs, sender.next(ferrow, gas(1_400_000), func(tx *types.DynamicFeeTx) {
+			tx.Data = make([]byte, 128_000)
+		}))
 	}
 	body, err := json.Marshal(bundle(txs...).message(1))
 	check(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())
-	d := &deluge{stop: cancel}
+	d := &largeFlood{stop: cancel}
 	t.Cleanup(d.end)
 	for address := range addresses {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 2, byte(1+address))}}
-		web := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: connections}}
+		web := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext,
+			MaxIdleConnsPerHost: connections}}
 		for connection := range connections {
 			url := gateways[connection%len(gateways)].url
 			d.running.Go(func() {
@@ -66,7 +70,7 @@ func startDeluge(t *testing.T, gateways []*gateway, addresses, connections, legs
 	return d
 }
 
-func (d *deluge) send(ctx context.Context, web *http.Client, url string, body []byte) {
+func (d *largeFlood) send(ctx context.Context, web *http.Client, url string, body []byte) {
 	var a answer
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	response, err := web.Do(request)
@@ -78,29 +82,34 @@ func (d *deluge) send(ctx context.Context, web *http.Client, url string, body []
 	case a.reason() == "nonce_too_high":
 		d.decided.Add(1)
 		return
-	case a.reason() == "overloaded" && !strings.Contains(a.Error.Message, "large messages"): // not for want of memory
+	case a.reason() == "overloaded" && !strings.Contains(a.Error.Message, "large messages"):
+		// A refusal for lack of memory does not count.
 		d.shed.Add(1)
 	}
 	time.Sleep(20 * time.Millisecond)
 }
 
-func (d *deluge) end() {
+func (d *largeFlood) end() {
 	d.stop()
 	d.running.Wait()
 }
 
-// The deluge waits for its answers, so it overloads a network of any speed. It never has enough under way to be
-// refused while a gateway has its full room.
+// TestInOverloadTheFloodIsRefusedAndOthersAreServed floods a gateway beside a light load, and only the flood may be
+// refused (G16). The flood waits for its answers, so it overloads a network of any speed. It never has enough in flight
+// to be refused while the gateway's load shedder allows its full capacity.
 func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	flood := startDeluge(t, []*gateway{s.g}, 2, 16, 4)
-	harness.Eventually(t, "the flood is refused", func() error { return expect(flood.shed.Load() > 0, "%d were decided", flood.decided.Load()) })
+	flood := startLargeFlood(t, []*gateway{s.g}, 2, 16, 4)
+	harness.Eventually(t, "the flood is refused", func() error {
+		return expect(flood.shed.Load() > 0, "%d were decided", flood.decided.Load())
+	})
 
-	// The flood still gets what the others leave, and is still refused the rest.
+	// The flood still gets the capacity that other clients leave, and the rest of the flood is still refused.
 	decided, shed := flood.decided.Load(), flood.shed.Load()
-	s.serves()
+	s.checkServes()
 	harness.Eventually(t, "the flood is served in part", func() error {
-		return expect(flood.decided.Load() > decided+32 && flood.shed.Load() > shed, "%d were decided", flood.decided.Load())
+		return expect(flood.decided.Load() > decided+32 && flood.shed.Load() > shed,
+			"%d were decided", flood.decided.Load())
 	})
 
 	flood.end()
@@ -108,8 +117,9 @@ func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 	equal(t, "the number of light requests that were refused as overloaded", r.Refused["overloaded"], 0)
 }
 
-// TestOverloadFigures prints the figures of journal/overload.md. Each case confines one role to few cores, and offers
-// the traffic of workloads/overload.json at a multiple of what the network can then serve.
+// TestOverloadFigures measures overload (G16). It runs only with -measure, and prints the figures of
+// journal/overload.md. Each case confines one role to few cores, and offers the traffic of workloads/overload.json at a
+// multiple of what the network can then serve.
 func TestOverloadFigures(t *testing.T) {
 	if !*measure {
 		t.Skip("run with -measure -v")
@@ -119,7 +129,7 @@ func TestOverloadFigures(t *testing.T) {
 		confined  config.Role
 		gateways  int
 		addresses int
-		capacity  int // requests a second
+		capacity  int // capacity is in requests a second.
 	}{
 		{"gateway-one-address", config.Gateway, 1, 1, 27_000},
 		{"gateway-many-addresses", config.Gateway, 1, 200, 27_000},
@@ -143,19 +153,21 @@ func TestOverloadFigures(t *testing.T) {
 		})
 	}
 	t.Run("large-requests", func(t *testing.T) {
-		w, err := workload.Load(calmWorkload(t, "steady", `{"seconds": 15, "rate": 5000}`))
+		w, err := workload.Load(faultlessWorkload(t, "steady", `{"seconds": 15, "rate": 5000}`))
 		check(t, err)
-		w.Addresses = 1 // not that of the light client
+		w.Addresses = 1 // The light client has another address.
 		network := harness.Start(t, devnet.Options{Genesis: w.Shape})
-		flood := startDeluge(t, []*gateway{connect(t, network.Gateway(0)), connect(t, network.Gateway(1))}, 5, 10, 16)
+		gateways := []*gateway{connect(t, network.Gateway(0)), connect(t, network.Gateway(1))}
+		flood := startLargeFlood(t, gateways, 5, 10, 16)
 		measureOverload(t, network, w)
-		t.Logf("of the flood, %d requests were decided and %d refused as overloaded", flood.decided.Load(), flood.shed.Load())
+		t.Logf("of the flood, %d requests were decided and %d refused as overloaded", flood.decided.Load(),
+			flood.shed.Load())
 	})
 }
 
 // confine gives the nodes of a role the last core to share, and everything else the other cores.
 func confine(t *testing.T, network *harness.Network, role config.Role) {
-	t.Setenv("GOMAXPROCS", "2") // what a node chooses on a machine with one core
+	t.Setenv("GOMAXPROCS", "2") // A node chooses this value on a machine with one core.
 	for _, name := range network.Config.Names(role) {
 		_, restart := inject(t, network, devnet.Fault{Do: "kill", Target: name})
 		restart()
@@ -178,7 +190,8 @@ func confine(t *testing.T, network *harness.Network, role config.Role) {
 	}
 }
 
-// measureOverload runs the workload, and prints each second beside what a light client at another address got.
+// measureOverload runs the workload. For each second, it logs the results beside those of a light client at another
+// address.
 func measureOverload(t *testing.T, network *harness.Network, w *workload.Workload) {
 	dir := t.TempDir()
 	text, err := json.Marshal(w)
@@ -194,7 +207,8 @@ func measureOverload(t *testing.T, network *harness.Network, w *workload.Workloa
 	for second := range light {
 		asking.Go(func() { light[second].ask(g, start.Add(time.Duration(second)*time.Second)) })
 	}
-	succeeds(t, "bench", "--workload", workloadFile, "--config", network.Config.Dir, "--dir", dir, "--report", reportFile, "--start", start.Format(time.RFC3339))
+	succeeds(t, "bench", "--workload", workloadFile, "--config", network.Config.Dir, "--dir", dir,
+		"--report", reportFile, "--start", start.Format(time.RFC3339))
 	asking.Wait()
 
 	r, err := readJSON[report.Report](reportFile)

@@ -26,8 +26,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A siege is a flood from 127.0.0.2, on any ports. It runs until its context ends.
-type siege struct {
+// portFlood is a flood from 127.0.0.2 against any of a network's ports. It runs until its context ends.
+type portFlood struct {
 	ctx     context.Context
 	network *config.Network
 	dialer  net.Dialer
@@ -35,15 +35,15 @@ type siege struct {
 	running sync.WaitGroup
 }
 
-func newSiege(ctx context.Context, network *config.Network) *siege {
-	s := &siege{ctx: ctx, network: network, dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
+func newPortFlood(ctx context.Context, network *config.Network) *portFlood {
+	s := &portFlood{ctx: ctx, network: network, dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
 	s.web = &http.Client{Transport: &http.Transport{DialContext: s.dialer.DialContext, MaxIdleConnsPerHost: 10_000}}
 	return s
 }
 
-// repeat runs that many goroutines on a machine with 32 cores, and fewer on a smaller one, whose nodes share their
-// cores with the flood's own work.
-func (s *siege) repeat(goroutines int, once func()) {
+// repeat calls once in a loop on several goroutines. It starts the given number on a machine with 32 cores, and fewer
+// on a smaller machine, where the nodes share their cores with the flood's own work.
+func (s *portFlood) repeat(goroutines int, once func()) {
 	for range max(1, goroutines*min(runtime.NumCPU(), 32)/32) {
 		s.running.Go(func() {
 			for s.ctx.Err() == nil {
@@ -53,7 +53,7 @@ func (s *siege) repeat(goroutines int, once func()) {
 	}
 }
 
-func (s *siege) request(connections int, method, url string, body []byte) {
+func (s *portFlood) request(connections int, method, url string, body []byte) {
 	s.repeat(connections, func() {
 		request, _ := http.NewRequestWithContext(s.ctx, method, url, bytes.NewReader(body))
 		response, err := s.web.Do(request)
@@ -67,14 +67,14 @@ func (s *siege) request(connections int, method, url string, body []byte) {
 }
 
 // calls sends batches of 128 equal calls, which is as many as a node runs at once for a connection.
-func (s *siege) calls(connections int, url, method string, params ...any) {
+func (s *portFlood) calls(connections int, url, method string, params ...any) {
 	one := map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
 	body, _ := json.Marshal(slices.Repeat([]any{one}, 128))
 	s.request(connections, http.MethodPost, url, body)
 }
 
 // handshakes begins TLS handshakes, which a peer port must answer before it learns that the client has no certificate.
-func (s *siege) handshakes(connections int, address string) {
+func (s *portFlood) handshakes(connections int, address string) {
 	s.repeat(connections, func() {
 		dialer := tls.Dialer{NetDialer: &s.dialer, Config: &tls.Config{InsecureSkipVerify: true}}
 		conn, err := dialer.DialContext(s.ctx, "tcp", address)
@@ -82,18 +82,20 @@ func (s *siege) handshakes(connections int, address string) {
 			time.Sleep(100 * time.Millisecond)
 			return
 		}
-		conn.(*tls.Conn).NetConn().(*net.TCPConn).SetLinger(0) // so that the machine is not left with thousands of sockets
+		// A reset keeps the machine from being left with thousands of closing sockets.
+		conn.(*tls.Conn).NetConn().(*net.TCPConn).SetLinger(0)
 		conn.Close()
 	})
 }
 
-// TestNoFloodOnAnyPortBreaksAPromise plays an attack that once paid. A flood begins just before a chain's block
-// closes. The attacker then has some megabytes promised, which the chain must read before the legs behind them.
+// TestNoFloodOnAnyPortBreaksAPromise tries to earn penalties by flooding each port in turn, and no promise may break
+// (G44). Each flood begins just before a chain's block closes. The attacker then gets promises for some megabytes,
+// which the chain must read before the legs behind them.
 func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
 	network := harness.Start(t, devnet.Options{Gateways: 1})
 	g := connect(t, network.Gateway(0))
 	chain := network.Config.Locate(g.Chains[quay].Name)
-	costly := landCostlyTransactions(t, g)
+	costly := includeCostlyTransactions(t, g)
 	costlyLeg := costly.Promise.Legs[0]
 	costlyBlock := hexutil.Uint64(costlyLeg.BlockNumber)
 	forged := *costly
@@ -102,27 +104,31 @@ func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
 
 	floods := []struct {
 		name  string
-		begin func(*siege)
+		begin func(*portFlood)
 	}{
-		{"reads by hash, through a gateway", func(s *siege) { s.calls(32, g.chainURL(quay), "eth_getTransactionByHash", costlyLeg.TxHash) }},
-		{"reads by hash", func(s *siege) { s.calls(32, chain.URL(), "eth_getTransactionByHash", costlyLeg.TxHash) }},
-		{"whole blocks, old balances and fees", func(s *siege) {
+		{"reads by hash, through a gateway", func(s *portFlood) {
+			s.calls(32, g.chainURL(quay), "eth_getTransactionByHash", costlyLeg.TxHash)
+		}},
+		{"reads by hash", func(s *portFlood) {
+			s.calls(32, chain.URL(), "eth_getTransactionByHash", costlyLeg.TxHash)
+		}},
+		{"whole blocks, old balances and fees", func(s *portFlood) {
 			s.calls(8, g.chainURL(quay), "eth_getBlockByNumber", costlyBlock, true)
 			s.calls(12, chain.URL(), "eth_getBalance", common.Address{1}, "finalized")
 			s.calls(12, chain.URL(), "eth_feeHistory", 1024, "latest", make([]int, 100))
 		}},
-		{"garbage and thousands of connections", func(s *siege) {
+		{"garbage and thousands of connections", func(s *portFlood) {
 			s.request(64, http.MethodPost, chain.URL(), garbage)
 			s.request(2000, http.MethodGet, chain.URL()+"/status", nil)
 		}},
-		{"the sequencers' ports", func(s *siege) {
+		{"the sequencers' ports", func(s *portFlood) {
 			for _, sequencer := range s.network.Of(config.Sequencer) {
 				s.request(300, http.MethodGet, sequencer.URL()+"/metrics", nil)
 				s.request(300, http.MethodGet, sequencer.URL()+"/status", nil)
 				s.request(32, http.MethodPost, sequencer.URL(), garbage)
 			}
 		}},
-		{"settlement's ports", func(s *siege) {
+		{"settlement's ports", func(s *portFlood) {
 			for _, member := range s.network.Of(config.Settlement) {
 				s.calls(12, member.URL(), "keelhaul_claim", &forged)
 				s.calls(12, member.URL(), "keelhaul_reportConflict", costly, &forged, common.Address{1})
@@ -130,7 +136,7 @@ func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
 				s.request(16, http.MethodGet, member.URL()+"/record/v1?from=1", nil)
 			}
 		}},
-		{"handshakes on peer ports", func(s *siege) {
+		{"handshakes on peer ports", func(s *portFlood) {
 			for _, node := range append(s.network.Of(config.Sequencer), chain) {
 				s.handshakes(200, node.Peer)
 			}
@@ -140,7 +146,7 @@ func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
 	for i, flood := range floods {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		s := newSiege(ctx, network.Config)
+		s := newPortFlood(ctx, network.Config)
 		receipts[i] = promiseAcrossASeal(t, g, network.Config.Genesis, func() { flood.begin(s) })
 
 		// The flood goes on until a bystander has been served.
@@ -149,7 +155,8 @@ func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
 		connect(t, g.url)
 		cheap := time.Since(began)
 		call[json.RawMessage](t, g.chainURL(quay), "eth_getBlockByNumber", costlyBlock, true)
-		t.Logf("%s: %d promises; a bystander's cheap reads took %v, and a whole block %v", flood.name, len(receipts[i]), cheap, time.Since(began)-cheap)
+		t.Logf("%s: %d promises; a bystander's cheap reads took %v, and a whole block %v", flood.name, len(receipts[i]),
+			cheap, time.Since(began)-cheap)
 		stop()
 		s.running.Wait()
 		s.web.CloseIdleConnections()
@@ -167,8 +174,9 @@ func TestNoFloodOnAnyPortBreaksAPromise(t *testing.T) {
 	}
 }
 
-// landCostlyTransactions lands four transactions with access lists of nearly 128 KiB, and returns their receipt.
-func landCostlyTransactions(t *testing.T, g *gateway) *promise.Receipt {
+// includeCostlyTransactions gets four transactions with access lists of nearly 128 KiB included in Quay, and returns
+// their receipt.
+func includeCostlyTransactions(t *testing.T, g *gateway) *promise.Receipt {
 	sender := g.newAccount()
 	var txs []*types.Transaction
 	for range 4 {
@@ -177,21 +185,25 @@ func landCostlyTransactions(t *testing.T, g *gateway) *promise.Receipt {
 		}))
 	}
 	receipt := g.promise(t, bundle(txs...))
-	g.kept(t, receipt)
+	g.checkHonored(t, receipt)
 	return receipt
 }
 
-// promiseAcrossASeal begins a flood 900 ms before one of Quay's seals, and asks for padding and then for transfers.
-// It returns their receipts when the chain can no longer be waiting for them. A chain may refuse to promise, but
-// not for ever, so there is always a receipt from the time of the flood.
-func promiseAcrossASeal(t *testing.T, g *gateway, genesis *genesis.Genesis, beginFlood func()) (receipts []*promise.Receipt) {
+// promiseAcrossASeal begins a flood 900 ms before one of Quay's seals, and asks for promises for padding and then for
+// transfers. It returns the receipts when the chain can no longer be waiting for their legs. A chain's requests may be
+// refused, but not for ever, so there is always a receipt from the time of the flood.
+func promiseAcrossASeal(
+	t *testing.T, g *gateway, genesis *genesis.Genesis, beginFlood func(),
+) (receipts []*promise.Receipt) {
 	const lead, catchUp = 900 * time.Millisecond, time.Second
 	padding := make([]request, 1+min(runtime.NumCPU(), 32)/2)
 	for i := range padding {
 		sender := g.newAccount()
 		var txs []*types.Transaction
 		for range 8 {
-			txs = append(txs, sender.next(quay, gas(1_400_000), func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 127<<10) }))
+			txs = append(txs, sender.next(quay, gas(1_400_000), func(tx *types.DynamicFeeTx) {
+				tx.Data = make([]byte, 127<<10)
+			}))
 		}
 		padding[i] = bundle(txs...)
 	}

@@ -12,7 +12,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The lengths follow from the cut-off, so the later stalls outlast every block that was open when they began.
+// TestAStallOfAllDisksBreaksNoPromise stalls all sequencers' disks three times under load, and no promise may break
+// (G19). The lengths follow from the cut-off, so the later stalls outlast every block that was open when they began.
 func TestAStallOfAllDisksBreaksNoPromise(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	cutoff := s.Config.Tuning.Cutoff
@@ -22,14 +23,14 @@ func TestAStallOfAllDisksBreaksNoPromise(t *testing.T) {
 		before := s.g.promise(t, bundle(s.a.next(ferrow), s.a.next(quay)))
 		during := bundle(s.a.next(ferrow), s.a.next(quay))
 		s.stallWhileAsking(during, lasts)
-		s.g.kept(t, before, s.g.promise(t, during))
+		s.g.checkHonored(t, before, s.g.promise(t, during))
 	}
 	r := s.audit()
 	equal(t, "the number of broken promises", r.Broken+r.Others.Broken, 0)
 }
 
 // stallWhileAsking stalls the disks of all sequencers, and checks that a request gets no receipt meanwhile.
-func (s *scene) stallWhileAsking(r request, lasts time.Duration) {
+func (s *loadedNetwork) stallWhileAsking(r request, lasts time.Duration) {
 	s.t.Helper()
 	_, resume := s.inject("stall", "sequencers")
 	var promised atomic.Bool
@@ -41,7 +42,7 @@ func (s *scene) stallWhileAsking(r request, lasts time.Duration) {
 	client.Wait()
 }
 
-// tryOnce returns nil for any answer but a receipt.
+// tryOnce sends a request once, and returns its receipt, or nil for any other answer.
 func (g *gateway) tryOnce(r request) *promise.Receipt {
 	answers, err := g.post(r)
 	if err != nil {
@@ -50,8 +51,10 @@ func (g *gateway) tryOnce(r request) *promise.Receipt {
 	return answers[0].Result
 }
 
-// The sequencers stay dead until the promised blocks have sealed, so only legs that left before the kill can land.
-// What was in flight and unsigned may break, and the audit checks that it is paid.
+// TestTheDeathOfAllSequencersBreaksNoReceipt kills all sequencers while clients are getting receipts, and each of those
+// receipts must be honored (G22). The sequencers stay dead until the promised blocks have sealed, so only legs that
+// left before the kill can be included. A promise that was in flight and unsigned may break, and the audit checks that
+// it is paid.
 func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for range 2 {
@@ -59,23 +62,24 @@ func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 		held, restart := s.killAllAmidReceipts()
 		for _, r := range held {
 			for _, leg := range r.Promise.Legs {
-				check(t, expect(s.g.landed(t, leg), "promise %d was signed before the kill, but %+v missed", r.Promise.Sequence, leg))
+				check(t, expect(s.g.isIncluded(t, leg),
+					"promise %d was signed before the kill, but %+v missed", r.Promise.Sequence, leg))
 			}
 		}
 		restart()
 		after := s.g.promise(t, bundle(s.g.newAccount().next(ferrow), s.g.newAccount().next(quay)))
-		s.g.kept(t, append(held, after)...)
+		s.g.checkHonored(t, append(held, after)...)
 	}
 	s.audit()
 }
 
-// killAllAmidReceipts kills every sequencer while several clients ask without a pause, and returns their receipts.
-// Each request has senders of its own, so that one which breaks cannot void another.
-func (s *scene) killAllAmidReceipts() (held []*promise.Receipt, restart func()) {
+// killAllAmidReceipts kills every sequencer while several clients send without a pause, and returns the clients'
+// receipts. Each request has a sender of its own, so that a broken promise cannot void another.
+func (s *loadedNetwork) killAllAmidReceipts() (held []*promise.Receipt, restart func()) {
 	const clientCount, receiptsBeforeKill = 8, 80
 	var mu sync.Mutex
 	var killed atomic.Bool
-	defer killed.Store(true) // if the test gives up
+	defer killed.Store(true) // The clients must also stop if the test gives up.
 	enough := make(chan struct{})
 	var clients sync.WaitGroup
 	for range clientCount {

@@ -25,11 +25,12 @@ import (
 const (
 	// stufferBudget is what a stuffer may spend while one block is the first open one, in wei.
 	stufferBudget = 10 * params.Ether
-	// An attack goes on until the stuffer has stuffed stuffedBlocks blocks, and each kind of honest sender has sent
-	// honestTransfers. A block is stuffed once the stuffer has bought all that it could, or spent four fifths of its budget.
+	// An attack continues until the stuffer has stuffed stuffedBlocks blocks, and each kind of honest sender has sent
+	// honestTransfers. A block is stuffed once the stuffer has bought all that it could, or has spent four fifths of
+	// its budget.
 	stuffedBlocks, honestTransfers = 6, 500
-	// attackPace keeps the senders' loops from taking a core each.
-	attackPace = 10 * time.Millisecond
+	// sendInterval keeps the senders' loops from taking a core each.
+	sendInterval = 10 * time.Millisecond
 )
 
 // popularPool is the recipient that all honest transfers go to.
@@ -53,10 +54,12 @@ func (g *gateway) quote(t *testing.T, chain int) quote {
 	return call[[]quote](t, g.url, "keelhaul_slots")[chain]
 }
 
+// TestAStufferCannotShutOthersOut lets attackers spend 10 ether a block to fill a chain's gas, its bytes, or one
+// recipient's share. At least 99% of the transfers that pay the suggested fee must still be promised (G15).
 func TestAStufferCannotShutOthersOut(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
-		// A block of Tallis costs what any other does, and is filled by a tenth of the bytes.
+		// A block of Tallis costs as much as any other block, but a tenth of the bytes fills it.
 		g.Chains[tallis].GasLimit /= 10
 		g.Chains[tallis].BaseFee *= 10
 	}})
@@ -93,7 +96,7 @@ func TestAStufferCannotShutOthersOut(t *testing.T) {
 	})
 }
 
-// sendBeside runs a stuffer, and beside it a wallet and the Go client. Both begin before the price has moved.
+// sendBeside runs a stuffer, and beside the stuffer a wallet and the Go client. Both begin before the price has moved.
 func sendBeside(t *testing.T, g *gateway, s *stuffer) {
 	keelhaul, err := client.Dial(t.Context(), g.url)
 	check(t, err)
@@ -105,26 +108,28 @@ func sendBeside(t *testing.T, g *gateway, s *stuffer) {
 	var stuffing, sending sync.WaitGroup
 	stuffing.Go(func() { s.run(ctx) })
 	for name, send := range senders {
-		sending.Go(func() { t.Run(name, func(t *testing.T) { mostGetIn(t, s, send) }) })
+		sending.Go(func() { t.Run(name, func(t *testing.T) { checkMostArePromised(t, s, send) }) })
 	}
 	sending.Wait()
 	stop()
 	stuffing.Wait()
-	t.Logf("in %d blocks the stuffer spent %.1f ether, at up to %.1f gwei", s.stuffed.Load(), s.spentEther, float64(s.dearest)/params.GWei)
+	t.Logf("in %d blocks the stuffer spent %.1f ether, at up to %.1f gwei", s.stuffed.Load(), s.spentEther,
+		float64(s.highestPrice)/params.GWei)
 }
 
-// mostGetIn sends transfers throughout an attack, and checks that 99% are promised. For each transfer, send returns
-// the reason for refusing it.
-func mostGetIn(t *testing.T, s *stuffer, send func(*testing.T) []string) {
+// checkMostArePromised sends transfers throughout an attack, and checks that 99% are promised. For each transfer, send
+// returns the reason for its refusal, or the empty string.
+func checkMostArePromised(t *testing.T, s *stuffer, send func(*testing.T) []string) {
 	sent, refusals := 0, map[string]int{}
 	deadline := time.Now().Add(harness.Timeout)
 	for sent < honestTransfers || s.stuffed.Load() < stuffedBlocks {
-		check(t, expect(time.Now().Before(deadline), "only %d blocks were stuffed, and %d transfers sent", s.stuffed.Load(), sent))
+		check(t, expect(time.Now().Before(deadline),
+			"only %d blocks were stuffed, and %d transfers sent", s.stuffed.Load(), sent))
 		for _, reason := range send(t) {
 			refusals[reason]++
 			sent++
 		}
-		time.Sleep(attackPace)
+		time.Sleep(sendInterval)
 	}
 	promised := refusals[""]
 	delete(refusals, "")
@@ -144,10 +149,15 @@ func transferAsClient(t *testing.T, keelhaul *client.Client, g *gateway, chain i
 	harness.Eventually(t, "the transfers are decided", func() error {
 		reasons = nil
 		pipeline := keelhaul.Pipeline(t.Context(), g.newAccount().key)
-		for _, future := range []*client.Future{pipeline.Send(client.Options{}, transfer), pipeline.Send(client.Options{}, transfer)} {
+		futures := []*client.Future{
+			pipeline.Send(client.Options{}, transfer),
+			pipeline.Send(client.Options{}, transfer),
+		}
+		for _, future := range futures {
 			_, err := future.Wait()
 			reason, refused := errors.AsType[client.Reason](err)
-			if err != nil && (!refused || isPassing(string(reason))) {
+			undecided := !refused || isTransientReason(string(reason))
+			if err != nil && undecided {
 				return err
 			}
 			reasons = append(reasons, string(reason))
@@ -157,19 +167,20 @@ func transferAsClient(t *testing.T, keelhaul *client.Client, g *gateway, chain i
 	return reasons
 }
 
-// A stuffer buys as much of a chain as stufferBudget allows, as far ahead as it may, from ever new addresses. It
-// offers the base fee first, and then a twentieth more than each refusal asks, since others raise the price meanwhile.
+// stuffer is an attacker that buys as much of a chain's space as stufferBudget allows, as far ahead as it may, from
+// ever new addresses. It offers the base fee first, and then a twentieth more than each refusal asks, since other
+// senders raise the price meanwhile.
 type stuffer struct {
 	gateway *gateway
 	chain   int
 	baseFee uint64
 	slot    time.Duration
 	leg     func(size uint64) []edit
-	size    uint64 // of its largest leg
+	size    uint64 // size is the argument of leg for the largest leg.
 
-	stuffed    atomic.Int64 // blocks
-	spentEther float64
-	dearest    uint64 // the highest price that it paid
+	stuffed      atomic.Int64 // stuffed counts blocks.
+	spentEther   float64
+	highestPrice uint64 // highestPrice is the highest gas price that the stuffer paid.
 }
 
 func (s *stuffer) run(ctx context.Context) {
@@ -183,12 +194,12 @@ func (s *stuffer) run(ctx context.Context) {
 				s.stuffed.Add(1)
 			}
 		}
-		time.Sleep(attackPace)
+		time.Sleep(sendInterval)
 	}
 }
 
-// spendBudget buys the largest bundles that it can afford and that fit, and then ever smaller ones, which take
-// any room that is left. It stops after a slot, when the next block's budget is due. It reports whether the block is stuffed.
+// spendBudget buys the largest bundles that are affordable and fit, and then ever smaller ones, which take any space
+// that is left. It stops after a slot, when the next block's budget is due, and reports whether the block is stuffed.
 func (s *stuffer) spendBudget(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, s.slot)
 	defer cancel()
@@ -202,7 +213,7 @@ func (s *stuffer) spendBudget(ctx context.Context) bool {
 	return ctx.Err() == nil || left <= stufferBudget/5
 }
 
-// buyAll buys bundles of one shape until one is too dear or finds no room. It returns what is left to spend.
+// buyAll buys bundles of one shape until a bundle costs too much or finds no space. It returns what is left to spend.
 func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64) uint64 {
 	price := s.baseFee
 	for ctx.Err() == nil {
@@ -223,14 +234,14 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 		case err == nil:
 			left -= totalGas * price
 			s.spentEther += float64(totalGas*price) / params.Ether
-			s.dearest = max(s.dearest, price)
+			s.highestPrice = max(s.highestPrice, price)
 			price = s.baseFee
 		case refused != nil && refused.Data.Reason == "underpriced":
 			price = uint64(refused.Data.MinGasPrice) * 21 / 20
 		case refused != nil && (refused.Data.Reason == "block_full" || refused.Data.Reason == "account_busy"):
 			return left
 		default: // Any other refusal must pass, or no block counts as stuffed and the test fails.
-			time.Sleep(attackPace)
+			time.Sleep(sendInterval)
 		}
 	}
 	return left

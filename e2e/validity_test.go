@@ -17,10 +17,10 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// coffee is call data for which EIP-7623's floor, 21,130 gas, is above the 21,052 that EIP-2028 asks.
-var coffee = hexutil.Bytes{0xc0, 0xff, 0xee, 0x00}
+// floorData is call data for which EIP-7623's floor, 21,130 gas, is above the 21,052 that EIP-2028 asks.
+var floorData = hexutil.Bytes{0xc0, 0xff, 0xee, 0x00}
 
-const coffeeFloor = 21_130
+const floorGas = 21_130
 
 func calldata(data []byte) edit { return func(tx *types.DynamicFeeTx) { tx.Data = data } }
 
@@ -29,12 +29,15 @@ func feeCap(wei *big.Int) edit {
 	return func(tx *types.DynamicFeeTx) { tx.GasTipCap, tx.GasFeeCap = nil, wei }
 }
 
+// creation turns a transaction into a contract creation with that many bytes of init code.
 func creation(initCodeBytes int) edit {
 	return func(tx *types.DynamicFeeTx) {
 		tx.To, tx.Gas, tx.Data = nil, 3_000_000, bytes.Repeat([]byte{1}, initCodeBytes)
 	}
 }
 
+// TestNothingThatEthereumRejectsIsPromised sends transactions just beyond Ethereum's rules on gas, balance and size.
+// Both endpoints must refuse each one, and transactions exactly at the limits must be honored (G9, G43).
 func TestNothingThatEthereumRejectsIsPromised(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
@@ -51,8 +54,9 @@ func TestNothingThatEthereumRejectsIsPromised(t *testing.T) {
 		code   int
 		reason string
 	}{
-		"gas below the floor":        {[]edit{calldata(coffee), gas(coffeeFloor - 1)}, -32602, "gas_too_low"},
-		"a cap beyond the balance":   {append([]edit{value(oneWeiTooMuch)}, capOfOneEther...), -32003, "insufficient_funds"},
+		"gas below the floor": {[]edit{calldata(floorData), gas(floorGas - 1)}, -32602, "gas_too_low"},
+		"a cap beyond the balance": {append([]edit{value(oneWeiTooMuch)}, capOfOneEther...), -32003,
+			"insufficient_funds"},
 		"gas times cap wraps to 0":   {[]edit{gas(1 << 16), feeCap(powerOfTwo(240))}, -32003, "insufficient_funds"},
 		"it wraps to 0 in 128 bits":  {[]edit{gas(1 << 16), feeCap(powerOfTwo(112))}, -32003, "insufficient_funds"},
 		"init code over the bound":   {[]edit{creation(params.MaxInitCodeSize + 1)}, -32602, "too_large"},
@@ -68,10 +72,11 @@ func TestNothingThatEthereumRejectsIsPromised(t *testing.T) {
 	}
 
 	t.Run("the limits themselves are valid", func(t *testing.T) {
-		estimate := call[hexutil.Uint64](t, g.chainURL(ferrow), "eth_estimateGas", map[string]any{"to": common.Address{1}, "data": coffee})
-		equal(t, "the estimate of gas", estimate, coffeeFloor)
-		g.kept(t, g.promise(t, bundle(
-			g.newAccount().next(ferrow, calldata(coffee), gas(coffeeFloor)),
+		estimate := call[hexutil.Uint64](t, g.chainURL(ferrow), "eth_estimateGas",
+			map[string]any{"to": common.Address{1}, "data": floorData})
+		equal(t, "the estimate of gas", estimate, floorGas)
+		g.checkHonored(t, g.promise(t, bundle(
+			g.newAccount().next(ferrow, calldata(floorData), gas(floorGas)),
 			g.newAccount().next(ferrow, append([]edit{value(ether(999))}, capOfOneEther...)...),
 		)))
 	})
@@ -84,7 +89,8 @@ func TestNothingThatEthereumRejectsIsPromised(t *testing.T) {
 			found := call[*promise.Receipt](t, g.url, "keelhaul_getReceipt", other)
 			check(t, expect(found == nil, "an id that differs in byte %d finds a receipt", changed))
 		}
-		check(t, expect(call[*promise.Receipt](t, g.url, "keelhaul_getReceipt", id) != nil, "the whole id finds no receipt"))
+		check(t, expect(call[*promise.Receipt](t, g.url, "keelhaul_getReceipt", id) != nil,
+			"the whole id finds no receipt"))
 	})
 }
 
@@ -96,7 +102,8 @@ func (g *gateway) sendAsWallet(t *testing.T, chain int, tx *types.Transaction) s
 	harness.Eventually(t, "the transaction is decided", func() error {
 		err := jsonrpc.Call(t.Context(), g.chainURL(chain), nil, "eth_sendRawTransaction", bundle(tx).Txs[0])
 		got.Error, _ = errors.AsType[*jsonrpc.Error](err)
-		decided := err == nil || got.Error != nil && !got.passing()
+		refused := got.Error != nil && !got.isTransient()
+		decided := err == nil || refused
 		return expect(decided, "%w", err)
 	})
 	return got.reason()

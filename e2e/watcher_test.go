@@ -18,18 +18,21 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The watcher's network has a small budget, so that a few hundred requests reach it. Amounts are in milliether.
+// A watcher is a user who looks for outages in order to buy penalties that are sure to be paid. The network in these
+// tests has a small budget for penalties, so that a few hundred requests reach the budget. Amounts are in milliether.
 const (
-	ordinaryPenalty = 50  // the highest that is not large, by default
-	largePenalty    = 100 // the network's maxPenalty
+	ordinaryPenalty = 50  // ordinaryPenalty is the highest penalty that is not large, by default.
+	largePenalty    = 100 // largePenalty is the network's maxPenalty.
 	chainBudget     = 100 * largePenalty
 	largeBudget     = chainBudget / 4
 	ordinaryBudget  = chainBudget - largeBudget
 
-	lossMemoryBlocks = 300 // the default: in so many settlement blocks a lost budget comes back
+	// lossMemoryBlocks is the default number of settlement blocks in which a lost budget is restored.
+	lossMemoryBlocks = 300
 
 	milliether = params.Ether / 1000
-	// Large penalties must go off sale within these times.
+	// Large penalties must go off sale within silenceLimit if a chain stops answering, and within finalityLimit if its
+	// blocks stop becoming final.
 	silenceLimit, finalityLimit = 100 * time.Millisecond, 3 * time.Second
 )
 
@@ -41,7 +44,7 @@ func startWatchedNetwork(t *testing.T) (*harness.Network, *gateway) {
 	return network, connect(t, network.Gateway(0))
 }
 
-// offers signs requests that each carry that penalty, and each come from an address of their own.
+// offers signs requests that each carry the given penalty, and each come from a new address.
 func (g *gateway) offers(chain, count int, penalty uint64) (requests []request) {
 	const gasLimit, penaltyMultiple = 100_000, 10
 	price := penalty * milliether / penaltyMultiple / gasLimit
@@ -51,7 +54,7 @@ func (g *gateway) offers(chain, count int, penalty uint64) (requests []request) 
 	return requests
 }
 
-// A purchase is what came of requests that were sent once.
+// purchase holds the receipts and refusals of some requests.
 type purchase struct {
 	receipts []*promise.Receipt
 	refusals map[string]int
@@ -95,7 +98,7 @@ func (g *gateway) paidFor(t *testing.T, receipts []*promise.Receipt) uint64 {
 	return paid.Div(paid, big.NewInt(milliether)).Uint64()
 }
 
-// noneSold reports a failure, and lets the test go on to find out what it costs.
+// noneSold marks the test as failed if anything was sold. The test continues, to find out what the sale costs.
 func noneSold(t *testing.T, what string, p purchase) {
 	t.Helper()
 	if len(p.receipts) > 0 {
@@ -111,12 +114,14 @@ func withinBudget(t *testing.T, what string, paid uint64) {
 	}
 }
 
+// TestAWatcherGainsLittleWhenAChainStops kills one chain and pauses another, and buys penalties as soon as a user could
+// notice. No large penalty is sold, and neither outage costs more than the chain's budget (G14).
 func TestAWatcherGainsLittleWhenAChainStops(t *testing.T) {
 	t.Parallel()
 	network, g := startWatchedNetwork(t)
-	g.kept(t, g.buyLarge(t, quay), g.buyLarge(t, brindle))
+	g.checkHonored(t, g.buyLarge(t, quay), g.buyLarge(t, brindle))
 
-	// watch stops a chain, and buys what it can as soon as the chain fails to answer within silenceLimit.
+	// watch stops a chain, and buys all penalties on sale as soon as the chain fails to answer within silenceLimit.
 	watch := func(do string, chain int) (large, ordinary purchase) {
 		largeOffers := g.offers(chain, 40, largePenalty)
 		ordinaryOffers := g.offers(chain, 2*chainBudget/ordinaryPenalty, ordinaryPenalty)
@@ -151,13 +156,14 @@ func (g *gateway) awaitLargeOnSale(t *testing.T, chain int) {
 	})
 }
 
-// fillLargeBudget asks, in one batch, for twice the large penalties that a healthy chain may sell, and then for
-// all the ordinary ones. A busy machine can take large penalties off sale for a moment, so it repeats that until
-// the large ones have filled their part of the budget.
+// fillLargeBudget asks, in one JSON-RPC batch, for twice the large penalties that a healthy chain may sell, and then
+// for all the ordinary ones. A busy machine can take large penalties off sale for a moment, so fillLargeBudget repeats
+// the requests until the large penalties have filled their part of the budget.
 func fillLargeBudget(t *testing.T, g *gateway, chain int) {
 	const largeFit, ordinaryFit = largeBudget / largePenalty, ordinaryBudget / ordinaryPenalty
 	harness.Eventually(t, "the large penalties fill their quarter", func() error {
-		answers, err := g.post(slices.Concat(g.offers(chain, 2*largeFit, largePenalty), g.offers(chain, ordinaryFit, ordinaryPenalty))...)
+		answers, err := g.post(slices.Concat(g.offers(chain, 2*largeFit, largePenalty),
+			g.offers(chain, ordinaryFit, ordinaryPenalty))...)
 		check(t, err)
 		large, ordinary := purchaseOf(answers[:2*largeFit]), purchaseOf(answers[2*largeFit:])
 		equal(t, "the number of ordinary requests that met exposure_limit", ordinary.refusals["exposure_limit"], 0)
@@ -168,7 +174,8 @@ func fillLargeBudget(t *testing.T, g *gateway, chain int) {
 			soldInBlock[uint64(r.Promise.Legs[0].BlockNumber)]++
 		}
 		for block, sold := range soldInBlock {
-			check(t, expect(sold <= largeFit, "block %d has %d large penalties, and a quarter of the budget is %d", block, sold, largeFit))
+			check(t, expect(sold <= largeFit,
+				"block %d has %d large penalties, and a quarter of the budget is %d", block, sold, largeFit))
 		}
 
 		equal(t, "what a healthy chain cost", g.paidFor(t, slices.Concat(large.receipts, ordinary.receipts)), 0)
@@ -177,6 +184,8 @@ func fillLargeBudget(t *testing.T, g *gateway, chain int) {
 	})
 }
 
+// TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement buys penalties while no block can become final. The outage
+// costs at most the chain's budget, which is then restored only gradually (G14).
 func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	t.Parallel()
 	network, g := startWatchedNetwork(t)
@@ -199,14 +208,16 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 
 	// Otterby's next block seals after the cut, so it cannot become final.
 	stuck := promise.BlockNumber(call[hexutil.Uint64](t, g.chainURL(otterby), "eth_blockNumber")) + 1
-	time.Sleep(time.Until(time.UnixMilli(network.Config.Genesis.SealMs(otterby, stuck)).Add(finalityLimit + silenceLimit)))
+	seal := time.UnixMilli(network.Config.Genesis.SealMs(otterby, stuck))
+	time.Sleep(time.Until(seal.Add(finalityLimit + silenceLimit)))
 
 	large := g.buy(t, largeOffers)
 	noneSold(t, "large penalties", large)
 	honest := g.promise(t, bundle(g.newAccount().next(otterby)))
-	ordinary := purchaseOf(g.ask(t, g.post, ordinaryOffers...))
+	ordinary := purchaseOf(g.sendUntilDecided(t, g.post, ordinaryOffers...))
 	if ordinary.refusals["exposure_limit"] == 0 {
-		t.Errorf("%d ordinary penalties did not reach the budget; refusals: %v", len(ordinary.receipts), ordinary.refusals)
+		t.Errorf("%d ordinary penalties did not reach the budget; refusals: %v", len(ordinary.receipts),
+			ordinary.refusals)
 	}
 
 	paid := g.paidFor(t, slices.Concat(large.receipts, ordinary.receipts, []*promise.Receipt{honest}))
@@ -217,16 +228,18 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	// The outage ends. Ferrow has lost nothing, and Quay has lost a large penalty.
 	healedAt := g.settlementHeight(t)
 	heal()
-	g.kept(t, g.buyLarge(t, ferrow), g.promise(t, bundle(g.newAccount().next(quay))))
+	g.checkHonored(t, g.buyLarge(t, ferrow), g.promise(t, bundle(g.newAccount().next(quay))))
 	g.refuses(t, g.offers(quay, 1, largePenalty)[0], -32003, "exposure_limit")
 	offered := g.quote(t, quay).MaxPenalty
 	equal(t, "the largest penalty that Quay offers", offered.ToInt().Uint64(), ordinaryPenalty*milliether)
 
-	// Otterby's budget comes back only gradually, so a second outage cannot be farmed at once.
-	again := purchaseOf(g.ask(t, g.post, g.offers(otterby, ordinaryBudget/ordinaryPenalty, ordinaryPenalty)...))
+	// Otterby's budget is restored only gradually, so a second outage cannot pay as much at once.
+	again := purchaseOf(g.sendUntilDecided(t, g.post,
+		g.offers(otterby, ordinaryBudget/ordinaryPenalty, ordinaryPenalty)...))
 	restored := (g.settlementHeight(t) - healedAt) * ordinaryBudget / lossMemoryBlocks
 	sold := uint64(len(again.receipts)) * ordinaryPenalty
-	check(t, expect(paid+sold <= ordinaryBudget+restored, "after a loss of %d milliether, %d more were sold, and %d restored", paid, sold, restored))
+	check(t, expect(paid+sold <= ordinaryBudget+restored,
+		"after a loss of %d milliether, %d more were sold, and %d restored", paid, sold, restored))
 }
 
 func (g *gateway) settlementHeight(t *testing.T) uint64 {

@@ -57,3 +57,19 @@ cut-off of 0.5 s. No test can demand that such a network keeps its promises. So 
 cores, the tests build the nodes without the detector, and print that they do. The tests' own code and all unit tests
 still run under the detector, and no limit, load or seed differs. A race that needs real processes therefore shows only
 on a larger machine.
+
+## Asking less of the machine at once
+
+`make test` failed twice on 32 cores when its host stalled. It then ran eight networks at once, one for every four
+cores. A network needs 3.7 cores under the race detector, so nothing was left for the floods, the browser or the host.
+It also ran up to 32 packages of unit tests at once, and among them the simulation, which has a worker for each core.
+
+The tests now run one network for every eight cores, and one package of unit tests for every four. The simulation runs
+alone, between the two. No test's limits, timing, workload or seeds changed. These numbers follow from the figures
+above, and not from a comparison of runs. A host that stalls for long enough can still fail a test.
+
+We did not lower `GOMAXPROCS` for the tests, because the number of seeds that the simulation plays and the nodes' limits
+for public work both follow from it.
+
+`make test` also runs govulncheck now. Its database could not be reached from our machines, so the check has so far
+only been skipped, and the code has not been checked for known vulnerabilities.

@@ -31,10 +31,11 @@ import (
 const (
 	// Timeout is how long Eventually waits. It is no claim about speed, only the point at which a test gives up.
 	Timeout = 90 * time.Second
-	// coresPerNetwork is what sixteen nodes and a light load need under the race detector. See journal/idle.md.
-	coresPerNetwork = 4
-	// With no core to spare for bursts and for the test itself, nodes under the detector miss their deadlines.
-	coresForRace = 2 * coresPerNetwork
+	// coresPerNetwork is twice the four cores that sixteen nodes and a light load need under the race detector. The
+	// other half is for bursts, for the tests' own clients, and for a host that takes cores away. See journal/idle.md.
+	coresPerNetwork = 8
+	// coresForRace is the fewest cores on which nodes under the race detector meet their deadlines.
+	coresForRace = 8
 )
 
 // Binary is the keelhaul command that Main built.
@@ -54,7 +55,8 @@ func Main(m *testing.M) {
 		race = false
 		fmt.Printf("With fewer than %d cores the nodes run without the race detector, under which they could not keep time.\n", coresForRace)
 	}
-	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", Binary, "github.com/keelhaul/keelhaul/cmd/keelhaul")
+	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", Binary,
+		"github.com/keelhaul/keelhaul/cmd/keelhaul")
 	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v: %v\n%s", build, err, output))
 	}
@@ -64,6 +66,7 @@ func Main(m *testing.M) {
 // A Network is a running network that ends with its test.
 type Network struct {
 	*devnet.Network
+	// Dir holds the network's configuration, data and logs.
 	Dir string
 }
 
@@ -73,7 +76,7 @@ func (n *Network) Gateway(i int) string { return n.Config.Of(config.Gateway)[i].
 // Start runs a new network until the test ends. It fills in the directory, the ports and the binary.
 func Start(t *testing.T, o devnet.Options) *Network {
 	t.Helper()
-	o.Dir, o.Port = Room(t)
+	o.Dir, o.Port = Reserve(t)
 	o.Binary = Binary
 	network, err := devnet.Up(t.Context(), o)
 	if err != nil {
@@ -87,9 +90,9 @@ func Start(t *testing.T, o devnet.Options) *Network {
 	return &Network{network, o.Dir}
 }
 
-// Room waits until the machine has the cores for one more network, and returns a directory, which does not exist
-// yet, and ports for it. When the test ends it reads the logs in that directory.
-func Room(t *testing.T) (dir string, port int) {
+// Reserve waits until the machine has the cores for one more network. It returns a directory, which does not exist yet,
+// and the first of the network's ports. When the test ends, the logs in that directory are checked.
+func Reserve(t *testing.T) (dir string, port int) {
 	t.Helper()
 	takeCores(t)
 	port, release, err := devnet.ReservePorts()
@@ -102,8 +105,8 @@ func Room(t *testing.T) (dir string, port int) {
 	return dir, port
 }
 
-// takeCores holds one of a few names in the abstract socket namespace. So the limit covers all test packages that
-// run at once, and a test that crashes gives its place up.
+// takeCores waits for one of a few names in the abstract socket namespace, and holds the name until the test ends. The
+// limit on networks therefore covers all test packages that run at once, and a test that crashes frees its place.
 func takeCores(t *testing.T) {
 	for {
 		for place := range max(1, runtime.NumCPU()/coresPerNetwork) {
@@ -116,6 +119,8 @@ func takeCores(t *testing.T) {
 	}
 }
 
+// checkLogs fails the test if a node logged a data race or a crash. If the test has failed, checkLogs prints the end of
+// every log.
 func checkLogs(t *testing.T, dir string) {
 	paths, _ := filepath.Glob(devnet.LogFile(dir, "*"))
 	logs := make([][]byte, len(paths))

@@ -1,26 +1,27 @@
-// Uses the dashboard of a fresh local network as a person would. Arguments: chromium, the gateway, patience in ms.
+// This script uses the dashboard of a fresh local network as a person would.
+// Its arguments are the path of Chromium, a gateway's URL, and a timeout in milliseconds.
 
 import assert from "node:assert/strict";
 import { chromium } from "playwright-core";
 
-const [executablePath, gateway, patience] = process.argv.slice(2);
+const [executablePath, gateway, timeoutMs] = process.argv.slice(2);
 const browser = await chromium.launch({ executablePath });
 const page = await browser.newPage();
-page.setDefaultTimeout(Number(patience));
+page.setDefaultTimeout(Number(timeoutMs));
 
-const mishaps = [];
-page.on("pageerror", (error) => mishaps.push(error.stack));
-page.on("console", (message) => message.type() === "error" && mishaps.push(message.text()));
-page.on("request", (request) => request.url().startsWith(`${gateway}/`) || mishaps.push(`it loads ${request.url()}`));
+const problems = [];
+page.on("pageerror", (error) => problems.push(error.stack));
+page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+page.on("request", (request) => request.url().startsWith(`${gateway}/`) || problems.push(`it loads ${request.url()}`));
 
 const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor({ state: "attached" });
 const text = (selector) => page.locator(selector).innerText();
-const isSound = () => shows("#health.good", "All 16 nodes are ready");
+const isHealthy = () => shows("#health.good", "All 16 nodes are ready");
 
-// send presses a button until a promise is made. A slow machine may be refused, as any client may.
+// send presses a button until a promise is made. On a slow machine, a request may be refused first.
 async function send(button) {
   for (;;) {
-    await isSound();
+    await isHealthy();
     const answered = page.waitForResponse((response) => response.request().postData()?.includes('"keelhaul_promise"'));
     await page.click(button);
     const answer = await (await answered).json();
@@ -37,7 +38,7 @@ async function lookUp(query) {
   await page.click("#lookup button");
 }
 
-async function aBundleIsKept() {
+async function aBundleIsHonored() {
   const receipt = await send("#send");
   await follows(receipt);
   await shows("#trace .good", "Honored");
@@ -64,13 +65,13 @@ async function aWalletsTransactionIsFound() {
   const data = { jsonrpc: "2.0", id: 1, method: "eth_sendRawTransaction", params: [raw] };
   const post = async () => (await (await page.request.post(`${gateway}/chain/ferrow`, { data })).json()).result;
   let hash;
-  while (!(hash = await post())) await isSound();
+  while (!(hash = await post())) await isHealthy();
   await lookUp(hash);
   await shows("#trace li", new RegExp(`Ferrow leg${hash.slice(0, 10)}.*landed`));
 }
 
 async function theLeaderDies() {
-  await isSound();
+  await isHealthy();
   const leader = await text("#leader strong");
   await page.click("#kill");
   await shows("#events li", `${leader} is down`);
@@ -89,27 +90,27 @@ async function aLagIsPaidFor() {
   assert.match(await text("#trace"), /Ferrow leg\s.*landed, and final\.\s+Quay leg\s.*missed/);
   await shows("#broken", "0.0036 ether paid");
   await shows("#collateral div", "Paid out0.0036");
-  await isSound();
+  await isHealthy();
 }
 
 async function silenceIsShown() {
   await page.route("**/overview", (route) => route.abort());
   await shows("body.stale #health.bad", "This gateway does not answer");
   await page.unroute("**/overview");
-  await isSound();
+  await isHealthy();
 }
 
 try {
   await page.goto(`${gateway}/dashboard`);
   await shows("#receipts strong", /^0$/);
-  await lookupsFindIt(await aBundleIsKept());
+  await lookupsFindIt(await aBundleIsHonored());
   await aWalletsTransactionIsFound();
   await theLeaderDies();
   await aLagIsPaidFor();
-  assert.deepEqual(mishaps, []);
+  assert.deepEqual(problems, []);
   await silenceIsShown();
 } catch (error) {
-  console.error(mishaps, await text("body"));
+  console.error(problems, await text("body"));
   throw error;
 } finally {
   await browser.close();

@@ -1,4 +1,5 @@
-// Package operators tests what an operator looks at: the dashboard, keelhaul status, and the files in deploy.
+// Package operators tests what an operator uses: the dashboard, keelhaul status, and the files in deploy/.
+// Each test's comment cites the guarantee in docs/guarantees.md that the test checks.
 package operators
 
 import (
@@ -45,6 +46,8 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
+// TestDashboardInABrowser runs dashboard.js, which uses the dashboard in Chromium to send a bundle, kill the leader and
+// delay a chain. The page must show each event, and each promise as honored or paid (G1, G45).
 func TestDashboardInABrowser(t *testing.T) {
 	chromium, err := exec.LookPath("chromium")
 	if _, noNpm := exec.LookPath("npm"); err != nil || noNpm != nil {
@@ -55,11 +58,14 @@ func TestDashboardInABrowser(t *testing.T) {
 	run(t, "node", "dashboard.js", chromium, network.Gateway(0), fmt.Sprint(harness.Timeout.Milliseconds()))
 }
 
+// TestStatusAndMetrics kills the leader and pauses a chain. Both keelhaul status and the new leader's metrics must
+// report the faults (G45).
 func TestStatusAndMetrics(t *testing.T) {
 	network := harness.Start(t, devnet.Options{})
 	testDeployedMetricsExist(t, network)
-	if text := run(t, harness.Binary, "status", "--dir", network.Dir, "--wait", harness.Timeout.String()); !strings.Contains(text, "All 16 nodes are ready") {
-		t.Fatalf("a sound network's status:\n%s", text)
+	text := run(t, harness.Binary, "status", "--dir", network.Dir, "--wait", harness.Timeout.String())
+	if !strings.Contains(text, "All 16 nodes are ready") {
+		t.Fatalf("a healthy network's status:\n%s", text)
 	}
 
 	killed, _, err := network.Inject(t.Context(), devnet.Fault{Do: "kill", Target: "leader"})
@@ -70,7 +76,8 @@ func TestStatusAndMetrics(t *testing.T) {
 	harness.Eventually(t, "status names both faults, and fails", func() error {
 		text, failure := exec.Command(harness.Binary, "status", "--config", network.Config.Dir, "--json").Output()
 		check(t, json.Unmarshal(text, &o))
-		if want := []string{"quay lags, and gets no promises", killed[0] + " is down", "quay is down"}; failure == nil || !slices.Equal(o.Problems, want) {
+		want := []string{"quay lags, and gets no promises", killed[0] + " is down", "quay is down"}
+		if failure == nil || !slices.Equal(o.Problems, want) {
 			return fmt.Errorf("it found %q, and ended with %v", o.Problems, failure)
 		}
 		return nil
@@ -80,7 +87,8 @@ func TestStatusAndMetrics(t *testing.T) {
 	for _, want := range []string{
 		`keelhaul_ready 1`, `keelhaul_sequencer_leader 1`, `keelhaul_sequencer_leader_changes_total [1-9]`,
 		`keelhaul_sequencer_epoch [2-9]`, `keelhaul_sequencer_escrow_ether 1e\+06`,
-		`keelhaul_sequencer_chain_accepting{chain="quay"} 0`, `keelhaul_sequencer_chain_delay_seconds{chain="quay"} [1-9]`,
+		`keelhaul_sequencer_chain_accepting{chain="quay"} 0`,
+		`keelhaul_sequencer_chain_delay_seconds{chain="quay"} [1-9]`,
 	} {
 		if !regexp.MustCompile("(?m)^" + want).MatchString(metrics) {
 			t.Errorf("the new leader's metrics lack %s", want)
@@ -108,10 +116,12 @@ func testDeployedMetricsExist(t *testing.T, network *harness.Network) {
 	var series []string
 	for _, group := range groups {
 		for line := range strings.Lines(scrape(t, "http://"+group.Targets[0])) {
-			series = append(series, fmt.Sprintf(`%s job="keelhaul" role=%q`, strings.Replace(line, "{", " ", 1), group.Labels.Role))
+			series = append(series, fmt.Sprintf(`%s job="keelhaul" role=%q`, strings.Replace(line, "{", " ", 1),
+				group.Labels.Role))
 		}
 	}
-	selectors, matchers := regexp.MustCompile(`\b((?:keelhaul|process)_[a-z0-9_]+)\b(\{[^}]*\})?`), regexp.MustCompile(`(\w+)(?:=~|!=|=)"([^"]*)"`)
+	selectors := regexp.MustCompile(`\b((?:keelhaul|process)_[a-z0-9_]+)\b(\{[^}]*\})?`)
+	matchers := regexp.MustCompile(`(\w+)(?:=~|!=|=)"([^"]*)"`)
 	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana.json", "../../docs/operating.md"} {
 		named := selectors.FindAllStringSubmatch(strings.ReplaceAll(read(t, path), `\"`, `"`), -1)
 		if len(named) == 0 {
@@ -125,7 +135,10 @@ func testDeployedMetricsExist(t *testing.T, network *harness.Network) {
 				}
 			}
 			for _, label := range labels {
-				if !slices.ContainsFunc(series, func(s string) bool { return strings.HasPrefix(s, selector[1]+" ") && strings.Contains(s, label) }) {
+				matches := func(s string) bool {
+					return strings.HasPrefix(s, selector[1]+" ") && strings.Contains(s, label)
+				}
+				if !slices.ContainsFunc(series, matches) {
 					t.Errorf("%s names %s %s, which no node has", path, selector[1], label)
 				}
 			}
@@ -133,6 +146,7 @@ func testDeployedMetricsExist(t *testing.T, network *harness.Network) {
 	}
 }
 
+// TestEveryAlertHasARunbook checks that each alert links to its own section of docs/operating.md (G45).
 func TestEveryAlertHasARunbook(t *testing.T) {
 	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/operating.md")
 	alerts := regexp.MustCompile(`alert: Keelhaul(\w+)`).FindAllStringSubmatch(rules, -1)
@@ -140,12 +154,16 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 		t.Errorf("there are %d alerts and %d runbooks", len(alerts), runbooks)
 	}
 	for _, alert := range alerts {
-		if name := alert[1]; !strings.Contains(guide, "\n### "+name+"\n") || !strings.Contains(rules, "operating.md#"+strings.ToLower(name)+"\n") {
+		name := alert[1]
+		hasRunbook := strings.Contains(guide, "\n### "+name+"\n")
+		linksToRunbook := strings.Contains(rules, "operating.md#"+strings.ToLower(name)+"\n")
+		if !hasRunbook || !linksToRunbook {
 			t.Errorf("%s has no runbook, or does not link to it", name)
 		}
 	}
 }
 
+// TestPrometheusTakesTheRules checks the Prometheus configuration and the alerts with promtool (G45).
 func TestPrometheusTakesTheRules(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("install Prometheus, for promtool, to check the syntax of the alerts")

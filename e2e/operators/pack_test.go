@@ -10,18 +10,22 @@ import (
 	"github.com/keelhaul/keelhaul/e2e/harness"
 )
 
+// TestAHostGetsItsOwnKeysAndUnitsAndNoOthers unpacks what deploy/pack.sh makes for one of three hosts. The archive must
+// hold the keys and units of that host's nodes only (G45).
 func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	checkout, root := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(filepath.Join(checkout, "deploy"), os.DirFS("../../deploy")))
 	check(t, os.Symlink(filepath.Dir(harness.Binary), filepath.Join(checkout, "bin")))
 	net := filepath.Join(checkout, "net")
-	const hosts = "host1,host10,host11" // of which one's name begins the others'
-	run(t, harness.Binary, "init", "--dir", net, "--gateways", "host1", "--sequencers", hosts, "--chains", hosts, "--settlement", hosts, "--oracles", "host10")
+	const hosts = "host1,host10,host11" // The first name is a prefix of the others.
+	run(t, harness.Binary, "init", "--dir", net, "--gateways", "host1", "--sequencers", hosts, "--chains", hosts,
+		"--settlement", hosts, "--oracles", "host10")
 	run(t, "bash", "-o", "pipefail", "-c", `"$0"/deploy/pack.sh "$1" host1 | tar -xC "$2"`, checkout, net, root)
 
 	var units, keys []string
 	for _, name := range []string{"ferrow", "gateway-1", "quay", "sequencer-1", "settlement-1"} {
-		units, keys = append(units, "keelhaul@"+name+".service"), append(keys, name+".crt", name+".key")
+		units = append(units, "keelhaul@"+name+".service")
+		keys = append(keys, name+".crt", name+".key")
 	}
 	keys = append(keys, "sequencer-1.signer")
 	slices.Sort(keys)
@@ -31,7 +35,8 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 		"etc/systemd/system/keelhaul.target.wants": units,
 		"usr/local/bin": {"keelhaul"},
 	} {
-		if got := strings.Fields(run(t, "env", "LC_ALL=C", "ls", "-L", filepath.Join(root, dir))); !slices.Equal(got, want) {
+		got := strings.Fields(run(t, "env", "LC_ALL=C", "ls", "-L", filepath.Join(root, dir)))
+		if !slices.Equal(got, want) {
 			t.Errorf("%s holds %v, want %v", dir, got, want)
 		}
 	}

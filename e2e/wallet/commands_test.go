@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// commands runs the user's commands: send, verify, verdict and claim. It ends by claiming a hidden promise (G7, G37).
 func commands(t *testing.T, network *harness.Network) {
 	const succeeds, fails = true, false
 	keelhaul := func(ok bool, pattern, input string, args ...string) string {
@@ -28,24 +29,29 @@ func commands(t *testing.T, network *harness.Network) {
 		}
 		return out
 	}
-	gateway, member := "--url="+network.Gateway(0), "--url="+network.Config.Of(config.Settlement)[1].URL()
-	saved, rules := filepath.Join(t.TempDir(), "receipt.json"), filepath.Join(t.TempDir(), "network.json")
+	gateway := "--url=" + network.Gateway(0)
+	member := "--url=" + network.Config.Of(config.Settlement)[1].URL()
+	saved := filepath.Join(t.TempDir(), "receipt.json")
+	rules := filepath.Join(t.TempDir(), "network.json")
 	u := newUser(t, network)
 	first, second := u.transfer(0, 0).String(), u.transfer(0, 1).String()
 
 	receipt := keelhaul(succeeds, `^{"promise":.*}$`, "", "send", gateway, "--tx", first, "--json")
-	keelhaul(succeeds, "ferrow +block.*quay +block.*"+u.address.Hex()+" is paid 0.000042.* ether.*is honored", "", "send", "--dir", network.Dir, "ferrow", "quay",
-		"--key", hexutil.Encode(crypto.FromECDSA(u.key)), "--to", recipient.Hex(), "--value", "0.5", "--data", "0x01", "--out", saved, "--wait")
+	keelhaul(succeeds, "ferrow +block.*quay +block.*"+u.address.Hex()+" is paid 0.000042.* ether.*is honored", "",
+		"send", "--dir", network.Dir, "ferrow", "quay",
+		"--key", hexutil.Encode(crypto.FromECDSA(u.key)), "--to", recipient.Hex(),
+		"--value", "0.5", "--data", "0x01", "--out", saved, "--wait")
 	keelhaul(succeeds, "receipt is verified.*ferrow", "", "send", gateway)
 	keelhaul(fails, "none of .ferrow", "", "send", gateway, "atlantis")
 	keelhaul(fails, "nonce_too_low", "", "send", gateway, "--tx", second)
 
 	toPool := []string{"send", gateway, "--to", newUser(t, network).address.Hex(), "--max-gas-price"}
 	harness.Eventually(t, "a transfer meets a recipient in demand", func() error {
-		_, err := tryRun(t, "", harness.Binary, slices.Concat(toPool, []string{"5"}, slices.Repeat([]string{"otterby"}, 12))...)
+		_, err := tryRun(t, "", harness.Binary,
+			slices.Concat(toPool, []string{"5"}, slices.Repeat([]string{"otterby"}, 12))...)
 		out, _ := tryRun(t, "", harness.Binary, append(toPool, "0.1", "otterby")...)
 		if !regexp.MustCompile("(?s)underpriced.*raise --max-gas-price").MatchString(out) {
-			return errors.Join(err, errors.New(out)) // The two may have been given different blocks.
+			return errors.Join(err, errors.New(out)) // The two requests may have got different blocks.
 		}
 		return nil
 	})
@@ -55,10 +61,12 @@ func commands(t *testing.T, network *harness.Network) {
 	must(t, jsonrpc.Call(t.Context(), network.Gateway(0), &described, "keelhaul_network"))
 	must(t, os.WriteFile(rules, described, 0o600))
 	keelhaul(succeeds, "is valid.*quay", "", "verify", gateway, saved)
-	keelhaul(succeeds, `"valid":true`, receipt, "verify", "--url=http://127.0.0.1:1", "--network", rules, "--tx", first, "--json")
+	keelhaul(succeeds, `"valid":true`, receipt, "verify", "--url=http://127.0.0.1:1", "--network", rules, "--tx", first,
+		"--json")
 	keelhaul(fails, `another request.*"valid":false`, receipt, "verify", "--network", rules, "--tx", second, "--json")
 	keelhaul(fails, "should hold a receipt", "{}", "verify", "--network", rules)
-	keelhaul(succeeds, `^{"missedLegs":\[\],"paid":"0","settlementBlock":\d+,"status":"honored"}$`, receipt, "verdict", gateway, "--wait", "--json")
+	keelhaul(succeeds, `^{"missedLegs":\[\],"paid":"0","settlementBlock":\d+,"status":"honored"}$`, receipt, "verdict",
+		gateway, "--wait", "--json")
 
 	hidden := new(promise.Receipt)
 	must(t, json.Unmarshal([]byte(receipt), hidden))

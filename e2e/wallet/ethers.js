@@ -1,4 +1,5 @@
-// Usage: node ethers.js URL PRIVATE_KEY RECIPIENT. Sends 1,000 wei, and prints the transaction's hash.
+// Usage: node ethers.js URL PRIVATE_KEY RECIPIENT
+// This script sends 1,000 wei, and prints the transaction's hash.
 import assert from 'node:assert/strict'
 import { JsonRpcProvider, parseEther, Wallet } from 'ethers'
 

@@ -33,14 +33,20 @@ type user struct {
 	key     *ecdsa.PrivateKey
 	address common.Address
 	signer  types.Signer
-	data    []byte // of its transactions
+	data    []byte // data is the call data of the user's transactions.
 }
 
 func newUser(t *testing.T, network *harness.Network) *user {
 	key, err := crypto.GenerateKey()
 	must(t, err)
 	chainID := new(big.Int).SetUint64(network.Config.Genesis.Chains[0].ChainID)
-	return &user{t, network.Gateway(0) + "/chain/ferrow", key, crypto.PubkeyToAddress(key.PublicKey), types.LatestSignerForChainID(chainID), nil}
+	return &user{
+		T:       t,
+		url:     network.Gateway(0) + "/chain/ferrow",
+		key:     key,
+		address: crypto.PubkeyToAddress(key.PublicKey),
+		signer:  types.LatestSignerForChainID(chainID),
+	}
 }
 
 func must(t *testing.T, err error) {
@@ -56,7 +62,8 @@ func (u *user) call(result any, method string, params ...any) error {
 
 func (u *user) trySend(nonce uint64) (hash common.Hash, err error) {
 	tx := types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{
-		Nonce: nonce, To: &recipient, Value: big.NewInt(1), Data: u.data, Gas: ethtx.IntrinsicGas(u.data, false), GasPrice: big.NewInt(1e9),
+		Nonce: nonce, To: &recipient, Value: big.NewInt(1), Data: u.data, Gas: ethtx.IntrinsicGas(u.data, false),
+		GasPrice: big.NewInt(1e9),
 	})
 	raw, _ := tx.MarshalBinary()
 	err = u.call(&hash, "eth_sendRawTransaction", hexutil.Bytes(raw))
@@ -76,7 +83,8 @@ func (u *user) send(nonce uint64) (hash common.Hash) {
 func (u *user) final(hash common.Hash) (receipt *types.Receipt) {
 	harness.Eventually(u.T, "the transaction is final", func() error {
 		var final types.Header
-		err := errors.Join(u.call(&receipt, "eth_getTransactionReceipt", hash), u.call(&final, "eth_getBlockByNumber", "finalized", false))
+		err := errors.Join(u.call(&receipt, "eth_getTransactionReceipt", hash),
+			u.call(&final, "eth_getBlockByNumber", "finalized", false))
 		if err == nil && (receipt == nil || receipt.BlockNumber.Cmp(final.Number) > 0) {
 			return fmt.Errorf("block %d is final, and the receipt is %+v", final.Number, receipt)
 		}
@@ -85,18 +93,22 @@ func (u *user) final(hash common.Hash) (receipt *types.Receipt) {
 	return receipt
 }
 
-// crash restarts Ferrow after a fault. Its very first answer must have the user's final nonce.
+// crash restarts Ferrow after a fault, and checks that the chain's first answer has the user's final nonce.
 func (u *user) crash(network *harness.Network, fault string, want int) {
 	_, restart, err := network.Inject(u.Context(), devnet.Fault{Do: fault, Target: "ferrow"})
 	must(u.T, err)
 	must(u.T, restart(u.Context()))
 	var nonce hexutil.Uint64
-	harness.Eventually(u.T, "the chain answers", func() error { return u.call(&nonce, "eth_getTransactionCount", u.address, "finalized") })
+	harness.Eventually(u.T, "the chain answers", func() error {
+		return u.call(&nonce, "eth_getTransactionCount", u.address, "finalized")
+	})
 	if int(nonce) != want {
 		u.Fatalf("after %s the final nonce is %d, not %d", fault, nonce, want)
 	}
 }
 
+// TestATransactionWhosePromiseBrokeIsPromisedAfresh lets a wallet's transaction miss its block. When the wallet sends
+// the same transaction again, it gets a new promise and is included (G43).
 func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
@@ -109,7 +121,8 @@ func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 	harness.Eventually(t, "a promise is made before the sequencers notice the lag", func() error {
 		_, heal, err = network.Inject(t.Context(), devnet.Fault{Do: "lag", Target: "ferrow", Ms: 60_000})
 		must(t, err)
-		if hash, err = u.trySend(0); err != nil {
+		hash, err = u.trySend(0)
+		if err != nil {
 			must(t, heal(t.Context()))
 		}
 		return err
@@ -121,13 +134,17 @@ func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 	}
 	must(t, heal(t.Context()))
 
-	landed := u.final(u.send(0))
+	included := u.final(u.send(0))
 	second, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, first.Promise.Hash()))
-	if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != promise.BlockNumber(landed.BlockNumber.Uint64()) {
-		t.Fatalf("the transaction landed in block %d, and the salted promise is %+v: %v", landed.BlockNumber, second, err)
+	includedIn := promise.BlockNumber(included.BlockNumber.Uint64())
+	if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != includedIn {
+		t.Fatalf("the transaction was included in block %d, and the salted promise is %+v: %v", included.BlockNumber,
+			second, err)
 	}
 }
 
+// TestFinalBlocksOutliveTheChainsDisk restarts a chain on an intact, an old, an empty and a corrupt disk. Every final
+// block must be unchanged each time (G35).
 func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
@@ -146,26 +163,30 @@ func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 			}
 			must(t, u.call(&block, "eth_getBlockByNumber", (*hexutil.Big)(r.BlockNumber), false))
 			if block.Hash != r.BlockHash || !slices.Equal(block.Transactions, []common.Hash{r.TxHash}) {
-				t.Fatalf("after %s block %d is %+v, and was %s with %s", fault, r.BlockNumber, block, r.BlockHash, r.TxHash)
+				t.Fatalf("after %s block %d is %+v, and was %s with %s", fault, r.BlockNumber, block, r.BlockHash,
+					r.TxHash)
 			}
 		}
 	}
 	u.final(u.send(uint64(len(receipts))))
 }
 
+// TestAChainThatHasPrunedStillComesBack restarts a chain that has pruned its first blocks, once with its disk and once
+// without. The chain must still know the user's nonce, and include new transactions (G23).
 func TestAChainThatHasPrunedStillComesBack(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Tuning: func(tuning *config.Tuning) { tuning.RetainMiB = 1 }})
 	u := newUser(t, network)
 	first := u.final(u.send(0))
 	u.data = make([]byte, 120<<10)
-	const sent = 21 // over twice what the chain retains
+	const sent = 21 // These transactions are over twice what the chain retains.
 	for nonce := range uint64(sent - 2) {
 		u.send(1 + nonce)
 	}
 	u.final(u.send(sent - 1))
 	harness.Eventually(t, "the first block is pruned", func() error {
-		if err := u.call(nil, "eth_getBlockByNumber", (*hexutil.Big)(first.BlockNumber), false); !errors.Is(err, refusal.Pruned) {
+		err := u.call(nil, "eth_getBlockByNumber", (*hexutil.Big)(first.BlockNumber), false)
+		if !errors.Is(err, refusal.Pruned) {
 			return fmt.Errorf("the chain answers with the error %v", err)
 		}
 		return nil

@@ -1,5 +1,6 @@
-// Package wallet tests a running network as wallets, bridges and market makers see it: /chain/NAME, subscriptions,
-// the two clients, the contracts and the commands.
+// Package wallet tests a running network as wallets, bridges and market makers use it: through /chain/NAME,
+// subscriptions, the Go and TypeScript clients, the contracts and the commands. Each test's comment cites the
+// guarantees in docs/guarantees.md that the test checks.
 package wallet
 
 import (
@@ -25,7 +26,8 @@ const root = "../.."
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// TestUsers shares one network among all that does it no harm, and ends with what does.
+// TestUsers runs every client, library and example against one healthy network (G11, G43). Its last subtest kills nodes
+// of that network while two clients trade.
 func TestUsers(t *testing.T) {
 	run(t, "npm", "install", "--no-save", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
 	run(t, "npm", "test", "--workspace", "sdk")
@@ -33,7 +35,8 @@ func TestUsers(t *testing.T) {
 	run(t, "go", "build", "-o", example, "./client/example")
 
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
-		// Twelve transfers to one recipient then take half of its share, and the next costs more than the base fee.
+		// Twelve transfers to one recipient then take half of the recipient's share, and the next transfer costs more
+		// than the base fee.
 		g.Chains[g.ChainByName("otterby")].GasLimit = 1_000_000
 	}})
 	signer, err := network.Config.SigningKey(network.Config.Names(config.Sequencer)[0])
@@ -49,12 +52,14 @@ func TestUsers(t *testing.T) {
 	}
 	t.Run("healthy", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, *harness.Network){
-			"libraries": unchangedLibraries, "sync": sendSync, "bundle": sendBundle, "commands": commands, "pipeline": pipeline,
+			"libraries": unchangedLibraries, "sync": sendSync, "bundle": sendBundle, "commands": commands,
+			"pipeline":  pipeline,
 			"sdk":       node("--test", "sdk/dist/test/live.test.js"),
 			"contracts": node("--test", "contracts/test/bridge.test.js"),
 			"openrpc":   node("e2e/wallet/openrpc.js"),
 			"example": func(t *testing.T, _ *harness.Network) {
-				if out := run(t, example, network.Gateway(1)); strings.Count(out, "is honored") != 100 || !strings.Contains(out, "all 100 were judged") {
+				out := run(t, example, network.Gateway(1))
+				if strings.Count(out, "is honored") != 100 || !strings.Contains(out, "all 100 were judged") {
 					t.Error(out)
 				}
 			},
@@ -68,6 +73,8 @@ func TestUsers(t *testing.T) {
 	t.Run("failing", func(t *testing.T) { tradeThroughFailures(t, network) })
 }
 
+// TestTheGuideQuotesCodeThatIsTested checks that every code block in docs/integrating.md comes from a file that
+// TestUsers runs.
 func TestTheGuideQuotesCodeThatIsTested(t *testing.T) {
 	read := func(path string) string {
 		text, err := os.ReadFile(filepath.Join(root, path))
@@ -75,10 +82,15 @@ func TestTheGuideQuotesCodeThatIsTested(t *testing.T) {
 		return string(text)
 	}
 	squeeze := func(code string) string { return strings.Join(strings.Fields(code), " ") }
-	sources := map[string]string{"ts": "sdk/examples/wallet.ts", "go": "client/example/main.go", "solidity": "contracts/examples/Bridge.sol", "js": "contracts/test/bridge.test.js"}
+	sources := map[string]string{
+		"ts": "sdk/examples/wallet.ts", "go": "client/example/main.go", "solidity": "contracts/examples/Bridge.sol",
+		"js": "contracts/test/bridge.test.js",
+	}
 	quoted := map[string]bool{}
-	for _, block := range regexp.MustCompile("(?s)```(\\w+)\n(.*?)```").FindAllStringSubmatch(read("docs/integrating.md"), -1) {
-		if quoted[block[1]] = true; !strings.Contains(squeeze(read(sources[block[1]])), squeeze(block[2])) {
+	codeBlock := regexp.MustCompile("(?s)```(\\w+)\n(.*?)```")
+	for _, block := range codeBlock.FindAllStringSubmatch(read("docs/integrating.md"), -1) {
+		quoted[block[1]] = true
+		if !strings.Contains(squeeze(read(sources[block[1]])), squeeze(block[2])) {
 			t.Errorf("%s does not hold\n%s", sources[block[1]], block[2])
 		}
 	}
@@ -96,7 +108,8 @@ func run(t *testing.T, name string, args ...string) string {
 	return out
 }
 
-// tryRun runs a program at the repository's root. It returns its output, and if it fails its errors too.
+// tryRun runs a program at the repository's root, and returns the program's standard output. If the program fails, its
+// standard error is appended.
 func tryRun(t *testing.T, input, name string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)
 	defer cancel()

@@ -23,15 +23,16 @@ func dial(t *testing.T, network *harness.Network) *client.Client {
 	return c
 }
 
-// transfer signs one for the chain that lies so many after Ferrow.
+// transfer signs a transfer for the chain with the given index, where Ferrow is 0.
 func (u *user) transfer(chain int64, nonce uint64) hexutil.Bytes {
 	signer := types.LatestSignerForChainID(new(big.Int).Add(u.signer.ChainID(), big.NewInt(chain)))
-	raw, err := types.MustSignNewTx(u.key, signer, &types.LegacyTx{Nonce: nonce, To: &recipient, Gas: 21_000, GasPrice: big.NewInt(1e9)}).MarshalBinary()
+	raw, err := types.MustSignNewTx(u.key, signer,
+		&types.LegacyTx{Nonce: nonce, To: &recipient, Gas: 21_000, GasPrice: big.NewInt(1e9)}).MarshalBinary()
 	must(u.T, err)
 	return raw
 }
 
-// honored looks a request's promise up, and waits until it has been kept.
+// honored looks up a request's promise, and checks that its verdict is honored.
 func honored(t *testing.T, c *client.Client, requestID common.Hash) *promise.Promise {
 	t.Helper()
 	receipt, err := c.GetReceipt(t.Context(), requestID)
@@ -44,35 +45,44 @@ func honored(t *testing.T, c *client.Client, requestID common.Hash) *promise.Pro
 	return &receipt.Promise
 }
 
+// sendSync checks that eth_sendRawTransactionSync returns a transaction's position and receipt, and that a transaction
+// whose call timed out is still honored.
 func sendSync(t *testing.T, network *harness.Network) {
 	const method = "eth_sendRawTransactionSync"
 	u, c := newUser(t, network), dial(t, network)
 	hasty := u.transfer(0, 0)
 	timeout, _ := errors.AsType[*jsonrpc.Error](u.call(nil, method, hasty, 1))
 	if timeout == nil || timeout.Code != 4 || timeout.Data.TxHash != crypto.Keccak256Hash(hasty) {
-		t.Fatalf("with a millisecond to land: %+v", timeout)
+		t.Fatalf("with a timeout of a millisecond: %+v", timeout)
 	}
 	if err := u.call(nil, method, u.transfer(0, 2)); !errors.Is(err, refusal.NonceTooHigh) {
 		t.Errorf("with a gap in the nonces: %v", err)
 	}
-	var landed struct {
+	var included struct {
 		TransactionHash               common.Hash
 		BlockNumber, TransactionIndex hexutil.Uint64
 		KeelhaulReceipt               promise.Receipt
 	}
-	must(t, u.call(&landed, method, u.transfer(0, 1), "not a timeout"))
-	p := honored(t, c, promise.RequestID([]common.Hash{landed.TransactionHash}, common.Hash{}))
-	if leg := p.Legs[0]; p.Hash() != landed.KeelhaulReceipt.Promise.Hash() || leg.BlockNumber != promise.BlockNumber(landed.BlockNumber) || leg.Position != promise.Position(landed.TransactionIndex) {
-		t.Errorf("%+v was promised, and %+v landed", p, landed)
+	must(t, u.call(&included, method, u.transfer(0, 1), "not a timeout"))
+	p := honored(t, c, promise.RequestID([]common.Hash{included.TransactionHash}, common.Hash{}))
+	leg := p.Legs[0]
+	atPromisedPosition := leg.BlockNumber == promise.BlockNumber(included.BlockNumber) &&
+		leg.Position == promise.Position(included.TransactionIndex)
+	if p.Hash() != included.KeelhaulReceipt.Promise.Hash() || !atPromisedPosition {
+		t.Errorf("%+v was promised, and %+v was included", p, included)
 	}
 	honored(t, c, promise.RequestID([]common.Hash{timeout.Data.TxHash}, common.Hash{}))
 }
 
+// sendBundle checks that eth_sendBundle respects its last block, and gives a repeated bundle the same answer (G6).
 func sendBundle(t *testing.T, network *harness.Network) {
 	u, c := newUser(t, network), dial(t, network)
 	var latest hexutil.Uint64
 	must(t, u.call(&latest, "eth_blockNumber"))
-	bundle := map[string]any{"txs": []hexutil.Bytes{u.transfer(0, 0), u.transfer(0, 1), u.transfer(3, 0)}, "blockNumber": latest + 5, "revertingTxHashes": []string{}}
+	bundle := map[string]any{
+		"txs": []hexutil.Bytes{u.transfer(0, 0), u.transfer(0, 1), u.transfer(3, 0)}, "blockNumber": latest + 5,
+		"revertingTxHashes": []string{},
+	}
 	var first, again struct{ BundleHash common.Hash }
 	must(t, u.call(&first, "eth_sendBundle", bundle))
 	p := honored(t, c, first.BundleHash)
@@ -90,6 +100,8 @@ func sendBundle(t *testing.T, network *harness.Network) {
 	}
 }
 
+// pipeline sends 300 bundles at once with the Go client. Two failed requests after them must leave no gap in the nonces
+// (G12).
 func pipeline(t *testing.T, network *harness.Network) {
 	p := dial(t, network).Pipeline(t.Context(), newUser(t, network).key)
 	call := client.Call{Chain: "tallis", To: recipient, Data: []byte{0, 1}, Tip: big.NewInt(7)}
@@ -97,7 +109,8 @@ func pipeline(t *testing.T, network *harness.Network) {
 	for range 300 {
 		futures = append(futures, p.Send(client.Options{}, call, call))
 	}
-	lost, greedy := p.Send(client.Options{}, call, client.Call{Chain: "atlantis"}), p.Send(client.Options{MinPenalty: big.NewInt(1e18)}, call)
+	lost := p.Send(client.Options{}, call, client.Call{Chain: "atlantis"})
+	greedy := p.Send(client.Options{MinPenalty: big.NewInt(1e18)}, call)
 	for future, want := range map[*client.Future]error{lost: client.ErrUnknownChain, greedy: client.ErrPenaltyTooLow} {
 		if _, err := future.Wait(); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)

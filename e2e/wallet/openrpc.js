@@ -1,5 +1,5 @@
-// Holds the OpenRPC document against a gateway. Every listed method is called, with every parameter and property that
-// its schemas name; and each answer must fit schemas that allow nothing unnamed.
+// This script checks the OpenRPC document against a gateway. It calls every listed method, with every parameter and
+// property that the schemas name. Each answer must match schemas that allow nothing unnamed.
 import { hashBatch, hashPromise, keelhaulActions, serializeReceipt } from '@keelhaul/sdk'
 import meta from '@open-rpc/meta-schema'
 import Ajv from 'ajv'

@@ -34,9 +34,11 @@ func subscribe(ctx context.Context, t *testing.T, url, topic string, start map[s
 	ws, _, err := websocket.Dial(ctx, url, nil)
 	must(t, err)
 	t.Cleanup(func() { ws.CloseNow() })
-	must(t, wsjson.Write(ctx, ws, map[string]any{"jsonrpc": "2.0", "id": 1, "method": "keelhaul_subscribe", "params": []any{topic, start}}))
+	must(t, wsjson.Write(ctx, ws, map[string]any{"jsonrpc": "2.0", "id": 1, "method": "keelhaul_subscribe",
+		"params": []any{topic, start}}))
 	var answer struct{ Result string }
-	if must(t, wsjson.Read(ctx, ws, &answer)); answer.Result == "" {
+	must(t, wsjson.Read(ctx, ws, &answer))
+	if answer.Result == "" {
 		t.Fatal("no subscription to ", topic)
 	}
 	return &subscriber{t, ctx, ws, answer.Result}
@@ -67,7 +69,8 @@ type trader struct {
 	receipts []*promise.Receipt
 }
 
-// trade sends until it has that many more receipts. A refusal is an answer, but doubt is not.
+// trade sends requests until the trader has count more receipts. A refusal is allowed, but an unknown outcome fails the
+// test.
 func (tr *trader) trade(count int) {
 	count += len(tr.receipts)
 	harness.Eventually(tr.T, "the trader is served", func() error {
@@ -89,8 +92,10 @@ func (tr *trader) trade(count int) {
 	})
 }
 
-// startTypeScriptTrader returns once sdk/test/trader.ts has a receipt.
-func startTypeScriptTrader(ctx context.Context, t *testing.T, gateways ...string) (finish func() (address common.Address, honored uint64)) {
+// startTypeScriptTrader starts sdk/test/trader.ts, and returns once that trader has a receipt.
+func startTypeScriptTrader(
+	ctx context.Context, t *testing.T, gateways ...string,
+) (finish func() (address common.Address, honored uint64)) {
 	command := exec.CommandContext(ctx, "node", append([]string{root + "/sdk/dist/test/trader.js"}, gateways...)...)
 	command.Stderr = os.Stderr
 	stdin, _ := command.StdinPipe()
@@ -109,13 +114,14 @@ func startTypeScriptTrader(ctx context.Context, t *testing.T, gateways ...string
 }
 
 // tradeThroughFailures kills an oracle, the leader, and the gateway that both clients and a subscriber use. Every
-// receipt must then appear once in each feed, and nothing may have landed that has no receipt.
+// receipt must then appear once in each subscription (G40), and no transaction may be included without a receipt (G10).
 func tradeThroughFailures(t *testing.T, network *harness.Network) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
 	defer cancel()
 	c, u := dial(t, network), newUser(t, network)
 	mine := map[string]any{"beneficiary": u.address}
-	doomed, verdicts := subscribe(ctx, t, network.Gateway(0), "promises", mine), subscribe(ctx, t, network.Gateway(1), "verdicts", mine)
+	doomed := subscribe(ctx, t, network.Gateway(0), "promises", mine) // This gateway will be killed.
+	verdicts := subscribe(ctx, t, network.Gateway(1), "verdicts", mine)
 	finish := startTypeScriptTrader(ctx, t, network.Gateway(0), network.Gateway(1))
 	tr := &trader{T: t, pipeline: c.Pipeline(ctx, u.key)}
 	tr.trade(40)
@@ -141,23 +147,25 @@ func tradeThroughFailures(t *testing.T, network *harness.Network) {
 	promises := doomed
 	for i, receipt := range tr.receipts {
 		if i > 0 && promises.next(&recorded) != nil {
-			promises = subscribe(ctx, t, network.Gateway(1), "promises", map[string]any{"beneficiary": u.address, "from": hexutil.Uint64(recorded.Promise.Sequence + 1)})
+			promises = subscribe(ctx, t, network.Gateway(1), "promises",
+				map[string]any{"beneficiary": u.address, "from": hexutil.Uint64(recorded.Promise.Sequence + 1)})
 			must(t, promises.next(&recorded))
 		}
 		if recorded.Promise.Hash() != receipt.Promise.Hash() {
-			t.Fatalf("promise %d of the feed is %+v, and the receipt's is %+v", i, recorded, receipt.Promise)
+			t.Fatalf("promise %d of the subscription is %+v, and the receipt's is %+v", i, recorded, receipt.Promise)
 		}
 	}
-	landed := map[common.Address]uint64{u.address: tr.countHonored(verdicts)}
+	included := map[common.Address]uint64{u.address: tr.countHonored(verdicts)}
 	address, honored := finish()
-	landed[address] = honored
-	for address, want := range landed {
+	included[address] = honored
+	for address, want := range included {
 		if nonce, err := c.Nonce(ctx, "quay", address); err != nil || nonce != want || want == 0 {
 			t.Errorf("%s has nonce %d, and %d honored receipts: %v", address, nonce, want, err)
 		}
 	}
 }
 
+// countHonored reads one verdict for each of the trader's receipts, and returns how many were honored.
 func (tr *trader) countHonored(verdicts *subscriber) (honored uint64) {
 	open := map[common.Hash]bool{}
 	for _, receipt := range tr.receipts {
@@ -165,10 +173,12 @@ func (tr *trader) countHonored(verdicts *subscriber) (honored uint64) {
 	}
 	for len(open) > 0 {
 		var judged client.Judged
-		if must(tr.T, verdicts.next(&judged)); !open[judged.PromiseHash] {
+		must(tr.T, verdicts.next(&judged))
+		if !open[judged.PromiseHash] {
 			tr.Fatalf("%+v is judged twice, or has no receipt", judged)
 		}
-		if delete(open, judged.PromiseHash); judged.Status == client.Honored {
+		delete(open, judged.PromiseHash)
+		if judged.Status == client.Honored {
 			honored++
 		}
 	}

@@ -1,4 +1,5 @@
-// Usage: node viem.js URL PRIVATE_KEY RECIPIENT. Sends 1,000 wei twice, and prints the first transaction's hash.
+// Usage: node viem.js URL PRIVATE_KEY RECIPIENT
+// This script sends 1,000 wei twice, and prints the first transaction's hash.
 import assert from 'node:assert/strict'
 import { createWalletClient, http, NonceTooLowError, publicActions } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
@@ -7,7 +8,7 @@ const [url, key, to] = process.argv.slice(2)
 const account = privateKeyToAccount(key)
 const client = createWalletClient({ account, transport: http(url), pollingInterval: 200 }).extend(publicActions)
 
-// The second goes out before the first has landed, so it needs the pending nonce.
+// The second transaction is sent before the first is included, so it needs the pending nonce.
 const hash = await client.sendTransaction({ to, value: 1000n })
 const second = await client.sendTransaction({ to, value: 1000n, data: '0xc0ffee', type: 'legacy' })
 assert.equal((await client.waitForTransactionReceipt({ hash: second })).status, 'success')

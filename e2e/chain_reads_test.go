@@ -11,11 +11,13 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// TestAChainShowsItsBlocksAndCountsItsAccounts includes one bundle in a chain. An unchanged Ethereum client can then
+// read every block (G43), and the chain's metrics count the new addresses, which cost memory (G42).
 func TestAChainShowsItsBlocksAndCountsItsAccounts(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
 	g := connect(t, network.Gateway(0))
-	landFullBundle(t, g, quay)
+	includeFullBundle(t, g, quay)
 
 	t.Run("ethclient reads every block, empty or not", func(t *testing.T) {
 		client, err := ethclient.Dial(g.chainURL(quay))

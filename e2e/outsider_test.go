@@ -26,8 +26,8 @@ import (
 
 const password = "correct horse battery staple"
 
-// calmWorkload writes a shared workload without its faults, and with other phases.
-func calmWorkload(t *testing.T, name, phases string) (path string) {
+// faultlessWorkload writes a copy of a file in workloads/, without its faults and with other phases.
+func faultlessWorkload(t *testing.T, name, phases string) (path string) {
 	text, err := os.ReadFile("../workloads/" + name + ".json")
 	check(t, err)
 	head, _, _ := bytes.Cut(text, []byte(`"phases"`))
@@ -56,11 +56,16 @@ func succeedsWith(t *testing.T, env []string, args ...string) {
 	check(t, expect(err == nil, "keelhaul %v: %w\n%s", args, err, output))
 }
 
+// TestAProductionNetworkIsClosedToStrangers starts a network with HTTPS and encrypted keys. The network serves clients,
+// but an unauthenticated client finds no fault switch, profile or peer port to use, and no log holds a secret (G44).
 func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	t.Parallel()
-	dir, port := harness.Room(t)
-	configDir, workload := devnet.ConfigDir(dir), calmWorkload(t, "smoke", `{"seconds": 2, "rate": 20}`)
-	env := []string{config.PasswordVariable + "=" + password, "SSL_CERT_FILE=" + filepath.Join(configDir, config.TrustFile)}
+	dir, port := harness.Reserve(t)
+	configDir := devnet.ConfigDir(dir)
+	workload := faultlessWorkload(t, "smoke", `{"seconds": 2, "rate": 20}`)
+	env := []string{
+		config.PasswordVariable + "=" + password, "SSL_CERT_FILE=" + filepath.Join(configDir, config.TrustFile),
+	}
 	network := initOnLoopback(t, env, configDir, port, "--https", "--workload", workload)
 	fails(t, config.PasswordFileVariable, devnet.NodeArgs(network.Of(config.Sequencer)[0], configDir, t.TempDir())...)
 	check(t, os.MkdirAll(filepath.Dir(devnet.LogFile(dir, "any")), 0o755))
@@ -68,7 +73,8 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 		log, err := os.Create(devnet.LogFile(dir, node.Name))
 		check(t, err)
 		cmd := keelhaul(t, devnet.NodeArgs(node, configDir, devnet.DataDir(dir, node.Name))...)
-		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), log, log
+		cmd.Env = append(os.Environ(), env...)
+		cmd.Stdout, cmd.Stderr = log, log
 		check(t, errors.Join(cmd.Start(), log.Close()))
 	}
 
@@ -79,7 +85,9 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: settings}}
 	foreign := initOnLoopback(t, nil, t.TempDir(), port)
 	for _, node := range network.Nodes {
-		harness.Eventually(t, node.Name+" is ready", func() error { return hasStatus(web, "GET", node.URL()+"/readyz", http.StatusOK) })
+		harness.Eventually(t, node.Name+" is ready", func() error {
+			return hasStatus(web, "GET", node.URL()+"/readyz", http.StatusOK)
+		})
 		check(t, hasStatus(web, "POST", node.URL()+"/fault", http.StatusNotFound))
 		check(t, hasStatus(web, "GET", node.URL()+"/debug/pprof/", http.StatusNotFound))
 		if node.Peer != "" {
@@ -89,10 +97,11 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	check(t, hasStatus(web, "GET", "http://"+network.Nodes[0].HTTP+"/readyz", http.StatusBadRequest))
 
 	report := filepath.Join(t.TempDir(), "report.json")
-	succeedsWith(t, env, "bench", "--workload", workload, "--config", configDir, "--dir", t.TempDir(), "--report", report)
+	succeedsWith(t, env, "bench", "--workload", workload, "--config", configDir, "--dir", t.TempDir(),
+		"--report", report)
 	counts, err := readJSON[struct{ Receipts int }](report)
 	check(t, errors.Join(err, expect(counts.Receipts > 0, "nothing was promised over wss")))
-	succeedsWith(t, env, "send", "--url", network.Nodes[0].URL()) // the Go client, over https
+	succeedsWith(t, env, "send", "--url", network.Nodes[0].URL()) // This command uses the Go client, over HTTPS.
 	succeedsWith(t, env, "collateral", "deposit", "1", "--config", configDir)
 	testNoSecretIsLogged(t, dir, network)
 }
@@ -107,17 +116,22 @@ func hasStatus(web *http.Client, method, url string, status int) error {
 	return expect(response.StatusCode == status, "%s %s answers %s", method, url, response.Status)
 }
 
-// testPeerPort comes with no certificate, and with those of another network whose nodes have the same names.
+// testPeerPort checks that a peer port rejects a client with no certificate, and the certificates of another network
+// whose nodes have the same names.
 func testPeerPort(t *testing.T, node config.Node, foreign *config.Network) {
 	for _, name := range []string{"", "gateway-1", "sequencer-1", config.OperatorName} {
 		certificate := new(tls.Certificate)
-		if identity, err := foreign.Identity(name); name != "" {
+		if name != "" {
+			identity, err := foreign.Identity(name)
 			check(t, err)
 			certificate = &identity.TLS().Certificates[0]
 		}
 		harness.Eventually(t, fmt.Sprintf("%s refuses the certificate %q", node.Name, name), func() error {
 			conn, err := tls.Dial("tcp", node.Peer, &tls.Config{
-				InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
+				InsecureSkipVerify: true,
+				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+					return certificate, nil
+				},
 			})
 			if err != nil {
 				return err
@@ -136,7 +150,10 @@ func testNoSecretIsLogged(t *testing.T, dir string, network *config.Network) {
 	check(t, err)
 	key, err := keystore.DecryptKey(stored, password)
 	check(t, err)
-	secrets := []string{password, fmt.Sprintf("%x", crypto.FromECDSA(key.PrivateKey)), new(big.Int).SetBytes(crypto.FromECDSA(key.PrivateKey)).String(), "PRIVATE KEY"}
+	secrets := []string{
+		password, fmt.Sprintf("%x", crypto.FromECDSA(key.PrivateKey)),
+		new(big.Int).SetBytes(crypto.FromECDSA(key.PrivateKey)).String(), "PRIVATE KEY",
+	}
 	for _, node := range network.Nodes {
 		log, err := os.ReadFile(devnet.LogFile(dir, node.Name))
 		check(t, errors.Join(err, expect(len(log) > 0, "%s logged nothing", node.Name)))

@@ -37,31 +37,35 @@ func metricValue(t *testing.T, url, series string) float64 {
 	return 0
 }
 
-// landFullBundle lands as many transfers to new addresses as a bundle holds, all from one new sender.
-func landFullBundle(t *testing.T, g *gateway, chain int) {
+// includeFullBundle gets as many transfers included as a bundle holds. All are from one new sender to new addresses.
+func includeFullBundle(t *testing.T, g *gateway, chain int) {
 	t.Helper()
 	sender := g.newAccount()
 	var transfers []*types.Transaction
 	for range promise.MaxLegs {
 		transfers = append(transfers, sender.next(chain))
 	}
-	g.kept(t, g.promise(t, bundle(transfers...)))
+	g.checkHonored(t, g.promise(t, bundle(transfers...)))
 }
 
+// TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly runs a network with and without use_libsecp256k1. The
+// metrics of a gateway and a chain must show that the setting decides which code recovers senders.
 func TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly(t *testing.T) {
 	t.Parallel()
-	processorHasLanes := secp256k1.BackendBatchSizes().Pass > 1
+	processorHasSIMD := secp256k1.BackendBatchSizes().Pass > 1
 	for _, useLibrary := range []bool{false, true} {
 		t.Run(fmt.Sprint("use_libsecp256k1=", useLibrary), func(t *testing.T) {
 			t.Parallel()
-			network := harness.Start(t, devnet.Options{Tuning: func(tuning *config.Tuning) { tuning.UseLibsecp256k1 = useLibrary }})
+			network := harness.Start(t, devnet.Options{Tuning: func(tuning *config.Tuning) {
+				tuning.UseLibsecp256k1 = useLibrary
+			}})
 			g := connect(t, network.Gateway(0))
-			landFullBundle(t, g, quay)
+			includeFullBundle(t, g, quay)
 			for _, url := range []string{g.url, network.Config.Locate("quay").URL()} {
 				byAssembly := metricValue(t, url, `keelhaul_signatures_recovered_total{by="assembly"}`)
 				byLibrary := metricValue(t, url, `keelhaul_signatures_recovered_total{by="libsecp256k1"}`)
 				equal(t, "whether "+url+" counted every signature", byAssembly+byLibrary >= promise.MaxLegs, true)
-				equal(t, "whether "+url+" used the assembly", byAssembly > 0, processorHasLanes && !useLibrary)
+				equal(t, "whether "+url+" used the assembly", byAssembly > 0, processorHasSIMD && !useLibrary)
 			}
 		})
 	}

@@ -19,9 +19,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A liar takes the place of a dead sequencer, with its port and certificate. It gives settlement the statements,
-// and Ferrow the transactions, that a test chooses.
-type liar struct {
+// dishonestSequencer takes the place of a dead sequencer, with that sequencer's port and certificate. A test chooses
+// the statements that it sends to settlement, and the transactions that it sends to Ferrow.
+type dishonestSequencer struct {
 	*transport.Transport
 
 	mu        sync.Mutex
@@ -29,11 +29,11 @@ type liar struct {
 	legs      *protocol.Legs
 }
 
-func impersonate(t *testing.T, network *config.Network, name string) *liar {
+func impersonate(t *testing.T, network *config.Network, name string) *dishonestSequencer {
 	self, _ := network.Node(name)
 	listener, err := net.Listen("tcp", self.Peer)
 	check(t, err)
-	l := new(liar)
+	l := new(dishonestSequencer)
 	l.Transport, err = transport.New(network, name, slog.New(slog.DiscardHandler))
 	check(t, err)
 	t.Cleanup(l.Close)
@@ -45,8 +45,8 @@ func impersonate(t *testing.T, network *config.Network, name string) *liar {
 	return l
 }
 
-// receive answers settlement's polls, and uses them as a clock to repeat its legs, since any message may be lost.
-func (l *liar) receive(from string, message any) {
+// receive answers settlement's polls. On each poll it also sends the legs again, since any message may be lost.
+func (l *dishonestSequencer) receive(from string, message any) {
 	want, ok := message.(*protocol.WantStatements)
 	if !ok {
 		return
@@ -59,12 +59,14 @@ func (l *liar) receive(from string, message any) {
 			run.Runs = append(run.Runs, wire.AppendStatement(nil, p))
 		}
 	}
-	if l.Send(from, run); l.legs != nil {
+	l.Send(from, run)
+	if l.legs != nil {
 		l.Send("ferrow", l.legs)
 	}
 }
 
-func (l *liar) publish(receipts ...*promise.Receipt) {
+// publish offers the receipts' statements to settlement.
+func (l *dishonestSequencer) publish(receipts ...*promise.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range receipts {
@@ -72,17 +74,18 @@ func (l *liar) publish(receipts ...*promise.Receipt) {
 	}
 }
 
-func (l *liar) deliver(block promise.BlockNumber, lies ...*lie) {
+// deliver sends the receipts' transactions to Ferrow for one block, in the given order.
+func (l *dishonestSequencer) deliver(block promise.BlockNumber, receipts ...*forgedReceipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.legs = &protocol.Legs{Block: block}
-	for _, lie := range lies {
-		l.legs.Txs = append(l.legs.Txs, bundle(lie.tx).Txs[0])
+	for _, r := range receipts {
+		l.legs.Txs = append(l.legs.Txs, bundle(r.tx).Txs[0])
 	}
 }
 
-// A lie is a receipt that no log stands behind, with its transaction.
-type lie struct {
+// forgedReceipt is a validly signed receipt that is in no sequencer's log, together with its transaction.
+type forgedReceipt struct {
 	*promise.Receipt
 	tx *types.Transaction
 }
@@ -97,29 +100,36 @@ type forger struct {
 	deadline uint64
 }
 
-// newForger promises the block that seals after a while, and has the deadline that many settlement blocks ahead.
-func newForger(t *testing.T, g *gateway, network *config.Network, name string, after time.Duration, blocks uint64) *forger {
+// newForger returns a forger with the key of the named sequencer. Its promises name the block after the one that is
+// current once the delay after has passed. Their deadline is the given number of settlement blocks ahead.
+func newForger(
+	t *testing.T, g *gateway, network *config.Network, name string, after time.Duration, blocks uint64,
+) *forger {
 	key, err := network.SigningKey(name)
 	check(t, err)
 	return &forger{
-		gateway: g, t: t, key: key, next: 1 << 40, block: network.Genesis.BlockAt(ferrow, time.Now().Add(after).UnixMilli()) + 1,
-		deadline: uint64(booksOf(t, network).SettlementBlock) + blocks,
+		gateway: g, t: t, key: key, next: 1 << 40,
+		block:    network.Genesis.BlockAt(ferrow, time.Now().Add(after).UnixMilli()) + 1,
+		deadline: uint64(collateralOf(t, network).SettlementBlock) + blocks,
 	}
 }
 
-func (f *forger) promise(position promise.Position, penaltyEther uint64) *lie {
+func (f *forger) promise(position promise.Position, penaltyEther uint64) *forgedReceipt {
 	user := f.newAccount()
 	tx := user.next(ferrow)
 	f.next++
-	return &lie{tx: tx, Receipt: f.sign(promise.Promise{
+	return &forgedReceipt{tx: tx, Receipt: f.sign(promise.Promise{
 		Sequence: f.next - 1, RequestID: promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{}),
 		Beneficiary: user.address, Penalty: *genesis.Ether(penaltyEther), Deadline: f.deadline,
-		Legs: []promise.Leg{{ChainID: tx.ChainId().Uint64(), BlockNumber: f.block, Position: position, TxHash: tx.Hash()}},
+		Legs: []promise.Leg{{ChainID: tx.ChainId().Uint64(), BlockNumber: f.block, Position: position,
+			TxHash: tx.Hash()}},
 	})}
 }
 
+// sign returns a receipt for a batch that holds only p.
 func (f *forger) sign(p promise.Promise) *promise.Receipt {
-	r := &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	r := &promise.Receipt{Promise: p,
+		Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
 	var err error
 	r.Signature, err = f.Domain.Sign(r.Batch, f.key)
 	check(f.t, err)
