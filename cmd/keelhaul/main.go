@@ -21,7 +21,7 @@ type cli struct {
 	Up    upCmd    `cmd:"" group:"Try it" help:"Create or resume a local network, and run it until interrupted."`
 	Fault faultCmd `cmd:"" group:"Try it" help:"Inject a fault into a local network, and undo the fault after a while."`
 	Bench benchCmd `cmd:"" group:"Try it" help:"Run a workload against a network, audit the run, and print a report."`
-	Audit auditCmd `cmd:"" group:"Try it" help:"Check the saved history of a bench run against every guarantee."`
+	Audit auditCmd `cmd:"" group:"Try it" help:"Check the saved history of a bench run against the guarantees that a client can observe."`
 
 	Send    sendCmd    `cmd:"" group:"Use it" help:"Get a promise for a transaction, or a bundle across chains."`
 	Verify  verifyCmd  `cmd:"" group:"Use it" help:"Check that a receipt binds the operator."`
