@@ -68,7 +68,7 @@ var scheduleRules = []scheduleRule{
 	{
 		text:         "G3 transactions are included in promise order, at their positions",
 		checkerRules: []rule{promiseOrder, includedAsPromised},
-		auditRules:   []string{"places on", "a leg that"},
+		auditRules:   []string{"positions on", "a leg that"},
 	},
 	{
 		text:         "G4 nothing is promised twice",
