@@ -101,3 +101,7 @@ system call.
 We assumed that requests expire in the order of their frames, and for that reason let one answer cover several joined
 frames. After a lost answer, requests do not expire in that order, and a client could have received another client's
 outcome. [An independent check](runs/check-of-wake-ups.md) found that bug, and seven more.
+
+**A second fault of joining frames.** Frames were joined by their bytes alone, so small requests could make a batch of
+over 256 promises, which the documents rule out. The receipts were still valid. A reader who compared the documents with
+the code found this, and the leader now counts the requests too.

@@ -49,21 +49,24 @@ func (s *Sequencer) handleSubmit(gateway string, m *protocol.Submit) {
 		return
 	}
 	serving.queuedBytes += len(m.Requests)
-	joined := serving.joinLast(gateway, m)
+	count := protocol.CountRequests(m.Requests)
+	joined := serving.joinLast(gateway, m, count)
 	if !joined {
-		serving.queue = append(serving.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now})
+		serving.queue = append(serving.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now, requestCount: count})
 	}
 }
 
 // joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and reports
 // whether it did so. Joined frames share a signature and an answer, so a gateway can send often at little cost.
-func (l *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
+func (l *leaderState) joinLast(gateway string, m *protocol.Submit, requestCount int) bool {
 	for _, reply := range slices.Backward(l.queue) {
 		last := reply.Submit
 		if reply.Gateway != gateway || last.Incarnation != m.Incarnation {
 			continue
 		}
-		if last.Session != m.Session || len(last.Requests)+len(m.Requests) > joinedFrameBytes {
+		tooLarge := len(last.Requests)+len(m.Requests) > joinedFrameBytes
+		tooMany := reply.requestCount+requestCount > protocol.MaxFrameRequests
+		if last.Session != m.Session || tooLarge || tooMany {
 			return false
 		}
 		if !reply.isJoined { // A message that has been sent must not change, so the reply gets a copy.
@@ -72,6 +75,7 @@ func (l *leaderState) joinLast(gateway string, m *protocol.Submit) bool {
 			reply.isJoined = true
 		}
 		reply.Submit.Requests = append(reply.Submit.Requests, m.Requests...)
+		reply.requestCount += requestCount
 		return true
 	}
 	return false

@@ -21,8 +21,9 @@ type Reply struct {
 	Submit    *protocol.Submit
 	Decisions *admission.Decisions // nil until the frame is decided
 
-	isJoined bool        // Submit is a copy, to which the requests of later frames have been added
-	logged   loggedFrame // where the frame was proposed; takeReply checks the decided frame against it
+	requestCount int         // how many requests Submit holds
+	isJoined     bool        // Submit is a copy, to which the requests of later frames have been added
+	logged       loggedFrame // where the frame was proposed; takeReply checks the decided frame against it
 
 	// Received, Proposed and Committed are the times at which the frame was queued, proposed and decided.
 	Received, Proposed, Committed time.Time

@@ -112,3 +112,43 @@ func ReadRequest(in *wire.Reader, r *Request) {
 		in.Fail()
 	}
 }
+
+// MaxFrameRequests is the most requests that one frame carries, also after the leader has joined frames. A frame's
+// promises are signed as one batch, so this limit keeps a Merkle proof within eight hashes.
+const MaxFrameRequests = 256
+
+// CountRequests returns how many requests a frame holds, without parsing their transactions. It stops at a request
+// that is cut short or has no transaction.
+func CountRequests(frame []byte) (count int) {
+	in := wire.Reader{Rest: frame}
+	for in.More() {
+		skipRequest(&in)
+		if in.Err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// skipRequest passes over the bytes that ReadRequest would read.
+func skipRequest(in *wire.Reader) {
+	switch RequestKind(in.UpTo(uint64(KindNonce))) {
+	case KindReceipt:
+		in.Take(common.HashLength)
+	case KindNonce:
+		in.Uint() // the chain
+		in.Take(common.AddressLength)
+	case KindPromise:
+		in.Amount() // the salt
+		in.Amount() // the minimum penalty
+		in.Uint()   // MaxBlocksAhead
+		legs := in.UpTo(promise.MaxLegs)
+		if legs == 0 {
+			in.Fail()
+		}
+		for range legs {
+			in.Take(common.HashLength + common.AddressLength)
+			in.Bytes()
+		}
+	}
+}

@@ -82,3 +82,19 @@ func FuzzReadRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestCountRequestsCountsOnlyWholeRequests(t *testing.T) {
+	var frame []byte
+	for before, request := range samples(t) {
+		start := len(frame)
+		frame = protocol.AppendRequest(frame, &request)
+		for size := start; size < len(frame); size++ {
+			if got := protocol.CountRequests(frame[:size]); got != before {
+				t.Fatalf("%d whole requests and a part of one count as %d", before, got)
+			}
+		}
+		if got := protocol.CountRequests(frame); got != before+1 {
+			t.Fatalf("%d requests count as %d", before+1, got)
+		}
+	}
+}

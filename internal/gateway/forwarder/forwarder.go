@@ -22,7 +22,7 @@ import (
 // These constants limit the size of a frame, and the number of frames in flight.
 const (
 	// MaxFrameRequests is the most requests that one frame carries.
-	MaxFrameRequests = 256
+	MaxFrameRequests = protocol.MaxFrameRequests
 	// maxFrameBytes is the most bytes that one frame carries, except that a larger request is sent alone.
 	maxFrameBytes = 1 << 20
 	// eagerFrames is the number of frames in flight from which only full frames are sent.

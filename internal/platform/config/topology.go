@@ -49,7 +49,9 @@ func (n Node) URL() string {
 	return "http://" + n.HTTP
 }
 
-// Tuning holds the settings that an operator may change at any restart. Safety depends on none of them.
+// Tuning holds the settings that an operator may change at any restart. Safety depends on none of them, with one
+// exception. An override works out from Cutoff and LagLimit which blocks the lost promises may have used, so neither
+// may be lowered between the loss of the sequencers' disks and the override.
 type Tuning struct {
 	// Election is the election timeout: how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
