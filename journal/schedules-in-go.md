@@ -31,3 +31,35 @@ Twelve copies of the evidence were then doctored, with figures at and just past 
 agreed on every rule. `TestDoctoredEvidenceFailsEachScheduleRule` now fails each rule in `make test`.
 
 `check play` has not yet been run at the full 40,000 requests a second.
+
+## An independent check of the port and of the rewording
+
+The port landed together with a rewording of nearly every Go file. A checker who wrote none of it looked for a loosened
+limit, a lost assertion or changed behavior between `cfb2caa` and `832fd50`, and found none.
+
+**The port.** The 27 rules, their limits and the aimed faults match the scripts. The four workload files are unchanged.
+The Go version is stricter in small ways: for example, it fails if `network.toml` lacks a setting that it must replace.
+
+**The tests.** Every package was compared by its counts of tests, assertions, numeric literals and operators. Then each
+function was paired with its successor, names and messages were masked, and every statement that still differed was read.
+
+| | Before | After |
+|---|---|---|
+| Tests | 463 | 488 |
+| Fuzz tests | 28 | 28 |
+| Calls of `Fatal` | 543 | 567 |
+| Calls of `Error` | 262 | 281 |
+| Calls of `Skip` | 8 | 8 |
+
+No package lost a test or an assertion. The literals and operators that went missing had become named constants, shared
+helpers, `++`, or conditions in negated form. No test searches for a text that the code has stopped printing. The end-to-end
+tests now take eight cores for each network instead of four, so they run under less contention, with the same limits.
+
+**The other code** was compared in the same way. Apart from the [fixes for retries and lost legs](retries-and-lost-legs.md),
+the new assertions and the merged endpoint pool, no change of behavior was found. Masking hides the swap of one name for
+another of the same type. The comparison flagged such a swap only if both names occur in the function before and after.
+
+**One gap was closed.** No test tied the lines that `play` and `evaluate` search for to the program that prints them. All
+were still printed. But if the bench's warning that a node has ended were reworded, the rule that forbids it would hold for
+every run. `TestTheProgramPrintsWhatTheSchedulesLookFor` now provokes those lines from a real bench and network, and fails
+if that warning or the line `caught up` is reworded. `TestANodeThatFailsPrintsACrashLine` covers a node's last error.

@@ -268,6 +268,9 @@ var (
 	crashLine        = regexp.MustCompile(`(?m)^(panic:|fatal error:|keelhaul: error)`)
 )
 
+// nodeEndedText is part of the bench's warning that a node has ended although no fault killed it.
+const nodeEndedText = "a node has ended"
+
 // catchUpTimes returns the seconds, to a tenth, from each start in a replica's log until the replica was trusted. It
 // fails if the replica was not trusted before its next start, or before the end of the log.
 func catchUpTimes(log string) (seconds []float64, err error) {
@@ -302,7 +305,7 @@ func noNodeDies(e *evidence) (bool, string) {
 			crashed = append(crashed, node)
 		}
 	}
-	return len(crashed) == 0 && !strings.Contains(e.benchOutput, "a node has ended"), fmt.Sprint(crashed)
+	return len(crashed) == 0 && !strings.Contains(e.benchOutput, nodeEndedText), fmt.Sprint(crashed)
 }
 
 func outagesEnd(e *evidence) (bool, string) {

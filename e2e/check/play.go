@@ -167,6 +167,12 @@ func (p *player) runBench(w workload, workloadPath string) error {
 // loadStartLine matches the line in which the bench announces the local time of day at which its load starts.
 var loadStartLine = regexp.MustCompile(`^Running .* from (\d+:\d+:\d+)`)
 
+// The words with which the bench announces its later stages, at the start of a line.
+const (
+	loadEndText    = "Waiting for the last verdicts"
+	auditStartText = "Auditing"
+)
+
 // followBench reads the bench's output to its end, and does the player's work at each stage that the bench announces.
 func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload) error {
 	var tasks sync.WaitGroup
@@ -184,12 +190,12 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 			p.facts.Start = float64(p.start.Unix())
 			tasks.Go(func() { recordErr = p.runRecorder(w) })
 			tasks.Go(func() { injectErr = p.injectAimedFaults(p) })
-		case strings.HasPrefix(line, "Waiting for the last verdicts"):
+		case strings.HasPrefix(line, loadEndText):
 			// The bench is paused here, or it would stop the network while the recorder is still reading.
 			pauseErr = bench.Signal(syscall.SIGSTOP)
 			tasks.Wait()
 			pauseErr = errors.Join(pauseErr, bench.Signal(syscall.SIGCONT))
-		case strings.HasPrefix(line, "Auditing"):
+		case strings.HasPrefix(line, auditStartText):
 			replayErr = p.runReplay()
 		}
 	}
