@@ -20,26 +20,27 @@ import (
 )
 
 // TestAnOperatorsOrders runs the commands of keelhaul admin under load. A paused chain stays paused while a sequencer's
-// machine is replaced and the leader changes, and nodes of other roles can move too (G31, G45).
+// machine is replaced and the leader changes, and nodes of other roles can move too (G31, G45). Unless -brisk is set,
+// the cut-off is 3 s (see underLoad).
 func TestAnOperatorsOrders(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.LogMiB = 1 }})
 	testAdminRequestsNeedCredentials(t, s)
 
-	open := s.g.promise(t, bundle(s.a.next(quay)))
+	open := s.gateway.promise(t, bundle(s.account.nextTx(quay)))
 	succeeds(t, s.admin("pause", "quay")...)
-	onQuay := bundle(s.a.next(quay))
+	onQuay := bundle(s.account.nextTx(quay))
 	staysPaused := func() {
 		t.Helper()
 		s.checkServes()
-		answers, err := s.g.post(onQuay)
+		answers, err := s.gateway.post(onQuay)
 		check(t, err)
 		equal(t, "the answer for a paused chain", answers[0].reason(), "chain_lagging")
-		s.g.awaitAccepting(t, ferrow, true)
-		slots := call[[]struct{ Accepting bool }](t, s.g.url, "keelhaul_slots")
+		s.gateway.awaitAccepting(t, ferrow, true)
+		slots := call[[]struct{ Accepting bool }](t, s.gateway.url, "keelhaul_slots")
 		equal(t, "whether Quay accepts", slots[quay].Accepting, false)
 	}
 	staysPaused()
-	s.g.checkHonored(t, open)
+	s.gateway.checkHonored(t, open)
 
 	// The follower's new machine learns of the pause from a checkpoint. It then leads, and is needed for a majority.
 	leader, followers := s.leader(config.Sequencer)
@@ -58,7 +59,7 @@ func TestAnOperatorsOrders(t *testing.T) {
 	s.inject("kill", leader)
 	staysPaused()
 	succeeds(t, s.admin("resume", "quay")...)
-	s.g.checkHonored(t, s.g.promise(t, onQuay))
+	s.gateway.checkHonored(t, s.gateway.promise(t, onQuay))
 	// The bench does not know the new address, and counts that replica as down.
 	s.auditUnharmed()
 
@@ -69,7 +70,7 @@ func TestAnOperatorsOrders(t *testing.T) {
 		s.replace(name)
 	}
 	s.checkServes()
-	call[any](t, s.g.url, "keelhaul_getSettlementBlock", "latest")
+	call[any](t, s.gateway.url, "keelhaul_getSettlementBlock", "latest")
 }
 
 // handOver makes a sequencer the leader. It repeats the command, because the leader learns that a replica is ready a

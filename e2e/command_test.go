@@ -36,6 +36,7 @@ func command(t *testing.T, argv ...string) *exec.Cmd {
 	return cmd
 }
 
+// keelhaul returns a keelhaul command with the given arguments, which has not been started.
 func keelhaul(t *testing.T, args ...string) *exec.Cmd {
 	return command(t, append([]string{harness.Binary}, args...)...)
 }
@@ -58,6 +59,7 @@ func fails(t *testing.T, advice string, args ...string) {
 		"keelhaul %v: %v, and no word of %q in:\n%s", args, err, advice, output))
 }
 
+// readJSON decodes the JSON file at path.
 func readJSON[T any](path string) (v T, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -66,6 +68,7 @@ func readJSON[T any](path string) (v T, err error) {
 	return v, json.Unmarshal(text, &v)
 }
 
+// absent checks that nothing exists at path.
 func absent(t *testing.T, path string) {
 	t.Helper()
 	_, err := os.Stat(path)
@@ -106,6 +109,7 @@ func startFault(t *testing.T, dir, do, target string) (cmd *exec.Cmd, name strin
 	return cmd, strings.TrimSuffix(strings.TrimPrefix(line, do+": "), ",")
 }
 
+// interrupt sends SIGINT to a command, and checks that the command exits with status 0.
 func interrupt(t *testing.T, cmd *exec.Cmd) {
 	t.Helper()
 	check(t, cmd.Process.Signal(os.Interrupt))
@@ -135,7 +139,7 @@ func TestUpStopsAndResumes(t *testing.T) {
 	fails(t, "already running", "up", "--dir", dir)
 	g := connect(t, nodes["gateway-1"].URL)
 	a := g.newAccount()
-	judged := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
+	judged := g.promise(t, bundle(a.nextTx(ferrow), a.nextTx(quay)))
 	g.checkHonored(t, judged)
 	testFaultCommand(t, dir)
 
@@ -144,7 +148,7 @@ func TestUpStopsAndResumes(t *testing.T) {
 	live, err := nodes["oracle-1"].Status(t.Context())
 	check(t, err)
 	pause, _ := startFault(t, dir, "pause", "oracle-2")
-	request := bundle(a.next(ferrow), a.next(quay))
+	request := bundle(a.nextTx(ferrow), a.nextTx(quay))
 	open := g.promise(t, request)
 	interrupt(t, owner)
 	check(t, expect(len(runningIn(dir)) == 0, "left behind: %q", runningIn(dir)))
@@ -166,7 +170,7 @@ func TestUpStopsAndResumes(t *testing.T) {
 	owner = up(t, dir, port)
 	g = connect(t, fmt.Sprint("http://127.0.0.1:", port))
 	samePromise(t, g, request, open)
-	later := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
+	later := g.promise(t, bundle(a.nextTx(ferrow), a.nextTx(quay)))
 	equal(t, "the next sequence number", later.Promise.Sequence, open.Promise.Sequence+1)
 	g.checkHonored(t, judged, open, later)
 

@@ -27,7 +27,8 @@ import (
 const leastSequenceJump = 1 << 20
 
 // TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning restarts a node of every role on a corrupt, an old and an empty disk,
-// under load (G23). It does so again after every node has pruned its history (G42).
+// under load (G23). It does so again after every node has pruned its history (G42). Unless -brisk is set, the cut-off
+// is 3 s (see underLoad).
 func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	s := underLoad(t, devnet.Options{
 		Genesis: func(g *genesis.Genesis) {
@@ -47,7 +48,8 @@ func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 			}
 		}
 		awaitReady(t, s.Nodes())
-		s.g.checkHonored(t, s.g.awaitAnswer(t, bundle(s.a.next(ferrow), s.a.next(brindle)), ""))
+		s.gateway.checkHonored(t, s.gateway.awaitAnswer(t,
+			bundle(s.account.nextTx(ferrow), s.account.nextTx(brindle)), noRefusal))
 	}
 	check(t, s.KeepDisks())
 	harmEveryRole()
@@ -80,7 +82,8 @@ func hasPruned(t *testing.T, node devnet.Node) error {
 }
 
 // TestOnlyAFullCopyBringsServiceBack leaves one sequencer empty and one stale while the only full copy is paused.
-// Nothing is served until that copy returns, and then every promise is still known (G6, G22).
+// Nothing is served until that copy returns, and then every promise is still known (G6, G22). Unless -brisk is set, the
+// cut-off is 3 s (see underLoad).
 func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	check(t, s.KeepDisks())
@@ -92,19 +95,19 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		}
 		// All three sequencers may stop before the last request reaches its chain. That request therefore has a sender
 		// of its own, so that no later nonce depends on it.
-		a, b := s.g.newAccount(), s.g.newAccount()
-		request, lastRequest := bundle(a.next(ferrow)), bundle(b.next(ferrow))
-		before := s.g.promise(t, request)
+		a, b := s.gateway.newAccount(), s.gateway.newAccount()
+		request, lastRequest := bundle(a.nextTx(ferrow)), bundle(b.nextTx(ferrow))
+		before := s.gateway.promise(t, request)
 		_, empty := s.inject("wipe", others[0])
 		// The loss of one sequencer must break nothing.
-		s.g.checkHonored(t, before)
+		s.gateway.checkHonored(t, before)
 		// The full copy must hold this promise, and all earlier ones.
-		last := s.g.promise(t, lastRequest)
+		last := s.gateway.promise(t, lastRequest)
 		_, stale := s.inject("rewind", others[1])
 		_, resume := s.inject("pause", full)
 		empty()
 		stale()
-		held := bundle(s.a.next(ferrow))
+		held := bundle(s.account.nextTx(ferrow))
 		s.checkUnavailable(held)
 		for _, name := range others {
 			status, err := s.node(name).Status(t.Context())
@@ -112,31 +115,32 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		}
 		resumed := time.Now()
 		resume()
-		after := s.g.promise(t, held)
+		after := s.gateway.promise(t, held)
 		t.Logf("service resumed %s after the paused %s", time.Since(resumed), paused)
-		samePromise(t, s.g, request, before)
-		samePromise(t, s.g, lastRequest, last)
-		s.g.checkHonored(t, after)
+		samePromise(t, s.gateway, request, before)
+		samePromise(t, s.gateway, lastRequest, last)
+		s.gateway.checkHonored(t, after)
 		s.checkHonoredOrPaid(last, b)
 	}
 
 	awaitReady(t, s.Nodes())
 	var requests []request
 	for range 50 {
-		requests = append(requests, bundle(s.a.next(ferrow), s.a.next(quay)))
+		requests = append(requests, bundle(s.account.nextTx(ferrow), s.account.nextTx(quay)))
 	}
-	answers := s.g.sendUntilDecided(t, s.g.post, requests...)
+	answers := s.gateway.sendUntilDecided(t, s.gateway.post, requests...)
 	_, start := s.inject("kill", "sequencers")
 	start()
 	for i, a := range answers {
 		equal(t, "the refusal", a.reason(), "")
-		samePromise(t, s.g, requests[i], a.Result)
+		samePromise(t, s.gateway, requests[i], a.Result)
 	}
 	s.audit()
 }
 
 // TestLostPromisesKeepTheSequencersDownUntilAnOverride twice destroys every copy of some promises. The sequencers serve
-// nothing until the operator orders an override, which skips all that the lost promises could hold (G4, G33).
+// nothing until the operator orders an override, which skips all that the lost promises could hold (G4, G33). Unless
+// -brisk is set, the cut-off is 3 s (see underLoad).
 func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { shortSlots(g); g.SlotMs = 200 }})
 	fails(t, "nothing to override", s.admin("override", "--accept-lost-promises")...)
@@ -145,10 +149,10 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	check(t, s.KeepDisks())
 	var lost *promise.Receipt
 	for range protocol.MaxInclusions + 8 {
-		lost = s.g.promise(t, bundle(s.a.next(ferrow)))
+		lost = s.gateway.promise(t, bundle(s.account.nextTx(ferrow)))
 		time.Sleep(time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond)
 	}
-	s.g.checkHonored(t, lost)
+	s.gateway.checkHonored(t, lost)
 	_, start := s.inject("rewind", "sequencers")
 	start()
 	// The sequencers agree with each other and elect a leader. Only what the other nodes have seen of the lost promises
@@ -160,10 +164,10 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	// is empty, and the third is unreachable.
 	deposed, others := s.leader(config.Sequencer)
 	_, heal := s.inject("isolate", deposed)
-	lost = s.g.promise(t, bundle(s.a.next(ferrow)))
+	lost = s.gateway.promise(t, bundle(s.account.nextTx(ferrow)))
 	_, survivor := s.inject("kill", deposed)
 	heal()
-	s.g.checkHonored(t, lost)
+	s.gateway.checkHonored(t, lost)
 	_, empty := s.inject("wipe", others[0])
 	_, missing := s.inject("pause", others[1])
 	survivor()
@@ -178,9 +182,9 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 
 	// No replica may repeat the override when it becomes the leader.
 	for _, name := range s.Config.Names(config.Sequencer) {
-		before := s.g.promise(t, bundle(s.a.next(ferrow)))
+		before := s.gateway.promise(t, bundle(s.account.nextTx(ferrow)))
 		s.handOver(name)
-		after := s.g.promise(t, bundle(s.a.next(ferrow)))
+		after := s.gateway.promise(t, bundle(s.account.nextTx(ferrow)))
 		check(t, expect(uint64(after.Promise.Sequence-before.Promise.Sequence) < leastSequenceJump,
 			"%s jumped the sequence number again", name))
 	}
@@ -244,17 +248,17 @@ func (s *loadedNetwork) auditOverrides(overrides ...override) {
 // served again.
 func (s *loadedNetwork) checkOverride(lost *promise.Receipt) override {
 	t := s.t
-	next := bundle(s.a.next(ferrow))
+	next := bundle(s.account.nextTx(ferrow))
 	s.checkUnavailable(next)
 	fails(t, "--accept-lost-promises", s.admin("override")...)
 	d := override{recorded: lost.Promise.Sequence, ordered: time.Now()}
 	succeeds(t, s.admin("override", "--accept-lost-promises")...)
 	d.done = time.Now()
-	r := s.g.promise(t, next)
+	r := s.gateway.promise(t, next)
 	p, q := lost.Promise, r.Promise
 	skipsSequences := r.Batch.Epoch > lost.Batch.Epoch && q.Sequence > p.Sequence+leastSequenceJump
 	skipsBlocks := q.Legs[0].BlockNumber > p.Legs[0].BlockNumber
 	check(t, expect(skipsSequences && skipsBlocks, "%+v does not step over %+v", r, lost))
-	s.g.checkHonored(t, r)
+	s.gateway.checkHonored(t, r)
 	return d
 }

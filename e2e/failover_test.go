@@ -18,7 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// shortSlots speeds up the chains and settlement, so that verdicts come sooner. The grace period is 30 s.
+// shortSlots shortens a slot from 2 s to 500 ms and a settlement block from 1 s to 200 ms, so that verdicts come
+// sooner. The grace period keeps its default length: 150 settlement blocks of 200 ms are 30 s.
 func shortSlots(g *genesis.Genesis) {
 	g.SlotMs = 500
 	g.SettlementBlockMs = 200
@@ -27,7 +28,7 @@ func shortSlots(g *genesis.Genesis) {
 
 // TestTheLossOfOneNodeHarmsNobody kills, pauses, isolates and cuts off the leader under load, and then kills a gateway,
 // an oracle and a settlement member. Each fault lasts until a promise made during the fault has been judged, and no
-// promise may break (G18, G28).
+// promise may break (G18, G28). Unless -brisk is set, the cut-off is 3 s (see underLoad).
 func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for _, do := range []string{"kill", "pause", "isolate", "cut"} {
@@ -46,7 +47,8 @@ func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 }
 
 // TestALeaderThatCannotReachSettlementServesOn blocks the leader's connections to settlement (G20). Promising stops
-// once the settlement status is half a grace period old, so the fault lasts longer than that.
+// once the settlement status is half a grace period old, so the fault lasts longer than that. Unless -brisk is set, the
+// cut-off is 3 s (see underLoad).
 func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 	const grace = 24 * time.Second
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
@@ -65,7 +67,7 @@ func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 }
 
 // TestFiveSequencersSurviveTheLossOfTwo twice takes away the leader and a follower under load. Service continues, and
-// no promise breaks (G21).
+// no promise breaks (G21). Unless -brisk is set, the cut-off is 3 s (see underLoad).
 func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Sequencers: 5})
 	leader, followers := s.leader(config.Sequencer)
@@ -82,28 +84,29 @@ func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 }
 
 // TestALaggingAndAHaltedChainHarmNoOther delays Quay and pauses Tallis under load. Their open promises break and are
-// paid, and no leg misses on another chain (G26).
+// paid, and no leg misses on another chain (G26). Unless -brisk is set, the cut-off is 3 s (see underLoad).
 func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
-	halted := s.g.promise(t, bundle(s.a.next(ferrow), s.a.next(tallis)))
+	halted := s.gateway.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(tallis)))
 	_, resume := s.inject("pause", "tallis")
-	b := s.g.newAccount()
-	lagged, heal := promiseIntoLag(t, s.Network, s.g, bundle(b.next(ferrow), b.draft(quay)))
+	b := s.gateway.newAccount()
+	lagged, heal := promiseAsQuayLags(t, s.Network, s.gateway, bundle(b.nextTx(ferrow), b.peekTx(quay)))
 	s.checkServes()
-	equal(t, "the verdict on the lagging chain", s.g.awaitVerdict(t, lagged).Status, "broken")
-	equal(t, "the verdict on the halted chain", s.g.awaitVerdict(t, halted).Status, "broken")
-	equal(t, "the payment for the halted chain", s.g.paidTo(t, s.a), halted.Promise.Penalty.Dec())
+	equal(t, "the verdict on the lagging chain", s.gateway.awaitVerdict(t, lagged).Status, "broken")
+	equal(t, "the verdict on the halted chain", s.gateway.awaitVerdict(t, halted).Status, "broken")
+	equal(t, "the payment for the halted chain", s.gateway.paidTo(t, s.account), halted.Promise.Penalty.Dec())
 
 	resume()
 	heal()
-	s.g.checkHonored(t, s.g.awaitAnswer(t, bundle(b.next(quay), b.next(tallis)), ""))
+	s.gateway.checkHonored(t, s.gateway.awaitAnswer(t, bundle(b.nextTx(quay), b.nextTx(tallis)), noRefusal))
 	r := s.audit()
 	missedOnly(t, r, "quay", "tallis")
 	check(t, expect(r.Broken > 0 && r.Refused["chain_lagging"] > 0, "the load did not feel the faults: %+v", r.Counts))
 }
 
 // TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging pauses a follower, so that a majority needs the leader's own
-// disk, and then makes the leader's writes fail. The leader must exit without giving a receipt (G5, G25).
+// disk, and then makes the leader's writes fail. The leader must exit without giving a receipt (G5, G25). Unless -brisk
+// is set, the cut-off is 3 s (see underLoad).
 func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	s.checkServes()
@@ -112,15 +115,15 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	// The limit applies to each file. The replicated log exceeds the limit, but the text log has room for an error.
 	size := uint64(len(read(s.logOf(leader))) + 4096)
 	check(t, unix.Prlimit(s.node(leader).PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: size}, nil))
-	b := s.g.newAccount()
-	request := bundle(b.next(ferrow))
+	b := s.gateway.newAccount()
+	request := bundle(b.nextTx(ferrow))
 	s.checkUnavailable(request)
 	s.awaitExit(leader)
 	s.awaitText(s.logOf(leader), "free or replace the disk")
 
 	resume()
 	// The other follower may hold the request's entry, and commit the entry only now, too late for its block.
-	s.checkHonoredOrPaid(s.g.promise(t, request), b)
+	s.checkHonoredOrPaid(s.gateway.promise(t, request), b)
 	s.checkServes()
 	s.restart(leader)
 	s.inject("kill", followers[1])
@@ -129,7 +132,8 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 }
 
 // TestARollingRestartRefusesAndBreaksNothing restarts the nodes one at a time under load, and no request may be refused
-// (G30). The chains are left out, because a chain is one process and its restart cannot go unnoticed.
+// (G30). The chains are left out, because a chain is one process and its restart cannot go unnoticed. Unless -brisk is
+// set, the cut-off is 3 s (see underLoad).
 func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	terminate := func(name string) (finalLog string) {
@@ -169,20 +173,22 @@ func refusedNothing(t *testing.T, r report.Report) {
 	}
 }
 
-// testGatewayDrains checks that a gateway that is asked to stop still answers the request that it holds.
+// testGatewayDrains checks that a gateway that is asked to stop still answers a request that it has already received.
+// The request goes to s.gateway, which is the node gateway-2. All sequencers are paused, so that the request is still
+// unanswered when gateway-2 gets SIGTERM.
 func testGatewayDrains(t *testing.T, s *loadedNetwork) {
 	_, resume := s.inject("pause", "sequencers")
 	answered := make(chan error, 1)
 	go func() {
-		_, err := s.g.post(bundle(s.a.next(ferrow)))
+		_, err := s.gateway.post(bundle(s.account.nextTx(ferrow)))
 		answered <- err
 	}()
 	harness.Eventually(t, "the gateway holds the request", func() error {
-		return expect(!strings.Contains(get(s.g.url+"/status"), `"backlog":0`), "its backlog is empty")
+		return expect(!strings.Contains(get(s.gateway.url+"/status"), `"backlog":0`), "its backlog is empty")
 	})
 	check(t, syscall.Kill(s.node("gateway-2").PID, syscall.SIGTERM))
 	harness.Eventually(t, "the gateway takes no more connections", func() error {
-		return expect(get(s.g.url+"/healthz") == "", "it answers")
+		return expect(get(s.gateway.url+"/healthz") == "", "it answers")
 	})
 	resume()
 	check(t, <-answered)

@@ -30,6 +30,7 @@ func inject(t *testing.T, network *harness.Network, f devnet.Fault) (targets []s
 	return targets, undo
 }
 
+// awaitReady waits until each of the nodes reports that it is ready.
 func awaitReady(t *testing.T, nodes []devnet.Node) {
 	t.Helper()
 	for _, node := range nodes {
@@ -40,8 +41,11 @@ func awaitReady(t *testing.T, nodes []devnet.Node) {
 	}
 }
 
-// awaitAnswer repeats a request until the request is refused for the given reason, or is promised if the reason is
-// empty.
+// noRefusal is the reason of an answer that is a receipt.
+const noRefusal = ""
+
+// awaitAnswer repeats a request until the request is refused for the given reason. With the reason noRefusal, it waits
+// until the request is promised, and returns the receipt.
 func (g *gateway) awaitAnswer(t *testing.T, r request, reason string) *promise.Receipt {
 	t.Helper()
 	var got answer
@@ -74,18 +78,18 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	a := g.newAccount()
 	// Settlement is paused so that the miss does not become final yet.
 	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"})
-	r, heal := promiseIntoLag(t, network, g, bundle(a.next(ferrow), a.draft(quay)))
+	r, heal := promiseAsQuayLags(t, network, g, bundle(a.nextTx(ferrow), a.peekTx(quay)))
 
 	equal(t, "whether the leg on Ferrow was included", g.isIncluded(t, r.Promise.Legs[0]), true)
 	equal(t, "whether the leg on Quay was included", g.isIncluded(t, r.Promise.Legs[1]), false)
 	g.awaitAccepting(t, quay, false)
-	answers, err := g.post(bundle(g.newAccount().next(quay)))
+	answers, err := g.post(bundle(g.newAccount().nextTx(quay)))
 	check(t, err)
 	equal(t, "the answer for Quay", answers[0].reason(), "chain_lagging")
-	elsewhere := g.promise(t, bundle(g.newAccount().next(brindle)))
+	elsewhere := g.promise(t, bundle(g.newAccount().nextTx(brindle)))
 
 	heal()
-	afresh := bundle(a.next(quay))
+	afresh := bundle(a.nextTx(quay))
 	g.refuses(t, afresh, -32003, "sender_recovering")
 	resume()
 	v := g.awaitVerdict(t, r)
@@ -93,13 +97,15 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	equal(t, "the payment", v.Paid.ToInt().String(), r.Promise.Penalty.Dec())
 
 	call[any](t, g.url, "keelhaul_claim", r)
-	g.checkHonored(t, elsewhere, g.awaitAnswer(t, afresh, ""))
+	g.checkHonored(t, elsewhere, g.awaitAnswer(t, afresh, noRefusal))
 	equal(t, "the beneficiary's balance", g.paidTo(t, a), r.Promise.Penalty.Dec())
 	g.awaitCollateral(t, new(big.Int).Sub(ether(1_000_000), r.Promise.Penalty.ToBig()))
 }
 
-// promiseIntoLag gets a promise in the moment between the start of a lag on Quay and its detection.
-func promiseIntoLag(
+// promiseAsQuayLags makes Quay lag by 60 s, and gets a promise for the request before the sequencers detect the lag. A
+// leg of that promise on Quay therefore arrives too late for its block. If the request is refused, promiseAsQuayLags
+// ends the lag and tries again. The caller ends the lag with heal.
+func promiseAsQuayLags(
 	t *testing.T, network *harness.Network, g *gateway, r request,
 ) (receipt *promise.Receipt, heal func()) {
 	harness.Eventually(t, "a request is quicker than the lag's detection", func() error {
@@ -136,14 +142,14 @@ func TestPromisesOutliveFaults(t *testing.T) {
 		{Do: "rewind", Target: "brindle"},
 	} {
 		ok := t.Run(f.Do+" "+f.Target, func(t *testing.T) {
-			request := bundle(a.next(ferrow), a.next(quay))
+			request := bundle(a.nextTx(ferrow), a.nextTx(quay))
 			open := g.promise(t, request)
 			check(t, network.KeepDisks())
-			since := g.promise(t, bundle(a.next(ferrow)))
+			since := g.promise(t, bundle(a.nextTx(ferrow)))
 			targets, undo := inject(t, network, f)
 			equal(t, "the number of targets", len(targets), 1)
 
-			meanwhile := g.promise(t, bundle(a.next(ferrow), a.next(quay)))
+			meanwhile := g.promise(t, bundle(a.nextTx(ferrow), a.nextTx(quay)))
 			if f.Target == "leader" && f.Do != "cut" {
 				check(t, expect(meanwhile.Batch.Epoch > open.Batch.Epoch,
 					"epoch %d goes on without its leader", open.Batch.Epoch))
@@ -163,7 +169,7 @@ func TestPromisesOutliveFaults(t *testing.T) {
 // testKillAllSequencers checks that a restart of all sequencers forgets no promise and skips no sequence number.
 func testKillAllSequencers(t *testing.T, network *harness.Network, g *gateway) {
 	a := g.newAccount()
-	request := bundle(a.next(brindle))
+	request := bundle(a.nextTx(brindle))
 	before := g.promise(t, request)
 	g.checkHonored(t, before)
 	targets, undo := inject(t, network, devnet.Fault{Do: "kill", Target: "sequencers"})
@@ -171,7 +177,7 @@ func testKillAllSequencers(t *testing.T, network *harness.Network, g *gateway) {
 	_, _, err := network.Inject(t.Context(), devnet.Fault{Do: "pause", Target: "follower"})
 	check(t, expect(err != nil, "a fault found a follower among the dead"))
 
-	held := bundle(a.next(brindle))
+	held := bundle(a.nextTx(brindle))
 	answers, err := g.post(held)
 	check(t, err)
 	check(t, expect(answers[0].Error != nil && answers[0].Error.Code == -32002,
@@ -190,18 +196,18 @@ func TestAStallOfAllSequencersHoldsUpReceiptsAndAStalledNodeCanStop(t *testing.T
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
 	g := connect(t, network.Gateway(0))
-	g.promise(t, bundle(g.newAccount().next(ferrow)))
+	g.promise(t, bundle(g.newAccount().nextTx(ferrow)))
 	stall := devnet.Fault{Do: "stall", Target: "sequencers"}
 	_, endFirst := inject(t, network, stall)
 	_, endSecond := inject(t, network, stall)
 	endFirst()
-	held := bundle(g.newAccount().next(quay))
+	held := bundle(g.newAccount().nextTx(quay))
 	answers, err := g.post(held)
 	check(t, err)
 	check(t, expect(answers[0].Result == nil, "a receipt came while no sequencer could write"))
 
 	endSecond()
-	g.awaitAnswer(t, bundle(g.newAccount().next(brindle)), "")
+	g.awaitAnswer(t, bundle(g.newAccount().nextTx(brindle)), noRefusal)
 
 	for _, target := range []string{"oracle", "quay", "settlement", "leader"} {
 		names, _ := inject(t, network, devnet.Fault{Do: "stall", Target: target})

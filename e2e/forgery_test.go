@@ -29,6 +29,7 @@ type dishonestSequencer struct {
 	legs      *protocol.Legs
 }
 
+// impersonate joins the transport with the named sequencer's address and certificate. The real sequencer must be down.
 func impersonate(t *testing.T, network *config.Network, name string) *dishonestSequencer {
 	self, _ := network.Node(name)
 	listener, err := net.Listen("tcp", self.Peer)
@@ -114,9 +115,11 @@ func newForger(
 	}
 }
 
+// promise signs a receipt that no sequencer decided, for a new account's transfer at a position of the forger's block
+// on Ferrow.
 func (f *forger) promise(position promise.Position, penaltyEther uint64) *forgedReceipt {
 	user := f.newAccount()
-	tx := user.next(ferrow)
+	tx := user.nextTx(ferrow)
 	f.next++
 	return &forgedReceipt{tx: tx, Receipt: f.sign(promise.Promise{
 		Sequence: f.next - 1, RequestID: promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{}),

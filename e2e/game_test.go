@@ -32,11 +32,13 @@ type collateralStatus struct {
 	SettlementBlock                                   hexutil.Uint64
 }
 
+// collateralOf returns the first oracle's result of keelhaul_collateral.
 func collateralOf(t *testing.T, network *config.Network) collateralStatus {
 	t.Helper()
 	return call[collateralStatus](t, network.Of(config.Oracle)[0].URL(), "keelhaul_collateral")
 }
 
+// inEther formats an amount of wei in ether, as a whole number or a fraction.
 func inEther(wei *hexutil.Big) string { return new(big.Rat).SetFrac(wei.ToInt(), ether(1)).RatString() }
 
 func (b collateralStatus) String() string {
@@ -53,11 +55,14 @@ type game struct {
 	oracle *gateway
 }
 
+// startGame starts a network without load. The game sends claims to the second settlement member, and reads from the
+// first oracle.
 func startGame(t *testing.T, o devnet.Options) *game {
 	n := harness.Start(t, o)
 	return &game{n, t, n.Config.Of(config.Settlement)[1].URL(), &gateway{url: n.Config.Of(config.Oracle)[0].URL()}}
 }
 
+// awaitCollateral waits until the collateral, as collateralStatus.String formats it, equals want.
 func (g *game) awaitCollateral(want string) {
 	g.t.Helper()
 	harness.Eventually(g.t, "the collateral is "+want, func() error {
@@ -66,6 +71,7 @@ func (g *game) awaitCollateral(want string) {
 	})
 }
 
+// claim submits each receipt with keelhaul_claim, and checks that the result is the promise's hash.
 func (g *game) claim(receipts ...*promise.Receipt) {
 	g.t.Helper()
 	for _, r := range receipts {
@@ -99,6 +105,7 @@ func (g *game) collateral(args ...string) {
 	succeeds(g.t, slices.Concat([]string{"collateral"}, args, []string{"--config", g.Config.Dir})...)
 }
 
+// awaitRecorded waits until the first sequence number of the record's latest block is past the promise.
 func (g *game) awaitRecorded(r *promise.Receipt) {
 	g.t.Helper()
 	harness.Eventually(g.t, "the statement is recorded", func() error {
@@ -122,7 +129,7 @@ func TestALyingOperatorPaysForEveryLie(t *testing.T) {
 	}})
 	front := connect(t, g.Gateway(0))
 	user := front.newAccount()
-	one, two := front.promise(t, bundle(user.next(ferrow))), front.promise(t, bundle(user.next(ferrow)))
+	one, two := front.promise(t, bundle(user.nextTx(ferrow))), front.promise(t, bundle(user.nextTx(ferrow)))
 	front.checkHonored(t, one, two)
 	for _, name := range append(g.Config.Names(config.Gateway), g.Config.Names(config.Sequencer)...) {
 		_, _, err := g.Inject(t.Context(), devnet.Fault{Do: "kill", Target: name})
@@ -254,7 +261,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	user := front.newAccount()
 	var requests []request
 	for range 600 { // These promises fill a file of the record, so that the file can be pruned.
-		requests = append(requests, bundle(user.next(quay)))
+		requests = append(requests, bundle(user.nextTx(quay)))
 	}
 	receipts, reason := untilRefusal(front.sendUntilDecided(t, front.post, requests...))
 	equal(t, "the reason for a refusal", reason, "")
@@ -266,7 +273,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	hidden, expired := f.promise(1000, 30), f.promise(1001, 1)
 	g.collateral("withdraw", "100")
 	harness.Eventually(t, "the collateral runs out", func() error {
-		a := front.sendUntilDecided(t, front.post, bundle(front.newAccount().next(ferrow)))[0]
+		a := front.sendUntilDecided(t, front.post, bundle(front.newAccount().nextTx(ferrow)))[0]
 		return expect(a.reason() == "collateral_exhausted", "the reason is %q", a.reason())
 	})
 	g.claim(hidden.Receipt)
@@ -274,7 +281,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	g.awaitCollateral("escrow 0, reserved 0, withdrawing 0, bond 10, burned 0, debt 0")
 	g.refuses(refusal.ClaimExpired, "keelhaul_claim", expired.Receipt)
 	g.collateral("deposit", "50")
-	testRotation(g, front, front.awaitAnswer(t, bundle(front.newAccount().next(ferrow)), ""))
+	testRotation(g, front, front.awaitAnswer(t, bundle(front.newAccount().nextTx(ferrow)), noRefusal))
 
 	harness.Eventually(t, "every member has pruned", func() (err error) {
 		for _, member := range g.Config.Of(config.Settlement) {
@@ -331,13 +338,13 @@ func testRotation(g *game, front *gateway, old *promise.Receipt) {
 		g.collateral("retire-signer", signer.Hex())
 	}
 	front.awaitAccepting(t, ferrow, false)
-	r := bundle(front.newAccount().next(ferrow))
+	r := bundle(front.newAccount().nextTx(ferrow))
 	answers, err := front.post(r)
 	check(t, err)
 	equal(t, "the answer while no key is registered", answers[0].reason(), "unavailable")
 
 	g.collateral("add-signer", fresh.Hex())
-	receipt := front.awaitAnswer(t, r, "")
+	receipt := front.awaitAnswer(t, r, noRefusal)
 	check(t, receipt.Verify(front.Domain, []common.Address{fresh}))
 	front.checkHonored(t, receipt)
 	listed := connect(t, front.url).Signers

@@ -21,7 +21,7 @@ import (
 )
 
 // TestGatewaysComeAndGoAndNothingIsRefused adds and removes gateways under load. No request is refused, and the key of
-// a removed gateway is not accepted again (G32).
+// a removed gateway is not accepted again (G32). Unless -brisk is set, the cut-off is 3 s (see underLoad).
 func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)
@@ -29,7 +29,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 
 	succeeds(t, "admin", "--dir", s.Dir, "add-gateway")
 	added := connect(t, nodesOf(t, s.Dir)["gateway-3"].URL)
-	added.checkHonored(t, added.promise(t, bundle(s.a.next(ferrow), s.a.next(quay))))
+	added.checkHonored(t, added.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(quay))))
 	for name, node := range before {
 		equal(t, "the process of "+name, nodesOf(t, s.Dir)[name].PID, node.PID)
 	}
@@ -38,7 +38,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	check(t, err)
 
 	_, restartLeader := s.inject("kill", "leader")
-	added.checkHonored(t, added.promise(t, bundle(s.a.next(ferrow))))
+	added.checkHonored(t, added.promise(t, bundle(s.account.nextTx(ferrow))))
 	succeeds(t, "admin", "--dir", s.Dir, "remove-gateway", "gateway-1")
 	check(t, expect(syscall.Kill(before["gateway-1"].PID, 0) != nil, "the removed gateway still runs"))
 	restartLeader()
@@ -73,7 +73,7 @@ func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *loadedNetwork) {
 	node, log, _ := s.startGateway(copyConfig(t, operators), name)
 	awaitReady(t, []devnet.Node{node})
 	added := connect(t, node.URL)
-	added.checkHonored(t, added.promise(t, bundle(s.a.next(ferrow))))
+	added.checkHonored(t, added.promise(t, bundle(s.account.nextTx(ferrow))))
 
 	fails(t, "still runs", "admin", "--config", operators, "remove-gateway", name)
 	succeeds(t, "admin", "--config", operators, "remove-gateway", name, "--force")
@@ -89,6 +89,7 @@ func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *loadedNetwork) {
 	succeeds(t, "status", "--config", operators, "--wait", harness.Timeout.String())
 }
 
+// copyConfig copies a configuration directory into a temporary directory, and returns the path of the copy.
 func copyConfig(t *testing.T, dir string) string {
 	copied := filepath.Join(t.TempDir(), "config")
 	check(t, os.CopyFS(copied, os.DirFS(dir)))
@@ -147,11 +148,11 @@ func (s *loadedNetwork) awaitGatewayLists(names ...string) {
 
 	harness.Eventually(s.t, "a gateway lists the others", func() error {
 		var described struct{ Gateways []string }
-		if err := jsonrpc.Call(s.t.Context(), s.g.url, &described, "keelhaul_network"); err != nil {
+		if err := jsonrpc.Call(s.t.Context(), s.gateway.url, &described, "keelhaul_network"); err != nil {
 			return err
 		}
 		slices.Sort(described.Gateways)
-		response, err := http.Get(s.g.url + dashboard.Path + "/overview")
+		response, err := http.Get(s.gateway.url + dashboard.Path + "/overview")
 		if err != nil {
 			return err
 		}

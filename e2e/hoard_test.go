@@ -48,7 +48,7 @@ func TestHoardersShutNobodyOut(t *testing.T) {
 		u.Limits.Connections, u.Limits.AddressConnections = 300, 100
 	}})
 	g := connect(t, network.Gateway(0))
-	receipt := g.promise(t, bundle(g.newAccount().next(ferrow)))
+	receipt := g.promise(t, bundle(g.newAccount().nextTx(ferrow)))
 	gateways := network.Config.Of(config.Gateway)
 	all := slices.Concat(gateways, network.Config.Of(config.Settlement), network.Config.Of(config.Oracle))
 	// Calls that a gateway relays to this paused chain are slow.
@@ -112,6 +112,7 @@ func TestPublicLimitsDoNotChokeTheNodes(t *testing.T) {
 	v.watchOracles(network.Config.Of(config.Oracle))
 }
 
+// dialerFrom returns a dialer whose connections come from the given local IP address.
 func dialerFrom(address string) *net.Dialer {
 	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}
 }
@@ -147,6 +148,7 @@ func (h *hoarder) inFallingSizes(message func(size int) string) {
 	}
 }
 
+// postHeader returns the header of an HTTP POST that announces a body of size bytes.
 func postHeader(path string, size int) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n", path, size)
 }
@@ -165,18 +167,22 @@ func frame(text string, final bool) string {
 	return string(header) + "\x00\x00\x00\x00" + text
 }
 
+// callText returns the text of a JSON-RPC call. The params are JSON values, separated by commas.
 func callText(method, params string) string {
 	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%s]}`, method, params)
 }
 
+// leavePostsUnfinished sends HTTP POSTs whose bodies lack their last byte.
 func (h *hoarder) leavePostsUnfinished() {
 	h.inFallingSizes(func(size int) string { return postHeader("/", size+1) + strings.Repeat(" ", size) })
 }
 
+// leaveMessagesUnfinished sends WebSocket messages that lack their final fragment.
 func (h *hoarder) leaveMessagesUnfinished() {
 	h.inFallingSizes(func(size int) string { return upgrade + frame(strings.Repeat(" ", size), false) })
 }
 
+// idle opens 600 WebSocket connections, and sends no message on them.
 func (h *hoarder) idle() {
 	for range 600 {
 		h.send(upgrade)
@@ -190,6 +196,7 @@ func (h *hoarder) subscribe() {
 	}
 }
 
+// leaveResultsUnread calls rpc.discover 2,000 times on each of 10 WebSocket connections, and reads none of the results.
 func (h *hoarder) leaveResultsUnread() {
 	for range 10 {
 		h.send(upgrade + strings.Repeat(frame(callText("rpc.discover", ""), true), 2000))
@@ -197,6 +204,7 @@ func (h *hoarder) leaveResultsUnread() {
 	time.Sleep(2 * time.Second)
 }
 
+// callSlowChain sends 20 JSON-RPC batches of 128 calls to Otterby's endpoint.
 func (h *hoarder) callSlowChain() {
 	batch := "[" + strings.Join(slices.Repeat([]string{callText("eth_blockNumber", "")}, 128), ",") + "]"
 	for range 20 {
@@ -212,6 +220,7 @@ type honestClient struct {
 	deadline time.Time
 }
 
+// web returns an HTTP client that opens a new connection from the client's IP address for each call.
 func (v *honestClient) web() *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: dialerFrom(v.address).DialContext,
 		DisableKeepAlives: true}}
@@ -231,11 +240,13 @@ func (v *honestClient) retry(what string, try func() error) {
 	}
 }
 
+// rawAnswer is a JSON-RPC response whose result has not been decoded.
 type rawAnswer struct {
 	Result json.RawMessage
 	Error  *jsonrpc.Error
 }
 
+// decode returns the response's error, or else decodes the result into result, unless that is nil.
 func (a rawAnswer) decode(result any) error {
 	if a.Error != nil {
 		return a.Error
@@ -246,10 +257,12 @@ func (a rawAnswer) decode(result any) error {
 	return json.Unmarshal(a.Result, result)
 }
 
+// callObject returns a JSON-RPC call, ready to be encoded.
 func callObject(method string, params ...any) map[string]any {
 	return map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
 }
 
+// post makes one JSON-RPC call over HTTP, without retrying.
 func (v *honestClient) post(url string, result any, method string, params ...any) error {
 	body, _ := json.Marshal(callObject(method, params...))
 	response, err := v.web().Post(url, "application/json", bytes.NewReader(body))
@@ -280,7 +293,7 @@ func (v *honestClient) useGateway(g *gateway, receipt *promise.Receipt) {
 
 	var large []*types.Transaction
 	for range 8 {
-		large = append(large, sender.next(ferrow, gas(1_300_000), func(tx *types.DynamicFeeTx) {
+		large = append(large, sender.nextTx(ferrow, gas(1_300_000), func(tx *types.DynamicFeeTx) {
 			tx.Data = make([]byte, 120_000)
 		}))
 	}

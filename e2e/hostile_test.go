@@ -132,6 +132,7 @@ func (a *attack) send(messages []string, calls int64, readAnswers bool) {
 // hostileBatch is the number of calls in one message of an attack.
 const hostileBatch = 100
 
+// inBatches encodes the requests as JSON-RPC batches of up to hostileBatch calls.
 func inBatches(requests []request) (messages []string) {
 	for chunk := range slices.Chunk(requests, hostileBatch) {
 		var batch []any
@@ -151,7 +152,7 @@ func flood(connections int) func(*attack) {
 		requests := make([]request, 1000)
 		sender.nonces[ferrow] = 1
 		for i := range requests {
-			requests[i] = bundle(sender.next(ferrow))
+			requests[i] = bundle(sender.nextTx(ferrow))
 		}
 		for range connections {
 			a.send(inBatches(requests), hostileBatch, true)
@@ -162,7 +163,8 @@ func flood(connections int) func(*attack) {
 // garbage sends text that is not JSON, and bundles whose last signature is bad.
 func garbage(a *attack) {
 	sender := a.newAccount()
-	bad := bundle(sender.next(ferrow), sender.next(ferrow), sender.next(ferrow), withHighS(a.t, sender.next(ferrow)))
+	bad := bundle(sender.nextTx(ferrow), sender.nextTx(ferrow), sender.nextTx(ferrow),
+		withHighS(a.t, sender.nextTx(ferrow)))
 	for range 2 {
 		a.send([]string{strings.Repeat("garbage ", 100)}, 1, true)
 		a.send(inBatches(slices.Repeat([]request{bad}, hostileBatch)), hostileBatch, true)
@@ -187,7 +189,7 @@ func replay(a *attack) {
 	sender := a.newAccount()
 	requests := make([]request, 10_000)
 	for i := range requests {
-		requests[i] = bundle(sender.next(ferrow))
+		requests[i] = bundle(sender.nextTx(ferrow))
 	}
 	for chunk := range slices.Chunk(requests, 20) {
 		a.sendUntilDecided(a.t, a.post, chunk...)

@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// backgroundWorkload is the load of underLoad. It lasts 25 minutes, unless the test ends it sooner.
 const backgroundWorkload = "testdata/background.json"
 
 // brisk makes the tests under load stricter: they keep the default cut-off and allow no load shedding. It is off
@@ -31,15 +32,21 @@ var brisk = flag.Bool("brisk", false,
 // lasts as long as the test needs, so faults follow events and never a schedule.
 type loadedNetwork struct {
 	*harness.Network
-	t      *testing.T
-	g      *gateway // g is the second gateway, since faults strike the first.
-	a      *account // a is the test's own account.
-	bench  *exec.Cmd
-	output string // output is the directory of the bench's log, history and report.
+	t       *testing.T
+	gateway *gateway // gateway is a client of gateway-2, because the fault target "gateway" strikes gateway-1.
+	account *account // account is the test's own account, which the load does not use.
+	bench   *exec.Cmd
+	output  string // output is the directory of the bench's log, history and report.
 }
 
-// underLoad marks the test as parallel, and starts a network and its load. Without -brisk it widens the cut-off, so
-// that no promise breaks merely because the machine is slow.
+// underLoad marks the test as parallel, and starts a network and its load. It returns once the bench reports its
+// progress. The load is backgroundWorkload: 60 requests a second over all six chains, with some duplicate and invalid
+// requests.
+//
+// Unless -brisk is set, underLoad raises the cut-off from 320 ms to 3 s and the lag limit from 300 ms to 2.5 s, so that
+// no promise breaks merely because the machine is slow. By default, its callers therefore do not show that a fault is
+// harmless at the default cut-off. The caller's own Genesis and Tuning functions run last, and can override these
+// settings.
 func underLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 	t.Parallel()
 	w, err := workload.Load(backgroundWorkload)
@@ -60,8 +67,8 @@ func underLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 		}
 	}
 	s := &loadedNetwork{Network: harness.Start(t, o), t: t, output: t.TempDir()}
-	s.g = connect(t, s.Gateway(1))
-	s.a = s.g.newAccount()
+	s.gateway = connect(t, s.Gateway(1))
+	s.account = s.gateway.newAccount()
 	log, err := os.Create(filepath.Join(s.output, "bench.log"))
 	check(t, err)
 	defer log.Close()
@@ -110,6 +117,8 @@ func missedOnly(t *testing.T, r report.Report, chains ...string) {
 	}
 }
 
+// inject applies the fault do to a target, until undo is called or the test ends. It returns the name of the first node
+// that the fault struck. Package devnet defines the faults and the targets.
 func (s *loadedNetwork) inject(do, target string) (name string, undo func()) {
 	s.t.Helper()
 	targets, undo := inject(s.t, s.Network, devnet.Fault{Do: do, Target: target})
@@ -119,32 +128,33 @@ func (s *loadedNetwork) inject(do, target string) (name string, undo func()) {
 // checkServes gets a promise for a bundle, and checks that the promise is honored.
 func (s *loadedNetwork) checkServes() {
 	s.t.Helper()
-	s.g.checkHonored(s.t, s.g.promise(s.t, bundle(s.a.next(ferrow), s.a.next(almsgate))))
+	s.gateway.checkHonored(s.t, s.gateway.promise(s.t, bundle(s.account.nextTx(ferrow), s.account.nextTx(almsgate))))
 }
 
 // checkHonoredOrPaid checks that a promise was honored if its leg was included, and paid otherwise. The promise must
 // have one leg, and must be the account's only promise.
 func (s *loadedNetwork) checkHonoredOrPaid(r *promise.Receipt, a *account) {
 	s.t.Helper()
-	if s.g.isIncluded(s.t, r.Promise.Legs[0]) {
-		s.g.checkHonored(s.t, r)
+	if s.gateway.isIncluded(s.t, r.Promise.Legs[0]) {
+		s.gateway.checkHonored(s.t, r)
 		return
 	}
 	s.t.Logf("promise %d missed its block", r.Promise.Sequence)
-	equal(s.t, "the verdict on a leg that missed", s.g.awaitVerdict(s.t, r).Status, "broken")
-	equal(s.t, "the payment", s.g.paidTo(s.t, a), r.Promise.Penalty.Dec())
+	equal(s.t, "the verdict on a leg that missed", s.gateway.awaitVerdict(s.t, r).Status, "broken")
+	equal(s.t, "the payment", s.gateway.paidTo(s.t, a), r.Promise.Penalty.Dec())
 }
 
 // checkUnavailable checks that a request is neither promised nor refused on its merits, for as long as the gateway
 // holds the request.
 func (s *loadedNetwork) checkUnavailable(r request) {
 	s.t.Helper()
-	answers, err := s.g.post(r)
+	answers, err := s.gateway.post(r)
 	check(s.t, err)
 	unavailable := answers[0].Error != nil && answers[0].Error.Code == -32002
 	check(s.t, expect(unavailable, "with no sequencer able to serve, the answer is %+v", answers[0]))
 }
 
+// node returns the node with the given name.
 func (s *loadedNetwork) node(name string) devnet.Node {
 	nodes := s.Nodes()
 	return nodes[slices.IndexFunc(nodes, func(n devnet.Node) bool { return n.Name == name })]
@@ -174,8 +184,10 @@ func (s *loadedNetwork) admin(args ...string) []string {
 	return append([]string{"admin", "--config", s.Config.Dir}, args...)
 }
 
+// logOf returns the path of a node's text log.
 func (s *loadedNetwork) logOf(name string) string { return devnet.LogFile(s.Dir, name) }
 
+// awaitText waits until the file at path contains text.
 func (s *loadedNetwork) awaitText(path, text string) {
 	s.t.Helper()
 	harness.Eventually(s.t, path+" says "+text, func() error {
@@ -183,6 +195,7 @@ func (s *loadedNetwork) awaitText(path, text string) {
 	})
 }
 
+// awaitExit waits until a node's process has ended.
 func (s *loadedNetwork) awaitExit(name string) {
 	s.t.Helper()
 	harness.Eventually(s.t, name+" has ended", func() error {
@@ -198,6 +211,7 @@ func (s *loadedNetwork) restart(name string) {
 	awaitReady(s.t, []devnet.Node{s.node(name)})
 }
 
+// read returns the content of a file, or the empty string if the file cannot be read.
 func read(path string) string {
 	text, _ := os.ReadFile(path) // A missing file counts as empty.
 	return string(text)

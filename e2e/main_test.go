@@ -43,6 +43,7 @@ const (
 	otterby
 )
 
+// check fails the test at once if err is not nil.
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -50,6 +51,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// equal fails the test at once unless got equals want. The message names the value by what.
 func equal[T comparable](t *testing.T, what string, got, want T) {
 	t.Helper()
 	if got != want {
@@ -88,12 +90,14 @@ type gateway struct {
 	}
 }
 
+// connect returns a client of the gateway at url, once that gateway has answered keelhaul_network.
 func connect(t *testing.T, url string) *gateway {
 	g := call[*gateway](t, url, "keelhaul_network")
 	g.url = url
 	return g
 }
 
+// chainURL returns the URL of the gateway's Ethereum JSON-RPC endpoint for a chain.
 func (g *gateway) chainURL(chain int) string { return g.url + "/chain/" + g.Chains[chain].Name }
 
 // An account signs transactions, and numbers them on each chain.
@@ -104,6 +108,8 @@ type account struct {
 	nonces  [6]uint64
 }
 
+// newAccount returns an account with a new random key. Like every account, it starts with the initial balance of the
+// genesis.
 func (g *gateway) newAccount() *account {
 	key, _ := crypto.GenerateKey()
 	return &account{key: key, address: crypto.PubkeyToAddress(key.PublicKey), gateway: g}
@@ -112,9 +118,10 @@ func (g *gateway) newAccount() *account {
 // edit changes a transaction before it is signed.
 type edit = func(*types.DynamicFeeTx)
 
-// draft signs a transfer to a new address at 1 gwei a gas. The transfer has the account's next nonce, but does not use
-// the nonce up, so draft suits a transaction that is meant to be refused.
-func (a *account) draft(chain int, edits ...edit) *types.Transaction {
+// peekTx signs a transfer of 1 wei to a new address, at a gas price of 1 gwei. The transfer has the account's next
+// nonce on the chain, and the account's following transfer gets the same nonce again. peekTx suits a transaction that
+// may be refused, or whose promise is meant to break.
+func (a *account) peekTx(chain int, edits ...edit) *types.Transaction {
 	tx := &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(uint64(a.gateway.Chains[chain].ChainID)), Nonce: a.nonces[chain],
 		To:  new(common.Address),
@@ -127,13 +134,17 @@ func (a *account) draft(chain int, edits ...edit) *types.Transaction {
 	return types.MustSignNewTx(a.key, types.LatestSignerForChainID(tx.ChainID), tx)
 }
 
-// next signs a transfer as draft does, and uses up the nonce. It suits a transaction that is meant to be promised.
-func (a *account) next(chain int, edits ...edit) *types.Transaction {
+// nextTx signs a transfer as peekTx does, and advances the account's nonce on the chain. It suits a transaction that is
+// meant to be included.
+func (a *account) nextTx(chain int, edits ...edit) *types.Transaction {
 	defer func() { a.nonces[chain]++ }()
-	return a.draft(chain, edits...)
+	return a.peekTx(chain, edits...)
 }
 
-func gas(limit uint64) edit  { return func(tx *types.DynamicFeeTx) { tx.Gas = limit } }
+// gas returns an edit that sets the gas limit.
+func gas(limit uint64) edit { return func(tx *types.DynamicFeeTx) { tx.Gas = limit } }
+
+// ether returns n ether in wei.
 func ether(n int64) *big.Int { return new(big.Int).Mul(big.NewInt(n), big.NewInt(params.Ether)) }
 
 // request is the parameter of keelhaul_promise.
@@ -142,6 +153,7 @@ type request struct {
 	MinPenalty *hexutil.Big    `json:"minPenalty,omitempty"`
 }
 
+// bundle returns a request for the transactions. A request for a single transaction is built the same way.
 func bundle(txs ...*types.Transaction) (r request) {
 	for _, tx := range txs {
 		raw, _ := tx.MarshalBinary()
@@ -150,6 +162,7 @@ func bundle(txs ...*types.Transaction) (r request) {
 	return r
 }
 
+// message returns the JSON-RPC call of keelhaul_promise for the request.
 func (r request) message(id int) map[string]any {
 	return map[string]any{"jsonrpc": "2.0", "id": id, "method": "keelhaul_promise", "params": []any{r}}
 }
@@ -172,11 +185,12 @@ func (a answer) reason() string {
 // isTransient reports whether the answer is due to an election or a busy machine, and not to the request itself.
 func (a answer) isTransient() bool { return isTransientReason(a.reason()) }
 
+// isTransientReason reports whether a wallet should repeat a request that was refused for the given reason.
 func isTransientReason(reason string) bool {
 	return slices.Contains([]string{"unavailable", "outcome_unknown", "overloaded", "chain_lagging"}, reason)
 }
 
-// post sends requests once, as one batch, and returns their answers in the same order.
+// post sends requests once, as one JSON-RPC batch, and returns their answers in the same order.
 func (g *gateway) post(requests ...request) (answers []answer, err error) {
 	var batch []any
 	for id, r := range requests {
@@ -249,6 +263,7 @@ type verdict struct {
 	MissedLegs []hexutil.Uint64
 }
 
+// awaitVerdict waits until a promise is judged as honored or broken, and returns the verdict.
 func (g *gateway) awaitVerdict(t *testing.T, r *promise.Receipt) (v verdict) {
 	t.Helper()
 	harness.Eventually(t, fmt.Sprint("promise ", r.Promise.Sequence, " is judged"), func() error {
@@ -290,6 +305,7 @@ func (g *gateway) paidTo(t *testing.T, a *account) string {
 	return call[*hexutil.Big](t, g.url, "keelhaul_getBalance", a.address).ToInt().String()
 }
 
+// collateral is the part of the result of keelhaul_collateral that awaitCollateral reads.
 type collateral struct{ Escrow, Reserved hexutil.Big }
 
 // awaitCollateral waits until the escrow holds the given amount and none of the escrow is reserved.

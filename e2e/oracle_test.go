@@ -33,13 +33,13 @@ func TestAStaleOracleIsNotReadyAndGivesOnlyAnswersThatCannotChange(t *testing.T)
 	awaitReadyz(first, http.StatusOK)
 	g := connect(t, network.Gateway(0))
 	alice := g.newAccount()
-	old := g.promise(t, bundle(alice.next(ferrow)))
+	old := g.promise(t, bundle(alice.nextTx(ferrow)))
 	g.checkHonored(t, old)
 
 	// The first oracle is cut off from settlement, which continues to make blocks.
 	setConnected(false)
 	awaitReadyz(first, http.StatusServiceUnavailable)
-	fresh := g.promise(t, bundle(alice.next(ferrow)))
+	fresh := g.promise(t, bundle(alice.nextTx(ferrow)))
 	for method, params := range map[string][]any{
 		"keelhaul_getVerdict":  {hexutil.Uint64(fresh.Promise.Sequence), fresh.Promise.Hash()},
 		"keelhaul_getVerdicts": {"latest"},

@@ -48,6 +48,7 @@ func initOnLoopback(t *testing.T, env []string, dir string, port int, flags ...s
 	return network
 }
 
+// succeedsWith runs keelhaul with additional environment variables, and checks that the command succeeds.
 func succeedsWith(t *testing.T, env []string, args ...string) {
 	t.Helper()
 	cmd := keelhaul(t, args...)
@@ -106,6 +107,7 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	testNoSecretIsLogged(t, dir, network)
 }
 
+// hasStatus sends an HTTP request with the body {}, and returns an error unless the response has the given status.
 func hasStatus(web *http.Client, method, url string, status int) error {
 	request, _ := http.NewRequest(method, url, strings.NewReader("{}"))
 	response, err := web.Do(request)
@@ -145,6 +147,8 @@ func testPeerPort(t *testing.T, node config.Node, foreign *config.Network) {
 	}
 }
 
+// testNoSecretIsLogged checks that no node's log contains the password, the signing key of sequencer-1, or a private
+// key in PEM format.
 func testNoSecretIsLogged(t *testing.T, dir string, network *config.Network) {
 	stored, err := os.ReadFile(filepath.Join(network.Dir, "keys", "sequencer-1.signer"))
 	check(t, err)

@@ -44,7 +44,7 @@ func startLargeFlood(t *testing.T, gateways []*gateway, addresses, connections, 
 	sender.nonces[ferrow] = 1
 	var txs []*types.Transaction
 	for range legs {
-		txs = append(txs, sender.next(ferrow, gas(1_400_000), func(tx *types.DynamicFeeTx) {
+		txs = append(txs, sender.nextTx(ferrow, gas(1_400_000), func(tx *types.DynamicFeeTx) {
 			tx.Data = make([]byte, 128_000)
 		}))
 	}
@@ -70,6 +70,8 @@ func startLargeFlood(t *testing.T, gateways []*gateway, addresses, connections, 
 	return d
 }
 
+// send posts body once, and counts whether the request was decided or shed. Unless the request was decided, send then
+// waits 20 ms.
 func (d *largeFlood) send(ctx context.Context, web *http.Client, url string, body []byte) {
 	var a answer
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
@@ -89,17 +91,19 @@ func (d *largeFlood) send(ctx context.Context, web *http.Client, url string, bod
 	time.Sleep(20 * time.Millisecond)
 }
 
+// end stops the flood, and waits for its goroutines.
 func (d *largeFlood) end() {
 	d.stop()
 	d.running.Wait()
 }
 
-// TestInOverloadTheFloodIsRefusedAndOthersAreServed floods a gateway beside a light load, and only the flood may be
+// TestInOverloadTheFloodIsRefusedAndOthersAreServed floods a gateway during a light load, and only the flood may be
 // refused (G16). The flood waits for its answers, so it overloads a network of any speed. It never has enough in flight
-// to be refused while the gateway's load shedder allows its full capacity.
+// to be refused while the gateway's load shedder allows its full capacity. Unless -brisk is set, the cut-off is 3 s
+// (see underLoad).
 func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	flood := startLargeFlood(t, []*gateway{s.g}, 2, 16, 4)
+	flood := startLargeFlood(t, []*gateway{s.gateway}, 2, 16, 4)
 	harness.Eventually(t, "the flood is refused", func() error {
 		return expect(flood.shed.Load() > 0, "%d were decided", flood.decided.Load())
 	})
@@ -190,8 +194,8 @@ func confine(t *testing.T, network *harness.Network, role config.Role) {
 	}
 }
 
-// measureOverload runs the workload. For each second, it logs the results beside those of a light client at another
-// address.
+// measureOverload runs the workload. For each second, it logs the workload's results and those of a light client at
+// another IP address.
 func measureOverload(t *testing.T, network *harness.Network, w *workload.Workload) {
 	dir := t.TempDir()
 	text, err := json.Marshal(w)
@@ -237,7 +241,7 @@ func (l *lightSecond) ask(g *gateway, start time.Time) {
 	var asking sync.WaitGroup
 	for i := range count {
 		asking.Go(func() {
-			r := bundle(g.newAccount().next(ferrow))
+			r := bundle(g.newAccount().nextTx(ferrow))
 			due := start.Add(time.Duration(i) * time.Second / count)
 			time.Sleep(time.Until(due))
 			receipt := g.tryOnce(r)

@@ -35,6 +35,8 @@ type portFlood struct {
 	running sync.WaitGroup
 }
 
+// newPortFlood returns a flood whose connections come from 127.0.0.2, so that the nodes can tell it from the test's
+// honest clients.
 func newPortFlood(ctx context.Context, network *config.Network) *portFlood {
 	s := &portFlood{ctx: ctx, network: network, dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
 	s.web = &http.Client{Transport: &http.Transport{DialContext: s.dialer.DialContext, MaxIdleConnsPerHost: 10_000}}
@@ -53,6 +55,7 @@ func (s *portFlood) repeat(goroutines int, once func()) {
 	}
 }
 
+// request repeats an HTTP request on the given number of connections, and discards the responses.
 func (s *portFlood) request(connections int, method, url string, body []byte) {
 	s.repeat(connections, func() {
 		request, _ := http.NewRequestWithContext(s.ctx, method, url, bytes.NewReader(body))
@@ -180,7 +183,7 @@ func includeCostlyTransactions(t *testing.T, g *gateway) *promise.Receipt {
 	sender := g.newAccount()
 	var txs []*types.Transaction
 	for range 4 {
-		txs = append(txs, sender.next(quay, gas(8_000_000), func(tx *types.DynamicFeeTx) {
+		txs = append(txs, sender.nextTx(quay, gas(8_000_000), func(tx *types.DynamicFeeTx) {
 			tx.AccessList = types.AccessList{{StorageKeys: make([]common.Hash, 3900)}}
 		}))
 	}
@@ -201,7 +204,7 @@ func promiseAcrossASeal(
 		sender := g.newAccount()
 		var txs []*types.Transaction
 		for range 8 {
-			txs = append(txs, sender.next(quay, gas(1_400_000), func(tx *types.DynamicFeeTx) {
+			txs = append(txs, sender.nextTx(quay, gas(1_400_000), func(tx *types.DynamicFeeTx) {
 				tx.Data = make([]byte, 127<<10)
 			}))
 		}
@@ -226,13 +229,13 @@ func promiseAcrossASeal(
 		asking.Go(func() { ask(r) })
 	}
 	for time.Now().Before(seal) {
-		asking.Go(func() { ask(bundle(g.newAccount().next(quay))) })
+		asking.Go(func() { ask(bundle(g.newAccount().nextTx(quay))) })
 		time.Sleep(20 * time.Millisecond)
 	}
 	asking.Wait()
 	time.Sleep(time.Until(seal.Add(catchUp)))
 	if len(receipts) == 0 {
-		receipts = append(receipts, g.promise(t, bundle(g.newAccount().next(quay))))
+		receipts = append(receipts, g.promise(t, bundle(g.newAccount().nextTx(quay))))
 	}
 	return receipts
 }

@@ -43,9 +43,11 @@ func TestPromises(t *testing.T) {
 	g.awaitCollateral(t, ether(1_000_000))
 }
 
+// testBundle checks the positions, the beneficiary and the penalty of a bundle with three legs, and that the bundle is
+// honored. The penalty is 10 times the legs' fees, because 10 is the default penalty multiple.
 func testBundle(t *testing.T, g *gateway) {
 	alice, bob := g.newAccount(), g.newAccount()
-	r := g.promise(t, bundle(alice.next(ferrow), bob.next(quay), bob.next(ferrow)))
+	r := g.promise(t, bundle(alice.nextTx(ferrow), bob.nextTx(quay), bob.nextTx(ferrow)))
 	first, last := r.Promise.Legs[0], r.Promise.Legs[2]
 	check(t, expect(last.BlockNumber == first.BlockNumber && last.Position == first.Position+1,
 		"the legs on Ferrow are not adjacent: %+v", r.Promise))
@@ -58,8 +60,9 @@ func testBundle(t *testing.T, g *gateway) {
 	equal(t, "what Bob spent on Quay", balance.Sub(ether(1000), balance).Uint64(), params.TxGas*params.GWei+1)
 }
 
+// testRepeats checks that a repeated request gets the same promise, at another gateway and also after the verdict.
 func testRepeats(t *testing.T, g, other *gateway) {
-	request := bundle(g.newAccount().next(brindle))
+	request := bundle(g.newAccount().nextTx(brindle))
 	first := g.promise(t, request)
 	samePromise(t, other, request, first)
 	g.checkHonored(t, first)
@@ -86,12 +89,12 @@ func testRefusals(t *testing.T, g *gateway) {
 	value := func(n int64) edit { return func(tx *types.DynamicFeeTx) { tx.Value = ether(n) } }
 	nonce := func(n uint64) edit { return func(tx *types.DynamicFeeTx) { tx.Nonce = n } }
 	// Each bundle starts with a good leg, which must not be promised either.
-	with := func(edits ...edit) request { return bundle(a.draft(quay), a.draft(ferrow, edits...)) }
-	before := g.promise(t, bundle(a.next(ferrow, value(600))))
+	with := func(edits ...edit) request { return bundle(a.peekTx(quay), a.peekTx(ferrow, edits...)) }
+	before := g.promise(t, bundle(a.nextTx(ferrow, value(600))))
 
 	g.refuses(t, request{Txs: []hexutil.Bytes{}}, invalid, "malformed")
 	g.refuses(t, request{Txs: append(with().Txs, []byte("no transaction"))}, invalid, "malformed")
-	g.refuses(t, bundle(a.draft(quay), withHighS(t, a.draft(ferrow))), invalid, "bad_signature")
+	g.refuses(t, bundle(a.peekTx(quay), withHighS(t, a.peekTx(ferrow))), invalid, "bad_signature")
 	g.refuses(t, with(func(tx *types.DynamicFeeTx) { tx.ChainID = big.NewInt(1) }), invalid, "unknown_chain")
 	g.refuses(t, request{Txs: slices.Repeat(with().Txs[:1], 17)}, invalid, "too_large")
 	g.refuses(t, with(gas(1<<24+1)), invalid, "too_large")
@@ -158,7 +161,7 @@ func testOrder(t *testing.T, g *gateway, send func(...request) ([]answer, error)
 	a := g.newAccount()
 	requests := make([]request, 200)
 	for i := range requests {
-		requests[i] = bundle(a.next(almsgate))
+		requests[i] = bundle(a.nextTx(almsgate))
 	}
 	receipts, reason := untilRefusal(g.sendUntilDecided(t, send, requests...))
 	equal(t, "the first refusal", reason, "")
@@ -175,7 +178,7 @@ func testSpill(t *testing.T, g *gateway) {
 	a := g.newAccount()
 	var requests []request
 	for range 20 {
-		requests = append(requests, bundle(a.next(otterby, gas(400_000), outbid)), bundle(a.next(otterby, outbid)))
+		requests = append(requests, bundle(a.nextTx(otterby, gas(400_000), outbid)), bundle(a.nextTx(otterby, outbid)))
 	}
 	receipts, reason := untilRefusal(g.sendUntilDecided(t, g.post, requests...))
 	equal(t, "the first refusal", reason, "block_full")
@@ -197,7 +200,7 @@ func testShare(t *testing.T, g *gateway) {
 	toMint := func(tx *types.DynamicFeeTx) { tx.To, tx.Gas = &common.Address{1}, 300_000 }
 	var requests []request
 	for range 5 {
-		requests = append(requests, bundle(a.next(tallis, toMint)))
+		requests = append(requests, bundle(a.nextTx(tallis, toMint)))
 	}
 	receipts, reason := untilRefusal(g.sendUntilDecided(t, g.post, requests...))
 	equal(t, "the first refusal", reason, "account_busy")
@@ -205,7 +208,7 @@ func testShare(t *testing.T, g *gateway) {
 		equal(t, "the position of a transaction for the mint", r.Promise.Legs[0].Position, 0)
 	}
 	a.nonces[tallis] = uint64(len(receipts))
-	g.checkHonored(t, append(receipts, g.promise(t, bundle(a.next(tallis, gas(300_000)))))...)
+	g.checkHonored(t, append(receipts, g.promise(t, bundle(a.nextTx(tallis, gas(300_000)))))...)
 }
 
 // testClaims checks that settlement takes a valid claim, and refuses a false conflict, a forgery and a late claim.
@@ -218,7 +221,7 @@ func testClaims(t *testing.T, g *gateway, network *config.Network) {
 		check(t, expect(asExpected, "%s: got %v, want %s", method, err, reason))
 	}
 	a := g.newAccount()
-	r, s := g.promise(t, bundle(a.next(ferrow))), g.promise(t, bundle(a.next(ferrow)))
+	r, s := g.promise(t, bundle(a.nextTx(ferrow))), g.promise(t, bundle(a.nextTx(ferrow)))
 	equal(t, "the result of a claim", call[common.Hash](t, g.url, "keelhaul_claim", r), r.Promise.Hash())
 	refused("no_conflict", "keelhaul_reportConflict", r, s, a.address)
 
@@ -257,23 +260,23 @@ func TestPenaltiesStayWithinTheCollateral(t *testing.T) {
 	var receipts []*promise.Receipt
 	reserve := func(chain, ether int) {
 		for range ether {
-			receipts = append(receipts, g.promise(t, bundle(g.newAccount().next(chain, highPrice))))
+			receipts = append(receipts, g.promise(t, bundle(g.newAccount().nextTx(chain, highPrice))))
 		}
 	}
 	// Settlement is paused so that no verdict frees a penalty.
 	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"})
 
 	a := g.newAccount()
-	receipts = append(receipts, g.promise(t, bundle(a.next(ferrow, highPrice))))
-	g.refuses(t, bundle(a.draft(tallis)), -32003, "exposure_limit")
+	receipts = append(receipts, g.promise(t, bundle(a.nextTx(ferrow, highPrice))))
+	g.refuses(t, bundle(a.peekTx(tallis)), -32003, "exposure_limit")
 	reserve(ferrow, 3)
 	reserve(almsgate, 4)
 	reserve(brindle, 2)
-	last := bundle(g.newAccount().next(quay))
+	last := bundle(g.newAccount().nextTx(quay))
 	g.refuses(t, last, -32003, "collateral_exhausted")
 
 	resume()
 	g.checkHonored(t, receipts...)
 	g.awaitCollateral(t, ether(10))
-	g.awaitAnswer(t, last, "")
+	g.awaitAnswer(t, last, noRefusal)
 }

@@ -43,7 +43,7 @@ func includeFullBundle(t *testing.T, g *gateway, chain int) {
 	sender := g.newAccount()
 	var transfers []*types.Transaction
 	for range promise.MaxLegs {
-		transfers = append(transfers, sender.next(chain))
+		transfers = append(transfers, sender.nextTx(chain))
 	}
 	g.checkHonored(t, g.promise(t, bundle(transfers...)))
 }

@@ -14,16 +14,17 @@ import (
 
 // TestAStallOfAllDisksBreaksNoPromise stalls all sequencers' disks three times under load, and no promise may break
 // (G19). The lengths follow from the cut-off, so the later stalls outlast every block that was open when they began.
+// Unless -brisk is set, the cut-off is 3 s (see underLoad).
 func TestAStallOfAllDisksBreaksNoPromise(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	cutoff := s.Config.Tuning.Cutoff
 	slot := time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond
 	for _, lasts := range []time.Duration{cutoff / 2, cutoff + 2*slot, 2*cutoff + 3*slot} {
 		s.leader(config.Sequencer)
-		before := s.g.promise(t, bundle(s.a.next(ferrow), s.a.next(quay)))
-		during := bundle(s.a.next(ferrow), s.a.next(quay))
+		before := s.gateway.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(quay)))
+		during := bundle(s.account.nextTx(ferrow), s.account.nextTx(quay))
 		s.stallWhileAsking(during, lasts)
-		s.g.checkHonored(t, before, s.g.promise(t, during))
+		s.gateway.checkHonored(t, before, s.gateway.promise(t, during))
 	}
 	r := s.audit()
 	equal(t, "the number of broken promises", r.Broken+r.Others.Broken, 0)
@@ -35,7 +36,7 @@ func (s *loadedNetwork) stallWhileAsking(r request, lasts time.Duration) {
 	_, resume := s.inject("stall", "sequencers")
 	var promised atomic.Bool
 	var client sync.WaitGroup
-	client.Go(func() { promised.Store(s.g.tryOnce(r) != nil) })
+	client.Go(func() { promised.Store(s.gateway.tryOnce(r) != nil) })
 	time.Sleep(lasts)
 	equal(s.t, "whether a receipt came while no disk could fsync", promised.Load(), false)
 	resume()
@@ -54,7 +55,7 @@ func (g *gateway) tryOnce(r request) *promise.Receipt {
 // TestTheDeathOfAllSequencersBreaksNoReceipt kills all sequencers while clients are getting receipts, and each of those
 // receipts must be honored (G22). The sequencers stay dead until the promised blocks have sealed, so only legs that
 // left before the kill can be included. A promise that was in flight and unsigned may break, and the audit checks that
-// it is paid.
+// it is paid. Unless -brisk is set, the cut-off is 3 s (see underLoad).
 func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for range 2 {
@@ -62,13 +63,14 @@ func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 		held, restart := s.killAllAmidReceipts()
 		for _, r := range held {
 			for _, leg := range r.Promise.Legs {
-				check(t, expect(s.g.isIncluded(t, leg),
+				check(t, expect(s.gateway.isIncluded(t, leg),
 					"promise %d was signed before the kill, but %+v missed", r.Promise.Sequence, leg))
 			}
 		}
 		restart()
-		after := s.g.promise(t, bundle(s.g.newAccount().next(ferrow), s.g.newAccount().next(quay)))
-		s.g.checkHonored(t, append(held, after)...)
+		after := s.gateway.promise(t,
+			bundle(s.gateway.newAccount().nextTx(ferrow), s.gateway.newAccount().nextTx(quay)))
+		s.gateway.checkHonored(t, append(held, after)...)
 	}
 	s.audit()
 }
@@ -85,8 +87,8 @@ func (s *loadedNetwork) killAllAmidReceipts() (held []*promise.Receipt, restart 
 	for range clientCount {
 		clients.Go(func() {
 			for !killed.Load() {
-				a := s.g.newAccount()
-				receipt := s.g.tryOnce(bundle(a.next(ferrow), a.next(quay)))
+				a := s.gateway.newAccount()
+				receipt := s.gateway.tryOnce(bundle(a.nextTx(ferrow), a.nextTx(quay)))
 				if receipt == nil {
 					continue
 				}

@@ -36,8 +36,10 @@ const (
 // popularPool is the recipient that all honest transfers go to.
 var popularPool = common.Address{0xb0, 0x01}
 
+// recipient returns an edit that sets the address to which a transaction is sent.
 func recipient(to common.Address) edit { return func(tx *types.DynamicFeeTx) { tx.To = &to } }
 
+// gasPrice returns an edit that sets both the tip and the fee cap.
 func gasPrice(wei uint64) edit {
 	price := new(big.Int).SetUint64(wei)
 	return func(tx *types.DynamicFeeTx) { tx.GasTipCap, tx.GasFeeCap = price, price }
@@ -49,6 +51,7 @@ type quote struct {
 	MaxPenalty                                hexutil.Big
 }
 
+// quote returns a chain's part of the result of keelhaul_slots.
 func (g *gateway) quote(t *testing.T, chain int) quote {
 	t.Helper()
 	return call[[]quote](t, g.url, "keelhaul_slots")[chain]
@@ -82,13 +85,13 @@ func TestAStufferCannotShutOthersOut(t *testing.T) {
 	for name, s := range stuffers {
 		s.gateway, s.baseFee = connect(t, network.Gateway(1)), chains[s.chain].BaseFee
 		s.slot = time.Duration(network.Config.Genesis.SlotMs) * time.Millisecond
-		attacks.Go(func() { t.Run(name, func(t *testing.T) { sendBeside(t, g, s) }) })
+		attacks.Go(func() { t.Run(name, func(t *testing.T) { sendWhileStuffed(t, g, s) }) })
 	}
 	attacks.Wait()
 
 	t.Run("an uncongested chain costs the base fee", func(t *testing.T) {
 		baseFee, url := hexutil.Uint64(chains[quay].BaseFee), g.chainURL(quay)
-		equal(t, "the refusal", g.sendAsWallet(t, quay, g.newAccount().next(quay, gasPrice(uint64(baseFee)))), "")
+		equal(t, "the refusal", g.sendAsWallet(t, quay, g.newAccount().nextTx(quay, gasPrice(uint64(baseFee)))), "")
 		equal(t, "eth_gasPrice", call[hexutil.Uint64](t, url, "eth_gasPrice"), baseFee)
 		equal(t, "eth_maxPriorityFeePerGas", call[hexutil.Uint64](t, url, "eth_maxPriorityFeePerGas"), 0)
 		equal(t, "minGasPrice", g.quote(t, quay).MinGasPrice, baseFee)
@@ -96,8 +99,9 @@ func TestAStufferCannotShutOthersOut(t *testing.T) {
 	})
 }
 
-// sendBeside runs a stuffer, and beside the stuffer a wallet and the Go client. Both begin before the price has moved.
-func sendBeside(t *testing.T, g *gateway, s *stuffer) {
+// sendWhileStuffed runs a wallet and the Go client concurrently with a stuffer. The wallet and the client begin before
+// the price has risen.
+func sendWhileStuffed(t *testing.T, g *gateway, s *stuffer) {
 	keelhaul, err := client.Dial(t.Context(), g.url)
 	check(t, err)
 	senders := map[string]func(*testing.T) []string{
@@ -140,7 +144,7 @@ func checkMostArePromised(t *testing.T, s *stuffer, send func(*testing.T) []stri
 // transferAsWallet pays eth_gasPrice, and takes a refusal as final.
 func transferAsWallet(t *testing.T, g *gateway, chain int) string {
 	price := call[hexutil.Uint64](t, g.chainURL(chain), "eth_gasPrice")
-	return g.sendAsWallet(t, chain, g.newAccount().next(chain, recipient(popularPool), gasPrice(uint64(price))))
+	return g.sendAsWallet(t, chain, g.newAccount().nextTx(chain, recipient(popularPool), gasPrice(uint64(price))))
 }
 
 // transferAsClient pipelines two transfers of a new account, with the client's default fee.
@@ -183,6 +187,7 @@ type stuffer struct {
 	highestPrice uint64 // highestPrice is the highest gas price that the stuffer paid.
 }
 
+// run calls spendBudget once for each block that opens on the stuffer's chain, until ctx ends.
 func (s *stuffer) run(ctx context.Context) {
 	var lastStuffed hexutil.Uint64
 	for ctx.Err() == nil {
@@ -220,7 +225,7 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 		a := s.gateway.newAccount()
 		var txs []*types.Transaction
 		for range legs {
-			txs = append(txs, a.next(s.chain, append(s.leg(size), gasPrice(price))...))
+			txs = append(txs, a.nextTx(s.chain, append(s.leg(size), gasPrice(price))...))
 		}
 		totalGas := uint64(legs) * txs[0].Gas()
 		if price > left/totalGas {

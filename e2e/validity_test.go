@@ -22,6 +22,7 @@ var floorData = hexutil.Bytes{0xc0, 0xff, 0xee, 0x00}
 
 const floorGas = 21_130
 
+// calldata returns an edit that sets a transaction's data.
 func calldata(data []byte) edit { return func(tx *types.DynamicFeeTx) { tx.Data = data } }
 
 // feeCap offers the base fee alone, so the transaction's own price is low however high its cap is.
@@ -65,8 +66,8 @@ func TestNothingThatEthereumRejectsIsPromised(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := g.newAccount()
-			invalid := a.draft(ferrow, c.edits...)
-			g.refuses(t, bundle(a.draft(quay), invalid), c.code, c.reason)
+			invalid := a.peekTx(ferrow, c.edits...)
+			g.refuses(t, bundle(a.peekTx(quay), invalid), c.code, c.reason)
 			equal(t, "the wallet endpoint's reason", g.sendAsWallet(t, ferrow, invalid), c.reason)
 		})
 	}
@@ -76,13 +77,13 @@ func TestNothingThatEthereumRejectsIsPromised(t *testing.T) {
 			map[string]any{"to": common.Address{1}, "data": floorData})
 		equal(t, "the estimate of gas", estimate, floorGas)
 		g.checkHonored(t, g.promise(t, bundle(
-			g.newAccount().next(ferrow, calldata(floorData), gas(floorGas)),
-			g.newAccount().next(ferrow, append([]edit{value(ether(999))}, capOfOneEther...)...),
+			g.newAccount().nextTx(ferrow, calldata(floorData), gas(floorGas)),
+			g.newAccount().nextTx(ferrow, append([]edit{value(ether(999))}, capOfOneEther...)...),
 		)))
 	})
 
 	t.Run("half a request id finds no receipt", func(t *testing.T) {
-		id := g.promise(t, bundle(g.newAccount().next(brindle))).Promise.RequestID
+		id := g.promise(t, bundle(g.newAccount().nextTx(brindle))).Promise.RequestID
 		for _, changed := range []int{0, 15, 16, 31} {
 			other := id
 			other[changed] ^= 1

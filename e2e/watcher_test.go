@@ -36,6 +36,8 @@ const (
 	silenceLimit, finalityLimit = 100 * time.Millisecond, 3 * time.Second
 )
 
+// startWatchedNetwork starts a network with an escrow of 1,000 ether, a maximum penalty of largePenalty milliether and
+// a grace period of 24 settlement blocks. It also returns a client of the first gateway.
 func startWatchedNetwork(t *testing.T) (*harness.Network, *gateway) {
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
 		g.Escrow, g.MaxPenalty = genesis.Ether(1000), uint256.NewInt(largePenalty*milliether)
@@ -49,7 +51,7 @@ func (g *gateway) offers(chain, count int, penalty uint64) (requests []request) 
 	const gasLimit, penaltyMultiple = 100_000, 10
 	price := penalty * milliether / penaltyMultiple / gasLimit
 	for range count {
-		requests = append(requests, bundle(g.newAccount().next(chain, gas(gasLimit), gasPrice(price))))
+		requests = append(requests, bundle(g.newAccount().nextTx(chain, gas(gasLimit), gasPrice(price))))
 	}
 	return requests
 }
@@ -60,6 +62,7 @@ type purchase struct {
 	refusals map[string]int
 }
 
+// buy sends the requests once, and returns their receipts and refusals.
 func (g *gateway) buy(t *testing.T, requests []request) purchase {
 	t.Helper()
 	answers, err := g.post(requests...)
@@ -67,6 +70,7 @@ func (g *gateway) buy(t *testing.T, requests []request) purchase {
 	return purchaseOf(answers)
 }
 
+// purchaseOf collects the receipts among the answers, and counts the refusals by reason.
 func purchaseOf(answers []answer) purchase {
 	p := purchase{refusals: map[string]int{}}
 	for _, a := range answers {
@@ -82,7 +86,7 @@ func purchaseOf(answers []answer) purchase {
 // buyLarge waits until a chain sells maxPenalty, and buys it once.
 func (g *gateway) buyLarge(t *testing.T, chain int) *promise.Receipt {
 	t.Helper()
-	r := g.awaitAnswer(t, g.offers(chain, 1, largePenalty)[0], "")
+	r := g.awaitAnswer(t, g.offers(chain, 1, largePenalty)[0], noRefusal)
 	equal(t, "the penalty", r.Promise.Penalty.Uint64(), largePenalty*milliether)
 	return r
 }
@@ -106,6 +110,7 @@ func noneSold(t *testing.T, what string, p purchase) {
 	}
 }
 
+// withinBudget checks that paid, in milliether, does not exceed a chain's budget for penalties.
 func withinBudget(t *testing.T, what string, paid uint64) {
 	t.Helper()
 	t.Logf("%s cost %d milliether, of a budget of %d", what, paid, chainBudget)
@@ -148,6 +153,7 @@ func TestAWatcherGainsLittleWhenAChainStops(t *testing.T) {
 	withinBudget(t, "the paused chain", g.paidFor(t, slices.Concat(largeOfPaused.receipts, ordinaryOfPaused.receipts)))
 }
 
+// awaitLargeOnSale waits until a chain offers promises with the maximum penalty.
 func (g *gateway) awaitLargeOnSale(t *testing.T, chain int) {
 	t.Helper()
 	harness.Eventually(t, "keelhaul_slots offers maxPenalty", func() error {
@@ -213,7 +219,7 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 
 	large := g.buy(t, largeOffers)
 	noneSold(t, "large penalties", large)
-	honest := g.promise(t, bundle(g.newAccount().next(otterby)))
+	honest := g.promise(t, bundle(g.newAccount().nextTx(otterby)))
 	ordinary := purchaseOf(g.sendUntilDecided(t, g.post, ordinaryOffers...))
 	if ordinary.refusals["exposure_limit"] == 0 {
 		t.Errorf("%d ordinary penalties did not reach the budget; refusals: %v", len(ordinary.receipts),
@@ -228,7 +234,7 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	// The outage ends. Ferrow has lost nothing, and Quay has lost a large penalty.
 	healedAt := g.settlementHeight(t)
 	heal()
-	g.checkHonored(t, g.buyLarge(t, ferrow), g.promise(t, bundle(g.newAccount().next(quay))))
+	g.checkHonored(t, g.buyLarge(t, ferrow), g.promise(t, bundle(g.newAccount().nextTx(quay))))
 	g.refuses(t, g.offers(quay, 1, largePenalty)[0], -32003, "exposure_limit")
 	offered := g.quote(t, quay).MaxPenalty
 	equal(t, "the largest penalty that Quay offers", offered.ToInt().Uint64(), ordinaryPenalty*milliether)
@@ -242,6 +248,7 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 		"after a loss of %d milliether, %d more were sold, and %d restored", paid, sold, restored))
 }
 
+// settlementHeight returns the number of the latest settlement block.
 func (g *gateway) settlementHeight(t *testing.T) uint64 {
 	t.Helper()
 	return uint64(call[struct{ Number hexutil.Uint64 }](t, g.url, "keelhaul_getSettlementBlock", "latest").Number)

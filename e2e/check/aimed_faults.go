@@ -17,7 +17,12 @@ import (
 	"time"
 )
 
-// inject runs `keelhaul fault` for one second, and adds the fault to the facts.
+// This file injects the aimed faults. A timed fault is listed in a workload file, and strikes at a fixed time. An aimed
+// fault depends on the state of the network, such as who leads or whether a checkpoint is being saved. The player
+// (play.go) runs one fault test, and notes each aimed fault in its facts (runFacts), which `check evaluate` reads.
+
+// inject runs `keelhaul fault` to apply a fault for one second. It adds the fault and the command's exit code to
+// p.facts.
 func (p *player) inject(do, target string) {
 	aimed := aimedFault{fault: fault{Do: do, Target: target, At: p.elapsed(), For: 1}, Recycling: p.recyclingNodes()}
 	command := exec.Command(p.keelhaul, "fault", "--dir", p.networkDir, do, target, "--for", "1s")
@@ -27,7 +32,8 @@ func (p *player) inject(do, target string) {
 	p.facts.Aimed = append(p.facts.Aimed, aimed)
 }
 
-// injectAtSettlementLeader injects a fault into the settlement member that leads at the given second.
+// injectAtSettlementLeader waits until the load has run for the given number of seconds, and injects a fault into the
+// settlement member that leads at that time.
 func (p *player) injectAtSettlementLeader(do string, second float64) error {
 	p.sleepUntil(second)
 	client := http.Client{Timeout: 2 * time.Second}
@@ -52,8 +58,14 @@ func (p *player) injectAtSettlementLeader(do string, second float64) error {
 	return errors.New("no settlement member is the leader")
 }
 
-// killAfterRestarts twice kills the leader as soon as a restarted sequencer is ready. It then kills each of the two
-// chains that the workload wipes, as soon as that chain has rebuilt its state.
+// killAfterRestarts injects the aimed faults of the schedule "restarts". Its times are seconds from the start of the
+// load, and follow the timed faults in schedules/restarts.json:
+//
+// That workload kills a follower at 16.3 s and restarts it 1 s later. Between 17.5 s and 37 s, killAfterRestarts twice
+// kills the leader 100 ms after all sequencers are ready again.
+//
+// The workload wipes Ferrow at 46.2 s and Quay at 60.2 s. Each chain has rebuildSeconds to rebuild its state. Ferrow is
+// killed as soon as it has done so, and Quay 500 ms after it has done so.
 func (p *player) killAfterRestarts() error {
 	const rebuildSeconds = 12
 	for range 2 {
@@ -64,8 +76,9 @@ func (p *player) killAfterRestarts() error {
 	return nil
 }
 
-// killWhen polls a condition between two seconds of the load, and kills the target a delay after the condition is first
-// true. If the condition is never true, the fault is missing from the facts, and `check evaluate` fails the run.
+// killWhen polls a condition, and kills the target once the condition is true and the delay has passed. The polling
+// starts at from and ends at to, both in seconds from the start of the load. If the condition is never true, the fault
+// is missing from p.facts, and `check evaluate` fails the run.
 func (p *player) killWhen(condition func() bool, target string, from, to float64, delay time.Duration) {
 	p.sleepUntil(from)
 	for p.elapsed() < to {
@@ -78,6 +91,7 @@ func (p *player) killWhen(condition func() bool, target string, from, to float64
 	}
 }
 
+// areSequencersReady reports whether every sequencer answers /readyz with status 200.
 func (p *player) areSequencersReady() bool {
 	client := http.Client{Timeout: time.Second}
 	for _, url := range p.urls("sequencers") {
@@ -101,9 +115,10 @@ func (p *player) hasRebuilt(chain string) func() bool {
 	}
 }
 
-// killSequencersDuringCheckpoint kills all sequencers while one of them is saving a checkpoint, between two seconds of
-// the load. A checkpoint can finish sooner than `keelhaul fault` starts. So the sequencers are stopped at once, and are
-// killed only if the checkpoint is still unfinished when they have stopped.
+// killSequencersDuringCheckpoint kills all sequencers while one of them is saving a checkpoint. It watches for a
+// checkpoint from the time from until the time to, both in seconds from the start of the load. A checkpoint can finish
+// in less time than `keelhaul fault` needs to start. The sequencers are therefore first frozen with SIGSTOP, and are
+// killed only if the checkpoint is still unfinished then. Otherwise they continue, and the search goes on.
 func (p *player) killSequencersDuringCheckpoint(from, to float64) error {
 	p.sleepUntil(from)
 	sequencers, err := p.findSequencers()
@@ -156,6 +171,7 @@ func (p *player) findSequencers() (pids []int, err error) {
 	return pids, nil
 }
 
+// signalAll sends a signal to each of the processes.
 func signalAll(pids []int, signal syscall.Signal) (err error) {
 	for _, pid := range pids {
 		err = errors.Join(err, syscall.Kill(pid, signal))
@@ -175,6 +191,7 @@ func stopAll(pids []int) error {
 	return nil
 }
 
+// hasRunningThread reports whether a process has a thread that no signal has stopped yet.
 func hasRunningThread(pid int) bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // Glob fails only for a bad pattern.
 	return slices.ContainsFunc(threads, func(path string) bool {

@@ -217,12 +217,15 @@ func replayAgrees(e *evidence) (bool, string) {
 	return held, fmt.Sprintf("block %d, %d broken", e.replay.SettlementBlock, e.brokenPromises())
 }
 
+// oneLossIsHarmless requires that no promise broke, that every request was answered, and that no gap exceeded
+// singleLossGapMs.
 func oneLossIsHarmless(e *evidence) (bool, string) {
 	gap := e.longestGapMs()
 	held := e.brokenPromises() == 0 && gap <= singleLossGapMs && e.report.Unanswered == 0
 	return held, fmt.Sprintf("%d broken, %d unanswered, gap %.0f ms", e.brokenPromises(), e.report.Unanswered, gap)
 }
 
+// otherChainsAreUnharmed requires that a fault in the workload excuses every leg that missed its block.
 func otherChainsAreUnharmed(e *evidence) (bool, string) {
 	unexcused := unexcusedMisses(e.allMisses(), e.workload.Faults)
 	figures := fmt.Sprintf("%d of the recorder's legs missed; unexcused misses: %v", len(e.recorderMisses), unexcused)
@@ -298,6 +301,7 @@ func catchUpTimes(log string) (seconds []float64, err error) {
 	return seconds, nil
 }
 
+// noNodeDies requires that no node logged a crash, and that the bench saw no node end.
 func noNodeDies(e *evidence) (bool, string) {
 	var crashed []string
 	for _, node := range slices.Sorted(maps.Keys(e.logs)) {
@@ -308,6 +312,7 @@ func noNodeDies(e *evidence) (bool, string) {
 	return len(crashed) == 0 && !strings.Contains(e.benchOutput, nodeEndedText), fmt.Sprint(crashed)
 }
 
+// outagesEnd requires that no gap exceeded outageGapMs.
 func outagesEnd(e *evidence) (bool, string) {
 	gap := e.longestGapMs()
 	return gap <= outageGapMs, fmt.Sprintf("gap %.0f ms, of which 1 s down", gap)

@@ -18,17 +18,21 @@ import (
 // loadStart is when the load starts in the evidence that these tests make up.
 var loadStart = time.Unix(1_800_000_000, 0).UTC()
 
+// at returns the time that is the given number of seconds after the start of the load.
 func at(second float64) time.Time { return loadStart.Add(time.Duration(second * float64(time.Second))) }
 
+// startLine returns the line that a replica logs when it starts as suspect.
 func startLine(second float64, next int) string {
 	const format = "time=%s level=INFO msg=\"log loaded, and suspect until caught up\" next=%d\n"
 	return fmt.Sprintf(format, at(second).Format(time.RFC3339Nano), next)
 }
 
+// trustLine returns the line that a replica logs when it becomes trusted.
 func trustLine(second float64) string {
 	return "time=" + at(second).Format(time.RFC3339Nano) + " level=INFO msg=\"caught up, and trusted from here on\"\n"
 }
 
+// gapAt returns a gap of ms milliseconds, at the given number of seconds after the start of the load.
 func gapAt(second float64, ms time.Duration) gap { return gap{at(second), ms * time.Millisecond} }
 
 // passingEvidence makes up a run of a schedule that passes every rule, with its figures at the very limits.
@@ -115,21 +119,25 @@ type evidenceEdit struct {
 	edit func(e *evidence)
 }
 
+// addGap returns an edit that adds a gap to the recorder's findings.
 func addGap(second float64, ms time.Duration) evidenceEdit {
 	name := fmt.Sprintf("the recorder sees a gap of %d ms at %v s", ms, second)
 	return evidenceEdit{name, func(e *evidence) { e.findings.gaps = append(e.findings.gaps, gapAt(second, ms)) }}
 }
 
+// addMiss returns an edit that adds a miss to the bench's report.
 func addMiss(m miss) evidenceEdit {
 	name := fmt.Sprintf("the bench has the miss %v", m)
 	return evidenceEdit{name, func(e *evidence) { e.report.Misses = append(e.report.Misses, m) }}
 }
 
+// addRecorderMiss returns an edit that adds a miss to those that the recorder saw.
 func addRecorderMiss(m miss) evidenceEdit {
 	name := fmt.Sprintf("the recorder has the miss %v", m)
 	return evidenceEdit{name, func(e *evidence) { e.recorderMisses = append(e.recorderMisses, m) }}
 }
 
+// addToLog returns an edit that appends lines to a node's text log.
 func addToLog(node, lines string) evidenceEdit {
 	return evidenceEdit{node + " logs " + lines, func(e *evidence) { e.logs[node] += lines }}
 }

@@ -101,6 +101,7 @@ func loadEvidence(dir string, s schedule) (*evidence, error) {
 	return e, err
 }
 
+// readLogs returns the text of each file in dir, by the file's name without its extension.
 func readLogs(dir string) (map[string]string, error) {
 	files, err := os.ReadDir(dir)
 	if err != nil {
@@ -166,6 +167,7 @@ func (e *evidence) findRecorderMisses() (misses []miss, err error) {
 	return misses, nil
 }
 
+// readComplete reads a JSON file with decodeComplete.
 func readComplete(path string, into any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

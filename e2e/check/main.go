@@ -1,5 +1,5 @@
-// Command check is an independent judge of a running network. It runs clients beside any other load and faults, records
-// all that those clients send and receive, and checks the recording against docs/guarantees.md.
+// Command check is an independent judge of a running network. It runs clients alongside any other load and faults,
+// records all that those clients send and receive, and checks the recording against docs/guarantees.md.
 //
 // The checker keeps two invariants. It imports none of Keelhaul's packages, and takes the protocol from docs/api.md and
 // docs/record.md alone, so that a mistake in the nodes' code cannot hide itself here. And missing evidence counts as a

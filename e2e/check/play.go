@@ -55,8 +55,9 @@ var roles = []struct {
 	count int
 }{{"gateways", 2}, {"sequencers", 3}, {"chains", 6}, {"settlement", 3}, {"oracles", 2}}
 
-// A player runs one schedule. `keelhaul bench` starts the network, makes the load and injects the timed faults. Beside
-// the bench, the player runs the recorder and injects the aimed faults.
+// A player runs one schedule, which is one fault test. `keelhaul bench` starts the network, makes the load and injects
+// the timed faults, which the schedule's workload file lists. While the bench runs, the player runs the recorder and
+// injects the aimed faults, whose time or target depends on the state of the network.
 type player struct {
 	schedule
 	keelhaul   string // is the path of the program
@@ -110,6 +111,7 @@ func (p *player) configure(workloadPath string) error {
 	return errors.Join(p.applyTuning(), p.applyGenesis())
 }
 
+// applyTuning writes the schedule's tuning into network.toml. It fails if the file lacks one of the keys.
 func (p *player) applyTuning() error {
 	path := filepath.Join(p.configDir(), "network.toml")
 	text, err := os.ReadFile(path)
@@ -126,6 +128,7 @@ func (p *player) applyTuning() error {
 	return os.WriteFile(path, text, 0o666)
 }
 
+// applyGenesis writes the schedule's genesis values into genesis.json.
 func (p *player) applyGenesis() error {
 	path := filepath.Join(p.configDir(), "genesis.json")
 	text, err := os.ReadFile(path)

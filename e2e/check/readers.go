@@ -36,6 +36,7 @@ func (r *recorder) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 	}
 }
 
+// readSettlement waits for settlement block n at the given URL, and adds the block to the checker's recording.
 func (r *recorder) readSettlement(ctx context.Context, url string, n number) error {
 	block, err := await[SettlementBlock](ctx, []string{url}, "keelhaul_getSettlementBlock", n)
 	if err == nil {

@@ -39,6 +39,7 @@ type sender struct {
 	tasks   *sync.WaitGroup   // counts the goroutines of all senders
 }
 
+// newSender returns a sender with a new key, whose gateway has the given index.
 func newSender(r *recorder, gateway int, tasks *sync.WaitGroup) *sender {
 	key, _ := crypto.GenerateKey() // GenerateKey fails only if the system has no randomness.
 	return &sender{r, key, crypto.PubkeyToAddress(key.PublicKey), gateway, map[number]number{}, tasks}

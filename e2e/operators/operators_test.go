@@ -30,6 +30,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// run runs a program and returns its output. It fails the test if the program fails.
 func run(t *testing.T, name string, args ...string) string {
 	t.Helper()
 	output, err := exec.CommandContext(t.Context(), name, args...).CombinedOutput()
@@ -96,6 +97,7 @@ func TestStatusAndMetrics(t *testing.T) {
 	}
 }
 
+// scrape returns the text that a node serves at /metrics.
 func scrape(t *testing.T, url string) string {
 	t.Helper()
 	response, err := http.Get(url + "/metrics")

@@ -36,6 +36,7 @@ type user struct {
 	data    []byte // data is the call data of the user's transactions.
 }
 
+// newUser returns a user with a new key, who calls Ferrow's Ethereum endpoint at the first gateway.
 func newUser(t *testing.T, network *harness.Network) *user {
 	key, err := crypto.GenerateKey()
 	must(t, err)
@@ -49,6 +50,7 @@ func newUser(t *testing.T, network *harness.Network) *user {
 	}
 }
 
+// must fails the test at once if err is not nil.
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -56,10 +58,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// call makes one JSON-RPC call to the user's endpoint.
 func (u *user) call(result any, method string, params ...any) error {
 	return jsonrpc.Call(u.Context(), u.url, result, method, params...)
 }
 
+// trySend sends a legacy transfer of 1 wei with the user's data once, through eth_sendRawTransaction.
 func (u *user) trySend(nonce uint64) (hash common.Hash, err error) {
 	tx := types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{
 		Nonce: nonce, To: &recipient, Value: big.NewInt(1), Data: u.data, Gas: ethtx.IntrinsicGas(u.data, false),

@@ -99,6 +99,7 @@ func TestTheGuideQuotesCodeThatIsTested(t *testing.T) {
 	}
 }
 
+// run runs a program and returns its output. It fails the test if the program fails.
 func run(t *testing.T, name string, args ...string) string {
 	t.Helper()
 	out, err := tryRun(t, "", name, args...)

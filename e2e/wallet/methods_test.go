@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// dial returns a Go client of the network's first two gateways.
 func dial(t *testing.T, network *harness.Network) *client.Client {
 	c, err := client.Dial(t.Context(), network.Gateway(0), network.Gateway(1))
 	must(t, err)

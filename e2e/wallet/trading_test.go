@@ -25,11 +25,12 @@ import (
 // A subscriber holds one keelhaul_subscribe on a WebSocket of its own.
 type subscriber struct {
 	*testing.T
-	ctx context.Context
-	ws  *websocket.Conn
-	id  string
+	ctx  context.Context
+	conn *websocket.Conn
+	id   string
 }
 
+// subscribe opens a WebSocket connection, and calls keelhaul_subscribe with a topic and a starting point.
 func subscribe(ctx context.Context, t *testing.T, url, topic string, start map[string]any) *subscriber {
 	ws, _, err := websocket.Dial(ctx, url, nil)
 	must(t, err)
@@ -44,6 +45,7 @@ func subscribe(ctx context.Context, t *testing.T, url, topic string, start map[s
 	return &subscriber{t, ctx, ws, answer.Result}
 }
 
+// next reads the subscription's next notification into result.
 func (s *subscriber) next(result any) error {
 	var notification struct {
 		Method string
@@ -52,7 +54,7 @@ func (s *subscriber) next(result any) error {
 			Result       json.RawMessage
 		}
 	}
-	if err := wsjson.Read(s.ctx, s.ws, &notification); err != nil {
+	if err := wsjson.Read(s.ctx, s.conn, &notification); err != nil {
 		return err
 	}
 	if notification.Method != "keelhaul_subscription" || notification.Params.Subscription != s.id {

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	slot = 2 * time.Second
-	tick = 5 * time.Millisecond
-	fee  = 21_000 * 1e9 // the fee of a transaction from wallet.pay, in wei
+	slot = 2 * time.Second      // the slot of the default genesis
+	tick = 5 * time.Millisecond // how far a rig's clock advances at once
+	fee  = 21_000 * 1e9         // the fee of a transaction from wallet.pay, in wei
 )
 
 var (
@@ -32,11 +32,13 @@ var (
 	carol       = common.Address{0xca}
 )
 
+// wallet is a private key and its Ethereum address.
 type wallet struct {
 	key     *ecdsa.PrivateKey
 	address common.Address
 }
 
+// user returns the wallet whose private key is the number n.
 func user(n byte) wallet {
 	key, _ := crypto.ToECDSA(common.Hash{31: n}.Bytes())
 	return wallet{key, crypto.PubkeyToAddress(key.PublicKey)}
@@ -55,6 +57,7 @@ func (w wallet) pay(nonce uint64, edits ...func(*types.DynamicFeeTx)) []byte {
 	return raw
 }
 
+// hashOf returns the hash of an encoded transaction.
 func hashOf(raw []byte) common.Hash { return crypto.Keccak256Hash(raw) }
 
 // A sent is a message that the chain has sent.
@@ -71,7 +74,7 @@ type rig struct {
 	now     time.Time
 	outbox  []sent
 
-	records [][]byte
+	records [][]byte       // the log records that the chain has appended
 	synced  func()         // the callback of the last Sync, which a test calls to complete the fsync
 	target  *RebuildTarget // the target of the last Rebuild
 	rebuilt func(*State)   // the callback of the last Rebuild
@@ -91,7 +94,8 @@ func (r *rig) Append(record []byte) uint64 {
 
 func (r *rig) Rebuild(target RebuildTarget, done func(*State)) { r.target, r.rebuilt = &target, done }
 
-// newRig returns a chain that has just started, on an empty disk, at the genesis.
+// newRig returns a chain that has just started, on an empty disk, at the default genesis. The network has the
+// sequencers a, b and c, and the settlement member l1.
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t, genesis: genesis.Default(genesisTime), now: genesisTime}
 	topology := &config.Topology{Nodes: []config.Node{
@@ -119,6 +123,7 @@ func newReadyRig(t testing.TB) *rig {
 	return r
 }
 
+// deliver passes a message to the chain, and lets the chain act on it.
 func (r *rig) deliver(from string, message any) {
 	r.Receive(r.now, from, message)
 	r.Flush(r.now)
@@ -130,6 +135,7 @@ func (r *rig) ping(from string, commitCursor protocol.Cursor) {
 	r.deliver(from, &protocol.Ping{ID: nowMs, SentMs: nowMs, CommitCursor: commitCursor, Leading: from == "a"})
 }
 
+// pingAll delivers a Ping with the same commit cursor from each of the three sequencers.
 func (r *rig) pingAll(commitCursor protocol.Cursor) {
 	for _, name := range []string{"a", "b", "c"} {
 		r.ping(name, commitCursor)
@@ -171,8 +177,10 @@ func (r *rig) seal() *block {
 	return r.state.head()
 }
 
+// sealed returns the number of the last sealed block.
 func (r *rig) sealed() promise.BlockNumber { return r.state.head().Header.Number }
 
+// restore builds a new state from a checkpoint, which may be nil, and the rig's log records.
 func (r *rig) restore(checkpoint []byte) (*State, error) {
 	if checkpoint == nil {
 		return Restore(r.genesis, 0, nil, r)
@@ -206,6 +214,7 @@ func (r *rig) pulls() string {
 	return strings.Join(steps, ", ")
 }
 
+// want fails the test at once unless got equals want. The message names the value by what.
 func want[T comparable](t testing.TB, what string, got, want T) {
 	t.Helper()
 	if got != want {

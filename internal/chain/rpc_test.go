@@ -34,6 +34,7 @@ type rpcRig struct {
 	dir string
 }
 
+// serve serves a rig's chain over JSON-RPC. The history is a real log on disk, with the smallest possible segments.
 func serve(t *testing.T, r *rig) *rpcRig {
 	dir := t.TempDir()
 	log, err := disk.Open(dir, disk.Options{SegmentBytes: 1})
@@ -61,6 +62,7 @@ func (s *rpcRig) copyRecords() {
 	}
 }
 
+// call copies the rig's log records to the history, makes a JSON-RPC call that must succeed, and returns the result.
 func call[T any](s *rpcRig, method string, params ...any) (result T) {
 	s.t.Helper()
 	s.copyRecords()
@@ -68,6 +70,8 @@ func call[T any](s *rpcRig, method string, params ...any) (result T) {
 	return result
 }
 
+// wantRefusal copies the rig's log records to the history, and checks that a JSON-RPC call is refused for the given
+// reason.
 func (s *rpcRig) wantRefusal(reason refusal.Reason, method string, params ...any) {
 	s.t.Helper()
 	s.copyRecords()

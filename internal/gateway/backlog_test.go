@@ -38,6 +38,8 @@ type harness struct {
 	answered  int
 }
 
+// newHarness returns a gateway with a fake clock and no network. Its forwarder has EagerFrames set to 2, and an
+// arbitrary incarnation.
 func newHarness() *harness {
 	h := &harness{gateway: newGateway(&node.Node{Net: &config.Network{Genesis: defaults}}), now: time.Unix(1e9, 0)}
 	h.Forwarder = forwarder.New[replyTarget](h, 77)
@@ -65,6 +67,8 @@ func (h *harness) offer(count int, kind uint64) (refused int) {
 	return refused
 }
 
+// answerFrame answers the oldest unanswered frame as sequencer a. Outcomes with the number oldRepeat are marked as
+// deferred.
 func (h *harness) answerFrame() {
 	reply := answer(h.frames[0])
 	h.frames = h.frames[1:]
@@ -194,6 +198,7 @@ func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 
 const tick = 5 * time.Millisecond
 
+// leaderHeartbeat returns the heartbeat of the leader of an epoch.
 func leaderHeartbeat(epoch promise.Epoch) *protocol.Heartbeat {
 	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
 }

@@ -42,6 +42,7 @@ type testNetwork struct {
 	url string
 }
 
+// must returns v, and panics if err is not nil.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -49,6 +50,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// newTestNetwork configures a whole network on loopback, and starts only its gateway, gateway-1. The gateway has the
+// limits for load tests in place of the default limits, unless the changes set others.
 func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwork {
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
@@ -97,6 +100,7 @@ func (s *testNetwork) serve(name string, methods jsonrpc.Methods) (stop func() e
 	return server.Close
 }
 
+// get returns the status and the body of the gateway's response to an HTTP GET.
 func (s *testNetwork) get(path string) (status int, body string) {
 	response := must(http.Get(s.url + path))
 	defer response.Body.Close()

@@ -23,11 +23,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
+// promiseCall returns a call of keelhaul_promise for a transfer on Ferrow. The nonce is also the call's ID.
 func promiseCall(nonce uint64) string {
 	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"keelhaul_promise","params":%s}`, nonce,
 		bundle(quoted(txtest.Transfer(ferrow, nonce))))
 }
 
+// batchOf returns a JSON-RPC batch of count calls.
 func batchOf(count int, call func(i uint64) string) string {
 	calls := make([]string, count)
 	for i := range calls {
@@ -36,6 +38,7 @@ func batchOf(count int, call func(i uint64) string) string {
 	return "[" + strings.Join(calls, ",") + "]"
 }
 
+// dialerAt returns a dialer whose connections come from the given local IP address.
 func dialerAt(ip string) *net.Dialer {
 	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(ip)}}
 }

@@ -46,6 +46,7 @@ const servedEachMs = 100
 
 func noneDeferred() int64 { return 0 }
 
+// newLoadModel returns a model with a fake clock, which serves servedEachMs each millisecond.
 func newLoadModel() *loadModel { return &loadModel{capacity: servedEachMs, now: time.Unix(1e9, 0)} }
 
 // callers returns connections that send small calls. If address is nil, each has an address of its own.
@@ -230,8 +231,8 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 	}
 }
 
-// TestTheCapacityOutlastsTheLongestFailover gives one address a third of the design load, and one of that address's
-// connections an eighth of the address's load. The rates assume that a request takes 1.6 units.
+// TestTheCapacityOutlastsTheLongestFailover gives one IP address a third of the full load of 40,000 requests a second,
+// and one connection from that IP address an eighth of that third. The rates assume that a request takes 1.6 units.
 func TestTheCapacityOutlastsTheLongestFailover(t *testing.T) {
 	model := newLoadModel()
 	address := new(int64)

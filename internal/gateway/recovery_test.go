@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 )
 
+// nonceRequest returns a pending request for a nonce, which arrived at the given time.
 func nonceRequest(arrived time.Time) *pendingRequest {
 	request := newPendingRequest(&protocol.Request{Kind: protocol.KindNonce})
 	request.arrived = arrived

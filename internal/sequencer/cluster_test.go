@@ -35,9 +35,9 @@ type cluster struct {
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply
 
-	held    []protocol.Cursor // the legs that the first chain holds; no other chain gets legs
-	outputs []output
-	frames  uint64
+	heldLegs []protocol.Cursor // the legs that the first chain holds; no other chain gets legs
+	outputs  []output
+	frames   uint64 // how many frames propose has submitted
 }
 
 // An envelope is a message in transit.
@@ -59,8 +59,8 @@ type replica struct {
 	*Sequencer
 	cluster *cluster
 	name    string
-	writes  int
-	gone    bool
+	writes  int  // the disk writes that await their fsync
+	dead    bool // the replica neither runs nor receives messages
 	busy    bool // the replica is inside a call, so its messages wait
 }
 
@@ -96,7 +96,9 @@ func (r *replica) work(d time.Duration) {
 	}
 }
 
-// newCluster returns a cluster that serves, just after the first chain has sealed its first block.
+// newCluster returns a cluster that serves, 100 ms after the first chain has sealed its first block. The sequencers are
+// named a, b and c, and have the default genesis and tuning. The limits for checkpoints are so high that no test
+// reaches them.
 func newCluster(t *testing.T) *cluster {
 	now := time.Now()
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
@@ -134,10 +136,11 @@ func (c *cluster) seal(block promise.BlockNumber) time.Time {
 	return time.UnixMilli(c.network.Genesis.SealMs(0, block))
 }
 
+// leader returns the replica that serves, and fails the test if there is none.
 func (c *cluster) leader() *replica {
 	c.t.Helper()
 	for _, r := range c.replicas {
-		if !r.gone && r.Serving() {
+		if !r.dead && r.Serving() {
 			return r
 		}
 	}
@@ -145,23 +148,27 @@ func (c *cluster) leader() *replica {
 	return nil
 }
 
+// run advances the cluster by d.
 func (c *cluster) run(d time.Duration) { c.runUntil(c.now.Add(d)) }
 
+// runUntil advances the cluster until its clock reaches end.
 func (c *cluster) runUntil(end time.Time) {
 	for c.now.Before(end) {
 		c.step()
 	}
 }
 
+// step advances the clock by clusterStep, and delivers the messages in transit. Each replica that is neither dead nor
+// busy then gets a tick and, unless the disks are stalled, completes its writes.
 func (c *cluster) step() {
 	c.now = c.now.Add(clusterStep)
 	envelopes := c.inFlight
 	c.inFlight = nil
-	for _, l := range envelopes {
-		c.deliver(l)
+	for _, sent := range envelopes {
+		c.deliver(sent)
 	}
 	for _, r := range c.replicas {
-		if r.gone || r.busy {
+		if r.dead || r.busy {
 			continue
 		}
 		if !c.stalled {
@@ -178,19 +185,19 @@ func (c *cluster) step() {
 }
 
 // deliver passes a message to its sequencer, or answers the message as a chain or settlement would.
-func (c *cluster) deliver(l envelope) {
+func (c *cluster) deliver(sent envelope) {
 	g := c.network.Genesis
 	nowMs := c.now.UnixMilli()
-	answer := func(message any) { c.inFlight = append(c.inFlight, envelope{l.to, l.from, message}) }
-	switch m := l.message.(type) {
+	answer := func(message any) { c.inFlight = append(c.inFlight, envelope{sent.to, sent.from, message}) }
+	switch m := sent.message.(type) {
 	case *protocol.Legs:
-		c.held = slices.DeleteFunc(c.held, func(held protocol.Cursor) bool { return held.Block == m.Block })
-		c.held = append(c.held, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
+		c.heldLegs = slices.DeleteFunc(c.heldLegs, func(held protocol.Cursor) bool { return held.Block == m.Block })
+		c.heldLegs = append(c.heldLegs, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
 	case *protocol.Ping:
-		chain := g.ChainByName(l.to)
+		chain := g.ChainByName(sent.to)
 		pong := &protocol.Pong{ID: m.ID, ChainMs: uint64(nowMs), Sealed: g.BlockAt(chain, nowMs)}
 		if chain == 0 {
-			pong.Held = slices.Clone(c.held)
+			pong.Held = slices.Clone(c.heldLegs)
 		}
 		answer(pong)
 	case *protocol.Resigned:
@@ -206,10 +213,10 @@ func (c *cluster) deliver(l envelope) {
 		})
 	}
 	for _, r := range c.replicas {
-		if r.name == l.to && r.busy {
-			c.inFlight = append(c.inFlight, l)
-		} else if r.name == l.to && !r.gone {
-			r.Receive(c.now, l.from, l.message)
+		if r.name == sent.to && r.busy {
+			c.inFlight = append(c.inFlight, sent)
+		} else if r.name == sent.to && !r.dead {
+			r.Receive(c.now, sent.from, sent.message)
 		}
 	}
 }
@@ -278,12 +285,12 @@ func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 	c.t.Helper()
 	want := protocol.Cursor{Block: block, Next: promise.Position(c.frames)}
 	for _, r := range c.replicas {
-		if cursor := r.book.CommitCursor(0); !r.gone && cursor != want {
+		if cursor := r.book.CommitCursor(0); !r.dead && cursor != want {
 			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, cursor, want)
 		}
 	}
-	if !slices.Equal(c.held, []protocol.Cursor{want}) {
-		c.t.Errorf("the chain was sent %+v, want only %+v", c.held, want)
+	if !slices.Equal(c.heldLegs, []protocol.Cursor{want}) {
+		c.t.Errorf("the chain was sent %+v, want only %+v", c.heldLegs, want)
 	}
 	for _, o := range c.outputs {
 		if o.legs != nil && !o.at.Before(c.seal(o.legs.Block)) {

@@ -11,6 +11,7 @@ import (
 // recoveryTime is far more than a cluster needs to place an entry anew, and far less than a slot.
 const recoveryTime = 500 * time.Millisecond
 
+// expectPromises checks that the promises so far are for exactly these blocks, in this order.
 func (c *cluster) expectPromises(blocks ...promise.BlockNumber) {
 	c.t.Helper()
 	if got := c.promisedBlocks(); !slices.Equal(got, blocks) {
@@ -171,9 +172,9 @@ func TestARetiringLeaderResolvesItsLateEntriesFirst(t *testing.T) {
 				t.Fatal("the leader stopped during the stall")
 			}
 
-			leader.gone = true
-			c.inFlight = slices.DeleteFunc(c.inFlight, func(l envelope) bool {
-				return l.from == leader.name && l.to != "ferrow"
+			leader.dead = true
+			c.inFlight = slices.DeleteFunc(c.inFlight, func(sent envelope) bool {
+				return sent.from == leader.name && sent.to != "ferrow"
 			})
 			c.run(recoveryTime)
 			c.leader()

@@ -56,6 +56,8 @@ func (o *outage) check(err error) {
 	}
 }
 
+// newOutage returns an outage with one chain and no surcharges. Its book holds oldBatchCount batches of oldBatchSize
+// promises, which an earlier leader made.
 func newOutage(t *testing.T) *outage {
 	o := &outage{t: t, signed: map[promise.Sequence]protocol.SignedBatch{}}
 	g := genesis.Default(time.Unix(1000, 0))
@@ -98,6 +100,7 @@ func newOutage(t *testing.T) *outage {
 	return o
 }
 
+// lastEntry returns the ID of the last entry in the log. Every entry has term 1.
 func (o *outage) lastEntry() checkpoint.EntryID {
 	return checkpoint.EntryID{Index: uint64(len(o.log)), Term: 1}
 }
@@ -113,6 +116,7 @@ func (o *outage) apply(entry admission.Entry) (last *admission.Decisions) {
 	return last
 }
 
+// decide applies the requests as one frame, and returns the reply that a leader would pass on.
 func (o *outage) decide(requests [][]byte) *Reply {
 	decisions := o.apply(admission.Entry{Frames: [][]byte{slices.Concat(requests...)}})
 	return &Reply{Submit: &protocol.Submit{}, Decisions: decisions}
@@ -132,6 +136,7 @@ func (o *outage) repeat(indexes ...int) *Repeats {
 	return repeats
 }
 
+// drain answers every reply that waits in the queue.
 func (o *outage) drain(now time.Time) {
 	for len(o.queue.waiting) > 0 {
 		o.check(o.queue.answer(now, <-o.queue.waiting))

@@ -51,6 +51,9 @@ func (*recordingHost) Decided(raftlog.EntryID)                {}
 func (*recordingHost) Wake()                                  {}
 func (h *recordingHost) Write(raftlog.Write)                  { h.writes++ }
 
+// newRig returns a rig whose sequencer serves, with the default genesis and tuning and an empty escrow. The network has
+// the sequencers "leader" and "follower" and the gateways "a" and "b", but "leader" is the only member of the Raft
+// group. No chain has answered a Ping yet.
 func newRig(t *testing.T) *rig {
 	r := &rig{host: &recordingHost{oldestWaiting: map[string]protocol.FrameID{}}, now: time.Unix(1e9, 0)}
 	network := &config.Network{Genesis: genesis.Default(r.now)}
@@ -86,6 +89,7 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
+// run advances the clock by d, with a tick and a flush after each heartbeatInterval.
 func (r *rig) run(d time.Duration) {
 	for range d / heartbeatInterval {
 		r.now = r.now.Add(heartbeatInterval)
@@ -258,6 +262,7 @@ func (r *rig) answerPings(held ...protocol.Cursor) {
 	})
 }
 
+// expectWindow checks whether the first chain's block window offers a block (open), and whether it is healthy.
 func (r *rig) expectWindow(t *testing.T, when string, open, healthy bool) {
 	t.Helper()
 	if window := r.blockWindow(0, 0); (window.First > 0) != open || window.Healthy != healthy {

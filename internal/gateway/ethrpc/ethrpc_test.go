@@ -41,6 +41,8 @@ type fakeNetwork struct {
 	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
 }
 
+// newFakeNetwork serves Ferrow's Ethereum endpoint, backed by a fake oracle. The chain itself is unreachable, and the
+// genesis is an hour old.
 func newFakeNetwork(t *testing.T) *fakeNetwork {
 	g := genesis.Default(time.Now().Add(-time.Hour)) // Every promised block has therefore sealed.
 	w := &fakeNetwork{T: t, chainID: g.Chains[0].ChainID}
@@ -84,6 +86,8 @@ func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error
 	return w.nonce, nil
 }
 
+// verdict fakes keelhaul_getVerdict. Promises with sequence numbers below w.broken are broken, and all others are
+// pending.
 func (w *fakeNetwork) verdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	var sequence hexutil.Uint64
 	var hash common.Hash
@@ -103,6 +107,7 @@ func (w *fakeNetwork) breakAll() {
 	w.nonce = 0
 }
 
+// sign returns a legacy transaction at a gas price of 1 gwei. Every call signs with the same key.
 func sign(chainID, nonce, gas uint64) hexutil.Bytes {
 	key, _ := crypto.ToECDSA(common.Hash{31: 1}.Bytes())
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chainID))

@@ -25,11 +25,14 @@ type harness struct {
 	results map[uint64]protocol.Outcome
 }
 
+// packet is a message and the peer at its other end.
 type packet struct {
 	peer    string
 	message any
 }
 
+// newHarness returns a forwarder with a fake clock and no network. The forwarder has EagerFrames set to 2, and an
+// arbitrary incarnation.
 func newHarness() *harness {
 	h := &harness{now: time.Unix(1e9, 0), results: map[uint64]protocol.Outcome{}}
 	h.Forwarder = New[uint64](h, 77)
@@ -39,6 +42,7 @@ func newHarness() *harness {
 
 func (h *harness) Send(to string, message any) { h.sent = append(h.sent, packet{to, message}) }
 
+// flush collects the forwarder's results by tag, and panics if a request gets a second result.
 func (h *harness) flush() {
 	for _, result := range h.Flush(h.now) {
 		if _, again := h.results[result.Tag]; again {
@@ -57,6 +61,7 @@ func (h *harness) submit(count, size int) {
 	h.flush()
 }
 
+// receive delivers a message to the forwarder, and then flushes.
 func (h *harness) receive(from string, message any) {
 	h.Receive(h.now, from, message)
 	h.flush()
@@ -83,6 +88,7 @@ func (h *harness) take() (frames []*protocol.Submit) {
 	return frames
 }
 
+// leaderHeartbeat returns the heartbeat of the leader of an epoch.
 func leaderHeartbeat(epoch promise.Epoch) *protocol.Heartbeat {
 	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
 }
@@ -105,6 +111,7 @@ func answer(s *protocol.Submit) *protocol.Answer {
 	return a
 }
 
+// expectSizes checks how many requests each frame holds, and returns the frames.
 func expectSizes(t *testing.T, frames []*protocol.Submit, want ...int) []*protocol.Submit {
 	t.Helper()
 	var sizes []int
@@ -360,6 +367,7 @@ type lossyNetwork struct {
 	admitted       uint64
 }
 
+// leader returns the name of the current epoch's leader. Three sequencers lead in turn.
 func (w *lossyNetwork) leader() string { return fmt.Sprint("sequencer", w.epoch%3) }
 
 // step delivers or disturbs every message in transit, and advances the clock by one tick.

@@ -29,7 +29,7 @@ import (
 const (
 	ferrow, quay = 0, 1
 	gwei         = 1e9
-	plainPenalty = 10 * 21_000 * gwei
+	plainPenalty = 10 * 21_000 * gwei // the default penalty multiple times the fee of a plain transfer
 )
 
 // A rig is a book of two chains, whose blocks hold four plain transfers. It plays the leader, who supplies the block
@@ -37,7 +37,7 @@ const (
 type rig struct {
 	rapid.TB
 	*Book
-	g       *genesis.Genesis
+	genesis *genesis.Genesis
 	windows []BlockWindow
 	status  protocol.SettlementStatus
 
@@ -47,6 +47,9 @@ type rig struct {
 	store    *checkpoint.Store
 }
 
+// newRig returns a rig with the chains Ferrow and Quay, whose block windows start at block 5. Its genesis differs from
+// the default: a block has 90,000 gas, an account starts with 1 ether and may fill a whole block, and there are no
+// surcharges. The changes are applied after these settings.
 func newRig(t rapid.TB, changes ...func(*genesis.Genesis)) *rig {
 	g := genesis.Default(time.Unix(1000, 0))
 	g.Chains = g.Chains[:2]
@@ -60,7 +63,7 @@ func newRig(t rapid.TB, changes ...func(*genesis.Genesis)) *rig {
 	}
 	r := &rig{
 		TB:      t,
-		g:       g,
+		genesis: g,
 		windows: []BlockWindow{{First: 5, SealHeight: 10, Healthy: true}, {First: 5, SealHeight: 11, Healthy: true}},
 	}
 	r.log = make([][]byte, 1)
@@ -83,15 +86,16 @@ type spend struct {
 	feeCap     uint64 // the price if zero
 }
 
+// request returns a request with one leg for each spend, and a MaxBlocksAhead of 3. Each leg has at least 21,000 gas.
 func (r *rig) request(spends ...spend) *protocol.Request {
 	request := &protocol.Request{MaxBlocksAhead: 3}
 	for _, s := range spends {
 		price := cmp.Or(s.price, gwei)
 		raw, _ := types.NewTx(&types.DynamicFeeTx{
-			ChainID: new(big.Int).SetUint64(r.g.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000),
+			ChainID: new(big.Int).SetUint64(r.genesis.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000),
 			To:        &common.Address{s.to},
 			GasFeeCap: new(big.Int).SetUint64(cmp.Or(s.feeCap, price)),
-			GasTipCap: new(big.Int).SetUint64(price - r.g.Chains[s.chain].BaseFee),
+			GasTipCap: new(big.Int).SetUint64(price - r.genesis.Chains[s.chain].BaseFee),
 			Value:     s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
 		}).MarshalBinary()
 		request.Txs = append(
@@ -113,10 +117,12 @@ func (r *rig) apply(e Entry) (decisions []Decision) {
 	return decisions
 }
 
+// last returns the ID of the last entry in the log. Every entry has term 1.
 func (r *rig) last() checkpoint.EntryID {
 	return checkpoint.EntryID{Index: uint64(len(r.log) - 1), Term: 1}
 }
 
+// decode returns the log's entry at index.
 func (r *rig) decode(index uint64) *Entry {
 	e, err := DecodeEntry(r.log[index])
 	if err != nil {
@@ -144,6 +150,7 @@ func (r *rig) answer(frame *Decisions, d Decision) Decision {
 	return Decision{Number: uint64(sequence), Batch: batch}
 }
 
+// ask applies an entry that holds only the given request, and returns the decision.
 func (r *rig) ask(request *protocol.Request) Decision {
 	return r.apply(Entry{Frames: [][]byte{protocol.AppendRequest(nil, request)}})[0]
 }
@@ -166,8 +173,10 @@ func (r *rig) finalize(chain int, inclusion protocol.Inclusion) {
 	r.sendStatus()
 }
 
+// size counts the keys of a map by iterating over them.
 func size[K flatmap.Key, V any](m *flatmap.Map[K, V]) int { return len(maps.Collect(m.All())) }
 
+// promiseOf returns the promise of a decision, which must not be a refusal.
 func promiseOf(d Decision) (p promise.Promise) {
 	d.Batch.Promise(int(d.Sequence()-d.Batch.First), &p)
 	return p
@@ -220,7 +229,7 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	in := r.store.Reader()
-	if r.Book, err = Restore(r.g, in); err != nil {
+	if r.Book, err = Restore(r.genesis, in); err != nil {
 		r.Fatal(err)
 	}
 	if in.At.Index+1 < r.logFirst {
@@ -381,7 +390,7 @@ func TestAnOverrideStepsOverWhatWasLostAndImportsWhatWasIncluded(t *testing.T) {
 
 // importAccounts gives the book Ferrow's accounts, in which each sender has spent a nonce for each time it is listed.
 func (r *rig) importAccounts(senders ...byte) {
-	table := accounts.New(r.g.InitialBalance)
+	table := accounts.New(r.genesis.InitialBalance)
 	for _, sender := range senders {
 		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
 	}
@@ -422,7 +431,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			g.LargePenalty = uint256.NewInt(4 * plainPenalty)
 			g.BacklogSurcharge = 2
 		})
-		twin := newRig(t, func(g *genesis.Genesis) { *g = *r.g })
+		twin := newRig(t, func(g *genesis.Genesis) { *g = *r.genesis })
 		both := func(e Entry) []Decision {
 			twin.windows = r.windows
 			twin.apply(e)
@@ -489,7 +498,8 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				reserved := r.Reserved()
-				if r.Fingerprint() != twin.Fingerprint() || reserved != twin.Reserved() || reserved.Gt(r.g.Escrow) {
+				if r.Fingerprint() != twin.Fingerprint() || reserved != twin.Reserved() ||
+					reserved.Gt(r.genesis.Escrow) {
 					t.Fatal("the restored book differs, or more than the escrow is reserved")
 				}
 				for _, c := range r.chains {

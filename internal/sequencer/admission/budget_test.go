@@ -26,6 +26,9 @@ const (
 	topLarge      = 4 * topOrdinary
 )
 
+// newBudgetRig returns a rig with an escrow of 100 ether, in which only the chains' budgets for penalties limit the
+// requests: blocks and balances are large, and one beneficiary may reserve the whole escrow. A loss is remembered for
+// 10 settlement blocks.
 func newBudgetRig(t *testing.T) *budgetRig {
 	return &budgetRig{rig: newRig(t, func(g *genesis.Genesis) {
 		g.Escrow = genesis.Ether(100)
@@ -58,6 +61,7 @@ func (r *budgetRig) buyAll(price uint64, chains ...int) (count uint32) {
 	}
 }
 
+// sells checks that the number of promises made, got, equals want.
 func (r *budgetRig) sells(what string, got, want uint32) {
 	r.Helper()
 	if got != want {
@@ -65,6 +69,7 @@ func (r *budgetRig) sells(what string, got, want uint32) {
 	}
 }
 
+// offers checks the largest penalty, in wei, that a chain's slot offers.
 func (r *budgetRig) offers(chain int, want uint64) {
 	r.Helper()
 	if got := r.Slot(chain, &r.windows[chain]).MaxPenalty; !got.Eq(uint256.NewInt(want)) {

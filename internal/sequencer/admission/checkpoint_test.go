@@ -34,11 +34,14 @@ type history struct {
 	halted [2]bool
 }
 
+// givenPromise is the hash of a promise that a request got, and the book's clock in that promise's batch.
 type givenPromise struct {
 	hash    common.Hash
 	clockMs uint64
 }
 
+// newHistory returns a history that draws its events from seed. Its blocks are larger than those of newRig, an account
+// may fill half of a block, and the grace period is 8 settlement blocks.
 func newHistory(t *testing.T, seed uint64) *history {
 	r := newRig(t, func(g *genesis.Genesis) {
 		g.Chains[ferrow].GasLimit = 4_000_000
@@ -49,6 +52,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	return &history{rig: r, random: rand.New(rand.NewPCG(seed, 0)), given: map[common.Hash]givenPromise{}}
 }
 
+// oneIn returns true with a probability of 1/n.
 func (h *history) oneIn(n int) bool { return h.random.IntN(n) == 0 }
 
 // step applies one random entry, after any import of accounts that is due, and checks the answers against the model.
@@ -97,6 +101,8 @@ func (h *history) step() {
 	}
 }
 
+// nextRequest draws a request. One in three repeats an earlier request or asks for its receipt, and the others have one
+// to three new legs. nonces counts the nonces that each sender has used in requests that the book has not decided yet.
 func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 	if len(h.sent) > 0 && h.oneIn(3) {
 		earlier := h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(11)))]
@@ -179,6 +185,8 @@ func (h *history) execute(chain int, b *block) protocol.Inclusion {
 	return inclusion
 }
 
+// checkAnswer checks that a promise belongs to its request and is not below the fence, and that a request that is
+// repeated within the retry window gets its earlier promise.
 func (h *history) checkAnswer(id common.Hash, d Decision) {
 	h.Helper()
 	earlier, known := h.given[id]
@@ -267,7 +275,7 @@ func TestARestoredBookIsTheSameBookAndKeepsItsPromises(t *testing.T) {
 	var broken, closing, disowned bool // which rare states were restored
 	for seed := range uint64(6) {
 		h := newHistory(t, seed)
-		steady := newRig(t, func(g *genesis.Genesis) { *g = *h.g })
+		steady := newRig(t, func(g *genesis.Genesis) { *g = *h.genesis })
 		for range 400 {
 			h.step()
 			steady.follow(h.rig)
@@ -326,7 +334,8 @@ func (h *history) expectToForget() {
 	}
 }
 
-// A saver and a signer run beside the book, as in a sequencer. Each checkpoint must be the book as it was captured.
+// TestTheBookGoesOnWhileItIsSavedAndRead runs a saver and a signer concurrently with the book, as in a sequencer. Each
+// checkpoint must be the book as it was captured.
 func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 	h := newHistory(t, 1)
 	for range 60 {
@@ -340,13 +349,13 @@ func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 				recent = append(recent, id)
 			}
 		}
-		var beside sync.WaitGroup
-		beside.Go(func() {
+		var concurrent sync.WaitGroup
+		concurrent.Go(func() {
 			if err := h.store.Save(at, 0, saver); err != nil {
 				t.Error(err)
 			}
 		})
-		beside.Go(func() {
+		concurrent.Go(func() {
 			for _, id := range recent[:min(len(recent), 50)] {
 				sequence, _ := known.FindEarlier(&id)
 				batch, err := known.Archive.Batch(sequence)
@@ -364,8 +373,8 @@ func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 		for range 4 {
 			h.step()
 		}
-		beside.Wait()
-		if restored, err := Restore(h.g, h.store.Reader()); err != nil || restored.Fingerprint() != want {
+		concurrent.Wait()
+		if restored, err := Restore(h.genesis, h.store.Reader()); err != nil || restored.Fingerprint() != want {
 			t.Fatalf("the checkpoint at entry %d is not the book that was captured (%v)", at.Index, err)
 		}
 	}
@@ -420,7 +429,7 @@ func TestLegsThatWerePlacedAnewAreRestoredInTheirNewBlock(t *testing.T) {
 	}
 	p := promiseOf(r.ask(request))
 	r.at(p.Legs[0], 9, 0)
-	if p.Deadline != 18+r.g.GraceBlocks {
+	if p.Deadline != 18+r.genesis.GraceBlocks {
 		t.Fatalf("the deadline is %d", p.Deadline)
 	}
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 1}))

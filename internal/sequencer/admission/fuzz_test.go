@@ -76,7 +76,7 @@ func FuzzCheckpoint(f *testing.F) {
 			Entries: []uint64{2, 3}, Entry: func(uint64) ([]byte, error) { return entry, nil },
 		}
 		fuzztest.LimitAllocations(
-			t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.g, in) },
+			t, slices.Concat(head, accounts, statements, entry), func() { _, _ = Restore(r.genesis, in) },
 		)
 	})
 }

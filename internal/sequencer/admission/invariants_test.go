@@ -33,7 +33,9 @@ func TestEachAssertionFiresOnItsBug(t *testing.T) {
 		{"a promised nonce", nextNonce, func(_ *rig, _ *chain, s *sender) { s.nonce++ }},
 		{"a gap after the account's nonce", nextNonce, func(_ *rig, _ *chain, s *sender) { *s = sender{} }},
 		{"a recovering sender", nextNonce, func(_ *rig, _ *chain, s *sender) { s.recovering = true }},
-		{"a promised balance", coveredDebits, func(r *rig, _ *chain, s *sender) { s.debit = *r.g.InitialBalance }},
+		{"a promised balance", coveredDebits, func(r *rig, _ *chain, s *sender) {
+			s.debit = *r.genesis.InitialBalance
+		}},
 		{"an exhausted escrow", reservedPenalties, func(r *rig, _ *chain, _ *sender) {
 			r.collateral.reserved = r.Escrow
 		}},
@@ -94,7 +96,9 @@ func TestRestoreNamesTheInvariantThatACheckpointViolates(t *testing.T) {
 		{"a nonce is spent", nextNonce, func(_ *rig, c *chain) {
 			c.accounts.Transfer(common.Address{2}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
 		}},
-		{"a balance is too low", coveredDebits, func(r *rig, _ *chain) { r.g.InitialBalance = uint256.NewInt(1) }},
+		{"a balance is too low", coveredDebits, func(r *rig, _ *chain) {
+			r.genesis.InitialBalance = uint256.NewInt(1)
+		}},
 		{"a penalty is released early", reservedPenalties, func(r *rig, _ *chain) { r.release(r.batches[1], 0) }},
 		{"a penalty is not counted", chainBudget, func(_ *rig, c *chain) { c.Budget.Open = exposure{} }},
 	} {
@@ -103,7 +107,7 @@ func TestRestoreNamesTheInvariantThatACheckpointViolates(t *testing.T) {
 			r.promised(spend{from: 1, nonce: 1})
 			c.damage(r, r.chains[ferrow])
 			r.save(0)
-			if _, err := Restore(r.g, r.store.Reader()); !errors.Is(err, c.want) {
+			if _, err := Restore(r.genesis, r.store.Reader()); !errors.Is(err, c.want) {
 				t.Fatalf("the error is %v; want %v", err, c.want)
 			}
 		})
@@ -120,7 +124,7 @@ func TestTheBookGoesOnAndIsRestoredAfterTheEscrowFalls(t *testing.T) {
 	r.restart()
 	r.refused(refusal.CollateralExhausted, r.request(spend{from: 3}))
 
-	r.status.Escrow = r.g.Escrow
+	r.status.Escrow = r.genesis.Escrow
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 3, Voids: []promise.Position{2}})
 	r.promised(spend{from: 3})
 }

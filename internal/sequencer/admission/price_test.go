@@ -34,7 +34,7 @@ type stuffer struct {
 
 // buy asks for one bundle, and returns what that cost. It returns 0 if the bundle would cost more than limit.
 func (s *stuffer) buy(limit float64) (wei float64) {
-	price := s.g.Chains[ferrow].BaseFee
+	price := s.genesis.Chains[ferrow].BaseFee
 	for {
 		var spends []spend
 		for i := range uint64(s.legs) {
@@ -85,7 +85,7 @@ func TestTenEtherABlockShutsNobodyOut(t *testing.T) {
 					left -= cost
 					price := s.Slot(ferrow, &s.windows[ferrow]).SuggestedGasPrice
 					p := s.promised(spend{from: 1, nonce: honestNonce, price: price})
-					if p.Penalty.Gt(s.g.LargePenalty) {
+					if p.Penalty.Gt(s.genesis.LargePenalty) {
 						t.Fatalf("a transfer at the suggested %d wei has a large penalty", price)
 					}
 					honestNonce++
@@ -102,7 +102,7 @@ func TestTenEtherABlockShutsNobodyOut(t *testing.T) {
 
 func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 	r := newMarket(t)
-	base := r.g.Chains[ferrow].BaseFee
+	base := r.genesis.Chains[ferrow].BaseFee
 	const tenth = 2e9 / 10
 	r.promised(spend{from: 1, to: 9, gas: 2 * tenth, price: base})
 	if slot := r.Slot(ferrow, &r.windows[ferrow]); slot.MinGasPrice != base || slot.SuggestedGasPrice != base {

@@ -23,6 +23,7 @@ type plantedFault struct {
 	promises, blocks, history func(*world)
 }
 
+// check builds a world in three steps, applies the fault's edit after each step, and audits the world's history.
 func (p plantedFault) check() *Result {
 	w := new(world)
 	steps := []func(*world){(*world).promise, p.promises, (*world).seal, p.blocks, (*world).settle, p.history}
@@ -73,6 +74,7 @@ func TestAFloodOfViolationsIsSummedUp(t *testing.T) {
 	}
 }
 
+// insertTx appends a transaction hash to a block.
 func insertTx(w *world, chain, block int, tx common.Hash) {
 	w.blocks[chain][block].Hashes = append(w.blocks[chain][block].Hashes, tx)
 }

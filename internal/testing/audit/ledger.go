@@ -18,6 +18,7 @@ type beneficiaryTotals struct {
 	balance, awarded uint256.Int
 }
 
+// readBalances notes the balance that the history holds for each beneficiary.
 func (a *auditor) readBalances(balances iter.Seq[*history.Balance]) {
 	a.beneficiaries = map[common.Address]beneficiaryTotals{}
 	for b := range balances {

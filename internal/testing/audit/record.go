@@ -30,6 +30,7 @@ type summary struct {
 	paid         uint256.Int // the total paid by this block and all earlier blocks
 }
 
+// rollupBlock identifies a block of one chain.
 type rollupBlock struct {
 	chain  int
 	number promise.BlockNumber

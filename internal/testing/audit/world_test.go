@@ -49,6 +49,7 @@ type world struct {
 	balances     []*history.Balance
 }
 
+// hashOf returns a stand-in hash that is derived from the printed parts.
 func hashOf(parts ...any) common.Hash { return crypto.Keccak256Hash(fmt.Appendln(nil, parts...)) }
 
 // promise creates the requests and their receipts.
@@ -183,6 +184,8 @@ func (w *world) settle() {
 		&history.Observation{Subject: history.FinalBlock, Number: 9, Hash: w.blocks[0][9].Hash})
 }
 
+// addVerdict adds a request's verdict to the settlement block that judges it. If a leg is not at its promised position,
+// the verdict is broken, and addVerdict adds the penalty to the sender's element of paid.
 func (w *world) addVerdict(r *history.Request, paid []uint64) {
 	verdict := history.Broken{
 		Sequence:    r.Receipt.Sequence,
@@ -211,6 +214,7 @@ func (w *world) addVerdict(r *history.Request, paid []uint64) {
 	paid[r.Sender] += penalty
 }
 
+// judgedIn returns the settlement block that holds a request's verdict.
 func (w *world) judgedIn(r *history.Request) *history.Settlement {
 	return w.settlement[2*r.Legs[0].Block+1]
 }
@@ -239,6 +243,7 @@ func (w *world) stall(from int, length history.Time) {
 	}
 }
 
+// history returns the world as the bench would have recorded it. A hidden promise appears as a request that timed out.
 func (w *world) history() *history.History {
 	requests := []*history.Request{w.refused, w.duplicate, w.noise}
 	for i, r := range w.promises {

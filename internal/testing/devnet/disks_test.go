@@ -22,6 +22,7 @@ func writeAged(t *testing.T, path string, content []byte, age time.Duration) {
 	check(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
 }
 
+// contents returns the content of every file under dir, by its path within dir.
 func contents(t *testing.T, dir string) map[string]string {
 	t.Helper()
 	found := map[string]string{}

@@ -13,7 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// A Fault is one of the faults that docs/workloads.md describes. Ms is the delay of a lag.
+// A Fault is one of the faults that docs/workloads.md describes. Do names the action, such as "kill", and Target names
+// the nodes that it strikes. Ms is the delay of a lag, in milliseconds.
 type Fault struct {
 	Do     string `json:"do"`
 	Target string `json:"target"`

@@ -18,6 +18,7 @@ import (
 
 const perShare = 5000 // several chunks
 
+// request returns the i-th request of a test history. Every third request has a receipt.
 func request(i int) *Request {
 	r := &Request{Sender: uint32(i), Scheduled: Time(i), Legs: []Leg{{Nonce: 3, Hash: common.Hash{byte(i)}}}}
 	if i%3 == 0 {

@@ -142,6 +142,7 @@ func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, acco
 	return state
 }
 
+// crash keeps the fsynced log records, and a random number of the log records after them.
 func (c *chainNode) crash() {
 	c.disk.truncate(c.disk.synced + c.random.Uint64N(c.disk.Next()-c.disk.synced+1))
 }
@@ -152,6 +153,7 @@ func (c *chainNode) copyDisk() func() {
 	return func() { c.disk = d }
 }
 
+// damage either loses the checkpoint or cuts the log to a random length, with equal probability.
 func (c *chainNode) damage() {
 	if d := &c.disk; chance(c.random, 50) {
 		d.checkpoint = nil

@@ -163,6 +163,7 @@ func (w *world) disconnect(some, others []*node, lasts millis) {
 	w.dropMessages(others, some, lasts)
 }
 
+// isolate disconnects a node from all other nodes for a time.
 func (w *world) isolate(n *node, lasts millis) { w.disconnect([]*node{n}, w.nodes, lasts) }
 
 // partition draws two sides, and drops the messages between them in one direction or in both. A node that is on neither

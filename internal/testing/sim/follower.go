@@ -140,6 +140,7 @@ func (f *follower) Retired(promiseHash common.Hash) (record.Verdict, bool) {
 	return record.Verdict{}, false
 }
 
+// crash keeps the fsynced blocks, and a random number of the blocks after them.
 func (f *follower) crash() {
 	f.store.truncate(f.store.synced + f.owner.random.IntN(len(f.store.blocks)-f.store.synced+1))
 }
@@ -150,6 +151,7 @@ func (f *follower) copyDisk() func() {
 	return func() { f.store = d }
 }
 
+// damage cuts the stored blocks to a random length, so fsynced blocks may be lost too.
 func (f *follower) damage() { f.store.truncate(f.owner.random.IntN(len(f.store.blocks) + 1)) }
 
 // An oracleNode hosts an oracle, which is a follower and nothing else.

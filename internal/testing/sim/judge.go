@@ -223,6 +223,8 @@ func (j *judge) compareBook(s *sequencerNode, at raftlog.EntryID) {
 	}
 }
 
+// compareWholeBook checks SameBook: the fingerprint of a sequencer's book must equal that of other replicas at the same
+// entry.
 func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.EntryID) {
 	fingerprint := s.core.Book().Fingerprint()
 	j.knownBooks[fingerprint] = true

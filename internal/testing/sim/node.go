@@ -55,6 +55,7 @@ type node struct {
 // clock returns the time by the node's own clock.
 func (n *node) clock() time.Time { return genesisTime.Add((n.now + n.skew).duration()) }
 
+// running reports whether the node is up and not paused.
 func (n *node) running() bool { return n.actor != nil && n.paused == 0 }
 
 // after runs f on the node's event loop after a delay, unless the process dies first.
@@ -76,6 +77,7 @@ func (n *node) afterDisk(delay millis, f func()) {
 // diskDelay draws the duration of one read or fsync.
 func (n *node) diskDelay() millis { return between(n.random, 1, 4) + n.diskLatency }
 
+// saveDiskCopy keeps a copy of the node's disk, which a fault can restore later.
 func (n *node) saveDiskCopy() { n.diskCopies = append(n.diskCopies, n.program.copyDisk()) }
 
 func (n *node) start() {

@@ -57,6 +57,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // An earlySyncHost reports a write as durable as soon as the write is queued, and leaves it to the kernel's writeback.
 type earlySyncHost struct{ *replica }
 
+// plantEarlySync gives a replica an earlySyncHost, and ignores the disk's real fsyncs. In the replica's first
+// incarnation, it also adds 200 ms to the disk's latency.
 func plantEarlySync(r *replica) {
 	r.host = earlySyncHost{r}
 	r.synced = func(int) {}
@@ -73,6 +75,7 @@ func (h earlySyncHost) Write(w raftlog.Write) {
 // A falseTrustHost hides that its replica is suspect when the replica votes from a harmed disk.
 type falseTrustHost struct{ *replica }
 
+// plantFalseTrust gives a falseTrustHost to a replica whose disk has been harmed.
 func plantFalseTrust(r *replica) {
 	if r.harmed {
 		r.host = falseTrustHost{r}
@@ -96,6 +99,7 @@ type dropsInheritedRequests struct {
 	*replica
 }
 
+// plantDroppedRequests wraps a replica's state machine in dropsInheritedRequests.
 func plantDroppedRequests(r *replica) { r.machine = dropsInheritedRequests{r.machine, r} }
 
 func (f dropsInheritedRequests) Apply(at raftlog.EntryID, data []byte) {

@@ -49,6 +49,7 @@ func eachSeed(first, count uint64, play func(seed uint64) Result, take func(seed
 	workers.Wait()
 }
 
+// report fails the test for each rule that a seed violated.
 func report(t *testing.T, seed uint64, r Result) {
 	t.Helper()
 	for _, v := range r.Violations {
@@ -135,6 +136,8 @@ func TestSlowReplays(t *testing.T) {
 	}
 }
 
+// runSlowly plays a seed with applyBytes set to 1 in every sequencer and settlement member, so that they apply
+// committed entries in the smallest possible steps.
 func runSlowly(seed uint64) Result {
 	w := newWorld(seed, nil)
 	for _, r := range slices.Concat(w.replicas(config.Sequencer), w.replicas(config.Settlement)) {

@@ -168,6 +168,8 @@ func (w *world) drawStall() millis {
 	return between(w.planRand, 50, pick(w.planRand, 65, critical, pick[millis](w.planRand, 75, 6000, 30_000)))
 }
 
+// playStalledDisks stalls all sequencers' disks, in 40% of cases a second time shortly afterwards, and checks that
+// receipts resume.
 func (w *world) playStalledDisks() {
 	lasts := w.drawStall()
 	if lasts > 10_000 {
@@ -292,6 +294,7 @@ func (w *world) playDeadLeader(leader *replica) {
 	w.runFor(longest - killAt)
 }
 
+// playAllKilled kills all sequencers just after a decision. They restart 0.2 to 5 s later, up to 300 ms apart.
 func (w *world) playAllKilled() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 300)
@@ -306,6 +309,7 @@ func (w *world) playAllKilled() {
 	}
 }
 
+// playAllPaused pauses all sequencers just after a decision. They resume 0.2 to 5 s later, up to 10 ms apart.
 func (w *world) playAllPaused() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 10)

@@ -12,7 +12,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// TestStalls plays seeds of RunStalls. These commands play a range of seeds, and print the log of one seed:
+// TestStalls plays the scenarios that RunStalls describes. It builds each world itself instead of calling RunStalls, so
+// that it can count violations by scenario. The first command plays a range of seeds, and the second prints the log of
+// one seed:
 //
 //	go test ./internal/testing/sim -run TestStalls -timeout 0 -v -first 0 -seeds 100000
 //	go test ./internal/testing/sim -run TestStalls -v -first 42 -seeds 1
@@ -25,12 +27,14 @@ func TestStalls(t *testing.T) {
 		}
 		return result
 	})
+	// A run of few seeds cannot be expected to reach every rare event.
 	if count >= 200 {
 		checkStallCoverage(t, totals)
 	}
 }
 
-// checkStallCoverage is checkCoverage for the scenarios of RunStalls.
+// checkStallCoverage checks that each listed event happened in at least one seed, so that TestStalls cannot pass merely
+// because its seeds missed the hard cases.
 func checkStallCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
 		"an entry in flight is stalled beyond the cut-off", "a stall lasts more than 10 s",
@@ -55,7 +59,10 @@ func checkStallCoverage(t *testing.T, totals map[string]int) {
 	}
 }
 
-// TestBurstsAloneBreakNoRule shows that the strict rules for interruptions hold when nothing is interrupted.
+// TestBurstsAloneBreakNoRule is the control for TestStalls. An interruption (see RunStalls) always happens during a
+// burst, a short time in which the clients send many requests. Its scenario adds two rules: no promise may break
+// (HarmlessStall), and receipts must resume within 1 s (Resumes). This test sends the bursts and leaves out the stalls,
+// to show that the bursts do not violate those rules by themselves.
 func TestBurstsAloneBreakNoRule(t *testing.T) {
 	eachSeed(*firstSeed, cmp.Or(*seedCount, 10), func(seed uint64) Result {
 		w := newWorldOf([]scenario{stalledDisks}, seed, nil)
@@ -67,6 +74,7 @@ func TestBurstsAloneBreakNoRule(t *testing.T) {
 	})
 }
 
+// TestASeedOfStallsReplaysExactly plays each of six seeds twice, and requires equal results.
 func TestASeedOfStallsReplaysExactly(t *testing.T) {
 	eachSeed(0, 6, func(seed uint64) Result {
 		first, second := RunStalls(seed, nil), RunStalls(seed, nil)
@@ -112,10 +120,10 @@ func TestPlantedBugsOfLateEntriesAreCaught(t *testing.T) {
 		plant    func(*sequencerNode)
 		rule     Rule
 	}{
-		{"a late entry keeps its blocks", stalledDisks, plantOnMachine(keepsBlocks), HarmlessStall},
-		{"a follower decides by itself", stalledDisks, plantOnMachine(followerDecidesAlone), SameBook},
+		{"a late entry keeps its blocks", stalledDisks, plantEntryEdit(keepOldWindows), HarmlessStall},
+		{"a follower decides by itself", stalledDisks, plantEntryEdit(followerDecidesAlone), SameBook},
 		{"legs leave after their receipts", allKilled, plantLateLegs, ReceiptsSurvive},
-		{"a resignation leaves out what was decided", stallAndNewLeader, plantLyingResignation, SameBook},
+		{"a resignation leaves out what was decided", stallAndNewLeader, plantIncompleteResignation, SameBook},
 		{"a deposed leader does not resign", stallAndNewLeader, plantSilentResignation, HarmlessStall},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
@@ -152,15 +160,18 @@ func (e entryEditor) Apply(at raftlog.EntryID, data []byte) {
 	e.StateMachine.Apply(at, entry.Encode())
 }
 
-// plantOnMachine returns a function that plants an entryEditor in a sequencer.
-func plantOnMachine(newEdit func(*replica) func(raftlog.EntryID, *admission.Entry)) func(*sequencerNode) {
+// plantEntryEdit returns a function that plants an entryEditor in a sequencer. newEdit makes the edit for the
+// sequencer's replica.
+func plantEntryEdit(newEdit func(*replica) func(raftlog.EntryID, *admission.Entry)) func(*sequencerNode) {
 	return func(s *sequencerNode) {
 		s.plantBug = func(r *replica) { r.machine = entryEditor{r.machine, newEdit(r)} }
 	}
 }
 
-// keepsBlocks makes an entry that should place the held ones anew have them decided as they stand.
-func keepsBlocks(*replica) func(raftlog.EntryID, *admission.Entry) {
+// keepOldWindows returns an edit that plants a bug: late entries keep their old block windows. An entry with PlacesAnew
+// gives its own block windows to the entries between the index Decided and itself. The edit raises Decided to the
+// preceding index, which leaves no entry to be placed anew.
+func keepOldWindows(*replica) func(raftlog.EntryID, *admission.Entry) {
 	return func(at raftlog.EntryID, entry *admission.Entry) {
 		if entry.PlacesAnew {
 			entry.Decided = at.Index - 1
@@ -168,20 +179,19 @@ func keepsBlocks(*replica) func(raftlog.EntryID, *admission.Entry) {
 	}
 }
 
-// followerDecidesAlone is keepsBlocks on the followers only.
+// followerDecidesAlone returns an edit that applies keepOldWindows only while the replica is a follower. The leader
+// then places late entries anew and the followers do not, so their books diverge.
 func followerDecidesAlone(r *replica) func(raftlog.EntryID, *admission.Entry) {
 	return func(at raftlog.EntryID, entry *admission.Entry) {
 		if !r.log.Leading() {
-			// keepsBlocks returns an edit after which late entries are not placed anew, but keep their old block
-			// windows.
-			keepsBlocks(r)(at, entry)
+			keepOldWindows(r)(at, entry)
 		}
 	}
 }
 
-// plantLyingResignation makes a resignation leave out what the leader decided. It also drops the leader's Decided
+// plantIncompleteResignation makes a resignation leave out what the leader decided. It also drops the leader's Decided
 // messages, so that the successor has only the false resignation.
-func plantLyingResignation(s *sequencerNode) {
+func plantIncompleteResignation(s *sequencerNode) {
 	s.filterMessage = func(message any) any {
 		switch m := message.(type) {
 		case *protocol.Resigned:

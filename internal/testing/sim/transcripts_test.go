@@ -47,9 +47,9 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 		file, command string
 		plant         func(*sequencerNode)
 	}{
-		{"leader_dies.txt", "request", plantOnMachine(followersDropRequests)},
+		{"leader_dies.txt", "request", plantEntryEdit(followersDropRequests)},
 		{"chain_lags.txt", "verdict", func(s *sequencerNode) { s.legsDelay = 2000 }},
-		{"disks_stall.txt", "verdict", plantOnMachine(keepsBlocks)},
+		{"disks_stall.txt", "verdict", plantEntryEdit(keepOldWindows)},
 		{"leader_deposed.txt", "signed-by", func(s *sequencerNode) { s.plantBug = plantAssumedAcks }},
 		{"disk_wiped.txt", "status", func(s *sequencerNode) { s.plantBug = plantFalseTrust }},
 	} {
@@ -124,6 +124,7 @@ type transcriptUser struct {
 	earlierRefusals int              // earlierRefusals is the number of refusals before the latest call.
 }
 
+// answered reports whether the user has had a new receipt or a refusal since the request was last sent.
 func (u *transcriptUser) answered() bool {
 	return u.receipt != u.earlierReceipt || u.refusals > u.earlierRefusals
 }
@@ -235,6 +236,7 @@ func (tr *transcript) run(t *testing.T, d *datadriven.TestData) (output string) 
 	return "ok"
 }
 
+// start starts the nodes, makes the first sequencer the leader, and runs for 3 s of simulated time.
 func (tr *transcript) start() {
 	tr.startNodes()
 	first := tr.sequencers[0].replica
@@ -252,6 +254,8 @@ func (tr *transcript) start() {
 	tr.runFor(3000)
 }
 
+// send sends the named user's request, which is composed on first use and sent unchanged after that. The argument via
+// names the gateway, by default the first. The argument chains names the chain of each leg.
 func (tr *transcript) send(d *datadriven.TestData, name string) {
 	gateway := tr.gateways[0]
 	var legs []txKey
@@ -301,6 +305,8 @@ func (tr *transcript) answer(u *transcriptUser) string {
 	return out.String()
 }
 
+// claimAndWait claims the user's receipt, and runs until every oracle has applied a new settlement block that contains
+// an action.
 func (tr *transcript) claimAndWait(u *transcriptUser) {
 	height := len(tr.judge.record)
 	tr.claim(u.receipt)
@@ -315,6 +321,7 @@ func (tr *transcript) claimAndWait(u *transcriptUser) {
 	})
 }
 
+// heal ends all disk stalls, and all cuts and lags of links.
 func (tr *transcript) heal() {
 	for _, n := range tr.nodes {
 		n.stalls = 0
@@ -344,6 +351,7 @@ func (tr *transcript) status() string {
 	return out.String() + "there is a leader"
 }
 
+// disks names the sequencers whose disks hold the user's request.
 func (tr *transcript) disks(u *transcriptUser) string {
 	hasRequest := func(e *pb.Entry) bool { return bytes.Contains(e.Data, u.Txs[0].Hash[:]) }
 	var holders []string
@@ -355,6 +363,7 @@ func (tr *transcript) disks(u *transcriptUser) string {
 	return fmt.Sprint("on the disks of: ", holders)
 }
 
+// sealed describes, for each leg of the user's promise, whether the promised block's seal time has passed.
 func (tr *transcript) sealed(u *transcriptUser) string {
 	var out strings.Builder
 	for _, leg := range u.receipt.Promise.Legs {
@@ -365,6 +374,7 @@ func (tr *transcript) sealed(u *transcriptUser) string {
 	return out.String()
 }
 
+// verdict runs until every oracle has judged the user's promise, and describes the verdicts.
 func (tr *transcript) verdict(u *transcriptUser) string {
 	p := &u.receipt.Promise
 	var out strings.Builder
@@ -393,6 +403,7 @@ func (tr *transcript) verdict(u *transcriptUser) string {
 	return out.String()
 }
 
+// paid describes the balance of the promise's beneficiary at each oracle.
 func (tr *transcript) paid(u *transcriptUser) string {
 	var out strings.Builder
 	for _, o := range tr.oracles {
@@ -402,6 +413,7 @@ func (tr *transcript) paid(u *transcriptUser) string {
 	return out.String()
 }
 
+// describeViolations lists the rules that have been violated so far.
 func (tr *transcript) describeViolations() string {
 	if len(tr.violations) == 0 {
 		return "every rule held"

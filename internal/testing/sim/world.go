@@ -191,6 +191,7 @@ func (w *world) step() {
 	w.judge.step()
 }
 
+// runFor advances the simulation by d, one millisecond at a time.
 func (w *world) runFor(d millis) {
 	for range d {
 		w.step()

@@ -103,7 +103,8 @@ type Network struct {
 	AccountGasShare *float64 `json:"accountGasShare,omitempty"`
 }
 
-// A Fault is injected At seconds into the run. It is undone For seconds later, or never if For is nil.
+// A Fault is injected At seconds into the run. It is undone For seconds later, or never if For is nil. Do names the
+// action, such as "kill", and Target names the nodes that it strikes. Ms is the delay of a lag, in milliseconds.
 type Fault struct {
 	At     float64  `json:"at"`
 	Do     string   `json:"do"`

@@ -28,6 +28,7 @@ const example = `{
   "faults": [{"at": 3, "do": "lag", "target": "quay", "ms": 250}]
 }`
 
+// parseExample returns the example workload and the default genesis.
 func parseExample(t *testing.T) (*Workload, *genesis.Genesis) {
 	w, err := Parse([]byte(example))
 	if err != nil {

@@ -33,11 +33,13 @@ type fakeOperator struct {
 	receipts map[common.Hash]*promise.Receipt
 }
 
+// senderChain identifies the nonces of one sender on one chain.
 type senderChain struct {
 	sender common.Address
 	chain  uint64
 }
 
+// newFakeOperator returns an operator with a new key, and makes that key the only signer that the genesis lists.
 func newFakeOperator(g *genesis.Genesis) *fakeOperator {
 	key, _ := crypto.GenerateKey()
 	g.Signers = []common.Address{crypto.PubkeyToAddress(key.PublicKey)}
@@ -50,6 +52,7 @@ func newFakeOperator(g *genesis.Genesis) *fakeOperator {
 	}
 }
 
+// admit decides a request, and signs its promise as a batch of one. A repeated request gets its earlier receipt.
 func (o *fakeOperator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.Error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -83,6 +86,7 @@ func (o *fakeOperator) admit(raws []hexutil.Bytes) (*promise.Receipt, *jsonrpc.E
 	return r, nil
 }
 
+// addLeg checks a transaction's signature, nonce and cost, and adds the transaction to the promise.
 func (o *fakeOperator) addLeg(p *promise.Promise, raw []byte) *jsonrpc.Error {
 	var tx types.Transaction
 	err := tx.UnmarshalBinary(raw)
@@ -110,6 +114,7 @@ func (o *fakeOperator) addLeg(p *promise.Promise, raw []byte) *jsonrpc.Error {
 	return nil
 }
 
+// refuse returns the JSON-RPC error for a reason.
 func refuse(reason refusal.Reason) *jsonrpc.Error {
 	return &jsonrpc.Error{Code: reason.Code(), Data: jsonrpc.ErrorData{Reason: reason.String()}}
 }
@@ -136,6 +141,7 @@ func (o *fakeOperator) gateway(t *testing.T, m gatewayFault) string {
 	return server.URL
 }
 
+// serve answers the requests on one WebSocket connection. The fault, if there is one, strikes at the tenth request.
 func (o *fakeOperator) serve(ctx context.Context, conn *websocket.Conn, m gatewayFault) {
 	for count := 1; ; count++ {
 		var call struct {

@@ -15,6 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// newRun returns a run of workloads/smoke.json with these changes: 10 accounts, 4 connections, 150 requests a second,
+// no hot senders or recipients, and a share of 0.1 for each kind of noise.
 func newRun(t *testing.T, seconds float64) *history.Run {
 	w, err := workload.Load("../../../../workloads/smoke.json")
 	if err != nil {
@@ -29,10 +31,12 @@ func newRun(t *testing.T, seconds float64) *history.Run {
 	return &history.Run{Genesis: genesis.Default(time.Now()), Workload: w, Shares: 1}
 }
 
+// play generates a run's load, starting now, and returns the requests in the order in which they ended.
 func play(t *testing.T, run *history.Run, gateways ...string) []*history.Request {
 	return playFrom(t, time.Now, run, gateways...)
 }
 
+// playFrom does what play does. Once the clients have connected, it calls start for the time at which the load starts.
 func playFrom(t *testing.T, start func() time.Time, run *history.Run, gateways ...string) (ended []*history.Request) {
 	g := New(run, gateways, "test")
 	if err := g.Connect(t.Context()); err != nil {
@@ -46,6 +50,7 @@ func playFrom(t *testing.T, start func() time.Time, run *history.Run, gateways .
 	return ended
 }
 
+// countValid counts the requests of a run's workload that are not noise.
 func countValid(run *history.Run) (count int) {
 	for a := range run.Workload.Arrivals(run.Genesis) {
 		if a.Kind == workload.Valid {

@@ -14,10 +14,12 @@ type walletTest struct {
 	wallet
 }
 
+// newWalletTest returns a test of a wallet with one sender and two chains.
 func newWalletTest(t *testing.T) *walletTest {
 	return &walletTest{t, wallet{nonces: nonces{2, make([]uint32, 2)}}}
 }
 
+// send gives the wallet a request with one leg on each of the chains.
 func (s *walletTest) send(chains ...uint8) {
 	r := new(history.Request)
 	for _, chain := range chains {
@@ -27,6 +29,7 @@ func (s *walletTest) send(chains ...uint8) {
 	s.add(r, nil)
 }
 
+// refuse refuses a pending request, and checks the wallet's next nonce on each chain.
 func (s *walletTest) refuse(id uint64, d refusalDetails, wantNext ...uint32) {
 	s.Helper()
 	s.refused(s.take(id), d)

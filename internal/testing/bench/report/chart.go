@@ -29,8 +29,8 @@ type line struct{ Name, Path string }
 
 // A series has a value for each x. NaN leaves a gap.
 type series struct {
-	name string
-	ys   []float64
+	name   string
+	values []float64
 }
 
 // An axis maps values onto 0 to 1.
@@ -75,7 +75,7 @@ func (c chart) draw(x axis, xs []float64, limitMs float64, all ...series) chart 
 	low := limitMs
 	high := limitMs
 	for _, s := range all {
-		for _, v := range s.ys {
+		for _, v := range s.values {
 			if !math.IsNaN(v) {
 				low = min(low, v)
 				high = max(high, v)
@@ -94,7 +94,7 @@ func (c chart) draw(x axis, xs []float64, limitMs float64, all ...series) chart 
 		c.YTicks = append(c.YTicks, axisLabel{At: y.toY(tick), Label: fmt.Sprintf("%.7g", tick)})
 	}
 	for _, s := range all {
-		c.Lines = append(c.Lines, line{s.name, path(x, y, xs, s.ys)})
+		c.Lines = append(c.Lines, line{s.name, path(x, y, xs, s.values)})
 	}
 	return c
 }
@@ -106,10 +106,10 @@ func (a axis) toX(v float64) float64 { return math.Round(10*plotWidth*a.normaliz
 func (a axis) toY(v float64) float64 { return math.Round(10*plotHeight*(1-a.normalize(v))) / 10 }
 
 // path returns the SVG path through the points, with a gap at each NaN.
-func path(x, y axis, xs, ys []float64) string {
+func path(x, y axis, xs, values []float64) string {
 	var text strings.Builder
 	pen := "M"
-	for i, v := range ys {
+	for i, v := range values {
 		if math.IsNaN(v) {
 			pen = "M"
 			continue

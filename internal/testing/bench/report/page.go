@@ -38,7 +38,7 @@ func (r *Report) HTML() ([]byte, error) {
 func seriesOf[T any](name string, items []T, value func(T) float64) series {
 	s := series{name: name}
 	for _, item := range items {
-		s.ys = append(s.ys, value(item))
+		s.values = append(s.values, value(item))
 	}
 	return s
 }
@@ -51,7 +51,7 @@ func (s *Search) curve() *chart {
 	latency := func(name, key string) series {
 		return seriesOf(name, s.Trials, func(t Trial) float64 { return t.LatencyMs[key] })
 	}
-	rates := seriesOf("", s.Trials, func(t Trial) float64 { return t.Rate }).ys
+	rates := seriesOf("", s.Trials, func(t Trial) float64 { return t.Rate }).values
 	c := chart{Title: "Latency against load, in ms", XUnit: "requests a second", Dots: true}
 	c = c.draw(linear(1.03*slices.Max(rates), 10), rates, s.P99Ms,
 		latency("p50", "p50"), latency("p99", "p99"), latency("p99 in the worst 10 s", "worstWindowP99"))

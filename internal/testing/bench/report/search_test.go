@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 )
 
+// goodRun returns the report of a run at the given rate that the search accepts.
 func goodRun(rate float64) *Report {
 	return &Report{
 		Rate: rate, Counts: Counts{Offered: 1000, Receipts: 999},
