@@ -108,8 +108,8 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 }
 
 // mayBeRecordedSoon reports whether an action claims a promise that the next block will probably record anyway. Such a
-// claim waits for that block, or anyone could fill the record with claims of fresh receipts. A claim whose deadline
-// has come does not wait, so none misses its window by waiting.
+// claim waits for that block, or anyone could fill the record with claims of fresh receipts. A claim whose deadline has
+// come does not wait, so none misses its claim window by waiting.
 func (api *actionAPI) mayBeRecordedSoon(action *record.Action) bool {
 	if action.Claim == nil {
 		return false

@@ -6,6 +6,10 @@
 // blocks, off the event loop. actionapi.go accepts actions from clients. Machine and Member are pure, and run.go gives
 // them a disk, a network and a verdictstore.Store.
 //
+// In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
+// while entries add to it, pending once an entry has ended it, and sealed once it has been encoded with its parent's
+// hash. These states have nothing to do with the cut-off and the seal of a rollup block.
+//
 // Invariants:
 //   - A block is made only of committed entries, so what is final never changes.
 //   - The promise log enters the record in order and once. So do each chain's blocks, and the first valid block at a
@@ -44,7 +48,8 @@ type entry struct {
 	EndBlockMs uint64 // If it is not 0, the open block ends after this entry, and this is its time.
 }
 
-// statements is a protocol.Statements message whose runs are joined in Data.
+// statements holds consecutive statements of the promise log, from sequence number First on. It is a
+// protocol.Statements message in which the byte slices of Runs have been concatenated into Data.
 type statements struct {
 	First promise.Sequence
 	// Jump is true if the promise log skips from the number that was asked for to First, after an override.
@@ -61,16 +66,17 @@ type piece struct {
 	Last   bool // The piece completes its block.
 }
 
-// A PendingBlock is a block whose content is complete, but which has not been sealed with its parent's hash yet.
+// A PendingBlock is a settlement block whose content is complete, but which has not been sealed with its parent's hash
+// yet.
 type PendingBlock struct {
 	Number, TimeMs uint64
 	Body           record.Body
 	origins        []origin
 }
 
-// An origin says which entry carried a range of a block's bytes, so that the record can refer to those bytes in the
-// log's files. Origins are no part of the replicated state. Bytes that came before a restored checkpoint have no
-// origin, and are written again.
+// An origin says which entry carried a range of a block's bytes, so that the stored block can point to those bytes in
+// the Raft log's files, and they need not be written to the disk twice. Origins are no part of the replicated state. A
+// checkpoint therefore lacks them, and the bytes that a restored checkpoint holds are written a second time.
 type origin struct {
 	recordstore.Copy // Its Location is not set yet.
 	entry            raftlog.EntryID
@@ -84,15 +90,16 @@ type BlockWriter interface {
 	SkipTo(height uint64)
 	// WaitDurable waits until the record is durable up to height. It is called off the event loop.
 	WaitDurable(height uint64) error
-	// FetchDurable is WaitDurable for a peer's checkpoint, whose blocks have to be fetched first. It may give up. At a
-	// start, when the checkpoint is the member's own, it does nothing.
+	// FetchDurable fetches the blocks up to height from other members, and waits until they are durable. It is called
+	// before a peer's checkpoint is installed, and fails if the fetch makes no progress. It does nothing while the
+	// member starts, because the checkpoint is then the member's own.
 	FetchDurable(height uint64) error
 	// SettlementStatus returns the status after the last block that was written, with all its inclusions.
 	SettlementStatus() *protocol.SettlementStatus
 }
 
-// A Machine is settlement's replicated state machine. It holds the end of the record, and the open block, which is the
-// block that entries are being added to.
+// A Machine is settlement's replicated state machine. It holds the end of the record, and the open settlement block,
+// which is the block that entries are being added to.
 type Machine struct {
 	state
 	genesis *genesis.Genesis
@@ -142,7 +149,8 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 	return m
 }
 
-// Apply adds to the open block whatever of an entry still fits. The senders will offer the rest again.
+// Apply adds to the open block whatever of an entry still fits. Nothing that is left out is lost: the leader asks the
+// sequencers again for statements, the chains post their blocks again, and members forward their actions again.
 func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	var e entry
 	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
@@ -151,12 +159,15 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	}
 	m.applied++
 	m.last = at
-	if first, count, run := m.acceptableStatements(&e.Statements); count > 0 {
+	if first, count, encoded := m.acceptableStatements(&e.Statements); count > 0 {
 		m.Open.First = first - promise.Sequence(m.Open.Count)
 		m.Open.Count += count
-		copied := recordstore.Copy{Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(run)}
+		// OfStatements in place of a rollup block's index marks the copied bytes as statements.
+		copied := recordstore.Copy{
+			Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(encoded),
+		}
 		m.origins = append(m.origins, origin{copied, at})
-		m.Open.Statements = append(m.Open.Statements, run...)
+		m.Open.Statements = append(m.Open.Statements, encoded...)
 	}
 	for i := range e.Pieces {
 		m.takePiece(&e.Pieces[i])
@@ -175,10 +186,13 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 // next returns the sequence number that the promise log needs next.
 func (m *Machine) next() promise.Sequence { return m.Open.First + promise.Sequence(m.Open.Count) }
 
-// acceptableStatements returns the part of s that is new and fits in the open block. A block's statements are
-// consecutive, so a jump waits for a block that has no statements yet.
-func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, count uint64, run []byte) {
-	// A jump may use only half of the sequence numbers, so that the promises after it cannot pass MaxSequence.
+// acceptableStatements returns the part of s that is new and fits in the open block: its first sequence number, its
+// number of statements, and their encoding. A block's statements are consecutive, so a jump waits for a block that has
+// no statements yet.
+func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, count uint64, encoded []byte) {
+	// A block whose first sequence number exceeds MaxSequence cannot be decoded. After a jump the numbers rise by one
+	// for each promise, so a jump must leave room. Half of the range leaves 2^62 numbers, which last for millions of
+	// years at full load.
 	mayJump := s.Jump && m.Open.Count == 0 && s.First <= record.MaxSequence/2
 	if s.First > m.next() && !mayJump {
 		return 0, 0, nil
@@ -188,14 +202,14 @@ func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, c
 		in.SkipStatement()
 	}
 	rest := in.Rest
-	for in.More() && len(m.Open.Statements)+len(run) < record.MaxStatementBytes {
+	for in.More() && len(m.Open.Statements)+len(encoded) < record.MaxStatementBytes {
 		in.SkipStatement()
 		if in.Err == nil {
 			count++
-			run = rest[:len(rest)-len(in.Rest)]
+			encoded = rest[:len(rest)-len(in.Rest)]
 		}
 	}
-	return first, count, run
+	return first, count, encoded
 }
 
 // roomForRollups reports whether the open block is below its limits on rollup blocks and their hashes.

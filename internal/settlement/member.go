@@ -20,8 +20,8 @@ const (
 	pollInterval = 25 * time.Millisecond
 	// proposeInterval is the least time between two entries, so a member does at most 50 fsyncs a second.
 	proposeInterval = 20 * time.Millisecond
-	// fullAnswerBytes is the size from which an answer probably has more statements behind it, so the leader asks again
-	// at once.
+	// fullAnswerBytes is a threshold: after an answer of at least this size, more statements are probably waiting, so
+	// the leader asks again at once.
 	fullAnswerBytes = 512 << 10
 
 	// pieceBytes is how many bytes of rollup blocks an entry carries, or a quarter of the backlog if that is more.
@@ -178,7 +178,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 	}
 }
 
-// takePost queues the blocks that continue the sender's chain, up to what one settlement block holds.
+// takePost queues the blocks that continue the posting chain, up to what one settlement block holds.
 func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 	chain := m.genesis.ChainByName(from)
 	if chain < 0 {

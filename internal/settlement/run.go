@@ -33,8 +33,8 @@ const (
 
 // Run runs a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	// The record refers to bytes in the log's files, and opening the log may truncate those files. So the log is
-	// opened first, and the record is checked afterwards.
+	// The stored settlement blocks refer to bytes in the Raft log's files, and opening the log may truncate those
+	// files. So the log is opened first, and the record is checked afterwards.
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
 	options := raftlog.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
 	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, options)

@@ -11,12 +11,12 @@ const maxQueued = 16_384
 /** The most requests in one JSON-RPC batch. It equals the most that a gateway forwards in one frame. */
 const maxBatch = 256
 /**
- * The number of hex digits of call data at which a JSON-RPC batch is full. It is low enough that the request that
- * exceeds it still fits into the largest message that a gateway accepts.
+ * A JSON-RPC batch takes no further request once it has this many hex digits of call data (4 MiB). The last request may
+ * add 4 MiB more, for 16 transactions of 128 KiB. The sum is about half of the 16 MiB that a gateway accepts.
  */
 const maxBatchData = 4 << 20
 
-/** A transaction that still lacks its nonce and signature. */
+/** A transaction that still lacks its nonce and signature. In this file, "call" never means a JSON-RPC call. */
 export type Call = Pricing & {
   /** The name of the chain, such as 'ferrow'. */
   chain: string
@@ -97,15 +97,19 @@ export class Pipeline {
       try {
         pending.push({ ...queued, signed: await this.sign(queued.calls) })
       } catch (error) {
-        // If no gateway tells a nonce, the whole batch fails, so that each request does not wait again.
+        // A transient error means that no gateway answered a query that signing needs, such as for a nonce. The whole
+        // JSON-RPC batch then fails, because each further request would wait through the same retries.
         if (isTransient(error)) throw error
         queued.reject(error)
       }
     }
-    // Each round raises a chain's price floor by half, so the maxGasPrice of the calls bounds the number of rounds.
+    // `floors` holds the lowest gas price to offer on each chain. A further round happens only if a refusal demanded
+    // more than a call offered, and the floor then becomes that demand plus half. A call is not sent again once the
+    // demand exceeds its maxGasPrice, so the rounds end.
     const floors = new Map<bigint, bigint>()
     while (pending.length > 0) {
       pending = await this.sendRound(pending, floors)
+      // A refusal as underpriced shows that the cached price suggestions are stale, so they are fetched again.
       if (pending.length > 0) this.fees.forget()
       for (const { signed } of pending) {
         for (const [i, { call, chain, nonce }] of signed.entries())
@@ -174,7 +178,10 @@ export class Pipeline {
   }
 }
 
-/** Reports whether some calls offered less than that price on the chain, and all of those may offer it. */
+/**
+ * Reports whether a higher offer can overcome a refusal as underpriced. That needs at least one call on the chain that
+ * offered less than `minGasPrice`. Each such call must also have no fixed tip, and a high enough `maxGasPrice`.
+ */
 function mayAllPay(signed: SignedCall[], chainId: bigint, minGasPrice: bigint): boolean {
   const tooCheap = signed.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
   return tooCheap.length > 0 && tooCheap.every(({ call }) => mayPay(call, minGasPrice))

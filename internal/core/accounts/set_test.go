@@ -21,6 +21,14 @@ import (
 
 const setTables = 3
 
+// These tests use the words of set.go and table.go:
+//   - An account's gain is its balance less the initial balance. A gain that fits in 64 bits is stored in a shorter
+//     form.
+//   - An increment is what one checkpoint saves of a Set: the changes since the previous increment, and one slice.
+//     Capture takes the increment, and Increment.Write stores it later.
+//   - A slice is a range of rows that is saved in full, changed or not. A lap is one cycle of slices through all rows.
+//   - The stream is the append-only log that holds the increments.
+//
 // A setModel holds a Set, its stored increments, and plain maps to check them against.
 type setModel struct {
 	*testing.T
@@ -57,7 +65,7 @@ func (m *setModel) account(table int, address common.Address) Account {
 	return Account{Balance: *initial}
 }
 
-// transfer moves values of any size up to the sender's balance, so that gains go in and out of 64 bits.
+// transfer moves values of any size up to the sender's balance, so that some gains outgrow 64 bits and later fit again.
 func (m *setModel) transfer(times int) {
 	for range times {
 		table := m.random.IntN(setTables)
@@ -102,6 +110,7 @@ func (m *setModel) change() {
 	}
 }
 
+// write saves an increment in the stream, as one checkpoint.
 func (m *setModel) write(increment *Increment) {
 	err := m.store.Save(checkpoint.EntryID{}, 0, func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
 		increment.Write(streams[0])
@@ -112,6 +121,7 @@ func (m *setModel) write(increment *Increment) {
 	}
 }
 
+// load returns the set that a restart would rebuild from the stream.
 func (m *setModel) load() *Set {
 	set, err := LoadSet(m.store.Reader().Streams[0], initial, setTables)
 	if err != nil {
@@ -147,7 +157,9 @@ func (m *setModel) storedBytes() (size int) {
 	return size
 }
 
-// The set goes on changing while each increment is written, and sometimes goes on from what was loaded.
+// Each round captures an increment, changes the set further, and writes the increment: concurrently with the changes in
+// even rounds, and after them in odd rounds. A set that is then loaded from the stream must equal the set at the
+// capture, without the later changes. One round in ten continues from the loaded set, as after a restart.
 func TestALoadedSetHasTheAccountsOfItsLastCapture(t *testing.T) {
 	for seed, addresses := range []uint64{1, 10, 300, 1500} {
 		m := newSetModel(t, uint64(seed), addresses)
@@ -180,7 +192,7 @@ func TestALoadedSetHasTheAccountsOfItsLastCapture(t *testing.T) {
 	}
 }
 
-func TestAnIncrementMayFillManyRecords(t *testing.T) {
+func TestAnIncrementMayFillManyLogRecords(t *testing.T) {
 	m := newSetModel(t, 1, 30_000)
 	for range 4 {
 		m.transfer(40_000)

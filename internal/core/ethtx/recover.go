@@ -40,7 +40,8 @@ func RecoverAll(txs []*Tx, errs []error) {
 	}
 }
 
-// groupSize is how many transactions are hashed together, so that short ones fill the SIMD lanes beside a long one.
+// groupSize is how many transactions are hashed together, so that short ones keep the other SIMD lanes busy while one
+// lane hashes a long one.
 const groupSize = 8 * secp256k1.Lanes
 
 // A workspace is the reusable memory for recovering one group of transactions.

@@ -21,7 +21,7 @@ import (
 const MaxChains = 16
 
 // MaxBlocksAhead caps a request's maxBlocksAhead, and a larger value is read as MaxBlocksAhead. The cap bounds how far
-// apart the legs of one promise can be included, and so how much history a verdict needs.
+// apart the legs of one promise can be included, and so how many old blocks a verdict needs.
 const MaxBlocksAhead = 8
 
 // DefaultBlocksAhead is the maxBlocksAhead of a request that does not set one.
@@ -63,7 +63,8 @@ type Genesis struct {
 	// Chains lists the rollups.
 	Chains []Chain `json:"chains"`
 
-	// ChainExposureBps is each chain's budget for penalties, in basis points of the escrow. See ChainBudget.
+	// ChainExposureBps bounds a chain's exposure, which is what the operator would pay if promises on that chain broke.
+	// It is each chain's budget for penalties, in basis points of the escrow. See ChainBudget.
 	ChainExposureBps uint64 `json:"chainExposureBps"`
 	// BeneficiaryExposureBps caps the open penalties of one beneficiary, in basis points of the escrow.
 	BeneficiaryExposureBps uint64 `json:"beneficiaryExposureBps"`
@@ -109,8 +110,8 @@ const GasPerByte = 100
 // ByteLimit returns how many bytes of transactions a block holds.
 func (c *Chain) ByteLimit() uint64 { return c.GasLimit / GasPerByte }
 
-// minBudgetInPenalties is the smallest budget of a chain, as a multiple of MaxPenalty. With this floor, a network with
-// a small escrow can still offer the largest penalty to many users.
+// minBudgetInPenalties is the smallest budget of a chain, as a multiple of MaxPenalty. With this minimum, a network
+// with a small escrow can still offer the largest penalty to many users.
 const minBudgetInPenalties = 100
 
 // ChainBudget returns the most that one incident on one chain may cost in penalties, for the given escrow.

@@ -141,7 +141,7 @@ type OpenSlot struct {
 type Submit struct {
 	Incarnation, Session, Frame uint64
 	Epoch                       promise.Epoch
-	Requests                    []byte // a run of AppendRequest
+	Requests                    []byte // the requests one after another, as AppendRequest encodes them
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's
@@ -149,6 +149,7 @@ type Submit struct {
 //
 // A request that already has an old promise needs that promise's batch to be signed again, which is costly. Such a
 // request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
+// Late here has nothing to do with a late entry.
 type Answer struct {
 	Incarnation, Session, Frame uint64
 	Late                        bool
@@ -277,13 +278,13 @@ type WantStatements struct {
 	From promise.Sequence
 }
 
-// Statements is a run of committed promises, of at most about a megabyte. First is the sequence number that was asked
-// for, except across an override. In that case First is higher, and Jump says that no promise lies between.
+// Statements holds consecutive committed promises, of at most about a megabyte. First is the sequence number that was
+// asked for, except across an override. In that case First is higher, and Jump says that no promise lies between.
 type Statements struct {
 	First promise.Sequence
 	Jump  bool
-	// Runs are consecutive runs of wire.AppendStatement. They are kept apart so that the sender's event loop need not
-	// copy them.
+	// Runs are byte slices that each hold some whole statements, as wire.AppendStatement encodes them. The slices are
+	// in order, and are kept apart so that the sender's event loop need not copy them.
 	Runs [][]byte
 }
 

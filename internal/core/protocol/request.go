@@ -36,7 +36,7 @@ type Request struct {
 	Sender         common.Address
 }
 
-// AppendRequest appends the encoding of r. Beside each transaction's raw bytes it stores the hash and the sender, which
+// AppendRequest appends the encoding of r. With each transaction's raw bytes it stores the hash and the sender, which
 // are expensive to compute. The reader parses the other fields again.
 func AppendRequest(b []byte, r *Request) []byte {
 	b = append(b, byte(r.Kind))

@@ -111,7 +111,8 @@ func (b *Body) Promises(yield func(p *promise.Promise, encoded []byte) bool) {
 	}
 }
 
-// A Block is a sealed settlement block. Deadlines and claim windows count these blocks.
+// A Block is a sealed settlement block: one that has been encoded with its parent's hash, and so has a hash of its own.
+// Deadlines and claim windows count these blocks.
 type Block struct {
 	Number, TimeMs   uint64
 	Hash, ParentHash common.Hash

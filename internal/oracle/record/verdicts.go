@@ -14,10 +14,11 @@ type BlockVerdicts struct {
 	Digest  common.Hash
 	Honored []Span
 	Broken  []PromiseOutcome
-	// Retired holds the verdicts of the tracked promises that the rules stopped remembering in this block.
-	Retired []Verdict
-	// Tracked describes the last promises of Honored: those that the rules track by their hashes. The promise log may
-	// lack such a promise, or have another one under its sequence number.
+	// Forgotten holds the verdicts of the tracked promises that the rules stopped remembering in this block.
+	Forgotten []Verdict
+	// Tracked describes the last promises of Honored: those of the second group of step 4 in docs/record.md, which the
+	// rules track by their hashes. The promise log may lack such a promise, or have another one under its sequence
+	// number.
 	Tracked []PromiseOutcome `rlp:"optional"`
 }
 
@@ -35,7 +36,7 @@ func (v *BlockVerdicts) HonoredInLog() []Span {
 	return spans
 }
 
-// A Span is a run of sequence numbers.
+// A Span is a range of consecutive sequence numbers.
 type Span struct {
 	First promise.Sequence
 	Count uint64

@@ -16,7 +16,7 @@ type Copy struct {
 	Location       disk.Location
 }
 
-// OfStatements is the Rollup of a Copy of statements.
+// OfStatements is a sentinel for Copy.Rollup. It is no index, and means that the copied bytes are statements.
 const OfStatements = -1
 
 // BytesIn returns the bytes of block b that the Copy describes.

@@ -169,11 +169,11 @@ func (s *Store) FirstRollup(chainID uint64) (block promise.BlockNumber, ok bool)
 	return 0, false
 }
 
-// Retired returns a verdict from the BlockVerdicts.Retired of a retained block.
-func (s *Store) Retired(promiseHash common.Hash) (record.Verdict, bool) {
+// Forgotten returns a verdict from the BlockVerdicts.Forgotten of a retained block.
+func (s *Store) Forgotten(promiseHash common.Hash) (record.Verdict, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	verdict, ok := s.retired[promiseHash]
+	verdict, ok := s.forgotten[promiseHash]
 	return verdict, ok
 }
 

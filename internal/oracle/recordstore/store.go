@@ -34,12 +34,12 @@ const recentBlocks = 6
 type Store struct {
 	log *disk.Log
 
-	mu      sync.RWMutex
-	first   uint64                         // the number of the oldest retained block
-	indexes []index                        // of blocks first, first+1…
-	rollups map[uint64][]rollup            // each chain's retained blocks, consecutive, by chain ID
-	retired map[common.Hash]record.Verdict // the retired verdicts of the retained blocks, by promise hash
-	recent  []*record.Block                // the newest blocks, consecutive
+	mu        sync.RWMutex
+	first     uint64                         // the number of the oldest retained block
+	indexes   []index                        // of blocks first, first+1…
+	rollups   map[uint64][]rollup            // each chain's retained blocks, consecutive, by chain ID
+	forgotten map[common.Hash]record.Verdict // the retained blocks' BlockVerdicts.Forgotten, by promise hash
+	recent    []*record.Block                // the newest blocks, consecutive
 }
 
 // An index says where things are within one block. Its exported fields are stored as RLP, in this order.
@@ -51,7 +51,7 @@ type index struct {
 	Size             uint32
 	StatementOffsets []uint32
 	Rollups          []rollup
-	Retired          []record.Verdict
+	Forgotten        []record.Verdict
 
 	// start is the offset of the block within its log record.
 	start uint32
@@ -108,7 +108,7 @@ func (s *Store) clear(first uint64) {
 	s.indexes = nil
 	s.recent = nil
 	s.rollups = map[uint64][]rollup{}
-	s.retired = map[common.Hash]record.Verdict{}
+	s.forgotten = map[common.Hash]record.Verdict{}
 }
 
 // add enters the next block's index into the tables in memory.
@@ -116,8 +116,8 @@ func (s *Store) add(idx index) {
 	for _, r := range idx.Rollups {
 		s.rollups[r.ChainID] = append(s.rollups[r.ChainID], r)
 	}
-	for _, verdict := range idx.Retired {
-		s.retired[verdict.PromiseHash] = verdict
+	for _, verdict := range idx.Forgotten {
+		s.forgotten[verdict.PromiseHash] = verdict
 	}
 	idx.Rollups = nil
 	s.indexes = append(s.indexes, idx)
@@ -142,7 +142,7 @@ func (s *Store) Append(b *record.Block, verdicts *record.BlockVerdicts, copies .
 		Count:            b.Count,
 		Size:             uint32(len(b.Bytes)),
 		StatementOffsets: b.StatementOffsets,
-		Retired:          verdicts.Retired,
+		Forgotten:        verdicts.Forgotten,
 	}
 	for i := range b.Rollups {
 		r := &b.Rollups[i]
@@ -192,8 +192,8 @@ func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for first := s.log.First(); s.first < first; s.first++ {
-		for _, verdict := range s.indexes[0].Retired {
-			delete(s.retired, verdict.PromiseHash)
+		for _, verdict := range s.indexes[0].Forgotten {
+			delete(s.forgotten, verdict.PromiseHash)
 		}
 		s.indexes = s.indexes[1:]
 	}

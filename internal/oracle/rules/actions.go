@@ -140,8 +140,9 @@ func (s *State) signerIndex(address common.Address) int {
 }
 
 // SignerAddresses returns the signers that clients accept, for keelhaul_getSigners ("Reading the record"). A retired
-// signer stays listed for the look-back, so that its receipts verify while they can be claimed. Whatever it signs
-// meanwhile verifies too, so it stays registered for a further maxDeadlineLead, which covers every honest deadline.
+// signer stays listed for the look-back, so that its receipts verify while they can be claimed. Clients also accept
+// whatever the key signs while it is listed, so those receipts must bind the operator too. The key therefore stays
+// registered for a further maxDeadlineLead, which covers every honest deadline.
 func (s *State) SignerAddresses() []common.Address {
 	addresses := []common.Address{}
 	for _, signer := range s.Signers {
@@ -174,12 +175,12 @@ func (a *blockApplier) applyAction(encoded []byte) {
 
 // applyConflict claims both receipts of a conflict, so that their holders are paid first, and adds a pending slash.
 func (a *blockApplier) applyConflict(conflict *record.Conflict) {
-	s := slash{Reporter: conflict.Reporter, Latest: a.Height + maxDeadlineLead(a.genesis)}
+	s := slash{Reporter: conflict.Reporter, CarryOutBy: a.Height + maxDeadlineLead(a.genesis)}
 	for i, p := range []*promise.Promise{&conflict.A.Promise, &conflict.B.Promise} {
 		if !a.isRecorded(p) {
 			a.track(p, false)
 		}
-		s.Victims[i] = victim{p.Deadline, p.Legs}
+		s.Promises[i] = conflictingPromise{p.Deadline, p.Legs}
 	}
 	a.Slashes = append(a.Slashes, s)
 	a.slashed[a.pairID(conflict)] = struct{}{}

@@ -80,7 +80,8 @@ type blockApplier struct {
 	verdicts record.BlockVerdicts
 }
 
-// applyRollups is step 1: the block's rollup blocks become final.
+// applyRollups is step 1: the block's rollup blocks become final. It also notes each non-empty block's inclusion, which
+// lists the void positions for the sequencers.
 func (a *blockApplier) applyRollups(b *record.Block) {
 	for _, r := range b.Rollups {
 		t := &a.Chains[a.genesis.ChainByID(r.Header.ChainID)]
@@ -115,7 +116,9 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 				continue
 			}
 		}
-		// The claim window outlasts the look-back if the deadline is more than maxDeadlineLead ahead.
+		// A claim is recognized as a repeat by finding its statement within the look-back. If the deadline is more than
+		// maxDeadlineLead ahead, the claim window is still open when this statement leaves the look-back, and a claim
+		// would then open the promise a second time. So such a promise is tracked, which remembers it by its hash.
 		if a.lastClaimBlock(p.Deadline) > a.Height+a.lookback {
 			a.track(p, true)
 			continue
@@ -131,7 +134,8 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 	}
 }
 
-// track opens a promise in the second group of step 4. If reserve is false, as for a claim, the promise is unbacked.
+// track opens a promise in the second group of step 4. If reserve is false, as for a claim, the promise is unbacked: no
+// escrow is reserved for its penalty.
 func (a *blockApplier) track(p *promise.Promise, reserve bool) {
 	t := &trackedPromise{
 		Promise: *p,
@@ -172,7 +176,7 @@ func (a *blockApplier) judgeOpen() {
 }
 
 // judgeTracked is step 4 for the second group. It also forgets a promise once neither a claim nor its statement can
-// bring it back, as the paragraph after step 7 allows. The forgotten promise's verdict goes into Retired.
+// bring it back, as the paragraph after step 7 allows. The forgotten promise's verdict goes into Forgotten.
 func (a *blockApplier) judgeTracked() {
 	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {
 		p := &t.Promise
@@ -191,7 +195,7 @@ func (a *blockApplier) judgeTracked() {
 			return false
 		}
 		delete(a.tracked, t.Verdict.PromiseHash)
-		a.verdicts.Retired = append(a.verdicts.Retired, t.Verdict)
+		a.verdicts.Forgotten = append(a.verdicts.Forgotten, t.Verdict)
 		return true
 	})
 }
@@ -220,9 +224,9 @@ func (a *blockApplier) judge(p *promise.Promise, reserved bool) (missed uint16) 
 // carryOutSlashes is step 5. A slash waits until both its promises are due, so that their penalties are paid before
 // the bond shrinks. The wait is limited, so that a deadline that never comes cannot prevent the slash.
 func (a *blockApplier) carryOutSlashes() {
-	notDue := func(v victim) bool { return !a.due(v.Deadline, v.Legs) }
+	notDue := func(v conflictingPromise) bool { return !a.due(v.Deadline, v.Legs) }
 	a.Slashes = slices.DeleteFunc(a.Slashes, func(s slash) bool {
-		if a.Height < s.Latest && slices.ContainsFunc(s.Victims[:], notDue) {
+		if a.Height < s.CarryOutBy && slices.ContainsFunc(s.Promises[:], notDue) {
 			return false
 		}
 		amount := new(uint256.Int).Div(a.genesis.Bond, uint256.NewInt(slashDivisor))

@@ -23,11 +23,12 @@ type History interface {
 		block promise.BlockNumber,
 		position promise.Position,
 	) (hash common.Hash, finalAt uint64, err error)
-	// Retired returns the verdict of a tracked promise that the State has forgotten (BlockVerdicts.Retired).
-	Retired(promiseHash common.Hash) (record.Verdict, bool)
+	// Forgotten returns the verdict of a tracked promise that the State has forgotten (BlockVerdicts.Forgotten).
+	Forgotten(promiseHash common.Hash) (record.Verdict, bool)
 }
 
-// evidence answers questions about the record as it stood at the end of one settlement block.
+// evidence is all that the rules may consult: the State, the earlier blocks in history, and the block that is being
+// applied. Its methods answer questions about the record as it stood at the end of one settlement block.
 type evidence struct {
 	*State
 	history History
@@ -123,7 +124,7 @@ func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history His
 		verdict := t.Verdict
 		return &verdict, nil
 	}
-	if verdict, ok := history.Retired(hash); ok && verdict.Sequence == sequence {
+	if verdict, ok := history.Forgotten(hash); ok && verdict.Sequence == sequence {
 		return &verdict, nil
 	}
 	p, recordedAt, err := history.Statement(sequence)

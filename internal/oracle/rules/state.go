@@ -1,11 +1,18 @@
 // Package rules judges promises. A State is a pure function of the genesis and the settlement record. Together with the
 // packages ledger and record, this package is all that a third party must audit.
 //
-// Read it beside docs/record.md. A comment that says "step N" means that step of the page's section "The rules".
+// Read it together with docs/record.md. A comment that says "step N" means that step of the page's section "The rules".
 //   - state.go has the State, its checkpoint, and the two limits that the section defines first.
 //   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
 //   - actions.go has step 3: claims, conflicts and operator transactions.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
+//
+// The code has a few words that docs/record.md does not use:
+//   - A tracked promise is one of the second group of step 4, which the State remembers by its hash. It is forgotten
+//     once neither a claim nor its statement can bring it back.
+//   - The History is the earlier blocks of the record, as far as the node retains them.
+//   - The evidence is all that the rules may consult: the State, the History and the block that is being applied.
+//   - An inclusion says which positions of a final rollup block hold a transaction. No rule reads inclusions.
 //
 // Invariants:
 //   - The rules read no clock, flag or map order, and use no block older than the look-back. So the verdicts and the
@@ -37,7 +44,8 @@ const checkpointVersion = 1
 // maxDeadlineLead returns how far, in settlement blocks, an honest deadline can lie ahead of the record. It is 90 by
 // default. The formula is at the top of "The rules".
 func maxDeadlineLead(g *genesis.Genesis) uint64 {
-	// The farthest promised seal is MaxBlocksAhead slots away, plus some slack. The sum, 15, is part of the rules.
+	// The farthest promised seal is MaxBlocksAhead slots away, plus some slack. The sum, 15 slots, is part of the
+	// rules.
 	const slackSlots = 7
 	const slots = genesis.MaxBlocksAhead + slackSlots
 	untilSeal := uint64((slots*g.SlotMs + g.SettlementBlockMs - 1) / g.SettlementBlockMs) // rounded up
@@ -74,7 +82,8 @@ type savedState struct {
 	// number, 1 if its penalty is reserved or else 0, and its statement. There can be a million open promises, so they
 	// are kept as bytes, which the garbage collector need not scan.
 	Open []byte
-	// Tracked holds the second group of step 4, in the order of arrival.
+	// Tracked holds the second group of step 4, in the order of arrival. A promise stays here after its verdict, until
+	// judgeTracked forgets it.
 	Tracked []*trackedPromise
 	// Slashes holds the pending slashes of step 5, oldest first.
 	Slashes []slash
@@ -96,7 +105,8 @@ type Tally struct {
 type chainTip struct {
 	// Final is the newest final block. It is kept with its hashes, so that it outlives pruning.
 	Final record.Rollup
-	// Inclusions summarizes the newest blocks that have positions, for the sequencers. No rule reads it.
+	// Inclusions says, for each of the newest non-empty final blocks, which positions hold a transaction. The
+	// sequencers learn from it which of their legs were included. No rule reads it.
 	Inclusions []protocol.Inclusion
 }
 
@@ -112,14 +122,14 @@ type trackedPromise struct {
 
 // A slash is a pending slash. A conflict adds it in step 3, and step 5 carries it out.
 type slash struct {
-	Victims  [2]victim
+	Promises [2]conflictingPromise
 	Reporter common.Address
-	// Latest is the block in which the slash is carried out even if its victims are not due.
-	Latest uint64
+	// CarryOutBy is the settlement block in which the slash is carried out even if its promises are not due.
+	CarryOutBy uint64
 }
 
-// A victim is one of the two promises of a conflict, reduced to the fields that tell whether it is due.
-type victim struct {
+// A conflictingPromise is one of the two promises of a conflict, reduced to the fields that decide whether it is due.
+type conflictingPromise struct {
 	Deadline uint64
 	Legs     []promise.Leg
 }
@@ -127,7 +137,8 @@ type victim struct {
 // A signer is a key that is or was registered to sign promises.
 type signer struct {
 	Address common.Address
-	// LastDeadline is the latest deadline for which the key is registered. Later receipts are not valid.
+	// LastDeadline is the latest deadline for which the key is registered. Receipts with later deadlines are not valid.
+	// A retired key is registered for longer than it is listed: see SignerAddresses.
 	LastDeadline uint64
 }
 

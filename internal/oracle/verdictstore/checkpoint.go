@@ -82,7 +82,7 @@ func (store *Store) save(checkpoint []byte) error {
 }
 
 // reset deletes the checkpoint and all blocks, and makes first the next block. The checkpoint is deleted first, so that
-// a crash never leaves it beside blocks that it does not belong to.
+// a crash never leaves it together with blocks that it does not belong to.
 func (store *Store) reset(first uint64) error {
 	if err := store.awaitSave(); err != nil {
 		return err

@@ -15,15 +15,15 @@ import (
 
 const (
 	recordPath = "/record/v1"
-	// bytesPerReader is charged to the memory allowance of a reader's address, since a reader keeps a busy block in
+	// bytesPerReader is charged to the memory allowance of a reader's IP address, since a reader keeps a busy block in
 	// memory.
 	bytesPerReader = 16 << 20
 	// writeTimeout is how long a reader may take to receive one block.
 	writeTimeout = 30 * time.Second
 )
 
-// PollWait returns how long a request for the next block is held: one and a half block times. So an empty answer means
-// that a block is overdue.
+// PollWait returns how long a request for the next block waits: one and a half block times. A block is due in every
+// block time, so an empty answer means that a block is overdue.
 func PollWait(g *genesis.Genesis) time.Duration {
 	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
 }

@@ -66,7 +66,7 @@ type Store struct {
 
 	head  atomic.Pointer[Head]
 	ready atomic.Bool
-	// staleAt is when an oracle stops trusting that its head is the record's end. It is nil in a settlement member.
+	// staleAt is when an oracle stops assuming that its head is the record's end. It is nil in a settlement member.
 	staleAt atomic.Pointer[time.Time]
 
 	// The remaining fields belong to the goroutine that calls Add and Pull.

@@ -28,8 +28,8 @@ const (
 )
 
 // Send writes the newest checkpoint, with the entries that it names, from the disk to a peer. Often a newer checkpoint
-// has been saved by the time that the streams are sent. Send then continues with what the newer checkpoint has
-// appended, so that the peer has little of the replicated log to replay.
+// is saved while the streams are being sent. Send then continues with what the newer checkpoint has appended, so that
+// the peer has little of the replicated log to replay.
 func (s *Store) Send(w io.Writer) error {
 	out := &chunkWriter{w: w}
 	h := s.pinNewest(out)

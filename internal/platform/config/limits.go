@@ -22,7 +22,8 @@ type Limits struct {
 	AddressRate int64 `toml:"address_rate"`
 	// NodeRate is the rate of one IP address at any node but a gateway. The network's own nodes are exempt.
 	NodeRate int64 `toml:"node_address_rate"`
-	// SenderRate is how many new promises one sender may get in a second.
+	// SenderRate is how many new promises one sender of transactions, which is an Ethereum account, may get in a
+	// second.
 	SenderRate int64 `toml:"sender_rate"`
 	// MemoryMiB is how much memory large messages, running methods and their unread results may take together.
 	MemoryMiB int64 `toml:"memory_mib"`
@@ -40,7 +41,8 @@ func DefaultLimits() Limits {
 }
 
 // LoadTestLimits returns limits that let one machine offer 200,000 requests a second, at 1.6 units each, and let a
-// market maker offer 8,000 on one connection. No single connection can exceed the rate of a sender or of an address.
+// market maker offer 8,000 on one connection. No single connection can exceed the rate of a sender of transactions or
+// of an IP address.
 func LoadTestLimits() Limits {
 	return Limits{
 		Connections: 50_000, AddressConnections: 10_000, MemoryMiB: 1024, AddressMemoryMiB: 256,
@@ -50,7 +52,7 @@ func LoadTestLimits() Limits {
 
 // An APIKey gives the client that presents it a rate of its own, in place of the rate of the client's IP address.
 type APIKey struct {
-	// Name tells the operator whose key this is.
+	// Name identifies the key's owner for the operator.
 	Name string `toml:"name"`
 	// SHA256 is the hash of the key. The key itself is not stored, because every host has a copy of network.toml.
 	SHA256 common.Hash `toml:"sha256"`

@@ -13,9 +13,9 @@ var tokenEncoding = base64.StdEncoding.Strict()
 // NodeTokens issues and checks node tokens. A token lets a node distinguish the HTTP requests of gateways and oracles
 // from those of unauthenticated clients, even when both come from the same IP address.
 //
-// A token is the sender's signature over the receiver's name, followed by the sender's certificate, so no other
-// receiver accepts it. A token travels unencrypted. It may therefore raise the sender's limits, but must never
-// authorize anything else.
+// A token is the sending node's signature over the receiving node's name, followed by the sending node's certificate.
+// The signature covers that name, so no other receiver accepts the token. A token travels unencrypted. An eavesdropper
+// could replay it. So it may raise the sending node's limits, but must never authorize anything else.
 type NodeTokens struct {
 	network  *Network
 	self     string
@@ -23,8 +23,8 @@ type NodeTokens struct {
 
 	// issued maps each receiver's host:port to an issuedToken.
 	issued sync.Map
-	// accepted maps each valid token to the Node that sent it. The map stays small, because a sender has only one token
-	// for this receiver.
+	// accepted maps each valid token to the Node that sent it. The map stays small, because each node has only one
+	// token for this receiver.
 	accepted sync.Map
 }
 

@@ -55,7 +55,7 @@ func (n Node) URL() string {
 type Tuning struct {
 	// Election is the election timeout: how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
-	// Cutoff is how long before its seal a block closes, on top of the chain's measured delay.
+	// Cutoff is the margin between a block's cut-off and its seal, not counting the chain's measured delay.
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`
@@ -64,19 +64,21 @@ type Tuning struct {
 	SilenceLimit time.Duration `toml:"silence_limit"`
 	// FinalityLimit is how long a sealed block may wait for finality before large penalties are no longer offered.
 	FinalityLimit time.Duration `toml:"finality_limit"`
-	// ChainLegsPerSecond and ChainMiBPerSecond are the rates at which the slowest chain is assumed to process legs. A
-	// block closes earlier by the time that its chain needs, at these rates, for the legs that are still in flight.
+	// ChainLegsPerSecond and ChainMiBPerSecond are the rates at which the slowest chain is assumed to process legs. The
+	// sequencers compute how long the chain needs, at these rates, for the legs that are still in flight, and move the
+	// block's cut-off that much earlier.
 	ChainLegsPerSecond int64 `toml:"chain_legs_per_second"`
 	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
 	// LogMiB is how much of its log a sequencer keeps. A replica that is further behind fetches a peer's checkpoint.
 	LogMiB int64 `toml:"log_mib"`
-	// RetainMiB and RetainFor bound the history that chains, settlement members and oracles keep. A node prunes what is
-	// beyond either bound, but never what a claim needs.
+	// RetainMiB and RetainFor bound the old blocks that chains, settlement members and oracles keep. A node prunes what
+	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
-	// UseLibsecp256k1 makes gateways and chains recover every sender with libsecp256k1, in place of Keelhaul's own
-	// assembly, which cryptographers have not audited. It is off by default because a recovery then takes up to ten
-	// times as long. Turn it on if audited code matters more than the extra cores. See journal/lanes.md.
+	// UseLibsecp256k1 makes gateways and chains recover every transaction's sender with libsecp256k1, in place of
+	// Keelhaul's own assembly, which cryptographers have not audited. It is off by default because a signature recovery
+	// then takes up to ten times as long. Turn it on if audited code matters more than the extra cores. See
+	// journal/lanes.md.
 	UseLibsecp256k1 bool `toml:"use_libsecp256k1"`
 	// ListGateways makes keelhaul_network list the gateways' URLs, so that clients learn of new gateways. It is off by
 	// default because clients may be unable to reach those addresses or should not know them, as behind a proxy. Turn

@@ -114,7 +114,7 @@ func freeTree(fsys FS, dir string) error {
 		if entry.IsDir() {
 			err = freeTree(fsys, path)
 		} else {
-			err = free(fsys, path)
+			err = removeGradually(fsys, path)
 		}
 		if err != nil {
 			return err

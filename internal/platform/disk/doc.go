@@ -1,6 +1,7 @@
 // Package disk stores the two things that nodes keep on disk: write-ahead logs and whole files. [Log] is the
-// write-ahead log, and a "record" in this package is always one item of a Log. [WriteFile] replaces a whole file
-// atomically. The two share a package because they share the code that paces writes, recycles files and frees them.
+// write-ahead log, and a "record" in this package is always a log record, which is one item of a Log, and never the
+// settlement record. [WriteFile] replaces a whole file atomically. The two share a package because they share the code
+// that paces writes, recycles files and frees them.
 //
 // Nodes may share a device with the sequencers' log, whose fsync every receipt waits for. So every writer but an urgent
 // Log is a background writer: it sends its data to the device in small, paced pieces.

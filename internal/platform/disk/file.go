@@ -25,7 +25,7 @@ func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
 	}
 	err = errors.Join(fill(fsys, f, write), f.Close())
 	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, free(fsys, f.Name())))
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, removeGradually(fsys, f.Name())))
 	}
 	if err := fsys.Exchange(f.Name(), path); err != nil {
 		return err

@@ -57,8 +57,8 @@ type Options struct {
 	MaxSyncDelay time.Duration
 }
 
-// A Log is a write-ahead log: a sequence of records, numbered First() to Next()-1, in segment files. A crash leaves a
-// prefix of the records that includes all that were synced. One goroutine may change a Log while others read and sync
+// A Log is a write-ahead log: a sequence of log records, numbered First() to Next()-1, in segment files. A crash leaves
+// a prefix of the records that includes all that were synced. One goroutine may change a Log while others read and sync
 // it.
 //
 // The locks are taken in this order: pruning or locating, then reading, then flushing, then mu.

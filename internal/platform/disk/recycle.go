@@ -66,7 +66,7 @@ func (s *recycledFiles) add(segments []*segment) error {
 	s.paths = s.paths[len(surplus):]
 	s.mu.Unlock()
 	for _, path := range surplus {
-		if err := free(s.fsys, path); err != nil {
+		if err := removeGradually(s.fsys, path); err != nil {
 			return err
 		}
 	}
@@ -84,7 +84,7 @@ func (s *recycledFiles) reuse(path string) error {
 	oldest := s.paths[0]
 	s.paths = s.paths[1:]
 	if !writable(s.fsys, oldest) {
-		return free(s.fsys, oldest)
+		return removeGradually(s.fsys, oldest)
 	}
 	return s.fsys.Rename(oldest, path)
 }
@@ -94,7 +94,7 @@ func openRecycled(fsys FS, path string) (File, error) {
 	// If the file's last writer died before this sync, a power cut could still give the file its old name back.
 	err := fsys.SyncDir(filepath.Dir(path))
 	if err == nil && !writable(fsys, path) {
-		err = free(fsys, path)
+		err = removeGradually(fsys, path)
 	}
 	if err != nil {
 		return nil, err
@@ -127,9 +127,9 @@ var freeQueue = sync.OnceValue(func() chan<- func() {
 	return jobs
 })
 
-// free removes the file at path, if there is one. The name goes at once. The blocks of a large file are freed gradually
-// in the background, unless the queue for that is full.
-func free(fsys FS, path string) error {
+// removeGradually removes the file at path, if there is one. The name goes at once. The blocks of a large file are
+// freed gradually in the background, unless the queue for that is full.
+func removeGradually(fsys FS, path string) error {
 	f, err := fsys.OpenFile(path, os.O_WRONLY)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

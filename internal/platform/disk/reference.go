@@ -12,9 +12,11 @@ import (
 	"slices"
 )
 
-// A record can refer to bytes that another log, the source log, has already written. The record's segment then makes a
-// hard link to the source log's file, beside its own file. So the source log may be pruned or reset freely: the bytes
-// remain for as long as the referring log keeps the segment, and the referring log's directory is complete by itself.
+// A log record can refer to bytes that another log, the source log, has already written. (Settlement uses this to store
+// its blocks without writing again what its Raft log holds. But "record" below always means a log record.) The record's
+// segment then makes a hard link to the source log's file, in its own directory. So the source log may be pruned or
+// reset freely: the bytes remain for as long as the referring log keeps the segment, and the referring log's directory
+// is complete by itself.
 //
 // The source log must be opened first, because Open truncates a file at a torn record, and the referring log has to see
 // the result.
@@ -61,8 +63,10 @@ type link struct {
 }
 
 // Locate returns where the record with the given number holds the bytes wanted. It returns the zero Location if the
-// record is missing, is damaged, has references itself, does not begin with prefix, or lacks the bytes. The caller must
-// never truncate the log at or before a record that another log refers to.
+// record is missing, is damaged, has references itself, does not begin with prefix, or lacks the bytes. The prefix lets
+// the caller check that the record is the one it means: a Raft log passes the entry's term, because an entry of another
+// term may have the same number. The caller must never truncate the log at or before a record that another log refers
+// to.
 func (l *Log) Locate(number uint64, prefix, wanted []byte) Location {
 	l.locating.Lock()
 	defer l.locating.Unlock()
@@ -136,8 +140,10 @@ func (l *Log) linkFor(s *segment, part Part) (number int, linked bool) {
 	if err := l.fsys.Link(sourcePath, path); err != nil {
 		return 0, false
 	}
-	// Opening the file by its old name proves that the source log had not pruned the file when the link was made. So
-	// the source log will see the link before it considers recycling the file.
+	// The source log may be pruning this file right now, in order to overwrite it later. To do so, it first renames the
+	// file (recycledFiles.add), and only afterwards checks that the file has no other hard link (writable). If the old
+	// name still opens here, the link was made before the rename, and so before that check. The check will then find
+	// the link, and the source log will leave the file's content alone.
 	file, err := l.fsys.OpenFile(sourcePath, os.O_RDWR)
 	if err != nil {
 		_ = l.fsys.Remove(path) // If this fails, the next Open removes the link.
@@ -276,10 +282,11 @@ func (s *segment) checkReferences(r *record, stored []byte, buffer *[]byte) (int
 	return true, nil
 }
 
-// freeLinks closes and removes the links of a segment that has left its log.
+// freeLinks closes and removes the links of a segment that has left its log. A link may be the last name of a large
+// file, so it is removed with removeGradually.
 func (s *segment) freeLinks(fsys FS) (err error) {
 	for _, k := range s.links {
-		err = errors.Join(err, k.file.Close(), free(fsys, k.path))
+		err = errors.Join(err, k.file.Close(), removeGradually(fsys, k.path))
 	}
 	return err
 }
@@ -295,7 +302,7 @@ func (l *Log) freeStrayLinks() error {
 	}
 	for _, path := range paths {
 		if !used[path] {
-			err = errors.Join(err, free(l.fsys, path))
+			err = errors.Join(err, removeGradually(l.fsys, path))
 		}
 	}
 	return err

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A stored record is a header, which has the record's length and checksum, followed by the record's bytes. A record
+// A stored log record is a header, which has the record's length and checksum, followed by the record's bytes. A record
 // starts where the previous record ends, or else on the next page boundary. A segment's file name holds the number of
 // its first record, its salt and the version of the format.
 const (

@@ -5,15 +5,15 @@ import (
 	"net/http"
 )
 
-// Read gives up the turn while it reads, so that a slow sender holds no turn. It returns in a new turn, in which the
-// data is handled.
+// Read gives up the turn while it reads, so that a client that sends slowly holds no turn. It returns in a new turn, in
+// which the data is handled.
 func (t *Task) Read(r io.Reader, p []byte) (int, error) {
 	t.Pause()
 	defer t.Resume()
 	return r.Read(p)
 }
 
-// Write gives up the turn while it writes, so that a slow receiver holds no turn.
+// Write gives up the turn while it writes, so that a client that reads slowly holds no turn.
 func (t *Task) Write(w io.Writer, p []byte) (int, error) {
 	t.Pause()
 	defer t.Resume()

@@ -12,7 +12,7 @@ import (
 // and each client's time equally among its connections. So a client that opens more connections only divides its own
 // share.
 type Flow struct {
-	// Client identifies an address, an API key or a node.
+	// Client identifies an IP address, an API key or a node.
 	Client     uint64
 	Connection uint64
 }

@@ -5,6 +5,10 @@
 // goroutine that verifies legs. So a goroutine that works for a client is a Task. A task computes only during a turn,
 // which is a permission to run that a Scheduler gives to very few tasks at once. All other tasks are parked.
 //
+// A Flow names the client and the connection that a task works for. A Queue is a semaphore that is fair among flows,
+// and a Permit is one unit of it. A turn is the time for which a task holds a permit of the Scheduler's queue named
+// turns. Other queues limit other things, so not every permit is a turn.
+//
 // Invariants:
 //   - A task has no turn while it waits for its client, for another node, for the event loop or for a block.
 //   - Turns are given by fair queuing among clients, so a client that asks for much delays mostly itself.
@@ -28,12 +32,13 @@ const (
 	slowTurn = 10 * time.Millisecond
 	// slowFor is how long a client then counts as slow.
 	slowFor = time.Second
-	// reservation is how long after a slow turn all permits are reserved for clients that are not slow.
+	// reservation is how long, after a slow turn, no slow client gets a turn. A short call takes several turns and is
+	// in no queue between them, so without this pause it would wait for a slow turn before each of its own.
 	reservation = 5 * time.Millisecond
 	// burst is how far a scheduler may run ahead of its share of the processor before it waits between turns.
 	burst = time.Second
-	// maxThrottle bounds that wait, so that one turn that the operating system stretched cannot close the port for
-	// long.
+	// maxThrottle bounds that wait, so that one turn that the operating system stretched cannot keep all clients
+	// waiting for long.
 	maxThrottle = 500 * time.Millisecond
 )
 
@@ -58,14 +63,15 @@ func NewScheduler(cores float64) *Scheduler {
 	return &Scheduler{cores: cores, turns: NewQueue(atOnce), long: NewQueue(atOnce)}
 }
 
-// endTurn charges for a turn and releases its permit. If the tasks have run more than a burst ahead of their share, the
-// release is delayed by the excess.
+// endTurn charges for a turn, and releases the permit with which the turn was held. If the tasks have run more than a
+// burst ahead of their share, the release is delayed by the excess.
 func (s *Scheduler) endTurn(turn *Permit) {
 	now := time.Now()
 	took := now.Sub(turn.since)
 
 	s.mu.Lock()
-	// A turn costs took/cores of wall time. The cost counts from paidUntil, or from the turn's start if that is later.
+	// A turn costs took/cores of wall time. The cost counts from paidUntil, or from the turn's start if that is later,
+	// so that idle time earns no credit. All times here are relative to now, so the turn's start is -took.
 	ahead := max(s.paidUntil.Sub(now), -took) + time.Duration(float64(took)/s.cores)
 	ahead = min(ahead, burst+maxThrottle)
 	s.paidUntil = now.Add(ahead)
@@ -215,8 +221,9 @@ func flowOf(ctx context.Context) Flow {
 // Wait is Task.Wait for the task of ctx.
 func Wait(ctx context.Context, block func()) { Of(ctx).Wait(block) }
 
-// Long runs work that takes many turns and holds much memory between them. To bound that memory, only as many calls of
-// Long are under way as there are simultaneous turns. The work must call Yield often.
+// Long runs a long job for the task of ctx: work that takes many turns and holds much memory between them, such as
+// rendering a whole block as JSON. To bound that memory, only as many calls of Long are under way as there are
+// simultaneous turns, and the others wait without a turn. The work must call Yield often.
 func Long(ctx context.Context, work func() error) error {
 	t := Of(ctx)
 	if t == nil {

@@ -61,7 +61,7 @@ func Inconclusive(err error) bool {
 	return unanswered || errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.OutcomeUnknown)
 }
 
-// anotherNodeMayAnswer reports whether err is inconclusive, or is about one node's disk, history or load.
+// anotherNodeMayAnswer reports whether err is inconclusive, or is about one node's disk, pruned blocks or load.
 func anotherNodeMayAnswer(err error) bool {
 	e, answered := errors.AsType[*Error](err)
 	isInternal := answered && e.Code == CodeInternal

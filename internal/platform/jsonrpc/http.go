@@ -25,7 +25,7 @@ func releaseBuffer(b *bytes.Buffer) {
 }
 
 // ServeHTTP serves a POST request or a WebSocket. It allows web pages of any origin, because no method trusts a cookie
-// or the caller's address.
+// or the caller's IP address.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Access-Control-Allow-Origin", "*")

@@ -1,10 +1,10 @@
 // Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket, and makes the calls that one node sends to another. The
 // portable part of the calling side is in package rpcclient.
 //
-// A message is one call or one batch of calls. The calls of one batch, and of one WebSocket, start in the order in
-// which they were sent, and no call waits for an earlier answer. Replying to a call never blocks. The server stops
-// reading from a client that does not read its answers, so such a client costs a bounded amount of memory and delays
-// nobody else.
+// A message is one call or one JSON-RPC batch of calls, which is the only kind of batch in this package. The calls of
+// one batch, and of one WebSocket, start in the order in which they were sent, and no call waits for an earlier answer.
+// Replying to a call never blocks. The server stops reading from a client that does not read its answers, so such a
+// client costs a bounded amount of memory and delays nobody else.
 package jsonrpc
 
 import (
@@ -70,8 +70,8 @@ type Server struct {
 // A LoadShedder decides which messages a Server accepts in overload.
 type LoadShedder interface {
 	// Admit reserves capacity for a message of that many rate-limit units and Ordered calls, or reports false. In that
-	// case the calls are refused as overloaded, before any work is done. They are refused all together, so that no gap
-	// appears in the nonces of a batch.
+	// case the calls are refused as overloaded, before any work is done. All of the message's calls are refused or
+	// none, so that no gap appears in the nonces of a batch.
 	Admit(load ratelimit.Load, units int64, calls int) bool
 	// Started ends the reservation, once the message's calls have started.
 	Started(units int64)

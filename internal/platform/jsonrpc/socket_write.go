@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// flushBytes is the amount of answers at which one write is sent, although more answers are waiting.
+	// flushBytes is a threshold: once this many bytes of answers have been collected, they are written, even if more
+	// answers are waiting.
 	flushBytes = 64 << 10
 	// maxWriteBytes is the most that is written to a connection at once. The bytes that the kernel does not accept are
 	// copied to the connection's backlog, for which no client is charged.

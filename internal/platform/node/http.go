@@ -21,8 +21,8 @@ import (
 // WebSockets stay open.
 func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 
-// newPortGuard returns the guard of the public HTTP port. Only a gateway accepts API keys and gives each address
-// AddressRate. Every other role gives each address NodeRate, and schedules all work on the port fairly.
+// newPortGuard returns the guard of the public HTTP port. Only a gateway accepts API keys and gives each IP address
+// AddressRate. Every other role gives each IP address NodeRate, and schedules all work on the port fairly.
 func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	limits := n.Net.Tuning.Limits
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
@@ -37,8 +37,8 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	return guard
 }
 
-// useNodeTokens makes this process send and accept node tokens, which tell the HTTP requests of nodes from those of
-// unauthenticated clients. An oracle needs no certificate, and so may have no tokens.
+// useNodeTokens makes this process send and accept node tokens, which distinguish the HTTP requests of nodes from those
+// of unauthenticated clients. An oracle needs no certificate, and so may have no tokens.
 func (n *Node) useNodeTokens() {
 	tokens, err := n.Net.NodeTokens(n.Name)
 	if err != nil {

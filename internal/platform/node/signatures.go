@@ -6,8 +6,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 )
 
-// ConfigureRecovery chooses the backend with which the whole process recovers senders from signatures, and exports how
-// many signatures each backend has handled. Call it only in a process that runs this node and nothing else.
+// ConfigureRecovery chooses the backend with which the whole process recovers the senders of transactions from
+// signatures, and exports how many signatures each backend has handled. Call it only in a process that runs this node
+// and nothing else.
 func (n *Node) ConfigureRecovery() {
 	if n.Net.Tuning.UseLibsecp256k1 {
 		secp256k1.UseLibraryOnly()

@@ -1,11 +1,15 @@
 // Package ratelimit bounds what one client can cost a node in connections, calls and memory. It keeps limits for each
 // connection, address, API key and sender.
 //
+// In this package an "address" is always an IP address, and a "sender" is the Ethereum account that signed a
+// transaction. An "account" is the usage of one IP address, API key or node, and has nothing to do with Ethereum.
+//
 // Invariants:
 //   - The package's memory is bounded, however many clients come, and small calls share no lock.
-//   - A connection that exceeds its own rate is slowed and never refused, so a client that pipelines keeps its order
-//     and loses nothing.
-//   - Nothing that a client sends spends the allowance of another address, API key or sender.
+//   - A connection that exceeds its own rate is slowed, and is not refused for that, so a client that pipelines keeps
+//     its order and loses nothing.
+//   - Nothing that a client sends spends the allowance of another address, API key or sender, unless the two collide in
+//     a hash table. A client cannot choose such a collision: see table.
 //   - A client that holds memory or connections cannot keep other clients from getting some: see pool.
 //
 // guard.go has the PortGuard, which accepts connections and gives each request a Client; start there. client.go charges

@@ -6,8 +6,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Senders limits the rate of new promises for each sender. Anyone can resend another account's signed transaction, so a
-// sender is charged for promises and not for requests.
+// Senders limits the rate of new promises for each sender of transactions. Anyone can resend another account's signed
+// transaction, so a sender is charged for promises and not for requests.
 type Senders struct {
 	rate    int64
 	buckets table[common.Address, bucket]

@@ -17,7 +17,7 @@ import (
 // RLP. A message's tag is its index in protocol.Routes.
 const (
 	envelopeHeaderBytes = 5
-	// maxEnvelopeBytes allows for the largest message, which is a Post of a block with a few million hashes.
+	// maxEnvelopeBytes allows for the largest message, which is a PostBlocks of a block with a few million hashes.
 	maxEnvelopeBytes = 128 << 20
 	// smallEnvelopeBytes limits a hello, and whatever a gateway or a chain sends to a sequencer, which may put it in
 	// its log. The largest such message is a Submit of 16 transactions of 128 KiB.

@@ -14,7 +14,8 @@ import (
 const (
 	// queueLength is how many messages may wait for one link. Each protocol bounds its own bytes in flight.
 	queueLength = 1024
-	// writeBytes is the size at which a batch of queued messages is written, and the unit of other bulk writes.
+	// writeBytes is how many bytes of queued messages are collected for one write. It is also the unit of other bulk
+	// writes.
 	writeBytes = 256 << 10
 	// smallBytes is the largest payload that Send writes on its caller's goroutine. Encrypting a larger one takes
 	// longer than waking the link's goroutine.

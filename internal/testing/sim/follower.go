@@ -129,9 +129,9 @@ func (f *follower) Position(
 	return common.Hash{}, 0, nil
 }
 
-func (f *follower) Retired(promiseHash common.Hash) (record.Verdict, bool) {
+func (f *follower) Forgotten(promiseHash common.Hash) (record.Verdict, bool) {
 	for _, b := range f.store.blocks {
-		for _, verdict := range b.verdicts.Retired {
+		for _, verdict := range b.verdicts.Forgotten {
 			if verdict.PromiseHash == promiseHash {
 				return verdict, true
 			}

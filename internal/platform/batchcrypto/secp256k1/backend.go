@@ -22,7 +22,7 @@ func UseLibraryOnly() { activeBackend = backendLibrary }
 type BatchSizes struct {
 	// Pass is how many signatures one pass recovers together. Callers should divide their work into multiples of it.
 	Pass int
-	// Share is how many signatures take about a quarter of a millisecond, and so are worth a core of their own.
+	// Share is the least work to give one core. It is how many signatures take about a quarter of a millisecond.
 	Share int
 
 	// minPass is the fewest signatures for which a pass is faster than the library.

@@ -6,9 +6,9 @@ type affine struct{ x, y element }
 // A jacobian holds the point (x/z², y/z³) in each lane.
 //
 // A lane in which z is 0 has failed. Doubling and addition only multiply z, so a failed lane stays failed. Neither
-// formula uses the 7 of y² = x³ + 7, so both also hold on any curve to which a scale maps secp256k1. Points that share
-// a z can therefore be added as if they were affine, provided that the result's z is multiplied by the shared z at the
-// end.
+// formula uses the 7 of y² = x³ + 7, so both also hold on any curve to which a scale maps secp256k1. The x and y of a
+// point with a given z are an affine point on such a curve, y² = x³ + 7·z⁶. Points that share a z can therefore be
+// added as if they were affine, provided that the result's z is multiplied by the shared z at the end.
 type jacobian struct {
 	affine
 	z element
@@ -40,8 +40,8 @@ func (p *jacobian) add(q *affine) {
 	}
 }
 
-// addJacobian adds q to p, by first scaling p to the curve on which q is affine. A lane that has failed in q fails in p
-// too.
+// addJacobian adds q to p, by first scaling p by q's z, after which the x and y of q can be added as an affine point. A
+// lane that has failed in q fails in p too.
 func (p *jacobian) addJacobian(q *jacobian, scratch *scale) {
 	scratch.set(&q.z)
 	scratch.apply(&p.affine)
@@ -50,17 +50,19 @@ func (p *jacobian) addJacobian(q *jacobian, scratch *scale) {
 }
 
 // A scale is the map from (x, y) to (x·f², y·f³), which gives the same point in Jacobian coordinates whose z is
-// multiplied by f.
-type scale struct{ ff, fff element }
+// multiplied by f. The fields hold f² and f³.
+type scale struct{ squared, cubed element }
 
+// set makes s the scale by f.
 func (s *scale) set(f *element) {
-	square(&s.ff, f)
-	mul(&s.fff, &s.ff, f)
+	square(&s.squared, f)
+	mul(&s.cubed, &s.squared, f)
 }
 
+// apply scales the x and y of p. The caller accounts for the factor f in z.
 func (s *scale) apply(p *affine) {
-	mul(&p.x, &p.x, &s.ff)
-	mul(&p.y, &p.y, &s.fff)
+	mul(&p.x, &p.x, &s.squared)
+	mul(&p.y, &p.y, &s.cubed)
 }
 
 // A multiple is an entry in a table of a point's multiples. x[0] and y[0] are the point, x[1] is the x of λ times the
@@ -71,7 +73,8 @@ type multiple struct {
 }
 
 // rescale multiplies the z of the point (x[0], y[0]) by f, and derives x[1] and y[1]. It also multiplies f by the value
-// that y[1] held before.
+// that y[1] held before. oddMultiples keeps an addition's ratio there, and so gets the next entry's factor from the
+// same call.
 func (m *multiple) rescale(f *element) {
 	if activeBackend == backendIFMA {
 		rescaleIFMA(m, f, &beta)

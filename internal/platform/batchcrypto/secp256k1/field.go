@@ -35,11 +35,11 @@ func (z *element) setLimbs(lane int, l *limbs) {
 	z[0][lane], z[1][lane], z[2][lane], z[3][lane], z[4][lane] = l[0], l[1], l[2], l[3], l[4]
 }
 
-// These are the strides for gather: the distance in bytes from one limb of a number to the next, in a value of type
-// limbs and in an element.
+// These are the strides for gather: the distance in bytes from one limb of a number to the next. The limbs are adjacent
+// in a value of type limbs. In an element, the same limb of the other lanes lies between them.
 const (
-	inLimbs   = 8
-	inElement = 8 * Lanes
+	limbsStride   = 8
+	elementStride = 8 * Lanes
 )
 
 // gather sets each lane of z to the number whose first limb is at from[lane]. No source may lie inside z.
@@ -76,13 +76,14 @@ func (z *element) get(lane int) uint256.Int {
 // powers is the scratch memory of an exponentiation. Field xk holds x^(2^k − 1), whose exponent is k ones in binary.
 type powers struct{ x2, x3, x11, x22, x44, x88, t element }
 
-// invert sets z to x^(p−2), which is 1/x, or 0 if x is 0.
+// invert sets z to x^(p−2), which is 1/x, or 0 if x is 0. The exponent p − 2 is 4·(p−3)/4 + 1.
 func (w *powers) invert(z, x *element) {
-	w.extend(z, w.quarter(x), 2, x)
+	w.extend(z, w.inverseSquareRoot(x), 2, x)
 }
 
-// quarter returns x^((p−3)/4), in w.t. In binary that exponent is 223 ones, a zero, 22 ones, and 00001011.
-func (w *powers) quarter(x *element) *element {
+// inverseSquareRoot returns x^((p−3)/4), in w.t. If x is a square other than 0, the result is 1 over a square root of
+// x. In binary that exponent is 223 ones, a zero, 22 ones, and 00001011.
+func (w *powers) inverseSquareRoot(x *element) *element {
 	t := &w.t
 	w.extend(&w.x2, x, 1, x)
 	w.extend(&w.x3, &w.x2, 1, x)

@@ -25,7 +25,8 @@ func mul(z, x, y *element)
 //go:noescape
 func square(z, x *element)
 
-// subtract sets z to m·x − n·y. Neither m nor n may exceed 64.
+// subtract sets z to m·x − n·y, where m and n are small integer factors of at most 64. So subtract(z, 1, x, 1, y) is
+// x − y, and subtract(z, 0, y, 1, y) is −y.
 //
 //go:noescape
 func subtract(z *element, m uint64, x *element, n uint64, y *element)

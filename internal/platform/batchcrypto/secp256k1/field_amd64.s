@@ -24,7 +24,8 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 #define TWOP1 constants<>+40(SB) // twice limbs 1, 2 and 3
 #define TWOP4 constants<>+48(SB) // twice limb 4
 
-// Column Ck has weight 2^(52k).
+// C0 to C9 are the columns of a long multiplication, and column k has the weight 2^(52k). A0 to A4 hold the limbs of a
+// factor, and later serve as scratch registers, as T does.
 #define C0 Z16
 #define C1 Z17
 #define C2 Z18
@@ -42,7 +43,8 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 #define A4 Z30
 #define T Z31
 
-// UNLESS_IFMA hands the call to the routine for AVX2. Choosing in Go would cost every operation a second call.
+// UNLESS_IFMA jumps to the routine for AVX2, unless the active backend is IFMA. Choosing in Go would cost every
+// operation a second call.
 #define UNLESS_IFMA(other) CMPB ·activeBackend(SB), $const_backendIFMA; JEQ 2(PC); JMP other
 
 #define ZERO(r) VPXORQ r, r, r
@@ -61,18 +63,21 @@ GLOBL constants<>(SB), RODATA|NOPTR, $56
 	VMOVDQU64 0(SI), A0; VMOVDQU64 64(SI), A1; VMOVDQU64 128(SI), A2; VMOVDQU64 192(SI), A3; VMOVDQU64 256(SI), A4; \
 	ZERO(C0); ZERO(C1); ZERO(C2); ZERO(C3); ZERO(C4); ZERO(C5); ZERO(C6); ZERO(C7); ZERO(C8); ZERO(C9)
 
-// FINISH stores C0 to C4, each below 2^59 + 2^58, plus A1 * 2^256, with A1 below 2^37.
-// The bits of C4 from 48 up join A1, which stays below 2^38, and comes back at the bottom times 2^256 mod p.
-// That adds less than 2^52 to C0 and C1, so columns stay below 2^60, carries below 2^8, and limb 4 below 2^48 + 2^8.
+// FINISH stores, as an element, the number in columns C0 to C4 plus A1 * 2^256. Each column must be below 2^59 + 2^58,
+// and A1 below 2^37. The bits of C4 from 48 up have the weight 2^256 too, so they are added to A1, which stays below
+// 2^38. Then A1 * (2^256 mod p), which equals A1 * 2^256 modulo p, is added to the lowest columns. That adds less than
+// 2^52 to C0 and C1, so columns stay below 2^60, carries below 2^8, and limb 4 below 2^48 + 2^8.
 #define FINISH \
 	VPSRLQ $48, C4, T; VPADDQ T, A1, A1; VPANDQ.BCST MASK48, C4, C4; \
 	VPBROADCASTQ TWO256, A0; MULADD(A0, A1, C0, C1); \
 	CARRY(C0, C1); CARRY(C1, C2); CARRY(C2, C3); CARRY(C3, C4); \
 	STORE(C0, MASK52, 0); STORE(C1, MASK52, 64); STORE(C2, MASK52, 128); STORE(C3, MASK52, 192); VMOVDQU64 C4, 256(DI)
 
-// REDUCE stores a product. C0 to C8 are each a sum of at most nine halves, so below 2^56, and C9, the high half of
-// the two top limbs' product, is below 2^45. After the carries C9 is below 2^46, and MULADD sees all that counts of
-// C5 to C9. They move five columns down, times 2^260 mod p, which leaves C0 to C4 below 2^57, and in A1 less than
+// REDUCE reduces the product in columns C0 to C9 modulo p, and stores it. The product of two limbs has a low and a high
+// half of 52 bits. C0 to C8 are each a sum of at most nine such halves, so below 2^56, and C9, the high half of the two
+// top limbs' product, is below 2^45. After the carries C9 is below 2^46, and C5 to C8 have passed on their bits above
+// 52, so MULADD loses nothing by reading only 52 bits. Five columns are a factor of 2^260. So each of C5 to C9 is
+// multiplied by 2^260 mod p and added five columns lower, which leaves C0 to C4 below 2^57, and in A1 less than
 // 2^(46+37-52) of weight 2^260, or 2^35 of weight 2^256.
 #define REDUCE \
 	CARRY(C5, C6); CARRY(C6, C7); CARRY(C7, C8); CARRY(C8, C9); \

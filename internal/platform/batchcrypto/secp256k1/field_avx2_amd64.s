@@ -51,7 +51,8 @@ TEXT ·subtractAVX2(SB), NOSPLIT, $0-40
 	VPSLLQ $32, Y12, Y13
 	LIMB(0, TWOP0, Y0); LIMB(64, TWOP1, Y1); LIMB(128, TWOP1, Y2); LIMB(192, TWOP1, Y3); LIMB(256, TWOP4, Y4)
 
-	// The bits of limb 4 from 48 up, less than 2^12, come back at the bottom times 2^32 + 977.
+	// The bits of limb 4 from 48 up, a number below 2^12, have the weight 2^256. That weight is 2^32 + 977 modulo p, so
+	// they are multiplied by 2^32 + 977 and added to limb 0.
 	VPSRLQ $48, Y4, H; VPAND MASK48, Y4, Y4
 	VPMULUDQ N977, H, L; VPSLLQ $32, H, H; VPADDQ H, Y0, Y0; VPADDQ L, Y0, Y0
 

@@ -142,7 +142,7 @@ func fieldAtItsBounds(t *testing.T) {
 		if round%100 == 0 {
 			new(powers).invert(&z, &z)
 			check("invert", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Sub(p, big.NewInt(2)), p) })
-			z = *new(powers).quarter(&z)
+			z = *new(powers).inverseSquareRoot(&z)
 			check("quarter", func(x, y *big.Int) *big.Int { return x.Exp(x, y.Rsh(p, 2), p) })
 		}
 	}

@@ -17,8 +17,10 @@ const (
 	widthG = 10
 )
 
-// A workspace is the memory of one pass. It is pooled, and holds only elements, because the heap then aligns them to
-// cache lines. The alignment matters only for speed.
+// A workspace is the memory of one pass, which recovers one key in each SIMD lane. Workspaces are reused through a
+// pool. Every field consists of values of type element, whose size is a multiple of a cache line, and none is a
+// pointer. Go's heap therefore starts a workspace, and so each element, on a cache line. The alignment matters only for
+// speed.
 type workspace struct {
 	// point is R. At the start of a pass only its x is known.
 	point affine
@@ -41,7 +43,9 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// scalars holds one scalar for each lane, split into two halves: the scalar is the first half plus λ times the second.
+// scalars holds one scalar k for each lane, split by the GLV method (Gallant, Lambert and Vanstone) into two halves of
+// 130 bits, with k = k1 + k2·λ modulo n. The curve has an endomorphism that gives λ·P for one field multiplication:
+// λ·(x, y) = (beta·x, y). So k·P = k1·P + k2·(λ·P), which needs half as many doublings. scalar.go has the split.
 type scalars struct {
 	halves [2][Lanes]half
 	// isSpread is set if the pass is at most half full, and the idle upper lanes have taken over the second halves.
@@ -71,56 +75,73 @@ func (s *scalars) parts() int {
 // combine leaves u·G + v·R in w.sum, in affine coordinates, and reports the lanes in which it succeeded. R has the x in
 // w.point, and a y of the parity in oddY.
 //
-// Finding that y takes an exponentiation, and so does dividing by the final z. One exponentiation does both here, for
-// two reasons. R is also (x·y², y⁴, y) in Jacobian coordinates, of which the ladder needs only the first two. And the z
-// of a sum does not depend on the y of its terms.
+// The usual method needs two exponentiations: a square root to find y from y² = x³ + 7, and an inversion to divide by
+// the z of the result. combine needs only one, because it puts off the square root until that z is known. Jacobian
+// coordinates (X, Y, Z) stand for the point (X/Z², Y/Z³), so (X·f², Y·f³, Z·f) is the same point for any f but 0. Call
+// that scaling by f. The steps are:
+//   - Step 1. Scaling R = (x, y, 1) by y gives (x·y², y⁴, y). The first two coordinates need only y², which is known.
+//   - Step 2. multiplyR treats those two coordinates as an affine point, which the comment on jacobian justifies. If it
+//     returns (X, Y, Z), then v·R is (X, Y, Z·y).
+//   - Step 3. Scaling that by y gives (X·y², Y·y²·y, Z·y²). Now the unknown y is only a factor of the second
+//     coordinate.
+//   - Step 4. The addition formula computes the z of a sum from the first and third coordinates of its terms alone. So
+//     adding u·G with that factor left out gives wrong X and Y, but the right z.
+//   - Step 5. One exponentiation of y²·z⁴ gives 1/(y·z²), from which multiplications give y, 1/z² and 1/z³.
+//   - Step 6. With y known, u·G is added again, and the sum is scaled by 1/z, which makes it affine.
 func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]bool) {
 	prefetchMultiplesOfG(u)
 	x, y, yy := &w.point.x, &w.point.y, &w.yy
+	// Step 1.
 	square(yy, x)
 	mul(yy, yy, x)
-	subtract(yy, 1, yy, 1, &minusSeven)
+	subtract(yy, 1, yy, 1, &minusSeven) // y² = 1·x³ − 1·(−7). The field code has no addition.
 	mul(x, x, yy)
 	square(y, yy)
+
+	// Step 2.
 	w.multiplyR(v)
 	w.multiplyG(u)
 
-	// The sum's z lacks a factor y. Scaling by y once more moves what is unknown from its z to its y.
+	// Step 3. Afterwards w.sum.y lacks one factor y.
 	mul(&w.sum.x, &w.sum.x, yy)
 	mul(&w.sum.y, &w.sum.y, yy)
 	mul(&w.sum.z, &w.sum.z, yy)
+
+	// Step 4, on a copy.
 	w.copy.affine = w.sum.affine
 	w.copy.z = w.sum.z
 	w.copy.addJacobian(&w.ofG, &w.scale)
 	z := &w.copy.z
 
-	// If y² has a square root, then (y²·z⁴)^((p−3)/4) is 1/(y·z²) for one of the two roots. If y² has none, or z is 0,
-	// the y computed below does not square to y², and the lane is not finished.
+	// Step 5. Let t = y²·z⁴. Since p is 3 modulo 4, t^((p+1)/4) is a square root of t, if t has one. That root is y·z²
+	// for one of the two roots y of y². Dividing it by t gives power = t^((p−3)/4) = 1/(y·z²). If y² has no root, or z
+	// is 0, the y computed below does not square to y², and the lane is not finished.
 	square(&w.zz, z)
 	mul(y, yy, &w.zz)
 	mul(&w.t, y, &w.zz)
-	power := w.powers.quarter(&w.t)
-	mul(y, y, power)
-	mul(&w.scale.ff, y, power) // 1/z²
+	power := w.powers.inverseSquareRoot(&w.t)
+	mul(y, y, power)                // y²·z² / (y·z²) = y
+	mul(&w.scale.squared, y, power) // 1/z²
 	square(&w.t, y)
-	subtract(x, 0, y, 1, y) // x now holds −y, the other root.
+	subtract(x, 0, y, 1, y) // x now holds 0·y − 1·y = −y, the other root.
 	for lane := range lanesInUse() {
 		finished[lane] = w.t.get(lane) == yy.get(lane)
 		if isOdd := y.get(lane)[0]&1 == 1; isOdd != oddY[lane] {
 			y.setLimbs(lane, new(x.limbs(lane)))
 		}
 	}
-	square(&w.t, &w.scale.ff)
-	mul(&w.scale.fff, &w.t, z)
+	square(&w.t, &w.scale.squared)
+	mul(&w.scale.cubed, &w.t, z) // 1/z³
 	byInverseOfZ := w.scale
 
+	// Step 6.
 	mul(&w.sum.y, &w.sum.y, y)
 	w.sum.addJacobian(&w.ofG, &w.scale)
 	byInverseOfZ.apply(&w.sum.affine)
 	return finished
 }
 
-// multiplyR sets w.sum to v times w.point. The halves share one chain of doublings, from the top digit down.
+// multiplyR sets w.sum to v times w.point. The two halves of v share one chain of doublings, from the top digit down.
 func (w *workspace) multiplyR(v *scalars) {
 	w.oddMultiples(w.table[:], &w.point)
 	const top = halfBits - widthR
@@ -140,7 +161,7 @@ func (w *workspace) multiplyR(v *scalars) {
 	if v.isSpread {
 		w.join(&w.sum)
 	}
-	mul(&w.sum.z, &w.sum.z, &w.z)
+	mul(&w.sum.z, &w.sum.z, &w.z) // The table's entries were added as if affine, so their shared z is put back.
 }
 
 // multipleOfR returns, in each lane, one digit of v times R if part is 0, or times λR if part is 1. The digit starts at
@@ -152,8 +173,8 @@ func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
 		m := &w.table[index]
 		xs[lane], ys[lane] = &m.x[part][0][lane], &m.y[sign][0][lane]
 	}
-	w.term.x.gather(&xs, inElement)
-	w.term.y.gather(&ys, inElement)
+	w.term.x.gather(&xs, elementStride)
+	w.term.y.gather(&ys, elementStride)
 	return &w.term
 }
 
@@ -164,13 +185,14 @@ func (w *workspace) join(p *jacobian) {
 		for lane := range lanesInUse() {
 			upper[lane] = &coordinate[0][lane|lanesInUse()/2]
 		}
-		[...]*element{&w.copy.x, &w.copy.y, &w.copy.z}[i].gather(&upper, inElement)
+		[...]*element{&w.copy.x, &w.copy.y, &w.copy.z}[i].gather(&upper, elementStride)
 	}
-	mul(&w.copy.x, &w.copy.x, &beta)
+	mul(&w.copy.x, &w.copy.x, &beta) // This multiplies the point by λ.
 	p.addJacobian(&w.copy, &w.scale)
 }
 
-// multiplyG sets w.ofG to u·G. Each digit has a table of its own, so nothing is doubled.
+// multiplyG sets w.ofG to u·G. Each digit has a table of its own, so nothing is doubled. It sums the second half first,
+// multiplies that sum by λ, and then adds the first half.
 func (w *workspace) multiplyG(u *scalars) {
 	p := &w.ofG
 	last := u.parts() - 1
@@ -182,7 +204,7 @@ func (w *workspace) multiplyG(u *scalars) {
 		w.join(p)
 		return
 	}
-	mul(&p.x, &p.x, &beta)
+	mul(&p.x, &p.x, &beta) // This multiplies the point by λ.
 	for digit := range digitsG {
 		p.add(w.multipleOfG(u, 0, digit))
 	}
@@ -197,8 +219,8 @@ func (w *workspace) multipleOfG(u *scalars, part, digit int) *affine {
 		m := &table[index]
 		xs[lane], ys[lane] = &m.x[0], &m.y[sign][0]
 	}
-	w.term.x.gather(&xs, inLimbs)
-	w.term.y.gather(&ys, inLimbs)
+	w.term.x.gather(&xs, limbsStride)
+	w.term.y.gather(&ys, limbsStride)
 	return &w.term
 }
 
@@ -244,7 +266,10 @@ var tablesOfG = sync.OnceValue(func() *multiplesOfG {
 		w.powers.invert(&w.t, &w.z)
 		for i := range multiples {
 			m, entry := &multiples[i], &tables[digit][i]
-			m.y[1] = one // A factor of one makes rescale leave w.t unchanged.
+			// All the multiples share the z in w.z, and w.t is its inverse, so scaling by w.t makes each of them
+			// affine. rescale also multiplies w.t by m.y[1], which only oddMultiples needs. A one there keeps w.t as it
+			// is for the next multiple.
+			m.y[1] = one
 			m.rescale(&w.t)
 			entry.x = m.x[0].limbs(0)
 			entry.y = [2]limbs{m.y[0].limbs(0), m.y[1].limbs(0)}

@@ -6,9 +6,9 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// These constants define the endomorphism of Gallant, Lambert and Vanstone. Multiplying a point by λ, a cube root of 1
-// modulo the group's order n, multiplies the point's x by beta. Both a1 − b1·λ and a2 + a1·λ are 0 modulo n, and a1² +
-// a2·b1 = n. Of a1, b1 and a2, only a2 is even.
+// These constants define the endomorphism of the GLV method (Gallant, Lambert and Vanstone). Multiplying a point by λ,
+// a cube root of 1 modulo the group's order n, multiplies the point's x by beta. Both a1 − b1·λ and a2 + a1·λ are 0
+// modulo n, and a1² + a2·b1 = n. Of a1, b1 and a2, only a2 is even.
 var (
 	beta = broadcast(uint256.MustFromHex("0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee"))
 
@@ -22,15 +22,17 @@ var (
 const halfBits = 130
 
 // A half is an odd number between −2^130 and 2^130, written so that a set bit i counts 2^i, and a clear bit i counts
-// −2^i. Any run of its bits is then an odd digit. No digit is zero, so every lane adds a point at every step.
+// −2^i. Any group of consecutive bits is then an odd digit, because its lowest bit counts 1 or −1 and the others count
+// even numbers. No digit is zero, so every lane adds a point at every step.
 type half uint256.Int
 
 // split returns odd k1 and k2 for which k1 + k2·λ is k modulo n.
 //
-// The equation holds for any c1 and c2, which only decide how large the halves are. Both halves would be zero if c1 and
-// c2 were exactly k·a1/n and k·b1/n. Dividing by 2^256 instead of n lowers each by less than 1.2, and rounding changes
-// each by at most 1. So |k1| < 2.2·(a1 + a2) and |k2| < 2.2·(b1 + a1). Both bounds are below 2^130, so it does no harm
-// that the products wrap at 2^256.
+// split computes k1 = k − c1·a1 − c2·a2 and k2 = c1·b1 − c2·a1. Then k1 + k2·λ = k − c1·(a1 − b1·λ) − c2·(a2 + a1·λ),
+// and both brackets are 0 modulo n. So the equation holds for any integers c1 and c2, which only decide how large the
+// halves are. Both halves would be zero if c1 and c2 were exactly k·a1/n and k·b1/n. Dividing by 2^256 instead of n
+// lowers each by less than 1.2, and rounding changes each by at most 1. So |k1| < 2.2·(a1 + a2) and |k2| < 2.2·(b1 +
+// a1). Both bounds are below 2^130, so it does no harm that the products wrap at 2^256.
 func split(k uint256.Int) [2]half {
 	var k1, k2, t uint256.Int
 	c1, c2 := highProduct(&k, a1), highProduct(&k, b1)

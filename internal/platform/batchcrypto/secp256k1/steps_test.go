@@ -42,8 +42,8 @@ func (m *multiple) rescaleInSteps(f *element) {
 	var s scale
 	s.set(f)
 	mul(f, f, &m.y[1])
-	mul(&m.x[0], &m.x[0], &s.ff)
-	mul(&m.y[0], &m.y[0], &s.fff)
+	mul(&m.x[0], &m.x[0], &s.squared)
+	mul(&m.y[0], &m.y[0], &s.cubed)
 	mul(&m.x[1], &m.x[0], &beta)
 	subtract(&m.y[1], 0, &m.y[0], 1, &m.y[0])
 }
