@@ -8,8 +8,8 @@
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
 //   - A block is sealed on time whether or not its legs have arrived. The one exception is a bounded wait for legs
 //     after a start or a pause. A block is shown to clients and posted to settlement only once it is durable.
-//   - A final block never changes. The chain does not trust its disk until it has found settlement's final block there.
-//     A disk that lacks or contradicts that block is erased and rebuilt.
+//   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
+//     block there. A disk that lacks or contradicts that block is erased and rebuilt.
 //
 // # Files
 //
@@ -40,7 +40,7 @@ import (
 )
 
 const (
-	// pauseThreshold is the delay from which the chain assumes that its process was paused, and that legs may be
+	// pauseThreshold is the delay above which the chain assumes that its process was paused, and that legs may be
 	// waiting in its sockets. The chain then catches up before it seals. That applies to a seal that is overdue by more
 	// than pauseThreshold, and to a seal that is due within pauseThreshold after so long a gap between ticks.
 	pauseThreshold = 100 * time.Millisecond
@@ -63,7 +63,8 @@ type Store interface {
 	Rebuild(target RebuildTarget, done func(*State))
 }
 
-// A phase says how far a chain is from sealing on time. The order matters: the state is trusted from catchingUp on.
+// A phase says how far a chain is from sealing on time. The order matters: in catchingUp and later phases the state is
+// checked, which means that it agrees with settlement's final block.
 type phase uint8
 
 const (
@@ -110,7 +111,7 @@ type Chain struct {
 	suggestedTip atomic.Uint64
 }
 
-// New returns a chain that continues from state. The chain does not trust the state until settlement agrees with it.
+// New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
 func New(topology *config.Topology, state *State, net protocol.Sender, store Store) *Chain {
 	c := &Chain{net: net, store: store, state: state, finality: finality{members: topology.Names(config.Settlement)}}
 	for _, name := range topology.Names(config.Sequencer) {
@@ -119,9 +120,9 @@ func New(topology *config.Topology, state *State, net protocol.Sender, store Sto
 	return c
 }
 
-// State returns the chain's blocks and accounts, or nil while they are not trusted.
+// State returns the chain's blocks and accounts, or nil until they have been checked against settlement.
 func (c *Chain) State() *State {
-	if !c.trusted() {
+	if !c.checked() {
 		return nil
 	}
 	return c.state
@@ -130,8 +131,8 @@ func (c *Chain) State() *State {
 // Ready reports whether the chain has been checked against settlement and is sealing on time.
 func (c *Chain) Ready() bool { return c.phase == sealing }
 
-// trusted reports whether the state agrees with the last settlement status.
-func (c *Chain) trusted() bool { return c.phase >= catchingUp }
+// checked reports whether the state agrees with the last settlement status.
+func (c *Chain) checked() bool { return c.phase >= catchingUp }
 
 // Receive handles a message from another node. Legs may arrive as *protocol.Legs, which Receive then verifies, or as
 // *VerifiedLegs.
@@ -164,7 +165,7 @@ func (c *Chain) Tick(now time.Time) {
 	}
 	c.tickedAt = now
 	c.requestSettlementStatus(now)
-	if c.trusted() {
+	if c.checked() {
 		c.sealDue(now)
 		c.chooseSource(now)
 		c.postBlocks(now)
@@ -173,7 +174,7 @@ func (c *Chain) Tick(now time.Time) {
 
 // Flush answers the Pings whose commit cursor the chain has reached. The event loop calls it after a burst of events.
 func (c *Chain) Flush(now time.Time) {
-	if c.trusted() {
+	if c.checked() {
 		for _, r := range c.sources.replicas {
 			c.sendPong(now, r)
 		}
@@ -214,7 +215,7 @@ func (c *Chain) awaitsLegs(now time.Time) bool {
 	if c.mayLackOverdueLegs(now) {
 		return waited < refetchLimit
 	}
-	return waited < catchUpLimit && !c.sources.caughtUp(c.catchUpStart)
+	return waited < catchUpLimit && !c.sources.hasLegsCommittedBy(c.catchUpStart)
 }
 
 // mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond

@@ -79,7 +79,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	holdsFinalBlock := own != nil && own.hash == reported.FinalHash
 	switch {
 	case c.phase == discarded || !holdsFinalBlock:
-		c.distrust(now, discarded)
+		c.markUnchecked(now, discarded)
 		// While settlement holds blocks that are not final yet, a rebuild would be out of date at once.
 		if f.accepted == reported.Final {
 			c.rebuild(RebuildTarget{Number: reported.Final, Hash: reported.FinalHash, Member: from})
@@ -87,7 +87,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	case f.accepted > s.head().Header.Number:
 		// Settlement holds a block that this disk lacks. That block will be final in a moment, unless settlement's
 		// leader changes first, so the chain must not seal another block with the same number.
-		c.distrust(now, suspect)
+		c.markUnchecked(now, suspect)
 	default:
 		s.finalize(reported.Final)
 		if c.phase == suspect {
@@ -97,8 +97,8 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	}
 }
 
-// distrust enters a phase in which the state is not trusted, and stops the stream of legs.
-func (c *Chain) distrust(now time.Time, next phase) {
+// markUnchecked enters a phase in which the state does not count as checked, and stops the stream of legs.
+func (c *Chain) markUnchecked(now time.Time, next phase) {
 	c.phase = next
 	if ls := &c.sources; ls.source != nil {
 		c.stopStream(now, ls.source)
@@ -106,7 +106,7 @@ func (c *Chain) distrust(now time.Time, next phase) {
 	}
 }
 
-// rebuild picks a sequencer to supply the accounts, and has the Store rebuild the disk. The rebuilt state is suspect
+// rebuild picks a sequencer to supply the accounts, and has the Store rebuild the disk. The rebuilt state is unchecked
 // until the next settlement status agrees with it.
 func (c *Chain) rebuild(target RebuildTarget) {
 	// The best supplier has the highest final block. Among equals, a follower is preferred to the leader.

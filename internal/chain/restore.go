@@ -138,7 +138,7 @@ func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
 	return nil
 }
 
-// replayLegs adds at most prefetchGroup stored legs to b. It trusts the stored hashes and senders.
+// replayLegs adds at most prefetchGroup stored legs to b. It does not verify the stored hashes and senders again.
 func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 	var buffer [prefetchGroup]verifiedTx
 	txs := buffer[:len(legs)]

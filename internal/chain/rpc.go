@@ -55,33 +55,34 @@ func (a *api) methods() jsonrpc.Methods {
 	}
 }
 
-// readState runs f on the event loop. It returns a refusal instead if the state is not trusted.
+// readState runs f on the event loop. It returns a refusal instead if the state has not been checked against
+// settlement.
 func (a *api) readState(ctx context.Context, f func(*State)) error {
-	trusted := false
+	checked := false
 	err := a.onLoop(ctx, func() {
 		if s := a.chain.State(); s != nil {
-			trusted = true
+			checked = true
 			f(s)
 		}
 	})
-	if err != nil || !trusted {
-		return a.errUntrusted()
+	if err != nil || !checked {
+		return a.errUnchecked()
 	}
 	return nil
 }
 
-func (a *api) errUntrusted() error {
+func (a *api) errUnchecked() error {
 	return refusal.Unavailable.Because("%s has not been checked against settlement yet", a.rules.Name)
 }
 
 // heads holds the numbers of the last durable block and the last final block.
 type heads struct{ latest, final promise.BlockNumber }
 
-// heads returns the published heads, or a refusal if the state is not trusted.
+// heads returns the published heads, or a refusal if the state has not been checked against settlement.
 func (a *api) heads() (heads, error) {
 	p := a.published()
-	if !p.trusted {
-		return heads{}, a.errUntrusted()
+	if !p.checked {
+		return heads{}, a.errUnchecked()
 	}
 	return heads{p.sealed, p.final}, nil
 }

@@ -57,11 +57,11 @@ type progress struct {
 	cursor  protocol.Cursor
 	sealed  promise.BlockNumber // the last durable block
 	final   promise.BlockNumber
-	trusted bool
+	checked bool
 }
 
 func (c *Chain) progress() progress {
-	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.final, c.trusted()}
+	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.final, c.checked()}
 }
 
 // Tick runs the chain's timers, and starts a checkpoint if one is due.

@@ -33,7 +33,7 @@ const (
 // legs. The leader streams its legs even when it is not the source.
 type legSources struct {
 	replicas       []*replica
-	source         *replica  // nil if there is none, which is always so while the state is not trusted
+	source         *replica  // nil if there is none, as always while Chain.checked is false
 	pulledAt       time.Time // when the source was last asked for legs
 	emptyPulls     int       // the pulls since a source last delivered, or since the chain was last up to date
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
@@ -104,10 +104,11 @@ func (ls *legSources) suggestedTip(baseFee uint64) uint64 {
 	return price - baseFee
 }
 
-// caughtUp reports whether the chain holds every leg that was committed at the given time. That is so once the chain
-// has answered a later Ping from a majority of the replicas. One replica is not enough: it may be partitioned from the
-// others, and then its commit cursor is too low.
-func (ls *legSources) caughtUp(since time.Time) bool {
+// hasLegsCommittedBy reports whether the chain holds every leg that was committed at the given time. A Ping carries its
+// replica's commit cursor, and the chain answers the Ping only when it holds the legs up to that cursor. So the chain
+// has caught up once it has answered a later Ping from a majority of the replicas. One replica is not enough: it may be
+// partitioned from the others, and then its commit cursor is too low.
+func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
 	answered := 0
 	for _, r := range ls.replicas {
 		if r.answeredSentMs > since.UnixMilli() {
@@ -141,7 +142,7 @@ func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 // onDisconnect forgets all about r, and replaces r at once if r was the source.
 func (c *Chain) onDisconnect(now time.Time, r *replica) {
 	*r = replica{name: r.name}
-	// Only a trusted chain has a source, so chooseSource is safe to call here.
+	// chooseSource needs a state that has been checked against settlement. A chain that has a source has such a state.
 	if c.sources.source == r {
 		c.sources.source = nil
 		c.chooseSource(now)
@@ -156,12 +157,12 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 	if isUnwanted && now.Sub(r.stoppedAt) >= silenceLimit {
 		c.stopStream(now, r)
 	}
-	if !c.trusted() {
+	if !c.checked() {
 		return
 	}
 	before := s.Cursor()
 	if before.Compare(legs.After) < 0 {
-		// Earlier legs were lost, so the sender must restart its stream at the chain's cursor.
+		// Earlier legs were lost, so the replica must restart its stream at the chain's cursor.
 		switch {
 		case r == ls.source && now.Sub(ls.pulledAt) >= ls.sourceTimeout():
 			c.pull(now, r)
@@ -174,7 +175,9 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 	if r == ls.source {
 		ls.emptyPulls = 0
 	}
-	// No honest promise is this far ahead. Accepting such a leg would close every earlier block to further legs.
+	// MaxInclusions, the most blocks of a chain that may have open promises, serves here as a generous limit on the
+	// distance from the current block. No honest promise is this far ahead. Accepting such a leg would close every
+	// earlier block to further legs.
 	if legs.Block > s.genesis.BlockAt(s.chain, now.UnixMilli())+protocol.MaxInclusions {
 		c.Counts.Rejected += uint64(len(legs.Txs))
 		return
@@ -224,7 +227,7 @@ func (c *Chain) chooseSource(now time.Time) {
 // sourceRank rates r as the next source. Each criterion is one bit of the rank, and outweighs all those after it.
 func (c *Chain) sourceRank(now time.Time, r *replica) (rank uint64) {
 	ls := &c.sources
-	for _, isMet := range []bool{c.isAhead(r), ls.leadsSource(now, r), r != ls.source, r.lastPing.Leading} {
+	for _, isMet := range []bool{c.isAhead(r), ls.isAheadOfSource(now, r), r != ls.source, r.lastPing.Leading} {
 		rank *= 2
 		if isMet {
 			rank++
@@ -233,8 +236,8 @@ func (c *Chain) sourceRank(now time.Time, r *replica) (rank uint64) {
 	return rank
 }
 
-// leadsSource reports whether r has had legs that the source lacks for at least slowSourceLag.
-func (ls *legSources) leadsSource(now time.Time, r *replica) bool {
+// isAheadOfSource reports whether r has legs that the source lacks, and announced them at least slowSourceLag ago.
+func (ls *legSources) isAheadOfSource(now time.Time, r *replica) bool {
 	if ls.source == nil || !ls.isLive(r) || len(r.unanswered) == 0 {
 		return false
 	}
@@ -250,7 +253,7 @@ func (c *Chain) isSourceSlow(now time.Time) bool {
 	if now.Sub(ls.replacedSlowAt) < slowSourceInterval || now.Sub(ls.pulledAt) < slowSourceLag {
 		return false
 	}
-	return slices.ContainsFunc(ls.replicas, func(r *replica) bool { return ls.leadsSource(now, r) })
+	return slices.ContainsFunc(ls.replicas, func(r *replica) bool { return ls.isAheadOfSource(now, r) })
 }
 
 // pull makes r the source, and asks r to stream legs from the chain's cursor on.

@@ -11,7 +11,8 @@
 //
 // # The path of a request
 //
-// These are the steps of one keelhaul_promise call. Each step names its function and its goroutine.
+// These are the steps of one keelhaul_promise call. Each step names its function and its goroutine. A name such as
+// gateway.Admit is a method of the type gateway.
 //
 //  1. Read: jsonrpc.Server, on the reading goroutine. For a small message on a WebSocket at the root path, the reading
 //     goroutine is normally the poller's, which reads all ready sockets in one poll round (recoveryQueue.runPollRound)

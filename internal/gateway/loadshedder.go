@@ -12,7 +12,8 @@ import (
 // The backlog, the capacity and a client's load are all counted in the units of package ratelimit.
 const (
 	// maxBacklog is the full capacity, and bounds a gateway's memory for requests. One client may use at least half of
-	// it, which is about 60,000 ordinary requests. That covers 3 s of a third of the design load, with a margin.
+	// it, which is about 60,000 ordinary requests. A third of full load brings 40,000 requests in the 3 s that a
+	// failover may take, so such a client fits.
 	maxBacklog = 200_000
 
 	// targetDelay is how long the gateway may need to answer its backlog before the backlog counts as too long.
@@ -65,10 +66,10 @@ type loadShedder struct {
 func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/ratelimit.UnitBytes)) }
 
 // weightOf returns how much a client counts as having waiting: between half and all of its IP address's load. The
-// weight grows with the connection's own part of that load. Among the clients that share an address, the heavy ones are
-// therefore refused first too.
+// weight grows with the connection's own part of that load. Among the clients that share an IP address, the heavy ones
+// are therefore refused first too.
 func weightOf(load ratelimit.Load) int64 {
-	// A connection that has 1/largePart of its address's load weighs as much as the whole address.
+	// A connection that has 1/largePart of its IP address's load weighs as much as the whole IP address.
 	const largePart = 32
 	return (load.Account + min(largePart*load.Connection, load.Account)) / 2
 }

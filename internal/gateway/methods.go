@@ -70,7 +70,7 @@ func (g *gateway) receiptMethod(_ context.Context, params []*fastjson.Value) (js
 	return nil, refusal.Malformed.Because("the method takes a request id: 32 bytes of 0x-hex")
 }
 
-// slotsMethod implements keelhaul_slots, from the open slots in the leader's last heartbeat.
+// slotsMethod implements keelhaul_slots, from the chains' open blocks in the leader's last heartbeat.
 func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err

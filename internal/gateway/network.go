@@ -28,7 +28,7 @@ type settlementHead struct {
 	TimeMs hexutil.Uint64 `json:"timeMs"`
 }
 
-// A signerList holds the registered signers and the newest settlement block, as one node reported them.
+// A signerList holds the listed signers and the newest settlement block, as one node reported them.
 type signerList struct {
 	signers []common.Address
 	head    *settlementHead // head is nil if the newest settlement block is not known.
@@ -49,7 +49,7 @@ type signerLister struct {
 // correct.
 //
 // If no source answers, list returns the last list while that is younger than maxSignerListAge. An older list may
-// contain a retired key, so an error is safer.
+// contain a key that settlement no longer lists, so an error is safer.
 func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, error) {
 	var newest *signerList
 	for _, source := range l.sources {

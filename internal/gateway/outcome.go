@@ -15,8 +15,8 @@ import (
 
 var errUnreadableAnswer = refusal.OutcomeUnknown.Because("the sequencer's answer could not be read")
 
-// An outcomeReader turns the leader's outcomes into replies for clients. It caches the Merkle tree of the last batch,
-// because the next outcome nearly always belongs to the same batch.
+// An outcomeReader turns the leader's outcomes into replies for clients. It caches the Merkle tree of the last signed
+// batch, because the next outcome nearly always belongs to the same batch.
 type outcomeReader struct {
 	genesis *genesis.Genesis
 	batch   *protocol.SignedBatch

@@ -34,9 +34,9 @@ const maxQueueWait = forwarder.UnavailableAfter - time.Second
 
 var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
 
-// A recoveryQueue holds requests, in order, until their senders are recovered. Recovery is cheapest for many signatures
-// at once, so the requests leave in recovery batches. At most one goroutine, the worker, processes the queue at any
-// time, which keeps the requests in order.
+// A recoveryQueue holds requests, in order, until their senders are recovered from the signatures (ecrecover). Recovery
+// is cheapest for many signatures at once, so the requests leave in groups, called recovery batches. At most one
+// goroutine, the worker, processes the queue at any time, which keeps the requests in order.
 type recoveryQueue struct {
 	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
 	onBatch func([]*pendingRequest)

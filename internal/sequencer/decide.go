@@ -19,22 +19,32 @@ import (
 //     from the leader's next entry, and from a protocol.Decided.
 //   - If not, the entry is late. The leader proposes an entry that places it anew: all held entries then take the
 //     windows of the new entry. The new entry may be late too, and is treated in the same way.
-//   - A new leader cannot know what earlier leaders have signed. The new leader commits an empty entry, which shows its
-//     own successors that it too may have decided something. Then the new leader decides all held entries unchanged,
-//     unless their leaders have each said in a protocol.Resigned which entries they never decided. Those entries are
-//     placed anew.
+//   - A new leader inherits the held entries of earlier leaders, and cannot know which of them were decided and signed.
+//     The safe choice is to decide them unchanged, which yields the same promises again. The new leader places
+//     inherited entries anew only if it has a resignation from the leader of every term among them. A resignation
+//     (protocol.Resigned) names the last entry that a former leader decided, and only later entries are placed anew.
+//
+// Before a new leader decides an inherited entry, it commits an empty entry of its own term, because deciding leaves no
+// trace in the log. Suppose that leader B decided an entry of leader A unchanged, sent out its legs and died, with no
+// entry of its own in the log. Leader C would find only A's term among the held entries. With A's resignation, C would
+// place the entry anew, and give the same requests other positions than B did. B's empty entry prevents that: C finds
+// B's term among the held entries too, and so also needs B's resignation.
 //
 // The clock only chooses what the leader writes. The decisions follow from the log alone, so the replicas agree. A late
 // entry has made no promise, so there is nothing to undo.
 
 const (
-	// commitAllowance is the part of the cut-off that an entry may spend on its commit, with no further check.
+	// commitAllowance is how long a commit may take before isLate checks the entry's block windows. The allowance is a
+	// part of Tuning.Cutoff, the time between a block's cut-off and its seal.
 	commitAllowance = 50 * time.Millisecond
-	// maxCommitLead is the most by which blocks close earlier because commits are slow. It is a part of maxLead.
-	maxCommitLead = 1500 * time.Millisecond
-	// closingCommitLead exceeds maxLead, so as a commit lead it closes every block window, and requests are refused.
-	closingCommitLead = maxLead + time.Millisecond
-	// lostBlockMargin is how long before its seal a block counts as lost, when a new leader inherits an entry for it.
+	// maxCommitMargin bounds the commit margin, which is the time by which cut-offs are moved earlier while commits are
+	// slow. The rest of maxExtraMargin is left for a chain's backlog.
+	maxCommitMargin = 1500 * time.Millisecond
+	// closingCommitMargin exceeds maxExtraMargin, so as a commit margin it closes every block window, and requests are
+	// refused.
+	closingCommitMargin = maxExtraMargin + time.Millisecond
+	// lostBlockMargin is how long before its seal a block counts as lost, which means that the legs of an inherited
+	// entry could no longer reach the block.
 	lostBlockMargin = 50 * time.Millisecond
 )
 
@@ -50,15 +60,18 @@ type heldEntry struct {
 
 // A proposalTime says when an entry's block windows were chosen, and how slow a commit they allow for.
 type proposalTime struct {
-	at         time.Time
-	commitLead time.Duration // the time allowed beyond commitAllowance
+	at           time.Time
+	commitMargin time.Duration // the time allowed beyond commitAllowance
 }
 
-// A leadership is the state of a replica for one term in which the replica leads. A leadership begins before the
-// replica serves, because the entries of earlier leaders must be decided first. See leaderState for the rest.
+// A leadership is what a replica needs to propose and decide entries in one term in which it is the Raft leader.
+//
+// Leading and serving are two stages. Sequencer.leadership is set as soon as the replica leads. Sequencer.serving,
+// which holds the gateways' frames, is set only once the inherited entries are decided and the leader takes requests.
 type leadership struct {
 	term uint64
-	// accountedUntil is the time up to which the ElapsedMs of this leader's entries has advanced the book's clock.
+	// accountedUntil is the local time from which the next entry's ElapsedMs is measured. The book reads no real clock.
+	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
 	accountedUntil time.Time
 
 	opened          bool           // the term's first entry has been proposed, or there was nothing to inherit
@@ -70,12 +83,12 @@ type leadership struct {
 	// waitingSince is when this leader began to wait for the resignations of earlier leaders.
 	waitingSince time.Time
 
-	// commitLead is how much earlier blocks close because commits are slow. It is zero while commits are fast.
-	commitLead time.Duration
+	// commitMargin is how much earlier blocks close because commits are slow. It is zero while commits are fast.
+	commitMargin time.Duration
 }
 
-// Apply is part of raftlog.Machine. Apply holds a committed entry, and decides the earlier entries that the new entry
-// declares to be decided.
+// Apply is part of raftlog.StateMachine. Apply holds a committed entry, and decides the earlier entries that the new
+// entry declares to be decided.
 func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	entry, err := admission.DecodeEntry(data)
 	if err != nil {
@@ -84,10 +97,10 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	s.decideThrough(entry.Decided)
 	held := &heldEntry{at: at, Entry: entry}
 	held.placedBy = held
-	if l := s.leadership; l != nil && l.term == at.Term {
-		held.proposal = l.uncommitted[0]
-		l.uncommitted = l.uncommitted[1:]
-		l.placingAnew = l.placingAnew && !entry.PlacesAnew
+	if leader := s.leadership; leader != nil && leader.term == at.Term {
+		held.proposal = leader.uncommitted[0]
+		leader.uncommitted = leader.uncommitted[1:]
+		leader.placingAnew = leader.placingAnew && !entry.PlacesAnew
 	}
 	s.held = append(s.held, held)
 	if !entry.PlacesAnew {
@@ -95,7 +108,9 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	}
 	for i, late := range s.held {
 		late.placedBy = held
-		if i > 0 { // The book's clock must have passed the whole delay before the book dates these promises.
+		if i > 0 {
+			// The first held entry takes over the elapsed time of all the others. The book stamps each promise with its
+			// clock, and answers repeats for a fixed time from that stamp, so the stall must lie before the stamp.
 			s.held[0].ElapsedMs += late.ElapsedMs
 			late.ElapsedMs = 0
 		}
@@ -106,26 +121,26 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 // leader decides the entries that are not late, and places the others anew.
 func (s *Sequencer) decide() {
 	s.followLeaderDecisions()
-	l := s.leadership
-	if l == nil {
+	leader := s.leadership
+	if leader == nil {
 		return
 	}
-	if !l.opened {
+	if !leader.opened {
 		s.openTerm()
 	}
-	if len(s.held) > 0 && !l.placingAnew {
-		hasInherited := s.held[0].placedBy.at.Term < l.term
-		firstEntryCommitted := s.held[len(s.held)-1].at.Term == l.term
+	if len(s.held) > 0 && !leader.placingAnew {
+		hasInherited := s.held[0].placedBy.at.Term < leader.term
+		firstEntryCommitted := s.held[len(s.held)-1].at.Term == leader.term
 		if hasInherited && firstEntryCommitted {
 			s.resolveInherited()
 		}
 	}
-	for !l.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == l.term {
+	for !leader.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == leader.term {
 		placing := s.held[0].placedBy
 		late := s.isLate(placing)
-		l.adjustCommitLead(placing, elapsed(placing.proposal.at, s.now), late)
+		leader.adjustCommitMargin(placing, elapsed(placing.proposal.at, s.now), late)
 		if late {
-			s.placeAnew(max(s.decided.Index, l.declaredDecided))
+			s.placeAnew(max(s.decided.Index, leader.declaredDecided))
 			return
 		}
 		s.decideThrough(placing.at.Index)
@@ -145,8 +160,9 @@ func (s *Sequencer) followLeaderDecisions() {
 
 // decideThrough gives the book the held entries up to an index.
 //
-// Entries that were placed anew are decided together, and may be all that was in flight. On a busy core that takes
-// longer than an election timeout, so a leader sends Raft heartbeats between the entries. See journal/overload.md.
+// Entries that were placed anew are decided together, and may be all that was in flight. On a busy core, deciding so
+// many takes longer than an election timeout, so a leader sends Raft heartbeats between the entries. See
+// journal/overload.md.
 func (s *Sequencer) decideThrough(index uint64) {
 	for count := 0; len(s.held) > 0 && s.held[0].at.Index <= index; count++ {
 		if count > 0 {
@@ -176,7 +192,7 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 		}
 		reply := serving.takeReply(loggedFrame{entry: held.at.Index, frame: frame, bytes: len(held.Frames[frame])})
 		reply.Decisions = decisions
-		reply.Committed = s.now
+		reply.Decided = s.now
 		s.replies = append(s.replies, reply)
 		frame++
 	})
@@ -187,10 +203,11 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 }
 
 // isLate reports whether the leader must not decide requests by the block windows of one of its own entries. An entry
-// is late if its commit was slow, and one of its open windows has since closed, moved on or become unhealthy.
+// is late if its commit was slow, and one of its block windows that was open has since closed, moved on to a later
+// block or become unhealthy.
 func (s *Sequencer) isLate(placing *heldEntry) bool {
 	placesRequests := len(placing.Frames) > 0 || placing.PlacesAnew
-	if !placesRequests || elapsed(placing.proposal.at, s.now) <= commitAllowance+placing.proposal.commitLead {
+	if !placesRequests || elapsed(placing.proposal.at, s.now) <= commitAllowance+placing.proposal.commitMargin {
 		return false
 	}
 	for chain, proposed := range placing.Windows {
@@ -206,23 +223,26 @@ func (s *Sequencer) isLate(placing *heldEntry) bool {
 	return false
 }
 
-// adjustCommitLead makes the commit lead follow the time that commits take. One stall says nothing about the next
-// commit, so one late entry never raises the lead. But if the entry that places others anew is late too, the disks are
-// slow, and without a lead no entry would ever be on time.
-func (l *leadership) adjustCommitLead(placing *heldEntry, took time.Duration, late bool) {
-	allowedCommit := took * 3 / 2 // The next commit may take half as long again as this one.
+// adjustCommitMargin makes the commit margin follow the time that commits take. One stall says nothing about the next
+// commit, so one late entry never raises the margin. But if the entry that places others anew is late too, the disks
+// are slow, and without a margin no entry would ever be on time.
+func (leader *leadership) adjustCommitMargin(placing *heldEntry, took time.Duration, late bool) {
+	allowedCommit := took * 3 / 2 // The next commit may take 1.5 times as long as this one.
 	enough := max(allowedCommit-commitAllowance, 0)
 	switch {
 	case !late || !placing.PlacesAnew:
-		l.commitLead = min(l.commitLead, enough)
-	case placing.proposal.commitLead < maxCommitLead:
-		l.commitLead = min(enough, maxCommitLead)
+		// The commit was on time, or was a single stall, so the margin can only shrink.
+		leader.commitMargin = min(leader.commitMargin, enough)
+	case placing.proposal.commitMargin < maxCommitMargin:
+		leader.commitMargin = min(enough, maxCommitMargin)
 	default:
-		l.commitLead = closingCommitLead
+		// Even the largest margin was too small. The next entry closes every block window. Such an entry cannot be
+		// late, so the held requests are refused instead of being placed anew for ever.
+		leader.commitMargin = closingCommitMargin
 	}
 }
 
-// placeAnew proposes an entry whose block windows count for the held entries after the index decided.
+// placeAnew proposes an entry whose block windows replace those of the held entries with an index above decided.
 func (s *Sequencer) placeAnew(decided uint64) {
 	if !s.mayPropose() {
 		return // The next Flush tries again, unless this replica is deposed first.
@@ -235,7 +255,8 @@ func (s *Sequencer) placeAnew(decided uint64) {
 	s.placedAnew++
 }
 
-// openTerm proposes a new leader's first, empty entry, if the leader has inherited held entries.
+// openTerm proposes a new leader's first, empty entry, if the leader has inherited held entries. The comment at the top
+// of this file explains why the entry is needed.
 func (s *Sequencer) openTerm() {
 	if len(s.held) > 0 {
 		if !s.mayPropose() {
@@ -249,13 +270,14 @@ func (s *Sequencer) openTerm() {
 // resolveInherited decides the held entries of earlier leaders, or places them anew. This leader's first entry must be
 // committed, and is the last held entry.
 func (s *Sequencer) resolveInherited() {
-	l := s.leadership
-	if l.waitingSince.IsZero() {
-		l.waitingSince = s.now
+	leader := s.leadership
+	if leader.waitingSince.IsZero() {
+		leader.waitingSince = s.now
 	}
 	inherited := s.held[:len(s.held)-1]
 	last := inherited[len(inherited)-1].at.Index
-	// Only the leader of one of the inherited entries can have decided more than the log says.
+	// A leader commits an entry of its own before it decides any entry. So the terms of the inherited entries name
+	// every leader that can have decided more than the log says.
 	decided := s.decided.Index
 	allResigned := true
 	for _, held := range inherited {
@@ -267,12 +289,14 @@ func (s *Sequencer) resolveInherited() {
 	switch {
 	case mayPlaceAnew && decided < last:
 		s.placeAnew(decided)
-	case !mayPlaceAnew && s.holdsLostBlocks() && s.now.Sub(l.waitingSince) < s.network.Tuning.Election:
-		// Promises for lost blocks would break anyway, so waiting for the resignations costs nothing.
+	case !mayPlaceAnew && s.holdsLostBlocks() && s.now.Sub(leader.waitingSince) < s.network.Tuning.Election:
+		// Deciding now would give promises for lost blocks, which are sure to break. So the leader waits for up to one
+		// election timeout, in case resignations arrive that let it place the entries anew.
 	default:
 		s.decideThrough(last)
-		// The time for which the book remembers these promises must not include the wait for their decision.
-		l.accountedUntil = s.now
+		// The time since the last proposal is left out of the book's clock. Otherwise the wait for this decision would
+		// shorten the time in which a repeated request gets the same promise.
+		leader.accountedUntil = s.now
 	}
 }
 
@@ -293,11 +317,11 @@ func (s *Sequencer) holdsLostBlocks() bool {
 
 // updateLeadership notices that this replica has begun or ceased to lead. A replica that ceases to lead resigns.
 func (s *Sequencer) updateLeadership() {
-	if l := s.leadership; l != nil && !s.Replica.LeadsIn(l.term) {
+	if leader := s.leadership; leader != nil && !s.Replica.LeadsIn(leader.term) {
 		s.leadership = nil
 		s.resigned = &resignation{
-			Resigned:     protocol.Resigned{Term: l.term, Decided: max(s.decided.Index, l.declaredDecided)},
-			lastProposed: l.lastProposed,
+			Resigned:     protocol.Resigned{Term: leader.term, Decided: max(s.decided.Index, leader.declaredDecided)},
+			lastProposed: leader.lastProposed,
 		}
 		s.handleResignation(&s.resigned.Resigned)
 		s.stopStreaming()
@@ -309,8 +333,8 @@ func (s *Sequencer) updateLeadership() {
 	}
 }
 
-// A resignation says how far this replica decided in the last term that it led. The replica signed nothing beyond that
-// index, so a successor may place the later entries anew.
+// A resignation says how far this replica decided in the last term that it led. The replica promised nothing beyond
+// that index, so a successor may place the later entries anew.
 type resignation struct {
 	protocol.Resigned
 	lastProposed uint64 // the index of the last entry that the replica proposed in the term
@@ -354,8 +378,9 @@ func (s *Sequencer) announceDecisions() {
 // undecided returns how many entries of the log the book has not decided.
 func (s *Sequencer) undecided() int { return s.Replica.Pending() + len(s.held) }
 
-// Retire prepares the replica to stop: the replica takes no more requests, and hands over the leadership. Retire
-// reports whether the replica may stop now. A leader may not while one of its entries may have to be placed anew.
+// Retire prepares the replica for a graceful shutdown: the replica takes no more requests, and hands over the
+// leadership. Retire reports whether the replica may stop now. A leader or former leader may not stop while one of its
+// entries may have to be placed anew.
 func (s *Sequencer) Retire() bool {
 	s.retiring = true
 	mayStop := s.Replica.Retire()

@@ -3,9 +3,11 @@ package sequencer
 import "github.com/keelhaul/keelhaul/internal/core/protocol"
 
 const (
-	// legsMessageBytes is about the size of one message of legs. A chain that is behind gets one message in each tick.
+	// legsMessageBytes is the approximate limit on one message of legs. A chain that is behind gets one message in each
+	// call of Tick, so this size also sets the rate at which the chain catches up.
 	legsMessageBytes = 512 << 10
-	// smallBacklogBytes is the largest backlog that is sent at once, so that the backlog precedes the receipts.
+	// smallBacklogBytes is the largest backlog of unsent legs that is sent without waiting for a tick, so that the legs
+	// leave before the receipts.
 	smallBacklogBytes = 256 << 10
 	// maxNewLegMessages bounds what one Flush sends a chain. The bound covers all that the log can have had in flight.
 	maxNewLegMessages = 16
@@ -43,7 +45,8 @@ func (s *Sequencer) handlePull(chain int, m *protocol.PullLegs) {
 		c.streaming = s.leadership != nil
 		return
 	}
-	// The next tick answers, so a chain that pulls without end gets no more than a chain that is behind.
+	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
+	// cannot get legs at a higher rate by sending many pulls.
 	c.legStream = legStream{streaming: true, streamed: m.From, behind: true}
 }
 

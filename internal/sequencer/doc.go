@@ -17,7 +17,7 @@
 //     book of every replica turns each request into a promise or a refusal.
 //  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains.
 //  5. Sign (replies.go, sign.go). Off the event loop, the leader signs one batch for each frame, and answers the
-//     gateway. Requests whose promises are old get a second, later answer (repeats.go).
+//     gateway. Requests whose promises are old get a second answer, called the late answer (repeats.go).
 //
 // # Invariants
 //

@@ -80,7 +80,7 @@ func (h *nodeHost) registerMetrics() {
 	}
 }
 
-// registerChainMetrics registers the gauges for one chain's penalty budget and gas price.
+// registerChainMetrics registers the gauges for one chain's budget for penalties, and for its gas price.
 func (h *nodeHost) registerChainMetrics(chain int) {
 	s := h.sequencer
 	labels := prometheus.Labels{"chain": s.chains[chain].name}

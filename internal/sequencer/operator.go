@@ -103,7 +103,7 @@ func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Ove
 	override := &admission.Override{NextSequence: max(fromDate, pastKnown)}
 
 	// blockWindow looks at most longestLead ahead for the first open block. A request may go MaxBlocksAhead further.
-	longestLead := tuning.Cutoff + tuning.LagLimit + maxLead
+	longestLead := tuning.Cutoff + tuning.LagLimit + maxExtraMargin
 	leadBlocks := promise.BlockNumber(longestLead.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
 	for chain, window := range windows {
 		lastSealed := max(window.Due, g.BlockAt(chain, s.now.UnixMilli()))

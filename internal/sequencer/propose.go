@@ -13,7 +13,7 @@ const (
 	// entrySpacing is how long frames gather for the next entry while another entry is in flight, unless the next entry
 	// fills up first. The wait needs no timer, because under such load the event loop is never idle for long.
 	entrySpacing = 600 * time.Microsecond
-	// fullEntryBytes is the size of requests from which an entry takes no further frame.
+	// fullEntryBytes is the size of a full entry, which takes no further frame.
 	fullEntryBytes = 256 << 10
 	// joinedFrameBytes bounds a frame that is made by joining others. It is about a hundred ordinary requests.
 	joinedFrameBytes = 64 << 10
@@ -21,12 +21,13 @@ const (
 	maxEntriesInFlight = 16
 	// maxBytesInFlight keeps large requests from making commits so slow that legs would miss their chosen blocks.
 	maxBytesInFlight = 4 << 20
-	// logBurst is how far the log may run ahead of its rate limit; see chargeLog.
+	// logBurst is the burst that the log's rate limit allows: the leader may propose at once as many bytes as the rate
+	// allows in this time. See chargeLog.
 	logBurst = 500 * time.Millisecond
 	// minLogRate is the lowest value of the log's rate limit, in bytes a second.
 	minLogRate = 32 << 20
-	// maxQueueBytes bounds the frames that wait to be proposed. A second of the design load is 27 MB. Frames beyond the
-	// bound are dropped, and their gateways send them again.
+	// maxQueueBytes bounds the frames that wait to be proposed. One second of full load, which is 40,000 requests, is
+	// 27 MB. Frames beyond the bound are dropped, and their gateways send them again.
 	maxQueueBytes = 64 << 20
 )
 
@@ -132,7 +133,8 @@ func (s *Sequencer) proposeNext() bool {
 	return true
 }
 
-// mayPropose reports whether this replica leads, and knows the chains well enough to choose block windows.
+// mayPropose reports whether this replica leads, and may choose block windows. After a stall of its own, a leader must
+// first give the chains time to answer its pings; see beginFlush.
 func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Before(s.resumeAt) }
 
 // logHasRoom reports whether the log should take another entry of requests now.
@@ -158,14 +160,15 @@ func (s *Sequencer) proposeEntry(entry *admission.Entry) {
 	if !accepted {
 		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}
-	l := s.leadership
-	l.uncommitted = append(l.uncommitted, proposalTime{at: s.now, commitLead: l.commitLead})
-	l.declaredDecided = entry.Decided
-	l.lastProposed = s.Replica.Last().Index
+	leader := s.leadership
+	leader.uncommitted = append(leader.uncommitted, proposalTime{at: s.now, commitMargin: leader.commitMargin})
+	leader.declaredDecided = entry.Decided
+	leader.lastProposed = s.Replica.Last().Index
 }
 
-// chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their senders nothing,
-// and take up the log like any others. So the log takes requests no faster than the chains' blocks could.
+// chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their clients nothing,
+// and take up the log like any others. So the log takes requests no faster than the chains' blocks could hold them, or
+// than minLogRate if that is higher.
 func (s *Sequencer) chargeLog(frames [][]byte) {
 	g := s.network.Genesis
 	serving := s.serving
@@ -185,16 +188,16 @@ func (s *Sequencer) chargeLog(frames [][]byte) {
 
 // newEntry returns an entry without requests, which has the time since the last entry and the current block windows.
 func (s *Sequencer) newEntry() *admission.Entry {
-	l := s.leadership
-	passed := s.now.Sub(l.accountedUntil).Truncate(time.Millisecond)
-	l.accountedUntil = l.accountedUntil.Add(passed)
+	leader := s.leadership
+	passed := s.now.Sub(leader.accountedUntil).Truncate(time.Millisecond)
+	leader.accountedUntil = leader.accountedUntil.Add(passed)
 	entry := &admission.Entry{
 		ElapsedMs: millis(passed),
 		Stale:     s.settlementIsStale(),
-		Decided:   max(s.decided.Index, l.declaredDecided),
+		Decided:   max(s.decided.Index, leader.declaredDecided),
 	}
 	for chain := range s.chains {
-		entry.Windows = append(entry.Windows, s.blockWindow(chain, l.commitLead))
+		entry.Windows = append(entry.Windows, s.blockWindow(chain, leader.commitMargin))
 	}
 	return entry
 }

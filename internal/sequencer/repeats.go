@@ -24,10 +24,11 @@ import (
 const (
 	// maxRepeatWait is how long a repeat may wait in the queue. It is well within a gateway's timeout.
 	maxRepeatWait = 2 * time.Second
-	// The queue's memory is bounded by its requests, which are ten seconds of the design load, and by its frames.
+	// The queue's memory is bounded by its number of requests, which is ten seconds of full load, and by its number of
+	// frames.
 	maxQueuedRepeats = 400_000
 	maxQueuedFrames  = 1 << 15
-	// oldBatchBytes holds the signed batches of about eight seconds of the design load.
+	// oldBatchBytes holds the signed batches of about eight seconds of full load.
 	oldBatchBytes = 64 << 20
 )
 
@@ -39,7 +40,7 @@ type Repeats struct {
 	list    []repeat
 }
 
-// A repeat is a request that the book turned down, and the promise that it most likely got before.
+// A repeat is a request that the book refused, and the promise that it most likely got before.
 type repeat struct {
 	decision admission.Decision
 	sequence promise.Sequence

@@ -6,7 +6,7 @@ import "sync"
 // Replies beyond the bound are dropped, and the gateway sends their requests again.
 const maxQueuedReplies = 256
 
-// replyQueues answers each gateway's replies in order, and those of different gateways side by side. A gateway has a
+// replyQueues answers each gateway's replies in order, and those of different gateways concurrently. A gateway has a
 // queue and a goroutine only while its replies are being answered, so a removed gateway leaves nothing behind.
 type replyQueues struct {
 	answer func(decidedReply) // signs a reply and sends the answer

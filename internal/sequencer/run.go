@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. At the
-	// design load the log grows by checkpointBytes in a second.
+	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. At full
+	// load the log grows by checkpointBytes in a second.
 	checkpointEvery = time.Second
 	checkpointBytes = 28 << 20
 	// logMemoryDivisor gives the part of the log's size limit that is also kept in memory.
@@ -111,7 +111,7 @@ func (h *nodeHost) answer(reply decidedReply) {
 		h.repeats.add(time.Now(), repeats)
 	}
 	h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
-	h.replication.Observe(reply.Committed.Sub(reply.Proposed).Seconds())
-	h.admission.Observe(reply.admitted.Sub(reply.Committed).Seconds())
+	h.replication.Observe(reply.Decided.Sub(reply.Proposed).Seconds())
+	h.admission.Observe(reply.admitted.Sub(reply.Decided).Seconds())
 	h.signing.Observe(time.Since(reply.admitted).Seconds())
 }

@@ -24,7 +24,8 @@ const (
 	slowHeartbeatInterval = 100 * time.Millisecond
 	// statementBytes is about the most that one message of statements to settlement holds.
 	statementBytes = 1 << 20
-	// manyEntries is the number of entries, decided in one Flush, from which the leader sends extra Raft heartbeats.
+	// manyEntries is the number of entries, decided in one Flush, at or above which the leader sends extra Raft
+	// heartbeats.
 	manyEntries = maxEntriesInFlight / 2
 )
 
@@ -80,8 +81,8 @@ type Sequencer struct {
 	resignations map[uint64]uint64
 	resigned     *resignation // this replica's own last resignation, or nil
 
-	leadership  *leadership  // nil unless this replica leads
-	serving     *leaderState // nil unless this replica also takes requests
+	leadership  *leadership  // nil unless this replica is the Raft leader
+	serving     *leaderState // nil unless this replica is the leader and also takes requests
 	replies     []*Reply     // the replies that are decided, and wait for their legs to be sent
 	entryBuffer []byte       // the last proposal, whose memory the next proposal reuses
 	retiring    bool         // set for good by Retire
@@ -94,8 +95,8 @@ type Sequencer struct {
 	lastFlush         time.Time
 	lastHeartbeat     time.Time
 	lastSlowHeartbeat time.Time
-	lastWarning       time.Time // of missing promises
-	lastHandOver      time.Time // because of an unregistered key
+	lastWarning       time.Time // when the replica last warned that its book lacks promises
+	lastHandOver      time.Time // when the replica last handed over because settlement does not list its key
 }
 
 // New returns the sequencer with the given name, and with an empty book. The seed must differ at every start, so that
@@ -259,7 +260,8 @@ func (s *Sequencer) countLeaderChange(epoch promise.Epoch) {
 	s.appliedEpoch = epoch
 }
 
-// Checkpoint is part of raftlog.Machine. A checkpoint leaves out the held entries, which a restart finds in the log.
+// Checkpoint is part of raftlog.StateMachine. A checkpoint leaves out the held entries, which a restart finds in the
+// log.
 func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	if s.decided == s.checkpointed {
 		return s.decided, nil
@@ -268,7 +270,7 @@ func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	return s.decided, s.book.Checkpoint()
 }
 
-// Restore is part of raftlog.Machine. Restore reads a book from a checkpoint, and install puts that book in use.
+// Restore is part of raftlog.StateMachine. Restore reads a book from a checkpoint, and install puts that book in use.
 func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 	// The book refers to transactions inside log entries, and must read each entry as the entry was proposed.
 	proposals := *in

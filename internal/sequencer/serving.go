@@ -16,7 +16,8 @@ const (
 	warningInterval = 5 * time.Second
 )
 
-// A leaderState is the state of a leader that serves requests. A leaderState lasts for at most one epoch.
+// A leaderState holds the gateways' frames while a leader serves, that is, takes requests. Serving begins later than
+// the leadership (see that type), may end earlier, and lasts for at most one epoch.
 type leaderState struct {
 	epoch         promise.Epoch
 	queue         []*Reply // the frames that wait to be proposed, oldest first

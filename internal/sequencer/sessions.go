@@ -34,7 +34,7 @@ type session struct {
 }
 
 // restart ends every session, when the leader starts to serve. Within an epoch the sessions' numbers are kept, so that
-// a late copy of an old frame cannot pass for the start of a new session.
+// a delayed copy of an old frame cannot pass for the start of a new session.
 func (s *sessions) restart(epoch promise.Epoch) {
 	if s.latest == nil || s.epoch != epoch {
 		*s = sessions{epoch, map[gatewayIncarnation]session{}}

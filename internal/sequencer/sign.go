@@ -25,8 +25,8 @@ type Reply struct {
 	isJoined     bool        // Submit is a copy, to which the requests of later frames have been added
 	logged       loggedFrame // where the frame was proposed; takeReply checks the decided frame against it
 
-	// Received, Proposed and Committed are the times at which the frame was queued, proposed and decided.
-	Received, Proposed, Committed time.Time
+	// Received, Proposed and Decided are the times at which the frame was queued, proposed and decided.
+	Received, Proposed, Decided time.Time
 }
 
 // A Signer turns decisions into receipts. A Signer does all the hashing that a promise needs, off the event loop.
@@ -44,7 +44,7 @@ type Signer struct {
 	oldBatches batchCache
 }
 
-// generationBytes bounds one generation of a Signer's cache. It is about three seconds of the design load.
+// generationBytes bounds one generation of a Signer's cache. It is about three seconds of full load.
 const generationBytes = 8 << 20
 
 // A signedTree is a signed batch with its Merkle tree and its promises.
@@ -54,8 +54,9 @@ type signedTree struct {
 	source               *admission.Batch
 }
 
-// Answer signs the batch of a frame, and nothing else. If a repeated request needs an old batch to be signed again,
-// its outcome is deferred. Answer then also returns Repeats, which must get a late answer after this answer.
+// Answer signs the batch of a frame, and nothing else. If a repeated request needs an old batch to be signed again, its
+// outcome is deferred: it is left to a second, late answer. Answer then also returns those requests as Repeats, whose
+// late answer must be sent after this answer.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))

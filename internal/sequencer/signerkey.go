@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// handOverInterval keeps replicas that all lack a registered key from holding one election after another.
+// handOverInterval keeps replicas that all lack a listed key from holding one election after another.
 const handOverInterval = time.Second
 
 // SignAs gives the address of the key with which the host signs. From then on the replica serves only while settlement
@@ -20,8 +20,8 @@ func (s *Sequencer) unregistered() bool {
 	return s.signer != nil && s.settlement != nil && !slices.Contains(s.settlement.Signers, *s.signer)
 }
 
-// handOverIfUnregistered makes a leader without a registered key hand over to the next member that can take over. The
-// leadership thus goes round the members until it reaches one with a registered key, if there is one.
+// handOverIfUnregistered makes a leader without a listed key hand over to the next member that can take over. The
+// leadership thus goes round the members until it reaches one with a listed key, if there is one.
 func (s *Sequencer) handOverIfUnregistered() {
 	if !s.Replica.Leading() || !s.unregistered() || s.now.Sub(s.lastHandOver) < handOverInterval {
 		return

@@ -7,13 +7,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// maxLead bounds how much earlier than usual a block may close, for a chain's backlog and slow commits together. A
-// chain that would need more gets no promises. An override relies on the bound to know which blocks may hold a promise.
-const maxLead = 2 * time.Second
+// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the commit
+// margin together. A chain that would need more gets no promises. An override relies on the bound to know which blocks
+// may hold a promise.
+const maxExtraMargin = 2 * time.Second
 
-// blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitLead longer than
+// blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
 // usual. The window is closed, and its First is 0, if the chain may get no promises now.
-func (s *Sequencer) blockWindow(chain int, commitLead time.Duration) admission.BlockWindow {
+func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission.BlockWindow {
 	g := s.network.Genesis
 	tuning := &s.network.Tuning
 	link := &s.chains[chain]
@@ -22,7 +23,7 @@ func (s *Sequencer) blockWindow(chain int, commitLead time.Duration) admission.B
 		return admission.BlockWindow{}
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
-	window := admission.BlockWindow{Known: status.Final, Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
+	window := admission.BlockWindow{HeldAfter: status.Final, Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
 	for _, held := range status.Held {
 		if held.Block <= window.Due {
 			window.Held = append(window.Held, held)
@@ -37,11 +38,11 @@ func (s *Sequencer) blockWindow(chain int, commitLead time.Duration) admission.B
 
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in the delay.
 	backlog := s.backlogTime(chain, &status)
-	if backlog+commitLead > maxLead {
+	if backlog+commitMargin > maxExtraMargin {
 		return window
 	}
 	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
-	lastClosed := max(g.BlockAt(chain, arrivalMs+(commitLead+tuning.Cutoff).Milliseconds()), window.Due)
+	lastClosed := max(g.BlockAt(chain, arrivalMs+(commitMargin+tuning.Cutoff).Milliseconds()), window.Due)
 	window.First = lastClosed + 1
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs
@@ -49,7 +50,7 @@ func (s *Sequencer) blockWindow(chain int, commitLead time.Duration) admission.B
 	window.SealHeight = s.settlement.Height + uint64((statusAgeMs+untilSealMs)/g.SettlementBlockMs)
 
 	silence := elapsed(link.lastAlive(), s.now)
-	delay := max(silence, backlog+commitLead, time.Duration(status.DelayMs)*time.Millisecond)
+	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
 	return window
 }
@@ -77,11 +78,11 @@ func acknowledged(status *protocol.ChainStatus) protocol.Cursor {
 
 // openSlot returns the block, prices and limits that a request on a chain would meet now.
 func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
-	var commitLead time.Duration
+	var commitMargin time.Duration
 	if s.leadership != nil {
-		commitLead = s.leadership.commitLead
+		commitMargin = s.leadership.commitMargin
 	}
-	window := s.blockWindow(chain, commitLead)
+	window := s.blockWindow(chain, commitMargin)
 	slot := s.book.Slot(chain, &window)
 	slot.Accepting = slot.Accepting && !s.settlementIsStale()
 	if !slot.Accepting {

@@ -6,8 +6,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// maxSending bounds the transactions of one chain that wait for an answer. It is more than one second of the whole
-// design load.
+// maxSending bounds the transactions of one chain that wait for an answer. It is more than one second of full load on
+// all chains together.
 const maxSending = 1 << 16
 
 // A pendingSend is one transaction's place in the order of its sender's transactions.

@@ -25,17 +25,20 @@ const (
 	MaxFrameRequests = protocol.MaxFrameRequests
 	// maxFrameBytes is the most bytes that one frame carries, except that a larger request is sent alone.
 	maxFrameBytes = 1 << 20
-	// eagerFrames is the number of frames in flight from which only full frames are sent.
+	// eagerFrames limits the frames that are sent before they are full. With this many frames or more in flight, only a
+	// full frame is sent.
 	eagerFrames = 16
 	// partialFramesPerRoundTrip sets the pace of frames that are not full; see maySendPartialFrame.
 	partialFramesPerRoundTrip = 8
-	// maxFrames and minFrames are the bounds of the send window. Only full frames can fill the largest window.
+	// maxFrames and minFrames bound the send window, which is how many frames may be in flight. The part of the send
+	// window above eagerFrames is used only by full frames.
 	maxFrames = 32
 	minFrames = 2
-	// slowRoundTrip (1.5 s) is the round trip above which the send window shrinks. A request that is sent at the last
-	// moment has UnknownAfter - UnavailableAfter left for its answer. Near that limit, requests risk timing out in the
-	// leader's queue, and a slow disk would be spent on them. The window does not shrink sooner, because a disk that is
-	// slow for each fsync, rather than for each byte, needs many frames in flight.
+	// slowRoundTrip (1.5 s) is the round trip above which the send window shrinks. A request may wait unsent until
+	// UnavailableAfter, and then has only 2 s left until UnknownAfter. slowRoundTrip is three quarters of those 2 s.
+	// With a longer round trip, requests risk expiring in the leader's queue, and a slow disk would still have to write
+	// them. The send window does not shrink sooner, because a disk that is slow for each fsync, rather than for each
+	// byte, needs many frames in flight.
 	slowRoundTrip = (UnknownAfter - UnavailableAfter) * 3 / 4
 )
 
@@ -63,8 +66,9 @@ const (
 // for concurrent use. T is the type of the tag by which the caller identifies a request.
 //
 // Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
-// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit. The exception
-// is a deferred request that is sent again, which goes before the requests that were in flight.
+// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit. A fourth
+// list, deferred, holds requests that are decided and wait for a late answer. If a deferred request is sent again, it
+// breaks that order, and goes before the requests that were in flight.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
@@ -77,7 +81,8 @@ type Forwarder[T any] struct {
 	leader string
 	// epoch is the highest epoch in which a sequencer was seen to lead; but see receiveHeartbeat for one exception.
 	epoch promise.Epoch
-	// lastHeartbeatAt, heartbeatCounter and slots are the time and the contents of the leader's last heartbeat.
+	// lastHeartbeatAt, heartbeatCounter and slots are the time and the contents of the leader's last heartbeat. slots
+	// describes each chain's open block: its number, its free space and its prices.
 	lastHeartbeatAt  time.Time
 	heartbeatCounter uint64
 	slots            []protocol.OpenSlot
@@ -146,7 +151,7 @@ func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
 // Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
 func (f *Forwarder[T]) Leader() (name string, epoch promise.Epoch) { return f.leader, f.epoch }
 
-// Slots returns the open slots from the leader's last heartbeat, or nil if there is no leader.
+// Slots returns each chain's open block, as the leader's last heartbeat described it, or nil if there is no leader.
 func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
 // Backlog returns how many requests have no Result yet.
@@ -245,8 +250,9 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 }
 
 // resizeWindow shrinks the send window by one frame after a slow round trip, and otherwise may grow it by one frame.
-// Growth at every answer doubles the window before a longer round trip can show. So from half of slowRoundTrip on, the
-// window grows only once in each round trip.
+// One round trip brings an answer for every frame in flight. Growing at every answer therefore doubles the send window
+// before the effect on the round trip can be measured. So once the round trip is half of slowRoundTrip or more, the
+// send window grows by only one frame in each round trip.
 func (f *Forwarder[T]) resizeWindow(now time.Time, roundTrip time.Duration) {
 	switch {
 	case roundTrip > slowRoundTrip:
@@ -448,7 +454,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
 }
 
 // joinData returns the encodings of requests in one slice, whose length is bytes. If the encodings already lie side by
-// side in memory, as those of one recovery batch do, they are not copied.
+// side in memory, as they do for requests whose senders the gateway recovered together, they are not copied.
 func joinData[T any](requests []request[T], bytes int) []byte {
 	if first := requests[0].data; cap(first) >= bytes {
 		rest := first[:bytes]

@@ -15,7 +15,7 @@ import (
 // once the follower's acknowledgements reach the entries in memory.
 
 // catchUpBytes is the size of one message of old entries. With a tick of 5 ms it gives 200 MB/s, which is seven times
-// the design load.
+// the log's growth at full load.
 const catchUpBytes = 1 << 20
 
 // A catchUp is the leader's state for one follower that is being sent entries from the disk.

@@ -147,8 +147,8 @@ func (r *Replica) chooseSource(msgSnap *pb.Message) string {
 	return r.Members[msgSnap.GetFrom()-1]
 }
 
-// Fetched reports to the replica that a peer's checkpoint is durable beside its own or, if install is nil, that the
-// transfer failed.
+// Fetched reports to the replica that a peer's checkpoint is durable in a directory next to its own or, if install is
+// nil, that the transfer failed.
 func (r *Replica) Fetched(now time.Time, at EntryID, install func()) {
 	r.now = now
 	r.fetching = false

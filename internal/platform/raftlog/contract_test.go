@@ -36,7 +36,7 @@ type bareNode struct {
 	partitioned bool          // partitioned makes the network lose the messages to this node.
 }
 
-// A bareCluster is three bareNodes and the network between them.
+// A bareCluster is three bare raft nodes and the network between them.
 type bareCluster struct {
 	t        *testing.T
 	nodes    [4]*bareNode // nodes is indexed by raft ID.

@@ -34,6 +34,12 @@
 // Each departure relies on behavior that raft does not document. For each, contract_test.go has a test with the same
 // number, which uses raft alone and fails if a new version of raft behaves differently.
 //
+// The list uses these facts about the library. MsgApp is Raft's AppendEntries, MsgAppResp is its acknowledgement, and
+// MsgSnap is InstallSnapshot. A leader's raft keeps a progress for each follower, which says how much of the log the
+// follower has. If the follower needs entries that raft cannot see, raft produces one MsgSnap, and pauses replication
+// to that follower until the follower acknowledges enough or the MsgSnap is reported as delivered or failed. Before a
+// real election, a candidate asks for pre-votes, which change nobody's term.
+//
 //  1. Raft is told that entries are stored before they are durable (persist.go). Only acknowledgements and votes wait
 //     for the fsync. So a leader whose own disk is slow can apply an entry that both followers hold. This relies on
 //     raft counting the leader toward a quorum only by the MsgAppResp that the leader sends itself.
@@ -41,11 +47,12 @@
 //     with no entry in the log (trust.go). There is no other way to make raft forget what the follower had
 //     acknowledged. This relies on the quorum staying a majority of all members, and on the follower's progress
 //     starting from nothing.
-//  3. When raft wants to send a follower a snapshot, the leader may instead send MsgApp with entries that raft no
-//     longer sees (catchup.go). This relies on raft counting that follower's acknowledgements, and on raft resuming
-//     replication when they reach the entries in memory.
-//  4. A follower gives raft a MsgSnap with the index of the checkpoint that it fetched, rather than the index that the
-//     leader named (checkpoint.go). This relies on the leader accepting the acknowledgement of any index.
+//  3. When raft wants to send a follower a snapshot, the leader may instead read the missing entries from its disk, and
+//     send them in MsgApp messages that raft did not make (catchup.go). This relies on raft counting that follower's
+//     acknowledgements, and on raft resuming replication when they reach the entries in memory.
+//  4. A follower fetches a peer's newest checkpoint, which may end at another index than the leader's MsgSnap named.
+//     The follower rewrites the MsgSnap to that index before raft sees it, so raft acknowledges that index
+//     (checkpoint.go). This relies on the leader accepting the acknowledgement of any index.
 //  5. An operator's override raises the term with a MsgAppResp that the replica sends itself (trust.go). This relies on
 //     raft taking the higher term of any such message.
 //  6. Only leaders call Tick. Followers keep their own timer, and call ForgetLeader and Campaign (election.go). This
@@ -55,10 +62,11 @@
 //     the others.
 //  8. The commit index is never stored, so a restart takes it back to the checkpoint (store.go). This relies on raft
 //     accepting a log that goes beyond the commit index, and learning the index again from a leader.
-//  9. A leader reports each MsgSnap as failed when it sends the message, which carries no state and only asks the
-//     follower to fetch a checkpoint (messages.go). This relies on raft producing another MsgSnap after each response
-//     to a heartbeat, and not before.
-//  10. A replica refuses a suspect candidate with a MsgPreVoteResp that raft did not make (trust.go). This relies on
+//  9. A MsgSnap carries no state, and only asks the follower to fetch a checkpoint. The leader reports each MsgSnap to
+//     raft as failed at once, so that raft repeats the request until the follower has the checkpoint (messages.go).
+//     This relies on raft producing another MsgSnap after each response to a heartbeat, and not before.
+//  10. A suspect candidate may have forgotten that it won a term, and must not win that term again. A replica that has
+//     reached the term refuses the candidate with a MsgPreVoteResp that raft did not make (trust.go). This relies on
 //     the candidate taking the higher term of that refusal, whether it asked for a pre-vote or for a vote.
 //  11. There is no Bootstrap and no first snapshot: the Storage names the members, and its log begins at index 1
 //     (store.go). This relies on raft electing a leader from empty logs, and on raft's own entries being plain and

@@ -20,8 +20,8 @@ const (
 	// slowDiskThreshold is the age of an unfinished write at which a disk counts as slow. A leader with a slow disk
 	// hands over if its followers' disks are ahead.
 	slowDiskThreshold = time.Second
-	// maxBacklog is the most entries by which a replica may lag and still be able to serve at once as leader.
-	maxBacklog = 256
+	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
+	maxLagEntries = 256
 )
 
 // timers is the state of a replica's heartbeat and election timers.
@@ -148,13 +148,14 @@ func (r *Replica) diskIsSlow() bool {
 
 // behind reports whether the replica's disk or state machine lags too far for the replica to serve as leader.
 func (r *Replica) behind() bool {
-	return r.diskIsSlow() || r.awaitsPeerState() || r.raft.BasicStatus().GetCommit() > r.applied.Index+maxBacklog
+	return r.diskIsSlow() || r.awaitsPeerState() || r.raft.BasicStatus().GetCommit() > r.applied.Index+maxLagEntries
 }
 
-// Current reports whether the replica has caught up, and is keeping up with a leader. While a replica is not current,
-// the loss of another replica stops service until this one has received the rest of the log.
+// Current reports whether the replica has caught up, and is keeping up with a leader. CaughtUp compares the stages.
+// While a replica is not current, the loss of another replica stops service until this one has received the rest of the
+// log.
 func (r *Replica) Current() bool {
-	nearLeader := r.leaderCommit <= r.applied.Index+maxBacklog
+	nearLeader := r.leaderCommit <= r.applied.Index+maxLagEntries
 	leaderIsRecent := r.silence < 4*r.ElectionTimeout
 	keepsUp := nearLeader && leaderIsRecent
 	return r.CaughtUp() && !r.behind() && keepsUp
@@ -163,9 +164,9 @@ func (r *Replica) Current() bool {
 // canLead reports whether a leader may hand over to this replica.
 func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
 
-// Retire prepares a replica to stop, and is meant to be called until it returns true. A leader tries to hand over in
-// each call. Retire returns true once the replica can stop without costing the others an election timeout, or if no
-// other replica can take over.
+// Retire prepares a replica for a graceful shutdown, and is meant to be called until it returns true. A leader tries to
+// hand over in each call. Retire returns true once the replica can stop without costing the others an election timeout,
+// or if no other replica can take over.
 func (r *Replica) Retire() bool {
 	r.retiring = true
 	s := r.raft.BasicStatus()
@@ -176,6 +177,8 @@ func (r *Replica) Retire() bool {
 		noSuccessor := r.HandOver("") != nil
 		return noSuccessor
 	}
+	// A replica that has just handed over stays until it knows the new leader, because the successor may need its vote.
+	// It waits for at most one election timeout. Any other follower may stop at once.
 	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.ElectionTimeout
 }
 
@@ -197,7 +200,7 @@ func (r *Replica) HandOver(to string) error {
 			match = p.Match
 		}
 	})
-	if best == raft.None || match+maxBacklog < r.store.last() {
+	if best == raft.None || match+maxLagEntries < r.store.last() {
 		return errors.New("no such replica is ready to lead; wait until its /readyz answers 200")
 	}
 	r.raft.TransferLeader(best)

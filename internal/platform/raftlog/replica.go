@@ -172,6 +172,12 @@ func (r *Replica) Leader() string {
 }
 
 // CaughtUp reports whether the state machine has applied an entry that was committed after this replica started.
+//
+// A replica that starts goes through three stages, each of which implies the ones before it:
+//
+//  1. It is trusted once its disk holds its committed recovery barrier (trust.go). Its votes then count.
+//  2. It is CaughtUp once it has also applied that barrier. Its state then has all that was committed before the start.
+//  3. It is Current while it also keeps up with a leader. Only this stage can be lost again without a restart.
 func (r *Replica) CaughtUp() bool { return r.trusted && r.applied.Index >= r.barrierIndex }
 
 // Applied returns the last entry that was applied or, within StateMachine.Apply, the entry that is being applied.

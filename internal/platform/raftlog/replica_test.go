@@ -40,7 +40,7 @@ func testConfig(self string, members []string, checkpointBytes int64) Config {
 }
 
 func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
-	const commit = 4 * maxBacklog
+	const commit = 4 * maxLagEntries
 	now, host := time.Unix(0, 0), new(nullHost)
 	c := testConfig("follower", []string{"leader", "follower", "other"}, 1<<30)
 	r, err := New(now, c, Stored{First: 1, Next: 1}, host, host)
@@ -65,7 +65,7 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 		r.Flush(now)
 		host.writes = 0
 		entry.Data = []byte{proposalEntry}
-		if near := last+1+maxBacklog >= commit; !r.CaughtUp() || r.Current() != near {
+		if near := last+1+maxLagEntries >= commit; !r.CaughtUp() || r.Current() != near {
 			t.Fatalf("with %d of %d entries, caught up is %v and current is %v",
 				last+1, commit, r.CaughtUp(), r.Current())
 		}

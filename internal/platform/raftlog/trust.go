@@ -20,8 +20,9 @@ import (
 //  1. The leader learns of the new incarnation. The leader forgets what the replica acknowledged, stops replicating to
 //     it, and proposes a recovery barrier: an entry that holds the incarnation.
 //  2. The other replicas commit the barrier. The commit proves that the leader was still current at some time after the
-//     start. It also ends any election that a forgotten vote could still have decided, because no majority would now
-//     accept that candidate's log.
+//     start. It also makes a forgotten vote harmless. A candidate that got such a vote campaigned before the start,
+//     with a log that lacked the barrier. Every majority now includes a replica that holds the barrier, and such a
+//     replica refuses that log.
 //  3. The leader brings the replica up to date. The replica's acknowledgements below the barrier concern entries that
 //     are committed already, and those above show that it holds the barrier. Once the committed barrier is on its disk,
 //     the replica is trusted.
@@ -45,7 +46,8 @@ type peer struct {
 	suspect      bool   // suspect stays set until the peer reports that it is trusted.
 	forceTrusted bool   // forceTrusted is set once the peer reports an operator's override.
 
-	// These fields hold the status in the peer's latest envelope.
+	// These fields hold the status in the peer's latest envelope. An envelope (protocol.Raft) is the wrapper in which
+	// raft's messages travel, together with the status of the replica that sends them.
 	canLead      bool    // canLead says that the peer is ready to lead. A disconnection clears it.
 	term, commit uint64  // term and commit are the peer's term and commit index.
 	durable      EntryID // durable is the last entry on the peer's disk.
@@ -90,7 +92,9 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		r.tally = voteTally{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
 			// Raft forgets a follower's progress only if the follower is removed and added. Doing so outside the log is
-			// safe because the quorum does not shrink: a majority of 2n is n+1, as is a majority of 2n+1.
+			// safe because the quorum does not shrink: the number of members is odd (see Config.Members), and a
+			// majority is n+1 of 2n+1 members as well as of the remaining 2n. With an even number of members, the
+			// removal would be unsafe.
 			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
 			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &id})
 			r.processReady()
@@ -134,24 +138,24 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 // countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if neither the
 // voter nor this replica is suspect. Any other vote is held back until every replica has granted its vote.
 func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
-	e := &r.tally
-	if e.kind != m.GetType() || e.term != m.GetTerm() {
-		*e = voteTally{kind: m.GetType(), term: m.GetTerm(), grants: make([]*pb.Message, len(r.peers))}
+	tally := &r.tally
+	if tally.kind != m.GetType() || tally.term != m.GetTerm() {
+		*tally = voteTally{kind: m.GetType(), term: m.GetTerm(), grants: make([]*pb.Message, len(r.peers))}
 	}
-	e.grants[m.GetFrom()-1] = m
-	unanimous := !slices.Contains(e.grants, nil)
+	tally.grants[m.GetFrom()-1] = m
+	unanimous := !slices.Contains(tally.grants, nil)
 	if !unanimous {
 		if suspect || !r.ownVoteCounts() {
 			return nil
 		}
 		return []*pb.Message{m}
 	}
-	if e.kind == pb.MsgVoteResp {
+	if tally.kind == pb.MsgVoteResp {
 		for i := range r.peers {
-			r.peers[i].mayReplicateIn = e.term
+			r.peers[i].mayReplicateIn = tally.term
 		}
 	}
-	return e.grants
+	return tally.grants
 }
 
 // contradictsApplied reports whether a leader's message shows a log that differs from what this replica has applied.
@@ -248,6 +252,9 @@ func (r *Replica) checkTrust() {
 func (r *Replica) Override(term uint64) {
 	r.forceTrusted = true
 	if term > r.Term() {
+		// Raft has no call that sets the term, but adopts the higher term of a message. So the replica forges an
+		// acknowledgement from itself. Raft becomes a follower in that term, and a follower ignores a MsgAppResp. This
+		// is departure 5 in doc.go.
 		r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
 	}
 }

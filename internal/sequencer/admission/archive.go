@@ -275,7 +275,7 @@ const (
 	distanceBits = 24
 	distanceMask = 1<<distanceBits - 1
 	// A new table has twice the slots of the full table before it, between leastSlots and mostSlots. The largest table
-	// holds 5 s of the design load.
+	// holds 5 s of full load.
 	leastSlots, mostSlots = 1 << 6, 1 << 18
 )
 

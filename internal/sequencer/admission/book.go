@@ -16,8 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Book holds the open promises and the final accounts of every chain, and decides requests against them. It belongs
-// to one goroutine.
+// A Book holds the open promises and the final accounts of every chain, and decides requests against them. A final
+// account is a nonce and a balance that reflect only legs in final blocks. The effects of open legs are kept apart, in
+// chain.senders. A Book belongs to one goroutine.
 type Book struct {
 	genesis *genesis.Genesis
 	totals
@@ -31,7 +32,8 @@ type Book struct {
 	batches  []*Batch
 	openLegs legCounts
 	broken   brokenRequests
-	// archive keeps the promises of the last retryWindowMs, whether they are open or not.
+	// archive keeps the promises of the last retryWindowMs, open or not, so that a repeated request gets the same
+	// promise.
 	archive *Archive
 
 	// cleanupBudget is how many cleanup steps the last entry has left for FinishEntry.
@@ -51,7 +53,8 @@ type totals struct {
 	ClockMs uint64
 	// NextSequence is the sequence number that the next promise will get.
 	NextSequence promise.Sequence
-	// Height, Recorded and Escrow come from the latest settlement status.
+	// Height, Recorded and Escrow come from the latest settlement status. Recorded is the sequence number of the last
+	// promise in the record.
 	Height   uint64
 	Recorded promise.Sequence
 	Escrow   uint256.Int
@@ -66,7 +69,10 @@ type Decision struct {
 	Refusal refusal.Reason
 	// Chain is the index of the chain that a refusal or a nonce query concerns.
 	Chain uint8
-	// Number is the promise's sequence number, the sender's next nonce, or the minimum gas price.
+	// Number has one of three meanings:
+	//   - With a Batch, it is the promise's sequence number.
+	//   - For a nonce query, NonceTooLow and NonceTooHigh, it is the sender's next nonce.
+	//   - For Underpriced, it is the minimum gas price.
 	Number uint64
 	// Batch holds the promise. It is nil if no promise was given.
 	Batch *Batch
@@ -86,7 +92,8 @@ func (d *Decision) Sequence() promise.Sequence { return promise.Sequence(d.Numbe
 type Decisions struct {
 	List    []Decision
 	Archive *Archive
-	// first and next bound the sequence numbers that the frame's requests may get.
+	// first and next limit FindEarlier to the sequence numbers from first up to, but not including, next. That range
+	// leaves out the promises before the last override, and those of later frames.
 	first, next promise.Sequence
 }
 
@@ -96,8 +103,9 @@ func (d *Decisions) FindEarlier(id *common.Hash) (sequence promise.Sequence, fou
 	return d.Archive.find(id, d.first, d.next)
 }
 
-// New returns the book of a network that has made no promises. The archive of such a book cannot read back what
-// checkpoints save. For a book whose archive can, call Restore with an empty checkpoint.
+// New returns the book of a network that has made no promises. The book's archive has no access to a disk, so it cannot
+// return a promise that a checkpoint has moved out of memory. A book that saves checkpoints must come from Restore
+// instead, which accepts an empty checkpoint.
 func New(g *genesis.Genesis) *Book {
 	b := &Book{genesis: g, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	for i := range g.Chains {
@@ -211,24 +219,28 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		if int(r.Chain) >= len(b.chains) {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
+		// During an import the book's accounts may be wrong, and so may any nonce that is read from them.
 		if b.chains[r.Chain].Importing {
 			return Decision{Refusal: refusal.Unavailable}
 		}
 		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
 	}
-	var refused Decision
+	// decision is a refusal, or is empty for a query for a receipt. In both cases an earlier promise replaces it.
+	var decision Decision
 	switch {
 	case r.Kind == protocol.KindReceipt: // Only the archive can answer a query for a receipt.
 	case e.Stale || b.broken.has(&r.ID, b.ClockMs):
-		refused.Refusal = refusal.Unavailable
+		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
+		// second promise; FindEarlier will find the first one.
+		decision.Refusal = refusal.Unavailable
 	default:
-		refused = b.check(e, r)
-		if refused.Refusal == refusal.None {
+		decision = b.check(e, r)
+		if decision.Refusal == refusal.None {
 			return b.admit(r, batch)
 		}
 	}
-	refused.Earlier = new(r.ID)
-	return refused
+	decision.Earlier = new(r.ID)
+	return decision
 }
 
 // admit gives the promise that check has planned, and adds it to batch. It cannot fail, except by an assertion.
@@ -261,6 +273,7 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 			last, lastSealMs = block, sealMs
 		}
 	}
+	// Book.Outstanding counts the promise until the last of its blocks has sealed.
 	last.Completes++
 	if batch.Count() == 0 {
 		b.batches = append(b.batches, batch)
@@ -272,10 +285,10 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 	return Decision{Number: uint64(p.Sequence), Batch: batch}
 }
 
-// override skips the sequence numbers and blocks that lost promises may have used. It also disowns the end of the
-// surviving log, which may come from a deposed leader and hold numbers and positions that the lost log gave to other
-// requests. So no earlier promise is signed again, and the book imports each chain's accounts to learn what was
-// included.
+// override skips the sequence numbers and blocks that lost promises may have used. The end of the surviving log may
+// come from a deposed leader, and may hold numbers and positions that the lost log gave to other requests. So override
+// also drops all open legs, and sets Fence so that no earlier promise is signed again. The book then imports each
+// chain's accounts to learn which legs were included.
 func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.cleanUp(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)

@@ -327,7 +327,7 @@ func TestASenderStopsWhenALegIsUnacknowledgedAtItsSeal(t *testing.T) {
 	r.promised(spend{from: 2})
 	r.windows[ferrow].First = 6
 	r.promised(spend{from: 2, nonce: 1})
-	r.windows[ferrow] = BlockWindow{First: 6, Known: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Next: 1}}}
+	r.windows[ferrow] = BlockWindow{First: 6, HeldAfter: 4, Due: 5, Held: []protocol.Cursor{{Block: 5, Next: 1}}}
 	r.refused(refusal.SenderRecovering, r.request(spend{from: 2, nonce: 2}))
 	r.promised(spend{from: 1, nonce: 1}, spend{chain: quay, from: 2})
 

@@ -6,7 +6,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// Each chain has a budget, which bounds what one incident on it can cost in penalties, whoever holds them.
+// Each chain has a budget for penalties. The budget bounds what one incident, such as a crash or a halt that makes the
+// chain miss its legs, can cost the operator, whoever the beneficiaries are.
 //
 //   - A penalty counts in full against every chain that its promise names, until that chain's block is final.
 //   - Large penalties have a quarter of the budget and ordinary ones the rest, so neither displaces the other.
@@ -59,7 +60,7 @@ func newBudgetLimits(g *genesis.Genesis, escrow *uint256.Int) (l budgetLimits) {
 	return l
 }
 
-// An exposure is a sum of penalties, split into ordinary and large ones.
+// An exposure is a sum of penalties that the operator may have to pay, split into ordinary and large ones.
 type exposure struct{ Ordinary, Large uint256.Int }
 
 func exposureOf(g *genesis.Genesis, penalty *uint256.Int) exposure {
@@ -91,7 +92,7 @@ type budget struct {
 	Cooldown uint64
 }
 
-// available returns how much more of each class of penalty the chain may sell.
+// available returns how much more of ordinary and of large penalties the chain may sell.
 func (b *budget) available(limits *budgetLimits, healthy bool) (available exposure) {
 	available.Ordinary = minus(minus(limits.ordinary, &b.Open.Ordinary), &b.Lost)
 	if healthy && b.Cooldown == 0 {

@@ -42,7 +42,7 @@ type chainTotals struct {
 	Final promise.BlockNumber
 	// ImportAfter is, while Importing, the last block that may hold a leg. The import waits until that block is final.
 	ImportAfter promise.BlockNumber
-	// Importing means that the book's accounts cannot be trusted. The chain gets no promises until its own accounts
+	// Importing means that the book's accounts may be wrong. The chain gets no promises until its own accounts
 	// have replaced them.
 	Importing bool
 	// Paused is set and cleared by the operator.
@@ -174,7 +174,7 @@ func (b *block) included(position promise.Position) bool {
 func (c *chain) applyWindow(window *BlockWindow) {
 	c.First = max(c.First, window.First, window.Due+1, c.Final+1)
 	for _, b := range c.blocks {
-		if b.Number > max(window.Known, c.Final) && b.Number <= window.Due {
+		if b.Number > max(window.HeldAfter, c.Final) && b.Number <= window.Due {
 			var held promise.Position
 			if i := slices.IndexFunc(window.Held, func(h protocol.Cursor) bool { return h.Block == b.Number }); i >= 0 {
 				held = window.Held[i].Next

@@ -16,7 +16,7 @@ type plan struct {
 	legs [promise.MaxLegs]plannedLeg
 	// check fills in the beneficiary, the penalty and the deadline of promise, and admit fills in the rest.
 	promise promise.Promise
-	// exposure is the promise's penalty, in its class.
+	// exposure is the promise's penalty, entered as either an ordinary or a large one.
 	exposure exposure
 	// statements and starts are the reused buffers in which a frame's batch grows.
 	statements []byte
@@ -28,7 +28,7 @@ type plannedLeg struct {
 	chain    int // an index into Book.chains
 	block    promise.BlockNumber
 	debit    uint256.Int      // the fee plus the value
-	account  accounts.Account // the sender's final account
+	account  accounts.Account // the sender's account, without the effects of its open legs
 	minPrice uint64           // the lowest gas price that buys the leg's space
 }
 
@@ -78,7 +78,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	return b.checkPenalty(e, len(r.Txs))
 }
 
-// checkPenalty checks the planned penalty against the escrow, and against the budget of each chain.
+// checkPenalty checks the planned penalty against the escrow, and against each chain's budget for penalties.
 func (b *Book) checkPenalty(e *Entry, legs int) Decision {
 	if reason := b.collateral.check(&b.limits, &b.plan.promise); reason != refusal.None {
 		return Decision{Refusal: reason}
@@ -112,6 +112,7 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	}
 	needed := tx.MaxCost()
 	needed.Add(&needed, &s.debit)
+	// In this decision, Number is the nonce that the leg must have.
 	refused := Decision{Chain: uint8(planned.chain), Number: s.nonce}
 	switch {
 	case s.recovering:
@@ -151,18 +152,22 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	}
 	block, used := c.blockFor(space)
 	planned.block = block
+	// recipientUsed is the gas that earlier promises to this recipient take in the block. c.recipientGas describes only
+	// the last block that has legs, so it does not apply to a block that is still empty.
 	var recipientUsed uint64
 	if used.bytes > 0 {
 		recipientUsed, _ = c.recipientGas.Get(&tx.To)
 	}
 
+	// Space in the first open block costs the base fee, and space in a later block costs more; see price.go.
 	minPrice := c.BaseFee
 	if block > c.First {
 		minPrice = c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
 	}
 	share := c.recipientShare(g)
-	// A recipient's price rises from half its share on. A bundle's earlier legs count as used, or else one bundle could
-	// take most of a share at the base fee.
+	// The recipient's share is the most gas of one block that may go to one recipient. The price rises once half of
+	// that share is used. A bundle's earlier legs count as used, or else one bundle could take most of a share at the
+	// base fee.
 	if 2*(recipientUsed+recipientGasBefore) >= share {
 		minPrice = max(minPrice, c.recipientPrice(g, c.recipientLoad(g, recipientUsed+recipientGas)))
 	}

@@ -145,13 +145,13 @@ func (h *history) nextStatus() *protocol.SettlementStatus {
 			First:      window.First + 1,
 			SealHeight: h.status.Height + 1,
 			Healthy:    true,
-			Known:      window.First - 3,
+			HeldAfter:  window.First - 3,
 			Due:        window.First - 3,
 		}
 		if h.oneIn(10) { // The chain has acknowledged nothing of a block that is due.
 			window.Due++
 		}
-		status.Final, status.Inclusions = window.Known, nil
+		status.Final, status.Inclusions = window.HeldAfter, nil
 		if block := c.block(status.Final); block != nil {
 			status.Inclusions = []protocol.Inclusion{h.execute(i, block)}
 		}

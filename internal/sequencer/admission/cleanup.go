@@ -71,7 +71,7 @@ func (b *Book) countLoss(c *chain) {
 	}
 }
 
-// noteBroken adds the request of promise i to the broken requests, unless an override has disowned the promise.
+// noteBroken adds the request of promise i to the broken requests, unless the promise is from before the last override.
 func (b *Book) noteBroken(batch *Batch, i int) {
 	if batch.First >= b.Fence {
 		b.broken.add(brokenRequest{
@@ -83,7 +83,8 @@ func (b *Book) noteBroken(batch *Batch, i int) {
 }
 
 // sweep passes up to that many promises in sequence order, releases the penalties that closeLegs has not, and drops
-// each batch that it finishes. It catches the promises that were recorded late, or whose chain has halted.
+// each batch that it finishes. It catches the promises that were recorded only after their legs were closed, or whose
+// chain has halted.
 func (b *Book) sweep(steps int) {
 	for ; steps > 0 && b.sweepable(); steps-- {
 		batch := b.batches[0]

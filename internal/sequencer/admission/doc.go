@@ -8,9 +8,9 @@
 //   - Ordered legs: on each chain, (block, position) rises with the sequence number.
 //   - Block limits: no block exceeds its gas or its bytes.
 //   - Next nonce: each open leg has its sender's next nonce, provided that the legs before it are included.
-//   - Covered debits: a sender's final balance covers the debits of all its open legs.
+//   - Covered debits: a sender's balance in its final account (see Book) covers the debits of all its open legs.
 //   - Reserved penalties: every promise that may still be judged has its penalty reserved in the escrow.
-//   - Chain budget: no chain sells a penalty beyond its budget.
+//   - Chain budget: no chain sells a penalty beyond its budget for penalties.
 //   - Minimum price: no chain sells space below its price.
 //
 // The book checks these invariants whenever it gives a promise, and when it is restored: see invariants.go.
@@ -18,13 +18,21 @@
 // # Adding a rule of admission
 //
 //  1. Add the rule to Book.check in check.go, which must not change the book. A rule that needs only the transaction
-//     goes into ethtx.Tx.Check instead, so that the gateway refuses the request before it reaches the log.
+//     goes into ethtx.Tx.Check instead, so that the gateway refuses the request before it reaches the log. The chains
+//     run Tx.Check too, and void a leg that fails it, so upgrade the gateways before the chains, or promises will
+//     break. Tx.Parse also runs whenever the log is read, so a change to Tx.Parse needs step 5.
 //  2. The rule may read only the book, the genesis, the request and the Entry. If it needs the time or any other
-//     outside fact, have the leader write that fact into the Entry. If it needs new state, change that state in
-//     Book.admit, and add it to the checkpoint, to Restore and to Book.Fingerprint.
-//  3. Return a reason from package refusal, whose comment says how to add a new one.
-//  4. Raise rulesVersion in entry.go, so that replicas with different rules never decide the same log.
-//  5. Add a test to book_test.go. Its helper rig.refused also checks that the refusal leaves no trace.
+//     outside fact, have the leader write that fact into the Entry. An entry that is placed anew gets only new Windows
+//     and Stale, so a new field that ages must also be copied in Sequencer.decideEntry. A new field of BlockWindow must
+//     be added to the hand-written BlockWindow.decode, and perhaps to Sequencer.isLate.
+//  3. If the rule needs new state, change that state in Book.admit, and add it to the checkpoint, to Restore and to
+//     Book.Fingerprint. State that ends with a promise must also be released in cleanup.go, and perhaps reset in
+//     Book.override.
+//  4. Return a reason from package refusal, whose comment says how to add a new one. If the refusal names its chain,
+//     set Decision.Chain and add the reason to outcomeReader.refusal in internal/gateway/outcome.go. A gateway that
+//     does not know a reason answers outcome_unknown, so upgrade the gateways before the sequencers.
+//  5. Raise rulesVersion in entry.go, so that replicas with different rules never decide the same log.
+//  6. Add a test to book_test.go. Its helper rig.refused also checks that the refusal leaves no trace.
 //
 // # Files
 //

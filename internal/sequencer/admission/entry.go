@@ -50,10 +50,10 @@ type BlockWindow struct {
 	// Healthy means that the chain shows no sign of trouble, so it may sell large penalties.
 	Healthy bool
 
-	// The blocks after Known, up to Due, have reached their seal. Held says how many of their legs the chain has
+	// The blocks after HeldAfter, up to Due, have reached their seal. Held says how many of their legs the chain has
 	// acknowledged; it leaves out the blocks with none.
-	Known, Due promise.BlockNumber
-	Held       []protocol.Cursor
+	HeldAfter, Due promise.BlockNumber
+	Held           []protocol.Cursor
 }
 
 // BlockWindows make up most of an entry's header, so they are decoded without reflection.
@@ -88,8 +88,8 @@ func (w *BlockWindows) DecodeRLP(in *rlp.Stream) error {
 }
 
 func (w *BlockWindow) decode(fields []byte) (err error) {
-	var first, healthy, known, due uint64
-	for _, number := range [...]*uint64{&first, &w.SealHeight, &healthy, &known, &due} {
+	var first, healthy, heldAfter, due uint64
+	for _, number := range [...]*uint64{&first, &w.SealHeight, &healthy, &heldAfter, &due} {
 		*number, fields, err = rlp.SplitUint64(fields)
 		if err != nil {
 			return err
@@ -99,7 +99,7 @@ func (w *BlockWindow) decode(fields []byte) (err error) {
 		return wire.ErrMalformed
 	}
 	w.First = promise.BlockNumber(first)
-	w.Known = promise.BlockNumber(known)
+	w.HeldAfter = promise.BlockNumber(heldAfter)
 	w.Due = promise.BlockNumber(due)
 	w.Healthy = healthy == 1
 	held, fields, err := rlp.SplitList(fields)

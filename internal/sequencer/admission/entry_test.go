@@ -17,7 +17,7 @@ func FuzzBlockWindowsDecodeAsByReflection(f *testing.F) {
 	for _, windows := range [][]BlockWindow{
 		nil,
 		{{}},
-		{{First: 1, SealHeight: 1 << 40, Healthy: true, Known: 3, Due: 200, Held: held}, {Due: 9}},
+		{{First: 1, SealHeight: 1 << 40, Healthy: true, HeldAfter: 3, Due: 200, Held: held}, {Due: 9}},
 	} {
 		encoded, _ := rlp.EncodeToBytes(windows)
 		f.Add(encoded)

@@ -38,7 +38,7 @@ func FuzzEntry(f *testing.F) {
 			r.windows[ferrow] = BlockWindow{
 				First:      promise.BlockNumber(first),
 				SealHeight: first,
-				Known:      promise.BlockNumber(known),
+				HeldAfter:  promise.BlockNumber(known),
 				Due:        promise.BlockNumber(due),
 				Held:       []protocol.Cursor{{Block: 5, Next: promise.Position(held)}},
 			}

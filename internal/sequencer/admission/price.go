@@ -16,7 +16,7 @@ import (
 //	minimum price = baseFee * (1 + surcharge * (load - 1)^3)
 //
 // A chain's load is 1 at the end of its first open block, 2 at the end of the next, and so on. A recipient's load is 1
-// at half its share of a block, and 2 from 70% of that share on.
+// at half its share of a block, and 2 at 70% of that share or more.
 //
 // The cube keeps a small excess nearly free, and makes whoever fills the space pay for it. A recipient's price stops
 // rising because all wallets are told to pay it. journal/prices.md has the arithmetic behind the default surcharges.

@@ -126,7 +126,7 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 
 // Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
 func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Statements {
-	// A promise before the fence has been disowned by an override, and may contradict a lost receipt.
+	// A promise before the fence is from before the last override, and may contradict a lost receipt.
 	batches := batchesFrom(b.batches, max(from, b.Fence))
 	// A recorded promise may have been dropped from the book, and that gap must not be reported as a jump.
 	if len(batches) == 0 || from <= b.Recorded {
@@ -154,8 +154,7 @@ func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *ac
 	return 0, nil
 }
 
-// ImportingAccounts reports whether the book has stopped trusting its accounts of a chain, and waits for the chain's
-// own.
+// ImportingAccounts reports whether the book waits for a chain's own accounts, because the book's copy may be wrong.
 func (b *Book) ImportingAccounts(chain int) bool { return b.chains[chain].Importing }
 
 // AccountsWanted reports whether the book is ready to import a chain's accounts. It also returns the block that must be
