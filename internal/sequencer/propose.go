@@ -59,8 +59,8 @@ func (s *Sequencer) handleSubmit(gateway string, m *protocol.Submit) {
 
 // joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and reports
 // whether it did so. Joined frames share a signature and an answer, so a gateway can send often at little cost.
-func (l *leaderState) joinLast(gateway string, m *protocol.Submit, requestCount int) bool {
-	for _, reply := range slices.Backward(l.queue) {
+func (serving *servingState) joinLast(gateway string, m *protocol.Submit, requestCount int) bool {
+	for _, reply := range slices.Backward(serving.queue) {
 		last := reply.Submit
 		if reply.Gateway != gateway || last.Incarnation != m.Incarnation {
 			continue
@@ -84,11 +84,11 @@ func (l *leaderState) joinLast(gateway string, m *protocol.Submit, requestCount 
 
 // dropQueued drops the queued frames of a gateway that starts a new session, as if the network had lost them. Nobody
 // would read their answers, and on a slow disk the frames would delay their own copies until those timed out too.
-func (l *leaderState) dropQueued(from gatewayIncarnation) {
-	l.queue = slices.DeleteFunc(l.queue, func(reply *Reply) bool {
+func (serving *servingState) dropQueued(from gatewayIncarnation) {
+	serving.queue = slices.DeleteFunc(serving.queue, func(reply *Reply) bool {
 		superseded := from == gatewayIncarnation{reply.Gateway, reply.Submit.Incarnation}
 		if superseded {
-			l.queuedBytes -= len(reply.Submit.Requests)
+			serving.queuedBytes -= len(reply.Submit.Requests)
 		}
 		return superseded
 	})
@@ -209,21 +209,21 @@ type loggedFrame struct {
 	bytes int    // the frame's length
 }
 
-// dequeue returns the frames for the entry that will get the given index. The frames' replies wait in l.proposed until
-// the entry is decided.
-func (l *leaderState) dequeue(now time.Time, entry uint64) (frames [][]byte) {
+// dequeue returns the frames for the entry that will get the given index. The frames' replies wait in
+// serving.proposed until the entry is decided.
+func (serving *servingState) dequeue(now time.Time, entry uint64) (frames [][]byte) {
 	entryBytes := 0
-	for len(l.queue) > 0 && entryBytes < fullEntryBytes {
-		reply := l.queue[0]
-		l.queue[0] = nil
-		l.queue = l.queue[1:]
+	for len(serving.queue) > 0 && entryBytes < fullEntryBytes {
+		reply := serving.queue[0]
+		serving.queue[0] = nil
+		serving.queue = serving.queue[1:]
 
 		frame := reply.Submit.Requests
 		reply.Proposed = now
 		reply.logged = loggedFrame{entry: entry, frame: len(frames), bytes: len(frame)}
-		l.proposed = append(l.proposed, reply)
-		l.proposedBytes += len(frame)
-		l.queuedBytes -= len(frame)
+		serving.proposed = append(serving.proposed, reply)
+		serving.proposedBytes += len(frame)
+		serving.queuedBytes -= len(frame)
 		frames = append(frames, frame)
 		entryBytes += len(frame)
 	}
@@ -232,18 +232,18 @@ func (l *leaderState) dequeue(now time.Time, entry uint64) (frames [][]byte) {
 
 // takeReply returns the reply of a frame that the book has just decided.
 //
-// Frames are decided in the order of their proposal, so the reply is the oldest in l.proposed. Any other frame means a
-// bug that would send clients the promises of other requests, so takeReply panics before anything is signed.
-func (l *leaderState) takeReply(decided loggedFrame) *Reply {
-	if len(l.proposed) == 0 {
+// Frames are decided in the order of their proposal, so the reply is the oldest in serving.proposed. Any other frame
+// means a bug that would send clients the promises of other requests, so takeReply panics before anything is signed.
+func (serving *servingState) takeReply(decided loggedFrame) *Reply {
+	if len(serving.proposed) == 0 {
 		panic(fmt.Sprintf("the book decided the frame %+v, but no reply is waiting", decided))
 	}
-	reply := l.proposed[0]
+	reply := serving.proposed[0]
 	if reply.logged != decided {
 		panic(fmt.Sprintf("the book decided the frame %+v, but the next reply is for %+v", decided, reply.logged))
 	}
-	l.proposed[0] = nil
-	l.proposed = l.proposed[1:]
-	l.proposedBytes -= len(reply.Submit.Requests)
+	serving.proposed[0] = nil
+	serving.proposed = serving.proposed[1:]
+	serving.proposedBytes -= len(reply.Submit.Requests)
 	return reply
 }

@@ -81,12 +81,12 @@ type Sequencer struct {
 	resignations map[uint64]uint64
 	resigned     *resignation // this replica's own last resignation, or nil
 
-	leadership  *leadership  // nil unless this replica is the Raft leader
-	serving     *leaderState // nil unless this replica is the leader and also takes requests
-	replies     []*Reply     // the replies that are decided, and wait for their legs to be sent
-	entryBuffer []byte       // the last proposal, whose memory the next proposal reuses
-	retiring    bool         // set for good by Retire
-	resumeAt    time.Time    // the time before which a leader that has stalled proposes nothing
+	leadership  *leadership   // nil unless this replica is the Raft leader
+	serving     *servingState // nil unless this replica is the leader and also takes requests
+	replies     []*Reply      // the replies that are decided, and wait for their legs to be sent
+	entryBuffer []byte        // the last proposal, whose memory the next proposal reuses
+	retiring    bool          // set for good by Retire
+	resumeAt    time.Time     // the time before which a leader that has stalled proposes nothing
 
 	appliedEpoch  promise.Epoch // the epoch of the last decided entry
 	leaderChanges uint64        // a metric; see countLeaderChange

@@ -16,9 +16,9 @@ const (
 	warningInterval = 5 * time.Second
 )
 
-// A leaderState holds the gateways' frames while a leader serves, that is, takes requests. Serving begins later than
+// A servingState holds the gateways' frames while a leader serves, that is, takes requests. Serving begins later than
 // the leadership (see that type), may end earlier, and lasts for at most one epoch.
-type leaderState struct {
+type servingState struct {
 	epoch         promise.Epoch
 	queue         []*Reply // the frames that wait to be proposed, oldest first
 	queuedBytes   int      // the size of their requests
@@ -55,7 +55,7 @@ func (s *Sequencer) updateServing() {
 	}
 	ready := mayServe && allDecided && s.knowsHighestPromise()
 	if ready && !s.lacksPromises() {
-		s.serving = &leaderState{epoch: promise.Epoch(s.Replica.Term())}
+		s.serving = &servingState{epoch: promise.Epoch(s.Replica.Term())}
 		s.sessions.restart(s.serving.epoch)
 		s.logger.Info("serving", "epoch", s.serving.epoch, "nextSequence", s.book.NextSequence)
 		s.sendGatewayHeartbeats()
@@ -106,8 +106,8 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 }
 
 // findOldestWaiting stores in oldest, for each gateway, the first undecided frame of the gateway's last session.
-func (l *leaderState) findOldestWaiting(oldest map[string]protocol.FrameID) {
-	for _, replies := range [][]*Reply{l.proposed, l.queue} {
+func (serving *servingState) findOldestWaiting(oldest map[string]protocol.FrameID) {
+	for _, replies := range [][]*Reply{serving.proposed, serving.queue} {
 		for _, reply := range replies {
 			m := reply.Submit
 			known := oldest[reply.Gateway]
