@@ -113,9 +113,10 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 	fmt.Printf("Operator transaction %d is in the record.\n", tx.Nonce)
 	switch tx.Kind {
 	case record.Withdraw:
-		fmt.Printf("The amount stays liable for %d settlement blocks.\n", rules.LookbackBlocks(s.Genesis))
+		fmt.Printf("The withdrawal is due in %d settlement blocks. Until then, the amount can still pay penalties.\n",
+			rules.LookbackBlocks(s.Genesis))
 	case record.RetireSigner:
-		fmt.Printf("The key stays listed for %d settlement blocks, while its receipts can be claimed.\n",
+		fmt.Printf("The key stays listed for %d settlement blocks. Receipts that it signs in that time still bind.\n",
 			rules.LookbackBlocks(s.Genesis))
 	}
 	return s.show(ctx)
