@@ -17,7 +17,7 @@ const (
 	// 2^20, about a million, in each second.
 	eraShift = 20
 	// overrideSequenceGap is the least by which an override skips past the highest sequence number that is still known.
-	// Lost promises may have gone beyond that number, but 2^32 promises are more than a day of the design load.
+	// Lost promises may have gone beyond that number, but 2^32 promises are more than a day at full load.
 	overrideSequenceGap = 1 << 32
 	// overrideRoundingBlocks is added to the blocks that an override skips. One block makes up for rounding a time down
 	// to whole slots. The other is needed because a block window starts one block after the last closed block.
@@ -102,12 +102,12 @@ func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Ove
 	fromDate := promise.Sequence(s.Replica.Term()) // See eraShift.
 	override := &admission.Override{NextSequence: max(fromDate, pastKnown)}
 
-	// blockWindow looks at most longestLead ahead for the first open block. A request may go MaxBlocksAhead further.
-	longestLead := tuning.Cutoff + tuning.LagLimit + maxExtraMargin
-	leadBlocks := promise.BlockNumber(longestLead.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
+	// blockWindow looks at most longestMargin ahead for the first open block. A request may go MaxBlocksAhead further.
+	longestMargin := tuning.Cutoff + tuning.LagLimit + maxExtraMargin
+	marginBlocks := promise.BlockNumber(longestMargin.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
 	for chain, window := range windows {
 		lastSealed := max(window.Due, g.BlockAt(chain, s.now.UnixMilli()))
-		override.Closed = append(override.Closed, lastSealed+leadBlocks+genesis.MaxBlocksAhead)
+		override.Closed = append(override.Closed, lastSealed+marginBlocks+genesis.MaxBlocksAhead)
 	}
 	return override
 }
