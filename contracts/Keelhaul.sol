@@ -94,6 +94,7 @@ library Keelhaul {
     {
         Promise calldata p = receipt.statement;
         Batch calldata batch = receipt.batch;
+        // 32 hashes cover the largest batch that a count can describe. The sequencers' own proofs have at most 8.
         if (p.legs.length == 0 || p.legs.length > 16 || receipt.proof.length > 32) revert MalformedReceipt();
         // A Merkle proof with sorted pairs does not prove a leaf's index, so the range is checked separately.
         if (p.sequence < batch.firstSequence || p.sequence - batch.firstSequence >= batch.count) {

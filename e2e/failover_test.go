@@ -28,7 +28,8 @@ func shortSlots(g *genesis.Genesis) {
 
 // TestTheLossOfOneNodeHarmsNobody kills, pauses, isolates and cuts off the leader under load, and then kills a gateway,
 // an oracle and a settlement member. Each fault lasts until a promise made during the fault has been judged, and no
-// promise may break (G18, G28). Unless -brisk is set, the cut-off is 3 s (see underLoad).
+// promise may break (G18, G28). Unless -brisk is set, the cut-off is 3 s (see underLoad). That is six of the short
+// slots, which is valid: a request then gets a block whose seal is at least 3 s away.
 func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for _, do := range []string{"kill", "pause", "isolate", "cut"} {

@@ -14,7 +14,8 @@ import (
 // ErrInvalidReceipt is wrapped by every error that says a receipt does not bind the operator.
 var ErrInvalidReceipt = errors.New("invalid receipt")
 
-// MaxProofLength is enough for the largest batch that Batch.Count can describe.
+// MaxProofLength is the most hashes that a verifier accepts in a proof, and is enough for the largest batch that
+// Batch.Count can describe. The sequencers sign smaller batches, whose proofs have at most 8 hashes.
 const MaxProofLength = 32
 
 // A Signature is a secp256k1 signature in the form r, s, v. The value s must be in the lower half of the curve's order,

@@ -68,13 +68,15 @@ type Store interface {
 type phase uint8
 
 const (
-	suspect    phase = iota // waiting for a settlement status that agrees with the state
+	unchecked  phase = iota // waiting for a settlement status that agrees with the state
 	discarded               // the state is wrong; waiting for a settlement status to rebuild from
 	rebuilding              // waiting for the Store to finish a rebuild
 	catchingUp              // accepting legs, but holding back seals
 	sealing                 // accepting legs and sealing on time
 )
 
+// String returns the name that logs and the status page show. They call the phase unchecked "suspect", although it has
+// nothing to do with a suspect Raft replica.
 func (p phase) String() string {
 	return [...]string{"suspect", "discarded", "rebuilding", "catching up", "sealing"}[p]
 }

@@ -56,8 +56,9 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	}
 }
 
-// onSettlementStatus checks the chain's blocks against settlement's final block. The check runs on every status and not
-// only at a start, because a block that the chain posted before a restart may reach settlement at any time.
+// onSettlementStatus checks the chain's blocks against settlement's final block, and sets the chain's phase by the
+// result. The type phase, in chain.go, describes the phases. The check runs on every status and not only at a start,
+// because a block that the chain posted before a restart may reach settlement at any time.
 func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.SettlementStatus) {
 	f, s := &c.finality, c.state
 	if c.phase == rebuilding || s.chain >= len(status.Chains) {
@@ -87,17 +88,18 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	case f.accepted > s.head().Header.Number:
 		// Settlement holds a block that this disk lacks. That block will be final in a moment, unless settlement's
 		// leader changes first, so the chain must not seal another block with the same number.
-		c.markUnchecked(now, suspect)
+		c.markUnchecked(now, unchecked)
 	default:
 		s.finalize(reported.Final)
-		if c.phase == suspect {
+		if c.phase == unchecked {
 			c.phase = catchingUp
 			c.catchUpStart = now
 		}
 	}
 }
 
-// markUnchecked enters a phase in which the state does not count as checked, and stops the stream of legs.
+// markUnchecked enters a phase in which the state is not known to agree with settlement's final block. The chain
+// accepts no legs in such a phase, so markUnchecked also stops the stream of legs.
 func (c *Chain) markUnchecked(now time.Time, next phase) {
 	c.phase = next
 	if ls := &c.sources; ls.source != nil {
@@ -127,7 +129,7 @@ func (c *Chain) rebuild(target RebuildTarget) {
 			return
 		}
 		c.state = rebuilt
-		c.phase = suspect
+		c.phase = unchecked
 		c.finality.posted = 0
 		c.Counts.Rebuilds++
 	})

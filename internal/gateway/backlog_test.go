@@ -55,8 +55,8 @@ func (h *harness) Send(_ string, message any) {
 func (h *harness) offer(count int, kind uint64) (refused int) {
 	data := wire.AppendBytes(nil, binary.BigEndian.AppendUint64(nil, kind))
 	for range count {
-		reserved := h.shedder.reserve(ratelimit.Load{Account: 1, Connection: 1}, 1)
-		if !reserved {
+		accepted := h.shedder.accept(ratelimit.Load{AllConnections: 1, Connection: 1}, 1)
+		if !accepted {
 			refused++
 			continue
 		}
@@ -156,7 +156,7 @@ func TestRepeatsThatWaitForALateAnswerAreNotOverload(t *testing.T) {
 }
 
 // TestAMessageThatWaitsForItsOwnMethodsIsNotOverload sends more slow calls than one client may run at once. The message
-// waits for those calls, and keeps its reservation meanwhile.
+// waits for those calls, and stays in the backlog meanwhile.
 func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 	h := newHarness()
 	h.hasLeader = true

@@ -12,13 +12,13 @@
 // # The path of a request
 //
 // These are the steps of one keelhaul_promise call. Each step names its function and its goroutine. A name such as
-// gateway.Admit is a method of the type gateway.
+// gateway.Accept is a method of the type gateway.
 //
 //  1. Read: jsonrpc.Server, on the reading goroutine. For a small message on a WebSocket at the root path, the reading
 //     goroutine is normally the poller's, which reads all ready sockets in one poll round (recoveryQueue.runPollRound)
 //     and uses further goroutines if there are many. For an HTTP request, and for any message that could hold up the
 //     poller, the reading goroutine is the connection's own.
-//  2. Shed load: gateway.Admit, on the reading goroutine. The load shedder reserves capacity for the whole message, or
+//  2. Shed load: gateway.Accept, on the reading goroutine. The load shedder takes capacity for the whole message, or
 //     refuses the message as overloaded before any transaction is decoded.
 //  3. Decode: gateway.promiseMethod and readPromiseRequest, on the reading goroutine. They apply every rule that
 //     needs neither state nor cryptography. The calls of one JSON-RPC batch may be decoded in parallel.

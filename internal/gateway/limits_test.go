@@ -197,7 +197,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	}
 	<-answered
 	g.shedder.remove(500)
-	// This capacity admits three calls only if neither the answered nor the refused calls have left any load behind.
+	// This capacity accepts three calls only if neither the answered nor the refused calls have left any load behind.
 	g.shedder.withheld.Store(maxBacklog - 2*3)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"block_full"`, 3)
 }

@@ -12,8 +12,8 @@ import (
 // The backlog, the capacity and a client's load are all counted in the units of package ratelimit.
 const (
 	// maxBacklog is the full capacity, and bounds a gateway's memory for requests. One client may use at least half of
-	// it, which is about 60,000 ordinary requests. A third of full load brings 40,000 requests in the 3 s that a
-	// failover may take, so such a client fits.
+	// it, which is about 60,000 ordinary requests. When three gateways share the full load of 40,000 requests a second,
+	// each receives 40,000 requests in the 3 s that a failover may take. Those fit even if one client sends them all.
 	maxBacklog = 200_000
 
 	// targetDelay is how long the gateway may need to answer its backlog before the backlog counts as too long.
@@ -21,14 +21,16 @@ const (
 	// pipelineUnits is the largest backlog that is allowed regardless of targetDelay. A distant leader or a slow fsync
 	// needs many requests in flight, and refusing some of them would not speed up the others.
 	pipelineUnits = 4096
-	// ordinaryUnits is how much of pipelineUnits each forwarded request justifies, so that a few large requests cannot
-	// claim the whole allowance.
+	// ordinaryUnits is the size of an ordinary request, rounded up. The backlog that is allowed regardless of
+	// targetDelay is also limited to ordinaryUnits for each forwarded request. The allowance is meant for many requests
+	// in flight, and a few large requests must not claim all of it.
 	ordinaryUnits = 2
 
 	// reviewInterval is the least time between two adjustments of the capacity.
 	reviewInterval = 50 * time.Millisecond
 	// burstReviews is how many reviews must find a backlog too long and not falling before the backlog counts as
-	// overload rather than as a burst.
+	// overload rather than as a burst. Those reviews take at least 0.6 s. The backlog must first grow too long, and the
+	// capacity must then shrink, which is why docs/guarantees.md allows about a second in all.
 	burstReviews = 12
 )
 
@@ -40,10 +42,10 @@ const (
 // long and does not fall. A failover is not overload, because at first nothing is answered, and afterwards the backlog
 // falls. See journal/overload.md.
 type loadShedder struct {
-	// backlog is the units of all requests that were accepted and have not ended, plus reserved.
+	// backlog is the units of all requests that were accepted and have not ended, plus starting.
 	backlog atomic.Int64
-	// reserved is the part of the backlog that messages hold until all their calls have started.
-	reserved atomic.Int64
+	// starting is the part of the backlog that stands for accepted messages whose calls have not all started.
+	starting atomic.Int64
 	// withheld is how far the capacity is below maxBacklog. Only the event loop writes it.
 	withheld atomic.Int64
 
@@ -71,13 +73,13 @@ func unitsOf(bytes int) int64 { return int64(max(1, 2*bytes/ratelimit.UnitBytes)
 func weightOf(load ratelimit.Load) int64 {
 	// A connection that has 1/largePart of its IP address's load weighs as much as the whole IP address.
 	const largePart = 32
-	return (load.Account + min(largePart*load.Connection, load.Account)) / 2
+	return (load.AllConnections + min(largePart*load.Connection, load.AllConnections)) / 2
 }
 
-// reserve applies the load shedder's rule to a message, which load already includes, and reports whether the message is
-// admitted. An admitted message counts in the backlog at once. Otherwise several large messages could each be given the
+// accept applies the load shedder's rule to a message, which load already includes, and reports whether the message is
+// accepted. An accepted message counts in the backlog at once. Otherwise several large messages could each be given the
 // same capacity while they are decoded.
-func (s *loadShedder) reserve(load ratelimit.Load, units int64) bool {
+func (s *loadShedder) accept(load ratelimit.Load, units int64) bool {
 	needed := weightOf(load) + units
 	for {
 		backlog := s.backlog.Load()
@@ -85,17 +87,17 @@ func (s *loadShedder) reserve(load ratelimit.Load, units int64) bool {
 			return false
 		}
 		if s.backlog.CompareAndSwap(backlog, backlog+units) {
-			s.reserved.Add(units)
+			s.starting.Add(units)
 			return true
 		}
 	}
 }
 
-// capacity returns the backlog up to which messages are admitted at present.
+// capacity returns the backlog up to which messages are accepted at present.
 func (s *loadShedder) capacity() int64 { return maxBacklog - s.withheld.Load() }
 
 // add adds a request to the backlog, and reports false instead if the backlog would exceed maxBacklog. The rule in
-// reserve normally prevents that, but a wallet's call may make further requests after the call was admitted.
+// accept normally prevents that, but a wallet's call may make further requests after the call was accepted.
 func (s *loadShedder) add(units int64) bool {
 	backlog := s.backlog.Add(units)
 	if backlog > maxBacklog {
@@ -120,14 +122,14 @@ func (s *loadShedder) recordAnswers(units int64) {
 
 // review adjusts the capacity if reviewInterval has passed. forwarded is how many requests wait for the leader.
 //
-// The review ignores reservations, and requests that wait for a late answer. A client can make either last for seconds,
-// and refusing other clients would not shorten that time.
+// The review ignores the messages that are starting, and the requests that wait for a late answer. A client can make
+// either last for seconds, and refusing other clients would not shorten that time.
 func (s *loadShedder) review(now time.Time, forwarded int, deferredUnits func() int64) {
 	elapsed := now.Sub(s.lastReview)
 	if elapsed < reviewInterval {
 		return
 	}
-	backlog := s.backlog.Load() - s.reserved.Load() - deferredUnits()
+	backlog := s.backlog.Load() - s.starting.Load() - deferredUnits()
 	answeredInTime := s.answered * int64(targetDelay) / int64(elapsed)
 	pipeline := min(pipelineUnits, ordinaryUnits*int64(forwarded))
 	// A backlog counts as falling if, since its peak, it has fallen by an eighth of the units that were answered.
@@ -167,20 +169,20 @@ func (s *loadShedder) shrinkCapacity(backlog int64) {
 	s.withheld.Add(free - kept)
 }
 
-// Admit implements jsonrpc.LoadShedder. It reserves capacity for a message, or counts the message's calls as refused.
-func (g *gateway) Admit(load ratelimit.Load, units int64, calls int) bool {
-	admitted := g.shedder.reserve(load, units)
-	if admitted {
+// Accept implements jsonrpc.LoadShedder. It adds a message to the backlog, or counts the message's calls as refused.
+func (g *gateway) Accept(load ratelimit.Load, units int64, calls int) bool {
+	accepted := g.shedder.accept(load, units)
+	if accepted {
 		return true
 	}
 	g.metrics.outcomes[refusal.Overloaded].Add(float64(calls))
 	return false
 }
 
-// Started implements jsonrpc.LoadShedder. It ends a message's reservation, because each of the message's requests now
-// counts in the backlog by itself.
+// Started implements jsonrpc.LoadShedder. It takes a message out of the backlog, because each of the message's requests
+// now counts in the backlog by itself.
 func (g *gateway) Started(units int64) {
-	g.shedder.reserved.Add(-units)
+	g.shedder.starting.Add(-units)
 	g.shedder.remove(units)
 }
 

@@ -79,8 +79,8 @@ func (model *loadModel) run(duration time.Duration, groups ...[]*caller) runResu
 				if !isDue || !maySend {
 					continue
 				}
-				admitted := model.offer(from)
-				if !admitted {
+				accepted := model.offer(from)
+				if !accepted {
 					result.refused[g] += int64(from.calls)
 				}
 			}
@@ -92,12 +92,12 @@ func (model *loadModel) run(duration time.Duration, groups ...[]*caller) runResu
 	return result
 }
 
-// offer sends one message of a caller, and reports whether the load shedder admitted the message.
+// offer sends one message of a caller, and reports whether the load shedder accepted the message.
 func (model *loadModel) offer(from *caller) bool {
 	units := int64(from.calls) * from.units
-	load := ratelimit.Load{Account: *from.address + units, Connection: from.load + units}
-	reserved := model.shedder.reserve(load, units)
-	if !reserved {
+	load := ratelimit.Load{AllConnections: *from.address + units, Connection: from.load + units}
+	accepted := model.shedder.accept(load, units)
+	if !accepted {
 		return false
 	}
 	defer model.Started(units)
@@ -304,19 +304,19 @@ func TestHeavyClientsLeaveCapacityFree(t *testing.T) {
 func TestMessagesThatAreStillBeingDecodedLeaveCapacityFreeToo(t *testing.T) {
 	var shedder loadShedder
 	units := unitsOf(2 << 20)
-	admitted := int64(0)
+	acceptedUnits := int64(0)
 	for range 100 {
-		reserved := shedder.reserve(ratelimit.Load{Account: units, Connection: units}, units)
-		if reserved {
-			admitted += units
+		accepted := shedder.accept(ratelimit.Load{AllConnections: units, Connection: units}, units)
+		if accepted {
+			acceptedUnits += units
 		}
 	}
-	if admitted > maxBacklog-units {
-		t.Errorf("%d units were admitted, of %d", admitted, maxBacklog)
+	if acceptedUnits > maxBacklog-units {
+		t.Errorf("%d units were admitted, of %d", acceptedUnits, maxBacklog)
 	}
 }
 
-// TestBacklogIsBounded sends requests that bypass the rule in reserve, as the further requests of a wallet's call do.
+// TestBacklogIsBounded sends requests that bypass the rule in accept, as the further requests of a wallet's call do.
 func TestBacklogIsBounded(t *testing.T) {
 	for _, c := range []struct{ size, fit int }{{0, maxBacklog}, {1 << 20, 97}} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})

@@ -32,6 +32,14 @@ import (
 //
 // The clock only chooses what the leader writes. The decisions follow from the log alone, so the replicas agree. A late
 // entry has made no promise, so there is nothing to undo.
+//
+// Each replica keeps the last entry that its own book has decided in Sequencer.decided. The leader passes that value on
+// in two ways. Each new entry carries it in Entry.Decided (leadership.declaredDecided is the highest so far). A
+// protocol.Decided message carries it too (Sequencer.announced is the last one sent, and Sequencer.leaderDecided the
+// last one received).
+//
+// The book has a clock of its own, Book.ClockMs, which is the same on every replica. Each entry advances that clock by
+// Entry.ElapsedMs, the time that the leader measured since its previous entry.
 
 const (
 	// commitAllowance is how long a commit may take before isLate checks the entry's block windows. The allowance is a
@@ -52,8 +60,8 @@ const (
 type heldEntry struct {
 	at raftlog.EntryID
 	*admission.Entry
-	// placedBy is the entry whose block windows count: this entry, or the last entry that placed it anew.
-	placedBy *heldEntry
+	// windowSource is the entry whose block windows count: this entry, or the last entry that placed it anew.
+	windowSource *heldEntry
 	// proposal is zero unless this replica proposed the entry, in the term that the replica now leads.
 	proposal proposalTime
 }
@@ -96,7 +104,7 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	}
 	s.decideThrough(entry.Decided)
 	held := &heldEntry{at: at, Entry: entry}
-	held.placedBy = held
+	held.windowSource = held
 	if leader := s.leadership; leader != nil && leader.term == at.Term {
 		held.proposal = leader.uncommitted[0]
 		leader.uncommitted = leader.uncommitted[1:]
@@ -107,10 +115,11 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 		return
 	}
 	for i, late := range s.held {
-		late.placedBy = held
+		late.windowSource = held
 		if i > 0 {
-			// The first held entry takes over the elapsed time of all the others. The book stamps each promise with its
-			// clock, and answers repeats for a fixed time from that stamp, so the stall must lie before the stamp.
+			// The book stamps each promise with Book.ClockMs, and answers repeats for a fixed time from that stamp. If
+			// the stall advanced that clock after the stamp, the stall would use up some of that time before the
+			// promise was even signed. So the ElapsedMs of all held entries move to the first, which is decided first.
 			s.held[0].ElapsedMs += late.ElapsedMs
 			late.ElapsedMs = 0
 		}
@@ -129,21 +138,21 @@ func (s *Sequencer) decide() {
 		s.openTerm()
 	}
 	if len(s.held) > 0 && !leader.placingAnew {
-		hasInherited := s.held[0].placedBy.at.Term < leader.term
+		hasInherited := s.held[0].windowSource.at.Term < leader.term
 		firstEntryCommitted := s.held[len(s.held)-1].at.Term == leader.term
 		if hasInherited && firstEntryCommitted {
 			s.resolveInherited()
 		}
 	}
-	for !leader.placingAnew && len(s.held) > 0 && s.held[0].placedBy.at.Term == leader.term {
-		placing := s.held[0].placedBy
-		late := s.isLate(placing)
-		leader.adjustCommitMargin(placing, elapsed(placing.proposal.at, s.now), late)
+	for !leader.placingAnew && len(s.held) > 0 && s.held[0].windowSource.at.Term == leader.term {
+		source := s.held[0].windowSource
+		late := s.isLate(source)
+		leader.adjustCommitMargin(source, elapsed(source.proposal.at, s.now), late)
 		if late {
 			s.placeAnew(max(s.decided.Index, leader.declaredDecided))
 			return
 		}
-		s.decideThrough(placing.at.Index)
+		s.decideThrough(source.at.Index)
 	}
 }
 
@@ -178,8 +187,8 @@ func (s *Sequencer) decideThrough(index uint64) {
 // decideEntry gives the book one entry. If this replica proposed the entry and still serves, the reply of each frame
 // gets the frame's decisions, and then waits in s.replies to be signed.
 func (s *Sequencer) decideEntry(held *heldEntry) {
-	held.Windows = held.placedBy.Windows
-	held.Stale = held.placedBy.Stale
+	held.Windows = held.windowSource.Windows
+	held.Stale = held.windowSource.Stale
 	s.decided = held.at
 	s.countLeaderChange(promise.Epoch(held.at.Term))
 
@@ -202,17 +211,17 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 	s.host.Decided(held.at)
 }
 
-// isLate reports whether the leader must not decide requests by the block windows of one of its own entries. An entry
-// is late if its commit was slow, and one of its block windows that was open has since closed, moved on to a later
-// block or become unhealthy.
-func (s *Sequencer) isLate(placing *heldEntry) bool {
-	placesRequests := len(placing.Frames) > 0 || placing.PlacesAnew
-	if !placesRequests || elapsed(placing.proposal.at, s.now) <= commitAllowance+placing.proposal.commitMargin {
+// isLate reports whether the leader must not decide requests by the block windows of source, one of its own entries. An
+// entry is late if its commit was slow, and one of its block windows that was open has since closed, moved on to a
+// later block or become unhealthy.
+func (s *Sequencer) isLate(source *heldEntry) bool {
+	hasRequests := len(source.Frames) > 0 || source.PlacesAnew
+	if !hasRequests || elapsed(source.proposal.at, s.now) <= commitAllowance+source.proposal.commitMargin {
 		return false
 	}
-	for chain, proposed := range placing.Windows {
+	for chain, proposed := range source.Windows {
 		current := s.blockWindow(chain, 0)
-		wasOpen := proposed.First > 0
+		wasOpen := proposed.First > 0 // A closed block window has First == 0.
 		blockHasClosed := current.First == 0 || current.First > proposed.First
 		becameUnhealthy := proposed.Healthy && !current.Healthy
 		outdated := blockHasClosed || becameUnhealthy
@@ -226,14 +235,14 @@ func (s *Sequencer) isLate(placing *heldEntry) bool {
 // adjustCommitMargin makes the commit margin follow the time that commits take. One stall says nothing about the next
 // commit, so one late entry never raises the margin. But if the entry that places others anew is late too, the disks
 // are slow, and without a margin no entry would ever be on time.
-func (leader *leadership) adjustCommitMargin(placing *heldEntry, took time.Duration, late bool) {
+func (leader *leadership) adjustCommitMargin(source *heldEntry, took time.Duration, late bool) {
 	allowedCommit := took * 3 / 2 // The next commit may take 1.5 times as long as this one.
 	enough := max(allowedCommit-commitAllowance, 0)
 	switch {
-	case !late || !placing.PlacesAnew:
+	case !late || !source.PlacesAnew:
 		// The commit was on time, or was a single stall, so the margin can only shrink.
 		leader.commitMargin = min(leader.commitMargin, enough)
-	case placing.proposal.commitMargin < maxCommitMargin:
+	case source.proposal.commitMargin < maxCommitMargin:
 		leader.commitMargin = min(enough, maxCommitMargin)
 	default:
 		// Even the largest margin was too small. The next entry closes every block window. Such an entry cannot be
@@ -252,7 +261,7 @@ func (s *Sequencer) placeAnew(decided uint64) {
 	entry.PlacesAnew = true
 	s.proposeEntry(entry)
 	s.leadership.placingAnew = true
-	s.placedAnew++
+	s.placeAnewCount++
 }
 
 // openTerm proposes a new leader's first, empty entry, if the leader has inherited held entries. The comment at the top
@@ -294,8 +303,9 @@ func (s *Sequencer) resolveInherited() {
 		// election timeout, in case resignations arrive that let it place the entries anew.
 	default:
 		s.decideThrough(last)
-		// The time since the last proposal is left out of the book's clock. Otherwise the wait for this decision would
-		// shorten the time in which a repeated request gets the same promise.
+		// The inherited promises have only now been stamped with Book.ClockMs, so the next entry's ElapsedMs starts
+		// here. Otherwise the wait for this decision would shorten the time in which a repeated request gets the same
+		// promise.
 		leader.accountedUntil = s.now
 	}
 }
@@ -303,11 +313,11 @@ func (s *Sequencer) resolveInherited() {
 // holdsLostBlocks reports whether a held entry has requests for a block that their legs could no longer reach.
 func (s *Sequencer) holdsLostBlocks() bool {
 	for _, held := range s.held {
-		for chain, window := range held.placedBy.Windows {
+		for chain, window := range held.windowSource.Windows {
 			status := s.chains[chain].bestStatus(s.now)
 			lastLost := s.network.Genesis.BlockAt(chain, int64(status.ArrivalMs)+lostBlockMargin.Milliseconds())
-			placesRequests := len(held.Frames) > 0 && window.First > 0
-			if placesRequests && status.Known && window.First <= lastLost {
+			hasRequests := len(held.Frames) > 0 && window.First > 0
+			if hasRequests && status.Known && window.First <= lastLost {
 				return true
 			}
 		}
@@ -378,12 +388,12 @@ func (s *Sequencer) announceDecisions() {
 // undecided returns how many entries of the log the book has not decided.
 func (s *Sequencer) undecided() int { return s.Replica.Pending() + len(s.held) }
 
-// Retire prepares the replica for a graceful shutdown: the replica takes no more requests, and hands over the
-// leadership. Retire reports whether the replica may stop now. A leader or former leader may not stop while one of its
-// entries may have to be placed anew.
-func (s *Sequencer) Retire() bool {
-	s.retiring = true
-	mayStop := s.Replica.Retire()
+// PrepareToStop prepares the replica for a graceful shutdown: the replica takes no more requests, and hands over the
+// leadership. PrepareToStop reports whether the replica may stop now. A leader or former leader may not stop while one
+// of its entries may have to be placed anew.
+func (s *Sequencer) PrepareToStop() bool {
+	s.stopping = true
+	mayStop := s.Replica.PrepareToStop()
 	switch {
 	case s.leadership != nil:
 		return mayStop && s.leadership.lastProposed <= s.decided.Index

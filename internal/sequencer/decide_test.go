@@ -43,7 +43,7 @@ func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
 			block := open + promise.BlockNumber(scenario.blocksLater)
 			c.expectPromises(block, block)
 			c.expectLegsIn(block)
-			if placedAnew := c.leader().placedAnew > 0; placedAnew != (block != open) {
+			if placedAnew := c.leader().placeAnewCount > 0; placedAnew != (block != open) {
 				t.Errorf("whether entries were placed anew is %t", placedAnew)
 			}
 		})
@@ -83,7 +83,7 @@ func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 	c.runUntil(c.seal(open))
 
 	c.stalled = false
-	for leader.placedAnew == 0 && c.now.Before(c.seal(open+1)) {
+	for leader.placeAnewCount == 0 && c.now.Before(c.seal(open+1)) {
 		c.step()
 	}
 	c.stalled = true
@@ -161,7 +161,7 @@ func TestARetiringLeaderResolvesItsLateEntriesFirst(t *testing.T) {
 			c.run(scenario.askedAfter)
 
 			stallEnds := c.seal(open).Add(100 * time.Millisecond)
-			for !leader.Retire() {
+			for !leader.PrepareToStop() {
 				if c.now.Sub(stallEnds) > recoveryTime {
 					t.Fatal("the leader does not stop")
 				}

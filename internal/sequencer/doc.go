@@ -2,13 +2,15 @@
 // admission), which decides the requests in that log. docs/concepts.md defines the terms, and docs/guarantees.md lists
 // the guarantees (G1, G2 and so on).
 //
-// A Sequencer does no I/O and reads no clock when it decides, so a simulation can drive it. Run connects a Sequencer to
-// a real node.
+// A Sequencer does no I/O, and its caller passes in the time, so a simulation can drive it. Run connects a Sequencer to
+// a real node. The leader uses the time to choose what to propose and when to decide. The book never sees the time,
+// except as the log records it.
 //
 // # The path of a request
 //
 // A gateway sends its requests in frames. The leader queues each frame, with a Reply that follows the frame to the end
-// (sessions.go, propose.go). Sequencer.Flush then takes the frame through these steps:
+// (sessions.go, propose.go). docs/architecture.md follows a request through all the nodes. The steps below are only the
+// part inside the sequencers, through which Sequencer.Flush takes the frame:
 //
 //  1. Propose (propose.go). The leader puts queued frames into a log entry, with the settlement status (settlement.go)
 //     and a block window for each chain, which says which blocks the requests may get (window.go).
@@ -39,14 +41,15 @@
 // earlier leaders have said that they never decided the entry. The new leader serves once all of those entries are
 // decided.
 //
-// Delivery does not wait for the election. Every replica measures the chains' delay (chainstatus.go), sends legs to a
-// chain that asks for them, and sends statements to settlement. A new leader also sends each chain the legs that the
-// chain has not acknowledged (G18). Gateways send their unanswered requests again, and a request that already has a
-// promise gets the same promise (G6).
+// Any replica can deliver the legs of the entries that it knows to be decided, without waiting for the election: every
+// replica measures the chains' delay (chainstatus.go), sends legs to a chain that asks for them, and sends statements
+// to settlement. The legs of the last entries, which the followers still hold undecided, must wait until a new leader
+// has decided those entries. A new leader also sends each chain the legs that the chain has not acknowledged (G18).
+// Gateways send their unanswered requests again, and a request that already has a promise gets the same promise (G6).
 //
 // # Other files
 //
 // The operator's requests arrive in admin.go, and are carried out in operator.go. signerkey.go keeps a replica from
-// leading with a key that settlement does not list. transfers.go exchanges accounts with the chains, and health.go
+// leading with a key that is not an active signer. transfers.go exchanges accounts with the chains, and health.go
 // provides the status page and the metrics.
 package sequencer

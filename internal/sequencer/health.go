@@ -34,7 +34,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"outstanding": s.book.Outstanding(time.Now().UnixMilli()),
 		"chains":      chains,
 		"signer":      *s.signer,
-		"registered":  s.settlement != nil && !s.unregistered(),
+		"registered":  s.settlement != nil && !s.signerInactive(),
 	}
 }
 
@@ -44,7 +44,7 @@ func (h *nodeHost) registerMetrics() {
 	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(s.Serving))
 	h.Gauge("keelhaul_sequencer_signer_unknown",
 		"1 if settlement does not list this replica's key, so that it cannot lead.", nil,
-		node.OneIf(s.unregistered))
+		node.OneIf(s.signerInactive))
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(s.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,
@@ -62,7 +62,7 @@ func (h *nodeHost) registerMetrics() {
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_placed_anew_total",
 		Help: "Times that this leader found entries late, and chose their blocks again.",
-	}, h.Reading(func() float64 { return float64(s.placedAnew) }))
+	}, h.Reading(func() float64 { return float64(s.placeAnewCount) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_repeats_declined_total",
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",

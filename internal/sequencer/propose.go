@@ -97,7 +97,7 @@ func (serving *servingState) dropQueued(from gatewayIncarnation) {
 // propose appends entries to the log for as long as the log has room and there is something to put in them.
 func (s *Sequencer) propose() {
 	for s.serving != nil {
-		mayTakeRequests := !s.unregistered() && !s.retiring
+		mayTakeRequests := !s.signerInactive() && !s.stopping
 		if !mayTakeRequests || !s.mayPropose() || !s.logHasRoom() {
 			return
 		}
@@ -133,8 +133,8 @@ func (s *Sequencer) proposeNext() bool {
 	return true
 }
 
-// mayPropose reports whether this replica leads, and may choose block windows. After a stall of its own, a leader must
-// first give the chains time to answer its pings; see beginFlush.
+// mayPropose reports whether this replica leads, and may choose block windows. After a pause of its event loop, a
+// leader must first give the chains time to answer its pings; see beginFlush.
 func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Before(s.resumeAt) }
 
 // logHasRoom reports whether the log should take another entry of requests now.

@@ -126,7 +126,9 @@ func (q *repeatQueue) decline(repeats *Repeats) {
 	q.sender.Send(repeats.Gateway, answer.Answer)
 }
 
-// AnswerLate signs the batches of repeated requests again. It may read the disk. Calls must not overlap.
+// AnswerLate builds the late answer, which is the second answer to a frame and holds the deferred outcomes. (A late
+// answer has nothing to do with a late entry.) AnswerLate signs the batches of the repeated requests again, and may
+// read the disk. Calls must not overlap.
 func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
 	answer := newAnswer(&repeats.submit, len(repeats.list))
 	answer.Late = true
@@ -160,6 +162,8 @@ func (s *Signer) signedBatchOf(archive *admission.Archive, sequence promise.Sequ
 	}
 	batch, err := archive.Batch(sequence)
 	if err != nil {
+		// A batch that cannot be read fails only this request, with outcome_unknown. The error result is for a failure
+		// to sign, which fails the whole answer.
 		return nil, nil
 	}
 	signed, err := s.sign(batch)

@@ -80,7 +80,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	go func() { h.Fail(h.repeats.run()) }()
 	n.Status = s.status
 	h.registerMetrics()
-	n.Leaving = func(time.Time) bool { return s.Retire() }
+	n.Leaving = func(time.Time) bool { return s.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Transport.Offer(protocol.FinalState, h.sendFinalState)
 	n.Transport.Offer(adminTransfer, h.handleAdmin)

@@ -72,11 +72,13 @@ type Sequencer struct {
 	highestKnown promise.Sequence
 	caughtUpAt   time.Time // when this replica first caught up with the log, or zero until then
 
+	// These fields track how far the log is decided. The comment at the top of decide.go explains how that knowledge
+	// travels between the replicas.
 	held          []*heldEntry    // the entries that are committed and not yet decided, in log order
 	decided       raftlog.EntryID // the last entry that the book has decided
 	checkpointed  raftlog.EntryID // the last entry in the newest checkpoint
 	announced     raftlog.EntryID // the value of decided at the last announceDecisions
-	leaderDecided raftlog.EntryID // the entry that the newest protocol.Decided names
+	leaderDecided raftlog.EntryID // the leader's last decided entry, from the newest protocol.Decided
 	// resignations maps a term to the last index that the term's leader decided, as sent in a protocol.Resigned.
 	resignations map[uint64]uint64
 	resigned     *resignation // this replica's own last resignation, or nil
@@ -85,18 +87,18 @@ type Sequencer struct {
 	serving     *servingState // nil unless this replica is the leader and also takes requests
 	replies     []*Reply      // the replies that are decided, and wait for their legs to be sent
 	entryBuffer []byte        // the last proposal, whose memory the next proposal reuses
-	retiring    bool          // set for good by Retire
-	resumeAt    time.Time     // the time before which a leader that has stalled proposes nothing
+	stopping    bool          // set for good by PrepareToStop
+	resumeAt    time.Time     // the time before which a leader proposes nothing after a pause of its event loop
 
-	appliedEpoch  promise.Epoch // the epoch of the last decided entry
-	leaderChanges uint64        // a metric; see countLeaderChange
-	placedAnew    uint64        // a metric: how often this replica has placed entries anew
+	appliedEpoch   promise.Epoch // the epoch of the last decided entry
+	leaderChanges  uint64        // a metric; see countLeaderChange
+	placeAnewCount uint64        // a metric: how often this replica has placed entries anew
 
 	lastFlush         time.Time
 	lastHeartbeat     time.Time
 	lastSlowHeartbeat time.Time
 	lastWarning       time.Time // when the replica last warned that its book lacks promises
-	lastHandOver      time.Time // when the replica last handed over because settlement does not list its key
+	lastHandOver      time.Time // when the replica last handed over because its key is not an active signer
 }
 
 // New returns the sequencer with the given name, and with an empty book. The seed must differ at every start, so that
@@ -142,8 +144,8 @@ func (s *Sequencer) Flush(now time.Time) {
 	s.book.FinishEntry() // The book's cleanup comes last, because no request waits for it.
 }
 
-// beginFlush sets the time, and notices whether the event loop has stalled. After a stall, this replica's knowledge of
-// the chains is as old as the stall, so proposals wait one heartbeat interval for the chains to answer again.
+// beginFlush sets the time, and notices whether the event loop has paused. After a pause, this replica's knowledge of
+// the chains is as old as the pause, so proposals wait one heartbeat interval for the chains to answer again.
 func (s *Sequencer) beginFlush(now time.Time) {
 	if elapsed(s.lastFlush, now) > s.network.Tuning.SilenceLimit {
 		s.resumeAt = now.Add(heartbeatInterval)
@@ -243,7 +245,7 @@ func (s *Sequencer) heartbeat() {
 	if slow || s.serving != nil {
 		s.sendGatewayHeartbeats()
 	}
-	s.handOverIfUnregistered()
+	s.handOverIfSignerInactive()
 	if slow {
 		s.lastSlowHeartbeat = s.now
 		s.askForSettlementStatus()

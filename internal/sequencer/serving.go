@@ -42,7 +42,7 @@ type servingState struct {
 // reply. Service may end and resume within one epoch, but the sessions end with it. The gateways then start new
 // sessions, so no session continues with frames missing.
 func (s *Sequencer) updateServing() {
-	mayServe := s.Replica.Leading() && !s.unregistered() && !s.retiring
+	mayServe := s.Replica.Leading() && !s.signerInactive() && !s.stopping
 	allDecided := s.undecided() == 0
 	if s.serving != nil {
 		epochEnded := s.serving.epoch != promise.Epoch(s.Replica.Term())

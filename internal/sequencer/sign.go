@@ -54,9 +54,10 @@ type signedTree struct {
 	source               *admission.Batch
 }
 
-// Answer signs the batch of a frame, and nothing else. If a repeated request needs an old batch to be signed again, its
-// outcome is deferred: it is left to a second, late answer. Answer then also returns those requests as Repeats, whose
-// late answer must be sent after this answer.
+// Answer builds the answer to a frame, with an outcome for each request: a new promise, an earlier promise or a
+// refusal. Answer signs at most one batch, the frame's own. If a repeated request needs an old batch to be signed
+// again, its outcome is deferred: it is left to a second answer, the late answer. Answer then also returns those
+// requests as Repeats, whose late answer must be sent after this answer.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))

@@ -7,23 +7,25 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// handOverInterval keeps replicas that all lack a listed key from holding one election after another.
+// handOverInterval keeps replicas that all lack an active key from holding one election after another.
 const handOverInterval = time.Second
 
-// SignAs gives the address of the key with which the host signs. From then on the replica serves only while settlement
-// lists the address as an active signer, because the receipts would otherwise bind nobody. A replica that is not listed
-// still replicates the log and delivers legs.
+// SignAs gives the address of the key with which the host signs. From then on the replica serves only while the key is
+// an active signer, which means that the operator has added the key at settlement and has not retired it. The receipts
+// of any other key bind nobody, or will soon cease to. A replica whose key is not active still replicates the log and
+// delivers legs.
 func (s *Sequencer) SignAs(address common.Address) { s.signer = &address }
 
-// unregistered reports whether the settlement status is known, and does not list this replica's key.
-func (s *Sequencer) unregistered() bool {
+// signerInactive reports whether the settlement status is known, and this replica's key is not among its active
+// signers.
+func (s *Sequencer) signerInactive() bool {
 	return s.signer != nil && s.settlement != nil && !slices.Contains(s.settlement.Signers, *s.signer)
 }
 
-// handOverIfUnregistered makes a leader without a listed key hand over to the next member that can take over. The
-// leadership thus goes round the members until it reaches one with a listed key, if there is one.
-func (s *Sequencer) handOverIfUnregistered() {
-	if !s.Replica.Leading() || !s.unregistered() || s.now.Sub(s.lastHandOver) < handOverInterval {
+// handOverIfSignerInactive makes a leader without an active key hand over to the next replica that can take over. The
+// leadership thus goes round the replicas until it reaches one with an active key, if there is one.
+func (s *Sequencer) handOverIfSignerInactive() {
+	if !s.Replica.Leading() || !s.signerInactive() || s.now.Sub(s.lastHandOver) < handOverInterval {
 		return
 	}
 	s.lastHandOver = s.now

@@ -27,8 +27,8 @@ const (
 	fetchInterval = 200 * time.Millisecond
 )
 
-// A blockWriter is the BlockWriter of a real member. It seals, applies and stores pending blocks on its own goroutine.
-// If its disk lacks blocks that the log no longer has, it fetches them from the other members.
+// A blockWriter is the BlockWriter of a real member. It encodes, applies and stores pending blocks on its own
+// goroutine. If its disk lacks blocks that the log no longer has, it fetches them from the other members.
 type blockWriter struct {
 	*verdictstore.Store
 	node  *node.Node
@@ -36,7 +36,7 @@ type blockWriter struct {
 	peers []string
 
 	blocks   chan *PendingBlock // the queue from the event loop to run
-	height   atomic.Uint64      // the machine's height, raised after the block is queued
+	height   atomic.Uint64      // the last block that the Machine has ended; see SkipTo
 	wanted   atomic.Uint64      // the height of a peer's checkpoint that is being installed
 	running  atomic.Bool        // set once run has started
 	fetching atomic.Bool        // set during a fetch from a peer
@@ -58,6 +58,8 @@ func newBlockWriter(n *node.Node, store *verdictstore.Store, log *raftlog.Files,
 // replayed. Dropping the block would be unsafe then, because after a power loss the log may be the only place that has
 // it. During a fetch, a block that does not fit in the queue is dropped, and is later fetched too.
 func (w *blockWriter) WriteBlock(block *PendingBlock) {
+	// The height rises whether the block is queued or dropped, so that run fetches a dropped block. It rises last, or
+	// else run could fetch a block that is about to be queued.
 	defer w.SkipTo(block.Number)
 	alreadyStored := block.Number <= w.Head().Height
 	willBeFetched := w.fetching.Load() && len(w.blocks) == cap(w.blocks)
@@ -70,10 +72,14 @@ func (w *blockWriter) WriteBlock(block *PendingBlock) {
 	}
 }
 
+// SkipTo implements BlockWriter. It notes that the blocks up to height exist. run fetches those of them that are
+// neither stored nor queued.
 func (w *blockWriter) SkipTo(height uint64) { w.height.Store(height) }
 
+// SettlementStatus implements BlockWriter.
 func (w *blockWriter) SettlementStatus() *protocol.SettlementStatus { return w.Head().SettlementStatus }
 
+// WaitDurable implements BlockWriter. It fails if run returns first.
 func (w *blockWriter) WaitDurable(height uint64) error {
 	for head := w.Head(); head.Height < height; head = w.Head() {
 		select {
@@ -85,6 +91,9 @@ func (w *blockWriter) WaitDurable(height uint64) error {
 	return w.Sync()
 }
 
+// FetchDurable implements BlockWriter. Until run has started, the member is still starting, and the checkpoint comes
+// from its own disk. FetchDurable then has nothing to do, because a checkpoint is kept only once its blocks are durable
+// (see WaitDurable). If the disk has lost blocks since, run fetches them.
 func (w *blockWriter) FetchDurable(height uint64) error {
 	if !w.running.Load() {
 		return nil
@@ -122,16 +131,19 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 	return err
 }
 
-// add seals and stores a pending block. It ignores a block that is not the next, which a fetch has supplied or will.
+// add encodes and stores a pending block. It ignores a block that is not the next, which a fetch has supplied or will.
 func (w *blockWriter) add(block *PendingBlock) error {
 	head := w.Head()
 	if block.Number != head.Height+1 {
 		return nil
 	}
-	b, err := record.Seal(block.Number, block.TimeMs, head.Hash, &block.Body)
+	b, err := record.BuildBlock(block.Number, block.TimeMs, head.Hash, &block.Body)
 	if err != nil {
 		return err
 	}
+	// Most of the block's bytes are already on this disk, in the Raft log. Each origin names one such range of the
+	// block and the entry that carried it. Locate finds the range in the log's files, so that the store can refer to
+	// the bytes there, through a hard link, instead of writing them again.
 	copies := make([]recordstore.Copy, len(block.origins))
 	for i, o := range block.origins {
 		copies[i] = o.Copy

@@ -39,7 +39,7 @@ func FuzzWhatPeersSend(f *testing.F) {
 			)
 			r.advance(1200*time.Millisecond, nil)
 			for _, block := range r.blocks {
-				if _, err := record.Seal(block.Number, block.TimeMs, g.Hash(), &block.Body); err != nil {
+				if _, err := record.BuildBlock(block.Number, block.TimeMs, g.Hash(), &block.Body); err != nil {
 					t.Fatal(err)
 				}
 			}

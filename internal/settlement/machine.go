@@ -2,13 +2,13 @@
 // the record.
 //
 // member.go is the leader's side, which collects statements, rollup blocks and actions into entries. machine.go is the
-// replicated state machine, which turns entries into pending blocks. blockwriter.go seals, judges and stores those
+// replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores those
 // blocks, off the event loop. actionapi.go accepts actions from clients. Machine and Member are pure, and run.go gives
 // them a disk, a network and a verdictstore.Store.
 //
 // In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
-// while entries add to it, pending once an entry has ended it, and sealed once it has been encoded with its parent's
-// hash. These states have nothing to do with the cut-off and the seal of a rollup block.
+// while entries add to it, pending once an entry has ended it, and published once it has been encoded with its parent's
+// hash and stored. These states have nothing to do with the cut-off and the seal of a rollup block.
 //
 // Invariants:
 //   - A block is made only of committed entries, so what is final never changes.
@@ -66,7 +66,7 @@ type piece struct {
 	Last   bool // The piece completes its block.
 }
 
-// A PendingBlock is a settlement block whose content is complete, but which has not been sealed with its parent's hash
+// A PendingBlock is a settlement block whose content is complete, but which has not been encoded with its parent's hash
 // yet.
 type PendingBlock struct {
 	Number, TimeMs uint64

@@ -196,7 +196,7 @@ func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
 func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
 	r, _ := playLossy(2)
 	for _, block := range r.blocks {
-		b, err := record.Seal(block.Number, block.TimeMs, common.Hash{}, &block.Body)
+		b, err := record.BuildBlock(block.Number, block.TimeMs, common.Hash{}, &block.Body)
 		must(t, err)
 		left := len(b.Statements) + bytesOf(b.Rollups)
 		for _, o := range block.origins {

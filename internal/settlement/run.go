@@ -61,7 +61,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	member := NewMember(n.Net.Genesis, n.Net.Names(config.Sequencer), machine, log, n.Transport)
 
-	n.Leaving = func(time.Time) bool { return log.Retire() }
+	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	n.Status = func() (bool, map[string]any) {
 		status := store.Status()
 		status["leader"] = log.Leading()

@@ -326,7 +326,7 @@ type SettlementStatus struct {
 	Recorded promise.Sequence // the highest sequence number of the promise log in the record
 	Accepted promise.Sequence // the highest sequence number that settlement holds, recorded or not
 	Chains   []ChainFinality
-	Signers  []common.Address `rlp:"optional"` // the signers that are not retired
+	Signers  []common.Address `rlp:"optional"` // the active signers: added and not retired
 }
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to

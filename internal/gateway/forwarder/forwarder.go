@@ -66,9 +66,10 @@ const (
 // for concurrent use. T is the type of the tag by which the caller identifies a request.
 //
 // Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
-// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit. A fourth
-// list, deferred, holds requests that are decided and wait for a late answer. If a deferred request is sent again, it
-// breaks that order, and goes before the requests that were in flight.
+// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, with one
+// exception. A fourth list, deferred, holds requests that are decided and wait for a late answer. A new session sends
+// the deferred requests first, even if an older request was still in flight. The leader has decided the deferred
+// requests already, so their place in the order cannot change a decision.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
@@ -125,7 +126,8 @@ type sentFrame[T any] struct {
 	sent   time.Time
 	// size is how many outcomes the answer must have, which includes those of expired requests.
 	size int
-	// requests holds the frame's requests that have not expired. They are always the last ones that the frame carried.
+	// requests holds the frame's requests that have not expired. Requests expire only from the front of a frame, so
+	// these requests match the last len(requests) outcomes of the answer.
 	requests []request[T]
 }
 
@@ -295,7 +297,8 @@ func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool
 // finishFrame ends the frame's requests that have not expired. A request whose outcome is deferred moves to the
 // deferred list instead.
 func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
-	expired := len(m.Outcomes) - len(frame.requests)
+	// The first outcomes belong to the requests that have expired.
+	expiredCount := len(m.Outcomes) - len(frame.requests)
 	f.results = slices.Grow(f.results, len(frame.requests))
 	deferred := sentFrame[T]{number: frame.number}
 	for i, outcome := range m.Outcomes {
@@ -303,12 +306,12 @@ func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
 			deferred.size++
 		}
 		switch {
-		case i < expired:
+		case i < expiredCount:
 			// The request has its Result already.
 		case outcome.Deferred:
-			deferred.requests = append(deferred.requests, frame.requests[i-expired])
+			deferred.requests = append(deferred.requests, frame.requests[i-expiredCount])
 		default:
-			f.finish(frame.requests[i-expired], outcome, m.Batches)
+			f.finish(frame.requests[i-expiredCount], outcome, m.Batches)
 		}
 	}
 	if len(deferred.requests) > 0 {
@@ -357,7 +360,9 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	for i := range f.inFlight {
 		f.expire(&f.inFlight[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		if len(f.inFlight[i].requests) > 0 {
-			// A later frame can hold older requests, but joinFrames needs requests to expire in the order sent.
+			// joinFrames needs requests to expire in the order sent, so expiry stops here. After a new session has put
+			// deferred requests first, an older request can be behind a younger one. The older request then expires
+			// with the younger, and so exceeds UnknownAfter by the difference of their ages.
 			break
 		}
 	}

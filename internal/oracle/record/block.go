@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A block's hash covers all its bytes and, through its parent's hash, the whole record back to the genesis.
-//   - A Block that Seal or Decode returned is well formed, and nobody changes it.
+//   - A Block that BuildBlock or Decode returned is well formed, and nobody changes it.
 package record
 
 import (
@@ -111,7 +111,7 @@ func (b *Body) Promises(yield func(p *promise.Promise, encoded []byte) bool) {
 	}
 }
 
-// A Block is a sealed settlement block: one that has been encoded with its parent's hash, and so has a hash of its own.
+// A Block is a settlement block that has been encoded with its parent's hash, and so has a hash of its own.
 // Deadlines and claim windows count these blocks.
 type Block struct {
 	Number, TimeMs   uint64
@@ -153,8 +153,8 @@ func Genesis(g *genesis.Genesis) *Block {
 	return &Block{TimeMs: uint64(g.TimeMs), Hash: g.Hash(), Body: Body{First: 1}}
 }
 
-// Seal encodes a body as the block that follows parent.
-func Seal(number, timeMs uint64, parent common.Hash, body *Body) (*Block, error) {
+// BuildBlock encodes a body as the block that follows parent.
+func BuildBlock(number, timeMs uint64, parent common.Hash, body *Body) (*Block, error) {
 	// The size is only a hint for the allocation. It allows 64 bytes for the counts and 160 for each rollup header.
 	size := headerSize + len(body.Statements) + 64
 	for i := range body.Rollups {

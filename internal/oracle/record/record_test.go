@@ -46,7 +46,7 @@ func blockAt(t testing.TB, number, count uint64) *Block {
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
-	b, err := Seal(number, 1000*number, common.Hash{1}, &body)
+	b, err := BuildBlock(number, 1000*number, common.Hash{1}, &body)
 	must(t, err)
 	return b
 }

@@ -47,7 +47,7 @@ func blockAt(t testing.TB, number, count uint64) *record.Block {
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
-	b, err := record.Seal(number, 1000*number, common.Hash{1}, &body)
+	b, err := record.BuildBlock(number, 1000*number, common.Hash{1}, &body)
 	must(t, err)
 	return b
 }

@@ -40,9 +40,9 @@ func (s *State) CheckNextBlock(b *record.Block) error {
 	return nil
 }
 
-// ApplyBlock advances the state by block b, in the seven steps of "The rules". The history must hold the blocks before
-// b, at least as far as the look-back, and is not asked about later ones. If the history fails, the state is left half
-// changed, and must be restored from a checkpoint.
+// ApplyBlock advances the state by block b, in the seven steps of the section "The rules" of docs/record.md. The
+// history must hold the blocks before b, at least as far as the look-back, and is not asked about later ones. If the
+// history fails, the state is left half changed, and must be restored from a checkpoint.
 func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdicts, error) {
 	if err := s.CheckNextBlock(b); err != nil {
 		return nil, err
@@ -57,8 +57,8 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
 	}
-	a.judgeOpen()               // step 4, the first group
-	a.judgeTracked()            // step 4, the second group
+	a.judgeOpen()               // step 4, the untracked promises
+	a.judgeTracked()            // step 4, the tracked promises
 	a.carryOutSlashes()         // step 5
 	s.Ledger.Withdraw(s.Height) // step 6
 	if a.err != nil {
@@ -80,8 +80,8 @@ type blockApplier struct {
 	verdicts record.BlockVerdicts
 }
 
-// applyRollups is step 1: the block's rollup blocks become final. It also notes each non-empty block's inclusion, which
-// lists the void positions for the sequencers.
+// applyRollups is step 1: the block's rollup blocks become final. For each rollup block that is not empty, it also
+// keeps a protocol.Inclusion: a summary, for the sequencers, of which positions hold a transaction and which are void.
 func (a *blockApplier) applyRollups(b *record.Block) {
 	for _, r := range b.Rollups {
 		t := &a.Chains[a.genesis.ChainByID(r.Header.ChainID)]
@@ -134,7 +134,7 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 	}
 }
 
-// track opens a promise in the second group of step 4. If reserve is false, as for a claim, the promise is unbacked: no
+// track opens a promise as a tracked promise (step 4). If reserve is false, as for a claim, the promise is unbacked: no
 // escrow is reserved for its penalty.
 func (a *blockApplier) track(p *promise.Promise, reserve bool) {
 	t := &trackedPromise{
@@ -157,7 +157,7 @@ func (a *blockApplier) reserveClaimed(t *trackedPromise) {
 	}
 }
 
-// judgeOpen is step 4 for the first group: it judges the promises that are due, and keeps the others in Open.
+// judgeOpen is step 4 for the untracked promises: it judges those that are due, and keeps the others in Open.
 func (a *blockApplier) judgeOpen() {
 	var p promise.Promise
 	stillOpen := a.Open[:0] // Open is filtered in place: the writes never overtake the reads.
@@ -175,7 +175,7 @@ func (a *blockApplier) judgeOpen() {
 	a.Open = stillOpen
 }
 
-// judgeTracked is step 4 for the second group. It also forgets a promise once neither a claim nor its statement can
+// judgeTracked is step 4 for the tracked promises. It also forgets a promise once neither a claim nor its statement can
 // bring it back, as the paragraph after step 7 allows. The forgotten promise's verdict goes into Forgotten.
 func (a *blockApplier) judgeTracked() {
 	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {

@@ -117,7 +117,7 @@ func (e *evidence) noteError(err error) {
 }
 
 // Verdict returns the verdict of a promise, which may be pending, or nil if the promise is not in the record. It serves
-// keelhaul_getVerdict ("Reading the record"). The State keeps nothing of a judged promise of the first group, so
+// keelhaul_getVerdict ("Reading the record"). The State keeps nothing of an untracked promise once judged, so
 // Verdict repeats step 4 on the same evidence.
 func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history History) (*record.Verdict, error) {
 	if t := s.tracked[hash]; t != nil && t.Promise.Sequence == sequence {

@@ -8,7 +8,7 @@
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //
 // The code has a few words that docs/record.md does not use:
-//   - A tracked promise is one of the second group of step 4, which the State remembers by its hash. It is forgotten
+//   - A tracked promise (step 4) is one that the State remembers by its hash. It is forgotten
 //     once neither a claim nor its statement can bring it back.
 //   - The History is the earlier blocks of the record, as far as the node retains them.
 //   - The evidence is all that the rules may consult: the State, the History and the block that is being applied.
@@ -78,12 +78,12 @@ type savedState struct {
 	Chains   []chainTip       // in the order of the genesis
 	Ledger   *ledger.Ledger
 
-	// Open holds the open promises of the first group of step 4, by sequence number. Each is encoded as its sequence
+	// Open holds the open promises that are untracked (step 4), by sequence number. Each is encoded as its sequence
 	// number, 1 if its penalty is reserved or else 0, and its statement. There can be a million open promises, so they
 	// are kept as bytes, which the garbage collector need not scan.
 	Open []byte
-	// Tracked holds the second group of step 4, in the order of arrival. A promise stays here after its verdict, until
-	// judgeTracked forgets it.
+	// Tracked holds the tracked promises (step 4), in the order of arrival. A promise stays here after its verdict,
+	// until judgeTracked forgets it.
 	Tracked []*trackedPromise
 	// Slashes holds the pending slashes of step 5, oldest first.
 	Slashes []slash
@@ -110,9 +110,9 @@ type chainTip struct {
 	Inclusions []protocol.Inclusion
 }
 
-// A trackedPromise is a promise of the second group of step 4: it was claimed before its statement was recorded, or its
-// deadline is unusually far away. A search of the statements within the look-back might miss such a promise while it
-// can still arrive again, so the State remembers it by its hash.
+// A trackedPromise is a promise that step 4 tracks by its hash: it was claimed before its statement was recorded, or
+// its deadline is unusually far away. A search of the statements within the look-back might miss such a promise while
+// it can still arrive again, so the State remembers it by its hash.
 type trackedPromise struct {
 	Promise promise.Promise
 	Verdict record.Verdict

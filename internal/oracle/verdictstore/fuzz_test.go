@@ -42,7 +42,7 @@ func FuzzCheckpoint(f *testing.F) {
 			s, err := rules.Restore(g.Config, image)
 			for i := 0; err == nil && i < 4; i++ {
 				var b *record.Block
-				if b, err = record.Seal(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
+				if b, err = record.BuildBlock(s.Height+1, 1, s.Hash, &record.Body{First: s.Recorded + 1}); err == nil {
 					_, err = s.ApplyBlock(b, g.Store)
 					s.SettlementStatus()
 				}

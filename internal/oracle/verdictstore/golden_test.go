@@ -84,7 +84,7 @@ func FuzzApplyBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, count uint64, statements, action []byte) {
 		state := rules.NewState(rulestest.SmallGenesis())
 		body := &record.Body{First: 1, Count: count, Statements: statements, Actions: [][]byte{action}}
-		if b, err := record.Seal(1, 1, state.Hash, body); err == nil && state.CheckNextBlock(b) == nil {
+		if b, err := record.BuildBlock(1, 1, state.Hash, body); err == nil && state.CheckNextBlock(b) == nil {
 			_, err = state.ApplyBlock(b, store)
 			must(t, err)
 		}

@@ -25,7 +25,7 @@ func TestPagesHoldEachStatementAsAReceiptDoes(t *testing.T) {
 		want = append(want, p)
 		body.Statements = wire.AppendStatement(body.Statements, &p)
 	}
-	b, err := record.Seal(1, 1, common.Hash{}, &body)
+	b, err := record.BuildBlock(1, 1, common.Hash{}, &body)
 	must(t, err)
 	for offset := new(quantity); offset != nil; {
 		var items []any

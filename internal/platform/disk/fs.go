@@ -48,8 +48,8 @@ type File interface {
 	// if a writer has the lock, or if the file has lost its name.
 	LockToRead() bool
 	// LockToWrite takes an exclusive lock, which keeps readers out until the file is closed. LockToWrite returns false
-	// if the file has a reader, or more hard links than names.
-	LockToWrite(names int) bool
+	// if the file has a reader, or more hard links than maxLinks.
+	LockToWrite(maxLinks int) bool
 
 	Hints
 }

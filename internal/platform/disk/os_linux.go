@@ -104,10 +104,10 @@ func (f osFile) LockToRead() bool {
 	return err == nil && os.SameFile(held, named)
 }
 
-func (f osFile) LockToWrite(names int) bool {
+func (f osFile) LockToWrite(maxLinks int) bool {
 	var stat unix.Stat_t
 	err := unix.Fstat(f.fd(), &stat)
-	if err != nil || int(stat.Nlink) > names {
+	if err != nil || int(stat.Nlink) > maxLinks {
 		return false
 	}
 	return unix.Flock(f.fd(), unix.LOCK_EX|unix.LOCK_NB) == nil

@@ -54,6 +54,8 @@ func (s *recycledFiles) add(segments []*segment) error {
 	if err := s.fsys.SyncDir(s.dir); err != nil {
 		return err
 	}
+	// A segment may refer to bytes in the files of a source log, and has hard links that keep those files alive. The
+	// segments are now durably gone, so their links can go too.
 	for _, old := range segments {
 		if err := old.freeLinks(s.fsys); err != nil {
 			return err
@@ -61,7 +63,9 @@ func (s *recycledFiles) add(segments []*segment) error {
 	}
 	s.mu.Lock()
 	s.paths = append(s.paths, paths...)
-	keep := 2*len(segments) + 1 // The log is expected to need about as many files as it has just dropped.
+	// Before the next Prune, the log is expected to need about as many files as it has just dropped. Keeping twice as
+	// many, plus one, is a margin for a next interval that is longer or busier.
+	keep := 2*len(segments) + 1
 	surplus := slices.Clone(s.paths[:max(0, len(s.paths)-keep)])
 	s.paths = s.paths[len(surplus):]
 	s.mu.Unlock()
@@ -109,7 +113,7 @@ func writable(fsys FS, path string) bool {
 		return false
 	}
 	defer f.Close()
-	return f.LockToWrite(1)
+	return f.LockToWrite(1) // One hard link is allowed: path itself.
 }
 
 // freeBytes and freeInterval free a large file in steps, at up to 200 MB/s. On a file system that reports freed blocks
@@ -156,7 +160,7 @@ func removeGradually(fsys FS, path string) error {
 // shrink truncates a removed file step by step. It leaves alone a file that has another name, or that a reader holds.
 func shrink(fsys FS, f File) {
 	size, err := f.Size()
-	if err != nil || !f.LockToWrite(0) {
+	if err != nil || !f.LockToWrite(0) { // No hard link may remain.
 		return
 	}
 	for size -= freeBytes; size > 0 && f.Truncate(size) == nil; size -= freeBytes {

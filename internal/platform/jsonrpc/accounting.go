@@ -113,14 +113,14 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 // message are refused before any work is done.
 func (d *dispatcher) charge(m *message, units int) {
 	m.client = d.client
-	if !d.client.Admit(units) {
+	if !d.client.Charge(units) {
 		for i := range m.calls {
 			m.calls[i].err = refusal.RateLimited
 		}
 	}
 }
 
-// shed asks the LoadShedder about a message's Ordered calls. It refuses the calls if they are not admitted, and
+// shed asks the LoadShedder about a message's Ordered calls. It refuses the calls if they are not accepted, and
 // otherwise adds them to the client's load.
 func (d *dispatcher) shed(m *message, units int64) {
 	ordered := func(c *call) bool { return c.err == nil && d.server.Ordered[string(c.method)] != nil }
@@ -133,7 +133,7 @@ func (d *dispatcher) shed(m *message, units int64) {
 	if count == 0 || d.server.LoadShedder == nil {
 		return
 	}
-	if d.server.LoadShedder.Admit(d.client.Begin(units), units, count) {
+	if d.server.LoadShedder.Accept(d.client.Begin(units), units, count) {
 		m.load = units
 		return
 	}

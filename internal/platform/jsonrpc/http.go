@@ -55,7 +55,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 		task:   fairqueue.Of(r.Context()),
 	}
 	if _, err := body.ReadFrom(&in); err != nil {
-		in.client.Admit(int(in.size / ratelimit.UnitBytes))
+		in.client.Charge(int(in.size / ratelimit.UnitBytes))
 		// The connection is closed, because to reuse it net/http would wait for the rest of the body, and the client
 		// would keep its memory meanwhile.
 		w.Header().Set("Connection", "close")

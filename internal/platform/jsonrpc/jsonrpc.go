@@ -69,11 +69,11 @@ type Server struct {
 
 // A LoadShedder decides which messages a Server accepts in overload.
 type LoadShedder interface {
-	// Admit reserves capacity for a message of that many rate-limit units and Ordered calls, or reports false. In that
+	// Accept takes capacity for a message of that many rate-limit units and Ordered calls, or reports false. In that
 	// case the calls are refused as overloaded, before any work is done. All of the message's calls are refused or
 	// none, so that no gap appears in the nonces of a batch.
-	Admit(load ratelimit.Load, units int64, calls int) bool
-	// Started ends the reservation, once the message's calls have started.
+	Accept(load ratelimit.Load, units int64, calls int) bool
+	// Started gives that capacity back, once the message's calls have started.
 	Started(units int64)
 }
 

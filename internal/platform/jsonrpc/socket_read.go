@@ -97,7 +97,7 @@ func (k *socket) wakeReader() {
 // dropInput counts an unfinished message against the client's rate limit, and frees the message. Otherwise a call that
 // has no reply yet would keep the message in memory, although the client is no longer charged for it.
 func (k *socket) dropInput() {
-	k.client.Admit(int(k.input.memory.size / ratelimit.UnitBytes))
+	k.client.Charge(int(k.input.memory.size / ratelimit.UnitBytes))
 	k.input = input{}
 }
 
@@ -194,7 +194,7 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 		in.complete = true
 	default:
 		if len(payload) < ratelimit.UnitBytes && !header.Fin {
-			k.client.Admit(1) // Otherwise a client could send any number of empty fragments for free.
+			k.client.Charge(1) // Otherwise a client could send any number of empty fragments for free.
 		}
 		in.message = append(in.message, payload...)
 		in.fragmented = !header.Fin

@@ -20,7 +20,7 @@ type checkpoints struct {
 
 	fetching   bool               // fetching is set while the host fetches a checkpoint.
 	fetches    int                // fetches counts the fetches since this start.
-	source     string             // source is the member that the last fetch went to.
+	source     string             // source is the replica that the last fetch went to.
 	sourceTerm uint64             // sourceTerm is the term of the MsgSnap that started the last fetch.
 	fetched    *fetchedCheckpoint // fetched is the checkpoint that waits for raft to accept it, or nil.
 	installed  uint64             // installed is the index of the last checkpoint installed since this start.
@@ -135,7 +135,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 	r.bytesSinceCapture = 0
 }
 
-// chooseSource returns the member to fetch a checkpoint from. It prefers a follower that is up to date, to keep the
+// chooseSource returns the replica to fetch a checkpoint from. It prefers a follower that is up to date, to keep the
 // load off the leader. Every second fetch goes to the leader, in case that follower cannot deliver.
 func (r *Replica) chooseSource(msgSnap *pb.Message) string {
 	for i, p := range r.peers {

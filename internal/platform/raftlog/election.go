@@ -38,7 +38,7 @@ type timers struct {
 	campaignAt    time.Duration // campaignAt is the silence at which this replica next campaigns.
 	heartbeats    int           // heartbeats counts the heartbeat intervals since the start.
 	campaigns     int           // campaigns counts this replica's campaigns since the last message from a leader.
-	retiring      bool          // retiring is set by Retire, and keeps the replica from campaigning.
+	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
 }
 
 // Tick advances the replica's timers. The caller must call Tick many times in each Config.ElectionTimeout.
@@ -65,7 +65,7 @@ func (r *Replica) Tick(now time.Time) {
 	if s.Lead != raft.None && r.silence >= r.ElectionTimeout-2*interval {
 		_ = r.raft.ForgetLeader()
 	}
-	if r.silence >= r.campaignAt && !r.behind() && !r.retiring {
+	if r.silence >= r.campaignAt && !r.behind() && !r.stopping {
 		r.campaigns++
 		// The wait before the next campaign doubles from a quarter of the timeout to twice the timeout, in case the
 		// votes are merely slow.
@@ -118,7 +118,7 @@ func (r *Replica) SendHeartbeats() {
 }
 
 // resetElectionTimer restarts the election timer after a message from the leader with the given ID. The followers'
-// timeouts are a sixteenth of Config.ElectionTimeout apart, starting with the member after the leader, so that the
+// timeouts are a sixteenth of Config.ElectionTimeout apart, starting with the replica after the leader, so that the
 // followers do not split the vote.
 func (r *Replica) resetElectionTimer(id uint64) {
 	members := uint64(len(r.Members))
@@ -129,8 +129,8 @@ func (r *Replica) resetElectionTimer(id uint64) {
 	r.campaignAt = r.ElectionTimeout + rank*r.ElectionTimeout/16
 }
 
-// expireLeader acts as if the election timeout had almost passed, if the given member is the leader. A false alarm does
-// no harm: the other followers still receive the leader's messages, and refuse the pre-vote.
+// expireLeader acts as if the election timeout had almost passed, if the given replica is the leader. A false alarm
+// does no harm: the other followers still receive the leader's messages, and refuse the pre-vote.
 func (r *Replica) expireLeader(id uint64) {
 	if r.raft.BasicStatus().Lead == id {
 		_ = r.raft.ForgetLeader()
@@ -162,13 +162,13 @@ func (r *Replica) Current() bool {
 }
 
 // canLead reports whether a leader may hand over to this replica.
-func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.retiring }
+func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.stopping }
 
-// Retire prepares a replica for a graceful shutdown, and is meant to be called until it returns true. A leader tries to
-// hand over in each call. Retire returns true once the replica can stop without costing the others an election timeout,
-// or if no other replica can take over.
-func (r *Replica) Retire() bool {
-	r.retiring = true
+// PrepareToStop prepares a replica for a graceful shutdown, and is meant to be called until it returns true. A leader
+// tries to hand over in each call. PrepareToStop returns true once the replica can stop without costing the others an
+// election timeout, or if no other replica can take over.
+func (r *Replica) PrepareToStop() bool {
+	r.stopping = true
 	s := r.raft.BasicStatus()
 	if s.RaftState == raft.StateLeader {
 		if s.LeadTransferee != raft.None {
@@ -182,7 +182,7 @@ func (r *Replica) Retire() bool {
 	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.ElectionTimeout
 }
 
-// HandOver starts to transfer leadership to the named member or, if the name is empty, to the ready member with the
+// HandOver starts to transfer leadership to the named replica or, if the name is empty, to the ready replica with the
 // longest log.
 func (r *Replica) HandOver(to string) error {
 	if r.raft.BasicStatus().RaftState != raft.StateLeader {

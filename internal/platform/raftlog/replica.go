@@ -37,7 +37,7 @@ type Host interface {
 	ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry))
 	// SaveCheckpoint stores a checkpoint, prunes the log behind the checkpoint, and calls Replica.Saved.
 	SaveCheckpoint(at EntryID, save checkpoint.Saver)
-	// FetchCheckpoint stores another member's checkpoint beside the replica's own, passes it to StateMachine.Restore,
+	// FetchCheckpoint stores another replica's checkpoint beside the replica's own, passes it to StateMachine.Restore,
 	// and calls Replica.Fetched.
 	FetchCheckpoint(from string)
 	// DiscardFetched removes the fetched checkpoint. A fetched checkpoint is either discarded, or adopted by a Write.
@@ -81,7 +81,7 @@ const (
 	inflightBytes = 8 << 20
 )
 
-// A Replica is one member of the log. Its methods must run on one goroutine.
+// A Replica is one of the nodes that keep the log. Its methods must run on one goroutine.
 type Replica struct {
 	Config
 	id      uint64 // id is the replica's raft ID: its index in Members, plus one.

@@ -19,7 +19,7 @@ import (
 //
 //  1. The leader learns of the new incarnation. The leader forgets what the replica acknowledged, stops replicating to
 //     it, and proposes a recovery barrier: an entry that holds the incarnation.
-//  2. The other replicas commit the barrier. The commit proves that the leader was still current at some time after the
+//  2. The other replicas commit the barrier. The commit proves that the leader still led at some time after the
 //     start. It also makes a forgotten vote harmless. A candidate that got such a vote campaigned before the start,
 //     with a log that lacked the barrier. Every majority now includes a replica that holds the barrier, and such a
 //     replica refuses that log.
@@ -40,7 +40,7 @@ type trust struct {
 	tally        voteTally // tally collects the votes of this replica's current campaign.
 }
 
-// A peer is what this replica knows about one incarnation of a member.
+// A peer is what this replica knows about one incarnation of a replica.
 type peer struct {
 	incarnation  uint64 // incarnation is 0 until the peer's first message arrives.
 	suspect      bool   // suspect stays set until the peer reports that it is trusted.
@@ -56,7 +56,10 @@ type peer struct {
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
 	entriesSentAt time.Time // entriesSentAt is when the peer was last sent entries.
-	barrier       EntryID   // barrier is the barrier that this replica proposed for the peer, or an entry before it.
+	// barrier locates the barrier that this replica proposed for the peer. The index is too low if raft had entries
+	// that the store had not yet received. That is safe: the index only decides whether a checkpoint may have covered
+	// the barrier, so a low index can at worst cause a second barrier.
+	barrier EntryID
 	// mayReplicateIn is the term in which the peer's barrier was committed, or in which the vote was unanimous. The
 	// leader of that term may replicate to the peer even while the peer is suspect.
 	mayReplicateIn uint64
@@ -92,8 +95,8 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		r.tally = voteTally{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
 			// Raft forgets a follower's progress only if the follower is removed and added. Doing so outside the log is
-			// safe because the quorum does not shrink: the number of members is odd (see Config.Members), and a
-			// majority is n+1 of 2n+1 members as well as of the remaining 2n. With an even number of members, the
+			// safe because the quorum does not shrink: the number of replicas is odd (see Config.Members), and a
+			// majority is n+1 of 2n+1 replicas as well as of the remaining 2n. With an even number of replicas, the
 			// removal would be unsafe.
 			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
 			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &id})
@@ -243,6 +246,8 @@ func (r *Replica) checkTrust() {
 	committed := r.raft.BasicStatus().GetCommit() >= r.barrierIndex
 	if committed && r.durableIndex() >= r.barrierIndex {
 		r.trusted = true
+		// The message speaks of the log on the disk. The entries may not be applied yet, so CaughtUp may still be
+		// false.
 		r.Log.Info("caught up, and trusted from here on", "index", r.barrierIndex)
 	}
 }

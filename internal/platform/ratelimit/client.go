@@ -2,7 +2,7 @@
 // connection, address, API key and sender.
 //
 // In this package an "address" is always an IP address, and a "sender" is the Ethereum account that signed a
-// transaction. An "account" is the usage of one IP address, API key or node, and has nothing to do with Ethereum.
+// transaction. A "principal" is whoever is charged for usage: one IP address, API key or node.
 //
 // Invariants:
 //   - The package's memory is bounded, however many clients come, and small calls share no lock.
@@ -46,11 +46,11 @@ const (
 type Client struct {
 	guard *PortGuard
 	conn  *conn
-	// account is the account of the client's API key or node, or else of its address.
-	account *account
+	// principal is the principal of the client's API key or node, or else of its address.
+	principal *principal
 	// key is nil if the client has no API key.
-	key *keyAccount
-	// rate is the account's limit, in units a second.
+	key *keyPrincipal
+	// rate is the principal's limit, in units a second.
 	rate int64
 	// viaNode is set if the request has a valid node token, and so has no limit on its rate.
 	viaNode bool
@@ -70,11 +70,11 @@ type Client struct {
 	closed bool
 }
 
-func (g *PortGuard) newClient(conn *conn, account *account, memory *pool) *Client {
+func (g *PortGuard) newClient(conn *conn, principal *principal, memory *pool) *Client {
 	return &Client{
-		guard: g, conn: conn, account: account,
-		memory: holding{pool: memory, account: account, conn: conn},
-		relays: holding{pool: g.relays, account: account, conn: conn},
+		guard: g, conn: conn, principal: principal,
+		memory: holding{pool: memory, principal: principal, conn: conn},
+		relays: holding{pool: g.relays, principal: principal, conn: conn},
 	}
 }
 
@@ -107,14 +107,14 @@ func (c *Client) Delay() time.Duration {
 	return c.conn.calls.debt(time.Now()) - connectionBurst
 }
 
-// Admit charges the connection and the account for a message, and reports whether the account can afford it.
-func (c *Client) Admit(units int) bool {
+// Charge charges the connection and the principal for a message, and reports whether the principal can afford it.
+func (c *Client) Charge(units int) bool {
 	if c == nil || c.viaNode {
 		return true
 	}
 	now := time.Now()
 	c.conn.calls.spend(now, int64(units), c.guard.limits.ConnectionRate)
-	return c.account.calls.take(now, int64(units), c.rate)
+	return c.principal.calls.take(now, int64(units), c.rate)
 }
 
 // ChargeMistake charges for something that a careful client seldom sends, such as a malformed request. Only the

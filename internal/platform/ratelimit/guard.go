@@ -27,12 +27,12 @@ const maxRelays = 2048
 // A PortGuard enforces the limits on the clients of one port.
 type PortGuard struct {
 	limits config.Limits
-	// addresses holds the accounts of client addresses, by addressKey.
-	addresses table[[16]byte, account]
-	// nodeAccounts holds the accounts of other nodes, and of the users for whom gateways relay calls.
-	nodeAccounts table[string, account]
-	// keys holds the accounts of API keys, by the SHA-256 hash of the key.
-	keys map[common.Hash]*keyAccount
+	// addresses holds the principals of client addresses, by addressKey.
+	addresses table[[16]byte, principal]
+	// nodePrincipals holds the principals of other nodes, and of the users for whom gateways relay calls.
+	nodePrincipals table[string, principal]
+	// keys holds the principals of API keys, by the SHA-256 hash of the key.
+	keys map[common.Hash]*keyPrincipal
 
 	connections *pool // open connections of unauthenticated clients
 	relays      *pool // calls to other nodes that are under way for clients
@@ -45,8 +45,8 @@ type PortGuard struct {
 	schedulesConnections bool
 }
 
-// An account holds the usage of one address, API key or node, over all its connections.
-type account struct {
+// A principal holds the usage of one address, API key or node, over all its connections.
+type principal struct {
 	calls, dials bucket
 	// refusals counts recent refusals in overload: see Client.NoteRefusal.
 	refusals bucket
@@ -54,9 +54,9 @@ type account struct {
 	load gauge
 }
 
-// A keyAccount is the account of an API key, with the key's own rate.
-type keyAccount struct {
-	account
+// A keyPrincipal is the principal of an API key, with the key's own rate.
+type keyPrincipal struct {
+	principal
 	name string
 	rate int64
 }
@@ -66,17 +66,17 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
 	maxConnections := min(limits.Connections, descriptorsForClients())
 	g := &PortGuard{
-		limits:       limits,
-		addresses:    newTable[[16]byte, account](1 << 16),
-		nodeAccounts: newTable[string, account](1 << 16),
-		keys:         map[common.Hash]*keyAccount{},
-		connections:  newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
-		relays:       newPool(maxRelays, maxRelays, sizeWeightedByAge),
-		memory:       newPool(memory, addressMemory, sizeWeightedByAge),
-		nodeMemory:   newPool(addressMemory, addressMemory, sizeWeightedByAge),
+		limits:         limits,
+		addresses:      newTable[[16]byte, principal](1 << 16),
+		nodePrincipals: newTable[string, principal](1 << 16),
+		keys:           map[common.Hash]*keyPrincipal{},
+		connections:    newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
+		relays:         newPool(maxRelays, maxRelays, sizeWeightedByAge),
+		memory:         newPool(memory, addressMemory, sizeWeightedByAge),
+		nodeMemory:     newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
 	for _, key := range keys {
-		g.keys[key.SHA256] = &keyAccount{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}
+		g.keys[key.SHA256] = &keyPrincipal{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}
 	}
 	return g
 }
@@ -97,7 +97,7 @@ func (g *PortGuard) Listen(l net.Listener) net.Listener {
 	return listener{Listener: l, guard: g, limitDials: true}
 }
 
-// A listener accepts only the connections that its guard admits.
+// A listener accepts only the connections that its guard lets in.
 type listener struct {
 	net.Listener
 	guard *PortGuard
@@ -111,16 +111,16 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c := l.admit(raw.(*net.TCPConn)); c != nil {
+		if c := l.takeSlot(raw.(*net.TCPConn)); c != nil {
 			return c, nil
 		}
 		raw.Close()
 	}
 }
 
-// admit takes a slot in the pool of connections for raw, and evicts other connections if need be. It returns nil if the
-// connection is refused.
-func (l listener) admit(raw *net.TCPConn) *conn {
+// takeSlot takes a slot in the pool of connections for raw, and evicts other connections if need be. It returns nil if
+// the connection is refused.
+func (l listener) takeSlot(raw *net.TCPConn) *conn {
 	g := l.guard
 	now := time.Now()
 	c := &conn{Conn: poll.NewConn(raw), addressKey: addressKey(raw.RemoteAddr().(*net.TCPAddr).IP)}
@@ -130,7 +130,7 @@ func (l listener) admit(raw *net.TCPConn) *conn {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.calls.spend(now, 0, 1) // Spending nothing starts the connection's idle time, which idleTimeOrDebt reads.
-	c.slot = holding{pool: g.connections, account: c.address, conn: c}
+	c.slot = holding{pool: g.connections, principal: c.address, conn: c}
 	evicted, ok := c.slot.take(1)
 	for _, h := range evicted {
 		h.conn.abort()
@@ -163,12 +163,12 @@ func addressKey(ip net.IP) [16]byte {
 	return [16]byte(ip.To16())
 }
 
-// A conn is a connection that a PortGuard has admitted.
+// A conn is a connection that a PortGuard has let in.
 type conn struct {
 	*poll.Conn
 	addressKey [16]byte
-	// address is the account of the remote address.
-	address *account
+	// address is the principal of the remote address.
+	address *principal
 	// slot is the connection's holding in the pool of connections.
 	slot holding
 	// calls measures the connection against its own rate.
@@ -246,7 +246,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 	defer c.close()
 	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
 	// than a call, so it is charged like a mistake.
-	if !isRPC(r) && !c.Admit(mistakeUnits) {
+	if !isRPC(r) && !c.Charge(mistakeUnits) {
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
 		return
 	}
@@ -260,7 +260,7 @@ func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok boo
 	hasKey := text != "" && len(g.keys) > 0
 	if hasKey {
 		if key := g.keys[sha256.Sum256([]byte(text))]; key != nil {
-			c = g.newClient(conn, &key.account, g.memory)
+			c = g.newClient(conn, &key.principal, g.memory)
 			c.key = key
 			c.rate = key.rate
 			return c, true

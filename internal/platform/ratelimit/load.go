@@ -2,8 +2,8 @@ package ratelimit
 
 import "time"
 
-// An account's refusals are charged to a bucket, and each millisecond of the bucket's debt adds one unit to the
-// account's load. Refusals add at most about 900 units, and are forgotten within about a second.
+// A principal's refusals are charged to a bucket, and each millisecond of the bucket's debt adds one unit to the
+// principal's load. Refusals add at most about 900 units, and are forgotten within about a second.
 const (
 	// refusalRate is the number of refusals a second up to which they leave no debt.
 	refusalRate = 100
@@ -13,8 +13,8 @@ const (
 
 // A Load counts the units that a client has requested and that have no answer yet.
 type Load struct {
-	// Account is the load of the client's address or API key on all connections, including its recent refusals.
-	Account int64
+	// AllConnections is the load of the client's address or API key on all connections, including its recent refusals.
+	AllConnections int64
 	// Connection is the load of the client's connection alone.
 	Connection int64
 }
@@ -22,18 +22,18 @@ type Load struct {
 // Begin adds a message's units to the client's load, until End. It returns the load including that message.
 func (c *Client) Begin(units int64) Load {
 	if c == nil {
-		return Load{Account: units, Connection: units}
+		return Load{AllConnections: units, Connection: units}
 	}
 	return Load{
-		Account:    c.account.load.Add(units) + c.account.refusedUnits(),
-		Connection: c.conn.load.Add(units),
+		AllConnections: c.principal.load.Add(units) + c.principal.refusedUnits(),
+		Connection:     c.conn.load.Add(units),
 	}
 }
 
 // End takes back what Begin added.
 func (c *Client) End(units int64) {
 	if c != nil {
-		c.account.load.Add(-units)
+		c.principal.load.Add(-units)
 		c.conn.load.Add(-units)
 	}
 }
@@ -42,12 +42,12 @@ func (c *Client) End(units int64) {
 // each have as few units waiting as a light client has, and then only their refusals tell them apart.
 func (c *Client) NoteRefusal() {
 	if c != nil {
-		c.account.refusals.take(time.Now(), 1, refusalRate)
+		c.principal.refusals.take(time.Now(), 1, refusalRate)
 	}
 }
 
-// refusedUnits returns what the account's recent refusals add to its load.
-func (a *account) refusedUnits() int64 {
+// refusedUnits returns what the principal's recent refusals add to its load.
+func (a *principal) refusedUnits() int64 {
 	wasNeverRefused := a.refusals.paidUntil.Load() == 0
 	if wasNeverRefused {
 		return 0 // Returning early saves an ordinary request from reading the clock.

@@ -20,19 +20,19 @@ func TestOnlyFrequentRefusalsAddToTheLoad(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(clockOrigin) + time.Second) // The test's clock starts in the year 2000.
-			address := new(account)
-			refused, neighbour := &Client{account: address}, &Client{account: address, conn: new(conn)}
+			address := new(principal)
+			refused, neighbour := &Client{principal: address}, &Client{principal: address, conn: new(conn)}
 			for range c.count {
 				refused.NoteRefusal()
 				time.Sleep(c.every)
 			}
 			load := neighbour.Begin(0)
-			if load.Account < c.least || load.Account > c.most || load.Connection != 0 {
+			if load.AllConnections < c.least || load.AllConnections > c.most || load.Connection != 0 {
 				t.Errorf("%s: the load is %+v", c.name, load)
 			}
 			time.Sleep(time.Second)
 			load = neighbour.Begin(0)
-			if load.Account != 0 {
+			if load.AllConnections != 0 {
 				t.Errorf("%s: a second later, the load is %+v", c.name, load)
 			}
 		})

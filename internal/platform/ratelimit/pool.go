@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// sampleSize is how many of an account's holdings are compared to find one to evict. The choice is among one
-	// account's holdings, so it need not be exact, and making room must stay cheap.
+	// sampleSize is how many of a principal's holdings are compared to find one to evict. The choice is among one
+	// principal's holdings, so it need not be exact, and making room must stay cheap.
 	sampleSize = 128
 	// gracePeriod is how long a holding counts as new, and is less likely to be evicted. An honest message or call
 	// seldom needs longer.
@@ -16,22 +16,22 @@ const (
 
 // A pool is a resource of which a node has a fixed amount, such as memory or connections.
 //
-// A full pool does not refuse the latest client. It evicts a holding of the account that has the most, so an account
-// that holds much of the pool cannot keep out an account that asks for less.
+// A full pool does not refuse the latest client. It evicts a holding of the principal that has the most, so a principal
+// that holds much of the pool cannot keep out a principal that asks for less.
 type pool struct {
 	capacity int64
-	// accountCapacity is the most that one account may hold.
-	accountCapacity int64
-	// evictionScore ranks the holdings of one account. The holding with the greatest score is evicted first.
+	// principalCapacity is the most that one principal may hold.
+	principalCapacity int64
+	// evictionScore ranks the holdings of one principal. The holding with the greatest score is evicted first.
 	evictionScore func(h *holding, now time.Time) float64
 
 	mu   sync.Mutex
 	used int64
-	// shares has an entry for each account that holds anything.
-	shares map[*account]*share
+	// shares has an entry for each principal that holds anything.
+	shares map[*principal]*share
 }
 
-// A share is all that one account has of a pool.
+// A share is all that one principal has of a pool.
 type share struct {
 	used     int64
 	holdings map[*holding]struct{}
@@ -39,9 +39,9 @@ type share struct {
 
 // A holding is what one connection, or one client on it, has of a pool.
 type holding struct {
-	pool    *pool
-	account *account
-	conn    *conn
+	pool      *pool
+	principal *principal
+	conn      *conn
 
 	// The pool's lock guards these fields.
 	amount int64
@@ -53,12 +53,12 @@ type holding struct {
 	ended chan struct{}
 }
 
-func newPool(capacity, accountCapacity int64, evictionScore func(*holding, time.Time) float64) *pool {
+func newPool(capacity, principalCapacity int64, evictionScore func(*holding, time.Time) float64) *pool {
 	return &pool{
-		capacity:        capacity,
-		accountCapacity: min(accountCapacity, capacity),
-		evictionScore:   evictionScore,
-		shares:          map[*account]*share{},
+		capacity:          capacity,
+		principalCapacity: min(principalCapacity, capacity),
+		evictionScore:     evictionScore,
+		shares:            map[*principal]*share{},
 	}
 }
 
@@ -75,17 +75,17 @@ func idleTimeOrDebt(h *holding, now time.Time) float64 {
 }
 
 // take adds amount to the holding, and returns the holdings that were evicted to make room. The caller must close their
-// connections, even if take fails. It fails if the holding is closed, would by itself exceed the account's capacity, or
-// is the next to be evicted.
+// connections, even if take fails. It fails if the holding is closed, would by itself exceed the principal's capacity,
+// or is the next to be evicted.
 func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 	p := h.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if h.closed || h.amount+amount > p.accountCapacity {
+	if h.closed || h.amount+amount > p.principalCapacity {
 		return nil, false
 	}
 	h.add(amount)
-	for s := p.shareToShrink(h.account); s != nil; s = p.shareToShrink(h.account) {
+	for s := p.shareToShrink(h.principal); s != nil; s = p.shareToShrink(h.principal) {
 		victim := p.chooseVictim(s, h)
 		if victim == h {
 			h.add(-amount)
@@ -100,11 +100,11 @@ func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 }
 
 // shareToShrink returns the share that must lose a holding now that taker has taken more, or nil if there is room. That
-// is the taker's own share if it exceeds the account's capacity, and otherwise the largest share of a pool that is over
-// capacity.
-func (p *pool) shareToShrink(taker *account) *share {
+// is the taker's own share if it exceeds the principal's capacity, and otherwise the largest share of a pool that is
+// over capacity.
+func (p *pool) shareToShrink(taker *principal) *share {
 	largest := p.shares[taker]
-	if largest.used > p.accountCapacity {
+	if largest.used > p.principalCapacity {
 		return largest
 	}
 	if p.used <= p.capacity {
@@ -165,10 +165,10 @@ func (h *holding) add(amount int64) {
 		return
 	}
 	p := h.pool
-	s := p.shares[h.account]
+	s := p.shares[h.principal]
 	if s == nil {
 		s = &share{holdings: map[*holding]struct{}{}}
-		p.shares[h.account] = s
+		p.shares[h.principal] = s
 	}
 	if h.amount == 0 {
 		h.since = time.Now()
@@ -181,6 +181,6 @@ func (h *holding) add(amount int64) {
 		delete(s.holdings, h)
 	}
 	if s.used == 0 {
-		delete(p.shares, h.account)
+		delete(p.shares, h.principal)
 	}
 }

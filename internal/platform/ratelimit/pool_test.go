@@ -8,9 +8,9 @@ import (
 )
 
 // oldHolding returns a holding of the given amount, whose grace period is long over.
-func oldHolding(t *testing.T, p *pool, a *account, amount int64) *holding {
+func oldHolding(t *testing.T, p *pool, a *principal, amount int64) *holding {
 	t.Helper()
-	h := &holding{pool: p, account: a}
+	h := &holding{pool: p, principal: a}
 	if evicted, ok := h.take(amount); !ok || len(evicted) > 0 {
 		t.Fatalf("there is no room for %d", amount)
 	}
@@ -18,13 +18,13 @@ func oldHolding(t *testing.T, p *pool, a *account, amount int64) *holding {
 	return h
 }
 
-func TestAFullPoolEvictsTheLargestHoldingOfTheLargestAccount(t *testing.T) {
+func TestAFullPoolEvictsTheLargestHoldingOfTheLargestPrincipal(t *testing.T) {
 	p := newPool(100, 100, sizeWeightedByAge)
-	heavy, light := new(account), new(account)
+	heavy, light := new(principal), new(principal)
 	oldHolding(t, p, light, 40)
 	oldHolding(t, p, heavy, 25)
 	largest := oldHolding(t, p, heavy, 35)
-	newcomer := &holding{pool: p, account: new(account)}
+	newcomer := &holding{pool: p, principal: new(principal)}
 	if evicted, ok := newcomer.take(10); !ok || !slices.Equal(evicted, []*holding{largest}) {
 		t.Fatalf("the newcomer got %t, and evicted %v", ok, evicted)
 	}
@@ -35,8 +35,8 @@ func TestAFullPoolEvictsTheLargestHoldingOfTheLargestAccount(t *testing.T) {
 
 func TestTheLargestHolderCannotEvictOthers(t *testing.T) {
 	p := newPool(100, 100, sizeWeightedByAge)
-	shared := new(account)
-	oldHolding(t, p, new(account), 30)
+	shared := new(principal)
+	oldHolding(t, p, new(principal), 30)
 	oldHolding(t, p, shared, 10)
 	if evicted, ok := oldHolding(t, p, shared, 60).take(1); ok || len(evicted) > 0 {
 		t.Fatalf("it got %t, and evicted %v", ok, evicted)
@@ -45,24 +45,24 @@ func TestTheLargestHolderCannotEvictOthers(t *testing.T) {
 
 func TestALargeMessageGetsPastSmallHoldingsAtItsOwnAddress(t *testing.T) {
 	p := newPool(10_000, 1000, sizeWeightedByAge)
-	shared := new(account)
+	shared := new(principal)
 	for range 1000 {
 		oldHolding(t, p, shared, 1)
 	}
-	if evicted, ok := (&holding{pool: p, account: shared}).take(500); !ok || len(evicted) != 500 {
+	if evicted, ok := (&holding{pool: p, principal: shared}).take(500); !ok || len(evicted) != 500 {
 		t.Fatalf("it got %t, and evicted %d", ok, len(evicted))
 	}
 }
 
 func TestAPoolNeverExceedsItsCapacities(t *testing.T) {
-	const capacity, accountCapacity = 1000, 300
-	p := newPool(capacity, accountCapacity, sizeWeightedByAge)
+	const capacity, principalCapacity = 1000, 300
+	p := newPool(capacity, principalCapacity, sizeWeightedByAge)
 	random := rand.New(rand.NewPCG(1, 2))
-	accounts, holdings := make([]account, 8), make([]*holding, 50)
+	principals, holdings := make([]principal, 8), make([]*holding, 50)
 	for range 20_000 {
 		i := random.IntN(len(holdings))
 		if holdings[i] == nil || holdings[i].closed {
-			holdings[i] = &holding{pool: p, account: &accounts[random.IntN(len(accounts))]}
+			holdings[i] = &holding{pool: p, principal: &principals[random.IntN(len(principals))]}
 		}
 		switch random.IntN(8) {
 		case 0:
@@ -72,20 +72,20 @@ func TestAPoolNeverExceedsItsCapacities(t *testing.T) {
 		default:
 			holdings[i].take(1 + random.Int64N(100))
 		}
-		total, byAccount := int64(0), map[*account]int64{}
+		total, byPrincipal := int64(0), map[*principal]int64{}
 		for _, h := range holdings {
 			if h != nil && h.amount > 0 {
 				total += h.amount
-				byAccount[h.account] += h.amount
+				byPrincipal[h.principal] += h.amount
 			}
 		}
-		if total > capacity || total != p.used || len(byAccount) != len(p.shares) {
-			t.Fatalf("%d accounts hold %d, and the pool counts %d with %d",
-				len(byAccount), total, len(p.shares), p.used)
+		if total > capacity || total != p.used || len(byPrincipal) != len(p.shares) {
+			t.Fatalf("%d principals hold %d, and the pool counts %d with %d",
+				len(byPrincipal), total, len(p.shares), p.used)
 		}
-		for _, held := range byAccount {
-			if held > accountCapacity {
-				t.Fatalf("an account holds %d", held)
+		for _, held := range byPrincipal {
+			if held > principalCapacity {
+				t.Fatalf("a principal holds %d", held)
 			}
 		}
 	}

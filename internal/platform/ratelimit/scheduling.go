@@ -7,7 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 )
 
-// flowSeed seeds the hashes that turn accounts and connections into a fairqueue.Flow.
+// flowSeed seeds the hashes that turn principals and connections into a fairqueue.Flow.
 var flowSeed = maphash.MakeSeed()
 
 // Schedule makes all work for the guard's connections run in the scheduler's turns, from their first byte. Call it
@@ -26,14 +26,14 @@ func (c *Client) NewTask() *fairqueue.Task {
 	if c == nil {
 		return nil
 	}
-	flow := flowOf(c.account, c.conn)
+	flow := flowOf(c.principal, c.conn)
 	if c.relayedConnection != "" {
 		flow.Connection = maphash.String(flowSeed, c.relayedConnection)
 	}
 	return c.guard.scheduler.NewTask(flow)
 }
 
-func flowOf(a *account, c *conn) fairqueue.Flow {
+func flowOf(a *principal, c *conn) fairqueue.Flow {
 	return fairqueue.Flow{Client: maphash.Comparable(flowSeed, a), Connection: maphash.Comparable(flowSeed, c)}
 }
 

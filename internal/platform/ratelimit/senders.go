@@ -6,7 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Senders limits the rate of new promises for each sender of transactions. Anyone can resend another account's signed
+// Senders limits the rate of new promises for each sender of transactions. Anyone can resend another sender's signed
 // transaction, so a sender is charged for promises and not for requests.
 type Senders struct {
 	rate    int64

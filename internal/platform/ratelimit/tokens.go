@@ -41,7 +41,7 @@ func AddNodeToken(r *http.Request) {
 	r.Header.Set(tokenHeader, token)
 	if c := Of(r.Context()); c != nil {
 		r.Header.Set(clientHeader, c.name())
-		r.Header.Set(connectionHeader, strconv.FormatUint(flowOf(c.account, c.conn).Connection, 16))
+		r.Header.Set(connectionHeader, strconv.FormatUint(flowOf(c.principal, c.conn).Connection, 16))
 	}
 }
 
@@ -72,13 +72,13 @@ func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	}
 	conn.slot.end()
 	user := r.Header.Get(clientHeader)
-	account := g.nodeAccounts.slot("node " + node.Name)
+	principal := g.nodePrincipals.slot("node " + node.Name)
 	memory := g.nodeMemory
 	if user != "" && node.Role == config.Gateway {
-		account = g.nodeAccounts.slot("user " + user)
+		principal = g.nodePrincipals.slot("user " + user)
 		memory = g.memory
 	}
-	c := g.newClient(conn, account, memory)
+	c := g.newClient(conn, principal, memory)
 	c.viaNode = true
 	c.relayedConnection = r.Header.Get(connectionHeader)
 	return c

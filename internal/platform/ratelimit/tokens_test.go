@@ -38,7 +38,7 @@ func TestANodeTokenEarnsAWebSocketNoAllowance(t *testing.T) {
 	guard := NewPortGuard(config.DefaultTuning().Limits, nil)
 	hasAllowance := func(r *http.Request) bool {
 		AddNodeToken(r)
-		return guard.nodeClient(r, &conn{slot: holding{pool: guard.connections, account: new(account)}}) != nil
+		return guard.nodeClient(r, &conn{slot: holding{pool: guard.connections, principal: new(principal)}}) != nil
 	}
 
 	if !hasAllowance(httptest.NewRequest(http.MethodPost, "http://gateway:1/", nil)) {

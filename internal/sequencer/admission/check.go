@@ -127,8 +127,9 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	return refused
 }
 
-// findBlock plans the block of leg i, and checks that the leg pays the price of its space there. All of a request's
-// legs on one chain share a block, so they get one answer.
+// findBlock plans the block of leg i, and checks that the leg pays the price of its space there. The block is chosen
+// for all of the request's legs on that chain together, so those legs always share a block. The recipient's share and
+// the offered price are checked for each leg.
 func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	g := b.genesis
 	tx := &r.Txs[i]
@@ -155,7 +156,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	// recipientUsed is the gas that earlier promises to this recipient take in the block. c.recipientGas describes only
 	// the last block that has legs, so it does not apply to a block that is still empty.
 	var recipientUsed uint64
-	if used.bytes > 0 {
+	if used.bytes > 0 { // Every leg takes some bytes, so this means that the block has legs.
 		recipientUsed, _ = c.recipientGas.Get(&tx.To)
 	}
 

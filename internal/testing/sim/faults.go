@@ -222,9 +222,9 @@ func (w *world) retireWithin(limit millis, n *node, lasts millis) {
 	since := w.now
 	mayGo := func() bool {
 		if s, ok := n.program.(*sequencerNode); ok {
-			return s.core.Retire()
+			return s.core.PrepareToStop()
 		}
-		return r.log.Retire()
+		return r.log.PrepareToStop()
 	}
 	var poll func()
 	poll = func() {

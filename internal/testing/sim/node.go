@@ -37,13 +37,13 @@ type node struct {
 	program program
 	links   []link // links has the link to each node, by that node's index.
 
-	actor       shell.Actor // actor is the running core, or nil while the process is dead.
-	incarnation int         // incarnation counts the starts of the process.
-	down        int         // down counts the faults that keep the process dead.
-	paused      int         // paused counts the faults that keep the process paused.
-	deferred    []event     // deferred holds the events that arrived during a pause.
-	dirty       bool        // dirty means that a Flush is due.
-	tickedAt    millis
+	actor    shell.Actor // actor is the running core, or nil while the process is dead.
+	starts   int         // starts counts the starts of the process.
+	down     int         // down counts the faults that keep the process dead.
+	paused   int         // paused counts the faults that keep the process paused.
+	deferred []event     // deferred holds the events that arrived during a pause.
+	dirty    bool        // dirty means that a Flush is due.
+	tickedAt millis
 
 	skew        millis   // skew is how far the node's clock is ahead.
 	diskLatency millis   // diskLatency is added to all work on the disk.
@@ -60,7 +60,7 @@ func (n *node) running() bool { return n.actor != nil && n.paused == 0 }
 
 // after runs f on the node's event loop after a delay, unless the process dies first.
 func (n *node) after(delay millis, f func()) {
-	n.schedule(delay, event{node: n, incarnation: n.incarnation, run: f})
+	n.schedule(delay, event{node: n, start: n.starts, run: f})
 }
 
 // afterDisk is like after, but f also waits until the disk is no longer stalled.
@@ -81,7 +81,7 @@ func (n *node) diskDelay() millis { return between(n.random, 1, 4) + n.diskLaten
 func (n *node) saveDiskCopy() { n.diskCopies = append(n.diskCopies, n.program.copyDisk()) }
 
 func (n *node) start() {
-	n.incarnation++
+	n.starts++
 	n.actor = n.program.startCore()
 }
 
@@ -111,9 +111,9 @@ func (n *node) revive() {
 
 // handle delivers an event to the node, defers the event during a pause, or drops it if its target has died.
 func (n *node) handle(e *event) {
-	forEarlierIncarnation := e.run != nil && e.incarnation != n.incarnation
+	forEarlierStart := e.run != nil && e.start != n.starts
 	switch {
-	case n.actor == nil || forEarlierIncarnation:
+	case n.actor == nil || forEarlierStart:
 	case n.paused > 0 || len(n.deferred) > 0:
 		n.deferred = append(n.deferred, *e)
 	case e.run != nil:

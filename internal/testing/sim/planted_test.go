@@ -57,12 +57,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // An earlySyncHost reports a write as durable as soon as the write is queued, and leaves it to the kernel's writeback.
 type earlySyncHost struct{ *replica }
 
-// plantEarlySync gives a replica an earlySyncHost, and ignores the disk's real fsyncs. In the replica's first
-// incarnation, it also adds 200 ms to the disk's latency.
+// plantEarlySync gives a replica an earlySyncHost, and ignores the disk's real fsyncs. It also adds 200 ms to the
+// disk's latency, so that a power cut is likely to find writes that were reported as durable and are not. The latency
+// outlives a restart, so it is added only at the first start.
 func plantEarlySync(r *replica) {
 	r.host = earlySyncHost{r}
 	r.synced = func(int) {}
-	if r.incarnation == 1 {
+	if r.starts == 1 {
 		r.diskLatency += 200
 	}
 }

@@ -49,7 +49,7 @@ func (m *memberNode) WriteBlock(block *settlement.PendingBlock) {
 		oldest := m.pending[0]
 		m.pending = m.pending[1:]
 		if oldest.Number == m.state.Height+1 {
-			m.add(must(record.Seal(oldest.Number, oldest.TimeMs, m.state.Hash, &oldest.Body)))
+			m.add(must(record.BuildBlock(oldest.Number, oldest.TimeMs, m.state.Hash, &oldest.Body)))
 		}
 	})
 }

@@ -67,11 +67,11 @@ type world struct {
 
 // An event is a message for a node, a function for one incarnation of a node, or a function for the world.
 type event struct {
-	node        *node // node is the target, or nil if the event is for the world.
-	from        *node // from is the sender of message.
-	message     any
-	incarnation int    // incarnation is the only incarnation of node that may call run.
-	run         func() // run is nil if the event is a message.
+	node    *node // node is the target, or nil if the event is for the world.
+	from    *node // from is the sender of message.
+	message any
+	start   int    // start is the value that node.starts must have for run to be called.
+	run     func() // run is nil if the event is a message.
 }
 
 // newWorld returns the world that Run plays for a seed.

@@ -185,7 +185,7 @@ func (g *Game) EndBlock(actions ...*record.Action) *record.BlockVerdicts {
 	for _, a := range actions {
 		g.Body.Actions = append(g.Body.Actions, a.Encode())
 	}
-	b, err := record.Seal(g.Height+1, (g.Height+1)*1000, g.Hash, &g.Body)
+	b, err := record.BuildBlock(g.Height+1, (g.Height+1)*1000, g.Hash, &g.Body)
 	Must(g.T, err)
 	verdicts, err := g.ApplyBlock(b, g.Store)
 	Must(g.T, err)

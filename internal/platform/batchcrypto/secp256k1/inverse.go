@@ -7,26 +7,31 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// montgomerySquare is the Montgomery form of 2^256.
+// montgomerySquare has the limbs R² modulo n, where R is 2^256. The Montgomery form of x is x·R, and fr.Element.Mul
+// takes the limbs a and b to a·b/R. So a Mul by montgomerySquare multiplies by R.
 var montgomerySquare = *new(fr.Element).SetBigInt(new(uint256.Int).Neg(order).ToBig())
 
 // invertAll replaces up to Lanes numbers by their inverses modulo n, in Montgomery form. The numbers must be plain, as
-// readScalar gives them, and not zero. It inverts only their product (Montgomery's trick). It checks that one inverse,
-// and reports whether the check passed.
+// readScalar gives them, and not zero. invertAll inverts only their product (Montgomery's trick). The comments below
+// give the values of the limbs, with P(i) for the product of numbers[:i] and k for len(numbers).
+//
+// One multiplication checks the result of invertScalar, so that a bug in that function cannot yield a wrong key. If the
+// check fails, invertAll reports false, and the signatures of the group go to the library instead.
 func invertAll(numbers []fr.Element) bool {
-	var before [Lanes]fr.Element // before[i] is the product of numbers[:i].
-	product := fr.One()
+	var before [Lanes]fr.Element // before[i] is P(i)·R^(1−i).
+	product := fr.One()          // R, and P(k)·R^(1−k) after the loop
 	for i := range numbers {
 		before[i] = product
 		product.Mul(&product, &numbers[i])
 	}
-	inverse := fr.Element(invertScalar(uint256.Int(product)))
-	inverse.Mul(&inverse, &montgomerySquare)
-	product.Mul(&product, &inverse)
+	inverse := fr.Element(invertScalar(uint256.Int(product))) // R^(k−1)/P(k)
+	inverse.Mul(&inverse, &montgomerySquare)                  // R^k/P(k)
+	product.Mul(&product, &inverse)                           // a plain 1, and not fr.One(), which is R
 	if product != (fr.Element{1}) {
 		return false
 	}
 	for i := len(numbers) - 1; i >= 0; i-- {
+		// Here inverse is R^(i+1)/P(i+1). Its Mul with before[i] is R/number, the Montgomery form of 1/number.
 		number := numbers[i]
 		numbers[i].Mul(&inverse, &before[i])
 		inverse.Mul(&inverse, &number)
@@ -64,7 +69,9 @@ func invertScalar(k uint256.Int) uint256.Int {
 		d, e = m[0].applyModulo(&d, &e), m[1].applyModulo(&d, &e)
 	}
 
-	// Each round has added at most n to the size of d, so its part from 2^256 up is small.
+	// d is not reduced modulo n, and may be negative. Each pass of the loop adds at most n to the larger of |d| and
+	// |e|, and there are at most 12 passes, so d[4] cannot overflow. The rest of the function reduces d in two parts:
+	// its low 256 bits, and the signed part from 2^256 up.
 	low := uint256.Int{
 		uint64(d[0]) | uint64(d[1])<<62, uint64(d[1])>>2 | uint64(d[2])<<60,
 		uint64(d[2])>>4 | uint64(d[3])<<58, uint64(d[3])>>6 | uint64(d[4])<<56,

@@ -101,12 +101,12 @@ func (f *file) LockToRead() bool {
 	return f.reading
 }
 
-func (f *file) LockToWrite(names int) bool {
+func (f *file) LockToWrite(maxLinks int) bool {
 	f.fsys.mu.Lock()
 	defer f.fsys.mu.Unlock()
 	otherWriter := f.inode.writing && !f.writing
 	lockedByOthers := f.inode.readers > 0 || otherWriter
-	if lockedByOthers || f.names() > names {
+	if lockedByOthers || f.names() > maxLinks {
 		return false
 	}
 	f.writing, f.inode.writing = true, true
