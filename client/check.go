@@ -14,7 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// maxClockSkew is how far this machine's clock may differ from the clocks of the chains.
+// maxClockSkew is how far this machine's clock may differ from the clocks of the chains. The oracle's rule for retired
+// keys counts on this value: see retiredKeyLead in internal/oracle/rules.
 const maxClockSkew = 30 * time.Second
 
 // errUnfairTimes marks a receipt whose blocks or deadline do not match the client's estimate of the time.
@@ -22,7 +23,8 @@ var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidRe
 
 // Check verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
 // request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
-// deadline. Every error wraps promise.ErrInvalidReceipt.
+// deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
+// window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
 	txs := request.Txs
 	p := &r.Promise
@@ -84,7 +86,8 @@ func (n *Network) checkTimes(p *promise.Promise, request Request) error {
 	if request.Answered.IsZero() {
 		return nil
 	}
-	ahead := time.Duration(min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), maxBlocks)) * n.Slot
+	blocksAhead := min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
+	ahead := time.Duration(blocksAhead) * n.Slot
 	if seal.Sub(request.Answered) > ahead+maxClockSkew {
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock",
 			errUnfairTimes, seal)

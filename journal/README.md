@@ -110,6 +110,8 @@ A few terms recur:
 - [dashboard.md](dashboard.md): A gateway polls the nodes only while someone views the dashboard, and shares the result.
 - [wrong-answers.md](wrong-answers.md): A stale oracle answers only what cannot change, among other small fixes.
 - [operating.md](operating.md): The operator's guide worked on separate machines, but systemd and Docker were not tried.
+- [retired-keys.md](retired-keys.md): Clients accepted later deadlines than a retired key was registered for, so the
+  registration is now 120 s longer.
 
 ## Testing
 

@@ -35,6 +35,9 @@ export type Options = {
 export type Request = Options & { txs: readonly Hex[] }
 
 const maxLegs = 16
+const defaultBlocksAhead = 3
+/** A gateway reads a larger `maxBlocksAhead` as this value. */
+const blocksAheadCap = 8
 const maxProofLength = 32
 const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
 /** How far this machine's clock may differ from the clocks of the chains. */
@@ -66,7 +69,8 @@ function hashPair(a: Hash, b: Hash): Hash {
 /**
  * Verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
  * request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
- * deadline. `answeredMs` is the time at which the receipt arrived, if that is known.
+ * deadline. `answeredMs` is the time at which the receipt arrived. Without `answeredMs`, this function does not check
+ * how far ahead the blocks are, or how much of the claim window is left.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
   await verifyReceipt(network, receipt)
@@ -114,7 +118,8 @@ function findUnfairTime(network: Network, deadline: bigint, sealMs: bigint, opti
     return `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
   if (answeredMs === undefined) return
   const nowMs = BigInt(Math.floor(answeredMs))
-  if (sealMs - nowMs > BigInt(options.maxBlocksAhead ?? 3) * network.slotMs + maxClockSkewMs)
+  const blocksAhead = Math.min(options.maxBlocksAhead ?? defaultBlocksAhead, blocksAheadCap)
+  if (sealMs - nowMs > BigInt(blocksAhead) * network.slotMs + maxClockSkewMs)
     return "its last block is further ahead than was asked; if that cannot be, set this machine's clock"
   if (network.settlement && heightAt(nowMs - maxClockSkewMs) > deadline + network.claimWindow / 2n)
     return "most of its claim window has passed; if it is new, set this machine's clock"

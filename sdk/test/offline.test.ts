@@ -79,6 +79,19 @@ test('a signed receipt must answer the request fairly', async () => {
   }
 })
 
+test('a maxBlocksAhead above 8 counts as 8', async () => {
+  const { promise } = parseReceipt(good)
+  const request = { txs, maxBlocksAhead: 1000 }
+  const answeredMs = Number(genesisTimeMs) + 80_000
+  const inBlock = (blockNumber: bigint) => {
+    const legs = promise.legs.map((leg) => ({ ...leg, blockNumber }))
+    return sign(signer, domain, { ...promise, legs, deadline: 2n * blockNumber + network.graceBlocks })
+  }
+  // The receipt arrives as block 40 seals. Block 63 seals 8 slots and 30 s later.
+  await checkReceipt(network, await inBlock(63n), request, answeredMs)
+  await assert.rejects(checkReceipt(network, await inBlock(64n), request, answeredMs), { flaw: 'deadline' })
+})
+
 /**
  * Starts a gateway that answers with each item of `script` in turn, and then repeats the last item. It answers
  * `keelhaul_network` outside the script.

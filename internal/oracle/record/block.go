@@ -26,7 +26,7 @@ import (
 )
 
 // Version is the first byte of a block. It names the encoding and the rules by which the block is judged.
-const Version = 1
+const Version = 2
 
 // Settlement adds no more statements, hashes, rollup blocks or actions to a block that has reached their limit.
 const (

@@ -142,11 +142,11 @@ func (s *State) signerIndex(address common.Address) int {
 // SignerAddresses returns the signers that clients accept, for keelhaul_getSigners ("Reading the record"). A retired
 // signer stays listed for the look-back, so that its receipts verify while they can be claimed. Clients also accept
 // whatever the key signs while it is listed, so those receipts must bind the operator too. The key therefore stays
-// registered for a further maxDeadlineLead, which covers every honest deadline.
+// registered for a further retiredKeyLead, which covers every deadline that a client accepts.
 func (s *State) SignerAddresses() []common.Address {
 	addresses := []common.Address{}
 	for _, signer := range s.Signers {
-		if s.Height+maxDeadlineLead(s.genesis) < signer.LastDeadline {
+		if s.Height+retiredKeyLead(s.genesis) < signer.LastDeadline {
 			addresses = append(addresses, signer.Address)
 		}
 	}
@@ -200,6 +200,6 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	case record.AddSigner:
 		a.Signers = append(a.Signers, signer{tx.Signer, active})
 	case record.RetireSigner:
-		a.Signers[a.signerIndex(tx.Signer)].LastDeadline = a.Height + a.lookback + maxDeadlineLead(a.genesis)
+		a.Signers[a.signerIndex(tx.Signer)].LastDeadline = a.Height + a.lookback + retiredKeyLead(a.genesis)
 	}
 }

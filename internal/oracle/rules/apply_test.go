@@ -221,8 +221,8 @@ func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	leg := g.Leg(rulestest.Ferrow, 1, 0, 1)
 	old := g.Promise(10, 12, leg)
-	last := g.Promise(10, 27, leg) // 27 is the block of the retirement, 2, plus the look-back and maxDeadlineLead.
-	later := g.Promise(10, 28, leg)
+	last := g.Promise(10, 147, leg) // 147 is the block of the retirement, 2, plus the look-back and retiredKeyLead.
+	later := g.Promise(10, 148, leg)
 	g.EndBlock(g.OperatorTxOf(record.AddSigner, 0, rulestest.AddressOf(rulestest.UnlistedKey)))
 	g.EndBlock(g.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.SignerKey)))
 	g.EndBlocksUntil(16)

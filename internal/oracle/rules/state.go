@@ -39,7 +39,7 @@ import (
 )
 
 // checkpointVersion is the first byte of a checkpoint.
-const checkpointVersion = 1
+const checkpointVersion = 2
 
 // maxDeadlineLead returns how far, in settlement blocks, an honest deadline can lie ahead of the record. It is 90 by
 // default. The formula is at the top of "The rules".
@@ -51,6 +51,20 @@ func maxDeadlineLead(g *genesis.Genesis) uint64 {
 	untilSeal := uint64((slots*g.SlotMs + g.SettlementBlockMs - 1) / g.SettlementBlockMs) // rounded up
 	// One grace period follows the seal. A second one allows for a sequencer whose settlement status is stale.
 	return 2*g.GraceBlocks + untilSeal
+}
+
+// retiredKeyLead returns how far, in settlement blocks, a retired key's registration extends beyond the end of its
+// listing. It is 210 by default, and covers every deadline that a client accepts while it knows the key as listed.
+func retiredKeyLead(g *genesis.Genesis) uint64 {
+	// maxDeadlineLead covers the slots and the two grace periods that a client accepts. The rest is counted in time.
+	const (
+		listAgeMs   = 30_000 // A client's list of signers may be this old when a receipt arrives.
+		fastClockMs = 30_000 // The client's clock may be this far ahead.
+		toleranceMs = 30_000 // The client accepts a seal this much later than it asked for, in case its clock is slow.
+		slackMs     = 30_000
+		totalMs     = listAgeMs + fastClockMs + toleranceMs + slackMs // The sum, 120 s, is part of the rules.
+	)
+	return maxDeadlineLead(g) + uint64((totalMs+g.SettlementBlockMs-1)/g.SettlementBlockMs) // rounded up
 }
 
 // LookbackBlocks returns how many settlement blocks the rules may look back: the "lookback" of "The rules".

@@ -1,0 +1,87 @@
+// This test runs the oracle's rules, whose store compiles only for Linux.
+//go:build linux
+
+package client
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestEveryDeadlineThatAClientAcceptsFromARetiredKeyCanBeClaimed(t *testing.T) {
+	timings := map[string]struct {
+		slotMs, settlementBlockMs int64
+		graceBlocks, claimWindow  uint64
+	}{
+		"default":         {2000, 1000, 30, 300},
+		"smallest":        {100, 50, 4, 1},
+		"long slots":      {60_000, 7000, 4, 1},
+		"slow settlement": {100, 600_000, 4, 1},
+	}
+	for name, timing := range timings {
+		t.Run(name, func(t *testing.T) {
+			g := rulestest.SmallGenesis()
+			g.SlotMs = timing.slotMs
+			g.SettlementBlockMs = timing.settlementBlockMs
+			g.GraceBlocks = timing.graceBlocks
+			g.ClaimWindow = timing.claimWindow
+			game := rulestest.NewGame(t, g, t.TempDir())
+			retired := rulestest.AddressOf(rulestest.SignerKey)
+			game.EndBlock(game.OperatorTxOf(record.RetireSigner, 0, retired))
+			for slices.Contains(game.SignerAddresses(), retired) {
+				game.EndBlock()
+			}
+			p := latestAcceptedPromise(t, g, game.Height-1)
+			if _, err := game.Check(game.ClaimOf(p), game.Store); err != nil {
+				t.Fatalf("the key was listed until block %d, and a client accepts the deadline %d, but: %v",
+					game.Height-1, p.Deadline, err)
+			}
+		})
+	}
+}
+
+// latestAcceptedPromise returns a promise with the latest deadline that a client accepts, if the client's list of
+// signers comes from the settlement block with the given number.
+func latestAcceptedPromise(t *testing.T, g *genesis.Genesis, listedAt uint64) *promise.Promise {
+	n := Network{
+		GenesisTime:     time.UnixMilli(g.TimeMs),
+		Slot:            time.Duration(g.SlotMs) * time.Millisecond,
+		SettlementBlock: time.Duration(g.SettlementBlockMs) * time.Millisecond,
+		GraceBlocks:     g.GraceBlocks,
+		ClaimWindow:     g.ClaimWindow,
+		Chains:          []Chain{{ChainID: 1}},
+	}
+	n.Settlement = SettlementHead{listedAt, n.GenesisTime.Add(time.Duration(listedAt) * n.SettlementBlock)}
+	// The list is as old as it can be, and the client's clock is as fast as it may be.
+	const gatewayListAge = 10 * time.Second
+	outdated := n.Settlement.Time.Add(n.SettlementBlock)
+	request := Request{Answered: outdated.Add(gatewayListAge + networkTTL + callTimeout + maxClockSkew)}
+	request.MaxBlocksAhead = math.MaxUint64
+
+	p := &promise.Promise{Sequence: 1, Legs: []promise.Leg{{ChainID: 1}}}
+	p.Legs[0].BlockNumber = g.BlockAt(0, request.Answered.UnixMilli())
+	// rejects reports whether the client rejects the block with an honest deadline.
+	rejects := func(block promise.BlockNumber) bool {
+		p.Legs[0].BlockNumber = block
+		p.Deadline = uint64(n.heightAt(n.Seal(p.Legs[0]))) + g.GraceBlocks
+		return n.checkTimes(p, request) != nil
+	}
+	next := p.Legs[0].BlockNumber + 1
+	accepted := sort.Search(100_000, func(i int) bool { return rejects(next + promise.BlockNumber(i)) })
+	if accepted == 0 || rejects(next+promise.BlockNumber(accepted-1)) {
+		t.Fatal("the client rejects an honest promise")
+	}
+	for n.checkTimes(p, request) == nil {
+		p.Deadline++
+	}
+	p.Deadline--
+	return p
+}
