@@ -25,7 +25,7 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{"promiseHash": p.Hash()})
 	}
-	fmt.Printf("Promise %d, %s, is in the record. If it breaks, it is paid with nothing more to do.\n", p.Sequence,
-		p.Hash())
+	fmt.Printf("Promise %d, %s, is in the record, and will be judged with nothing more to do.\n", p.Sequence, p.Hash())
+	fmt.Println("If the operator had hidden it, no escrow is reserved for it, so its penalty may become a debt.")
 	return nil
 }

@@ -43,7 +43,7 @@ func (h *nodeHost) registerMetrics() {
 	s := h.sequencer
 	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(s.Serving))
 	h.Gauge("keelhaul_sequencer_signer_unknown",
-		"1 if settlement does not list this replica's key, so that it cannot lead.", nil,
+		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
 		node.OneIf(s.signerInactive))
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(s.Replica.Term()) })
