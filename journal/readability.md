@@ -31,7 +31,26 @@ request before them, and 4,263, 3,366, 4,144 and 3,986 with them, on a busy mach
 - [An independent check](schedules-in-go.md) compared every function and every test with its successor.
 - [The fault check on separate machines](runs/check-of-the-new-path.md) was repeated on the regrouped code.
 
-**A near miss.** One draft dropped the line that notes the time of the last heartbeat, so a leader would have sent one at
+## Speed before and after
+
+steady.json ran alternately on a 32-core machine without AVX-512, first for `832fd50` and again for the last change of
+the code, `7e6cc97`. Every run served all requests and had a clean audit.
+
+| commit | p50, ms | p99, ms | the nodes' cores | most cores withheld |
+| --- | --- | --- | --- | --- |
+| `cfb2caa` | 5.46, 4.83, 5.07, 4.88 | 17.9, 9.1, 10.2, 10.6 | 10.7, 9.7, 10.0, 10.4 | 0.5, 0.1, 0.3, 0.5 |
+| `832fd50` | 4.88, 5.23, 11.04, 5.36 | 10.0, 10.1, 33.5, 12.5 | 9.9, 10.2, 10.3, 10.7 | 0.7, 0.3, 9.0, 4.3 |
+| `cfb2caa` | 5.58, 5.20, 4.99 | 19.1, 11.2, 9.9 | 10.9, 10.3, 10.0 | 0.7, 4.4, 0.4 |
+| `7e6cc97` | 5.33, 5.33, 4.72 | 12.5, 10.7, 9.2 | 10.6, 10.4, 9.6 | 3.3, 0.6, 0.1 |
+
+The speed did not change by more than the runs vary. The first run of each pair of rows was the first on a new machine.
+Both were slow, as were the first runs in [two](runtime-settings.md) [other](runs/speed-figures.md) comparisons (22.5
+and 22.1 ms, although the host also withheld cores in those). That is probably the cost of no longer touching pages
+ahead, and it counts against the older commit here, which always ran first.
+
+## A mistake that the tests missed
+
+One draft dropped the line that notes the time of the last heartbeat, so a leader would have sent one at
 every tick. The three simulation tests that we ran still passed. Rereading the change caught it.
 
 ## Two readers

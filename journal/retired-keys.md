@@ -36,3 +36,6 @@ covers the version: with the version left at 1, the new rules gave the old diges
 
 While settlement is down, a client's estimate of the height grows without bound, so no fixed allowance covers it. G39
 states this limit.
+
+An independent check confirmed that the golden record changed only for its version. With the old record, the old digests
+and `record.Version` at 1, the new rules pass `TestTheGoldenRecordIsJudgedAsEver`.
