@@ -147,8 +147,8 @@ has the current figures.
   overload and in removing gateways, which were fixed, and none in the disk code.
 - [runs/speed-figures.md](runs/speed-figures.md): The new hot path met its aims for memory and bytes written, and missed
   those for latency and cores.
-- [runs/check-of-the-new-path.md](runs/check-of-the-new-path.md): An independent check of the new hot path did not pass.
-  Repeated requests can keep the network overloaded after a long stall, and 74 promises were given behind a missed leg.
+- [runs/check-of-the-new-path.md](runs/check-of-the-new-path.md): An independent check of the new hot path failed in two
+  ways. After the fixes, neither failure recurred and nothing was lost, but some limits on time were missed again.
 
 ## Old words, for readers of old commits
 

@@ -1,8 +1,8 @@
 # Retries after an outage, and legs lost in a power cut
 
 [An independent check](runs/check-of-the-new-path.md) failed in two ways. This entry records the cause of each failure
-and its fix. The audit's rules, the schedules and the load's retries are unchanged. Neither fix has yet been run on
-separate machines.
+and its fix. The audit's rules, the schedules and the load's retries are unchanged. Neither failure recurred in
+[the repeat of that check](runs/check-of-the-new-path.md#the-repeat-after-the-fixes).
 
 ## Honest retries kept the network overloaded
 

@@ -1,8 +1,15 @@
 # The check of the new hot path
 
-This is an independent check of `3b1831c`, by someone who wrote none of the code. **In 40 million promises, nothing was
-lost, promised twice or left unpaid. But the check has not passed.** After a long stall or outage, repeated requests can
-keep the network overloaded (failure 1), and the audit found one of its rules broken (failure 2).
+This entry records two independent checks, each by someone who wrote none of the code. **In neither was anything lost,
+promised twice or left unpaid.**
+
+The first check, of `3b1831c`, covered 40 million promises and **did not pass**. After a long stall or outage, repeated
+requests could keep the network overloaded (failure 1), and the audit found one of its rules broken (failure 2).
+
+Both were [fixed](../retries-and-lost-legs.md), and [the repeat](#the-repeat-after-the-fixes) covered 35 million
+promises. **Neither failure recurred in the schedules that had shown it.** But one extra run stayed overloaded for 10 s
+while its leader was short of cores, and several limits on time were missed again. The sections before the repeat
+describe the first check.
 
 Since [the check of stalls](check-of-stalls.md), [the hot path](../wait-once.md),
 [the log's files](../log-has-the-disk.md) and [the handling of overload](../overload.md) have changed. In addition,
@@ -144,3 +151,81 @@ As far as reading shows, none of these changes can give a wrong answer or harm c
 - **`01f6ddf`: a refusal validates only the id.** Both routes into `start` validate a single call before that call is
   prepared. Only a call that the load shedder has refused skips that validation. Its id is still validated, so the
   answer is valid JSON.
+
+## The repeat after the fixes
+
+The repeat came after both fixes, and after the code had been renamed and regrouped, with new assertions in the book and
+the sequencer. It used fourteen new 8-core virtual machines, and the first check's placement, seeds, load, limits and
+scripts. The recorder was the first check's own binary. The hosts were busy again, and withheld up to 4.6 cores from a
+load generator. The clocks ended within 10 ms of each other.
+
+The first check had not saved the times of its losses, partitions and limits on disks. We reconstructed those times from
+its logs and reports. In N and O, every restart came within 0.4 s of its time in the first check, and Brindle lost
+power at about 66.88 s instead of 66.84 s. The code was still changing, so each run names its commit.
+
+**N ran twice, because we played it wrongly the first time.** A mistake in our timing made the losses, restarts and
+limits on disks up to 7 s late. That run is called *late N* here, and its results count like any others.
+
+| run | commit | promises | broken and paid | unanswered (first check) | recorder | audit |
+| --- | --- | --- | --- | --- | --- | --- |
+| S | `a49d155` | 4,967,338 | 28 | 0 (102,764) | passed | clean |
+| late N | `a49d155` | 5,618,080 | 6,902 | 189,456 | passed | one gap, the frozen disks |
+| O | `aff34af` | 6,294,584 | 11,948 | 37,387 (50,606) | passed | clean |
+| N | `aff34af` | 6,745,181 | 5,901 | 131 (243,869) | passed | two gaps, the frozen and the slow disks |
+| M | `7e6cc97` | 7,274,661 | 0 | 0 (0) | passed | clean |
+| Q | `7e6cc97` | 4,472,210 | 0 | 0 (0) | passed | clean |
+
+The audit's gaps are those of shortcoming 7: it cannot see a fault that is injected beneath the node. P and R were not
+played again, for lack of time. No node's log has a panic, a failed assertion or a line at the level of an error, and no
+node ended unasked.
+
+### The two failures
+
+**Failure 1 did not recur in N or S.** After every stall and outage, the backlog was gone within 5 s, at peaks of over
+100,000 receipts a second. The metric of declined repeats was read every 2 s on every sequencer, and was always zero.
+
+**Failure 2 did not recur in O.** Brindle was ready 1.39 s after its launch, against 1.56 s in the first check, and
+missed no leg. No log line says whether its seals waited for legs. So this one run agrees with the fix, but does not
+prove that the fix was needed in it.
+
+### What is promised, and what held
+
+The numbers are those of [the page on guarantees](../../docs/guarantees.md). The brief's five promises are G1, G2, G3
+with G4, G5 with G17, and G34. Its target for speed is G41.
+
+| guarantee | result |
+| --- | --- |
+| G1, G2: honored, or paid in full and once | held in all runs |
+| G3, G4, G8: promise order, nothing twice, no gaps | held in all runs |
+| G5: durable before it is signed | held through every loss of power |
+| G6: the same promise for 60 s | held: 788 to 4,747 repeats spanned each death |
+| G7: a receipt verifies | held, also with AVX2 |
+| G9, G10, G11: no overcommitment, no trace of a refusal, the pending nonce | held in all runs |
+| G13: no sure penalty behind a missed leg | held, also in O |
+| G16: overload is refused quickly | held in Q, which served 22,000 to 57,000 a second. Refusals took 12 ms at the median, 396 ms at p99 and 2.9 s at most. Gateways peaked at 398 MiB. The leader changed only at the faults and the scheduled hand-over. **Not quick in late N** (miss 1) |
+| G17, G18: a failover takes 3 s; one loss breaks nothing, with a gap of 500 ms | held in M: nothing broke, and the longest gap was 322 ms. Also held in Q, with 273 ms |
+| G19: a disk stall breaks nothing, and receipts resume within 1 s | held: within 0.3 s in N and S. The recorder then saw further gaps of up to 1.4 s, while the backlog was worked off |
+| G22: held receipts survive the death of all sequencers | held in 15 deaths and in the loss of all nine machines. Service was back within 2.8 s of the sequencers' start, except in that loss (miss 3) |
+| G23: a node restarts on any disk | all caught up. On its own disk a sequencer took at most 2.7 s, or 4.2 s with a third of a core in Q. **An emptied one was late** (miss 2) |
+| G26: a failing chain harms no other | held: only the cut-off and lagging chains missed, and the lag was paid within 2.6 s |
+| G28, G32: a gateway, oracle or member is lost; gateways come and go | held in M and O. No valid request of M was refused or unanswered |
+| G34, G35, G36: the same verdicts, finality, collateral | held: all 18 replays had the oracle's digest |
+| G41: p99 under 15 ms | **missed in every run** (miss 4) |
+
+The repeat did not exercise G12, G14, G15, G20, G21, G24, G25, G27, G29 to G31, G33, G37 to G40, or G42 to G45.
+
+### What the repeat missed
+
+1. **In late N, the network stayed overloaded from the restart at 54 s until the next fault, 10 s later.** Clients got
+   13,000 to 28,000 receipts a second, and the median request waited 3 s. The leader declined no repeat, so this is not
+   the cause of failure 1. The leader's host withheld 4.0 to 4.8 of its 8 cores throughout, and entries waited about
+   0.2 s for its event loop. The followers' hosts withheld nothing, but the leader kept the lead. We do not know whether
+   the overload would have ended by itself, nor how much the clients' retries added to it. The run's other outages were
+   worked off within 9 s, or were cut short by the next fault or the end of the load.
+2. **An emptied sequencer was ready after 7.4 s** in N, where the target is 6 s. It took 5.8 s in late N.
+3. **After the loss of all nine machines, service came back 3.8 s after the last sequencer had started.** When two or
+   three settlement members lost power, they took 3.7 to 5.1 s to be ready, and the chains waited for them.
+4. **The median second's p99 was 29 ms in S, 28 ms in O and 32 ms in M.** The other runs spent much of their
+   time in faults or overload, and had 62 ms in N, 325 ms in Q and 2.5 s in late N.
+5. The audit's figure for the sequencers' disk writes is still not credible after losses of power: it was 1,196 MB/s in
+   N, against 117 MB/s in S.
