@@ -64,7 +64,7 @@ on a larger machine.
 cores. A network needs 3.7 cores under the race detector, so nothing was left for the floods, the browser or the host.
 It also ran up to 32 packages of unit tests at once, and among them the simulation, which has a worker for each core.
 
-The tests now run one network for every eight cores, and one package of unit tests for every four. The simulation runs
+The tests now run one network for every eight cores (but two on 8 to 15 cores, as before), and one package of unit tests for every four. The simulation runs
 alone, between the two. No test's limits, timing, workload or seeds changed. These numbers follow from the figures
 above, and not from a comparison of runs. A host that stalls for long enough can still fail a test.
 

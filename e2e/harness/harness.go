@@ -105,11 +105,20 @@ func Reserve(t *testing.T) (dir string, port int) {
 	return dir, port
 }
 
+// networksAtOnce returns how many networks the tests may run at the same time. A machine that is large enough for the
+// race detector runs at least two, because one at a time would then take about half an hour.
+func networksAtOnce() int {
+	if runtime.NumCPU() < coresForRace {
+		return 1
+	}
+	return max(2, runtime.NumCPU()/coresPerNetwork)
+}
+
 // takeCores waits for one of a few names in the abstract socket namespace, and holds the name until the test ends. The
 // limit on networks therefore covers all test packages that run at once, and a test that crashes frees its place.
 func takeCores(t *testing.T) {
 	for {
-		for place := range max(1, runtime.NumCPU()/coresPerNetwork) {
+		for place := range networksAtOnce() {
 			if l, err := net.Listen("unix", fmt.Sprintf("@keelhaul-test-network-%d", place)); err == nil {
 				t.Cleanup(func() { l.Close() })
 				return
