@@ -15,11 +15,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // These are the kinds of request that a harness's leader distinguishes.
@@ -70,7 +70,7 @@ func (h *harness) offer(count int, kind uint64) (refused int) {
 // answerFrame answers the oldest unanswered frame as sequencer a. Outcomes with the number oldRepeat are marked as
 // deferred.
 func (h *harness) answerFrame() {
-	reply := answer(h.frames[0])
+	reply := forwardertest.Answer(h.frames[0])
 	h.frames = h.frames[1:]
 	for i := range reply.Outcomes {
 		reply.Outcomes[i].Deferred = reply.Outcomes[i].Number == oldRepeat
@@ -84,7 +84,7 @@ func (h *harness) load(duration time.Duration, perTick int) (refused int) {
 	for range duration / tick {
 		refused += h.offer(perTick, newRequest)
 		if h.hasLeader {
-			h.Receive(h.now, "a", leaderHeartbeat(1))
+			h.Receive(h.now, "a", forwardertest.LeaderHeartbeat(1))
 		}
 		if h.hasLeader && len(h.frames) > 0 {
 			h.answerFrame()
@@ -110,7 +110,7 @@ func TestTheLoadShedderKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
 	refused := h.load(1200*time.Millisecond, 100)
 	h.hasLeader = true
 	refused += h.load(2*time.Second, 100)
-	if refused > 0 || h.Backlog() > forwarder.MaxFrameRequests {
+	if refused > 0 || h.Backlog() > protocol.MaxFrameRequests {
 		t.Fatalf("through a failover, %d refused and %d waiting", refused, h.Backlog())
 	}
 
@@ -122,7 +122,7 @@ func TestTheLoadShedderKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
 			t.Fatalf("in lasting overload, %d wait", h.Backlog())
 		}
 	}
-	if refused == 0 || h.answered < 1000*forwarder.MaxFrameRequests*9/10 {
+	if refused == 0 || h.answered < 1000*protocol.MaxFrameRequests*9/10 {
 		t.Fatalf("in lasting overload, %d refused and %d served", refused, h.answered)
 	}
 
@@ -197,26 +197,3 @@ func TestAMessageThatWaitsForItsOwnMethodsIsNotOverload(t *testing.T) {
 }
 
 const tick = 5 * time.Millisecond
-
-// leaderHeartbeat returns the heartbeat of the leader of an epoch.
-func leaderHeartbeat(epoch promise.Epoch) *protocol.Heartbeat {
-	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
-}
-
-// requestNumbers returns the number with which each request in the frame ends.
-func requestNumbers(s *protocol.Submit) (all []uint64) {
-	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
-		data := in.Bytes()
-		all = append(all, binary.BigEndian.Uint64(data[len(data)-8:]))
-	}
-	return all
-}
-
-// answer gives each request its own number as the outcome.
-func answer(s *protocol.Submit) *protocol.Answer {
-	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
-	for _, n := range requestNumbers(s) {
-		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
-	}
-	return a
-}

@@ -16,7 +16,7 @@ import (
 
 // maxRecoveryBatch is the most requests whose senders are recovered together, so that a long queue reaches the leader
 // in pieces.
-const maxRecoveryBatch = 2 * forwarder.MaxFrameRequests
+const maxRecoveryBatch = 2 * protocol.MaxFrameRequests
 
 const (
 	// pollRoundSpacing is the least time between two poll rounds. It is therefore the longest that a request waits in

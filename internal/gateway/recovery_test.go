@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 )
 
 // nonceRequest returns a pending request for a nonce, which arrived at the given time.
@@ -52,7 +53,7 @@ func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 	for reason, limit := range limits {
 		h := newHarness()
 		if reason == refusal.OutcomeUnknown {
-			h.Receive(h.now, "a", leaderHeartbeat(1))
+			h.Receive(h.now, "a", forwardertest.LeaderHeartbeat(1))
 		}
 		request := nonceRequest(h.now.Add(-time.Second))
 		recoverSenders([]*pendingRequest{request})

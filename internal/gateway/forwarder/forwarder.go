@@ -21,8 +21,6 @@ import (
 
 // These constants limit the size of a frame, and the number of frames in flight.
 const (
-	// MaxFrameRequests is the most requests that one frame carries.
-	MaxFrameRequests = protocol.MaxFrameRequests
 	// maxFrameBytes is the most bytes that one frame carries, except that a larger request is sent alone.
 	maxFrameBytes = 1 << 20
 	// eagerFrames limits the frames that are sent before they are full. With this many frames or more in flight, only a
@@ -429,7 +427,7 @@ func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
 			}
 			count++
 			bytes += size
-			if count == MaxFrameRequests {
+			if count == protocol.MaxFrameRequests {
 				return count, bytes, true
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -72,7 +73,7 @@ func (h *harness) wait(d time.Duration) {
 	for end := h.now.Add(d); h.now.Before(end); {
 		h.now = h.now.Add(tick)
 		if leader, epoch := h.Leader(); leader != "" {
-			h.Receive(h.now, leader, leaderHeartbeat(epoch))
+			h.Receive(h.now, leader, forwardertest.LeaderHeartbeat(epoch))
 		}
 		h.Tick(h.now)
 		h.flush()
@@ -88,35 +89,12 @@ func (h *harness) take() (frames []*protocol.Submit) {
 	return frames
 }
 
-// leaderHeartbeat returns the heartbeat of the leader of an epoch.
-func leaderHeartbeat(epoch promise.Epoch) *protocol.Heartbeat {
-	return &protocol.Heartbeat{Epoch: epoch, Leading: true}
-}
-
-// requestNumbers returns the numbers of the frame's requests.
-func requestNumbers(s *protocol.Submit) (all []uint64) {
-	for in := (wire.Reader{Rest: s.Requests}); in.More(); {
-		data := in.Bytes()
-		all = append(all, binary.BigEndian.Uint64(data[len(data)-8:]))
-	}
-	return all
-}
-
-// answer gives each request its own number as the outcome.
-func answer(s *protocol.Submit) *protocol.Answer {
-	a := &protocol.Answer{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
-	for _, n := range requestNumbers(s) {
-		a.Outcomes = append(a.Outcomes, protocol.Outcome{Number: n})
-	}
-	return a
-}
-
 // expectSizes checks how many requests each frame holds, and returns the frames.
 func expectSizes(t *testing.T, frames []*protocol.Submit, want ...int) []*protocol.Submit {
 	t.Helper()
 	var sizes []int
 	for _, frame := range frames {
-		sizes = append(sizes, len(requestNumbers(frame)))
+		sizes = append(sizes, len(forwardertest.RequestNumbers(frame)))
 	}
 	if !slices.Equal(sizes, want) {
 		t.Fatalf("frames of %v requests, want %v", sizes, want)
@@ -126,44 +104,44 @@ func expectSizes(t *testing.T, frames []*protocol.Submit, want ...int) []*protoc
 
 func TestFramesGrowWithLoad(t *testing.T) {
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	for range 7 {
 		h.submit(1, 0)
 	}
 	first := expectSizes(t, h.take(), 1, 1)
-	h.receive("a", answer(first[1]))
+	h.receive("a", forwardertest.Answer(first[1]))
 	expectSizes(t, h.take(), 5)
 	h.submit(3, 400<<10)
 	h.submit(1, 2<<20)
 	expectSizes(t, h.take(), 2, 1, 1)
-	h.submit(100*MaxFrameRequests, 0)
-	expectSizes(t, h.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames-5)...)
+	h.submit(100*protocol.MaxFrameRequests, 0)
+	expectSizes(t, h.take(), slices.Repeat([]int{protocol.MaxFrameRequests}, maxFrames-5)...)
 }
 
 func TestAPossibleLossStartsASessionWithAllUnansweredRequests(t *testing.T) {
 	for name, disrupt := range map[string]func(*harness){
-		"new leader": func(h *harness) { h.receive("b", leaderHeartbeat(3)) },
-		"new epoch":  func(h *harness) { h.receive("a", leaderHeartbeat(3)) },
+		"new leader": func(h *harness) { h.receive("b", forwardertest.LeaderHeartbeat(3)) },
+		"new epoch":  func(h *harness) { h.receive("a", forwardertest.LeaderHeartbeat(3)) },
 		"no answer":  func(h *harness) { h.wait(minResendTimeout) },
 		"disconnected": func(h *harness) {
 			h.receive("a", &protocol.Disconnected{})
-			h.receive("a", leaderHeartbeat(2))
+			h.receive("a", forwardertest.LeaderHeartbeat(2))
 		},
 		"stepped down": func(h *harness) {
 			h.receive("a", &protocol.Heartbeat{Epoch: 2})
-			h.receive("a", leaderHeartbeat(2))
+			h.receive("a", forwardertest.LeaderHeartbeat(2))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
-			h.receive("a", leaderHeartbeat(2))
+			h.receive("a", forwardertest.LeaderHeartbeat(2))
 			h.submit(2, 0)
 			h.submit(1, 0)
 			old := h.take()
-			h.receive("a", answer(old[1]))
+			h.receive("a", forwardertest.Answer(old[1]))
 			h.submit(1, 0)
 			h.submit(1, 0)
-			h.receive("c", leaderHeartbeat(1))
+			h.receive("c", forwardertest.LeaderHeartbeat(1))
 			h.receive("c", &protocol.Disconnected{})
 			expectSizes(t, h.take(), 1)
 
@@ -171,11 +149,11 @@ func TestAPossibleLossStartsASessionWithAllUnansweredRequests(t *testing.T) {
 			again := expectSizes(t, h.take(), 4)[0]
 			_, epoch := h.Leader()
 			startsNewSession := again.Session > old[0].Session && again.Frame == 0 && again.Epoch == epoch
-			if !startsNewSession || !slices.Equal(requestNumbers(again), []uint64{0, 1, 3, 4}) {
+			if !startsNewSession || !slices.Equal(forwardertest.RequestNumbers(again), []uint64{0, 1, 3, 4}) {
 				t.Fatalf("sent %+v", again)
 			}
-			stale := answer(again)
-			foreign := answer(again)
+			stale := forwardertest.Answer(again)
+			foreign := forwardertest.Answer(again)
 			stale.Session = old[0].Session
 			foreign.Incarnation = 1
 			h.receive("a", stale)
@@ -190,7 +168,7 @@ func TestAPossibleLossStartsASessionWithAllUnansweredRequests(t *testing.T) {
 func TestOnlyWhatWasNeverSentIsUnavailable(t *testing.T) {
 	for _, disconnected := range []bool{false, true} {
 		h := newHarness()
-		h.receive("a", leaderHeartbeat(1))
+		h.receive("a", forwardertest.LeaderHeartbeat(1))
 		h.submit(1, 0)
 		if disconnected {
 			h.receive("a", &protocol.Disconnected{})
@@ -225,7 +203,7 @@ func TestASilentLeaderIsForgotten(t *testing.T) {
 
 func TestALeaderThatStallsAtEveryFrameStillGetsItsAnswerThrough(t *testing.T) {
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(1, 0)
 	for h.Backlog() > 0 {
 		frames := h.take()
@@ -235,9 +213,9 @@ func TestALeaderThatStallsAtEveryFrameStillGetsItsAnswerThrough(t *testing.T) {
 			h.flush()
 		}
 		if len(frames) > 0 {
-			h.receive("a", answer(frames[len(frames)-1]))
+			h.receive("a", forwardertest.Answer(frames[len(frames)-1]))
 		}
-		h.receive("a", leaderHeartbeat(1))
+		h.receive("a", forwardertest.LeaderHeartbeat(1))
 	}
 	if h.results[0].Refusal != refusal.None {
 		t.Fatalf("got %v", h.results[0].Refusal)
@@ -252,11 +230,11 @@ func TestOnlyAFrameThatTheLeaderHoldsIsAwaitedForLong(t *testing.T) {
 		"answer lost":      func(h *protocol.FrameID) { h.Frame++ },
 	} {
 		h := newHarness()
-		h.receive("a", leaderHeartbeat(1))
+		h.receive("a", forwardertest.LeaderHeartbeat(1))
 		h.submit(1, 0)
 		h.submit(1, 0)
 		first := h.take()[0]
-		heartbeat := leaderHeartbeat(1)
+		heartbeat := forwardertest.LeaderHeartbeat(1)
 		heartbeat.OldestWaiting = protocol.FrameID{
 			Incarnation: first.Incarnation, Session: first.Session, Frame: first.Frame,
 		}
@@ -282,27 +260,27 @@ func TestOnlyAFrameThatTheLeaderHoldsIsAwaitedForLong(t *testing.T) {
 func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 	const perFrame = 2 * UnknownAfter / maxFrames
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	var queue []*protocol.Submit
 	serve := func(frames int, each time.Duration) (served int) {
 		for range frames {
 			for range each / tick {
-				h.submit(MaxFrameRequests/8, 0)
+				h.submit(protocol.MaxFrameRequests/8, 0)
 				queue = append(queue, h.take()...)
 				oldest := protocol.FrameID{Incarnation: 77, Session: queue[0].Session, Frame: queue[0].Frame}
 				h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true, OldestWaiting: oldest})
 				h.wait(tick)
 			}
 			clear(h.results)
-			h.receive("a", answer(queue[0]))
+			h.receive("a", forwardertest.Answer(queue[0]))
 			queue = queue[1:]
 			served += len(h.results)
 		}
 		return served
 	}
 	serve(2*maxFrames, perFrame)
-	if served := serve(maxFrames, perFrame); served != maxFrames*MaxFrameRequests {
-		t.Errorf("%d requests were answered in time, of %d", served, maxFrames*MaxFrameRequests)
+	if served := serve(maxFrames, perFrame); served != maxFrames*protocol.MaxFrameRequests {
+		t.Errorf("%d requests were answered in time, of %d", served, maxFrames*protocol.MaxFrameRequests)
 	}
 	serve(maxFrames+minFrames, tick)
 	if len(h.inFlight) != maxFrames {
@@ -312,26 +290,26 @@ func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 
 func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	for range 5 {
-		h.submit(maxFrames*MaxFrameRequests, 0)
-		frames := expectSizes(t, h.take(), slices.Repeat([]int{MaxFrameRequests}, maxFrames)...)
+		h.submit(maxFrames*protocol.MaxFrameRequests, 0)
+		frames := expectSizes(t, h.take(), slices.Repeat([]int{protocol.MaxFrameRequests}, maxFrames)...)
 		h.now = h.now.Add(time.Second)
 		for _, frame := range frames {
-			h.receive("a", answer(frame))
+			h.receive("a", forwardertest.Answer(frame))
 		}
 	}
 }
 
 func TestTheSendWindowRecoversAfterAStallAndAtANewEpochButNotAtALostHeartbeat(t *testing.T) {
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(75_000, 0)
 	round := func(roundTrip time.Duration) (inFlight int) {
 		h.now = h.now.Add(roundTrip)
 		for _, frame := range h.take() {
-			h.receive("a", answer(frame))
-			h.submit(MaxFrameRequests, 0)
+			h.receive("a", forwardertest.Answer(frame))
+			h.submit(protocol.MaxFrameRequests, 0)
 		}
 		return len(h.inFlight)
 	}
@@ -349,7 +327,7 @@ func TestTheSendWindowRecoversAfterAStallAndAtANewEpochButNotAtALostHeartbeat(t 
 	if len(h.inFlight) != minFrames {
 		t.Errorf("%d frames are in flight after a lost heartbeat", len(h.inFlight))
 	}
-	h.receive("b", leaderHeartbeat(2))
+	h.receive("b", forwardertest.LeaderHeartbeat(2))
 	if len(h.inFlight) != maxFrames {
 		t.Errorf("%d frames are in flight to a new leader", len(h.inFlight))
 	}
@@ -372,7 +350,7 @@ func (w *lossyNetwork) leader() string { return fmt.Sprint("sequencer", w.epoch%
 
 // step delivers or disturbs every message in transit, and advances the clock by one tick.
 func (w *lossyNetwork) step(t *testing.T) {
-	arriving := slices.Concat(w.transit, w.sent, []packet{{w.leader(), leaderHeartbeat(w.epoch)}})
+	arriving := slices.Concat(w.transit, w.sent, []packet{{w.leader(), forwardertest.LeaderHeartbeat(w.epoch)}})
 	w.transit = nil
 	w.sent = nil
 	for _, p := range arriving {
@@ -406,7 +384,7 @@ func (w *lossyNetwork) admit(t *testing.T, s *protocol.Submit) {
 		return
 	}
 	w.frame++
-	for _, n := range requestNumbers(s) {
+	for _, n := range forwardertest.RequestNumbers(s) {
 		for ; w.admitted < n; w.admitted++ {
 			if w.results[w.admitted].Refusal == refusal.None {
 				t.Fatalf("request %d overtook %d", n, w.admitted)
@@ -417,7 +395,7 @@ func (w *lossyNetwork) admit(t *testing.T, s *protocol.Submit) {
 		}
 		w.admitted = max(w.admitted, n+1)
 	}
-	w.transit = append(w.transit, packet{w.leader(), answer(s)})
+	w.transit = append(w.transit, packet{w.leader(), forwardertest.Answer(s)})
 }
 
 func TestOrderUnderLossAndFailover(t *testing.T) {
@@ -471,10 +449,10 @@ func TestOrderUnderLossAndFailover(t *testing.T) {
 
 func TestADeferredOutcomeHoldsUpNeitherItsFrameNorTheWindow(t *testing.T) {
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(3, 0)
 	frame := expectSizes(t, h.take(), 3)[0]
-	first := answer(frame)
+	first := forwardertest.Answer(frame)
 	late := &protocol.Answer{Incarnation: frame.Incarnation, Session: frame.Session, Frame: frame.Frame, Late: true,
 		Outcomes: []protocol.Outcome{first.Outcomes[1]}}
 	first.Outcomes[1] = protocol.Outcome{Deferred: true}
@@ -494,14 +472,14 @@ func TestADeferredOutcomeHoldsUpNeitherItsFrameNorTheWindow(t *testing.T) {
 func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
 	h := newHarness()
 	deferAll := func(leader string) {
-		first := answer(expectSizes(t, h.take(), 1)[0])
+		first := forwardertest.Answer(expectSizes(t, h.take(), 1)[0])
 		first.Outcomes[0] = protocol.Outcome{Deferred: true}
 		h.receive(leader, first)
 	}
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(1, 0)
 	deferAll("a")
-	h.receive("b", leaderHeartbeat(2))
+	h.receive("b", forwardertest.LeaderHeartbeat(2))
 	deferAll("b")
 	h.wait(UnknownAfter)
 	if h.results[0].Refusal != refusal.OutcomeUnknown || h.Backlog() != 0 {
@@ -512,7 +490,7 @@ func TestADeferredRequestIsSentToTheNextLeaderAndExpires(t *testing.T) {
 func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *testing.T) {
 	h := newHarness()
 	h.EagerFrames = eagerFrames
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(2, 0)
 	h.now = h.now.Add(time.Second)
 	h.submit(3, 0)
@@ -523,8 +501,8 @@ func TestOneAnswerCoversJoinedFramesEvenIfSomeOfTheirRequestsHaveExpired(t *test
 	h.resendTimerStart = h.now
 	h.Tick(h.now)
 
-	joined := answer(frames[0])
-	joined.Outcomes = append(joined.Outcomes, answer(frames[1]).Outcomes...)
+	joined := forwardertest.Answer(frames[0])
+	joined.Outcomes = append(joined.Outcomes, forwardertest.Answer(frames[1]).Outcomes...)
 	tooShort := *joined
 	tooShort.Outcomes = joined.Outcomes[:4]
 	h.receive("a", &tooShort)
@@ -546,7 +524,7 @@ func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 	const roundTrip, step = 40 * time.Millisecond, 250 * time.Microsecond
 	h := newHarness()
 	h.EagerFrames = eagerFrames
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	var unanswered []*protocol.Submit
 	var sentAt []time.Time
 	lastSent := h.now
@@ -554,7 +532,7 @@ func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 	for elapsed := time.Duration(0); elapsed < 20*roundTrip; elapsed += step {
 		h.now = h.now.Add(step)
 		for len(unanswered) > 0 && h.now.Sub(sentAt[0]) >= roundTrip {
-			h.receive("a", answer(unanswered[0]))
+			h.receive("a", forwardertest.Answer(unanswered[0]))
 			unanswered = unanswered[1:]
 			sentAt = sentAt[1:]
 		}
@@ -577,22 +555,22 @@ func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 // older request whose answer was lost.
 func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder(t *testing.T) {
 	h := newHarness()
-	h.receive("a", leaderHeartbeat(1))
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(1, 0)
 	expiry := h.now.Add(UnknownAfter)
 	h.now = h.now.Add(time.Second)
-	h.submit(MaxFrameRequests, 0)
-	deferred := answer(expectSizes(t, h.take(), 1, MaxFrameRequests)[1])
-	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, MaxFrameRequests)
+	h.submit(protocol.MaxFrameRequests, 0)
+	deferred := forwardertest.Answer(expectSizes(t, h.take(), 1, protocol.MaxFrameRequests)[1])
+	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, protocol.MaxFrameRequests)
 	h.receive("a", deferred)
-	h.receive("b", leaderHeartbeat(2))
-	frames := expectSizes(t, h.take(), MaxFrameRequests, 1)
+	h.receive("b", forwardertest.LeaderHeartbeat(2))
+	frames := expectSizes(t, h.take(), protocol.MaxFrameRequests, 1)
 
 	h.now = expiry
 	h.resendTimerStart = expiry
 	h.Tick(h.now)
-	joined := answer(frames[0])
-	joined.Outcomes = append(joined.Outcomes, answer(frames[1]).Outcomes...)
+	joined := forwardertest.Answer(frames[0])
+	joined.Outcomes = append(joined.Outcomes, forwardertest.Answer(frames[1]).Outcomes...)
 	h.receive("b", joined)
 	for number := range h.next {
 		result, ended := h.results[number]
