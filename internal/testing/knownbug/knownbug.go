@@ -1,0 +1,18 @@
+// Package knownbug marks a test as expected to fail, because it shows a bug that is still open. Each such bug has a
+// file in journal/bugs, and an entry in the README's known issues.
+package knownbug
+
+import "testing"
+
+// Expect runs show, which returns an error that describes the broken promise, or nil if the promise holds. The test
+// passes while the bug shows, and fails once it is gone, so that the list of open bugs stays true. A failure to set the
+// case up is not the bug: show reports that through t, as any test does.
+func Expect(t testing.TB, bug int, show func() error) {
+	t.Helper()
+	err := show()
+	if err == nil {
+		t.Errorf("bug %d no longer shows: make this an ordinary test, and update journal/bugs and the README", bug)
+		return
+	}
+	t.Logf("expected failure, bug %d: %v", bug, err)
+}
