@@ -54,6 +54,19 @@ const StatementsPerOffset = 64
 // ErrDamaged is wrapped by every error about bytes that are not what was written.
 var ErrDamaged = errors.New("damaged record")
 
+// ErrForeign is wrapped by every error about data that is intact, but of another version or another network. Such data
+// may be the only copy, so no node replaces it.
+var ErrForeign = errors.New("not a record of this version and network")
+
+// CheckVersion checks the first byte of a block.
+func CheckVersion(version byte) error {
+	if version != Version {
+		return fmt.Errorf("%w: a block has version %d, not %d; run the version of keelhaul that wrote it",
+			ErrForeign, version, Version)
+	}
+	return nil
+}
+
 // A Rollup is a final block of one chain.
 type Rollup struct {
 	Header protocol.Header
@@ -189,8 +202,7 @@ func Decode(encoded []byte) (*Block, error) {
 	case len(encoded) < headerSize:
 		return nil, fmt.Errorf("%w: a block is cut short", ErrDamaged)
 	case encoded[0] != Version:
-		return nil, fmt.Errorf("%w: a block has version %d, not %d; if it is newer, upgrade keelhaul",
-			ErrDamaged, encoded[0], Version)
+		return nil, CheckVersion(encoded[0])
 	case sha256.Sum256(encoded[headerSize:]) != [sha256.Size]byte(encoded[bodyHashOffset:]):
 		return nil, fmt.Errorf("%w: a block's body does not match its checksum", ErrDamaged)
 	}

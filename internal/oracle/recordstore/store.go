@@ -66,37 +66,53 @@ type rollup struct {
 	Offset, Count uint32 // where its hashes start in the settlement block's bytes, and how many there are
 }
 
-// Open opens or creates the store in dir. If a block is damaged, that block and all later ones are dropped.
+// Open opens or creates the store in dir. If a block is damaged, that block and all later ones are dropped. If a block
+// is of another version, Open fails and changes nothing.
 func Open(dir string, options disk.Options) (*Store, error) {
+	s := new(Store)
+	s.clear(1)
+	options.Check = s.loadIndexes
 	log, err := disk.Open(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{log: log}
-	s.clear(max(1, log.First()))
+	s.log = log
 	if log.First() == 0 && !options.ReadOnly {
-		err = log.Reset(1)
-	}
-	for number := s.first; number < log.Next() && err == nil; number++ {
-		err = s.loadIndex(number)
-	}
-	if err != nil {
-		return nil, errors.Join(err, log.Close())
+		if err := log.Reset(1); err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
 	}
 	return s, nil
 }
 
-// loadIndex reads a block's index from the disk into memory.
+// loadIndexes reads the index of every block in log into memory.
+func (s *Store) loadIndexes(log *disk.Log) (err error) {
+	s.log = log
+	s.clear(max(1, log.First()))
+	for number := s.first; number < log.Next() && err == nil; number++ {
+		err = s.loadIndex(number)
+	}
+	return err
+}
+
+// loadIndex reads a block's index from the disk into memory. It checks the block's version first, since another version
+// may have another kind of index.
 func (s *Store) loadIndex(number uint64) error {
 	var length [4]byte
 	if err := s.readAt(number, length[:], 0); err != nil {
 		return err
 	}
-	encoded := make([]byte, min(int(binary.BigEndian.Uint32(length[:])), s.log.Len(number)))
-	idx := index{start: uint32(len(length) + len(encoded))}
-	readErr := s.log.ReadAt(number, encoded, int64(len(length)))
-	if err := errors.Join(readErr, rlp.DecodeBytes(encoded, &idx)); err != nil {
-		return fmt.Errorf("%w: the index of block %d: %w", record.ErrDamaged, number, err)
+	size := min(int(binary.BigEndian.Uint32(length[:])), s.log.Len(number))
+	withVersion := make([]byte, size+1)
+	if err := s.readAt(number, withVersion, uint32(len(length))); err != nil {
+		return err
+	}
+	if err := record.CheckVersion(withVersion[size]); err != nil {
+		return err
+	}
+	idx := index{start: uint32(len(length) + size)}
+	if err := rlp.DecodeBytes(withVersion[:size], &idx); err != nil {
+		return fmt.Errorf("%w: the index of block %d: %w", record.ErrForeign, number, err)
 	}
 	s.add(idx)
 	return nil

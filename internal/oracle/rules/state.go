@@ -202,14 +202,15 @@ func (s *State) Checkpoint() []byte {
 // Restore decodes a checkpoint of the network g.
 func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 	if len(encoded) == 0 || encoded[0] != checkpointVersion {
-		return nil, fmt.Errorf("%w: not a checkpoint of version %d", record.ErrDamaged, checkpointVersion)
+		return nil, fmt.Errorf("%w: not a checkpoint of version %d; run the version of keelhaul that wrote it",
+			record.ErrForeign, checkpointVersion)
 	}
 	var c checkpoint
 	if err := rlp.DecodeBytes(encoded[1:], &c); err != nil {
 		return nil, fmt.Errorf("%w: checkpoint: %w", record.ErrDamaged, err)
 	}
 	if c.State.Genesis != g.Hash() || len(c.State.Chains) != len(g.Chains) {
-		return nil, fmt.Errorf("%w: the checkpoint is of another network", record.ErrDamaged)
+		return nil, fmt.Errorf("%w: the checkpoint is of another network", record.ErrForeign)
 	}
 	c.State.Ledger.Restore(c.Accounts)
 	return newState(g, c.State, c.Slashed), nil

@@ -96,8 +96,8 @@ func (store *Store) reset(first uint64) error {
 
 // recover rebuilds the state from the saved checkpoint and the stored blocks. On the way, it takes again the checkpoint
 // that was still to be written.
-func (store *Store) recover(ctx context.Context) (err error) {
-	if store.state, err = loadState(store.genesis, store.dir, store.blocks); err != nil {
+func (store *Store) recover(ctx context.Context, saved *rules.State) (err error) {
+	if store.state, err = startingState(store.genesis, saved, store.blocks); err != nil {
 		return err
 	}
 	store.savedAt = store.state.Height
@@ -113,24 +113,34 @@ func (store *Store) recover(ctx context.Context) (err error) {
 	return reapply(ctx, store.state, store.blocks, last)
 }
 
-// loadState returns the newest state to which the stored blocks can be applied: the checkpoint in dir if the blocks
-// cover its look-back, or else the genesis if they start at block 1.
-func loadState(g *genesis.Genesis, dir string, store *recordstore.Store) (state *rules.State, err error) {
-	err = disk.ReadFile(filepath.Join(dir, checkpointFile), func(r *bufio.Reader) error {
+// readCheckpoint returns the state in the checkpoint of dir, or nil if that file is missing or damaged.
+func readCheckpoint(g *genesis.Genesis, dir string) (state *rules.State, err error) {
+	path := filepath.Join(dir, checkpointFile)
+	err = disk.ReadFile(path, func(r *bufio.Reader) error {
 		encoded, err := io.ReadAll(r)
 		if err == nil {
 			state, err = rules.Restore(g, encoded)
 		}
 		return err
 	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return state, nil
+}
+
+var errNoCheckpoint = fmt.Errorf("%w: no checkpoint fits", record.ErrDamaged)
+
+// startingState returns the newest state to which the stored blocks can be applied: saved, unless it is nil or the
+// blocks do not cover its look-back, or else the genesis if they start at block 1.
+func startingState(g *genesis.Genesis, saved *rules.State, store *recordstore.Store) (*rules.State, error) {
 	switch first, last := store.Range(); {
-	case err == nil && first <= state.OldestNeeded() && state.Height <= last:
-		return state, nil
+	case saved != nil && first <= saved.OldestNeeded() && saved.Height <= last:
+		return saved, nil
 	case first == 1:
 		return rules.NewState(g), nil
 	default:
-		return nil, errors.Join(fmt.Errorf("%w: no checkpoint fits blocks %d to %d", record.ErrDamaged, first, last),
-			err)
+		return nil, fmt.Errorf("%w blocks %d to %d", errNoCheckpoint, first, last)
 	}
 }
 
@@ -145,8 +155,8 @@ func reapply(ctx context.Context, state *rules.State, store *recordstore.Store, 
 			return fmt.Errorf("%w: %w", record.ErrDamaged, err)
 		}
 		if stored, _, err := store.BlockVerdicts(b.Number); err != nil || stored.Digest != state.Digest {
-			const format = "%w: block %d is now judged differently than when it was stored"
-			return errors.Join(fmt.Errorf(format, record.ErrDamaged, b.Number), err)
+			const format = "%w: block %d was judged differently when it was stored; run the version that stored it"
+			return errors.Join(fmt.Errorf(format, record.ErrForeign, b.Number), err)
 		}
 	}
 	return ctx.Err()

@@ -45,7 +45,10 @@ func (r Replay) Run(ctx context.Context) (state *rules.State, from uint64, err e
 	state = rules.NewState(r.Genesis)
 	first, last := store.Range()
 	if first > 1 {
-		if state, err = loadState(r.Genesis, dir, store); err != nil {
+		if state, err = readCheckpoint(r.Genesis, dir); err == nil {
+			state, err = startingState(r.Genesis, state, store)
+		}
+		if err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", dir, err)
 		}
 	}

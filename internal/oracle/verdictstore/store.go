@@ -89,9 +89,13 @@ type Head struct {
 	Superseded chan struct{} // closed when the Store has a newer Head
 }
 
-// Open opens the Store of the named node in dir. If the blocks or the checkpoint there are damaged, the Store starts
-// again from the genesis.
+// Open opens the Store of the named node in dir. If damage has left no checkpoint that fits the blocks, the Store
+// starts again from the genesis. Whatever else it cannot read or does not understand makes Open fail, and is kept.
 func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Store, error) {
+	saved, err := readCheckpoint(network.Genesis, dir)
+	if err != nil {
+		return nil, err
+	}
 	blocks, err := recordstore.Open(filepath.Join(dir, recordDir), disk.Options{
 		// Pruning deletes whole files, so a file holds at most a sixteenth of what is retained.
 		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
@@ -99,14 +103,14 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		Spread: time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%w; to rebuild the record from settlement, empty %s", err, dir)
+		return nil, err
 	}
 	store := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, blocks: blocks}
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {
 		store.firstCheckpointAt = uint64(i * checkpointEvery / len(names))
 	}
-	if err = store.recover(ctx); errors.Is(err, record.ErrDamaged) {
+	if err = store.recover(ctx, saved); errors.Is(err, errNoCheckpoint) {
 		log.Warn("rebuilding the record", "reason", err)
 		store.state = rules.NewState(store.genesis)
 		err = store.reset(1)

@@ -83,7 +83,11 @@ func ReadFileOn(fsys FS, path string, read func(*bufio.Reader) error) error {
 	if _, err := io.CopyBuffer(sum, io.NewSectionReader(f, 0, max(0, size)), buffer); err != nil {
 		return err
 	}
-	if _, err := f.ReadAt(want, size); err != nil || !bytes.Equal(want, sum.Sum(nil)) {
+	// A failed read is no proof of damage, and callers replace what is damaged.
+	if _, err := f.ReadAt(want, max(0, size)); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if size < 0 || !bytes.Equal(want, sum.Sum(nil)) {
 		return fmt.Errorf("%s: %w", path, ErrCorrupt)
 	}
 	return read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), pieceBytes))

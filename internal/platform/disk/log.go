@@ -50,6 +50,9 @@ type Options struct {
 	KeepCached bool
 	// ReadOnly makes Open repair nothing. Only the methods that read may then be used.
 	ReadOnly bool
+	// Check is optional, and may read the log before Open repairs anything. If it fails, so does Open, and every file
+	// is left as it was.
+	Check func(*Log) error
 	// Spread stretches each round of writeback to about this duration. It delays Sync, so set it only for a log that
 	// several nodes append to at the same moment, whose writes would otherwise arrive as one burst.
 	Spread time.Duration
@@ -147,14 +150,16 @@ func (l *Log) load() error {
 		good++
 	}
 	l.segments = found[:good]
-	if l.options.ReadOnly {
-		for _, s := range found[good:] {
-			s.close()
+	if good > 0 && l.options.Check != nil {
+		if err := l.options.Check(l); err != nil {
+			return errors.Join(err, closeAll(found))
 		}
+	}
+	if l.options.ReadOnly {
 		if good == 0 {
 			return ErrNoRecord
 		}
-		return nil
+		return closeAll(found[good:])
 	}
 	if err := l.removeAll(found[good:]); err != nil {
 		return err
@@ -566,12 +571,16 @@ func (l *Log) Reset(first uint64) error {
 }
 
 // Close closes the files, without syncing them. No change to the log may be in progress, or follow.
-func (l *Log) Close() (err error) {
+func (l *Log) Close() error {
 	close(l.dirty)
 	l.flushing.Lock()
 	defer l.flushing.Unlock()
 	l.writeBackErr = fs.ErrClosed // This stops a round of writeback that may still be waiting.
-	for _, s := range l.segments {
+	return closeAll(l.segments)
+}
+
+func closeAll(segments []*segment) (err error) {
+	for _, s := range segments {
 		err = errors.Join(err, s.close())
 	}
 	return err
