@@ -107,6 +107,21 @@ func (s *testNetwork) get(path string) (status int, body string) {
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
 
+// A response is the answer to one call.
+type response struct {
+	Result json.RawMessage
+	Error  *jsonrpc.Error
+}
+
+// post makes one call as a client does. jsonrpc.Call would send the node token of the gateway in this process.
+func (s *testNetwork) post(path, method, params string) (answer response) {
+	call := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, params)
+	posted := must(http.Post(s.url+path, "application/json", strings.NewReader(call)))
+	defer posted.Body.Close()
+	must(0, json.NewDecoder(posted.Body).Decode(&answer))
+	return answer
+}
+
 // startLeader runs l as the named sequencer, and waits until the gateway follows that sequencer.
 func (s *testNetwork) startLeader(name string, l *fakeLeader) (stop func()) {
 	stop = s.start(name, config.Sequencer, func(ctx context.Context, n *node.Node) error {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,7 +23,7 @@ func TestAnOmittedLimitIsSafeInPublic(t *testing.T) {
 	}
 }
 
-func TestANodeTokenIsValidOnlyFromAGatewayOrOracleOfTheNetworkToItsReceiver(t *testing.T) {
+func TestANodeTokenIsValidOnlyFromACallerInTheNetworkToItsReceiver(t *testing.T) {
 	const address = "host:1" // The first node at this address is the gateway, so it is the receiver.
 	ours, foreign := smallNetwork(t), smallNetwork(t)
 	for _, c := range []struct {
@@ -30,10 +31,11 @@ func TestANodeTokenIsValidOnlyFromAGatewayOrOracleOfTheNetworkToItsReceiver(t *t
 		sender, checker string
 		wantValid       bool
 	}{
-		{ours, "oracle", "gateway", true},
-		{ours, "oracle", "settlement", false},
+		{ours, "gateway", "gateway", true},
+		{ours, "gateway", "settlement", false},
+		{ours, "oracle", "gateway", false},
 		{ours, "chain", "gateway", false},
-		{foreign, "oracle", "gateway", false},
+		{foreign, "gateway", "gateway", false},
 	} {
 		token := must(c.network.NodeTokens(c.sender)).For(address)
 		sender, ok := must(ours.NodeTokens(c.checker)).Check(token)
@@ -41,6 +43,12 @@ func TestANodeTokenIsValidOnlyFromAGatewayOrOracleOfTheNetworkToItsReceiver(t *t
 		if ok != c.wantValid || hasWrongSender {
 			t.Errorf("%s takes the token of %s for that of %q: %t", c.checker, c.sender, sender.Name, ok)
 		}
+	}
+	oracle := must(ours.Identity("oracle")).certificate
+	signature := ed25519.Sign(oracle.PrivateKey.(ed25519.PrivateKey), tokenMessage("settlement"))
+	token := tokenEncoding.EncodeToString(append(signature, oracle.Certificate[0]...))
+	if _, ok := must(ours.NodeTokens("settlement")).Check(token); !ok {
+		t.Error("a settlement member refuses an oracle's token")
 	}
 	if token := must(ours.NodeTokens("oracle")).For("elsewhere:1"); token != "" {
 		t.Error("a token was issued for an address that no node has")

@@ -81,7 +81,9 @@ func (t *NodeTokens) Check(token string) (sender Node, ok bool) {
 		return Node{}, false
 	}
 	sender, err = t.identity.Recognize(certificate)
-	maySendTokens := sender.Role == Gateway || sender.Role == Oracle
+	// An oracle calls only settlement members, and no other node has a reason to trust it.
+	receiver, _ := t.network.Node(t.self)
+	maySendTokens := sender.Role == Gateway || (sender.Role == Oracle && receiver.Role == Settlement)
 	if err != nil || !maySendTokens {
 		return Node{}, false
 	}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"syscall"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -19,6 +22,9 @@ const MaxReads = rpcclient.MaxIdleConnections
 // errRelayOverClientLimit refuses a call that this node makes for a client who has too much under way. It is an *Error,
 // as a refusal from the other node would be.
 var errRelayOverClientLimit = new(errorObject(errOverClientLimit))
+
+// firstRedialPause and lastRedialPause bound the pauses of sendPastEvictions, which double. They add up to 1.3 s.
+const firstRedialPause, lastRedialPause = 5 * time.Millisecond, 640 * time.Millisecond
 
 // nodeTransport is the transport of the calls that a node makes to other nodes.
 var nodeTransport = rpcclient.Transport(sendAsNode)
@@ -35,7 +41,10 @@ func Call(ctx context.Context, url string, result any, method string, params ...
 // sendAsNode sends a request within the limits of the client that caused it. The client's task gives up its turn on
 // the processor while it waits for the other node.
 func sendAsNode(request *http.Request) (text []byte, status string, err error) {
-	ratelimit.AddNodeToken(request)
+	send := rpcclient.HTTPClient.Do
+	if ratelimit.AddNodeToken(request) {
+		send = sendPastEvictions
+	}
 	client := ratelimit.Of(request.Context())
 	task := fairqueue.Of(request.Context())
 	if !client.BeginRelay(task) {
@@ -43,7 +52,7 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	}
 	defer client.EndRelay()
 	var response *http.Response
-	task.Wait(func() { response, err = rpcclient.HTTPClient.Do(request) })
+	task.Wait(func() { response, err = send(request) })
 	if err != nil {
 		return nil, "", err
 	}
@@ -59,4 +68,29 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 		return nil, "", fmt.Errorf("read the answer of %s: %w", request.URL, err)
 	}
 	return text, response.Status, nil
+}
+
+// sendPastEvictions sends a request that has a node token, and sends it again if its connection ends before an answer
+// begins. The receiver learns that a connection is a node's only from the connection's first request. Until then the
+// connection counts against its address, so many new connections at once evict each other. Every call between nodes is
+// safe to repeat.
+func sendPastEvictions(request *http.Request) (*http.Response, error) {
+	for pause := firstRedialPause; ; pause *= 2 {
+		response, err := rpcclient.HTTPClient.Do(request)
+		if err == nil || isUnreachable(err) || request.Context().Err() != nil || pause > lastRedialPause {
+			return response, err
+		}
+		rpcclient.Sleep(request.Context(), pause)
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// isUnreachable reports whether err says that no connection could be made. An eviction can end a dial too, but only
+// with a reset.
+func isUnreachable(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	return ok && failed.Op == "dial" && !errors.Is(err, syscall.ECONNRESET)
 }

@@ -15,7 +15,8 @@
 // guard.go has the PortGuard, which accepts connections and gives each request a Client; start there. client.go charges
 // a Client for calls and memory. bucket.go has the token buckets behind all rates, and pool.go shares out memory and
 // connections. tokens.go recognizes the requests of other nodes, scheduling.go connects clients to package fairqueue,
-// load.go measures clients for load shedding, and senders.go limits the promises of each sender.
+// load.go measures clients for load shedding, and senders.go limits the promises of each sender. descriptors.go divides
+// the process's file descriptors.
 package ratelimit
 
 import (

@@ -5,12 +5,10 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,6 +22,9 @@ import (
 // maxRelays bounds the calls that a gateway has under way at other nodes for its clients. Each takes a connection.
 const maxRelays = 2048
 
+// maxNodeConnections bounds the memory for the connections of other nodes, where the limit on open files does not.
+const maxNodeConnections = 8 * maxRelays
+
 // A PortGuard enforces the limits on the clients of one port.
 type PortGuard struct {
 	limits config.Limits
@@ -34,10 +35,11 @@ type PortGuard struct {
 	// keys holds the principals of API keys, by the SHA-256 hash of the key.
 	keys map[common.Hash]*keyPrincipal
 
-	connections *pool // open connections of unauthenticated clients
-	relays      *pool // calls to other nodes that are under way for clients
-	memory      *pool // bytes held for clients' requests
-	nodeMemory  *pool // bytes held for other nodes' own requests
+	connections     *pool // open connections of unauthenticated clients
+	nodeConnections *pool // open connections of other nodes
+	relays          *pool // calls to other nodes that are under way for clients
+	memory          *pool // bytes held for clients' requests
+	nodeMemory      *pool // bytes held for other nodes' own requests
 
 	// scheduler shares the processor among clients. It is nil if their work is not scheduled.
 	scheduler *fairqueue.Scheduler
@@ -64,16 +66,19 @@ type keyPrincipal struct {
 // NewPortGuard returns a guard that enforces limits and accepts the given API keys.
 func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
-	maxConnections := min(limits.Connections, descriptorsForClients())
+	maxConnections := min(limits.Connections, descriptors(clientShare))
+	nodeConnections := min(maxNodeConnections, descriptors(nodeShare))
+	relays := min(maxRelays, descriptors(relayShare))
 	g := &PortGuard{
-		limits:         limits,
-		addresses:      newTable[[16]byte, principal](1 << 16),
-		nodePrincipals: newTable[string, principal](1 << 16),
-		keys:           map[common.Hash]*keyPrincipal{},
-		connections:    newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
-		relays:         newPool(maxRelays, maxRelays, sizeWeightedByAge),
-		memory:         newPool(memory, addressMemory, sizeWeightedByAge),
-		nodeMemory:     newPool(addressMemory, addressMemory, sizeWeightedByAge),
+		limits:          limits,
+		addresses:       newTable[[16]byte, principal](1 << 16),
+		nodePrincipals:  newTable[string, principal](1 << 16),
+		keys:            map[common.Hash]*keyPrincipal{},
+		connections:     newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
+		nodeConnections: newPool(nodeConnections, nodeConnections, idleTimeOrDebt),
+		relays:          newPool(relays, relays, sizeWeightedByAge),
+		memory:          newPool(memory, addressMemory, sizeWeightedByAge),
+		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
 	for _, key := range keys {
 		g.keys[key.SHA256] = &keyPrincipal{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}
@@ -81,14 +86,10 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 	return g
 }
 
-// descriptorsForClients returns how many file descriptors clients' connections may take, which is half of the process's
-// limit. The node needs the rest for its files and its peers.
-func descriptorsForClients() int64 {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return math.MaxInt64
-	}
-	return int64(files.Cur / 2)
+// NewPeerPortGuard returns the guard of a peer port, whose limits apply to connections until Trust is called for them.
+func NewPeerPortGuard(limits config.Limits) *PortGuard {
+	limits.Connections = min(limits.Connections, descriptors(handshakeShare))
+	return NewPortGuard(limits, nil)
 }
 
 // Listen wraps the TCP listener of a port that speaks TLS. Beyond the limits on connections, each new connection evicts
@@ -123,7 +124,7 @@ func (l listener) Accept() (net.Conn, error) {
 func (l listener) takeSlot(raw *net.TCPConn) *conn {
 	g := l.guard
 	now := time.Now()
-	c := &conn{Conn: poll.NewConn(raw), addressKey: addressKey(raw.RemoteAddr().(*net.TCPAddr).IP)}
+	c := &conn{Conn: poll.NewConn(raw), guard: g, addressKey: addressKey(raw.RemoteAddr().(*net.TCPAddr).IP)}
 	c.address = g.addresses.slot(c.addressKey)
 	if l.limitDials && !c.address.dials.take(now, 1, g.limits.AddressConnections) {
 		return nil
@@ -131,6 +132,7 @@ func (l listener) takeSlot(raw *net.TCPConn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.calls.spend(now, 0, 1) // Spending nothing starts the connection's idle time, which idleTimeOrDebt reads.
 	c.slot = holding{pool: g.connections, principal: c.address, conn: c}
+	c.nodeSlot = holding{pool: g.nodeConnections, conn: c}
 	evicted, ok := c.slot.take(1)
 	for _, h := range evicted {
 		h.conn.abort()
@@ -145,12 +147,28 @@ func (l listener) takeSlot(raw *net.TCPConn) *conn {
 	return c
 }
 
-// Trust exempts a connection from the limits of the PortGuard that accepted it. Call it once the peer has
-// authenticated.
-func Trust(accepted net.Conn) {
+// Trust exempts a connection from the limits on its address. Call it once the peer has proved that it has that name.
+func Trust(accepted net.Conn, name string) {
 	if c, ok := accepted.(*conn); ok {
-		c.slot.end()
+		c.countForNode(name)
 		c.task.Swap(nil).End()
+	}
+}
+
+// countForNode moves the connection from its address's share of the clients' connections to the named node's share of
+// the nodes' connections. A node that opens too many loses its own, and can take nothing that others need.
+func (c *conn) countForNode(name string) {
+	if c.nodeSlot.principal != nil {
+		return
+	}
+	c.nodeSlot.principal = c.guard.nodePrincipals.slot("node " + name)
+	evicted, ok := c.nodeSlot.take(1)
+	c.slot.end()
+	for _, h := range evicted {
+		h.conn.abort()
+	}
+	if !ok {
+		c.abort()
 	}
 }
 
@@ -166,11 +184,13 @@ func addressKey(ip net.IP) [16]byte {
 // A conn is a connection that a PortGuard has let in.
 type conn struct {
 	*poll.Conn
+	guard      *PortGuard
 	addressKey [16]byte
 	// address is the principal of the remote address.
 	address *principal
-	// slot is the connection's holding in the pool of connections.
-	slot holding
+	// slot is the connection's holding in the pool of clients' connections. nodeSlot replaces it, and gets its
+	// principal, once the connection is known to be another node's.
+	slot, nodeSlot holding
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
@@ -185,6 +205,7 @@ type conn struct {
 func (c *conn) Close() error {
 	c.cancel()
 	c.slot.end()
+	c.nodeSlot.end()
 	defer c.task.Load().End()
 	return c.Conn.Close()
 }

@@ -28,21 +28,22 @@ func UseNodeTokens(p *config.NodeTokens) { nodeTokens.Store(p) }
 
 // AddNodeToken adds headers that tell the receiving node which node sends the request, and for which client, if the
 // request's context has one. Without them, the receiver would see a gateway as one address, whose allowance any of the
-// gateway's users could spend.
-func AddNodeToken(r *http.Request) {
+// gateway's users could spend. AddNodeToken reports whether this process has a token for the receiver.
+func AddNodeToken(r *http.Request) bool {
 	own := nodeTokens.Load()
 	if own == nil {
-		return
+		return false
 	}
 	token := own.For(r.URL.Host)
 	if token == "" {
-		return
+		return false
 	}
 	r.Header.Set(tokenHeader, token)
 	if c := Of(r.Context()); c != nil {
 		r.Header.Set(clientHeader, c.name())
 		r.Header.Set(connectionHeader, strconv.FormatUint(flowOf(c.principal, c.conn).Connection, 16))
 	}
+	return true
 }
 
 // name returns the value of clientHeader for a call that is relayed for the client.
@@ -55,8 +56,8 @@ func (c *Client) name() string {
 
 // nodeClient returns the client of a request that has a valid node token, or nil.
 //
-// A node has no limit on its rate or its connections, because a gateway has applied both limits to its users already. A
-// relayed call takes memory as its user would. A node's own calls take memory from a pool that no other client can use.
+// A node has no limit on its rate, because a gateway has applied that limit to its users already. A relayed call takes
+// memory as its user would. A node's connections, and the memory of its own calls, come from pools that only nodes use.
 func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	token := r.Header.Get(tokenHeader)
 	own := nodeTokens.Load()
@@ -70,7 +71,7 @@ func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	if !ok {
 		return nil
 	}
-	conn.slot.end()
+	conn.countForNode(node.Name)
 	user := r.Header.Get(clientHeader)
 	principal := g.nodePrincipals.slot("node " + node.Name)
 	memory := g.nodeMemory

@@ -38,7 +38,8 @@ func TestANodeTokenEarnsAWebSocketNoAllowance(t *testing.T) {
 	guard := NewPortGuard(config.DefaultTuning().Limits, nil)
 	hasAllowance := func(r *http.Request) bool {
 		AddNodeToken(r)
-		return guard.nodeClient(r, &conn{slot: holding{pool: guard.connections, principal: new(principal)}}) != nil
+		c := &conn{guard: guard, slot: holding{pool: guard.connections}, nodeSlot: holding{pool: guard.nodeConnections}}
+		return guard.nodeClient(r, c) != nil
 	}
 
 	if !hasAllowance(httptest.NewRequest(http.MethodPost, "http://gateway:1/", nil)) {

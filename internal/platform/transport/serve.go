@@ -36,7 +36,7 @@ const (
 // Serve accepts peers until Close. It calls deliver on one goroutine for each connection. A peer that has just
 // redialled has two connections for a moment, so calls for one peer can overlap.
 func (t *Transport) Serve(listener net.Listener, deliver Deliver) {
-	guard := ratelimit.NewPortGuard(peerLimits, nil)
+	guard := ratelimit.NewPeerPortGuard(peerLimits)
 	guard.Schedule(fairqueue.NewScheduler(handshakeCores))
 	listener = guard.Listen(listener)
 	context.AfterFunc(t.ctx, func() { listener.Close() })
@@ -64,7 +64,7 @@ func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error 
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
-	ratelimit.Trust(conn.NetConn().(*socket).tcpConn)
+	ratelimit.Trust(conn.NetConn().(*socket).tcpConn, conn.ConnectionState().PeerCertificates[0].Subject.CommonName)
 	in := newEnvelopeReader(conn)
 	in.limit = smallEnvelopeBytes
 	var h hello

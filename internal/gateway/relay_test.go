@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+// An evictingListener resets its first connections, as a port does while their address has too many.
+type evictingListener struct {
+	net.Listener
+	accepted atomic.Int32
+}
+
+func (l *evictingListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || l.accepted.Add(1) > 3 {
+			return conn, err
+		}
+		conn.(*net.TCPConn).SetLinger(0)
+		conn.Close()
+	}
+}
+
+func TestARelayedReadOutlastsTheEvictionOfItsNewConnection(t *testing.T) {
+	s := newTestNetwork(t)
+	chain := &http.Server{Handler: jsonrpc.Handler(jsonrpc.Methods{
+		"eth_blockNumber": func(context.Context, jsonrpc.Params) (any, error) { return "0x1", nil },
+	})}
+	go chain.Serve(&evictingListener{Listener: must(net.Listen("tcp", s.Locate("ferrow").HTTP))})
+	defer chain.Close()
+	if answer := s.post("/chain/ferrow", "eth_blockNumber", "[]"); answer.Error != nil {
+		t.Fatal(answer.Error)
+	}
+}
