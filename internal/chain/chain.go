@@ -9,7 +9,9 @@
 //   - A block is sealed on time whether or not its legs have arrived. The one exception is a bounded wait for legs
 //     after a start or a pause. A block is shown to clients and posted to settlement only once it is durable.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
-//     block there. A disk that lacks or contradicts that block is erased and rebuilt.
+//     block there. If the disk lacks or contradicts that block, the state is rebuilt.
+//   - A rebuild erases nothing. The disk is the only lasting copy of the transactions, so all that agree with the final
+//     blocks are kept, and so is the highest sequence number.
 //
 // # Files
 //
@@ -25,7 +27,7 @@
 // Run adds the I/O of a real node.
 //
 //   - run.go connects the parts, and prepare.go joins and verifies legs before they reach the event loop.
-//   - store.go and rebuild.go implement Store on a real disk.
+//   - store.go and rebuild.go implement Store on a real disk, and bodies.go finds transactions for a rebuild.
 //   - history.go and index.go find old blocks and transactions in the log.
 //   - rpc.go, render.go and fees.go serve Ethereum's JSON-RPC.
 //   - usage.go describes blocks for /status, and accounts.go sends the accounts to a sequencer after an override.
@@ -58,7 +60,7 @@ type Store interface {
 	// Sync calls done once every log record appended so far would survive a power cut. A later Sync may replace a
 	// waiting one, whose done is then never called.
 	Sync(done func())
-	// Rebuild replaces everything on the disk, and calls done with the new state. If the rebuild fails, it calls done
+	// Rebuild brings the disk to a final block, and calls done with the new state. If the rebuild fails, it calls done
 	// with nil, and the chain tries again later. The chain appends nothing until done is called.
 	Rebuild(target RebuildTarget, done func(*State))
 }
@@ -116,6 +118,9 @@ type Chain struct {
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
 func New(topology *config.Topology, state *State, net protocol.Sender, store Store) *Chain {
 	c := &Chain{net: net, store: store, state: state, finality: finality{members: topology.Names(config.Settlement)}}
+	if state.needsRebuild {
+		c.phase = discarded
+	}
 	for _, name := range topology.Names(config.Sequencer) {
 		c.sources.replicas = append(c.sources.replicas, &replica{name: name})
 	}

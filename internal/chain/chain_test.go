@@ -3,6 +3,7 @@ package chain
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"math/big"
 	"reflect"
 	"slices"
@@ -317,7 +318,10 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 		t.Fatal("the chain acted while a block from before its restart was not yet final")
 	}
 	r.settlementStatusWithHash(2, second.hash, 2)
-	want(t, "target", *r.target, RebuildTarget{Number: 2, Hash: second.hash, Member: "l1", Sequencer: "b"})
+	wantTarget := RebuildTarget{
+		Number: 2, Hash: second.hash, Members: []string{"l1"}, Sequencers: []string{"b", "c", "a"},
+	}
+	want(t, "target", fmt.Sprint(*r.target), fmt.Sprint(wantTarget))
 
 	finalState := bytes.NewBuffer(make([]byte, 8))
 	earlier.state.accounts.Snapshot().Write(finalState)

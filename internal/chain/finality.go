@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -36,10 +38,11 @@ type finality struct {
 type RebuildTarget struct {
 	Number promise.BlockNumber
 	Hash   common.Hash
-	// Member is the settlement member that supplies the blocks.
-	Member string
-	// Sequencer supplies the accounts. The name is empty if no sequencer is live.
-	Sequencer string
+	// Known is the last of the chain's own blocks that is known to be final.
+	Known promise.BlockNumber
+	// Members supply the blocks, and Sequencers the accounts and the transactions. Each list is in the order in which
+	// to ask. Sequencers has only those that are live.
+	Members, Sequencers []string
 	// Sequence is the highest sequence number that the chain has received. The rebuilt disk must keep it.
 	Sequence promise.Sequence
 }
@@ -83,7 +86,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		c.markUnchecked(now, discarded)
 		// While settlement holds blocks that are not final yet, a rebuild would be out of date at once.
 		if f.accepted == reported.Final {
-			c.rebuild(RebuildTarget{Number: reported.Final, Hash: reported.FinalHash, Member: from})
+			c.rebuild(RebuildTarget{Number: reported.Final, Hash: reported.FinalHash})
 		}
 	case f.accepted > s.head().Header.Number:
 		// Settlement holds a block that this disk lacks. That block will be final in a moment, unless settlement's
@@ -108,7 +111,7 @@ func (c *Chain) markUnchecked(now time.Time, next phase) {
 	}
 }
 
-// rebuild picks a sequencer to supply the accounts, and has the Store rebuild the disk. The rebuilt state is unchecked
+// rebuild puts the suppliers in order, and has the Store rebuild the disk. The rebuilt state is unchecked
 // until the next settlement status agrees with it.
 func (c *Chain) rebuild(target RebuildTarget) {
 	// The best supplier has the highest final block. Among equals, a follower is preferred to the leader.
@@ -118,9 +121,16 @@ func (c *Chain) rebuild(target RebuildTarget) {
 		}
 		return uint64(2*r.lastPing.Final + 1)
 	}
-	if r := c.sources.best(rank); r != nil {
-		target.Sequencer = r.name
+	byRank := func(a, b *replica) int { return cmp.Compare(rank(b), rank(a)) }
+	for _, r := range slices.SortedStableFunc(slices.Values(c.sources.replicas), byRank) {
+		if c.sources.isLive(r) {
+			target.Sequencers = append(target.Sequencers, r.name)
+		}
 	}
+	// Settlement's leader comes first, because it is known to be up and to have the target.
+	leader := max(0, slices.Index(c.finality.members, c.finality.leader))
+	target.Members = slices.Concat(c.finality.members[leader:], c.finality.members[:leader])
+	target.Known = c.state.final
 	target.Sequence = c.state.sequence
 	c.phase = rebuilding
 	c.store.Rebuild(target, func(rebuilt *State) {

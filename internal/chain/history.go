@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -29,7 +31,7 @@ type history struct {
 
 	mu       sync.Mutex     // guards the fields below
 	next     uint64         // the first log record that is not indexed yet
-	blocks   []*storedBlock // consecutive sealed blocks, each with all its log records
+	blocks   []*storedBlock // sealed blocks in order, each with all its log records; see oldest for gaps
 	unsealed []*storedBlock // blocks whose seal record has not been indexed yet
 	bytes    int64          // the total size of the log records of blocks
 	index    hashIndex
@@ -50,7 +52,7 @@ type storedBlock struct {
 }
 
 // size returns the block's size as the RPC reports it, which is the size of its transaction hashes. The number of
-// stored bytes would not do: a rebuild changes that number, because it brings no transaction bodies.
+// stored bytes would not do: a rebuild changes that number.
 func (b *storedBlock) size() (bytes uint64) {
 	for _, p := range b.parts {
 		bytes += uint64(p.hashes) * common.HashLength
@@ -66,20 +68,6 @@ type blockPart struct {
 
 func newHistory(log *disk.Log, g *genesis.Genesis, chain int) *history {
 	return &history{log: log, genesis: g, chain: chain, next: log.First()}
-}
-
-// erase empties the log and the index.
-func (h *history) erase() error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.next = h.log.Next()
-	h.blocks = nil
-	h.unsealed = nil
-	h.bytes = 0
-	h.index = hashIndex{}
-	h.checkpointBlock = 0
-	h.failed = nil
-	return h.log.Reset(h.next)
 }
 
 // setCheckpointBlock notes the final block of a checkpoint that is on disk, which allows earlier blocks to be pruned.
@@ -134,6 +122,10 @@ func (h *history) indexRecord(record uint64) error {
 		return err
 	}
 	p := blockPart{record, readPrefix(&wire.Reader{Rest: start})}
+	if p.kind == rebuildRecord {
+		h.withdraw(p.start.Block)
+		return nil
+	}
 	at := slices.IndexFunc(h.unsealed, func(b *storedBlock) bool { return b.header.Number == p.start.Block })
 	if at < 0 {
 		at = len(h.unsealed)
@@ -173,14 +165,31 @@ func (h *history) indexRecord(record uint64) error {
 	return nil
 }
 
+// withdraw forgets the blocks from first on. Their hashes stay in the index, whose matches are confirmed anyway.
+func (h *history) withdraw(first promise.BlockNumber) {
+	kept, _ := h.search(first)
+	for _, b := range h.blocks[kept:] {
+		h.bytes -= b.bytes
+	}
+	h.blocks = slices.Delete(h.blocks, kept, len(h.blocks))
+	h.unsealed = nil
+}
+
 // oldest returns the first block from which the history is complete. That is the genesis if nothing has been pruned.
+// Earlier blocks may be held too, if the chain was rebuilt from a disk that ended before settlement's oldest block.
 func (h *history) oldest() (promise.BlockNumber, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.indexNewRecords(); err != nil || len(h.blocks) == 0 || h.blocks[0].header.Number == 1 {
+	if err := h.indexNewRecords(); err != nil || len(h.blocks) == 0 {
 		return 0, err
 	}
-	return h.blocks[0].header.Number, nil
+	missingBefore := func(i int) uint64 { return uint64(h.blocks[i].header.Number) - uint64(i) - 1 }
+	missing := missingBefore(len(h.blocks) - 1)
+	if missing == 0 {
+		return 0, nil
+	}
+	afterLastGap := sort.Search(len(h.blocks), func(i int) bool { return missingBefore(i) == missing })
+	return h.blocks[afterLastGap].header.Number, nil
 }
 
 // block returns a sealed block, or a refusal.Pruned error if the history does not hold the block.
@@ -194,10 +203,26 @@ func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if err := h.indexNewRecords(); err != nil {
 		return nil, err
 	}
-	if len(h.blocks) == 0 || uint64(number-h.blocks[0].header.Number) >= uint64(len(h.blocks)) {
+	i, found := h.search(number)
+	if !found {
 		return nil, refusal.Pruned.Because("block %d", number)
 	}
-	return h.blocks[number-h.blocks[0].header.Number], nil
+	return h.blocks[i], nil
+}
+
+// search returns where a block is, or would be, in h.blocks. The caller must hold mu.
+func (h *history) search(number promise.BlockNumber) (i int, found bool) {
+	return slices.BinarySearchFunc(h.blocks, number, func(b *storedBlock, number promise.BlockNumber) int {
+		return cmp.Compare(b.header.Number, number)
+	})
+}
+
+// snapshot returns all sealed and unsealed blocks. It is for a log that nobody is appending to.
+func (h *history) snapshot() (sealed, unsealed []*storedBlock, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	err = h.indexNewRecords()
+	return slices.Clone(h.blocks), slices.Clone(h.unsealed), err
 }
 
 // find looks up a block hash or a transaction hash. The result may be a false match, so the caller must confirm it.
@@ -229,7 +254,7 @@ func (h *history) hashes(b *storedBlock) ([]common.Hash, error) {
 func (h *history) readRun(b *storedBlock, p blockPart) (*legRun, error) {
 	if p.kind != runRecord {
 		return nil, refusal.Pruned.Because(
-			"block %d was rebuilt from settlement, which keeps only hashes", b.header.Number)
+			"this chain lost block %d with its disk, and no other node still had its transactions", b.header.Number)
 	}
 	record, err := h.log.Read(p.record)
 	if err != nil {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,14 +12,17 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The log has two kinds of log record. Each consists of a prefix, some of a block's transaction hashes, and a payload.
+// The log has three kinds of log record. Each consists of a prefix, some of a block's transaction hashes, and a payload.
 // With this layout, the history can be indexed, and a block's hashes listed, without reading any transaction body.
 const (
 	// A runRecord holds a legRun. Its payload has the legs' senders and bodies.
 	runRecord = iota + 1
-	// A sealRecord closes a block. Its payload is the block's header. It has hashes only if the block came from
-	// settlement in a rebuild, and so has no run records.
+	// A sealRecord closes a block. Its payload is the block's header. It has hashes only if a rebuild brought the block
+	// from settlement, and found no bodies for those positions.
 	sealRecord
+	// A rebuildRecord starts a rebuild. It withdraws the earlier log records of its block and of all later blocks, so
+	// that nothing has to be erased. Its payload is the highest sequence number that the chain had received.
+	rebuildRecord
 
 	// prefixBytes is the encoded size of a recordPrefix: the kind, the block, the position and the number of hashes.
 	prefixBytes = 1 + 8 + 4 + 4
@@ -26,7 +30,7 @@ const (
 
 // A recordPrefix starts every log record.
 type recordPrefix struct {
-	kind   byte            // runRecord or sealRecord
+	kind   byte            // runRecord, sealRecord or rebuildRecord
 	start  protocol.Cursor // the block, and the position of the record's first hash
 	hashes uint32          // how many hashes follow the prefix
 }
@@ -110,4 +114,36 @@ func encodeSeal(header *protocol.Header, inRuns promise.Position, hashes []commo
 		b = append(b, hashes[i][:]...)
 	}
 	return append(b, payload...)
+}
+
+// encodeRebuild returns the log record that starts a rebuild of the blocks from first on.
+func encodeRebuild(first promise.BlockNumber, sequence promise.Sequence) []byte {
+	prefix := recordPrefix{kind: rebuildRecord, start: protocol.Cursor{Block: first}}
+	return wire.AppendUint(prefix.appendTo(nil), uint64(sequence))
+}
+
+// A decodedRecord is a log record of any kind.
+type decodedRecord struct {
+	recordPrefix
+	run      *legRun          // of a run record
+	header   protocol.Header  // of a seal record
+	sequence promise.Sequence // of a run record or a rebuild record
+}
+
+// decodeRecord decodes a log record. It fails only for one that this version cannot have written.
+func decodeRecord(record []byte) (r decodedRecord, err error) {
+	in := wire.Reader{Rest: record}
+	switch r.recordPrefix = readPrefix(&in); r.kind {
+	case runRecord:
+		r.run, err = decodeRun(record)
+		r.sequence = r.run.sequence
+	case sealRecord:
+		in.Take(uint64(r.payloadOffset() - prefixBytes))
+		err = rlp.DecodeBytes(in.Rest, &r.header)
+	case rebuildRecord:
+		r.sequence = promise.Sequence(in.Uint())
+	default:
+		in.Fail()
+	}
+	return r, cmp.Or(err, in.Err)
 }

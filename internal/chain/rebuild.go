@@ -2,16 +2,19 @@ package chain
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -42,33 +45,111 @@ func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 	}
 }
 
-// rebuild replaces the disk's contents with final blocks from settlement and accounts from a sequencer. It erases
-// nothing until it holds accounts that match the target's header, and it writes the checkpoint last. After a crash
-// before the checkpoint, the disk restores to nothing or to final blocks, and the rebuild starts again.
+// rebuild brings the log to the target, and returns the state there, with accounts from a sequencer. It only appends: a
+// rebuild record withdraws the blocks that are not known to be final, the final blocks follow, and the checkpoint comes
+// last. After a failure or a crash, the next rebuild goes on from the blocks that this one has brought.
 func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, error) {
 	var final protocol.Header
-	err := d.fetchBlocks(ctx, target, target.Number, func(b *protocol.RollupBlock) error {
+	err := d.fetchBlocks(ctx, target, target.Number, target.Number, func(b *protocol.RollupBlock) error {
 		final = b.Header
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || final.Hash() != target.Hash {
+		return nil, cmp.Or(err, fmt.Errorf("settlement sent another block %d than its final one", target.Number))
 	}
 	state, err := d.fetchState(ctx, target, final)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.erase(); err != nil {
-		return nil, err
-	}
-	err = d.fetchBlocks(ctx, target, 1, func(b *protocol.RollupBlock) error {
-		return d.log.Append(encodeSeal(&b.Header, 0, b.Hashes))
-	})
-	if err != nil {
+	if err := d.appendFinalBlocks(ctx, target); err != nil {
 		return nil, err
 	}
 	state.head().resume = d.log.Next()
 	return state, d.writeCheckpoint(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
+}
+
+// appendFinalBlocks makes the history end with the target. Its new blocks get all the transactions that can be found.
+func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget) error {
+	agreed, err := d.lastAgreedBlock(ctx, target)
+	if err != nil {
+		return err
+	}
+	if err := d.spare.addOwn(d.history, d.setAsidePath()); err != nil {
+		return err
+	}
+	if agreed < target.Number {
+		d.fetchBodies(ctx, target)
+	}
+	if err := d.log.Append(encodeRebuild(agreed+1, target.Sequence)); err != nil {
+		return err
+	}
+	err = d.fetchBlocks(ctx, target, agreed+1, target.Number, func(b *protocol.RollupBlock) error {
+		return d.appendBlock(b, target.Sequence)
+	})
+	if err == nil {
+		d.spare.release()
+	}
+	return err
+}
+
+// lastAgreedBlock returns the newest block of the history that is known to be final, and so are all before it.
+func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (promise.BlockNumber, error) {
+	sealed, _, err := d.history.snapshot()
+	if err != nil || len(sealed) == 0 {
+		return 0, err
+	}
+	newest := min(sealed[len(sealed)-1].header.Number, target.Number)
+	agreed := min(target.Known, newest)
+	noteIfHeld := func(number promise.BlockNumber, hash common.Hash) {
+		if own, err := d.history.block(number); err == nil && own.hash == hash {
+			agreed = max(agreed, number)
+		}
+	}
+	compare := func(b *protocol.RollupBlock) error {
+		noteIfHeld(b.Header.Number, b.Header.Hash())
+		noteIfHeld(b.Header.Number-1, b.Header.ParentHash)
+		return nil
+	}
+	// The newest block nearly always agrees, and then no other has to be fetched.
+	last := min(newest+1, target.Number)
+	if err = d.fetchBlocks(ctx, target, newest, last, compare); err == nil && agreed < newest {
+		err = d.fetchBlocks(ctx, target, agreed+1, last, compare)
+	}
+	return agreed, err
+}
+
+// legsPerRun bounds the run records of a rebuilt block, since a read of one transaction decodes a whole run.
+const legsPerRun = 256
+
+// appendBlock appends a final block to the log, with its transactions up to the first that cannot be found.
+func (d *diskStore) appendBlock(b *protocol.RollupBlock, sequence promise.Sequence) error {
+	legs := d.spare.legsOf(b, &d.node.Net.Genesis.Chains[d.chain])
+	run := legRun{start: protocol.Cursor{Block: b.Header.Number}, sequence: sequence}
+	for run.legs = range slices.Chunk(legs, legsPerRun) {
+		if err := d.log.Append(run.appendTo(nil)); err != nil {
+			return err
+		}
+		run.start.Next += promise.Position(len(run.legs))
+		for _, leg := range run.legs {
+			if tx := new(ethtx.Tx); tx.Parse(leg.raw) == nil {
+				run.gasBefore += tx.Gas
+			}
+		}
+	}
+	return d.log.Append(encodeSeal(&b.Header, run.start.Next, b.Hashes[len(legs):]))
+}
+
+// askInTurn calls ask with each of the names, until it succeeds. If it never does, the result has all its errors.
+func askInTurn(names []string, ask func(name string) error) error {
+	problems := []error{fmt.Errorf("none of the %d nodes that can be asked has delivered", len(names))}
+	for _, name := range names {
+		err := ask(name)
+		if err == nil {
+			return nil
+		}
+		problems = append(problems, err)
+	}
+	return errors.Join(problems...)
 }
 
 // fetchState returns the state at the final block. It fetches the accounts from a sequencer, unless the header's zero
@@ -78,43 +159,49 @@ func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget, final 
 	if final.StateDigest == (common.Hash{}) {
 		return ImportState(g, d.chain, final, target.Sequence, nil)
 	}
-	if target.Sequencer == "" {
-		return nil, errors.New("no sequencer has been heard from")
-	}
 	var state *State
-	err := d.node.Transport.Fetch(ctx, target.Sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
-		state, err = ImportState(g, d.chain, final, target.Sequence, in)
-		return err
+	err := askInTurn(target.Sequencers, func(sequencer string) error {
+		return d.fetch(ctx, sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
+			state, err = ImportState(g, d.chain, final, target.Sequence, in)
+			return err
+		})
 	})
 	return state, err
 }
 
-// fetchBlocks calls handle for each block from first to the target that settlement retains. The blocks are authentic
-// only if fetchBlocks succeeds, because it is the hash of the last block that proves the earlier ones.
+// fetchBlocks calls handle once for each final block from first to last that settlement retains, in order. If a member
+// fails, the next one goes on from the same block.
 func (d *diskStore) fetchBlocks(
-	ctx context.Context, target RebuildTarget, first promise.BlockNumber, handle func(*protocol.RollupBlock) error,
+	ctx context.Context, target RebuildTarget, first, last promise.BlockNumber, handle func(*protocol.RollupBlock) error,
 ) error {
-	argument, _ := rlp.EncodeToBytes([]uint64{uint64(first), uint64(target.Number)}) // Integers always encode.
-	return d.node.Transport.Fetch(ctx, target.Member, protocol.RollupBlocks, argument, func(in *bufio.Reader) error {
-		var last common.Hash
-		for last != target.Hash {
+	if first > last {
+		return nil
+	}
+	next := first
+	var parent common.Hash // the hash of the block before next, once a block has been handled
+	read := func(in *bufio.Reader) error {
+		for next <= last {
 			var b protocol.RollupBlock
 			err := wire.ReadRLP(in, &b)
-			if errors.Is(err, io.EOF) {
-				return fmt.Errorf("the blocks end before final block %d", target.Number)
+			if errors.Is(err, io.EOF) && last < target.Number && next == first {
+				return nil // The blocks are pruned, which the target never is.
 			}
 			if err != nil {
-				return err
+				return fmt.Errorf("read block %d: %w", next, err)
 			}
-			followsParent := last == (common.Hash{}) || b.Header.ParentHash == last
-			if !followsParent || b.Header.TxRoot != protocol.TxRoot(b.Hashes) {
+			followsParent := next == first || b.Header.ParentHash == parent
+			if b.Header.Number < next || !followsParent || b.Header.TxRoot != protocol.TxRoot(b.Hashes) {
 				return fmt.Errorf("block %d does not match its parent or its hashes", b.Header.Number)
 			}
 			if err := handle(&b); err != nil {
 				return err
 			}
-			last = b.Header.Hash()
+			next, parent = b.Header.Number+1, b.Header.Hash()
 		}
 		return nil
+	}
+	return askInTurn(target.Members, func(member string) error {
+		argument, _ := rlp.EncodeToBytes([]promise.BlockNumber{next, last}) // Integers always encode.
+		return d.fetch(ctx, member, protocol.RollupBlocks, argument, read)
 	})
 }

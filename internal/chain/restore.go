@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -64,8 +63,15 @@ func (c *Checkpoint) Write(w io.Writer) error {
 	return c.accounts.Write(w)
 }
 
-// Restore loads a checkpoint, which may be nil, and replays the log on top of it. After an error the disk is unusable,
-// and the caller must empty the disk and start from NewState.
+// ErrNeedsRebuild means that a disk is the chain's own, but has lost a part of what its state follows from.
+var ErrNeedsRebuild = errors.New("the state must be rebuilt")
+
+// errFormat is wrapped by the error for data that has the right checksum, and still cannot be decoded.
+var errFormat = errors.New("it is not in this version's format; run the version that wrote it")
+
+// Restore loads a checkpoint, which may be nil, and replays the log on top of it. If the two do not fit, the error
+// wraps ErrNeedsRebuild, and Restore still returns a state. That state has what a rebuild must keep, and a Chain that
+// starts from it rebuilds. After any other error the disk may be intact, and must be left alone.
 func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Log) (*State, error) {
 	c := Checkpoint{Final: protocol.GenesisHeader(g, chain), Resume: records.First(), Applied: records.First()}
 	table := accounts.New(g.InitialBalance)
@@ -75,21 +81,36 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 			table, err = accounts.Load(checkpoint, g.InitialBalance)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("read the checkpoint: %w", err)
+			return nil, fmt.Errorf("read the checkpoint: %w: %w", err, errFormat)
 		}
-	}
-	if records.Next() < c.Applied {
-		return nil, errors.New("the log ends before the checkpoint")
 	}
 	s := stateAt(g, chain, c.Final, table, c.Resume)
 	s.sequence = c.Sequence
+	if err := s.checkOwner(&c.Final); err != nil {
+		return nil, err
+	}
+	var misfit error
+	if records.Next() < c.Applied {
+		misfit = errors.New("the log ends before the checkpoint")
+	}
+	// After a misfit the loop goes on, to find the highest sequence number.
 	for number := max(c.Resume, records.First()); number < records.Next(); number++ {
-		record, err := records.Read(number)
-		if err == nil {
-			err = s.replay(number, record, number >= c.Applied)
-		}
+		encoded, err := records.Read(number)
 		if err != nil {
-			return nil, fmt.Errorf("replay record %d: %w", number, err)
+			return nil, err
+		}
+		record, err := decodeRecord(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("read log record %d: %w: %w", number, err, errFormat)
+		}
+		if record.kind == sealRecord {
+			if err := s.checkOwner(&record.header); err != nil {
+				return nil, err
+			}
+		}
+		s.sequence = max(s.sequence, record.sequence)
+		if misfit == nil {
+			misfit = s.replay(number, &record, number >= c.Applied)
 		}
 	}
 	newest := s.head()
@@ -97,43 +118,51 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 	if len(s.unsealed) > 0 {
 		newest = s.unsealed[len(s.unsealed)-1]
 	}
-	if table.Digest() != newest.Header.StateDigest {
-		return nil, errors.New("the accounts do not match the log")
+	if misfit == nil && table.Digest() != newest.Header.StateDigest {
+		misfit = errors.New("the accounts do not match the log")
+	}
+	if misfit != nil {
+		s.needsRebuild = true
+		return s, fmt.Errorf("%w: %w", ErrNeedsRebuild, misfit)
 	}
 	return s, nil
 }
 
+// checkOwner checks that a header from the disk is this chain's.
+func (s *State) checkOwner(header *protocol.Header) error {
+	if header.ChainID != s.rules().ChainID {
+		return fmt.Errorf("it holds the blocks of chain %d, and not of %s; give each chain its own directory",
+			header.ChainID, s.rules().Name)
+	}
+	return nil
+}
+
 // replay applies one log record to the blocks, and checks that the record follows from those before it. execute is
 // false if the accounts already reflect the record.
-func (s *State) replay(number uint64, record []byte, execute bool) (err error) {
-	h := readPrefix(&wire.Reader{Rest: record})
-	if h.start.Block <= s.final {
+func (s *State) replay(number uint64, record *decodedRecord, execute bool) error {
+	switch {
+	case record.kind == rebuildRecord:
+		return errors.New("no checkpoint follows the last rebuild")
+	case record.start.Block <= s.final:
 		// The log records of a final block can lie after Resume, since a block's seal may follow a later block's legs.
 		return nil
+	case record.kind == sealRecord:
+		s.seal(func([]byte) uint64 { return number })
+		if s.head().Header != record.header {
+			return fmt.Errorf("the seal in log record %d does not follow from the records before it", number)
+		}
+		return nil
 	}
-	if h.kind == sealRecord {
-		s.seal(func(expected []byte) uint64 {
-			if !bytes.Equal(record, expected) {
-				err = errors.New("the seal does not follow from the records before it")
-			}
-			return number
-		})
-		return err
-	}
-	r, err := decodeRun(record)
-	if err != nil {
-		return err
-	}
+	r := record.run
 	b := s.unsealedBlock(r.start.Block)
 	if r.start != b.end() || r.start.Compare(s.Cursor()) < 0 {
-		return errors.New("the legs do not follow those before them")
+		return fmt.Errorf("the legs in log record %d do not follow those before them", number)
 	}
 	for group := range slices.Chunk(r.legs, prefetchGroup) {
 		if err := s.replayLegs(b, group, execute); err != nil {
 			return err
 		}
 	}
-	s.sequence = max(s.sequence, r.sequence)
 	s.endRun(b, r, number)
 	return nil
 }
@@ -169,7 +198,7 @@ func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 
 // ImportState returns the state at a final block. It reads the accounts from finalState, which a sequencer sends in the
 // transfer protocol.FinalState, and fails unless they match the header. finalState may be nil if no account has changed
-// since the genesis. Afterwards the Store must hold the state's Checkpoint, and no log record of a later block.
+// since the genesis. Afterwards the Store must hold the state's Checkpoint, and replay no log record from before it.
 func ImportState(
 	g *genesis.Genesis, chain int, final protocol.Header, sequence promise.Sequence, finalState *bufio.Reader,
 ) (s *State, err error) {

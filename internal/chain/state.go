@@ -31,8 +31,10 @@ type State struct {
 	sealed   []*block            // consecutive blocks, from the final block or a little before it; never empty
 	unsealed []*block            // the unsealed blocks that hold legs, in order
 	final    promise.BlockNumber // the last block that is known to be final
-	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be shown and posted
+	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be posted
 	sequence promise.Sequence    // the highest sequence number that the chain has received
+	// needsRebuild marks a state that could not be restored. Only its final and sequence are valid.
+	needsRebuild bool
 
 	// legBuffer and recordBuffer are the scratch space in which acceptLegs builds a log record.
 	legBuffer    []storedLeg

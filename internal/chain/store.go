@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,16 @@ const (
 	checkpointRate     = 10 << 20 // the speed at which a checkpoint is written, in bytes a second
 )
 
+// A chain's data directory holds these names.
+const (
+	logDir = "blocks"
+	// setAsideDir has the intact part of the log that lay beyond damage, until a rebuild has copied its transactions.
+	setAsideDir = "blocks-beyond-damage"
+	// The checkpoint's name ends with the version of the disk's format.
+	checkpointPrefix = "accounts.v"
+	checkpointFile   = checkpointPrefix + "1"
+)
+
 // pruneInterval is how often the history is indexed and pruned in the background.
 const pruneInterval = 250 * time.Millisecond
 
@@ -36,6 +48,10 @@ type diskStore struct {
 	chain   int
 	log     *disk.Log
 	history *history
+	// fetch is Transport.Fetch.
+	fetch func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
+	// spare belongs to the goroutine for long jobs. It outlives a failed rebuild, which may have withdrawn its blocks.
+	spare spareBodies
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -50,37 +66,36 @@ type diskStore struct {
 	grownBytes      int64               // how much the log has grown since the last checkpoint
 }
 
-// openStore opens a chain's disk and returns the state that the disk holds. If the disk cannot be restored, openStore
-// erases it and returns the genesis state. The first settlement status then causes a rebuild.
+// openStore opens a chain's disk and returns the state that the disk holds. If a part of the disk is lost, the first
+// settlement status causes a rebuild. A disk that cannot be read, or is of another version or chain, is refused.
 func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
-	retainBytes := n.Net.Tuning.RetainMiB << 20
-	log, err := disk.Open(filepath.Join(n.DataDir, "blocks"), disk.Options{SegmentBytes: min(retainBytes/8, 32<<20)})
+	d := &diskStore{
+		node:  n,
+		chain: chain,
+		fetch: n.Transport.Fetch,
+		wake:  make(chan struct{}, 1),
+		jobs:  make(chan func(context.Context) error, 2),
+	}
+	var state *State
+	restore := func(log *disk.Log) (err error) {
+		state, err = d.restore(log)
+		return err
+	}
+	log, err := disk.Open(filepath.Join(n.DataDir, logDir), disk.Options{
+		SegmentBytes: min(n.Net.Tuning.RetainMiB<<20/8, 32<<20),
+		Check:        restore,
+		SetAside:     d.setAsidePath(),
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	d := &diskStore{
-		node:    n,
-		chain:   chain,
-		log:     log,
-		history: newHistory(log, n.Net.Genesis, chain),
-		wake:    make(chan struct{}, 1),
-		jobs:    make(chan func(context.Context) error, 2),
-	}
-	var state *State
-	err = disk.ReadFile(d.checkpointPath(), func(in *bufio.Reader) (err error) {
-		state, err = Restore(n.Net.Genesis, chain, in, log)
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		state, err = Restore(n.Net.Genesis, chain, nil, log)
-	}
-	if err != nil {
-		n.Logger.Warn("the disk is of no use, and will be rebuilt", "error", err)
-		if err := d.erase(); err != nil {
-			return nil, nil, errors.Join(err, log.Close())
+	if state == nil { // The log is new.
+		if err := restore(log); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
-		state = NewState(n.Net.Genesis, chain)
 	}
+	d.log = log
+	d.history = newHistory(log, n.Net.Genesis, chain)
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
 		d.grownBytes += int64(log.Len(number))
 	}
@@ -89,15 +104,35 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	return d, state, nil
 }
 
-func (d *diskStore) checkpointPath() string { return filepath.Join(d.node.DataDir, "accounts.v1") }
-
-// erase removes the checkpoint and empties the log.
-func (d *diskStore) erase() error {
-	if err := os.Remove(d.checkpointPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// restore returns the state that follows from the checkpoint and the log. It does without a checkpoint that is missing
+// or damaged, since a whole log gives the same state.
+func (d *diskStore) restore(log Log) (state *State, err error) {
+	files, err := os.ReadDir(d.node.DataDir)
+	if err != nil {
+		return nil, err
 	}
-	return d.history.erase()
+	for _, file := range files {
+		name := strings.TrimSuffix(file.Name(), disk.RecycledSuffix)
+		if strings.HasPrefix(name, checkpointPrefix) && name != checkpointFile {
+			return nil, fmt.Errorf("read %s: %w", name, errFormat)
+		}
+	}
+	err = disk.ReadFile(d.checkpointPath(), func(in *bufio.Reader) (err error) {
+		state, err = Restore(d.node.Net.Genesis, d.chain, in, log)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		state, err = Restore(d.node.Net.Genesis, d.chain, nil, log)
+	}
+	if errors.Is(err, ErrNeedsRebuild) {
+		d.node.Logger.Warn("the disk is incomplete", "error", err)
+		return state, nil
+	}
+	return state, err
 }
+
+func (d *diskStore) checkpointPath() string { return filepath.Join(d.node.DataDir, checkpointFile) }
+func (d *diskStore) setAsidePath() string   { return filepath.Join(d.node.DataDir, setAsideDir) }
 
 // start starts the store's goroutines. The returned function stops them and closes the log.
 func (d *diskStore) start() (stop func() error) {
@@ -211,10 +246,12 @@ func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPer
 		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
 		return errors.Join(writeErr, d.log.Sync())
 	})
-	if err == nil {
-		d.history.setCheckpointBlock(c.Final.Number)
+	if err != nil {
+		return err
 	}
-	return err
+	d.history.setCheckpointBlock(c.Final.Number)
+	// Only a state that agrees with settlement gets a checkpoint, so the log holds every final block that it can.
+	return disk.RemoveTree(disk.OS, d.setAsidePath())
 }
 
 // noteCheckpoint remembers the final block and the size of the checkpoint on disk, which decide when the next is due.

@@ -28,6 +28,7 @@ const (
 type nodeHost struct {
 	*node.Node
 	sequencer *Sequencer
+	files     *raftlog.Files
 	signer    Signer
 	replies   replyQueues
 	repeats   *repeatQueue
@@ -71,7 +72,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		CheckpointBytes: checkpointBytes,
 		MemoryBytes:     int(logBytes / logMemoryDivisor),
 	}
-	s.Replica, err = raftlog.Open(n, raftConfig, raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}, s)
+	options := raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}
+	s.Replica, h.files, err = raftlog.Open(n, raftConfig, options, s)
 	if err != nil {
 		return err
 	}
@@ -83,6 +85,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Leaving = func(time.Time) bool { return s.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Transport.Offer(protocol.FinalState, h.sendFinalState)
+	n.Transport.Offer(protocol.LoggedTransactions, h.sendLoggedTransactions)
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	return n.Run(ctx, s)
 }

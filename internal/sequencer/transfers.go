@@ -13,9 +13,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -83,4 +85,39 @@ func (h *nodeHost) sendFinalState(requester config.Node, _ []byte, w io.Writer) 
 		time.Sleep(node.TickEvery)
 	}
 	return errors.Join(binary.Write(w, binary.BigEndian, block), snapshot.Write(w))
+}
+
+// sendLoggedTransactions serves the transfer protocol.LoggedTransactions, from which a chain that has lost blocks gets
+// their transactions again.
+func (h *nodeHost) sendLoggedTransactions(requester config.Node, _ []byte, w io.Writer) error {
+	if requester.Role != config.ChainRole {
+		return transport.ErrForbidden
+	}
+	chainID := h.Net.Genesis.Chains[h.Net.Genesis.ChainByName(requester.Name)].ChainID
+	for data := range h.files.Entries {
+		if err := rlp.Encode(w, transactionsIn(data, chainID)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// transactionsIn returns one chain's transactions in the data of a log entry. Raft's own entries have none.
+func transactionsIn(data []byte, chainID uint64) (raws [][]byte) {
+	entry, err := admission.DecodeEntry(data)
+	if err != nil {
+		return nil
+	}
+	var request protocol.Request
+	for _, frame := range entry.Frames {
+		for in := (wire.Reader{Rest: frame}); in.More(); {
+			protocol.ReadRequest(&in, &request)
+			for i := range request.Txs {
+				if request.Txs[i].ChainID == chainID {
+					raws = append(raws, request.Txs[i].Raw)
+				}
+			}
+		}
+	}
+	return raws
 }

@@ -265,6 +265,10 @@ type ChainStatus struct {
 // number of the final block as 8 big-endian bytes, followed by an accounts.Snapshot.
 const FinalState = "final-state"
 
+// LoggedTransactions names the transfer in which a sequencer gives the requesting chain all of that chain's
+// transactions that its log still holds, promised or not. The reply is a series of RLP lists of raw transactions.
+const LoggedTransactions = "logged-transactions"
+
 // ChainAccounts names the transfer in which a chain gives a sequencer its accounts, after an operator's override.
 // The argument is the RLP of a block that must be final, and after which nothing has been promised. The reply is the
 // RLP of accounts.Snapshot.Chunks.

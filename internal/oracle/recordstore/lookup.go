@@ -144,8 +144,9 @@ func (s *Store) Position(
 	return common.BytesToHash(found), r.FinalAt, err
 }
 
-// Rollup returns a final rollup block.
-func (s *Store) Rollup(chainID uint64, block promise.BlockNumber) (*record.Rollup, error) {
+// RollupsFrom returns a final rollup block, followed by its chain's later blocks in the same settlement block. One
+// settlement block can hold thousands of them, and it is decoded only once.
+func (s *Store) RollupsFrom(chainID uint64, block promise.BlockNumber) ([]record.Rollup, error) {
 	s.mu.RLock()
 	r, err := s.rollup(chainID, block)
 	s.mu.RUnlock()
@@ -156,7 +157,9 @@ func (s *Store) Rollup(chainID uint64, block promise.BlockNumber) (*record.Rollu
 	if err != nil {
 		return nil, err
 	}
-	return &b.Rollups[slices.Index(b.HashOffsets, r.Offset)], nil
+	return slices.DeleteFunc(slices.Clone(b.Rollups), func(r record.Rollup) bool {
+		return r.Header.ChainID != chainID || r.Header.Number < block
+	}), nil
 }
 
 // FirstRollup returns the number of a chain's oldest retained block, if it has any.

@@ -90,7 +90,7 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 // checkBlock checks every kind of lookup in one block that blockAt made.
 func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 	hash, finalAt, positionErr := s.Position(7, promise.BlockNumber(2*number), 1)
-	rollup, rollupErr := s.Rollup(7, promise.BlockNumber(2*number))
+	rollups, rollupErr := s.RollupsFrom(7, promise.BlockNumber(2*number))
 	verdicts, _, verdictsErr := s.BlockVerdicts(number)
 	after, _, statementErr := s.Statement(promise.Sequence(1000*number + count))
 	for _, err := range []error{positionErr, rollupErr, verdictsErr, statementErr} {
@@ -103,10 +103,10 @@ func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 		return
 	}
 	want := common.Hash{byte(number)}
-	rollupIsRight := hash == want && finalAt == number && rollup.At(1) == want
+	rollupIsRight := hash == want && finalAt == number && len(rollups) == 1 && rollups[0].At(1) == want
 	if !rollupIsRight || verdicts.Digest != want || after != nil {
 		t.Fatalf("block %d gave position %s at %d, rollup %v, verdicts %v and extra statement %v",
-			number, hash, finalAt, rollup, verdicts, after)
+			number, hash, finalAt, rollups, verdicts, after)
 	}
 	for sequence := 1000 * number; sequence < 1000*number+count; sequence++ {
 		p, at, err := s.Statement(promise.Sequence(sequence))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -66,5 +67,26 @@ func TestADiskThatIsNotUnderstoodIsRefusedAndLeftAlone(t *testing.T) {
 				t.Fatalf("Open gave %v; the files are unchanged: %v", err, unchanged)
 			}
 		})
+	}
+}
+
+func TestAChainsBlocksAreSentWithOneReadOfEachSettlementBlock(t *testing.T) {
+	const overdue = 500
+	g, dir := rulestest.NewGame(t, rulestest.SmallGenesis(), t.TempDir()), t.TempDir()
+	for range overdue {
+		g.Seal(rulestest.Quay)
+	}
+	g.EndBlock()
+	fill(t, g, dir, 1, g.Height)
+	f := openStore(t, g, dir, 1)
+	defer f.Close()
+	f.SetReady(true)
+	sent := 0
+	allocations := testing.AllocsPerRun(1, func() {
+		sent = 0
+		must(t, f.Rollups(rulestest.Quay, 1, overdue, func(*record.Rollup) error { sent++; return nil }))
+	})
+	if sent != overdue || allocations > 50*overdue {
+		t.Fatalf("sent %d blocks with %.0f allocations", sent, allocations)
 	}
 }

@@ -251,14 +251,17 @@ func (store *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(
 	}
 	id, last := newest.Header.ChainID, newest.Header.Number
 	oldest, retained := store.blocks.FirstRollup(id)
+	var unsent []record.Rollup // the rest of the settlement block that was read last
 	for number := max(from, oldest); retained && number < last && number <= to; number++ {
-		r, err := store.blocks.Rollup(id, number)
-		if err == nil {
-			err = yield(r)
+		if len(unsent) == 0 {
+			if unsent, err = store.blocks.RollupsFrom(id, number); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if err := yield(&unsent[0]); err != nil {
 			return err
 		}
+		unsent = unsent[1:]
 	}
 	if from <= last && last <= to {
 		return yield(&newest)

@@ -60,6 +60,9 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	defer n.release()
 	defer close(n.stopped)
 	defer n.server.Close()
+	if err := n.nameDataDir(); err != nil {
+		return err
+	}
 	// A stopping node must be able to finish its writes, so an injected disk stall ends with ctx or when Run returns.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -21,8 +21,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -161,8 +163,8 @@ func listen(address string) (net.Listener, error) {
 	return listener, err
 }
 
-// claimDataDir locks the data directory against a second process, and checks that its data belongs to this role and
-// this genesis.
+// claimDataDir locks the data directory against a second process, and checks that its data belongs to this role, this
+// genesis and this node.
 func (n *Node) claimDataDir() (err error) {
 	if err := disk.MakeDir(disk.OS, n.DataDir); err != nil {
 		return err
@@ -184,7 +186,31 @@ func (n *Node) claimDataDir() (err error) {
 		return fmt.Errorf("%s holds the data of another role or another genesis; restore genesis.json, or use an empty directory",
 			n.DataDir)
 	}
+	if found, err = disk.List(n.DataDir, nameSuffix); err != nil {
+		return err
+	}
+	if len(found) > 0 && found[0] != n.namePath() {
+		return fmt.Errorf("%s holds the data of %s; give %s its own directory",
+			n.DataDir, strings.TrimSuffix(filepath.Base(found[0]), nameSuffix), n.Name)
+	}
 	return os.WriteFile(owner, nil, 0o644)
+}
+
+// nameSuffix ends the name of the empty file that says which node a data directory belongs to.
+const nameSuffix = ".node"
+
+func (n *Node) namePath() string { return filepath.Join(n.DataDir, url.PathEscape(n.Name)+nameSuffix) }
+
+// nameDataDir durably marks the data directory as this node's. It is called only once the role has accepted the data,
+// because a directory from an earlier version has no such mark, and may be another node's.
+func (n *Node) nameDataDir() error {
+	if n.DataDir == "" {
+		return nil
+	}
+	if err := os.WriteFile(n.namePath(), nil, 0o644); err != nil {
+		return err
+	}
+	return disk.OS.SyncDir(n.DataDir)
 }
 
 // release closes the ports and unlocks the data directory. It also works on a node that is only partly open.

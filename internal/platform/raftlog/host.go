@@ -51,14 +51,15 @@ type nodeHost struct {
 
 // Open restores machine from n's disk, and returns a replica whose peers are the nodes with n's role. Open fills in
 // Members, Self, Seed and Log of c. The caller must pass its event loop's Receive, Tick and Flush on to the replica.
-func Open(n *node.Node, c Config, options Options, machine StateMachine) (*Replica, error) {
+func Open(n *node.Node, c Config, options Options, machine StateMachine) (*Replica, *Files, error) {
 	began := time.Now()
 	files, stored, err := OpenFiles(disk.OS, n.DataDir, options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	n.Logger.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
-	return Start(n, c, files, stored, machine)
+	replica, err := Start(n, c, files, stored, machine)
+	return replica, files, err
 }
 
 // Start is Open for a caller that has opened the files itself.

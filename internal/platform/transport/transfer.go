@@ -58,7 +58,7 @@ func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) 
 	out := &chunkWriter{conn: idleTimeoutConn{conn, t, peer.Role}}
 	err := errors.New("this node does not offer that")
 	if transfer != nil {
-		buffered := bufio.NewWriterSize(out, writeBytes)
+		buffered := &promptWriter{bufio.NewWriterSize(out, writeBytes), time.Now()}
 		err = transfer(peer, h.Argument, buffered)
 		if err == nil {
 			err = buffered.Flush()
@@ -68,6 +68,21 @@ func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) 
 		return errors.Join(err, out.chunk(chunkFailed, []byte(err.Error())))
 	}
 	return out.chunk(chunkEnd, nil)
+}
+
+// A promptWriter buffers a transfer, but not for so long that the reader takes a slow Transfer for a dead one.
+type promptWriter struct {
+	*bufio.Writer
+	flushedAt time.Time
+}
+
+func (w *promptWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if err == nil && time.Since(w.flushedAt) > transferIdleTimeout/5 {
+		err = w.Flush()
+		w.flushedAt = time.Now()
+	}
+	return n, err
 }
 
 // A transfer is a sequence of chunks, each in an envelope with one of these tags. The last chunk is chunkEnd, or

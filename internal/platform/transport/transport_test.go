@@ -186,6 +186,31 @@ func TestATransferEndsWithTheSendersResult(t *testing.T) {
 	}
 }
 
+func TestASlowTransferSendsWhatItHasBeforeTheReaderGivesUp(t *testing.T) {
+	network, sequencer, _ := serveSequencer(t)
+	received := make(chan struct{})
+	defer close(received)
+	sequencer.Offer("trickle", func(_ config.Node, _ []byte, w io.Writer) (err error) {
+		for err == nil {
+			select {
+			case <-received:
+				return nil
+			case <-time.After(10 * time.Millisecond):
+				_, err = w.Write([]byte{1})
+			}
+		}
+		return err
+	})
+	operator := newTransport(t, network, config.OperatorName)
+	err := operator.Fetch(t.Context(), "sequencer", "trickle", nil, func(in *bufio.Reader) error {
+		_, err := in.ReadByte()
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func FuzzEnvelopes(f *testing.F) {
 	for _, route := range protocol.Routes {
 		f.Add(appendEnvelope(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))

@@ -3,6 +3,7 @@ package sim
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,6 +20,8 @@ type chainNode struct {
 	chain int
 	core  *chain.Chain
 	disk  chainDisk
+	// fetches counts the fetches of accounts, so that the sequencers are asked in turn.
+	fetches int
 }
 
 // A chainDisk is a chain's write-ahead log and its checkpoint. It implements chain.Log.
@@ -49,11 +52,9 @@ func (c *chainNode) startCore() shell.Actor {
 		checkpoint = reader(c.disk.checkpoint)
 	}
 	state, err := chain.Restore(c.Genesis, c.chain, checkpoint, &c.disk)
-	if err != nil {
-		if !c.harmed {
-			c.violate(NoCrash, "%s cannot read its own disk: %v", c.Name, err)
-		}
-		c.disk.erase()
+	isExplained := c.harmed && errors.Is(err, chain.ErrNeedsRebuild)
+	if err != nil && !isExplained {
+		c.violate(NoCrash, "%s cannot read its own disk: %v", c.Name, err)
 		state = chain.NewState(c.Genesis, c.chain)
 	}
 	c.core = chain.New(&c.Topology, state, c, c)
@@ -92,14 +93,16 @@ func (c *chainNode) saveCheckpoints() {
 // Rebuild fetches a final header from a settlement member and, unless no account has changed yet, the accounts from a
 // sequencer. It passes the resulting state to done, or nil if a transfer failed.
 func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State)) {
-	member := c.byName[target.Member].program.(*memberNode)
+	member := c.byName[target.Members[0]].program.(*memberNode)
 	c.fetch(member.node, member.ready, func(ok bool) {
 		final := c.judge.final[c.chain][target.Number].Header
 		switch {
 		case ok && final.StateDigest == (common.Hash{}):
 			done(c.adopt(final, target.Sequence, nil))
-		case ok && target.Sequencer != "":
-			c.fetchAccounts(c.byName[target.Sequencer].program.(*sequencerNode), final, target.Sequence, done)
+		case ok && len(target.Sequencers) > 0:
+			from := target.Sequencers[c.fetches%len(target.Sequencers)]
+			c.fetches++
+			c.fetchAccounts(c.byName[from].program.(*sequencerNode), final, target.Sequence, done)
 		default:
 			done(nil)
 		}

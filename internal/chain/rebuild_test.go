@@ -1,0 +1,237 @@
+package chain
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// finalBlocks is how many blocks the chain of a diskRig has. Block n holds alice's transfer with nonce n-1.
+const finalBlocks = 4
+
+// A diskRig has a chain's data directory, and stands in for the peers from which that disk is rebuilt.
+type diskRig struct {
+	*rig // the chain as settlement knows it
+	dir  string
+
+	logged [][]byte // the transactions in each sequencer's log
+	// stopsAt has, for each peer that fails, the first block that the peer cannot send.
+	stopsAt map[string]promise.BlockNumber
+	oldest  promise.BlockNumber // the first block that settlement retains
+}
+
+func newDiskRig(t *testing.T) *diskRig {
+	r := &diskRig{rig: newReadyRig(t), dir: t.TempDir()}
+	for nonce := range uint64(finalBlocks) {
+		r.legs(promise.BlockNumber(nonce+1), 0, alice.pay(nonce))
+		r.seal()
+	}
+	return r
+}
+
+// store writes log records to the data directory, each in a file of its own, and returns those files.
+func (r *diskRig) store(records ...[]byte) []string {
+	log, err := disk.Open(filepath.Join(r.dir, logDir), disk.Options{SegmentBytes: 1})
+	want(r.t, "error", err, nil)
+	for _, record := range records {
+		want(r.t, "error", log.Append(record), nil)
+	}
+	want(r.t, "error", log.Close(), nil)
+	files, _ := disk.List(filepath.Join(r.dir, logDir), ".log")
+	return files
+}
+
+// open opens the data directory for the chain with the given index.
+func (r *diskRig) open(chain int) (*diskStore, *State, error) {
+	network := &config.Network{Genesis: r.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	d, state, err := openStore(&node.Node{Net: network, DataDir: r.dir, Logger: slog.New(slog.DiscardHandler)}, chain)
+	if err == nil {
+		d.fetch = r.serve
+	}
+	return d, state, err
+}
+
+func (r *diskRig) serve(_ context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+	var out bytes.Buffer
+	stop, fails := r.stopsAt[from]
+	switch {
+	case name == protocol.RollupBlocks:
+		var span struct{ From, To promise.BlockNumber }
+		want(r.t, "error", rlp.DecodeBytes(argument, &span), nil)
+		for number := max(span.From, r.oldest); number <= span.To && (!fails || number != stop); number++ {
+			_ = rlp.Encode(&out, r.state.block(number).RollupBlock)
+		}
+		if fails {
+			out.WriteByte(0xff) // The transfer breaks off.
+		}
+	case fails:
+		return errors.New("this sequencer has not caught up")
+	case name == protocol.FinalState:
+		out.Write(make([]byte, 8))
+		_ = r.state.accounts.Snapshot().Write(&out)
+	default:
+		_ = rlp.Encode(&out, r.logged)
+	}
+	return read(bufio.NewReader(&out))
+}
+
+// rebuild starts the chain on its disk, lets it try one rebuild, and stops it.
+func (r *diskRig) rebuild() error {
+	d, state, err := r.open(0)
+	want(r.t, "error", err, nil)
+	defer d.log.Close()
+	_, err = d.rebuild(context.Background(), RebuildTarget{
+		Number: finalBlocks, Hash: r.state.head().hash, Known: state.final, Sequence: state.sequence,
+		Members: []string{"l1", "l2"}, Sequencers: []string{"b", "c"},
+	})
+	return err
+}
+
+// wantTransactions checks that the disk restores to the last final block, and has the transactions of exactly the given
+// blocks.
+func (r *diskRig) wantTransactions(blocks ...promise.BlockNumber) {
+	r.t.Helper()
+	d, state, err := r.open(0)
+	want(r.t, "error", err, nil)
+	defer d.log.Close()
+	want(r.t, "restored", !state.needsRebuild && state.head().hash == r.state.head().hash, true)
+	var got []promise.BlockNumber
+	for number := promise.BlockNumber(1); number <= finalBlocks; number++ {
+		b, err := d.history.block(number)
+		if err != nil {
+			continue
+		}
+		want(r.t, "block hash", b.hash, r.state.block(number).hash)
+		for tx, err := range (&api{history: d.history}).transactions(b, 0, wholeBlock) {
+			if err == nil && tx.From == alice.address && tx.Hash == hashOf(alice.pay(uint64(number-1))) {
+				got = append(got, number)
+			}
+		}
+	}
+	if !slices.Equal(got, blocks) {
+		r.t.Fatalf("the disk has the transactions of blocks %v, want %v", got, blocks)
+	}
+}
+
+func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*diskRig)
+		want    []promise.BlockNumber
+	}{
+		"an old disk, on which block 2 is not sealed": {
+			func(r *diskRig) { r.store(r.records[:3]...) }, []promise.BlockNumber{1, 2, 4},
+		},
+		"an empty disk": {func(*diskRig) {}, []promise.BlockNumber{4}},
+		"a disk with another block 2": {func(r *diskRig) {
+			other := newReadyRig(r.t)
+			other.legs(1, 0, alice.pay(0))
+			other.legs(2, 0, alice.pay(1), bob.pay(0))
+			other.seal()
+			other.seal()
+			r.store(other.records...)
+		}, []promise.BlockNumber{1, 2, 4}},
+		"a disk with damage in block 2": {func(r *diskRig) {
+			want(r.t, "error", os.WriteFile(r.store(r.records...)[2], []byte("damage"), 0o644), nil)
+		}, []promise.BlockNumber{1, 3, 4}},
+		"a disk that ends before settlement's oldest block": {func(r *diskRig) {
+			r.store(r.records[:2]...)
+			d, state, _ := r.open(0)
+			state.finalize(1)
+			err := d.writeCheckpoint(context.Background(), state.Checkpoint(d.log.Next()), math.Inf(1))
+			want(r.t, "error", errors.Join(err, d.log.Close()), nil)
+			r.oldest = 4
+		}, []promise.BlockNumber{1, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDiskRig(t)
+			r.logged = [][]byte{bob.pay(9), alice.pay(3)}
+			c.prepare(r)
+			want(t, "error", r.rebuild(), nil)
+			r.wantTransactions(c.want...)
+		})
+	}
+}
+
+func TestADamagedCheckpointIsRecomputedFromTheLog(t *testing.T) {
+	r := newDiskRig(t)
+	r.store(r.records...)
+	want(t, "error", os.WriteFile(filepath.Join(r.dir, checkpointFile), []byte("damage"), 0o644), nil)
+	r.wantTransactions(1, 2, 3, 4)
+}
+
+func TestARebuildThatIsCutShortKeepsTheHighestPromiseAndItsProgress(t *testing.T) {
+	r := newDiskRig(t)
+	r.store(r.records[:2]...)
+	r.logged = [][]byte{alice.pay(1)}
+	r.stopsAt = map[string]promise.BlockNumber{"l1": 3, "l2": 3}
+	want(t, "the rebuild failed", r.rebuild() != nil, true)
+
+	d, state, err := r.open(0)
+	want(t, "error", errors.Join(err, d.log.Close()), nil)
+	want(t, "the highest sequence number", state.sequence, 100)
+	want(t, "phase", New(new(config.Topology), state, nil, nil).phase, discarded)
+
+	r.logged, r.stopsAt = nil, nil
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions(1, 2)
+}
+
+func TestARebuildAsksTheNextPeerWhenOneFails(t *testing.T) {
+	for name, stopsAt := range map[string]map[string]promise.BlockNumber{
+		"a sequencer that is cut off": {"b": 0},
+		"a member with damage":        {"l1": 2},
+		"two members with damage":     {"l1": 3, "l2": 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDiskRig(t)
+			r.stopsAt = stopsAt
+			want(t, "error", r.rebuild(), nil)
+			r.wantTransactions()
+		})
+	}
+}
+
+func TestAChainRefusesADiskThatItDoesNotUnderstandAndLeavesItAlone(t *testing.T) {
+	for name, c := range map[string]struct {
+		chain   int
+		prepare func(*diskRig) error
+	}{
+		"another chain's":               {1, func(*diskRig) error { return nil }},
+		"an unknown kind of log record": {0, func(r *diskRig) error { r.store(bytes.Repeat([]byte{9}, 50)); return nil }},
+		"a later version's": {0, func(r *diskRig) error {
+			return os.WriteFile(filepath.Join(r.dir, checkpointPrefix+"2"), nil, 0o644)
+		}},
+		"an unknown checkpoint": {0, func(r *diskRig) error {
+			return disk.WriteFile(filepath.Join(r.dir, checkpointFile), func(w io.Writer) error { return rlp.Encode(w, "?") })
+		}},
+		"a checkpoint that cannot be opened": {0, func(r *diskRig) error {
+			return os.Symlink(checkpointFile, filepath.Join(r.dir, checkpointFile))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDiskRig(t)
+			r.store(r.records...)
+			want(t, "error", c.prepare(r), nil)
+			before := r.store()
+			_, _, err := r.open(c.chain)
+			want(t, "refused", err != nil, true)
+			want(t, "the log is kept", slices.Equal(r.store(), before), true)
+		})
+	}
+}
