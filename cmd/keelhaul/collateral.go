@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,9 +97,11 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
 		return err
 	}
-	tx.Nonce = uint64(before.OperatorNonce)
 	if f.Nonce != nil {
 		tx.Nonce = *f.Nonce
+	} else {
+		// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
+		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), rand.Uint64()|1
 	}
 	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
 		return err

@@ -144,8 +144,13 @@ func (c *Chain) checked() bool { return c.phase >= catchingUp }
 // Receive handles a message from another node. Legs may arrive as *protocol.Legs, which Receive then verifies, or as
 // *VerifiedLegs.
 func (c *Chain) Receive(now time.Time, from string, message any) {
-	if status, ok := message.(*protocol.SettlementStatus); ok {
-		c.onSettlementStatus(now, from, status)
+	switch m := message.(type) {
+	case *protocol.SettlementStatus:
+		c.finality.noteLeader(now, from, m)
+		c.onSettlementStatus(now, from, m)
+		return
+	case *protocol.RelayedSettlementStatus:
+		c.onSettlementStatus(now, from, m.Status)
 		return
 	}
 	sender := c.sources.replicaNamed(from)

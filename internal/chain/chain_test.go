@@ -422,3 +422,22 @@ func FuzzRestore(f *testing.F) {
 		fuzztest.LimitAllocations(t, slices.Concat(first, second), func() { r.restore(nil) })
 	})
 }
+
+func TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers(t *testing.T) {
+	r := newReadyRig(t)
+	r.finality.members = []string{"l1", "l2"}
+	r.seal()
+	r.run(repostTimeout + tick)
+	var asked, posted bool
+	for _, s := range r.outbox {
+		question, _ := s.message.(*protocol.WantSettlementStatus)
+		_, isPost := s.message.(*protocol.PostBlocks)
+		asked = asked || (s.to == "l2" && question != nil && question.ViaFollowers)
+		posted = posted || (s.to == "l2" && isPost)
+	}
+	want(t, "asked through a follower", asked, true)
+	want(t, "posted to a follower", posted, true)
+	chains := []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}
+	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: &protocol.SettlementStatus{Chains: chains}})
+	want(t, "final", r.state.final, 1)
+}

@@ -27,8 +27,9 @@ const (
 type finality struct {
 	members  []string            // the names of the settlement members
 	askedAt  time.Time           // when the chain last asked for the settlement status
-	leader   string              // the member that sent the last settlement status
-	height   uint64              // the settlement height in that status
+	leader   string              // the member that last answered as settlement's leader
+	heardAt  time.Time           // when it did
+	height   uint64              // the settlement height in the last status, which a follower may have passed on
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
@@ -55,8 +56,25 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	}
 	f.askedAt = now
 	for _, member := range f.members {
-		c.net.Send(member, &protocol.WantSettlementStatus{})
+		c.net.Send(member, &protocol.WantSettlementStatus{ViaFollowers: !f.hearsLeader(now)})
 	}
+}
+
+// hearsLeader reports whether the chain's own link to settlement's leader works.
+func (f *finality) hearsLeader(now time.Time) bool {
+	return now.Sub(f.heardAt).Abs() < protocol.RelayAfter
+}
+
+// noteLeader notes a status that came from settlement's leader itself, unless a newer one has overtaken it.
+func (f *finality) noteLeader(now time.Time, from string, status *protocol.SettlementStatus) {
+	if status.Height < f.height {
+		return
+	}
+	if from != f.leader {
+		f.posted = 0 // The new leader may not have received what was posted to the old one.
+	}
+	f.leader = from
+	f.heardAt = now
 }
 
 // onSettlementStatus checks the chain's blocks against settlement's final block, and sets the chain's phase by the
@@ -72,10 +90,6 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	if isStale {
 		return
 	}
-	if from != f.leader {
-		f.posted = 0 // The new leader may not have received what was posted to the old one.
-	}
-	f.leader = from
 	f.height = status.Height
 	f.accepted = max(reported.Accepted, reported.Final)
 
@@ -146,11 +160,16 @@ func (c *Chain) rebuild(target RebuildTarget) {
 }
 
 // postBlocks sends settlement's leader the durable blocks that the leader lacks. One message is in flight at a time.
+// If the link to the leader is in doubt, the message goes to every member, and the followers pass it on.
 func (c *Chain) postBlocks(now time.Time) {
 	f, s := &c.finality, c.state
 	inFlight := f.posted > f.accepted && now.Sub(f.postedAt) < repostTimeout
 	if f.accepted >= s.durable || inFlight {
 		return
+	}
+	receivers := []string{f.leader}
+	if timedOut := f.posted > f.accepted; timedOut || !f.hearsLeader(now) {
+		receivers = f.members
 	}
 	post := new(protocol.PostBlocks)
 	hashes := 0
@@ -162,5 +181,7 @@ func (c *Chain) postBlocks(now time.Time) {
 		post.Blocks = append(post.Blocks, b.RollupBlock)
 		hashes += len(b.Hashes)
 	}
-	c.net.Send(f.leader, post)
+	for _, member := range receivers {
+		c.net.Send(member, post)
+	}
 }

@@ -228,7 +228,7 @@ func (s *State) countRepeats(b *block, legs *protocol.Legs) (repeats int, ok boo
 		return repeats, true
 	}
 	positions := uint64(legs.First) + uint64(len(legs.Txs))
-	maxPositions := s.rules().GasLimit / params.TxGas // Every transaction needs at least TxGas.
+	maxPositions := min(s.rules().GasLimit/params.TxGas, genesis.MaxPositions) // Every transaction needs at least TxGas.
 	return repeats, legs.Block >= s.Cursor().Block && positions <= maxPositions
 }
 

@@ -68,6 +68,10 @@ type Sequencer struct {
 
 	settlement   *protocol.SettlementStatus // the newest settlement status, or nil before the first
 	settlementAt time.Time                  // when the height of that status was first seen
+	// directStatusAt is when settlement's leader itself last sent a status that this replica kept.
+	directStatusAt time.Time
+	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
+	awaited awaitedStatement
 	// highestKnown is the highest sequence number that settlement or a chain has reported.
 	highestKnown promise.Sequence
 	caughtUpAt   time.Time // when this replica first caught up with the log, or zero until then
@@ -204,7 +208,11 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.SettlementStatus:
 		s.handleSettlementStatus(m)
 	case *protocol.RelayedSettlementStatus:
-		s.keepSettlementStatus(m.Status)
+		if slices.Contains(s.peers, from) {
+			s.keepSettlementStatus(m.Status)
+		} else {
+			s.shareSettlementStatus(m.Status)
+		}
 	case *protocol.Disconnected:
 		if chain := s.network.Genesis.ChainByName(from); chain >= 0 {
 			s.chains[chain].handleDisconnect(now)

@@ -361,3 +361,38 @@ func TestTheLogTakesRequestsNoFasterThanBlocksCould(t *testing.T) {
 		t.Fatalf("in 4 s the log took %d bytes of refused requests", logged)
 	}
 }
+
+func TestNothingIsSoldWhileSettlementMakesBlocksWithoutTheStatements(t *testing.T) {
+	r := newRig(t)
+	var height uint64
+	endBlocks := func(count uint64, accepted promise.Sequence) {
+		for range count {
+			height++
+			r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+				Height: height, Accepted: accepted,
+				Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains)),
+			})
+		}
+		r.answerPings()
+	}
+	grace := r.network.Genesis.GraceBlocks
+	endBlocks(grace, 0)
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(r.network.Genesis.Chains[0].ChainID, 0)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
+	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: r.serving.epoch, Requests: frame})
+	r.run(4 * heartbeatInterval)
+
+	for _, step := range []struct {
+		blocks    uint64
+		accepted  promise.Sequence
+		accepting bool
+	}{{grace / 2, 0, true}, {2, 0, false}, {1, 1, true}, {grace, 1, true}} {
+		endBlocks(step.blocks, step.accepted)
+		if got := r.openSlot(0).Accepting; got != step.accepting {
+			t.Fatalf("at height %d, with %d statements accepted, requests are taken: %t", height, step.accepted, got)
+		}
+	}
+}

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // askForSettlementStatus asks every settlement member for what has become final since the book's final blocks.
 func (s *Sequencer) askForSettlementStatus() {
-	want := new(protocol.WantSettlementStatus)
+	want := &protocol.WantSettlementStatus{ViaFollowers: s.now.Sub(s.directStatusAt) >= protocol.RelayAfter}
 	for i := range s.chains {
 		want.Final = append(want.Final, s.book.Final(i))
 	}
@@ -17,9 +18,17 @@ func (s *Sequencer) askForSettlementStatus() {
 	}
 }
 
-// handleSettlementStatus keeps a settlement member's answer. A status of a new height is relayed to the other replicas,
-// so the leader needs no connection to settlement (G20).
+// handleSettlementStatus handles an answer that came from settlement's leader itself.
 func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
+	s.shareSettlementStatus(status)
+	if s.settlement == status {
+		s.directStatusAt = s.now
+	}
+}
+
+// shareSettlementStatus keeps a settlement member's answer. A status of a new height is relayed to the other replicas,
+// so the leader needs no connection to settlement (G20).
+func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
 	isNewHeight := s.keepSettlementStatus(status)
 	if !isNewHeight {
 		return
@@ -46,11 +55,32 @@ func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus) (isN
 	}
 	s.settlement = status
 	s.highestKnown = max(s.highestKnown, status.Accepted, status.Recorded)
+	if !s.awaitsStatement() {
+		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}
+	}
 	return isNewHeight
 }
 
-// settlementIsStale reports whether the settlement status is too old to set deadlines by.
-func (s *Sequencer) settlementIsStale() bool { return s.now.Sub(s.settlementAt) > s.halfGrace() }
+// An awaitedStatement is the book's last promise at the time when the settlement height was since.
+type awaitedStatement struct {
+	sequence promise.Sequence
+	since    uint64
+}
+
+// awaitsStatement reports whether settlement has yet to accept the awaited statement. It never will accept one from
+// before an override.
+func (s *Sequencer) awaitsStatement() bool {
+	return s.awaited.sequence > s.settlement.Accepted && s.awaited.sequence >= s.book.Fence
+}
+
+// settlementIsStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
+// by, or because settlement makes blocks without the statements. A promise has no reserve and no verdict until then.
+func (s *Sequencer) settlementIsStale() bool {
+	if s.now.Sub(s.settlementAt) > s.halfGrace() {
+		return true
+	}
+	return s.awaitsStatement() && s.settlement.Height > s.awaited.since+s.network.Genesis.GraceBlocks/2
+}
 
 // halfGrace returns half of the time from a block's seal to the deadline of its promises. New promises stop once a
 // delay has used up that half, so that the promises already made have the other half left.

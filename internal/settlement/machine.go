@@ -1,10 +1,10 @@
 // Package settlement stands in for the L1. It is a Raft group whose committed entries are gathered into the blocks of
 // the record.
 //
-// member.go is the leader's side, which collects statements, rollup blocks and actions into entries. machine.go is the
-// replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores those
-// blocks, off the event loop. actionapi.go accepts actions from clients. Machine and Member are pure, and run.go gives
-// them a disk, a network and a verdictstore.Store.
+// member.go is the leader's side, which collects statements, rollup blocks and actions into entries. relay.go lets it
+// do so through a follower. machine.go is the replicated state machine, which turns entries into pending blocks.
+// blockwriter.go encodes, judges and stores those blocks, off the event loop. actionapi.go accepts actions from
+// clients. Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 //
 // In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
 // while entries add to it, pending once an entry has ended it, and published once it has been encoded with its parent's
@@ -37,7 +37,7 @@ import (
 )
 
 // formatVersion is the first field of entries and checkpoints.
-const formatVersion = 1
+const formatVersion = 2
 
 // An entry is all that the leader gathered for one fsync. Its fields apply in order.
 type entry struct {
@@ -106,7 +106,7 @@ type Machine struct {
 	writer  BlockWriter
 	actions map[common.Hash]bool // the hashes of the open block's actions, to drop duplicates
 	last    raftlog.EntryID      // the last entry that was applied
-	applied uint64               // how many entries were applied since this process started
+	taken   []uint64             // by chain, the space that its rollup blocks take in the open block; see spaceOf
 
 	// atBlockEnd is the state just after the last block ended, and blockEndEntry is the entry that ended that block. A
 	// checkpoint saves this state. The open block was empty then, so a checkpoint holds none of its bytes.
@@ -139,6 +139,7 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 		genesis:        g,
 		writer:         writer,
 		actions:        map[common.Hash]bool{},
+		taken:          make([]uint64, len(g.Chains)),
 		partialOrigins: make([][]origin, len(g.Chains)),
 	}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
@@ -157,7 +158,6 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 		// To skip an entry that other members understand would fork the record.
 		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
 	}
-	m.applied++
 	m.last = at
 	if first, count, encoded := m.acceptableStatements(&e.Statements); count > 0 {
 		m.Open.First = first - promise.Sequence(m.Open.Count)
@@ -217,6 +217,10 @@ func (m *Machine) roomForRollups() bool {
 	return m.Hashes < record.MaxHashes && len(m.Open.Rollups) < record.MaxRollups
 }
 
+// spaceOf returns how much of a settlement block a rollup block takes, in hashes. Its header counts too, so that
+// MaxRollups empty blocks take as much as MaxHashes hashes.
+func spaceOf(r *record.Rollup) uint64 { return uint64(r.Count()) + record.MaxHashes/record.MaxRollups }
+
 // isParentOf reports whether a header is that of the chain's next block.
 func (end *chainEnd) isParentOf(header *protocol.Header) bool {
 	return header.Number == end.Number+1 && header.ParentHash == end.Hash
@@ -262,6 +266,7 @@ func (m *Machine) takePiece(p *piece) {
 	end.Number, end.Hash = block.Header.Number, block.Header.Hash()
 	m.Open.Rollups = append(m.Open.Rollups, block)
 	m.Hashes += uint64(block.Count())
+	m.taken[chain] += spaceOf(&block)
 }
 
 // hashesMatchHeader reports whether a rollup block has the hashes that its header commits to.
@@ -281,6 +286,7 @@ func (m *Machine) endBlock(timeMs uint64) {
 	// The next block will probably be about as large as this one.
 	m.Open = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}
 	m.Hashes = 0
+	clear(m.taken)
 	clear(m.actions)
 	m.noteBlockEnd()
 	m.writer.WriteBlock(block)
@@ -333,6 +339,7 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		m.last = r.At
 		m.origins = nil
 		clear(m.partialOrigins)
+		clear(m.taken)
 		clear(m.actions)
 		m.noteBlockEnd()
 		m.writer.SkipTo(s.Height)

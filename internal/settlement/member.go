@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -39,6 +40,7 @@ type Log interface {
 	Tick(now time.Time)
 	Flush(now time.Time)
 	Leading() bool
+	Leader() string
 	CaughtUp() bool
 	Pending() int
 	Propose(data []byte) bool
@@ -48,6 +50,7 @@ type Log interface {
 // proposes one entry at a time. So each entry is built on committed state, and losing an entry does no harm.
 type Member struct {
 	genesis    *genesis.Genesis
+	name       string
 	sequencers []string
 	machine    *Machine
 	log        Log
@@ -59,6 +62,12 @@ type Member struct {
 	proposedAt  time.Time // when the last entry was proposed
 	pollAt      time.Time // when to ask for statements next
 	polls       int       // counts the polls, so that the sequencers are asked in turn
+	// proposedStatements is whether the last entry that was proposed has statements.
+	proposedStatements bool
+	// writerWasIdle is whether the BlockWriter has had every block at some time since the last entry was proposed.
+	writerWasIdle bool
+	// detours holds, by name, the way to each node that has asked for the status through a follower.
+	detours map[string]detour
 
 	// These fields hold what the leader has yet to propose.
 	statements *statements
@@ -66,32 +75,38 @@ type Member struct {
 	actions    [][]byte
 }
 
-// NewMember returns the member whose log drives machine.
-func NewMember(g *genesis.Genesis, sequencers []string, machine *Machine, log Log, net protocol.Sender) *Member {
+// NewMember returns the member with that name, whose log drives machine.
+func NewMember(network *config.Network, name string, machine *Machine, log Log, net protocol.Sender) *Member {
 	return &Member{
-		genesis:    g,
-		sequencers: sequencers,
+		genesis:    network.Genesis,
+		name:       name,
+		sequencers: network.Names(config.Sequencer),
 		machine:    machine,
 		log:        log,
 		net:        net,
-		posted:     make([][]record.Rollup, len(g.Chains)),
+		detours:    map[string]detour{},
+		posted:     make([][]record.Rollup, len(network.Genesis.Chains)),
 	}
 }
 
 // Ready reports whether the member has caught up with the log, and its BlockWriter has caught up with the machine.
 func (m *Member) Ready() bool { return m.ready }
 
-// Receive handles a message. A member that does not lead handles only Raft's messages.
+// Receive handles a message. A member that does not lead handles only Raft's messages, and relays others.
 func (m *Member) Receive(now time.Time, from string, message any) {
 	m.log.Receive(now, from, message)
-	if _, raft := message.(*protocol.Raft); raft || !m.log.Leading() {
+	if _, raft := message.(*protocol.Raft); raft {
+		return
+	}
+	if !m.log.Leading() {
+		m.relay(from, message)
 		return
 	}
 	switch message := message.(type) {
+	case *protocol.Relay:
+		m.takeRelay(now, from, message)
 	case *protocol.Statements:
-		if m.statements == nil && len(message.Runs) > 0 {
-			m.statements = &statements{First: message.First, Jump: message.Jump, Data: slices.Concat(message.Runs...)}
-		}
+		m.takeStatements(message)
 	case *protocol.PostBlocks:
 		m.takePost(from, message)
 	case *protocol.ForwardedAction:
@@ -128,16 +143,24 @@ func (m *Member) Flush(now time.Time) {
 		return
 	}
 	m.height = height
+	m.writerWasIdle = m.writerWasIdle || applied >= height
 	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeInterval {
 		m.propose(now, applied)
 	}
-	// An answer's Jump is relative to the number that was asked for. So the leader asks only while no entry is
-	// pending, when that number is committed.
-	if m.log.Pending() == 0 && m.statements == nil && !now.Before(m.pollAt) {
-		m.pollAt = now.Add(pollInterval)
-		m.polls++
-		m.net.Send(m.sequencers[m.polls%len(m.sequencers)], &protocol.WantStatements{From: m.machine.next()})
+	m.poll(now)
+}
+
+// poll asks the next sequencer for statements, if that is due. With slow commits some entry is always pending, so poll
+// waits only for an entry that has statements, which the answer would repeat.
+func (m *Member) poll(now time.Time) {
+	statementsPending := m.log.Pending() > 0 && m.proposedStatements
+	if statementsPending || m.statements != nil || now.Before(m.pollAt) {
+		return
 	}
+	m.pollAt = now.Add(pollInterval)
+	m.polls++
+	// An answer's Jump is relative to the number that was asked for, so that number must be committed.
+	m.askForStatements(now, m.sequencers[m.polls%len(m.sequencers)], &protocol.WantStatements{From: m.machine.next()})
 }
 
 func (m *Member) blockTime() time.Duration {
@@ -147,7 +170,9 @@ func (m *Member) blockTime() time.Duration {
 // propose proposes an entry with whatever is waiting, and ends the open block if that is due. The argument applied is
 // the height that the BlockWriter has reached.
 func (m *Member) propose(now time.Time, applied uint64) {
-	e := entry{Version: formatVersion, Pieces: m.nextPieces()}
+	mayEndBlock := m.height < applied+maxUnappliedBlocks
+	endsBlock := mayEndBlock && !now.Before(m.nextBlockAt)
+	e := entry{Version: formatVersion, Pieces: m.nextPieces(endsBlock)}
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.acceptableStatements(s); count > 0 {
 			e.Statements = statements{First: first, Jump: s.Jump, Data: run}
@@ -157,13 +182,13 @@ func (m *Member) propose(now time.Time, applied uint64) {
 			m.pollAt = now
 		}
 	}
-	// Actions cost the writer signature checks, and a slow writer holds up blocks. So they wait until it is idle.
-	if applied >= m.height {
+	// Actions cost the writer signature checks, and a slow writer holds up blocks. So they wait until it has been
+	// idle. It need not be idle now: with slow commits, each entry follows one that has just given it a block.
+	if m.writerWasIdle {
 		taken := min(len(m.actions), record.MaxActions-len(m.machine.Open.Actions), actionsPerEntry)
 		e.Actions, m.actions = m.actions[:taken], m.actions[taken:]
 	}
-	mayEndBlock := m.height < applied+maxUnappliedBlocks
-	if mayEndBlock && !now.Before(m.nextBlockAt) {
+	if endsBlock {
 		e.EndBlockMs = uint64(now.UnixMilli())
 		// A block that is a little late keeps the schedule. Time that was lost to an outage is never made up.
 		if now.Sub(m.nextBlockAt) > m.blockTime()/2 {
@@ -174,7 +199,16 @@ func (m *Member) propose(now time.Time, applied uint64) {
 	hasContent := len(e.Statements.Data) > 0 || len(e.Pieces) > 0 || len(e.Actions) > 0
 	if hasContent || e.EndBlockMs > 0 {
 		m.proposedAt = now
+		m.proposedStatements = len(e.Statements.Data) > 0
+		m.writerWasIdle = false
 		m.log.Propose(record.Encode(&e))
+	}
+}
+
+// takeStatements keeps a sequencer's answer for the next entry, unless another answer is waiting.
+func (m *Member) takeStatements(answer *protocol.Statements) {
+	if m.statements == nil && len(answer.Runs) > 0 {
+		m.statements = &statements{First: answer.First, Jump: answer.Jump, Data: slices.Concat(answer.Runs...)}
 	}
 }
 
@@ -222,9 +256,10 @@ func bytesOf(blocks []record.Rollup) (size int) {
 	return size
 }
 
-// nextPieces returns the pieces of rollup blocks for the next entry. It starts with another chain each time, so that a
-// chain with a backlog does not hold up the others.
-func (m *Member) nextPieces() (pieces []piece) {
+// nextPieces returns the pieces of rollup blocks for the next entry, each chain's oldest first. So that a backlog holds
+// up no other chain, the chain that has the least in the open block goes next. And each chain keeps to an equal share,
+// which leaves room for those that post later, until the entry that ends the block takes whatever is left.
+func (m *Member) nextPieces(endsBlock bool) (pieces []piece) {
 	if !m.machine.roomForRollups() {
 		return nil
 	}
@@ -234,20 +269,36 @@ func (m *Member) nextPieces() (pieces []piece) {
 		backlog += bytesOf(m.posted[chain])
 	}
 	budget := uint64(max(pieceBytes, backlog/4))
-	for i := range uint64(len(m.posted)) {
-		chain := (i + m.machine.applied) % uint64(len(m.posted))
-		for _, r := range m.posted[chain] {
-			if budget == 0 || len(pieces) == record.MaxRollups {
-				return pieces
-			}
-			size := uint64(len(r.Hashes))
-			start := min(m.machine.Chains[chain].bytesReceived(&r.Header), size)
-			end := min(start+budget, size)
-			pieces = append(pieces, piece{r.Header, start, r.Hashes[start:end], end == size})
-			budget -= end - start
+	share := uint64(record.MaxHashes / len(m.posted))
+	queues, taken := slices.Clone(m.posted), slices.Clone(m.machine.taken)
+	for budget > 0 && len(m.machine.Open.Rollups)+len(pieces) < record.MaxRollups {
+		chain := m.nextChain(queues, taken)
+		if chain < 0 || (taken[chain] >= share && !endsBlock) {
+			break
 		}
+		r := &queues[chain][0]
+		size := uint64(len(r.Hashes))
+		start := min(m.machine.Chains[chain].bytesReceived(&r.Header), size)
+		end := min(start+budget, size)
+		pieces = append(pieces, piece{r.Header, start, r.Hashes[start:end], end == size})
+		budget -= end - start
+		taken[chain] += spaceOf(r)
+		queues[chain] = queues[chain][1:]
 	}
 	return pieces
+}
+
+// nextChain returns the chain that has taken the least of those whose queue is not empty, or -1. Among equals, each
+// settlement block prefers another chain.
+func (m *Member) nextChain(queues [][]record.Rollup, taken []uint64) int {
+	next := -1
+	for i := range uint64(len(queues)) {
+		chain := int((i + m.height) % uint64(len(queues)))
+		if len(queues[chain]) > 0 && (next < 0 || taken[chain] < taken[next]) {
+			next = chain
+		}
+	}
+	return next
 }
 
 // status returns the writer's settlement status, with what the machine has accepted since. It leaves out the inclusions

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -32,7 +33,8 @@ type rig struct {
 	*Member
 	now           time.Time
 	leading       bool
-	lose          func() bool // whether a proposal is lost
+	lose          func() bool   // whether a proposal is lost
+	commitTime    time.Duration // how long a proposal stays pending
 	pending       [][]byte
 	entries       [][]byte // committed
 	blocks        []*PendingBlock
@@ -47,6 +49,7 @@ type rigLog struct{ *rig }
 func (rigLog) Receive(time.Time, string, any) {}
 func (rigLog) Tick(time.Time)                 {}
 func (rigLog) CaughtUp() bool                 { return true }
+func (rigLog) Leader() string                 { return "settlement-3" }
 func (l rigLog) Leading() bool                { return l.leading }
 func (l rigLog) Pending() int                 { return len(l.pending) }
 
@@ -55,7 +58,10 @@ func (l rigLog) Propose(data []byte) bool {
 	return true
 }
 
-func (l rigLog) Flush(time.Time) {
+func (l rigLog) Flush(now time.Time) {
+	if now.Before(l.proposedAt.Add(l.commitTime)) {
+		return
+	}
 	for _, data := range l.pending {
 		if !l.lose() {
 			l.entries = append(l.entries, data)
@@ -82,7 +88,12 @@ func newRig() *rig {
 	r := &rig{now: time.UnixMilli(1_800_000_000_000), leading: true, lose: func() bool { return false }}
 	g := genesis.Default(r.now)
 	r.status.Chains = make([]protocol.ChainFinality, len(g.Chains))
-	r.Member = NewMember(g, []string{"sequencer-1", "sequencer-2"}, NewMachine(g, r), rigLog{r}, r)
+	network := &config.Network{Genesis: g}
+	network.Nodes = []config.Node{
+		{Name: "sequencer-1", Role: config.Sequencer},
+		{Name: "sequencer-2", Role: config.Sequencer},
+	}
+	r.Member = NewMember(network, "settlement-1", NewMachine(g, r), rigLog{r}, r)
 	return r
 }
 
@@ -309,5 +320,86 @@ func TestActionsWaitForTheWriterAndBlocksDoNot(t *testing.T) {
 	r.advance(time.Second, nil)
 	if len(r.blocks[2].Body.Actions) != 1 {
 		t.Fatal("the action was lost")
+	}
+}
+
+func TestWithSlowCommitsStatementsAndActionsStillGetIn(t *testing.T) {
+	r := newRig()
+	r.commitTime = 1100 * time.Millisecond // So every entry ends a block.
+	r.writerStalled = true
+	r.advance(2*time.Second, nil)
+	r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: []byte{1}})
+	for range 100 {
+		r.status.Height = r.machine.Height // The writer applies each block a moment after it ends.
+		r.advance(100*time.Millisecond, func(message any) {
+			r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, message.(*protocol.WantStatements).From, 10))
+		})
+	}
+	sequences, _ := r.recorded(t)
+	hasAction := slices.ContainsFunc(r.blocks, func(b *PendingBlock) bool { return len(b.Body.Actions) > 0 })
+	if len(sequences) != 9 || !hasAction {
+		t.Fatalf("%d blocks have %d of 9 statements, and the action: %t", len(r.blocks), len(sequences), hasAction)
+	}
+}
+
+// backlog returns a chain's first blocks.
+func (r *rig) backlog(chain, count, positions int) (blocks []protocol.RollupBlock) {
+	for parent := protocol.GenesisHeader(r.genesis, chain); len(blocks) < count; {
+		b := blockAfter(parent, positions, 1)
+		blocks, parent = append(blocks, b), b.Header
+	}
+	return blocks
+}
+
+func TestABacklogKeepsNoOtherChainOutOfTheOpenBlock(t *testing.T) {
+	for _, c := range []struct{ blocks, positions int }{{record.MaxRollups, 0}, {32, record.MaxHashes / 32}} {
+		r := newRig()
+		r.advance(100*time.Millisecond, nil)
+		r.post("ferrow", r.backlog(0, c.blocks, c.positions)...)
+		r.advance(700*time.Millisecond, nil)
+		for chain := 1; chain < len(r.genesis.Chains); chain++ {
+			r.post(r.genesis.Chains[chain].Name, r.backlog(chain, 1, 1)...)
+		}
+		r.advance(300*time.Millisecond, nil)
+		for chain, end := range r.machine.atBlockEnd.Chains {
+			if end.Number == 0 {
+				t.Errorf("beside %d blocks of ferrow, chain %d has none in block %d", c.blocks, chain, r.height)
+			}
+		}
+		if _, headers := r.recorded(t); c.positions == 0 && len(headers) != record.MaxRollups {
+			t.Errorf("the block has %d rollup blocks, though more were waiting", len(headers))
+		}
+	}
+}
+
+func TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower(t *testing.T) {
+	leader, follower := newRig(), newRig()
+	follower.leading = false
+	var statuses int
+	// exchange delivers the follower's messages, and plays the chain and the sequencer.
+	exchange := func() {
+		for ; len(follower.sent) > 0; follower.sent = follower.sent[1:] {
+			switch message := follower.sent[0].(type) {
+			case *protocol.Relay:
+				leader.Receive(leader.now, "settlement-2", message)
+			case *protocol.WantStatements:
+				follower.Receive(leader.now, "sequencer-1", statementsFrom(leader.genesis, message.From, 10))
+			case *protocol.RelayedSettlementStatus:
+				statuses++
+			}
+		}
+	}
+	follower.post("ferrow", leader.backlog(0, 2, 1)...)
+	for range 20 {
+		follower.Receive(leader.now, "sequencer-1", &protocol.WantSettlementStatus{ViaFollowers: true})
+		leader.advance(100*time.Millisecond, func(message any) {
+			if relay, ok := message.(*protocol.Relay); ok {
+				follower.Receive(leader.now, "settlement-3", relay)
+			}
+		})
+		exchange()
+	}
+	if sequences, headers := leader.recorded(t); len(sequences) != 9 || len(headers) != 2 || statuses == 0 {
+		t.Fatalf("%d statements and %d blocks are recorded, and %d statuses came", len(sequences), len(headers), statuses)
 	}
 }

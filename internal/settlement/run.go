@@ -59,7 +59,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
-	member := NewMember(n.Net.Genesis, n.Net.Names(config.Sequencer), machine, log, n.Transport)
+	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	n.Status = func() (bool, map[string]any) {

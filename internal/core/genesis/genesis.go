@@ -24,6 +24,10 @@ const MaxChains = 16
 // apart the legs of one promise can be included, and so how many old blocks a verdict needs.
 const MaxBlocksAhead = 8
 
+// MaxPositions is the most positions that a chain's block can have, whatever its gas limit. Settlement accepts no
+// longer block.
+const MaxPositions = 1 << 20
+
 // DefaultBlocksAhead is the maxBlocksAhead of a request that does not set one.
 const DefaultBlocksAhead = 3
 

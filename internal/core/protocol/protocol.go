@@ -9,6 +9,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -55,9 +56,10 @@ var Routes = []Route{
 	{WantSettlementStatus{}, []role.Role{role.Sequencer, role.Chain}, settlement},
 	{SettlementStatus{}, settlement, []role.Role{role.Sequencer, role.Chain}},
 	{ForwardedAction{}, settlement, settlement},
-	{RelayedSettlementStatus{}, sequencer, sequencer},
+	{RelayedSettlementStatus{}, replicated, []role.Role{role.Sequencer, role.Chain}},
 	{Decided{}, sequencer, sequencer},
 	{Resigned{}, sequencer, sequencer},
+	{Relay{}, settlement, settlement},
 }
 
 var (
@@ -309,7 +311,7 @@ type RollupBlock struct {
 }
 
 // PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts the blocks again until a
-// SettlementStatus includes them.
+// SettlementStatus includes them. It then sends them to every member, and the others pass them on to the leader.
 type PostBlocks struct {
 	Blocks []RollupBlock
 }
@@ -319,6 +321,27 @@ type WantSettlementStatus struct {
 	// Final is, by chain, the last block that the sender knows to be final. If it is empty, the answer has no
 	// Inclusions.
 	Final []promise.BlockNumber
+	// ViaFollowers asks a member that does not lead to pass the question on, and the leader's answer back. The sender
+	// sets it once it has had no status from the leader itself for RelayAfter.
+	ViaFollowers bool
+}
+
+// RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
+const RelayAfter = 500 * time.Millisecond
+
+// A Relay carries a message between settlement's leader and a follower, for a chain or sequencer that may have no
+// working link to the leader. Otherwise deadlines would pass while nobody could post. One of the messages is set.
+type Relay struct {
+	Node string // the chain or sequencer
+
+	// These messages come from Node.
+	Post       *PostBlocks           `rlp:"nil"`
+	Statements *Statements           `rlp:"nil"`
+	WantStatus *WantSettlementStatus `rlp:"nil"`
+
+	// These messages go to Node.
+	WantStatements *WantStatements   `rlp:"nil"`
+	Status         *SettlementStatus `rlp:"nil"`
 }
 
 // A SettlementStatus describes the escrow and what is final after one settlement block. Each status is complete in
@@ -334,7 +357,7 @@ type SettlementStatus struct {
 }
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to
-// settlement (G20).
+// settlement (G20). It is also how a follower of settlement passes on its leader's status; see Relay.
 type RelayedSettlementStatus struct {
 	Status *SettlementStatus
 }
@@ -374,8 +397,8 @@ func (l *Legs) End() Cursor {
 	return Cursor{Block: l.Block, Next: l.First + promise.Position(len(l.Txs))}
 }
 
-// PayloadBytes returns the approximate size of a Raft, Submit, Statements or PostBlocks message. It returns 0 for any
-// other message.
+// PayloadBytes returns the approximate size of a Raft, Submit, Statements or PostBlocks message, or of a Relay that
+// carries one. It returns 0 for any other message.
 func PayloadBytes(message any) (bytes int) {
 	switch m := message.(type) {
 	case *Raft:
@@ -391,6 +414,12 @@ func PayloadBytes(message any) (bytes int) {
 	case *PostBlocks:
 		for _, block := range m.Blocks {
 			bytes += len(block.Hashes) * common.HashLength
+		}
+	case *Relay:
+		if m.Post != nil {
+			bytes = PayloadBytes(m.Post)
+		} else if m.Statements != nil {
+			bytes = PayloadBytes(m.Statements)
 		}
 	}
 	return bytes

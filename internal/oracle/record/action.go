@@ -49,6 +49,9 @@ type OperatorTx struct {
 	Amount    uint256.Int
 	Signer    common.Address
 	Signature [65]byte // of Digest: r ‖ s ‖ v, with low s, and v 0 or 1
+	// Tag tells apart two commands that chose the same nonce for equal transactions, of which only one takes effect.
+	// Each command draws its own. A transaction without a tag counts as done if an equal one is, whatever its tag.
+	Tag uint64 `rlp:"optional"`
 }
 
 // Encode returns the action as a block holds it.
@@ -77,7 +80,18 @@ func DecodeAction(encoded []byte) (*Action, error) {
 
 // Digest returns what the operator signs for tx on the network with that genesis hash.
 func (tx *OperatorTx) Digest(genesis common.Hash) common.Hash {
-	return crypto.Keccak256Hash(Encode([]any{"Keelhaul move", genesis, tx.Kind, tx.Nonce, &tx.Amount, tx.Signer}))
+	fields := []any{"Keelhaul move", genesis, tx.Kind, tx.Nonce, &tx.Amount, tx.Signer}
+	if tx.Tag != 0 {
+		fields = append(fields, tx.Tag)
+	}
+	return crypto.Keccak256Hash(Encode(fields))
+}
+
+// Repeats reports whether tx asks for the earlier transaction again.
+func (tx *OperatorTx) Repeats(earlier *OperatorTx) bool {
+	sameEffect := tx.Kind == earlier.Kind && tx.Amount == earlier.Amount && tx.Signer == earlier.Signer
+	sameCommand := tx.Tag == earlier.Tag || tx.Tag == 0
+	return tx.Nonce == earlier.Nonce && sameEffect && sameCommand
 }
 
 // Sign sets tx's signature.

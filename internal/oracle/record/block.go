@@ -26,12 +26,12 @@ import (
 )
 
 // Version is the first byte of a block. It names the encoding and the rules by which the block is judged.
-const Version = 2
+const Version = 3
 
 // Settlement adds no more statements, hashes, rollup blocks or actions to a block that has reached their limit.
 const (
-	MaxStatementBytes = 32 << 20 // seven seconds of 40,000 promises a second
-	MaxHashes         = 1 << 20  // of all its rollup blocks; twenty seconds of 52,000 legs a second
+	MaxStatementBytes = 32 << 20             // seven seconds of 40,000 promises a second
+	MaxHashes         = genesis.MaxPositions // of all its rollup blocks; twenty seconds of 52,000 legs a second
 	MaxRollups        = 4096
 	MaxActions        = 4096 // each costs every oracle up to two signature recoveries
 

@@ -3,6 +3,7 @@ package rules
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,6 +22,12 @@ func (s *State) Check(a *record.Action, history History) (done bool, err error) 
 	done, err = e.check(a)
 	if e.err != nil {
 		return false, e.err
+	}
+	// The State forgets a claimed promise in the last block of its window, which may be the very block of the claim.
+	if a.Claim != nil && errors.Is(err, refusal.ClaimExpired) {
+		if _, wasTracked := history.Forgotten(a.Claim.Promise.Hash()); wasTracked {
+			return true, nil
+		}
 	}
 	return done, err
 }
@@ -102,17 +109,21 @@ func (s *State) pairID(conflict *record.Conflict) common.Hash {
 	return crypto.Keccak256Hash(digests...)
 }
 
-// checkOperatorTx is check for an operator transaction, by the table of step 3. Only the last one counts as done; an
-// earlier one is refused for its nonce.
+// checkOperatorTx is check for an operator transaction, by the table of step 3.
 func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	switch {
 	case !tx.SignedBy(s.Genesis, s.genesis.Operator):
 		return false, refusal.BadSignature.Because("an operator transaction is signed by the operator, %s",
 			s.genesis.Operator)
-	case tx.Digest(s.Genesis) == s.LastOperatorTx:
+	case tx.Nonce > s.Nonce():
+		return false, refusal.Malformed.Because("the next operator transaction has nonce %d, not %d",
+			s.Nonce(), tx.Nonce)
+	case tx.Nonce < s.Nonce() && tx.Repeats(&s.OperatorTxs[tx.Nonce]):
 		return true, nil
-	case tx.Nonce != s.Nonce:
-		return false, refusal.Malformed.Because("the next operator transaction has nonce %d, not %d", s.Nonce, tx.Nonce)
+	case tx.Nonce < s.Nonce():
+		return false, refusal.Malformed.Because(
+			"another operator transaction took nonce %d, so this one has no effect; the next has nonce %d",
+			tx.Nonce, s.Nonce())
 	}
 	i := s.signerIndex(tx.Signer)
 	backing := s.Ledger.Backing()
@@ -188,8 +199,7 @@ func (a *blockApplier) applyConflict(conflict *record.Conflict) {
 
 // applyOperatorTx gives a checked operator transaction the effect that the table of step 3 lists.
 func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
-	a.Nonce++
-	a.LastOperatorTx = tx.Digest(a.Genesis)
+	a.OperatorTxs = append(a.OperatorTxs, *tx)
 	switch tx.Kind {
 	case record.DepositEscrow:
 		a.Ledger.DepositEscrow(tx.Amount)

@@ -59,6 +59,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	}
 	a.judgeOpen()               // step 4, the untracked promises
 	a.judgeTracked()            // step 4, the tracked promises
+	a.dropStatedRollups()       // step 4, the blocks that await statements no longer
 	a.carryOutSlashes()         // step 5
 	s.Ledger.Withdraw(s.Height) // step 6
 	if a.err != nil {
@@ -89,6 +90,7 @@ func (a *blockApplier) applyRollups(b *record.Block) {
 		if r.Count() == 0 {
 			continue
 		}
+		t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
 		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count())}
 		for position := range inclusion.End {
 			if r.At(position) == (common.Hash{}) {
@@ -110,6 +112,7 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 	// The extra eighth is room for the sequence number and the flag that precede each statement in Open.
 	a.Open = slices.Grow(a.Open, len(b.Statements)*9/8)
 	for p, encoded := range b.Promises {
+		a.noteStated(p)
 		if claimed[p.Sequence] {
 			if t := a.tracked[p.Hash()]; t != nil {
 				a.reserveClaimed(t)
@@ -119,7 +122,8 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 		// A claim is recognized as a repeat by finding its statement within the look-back. If the deadline is more than
 		// maxDeadlineLead ahead, the claim window is still open when this statement leaves the look-back, and a claim
 		// would then open the promise a second time. So such a promise is tracked, which remembers it by its hash.
-		if a.lastClaimBlock(p.Deadline) > a.Height+a.lookback {
+		hasFarDeadline := a.lastClaimBlock(p.Deadline) > a.Height+a.lookback
+		if hasFarDeadline || a.outlivesEvidence(p) {
 			a.track(p, true)
 			continue
 		}
@@ -131,6 +135,41 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 		a.Open = wire.AppendUint(a.Open, uint64(p.Sequence))
 		a.Open = wire.AppendUint(a.Open, reserved)
 		a.Open = append(a.Open, encoded...)
+	}
+}
+
+// noteStated moves each chain's Stated past the legs of a statement.
+func (a *blockApplier) noteStated(p *promise.Promise) {
+	for i := range p.Legs {
+		leg := &p.Legs[i]
+		chain := a.genesis.ChainByID(leg.ChainID)
+		after := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position + 1}
+		if chain >= 0 && after.Compare(a.Chains[chain].Stated) > 0 {
+			a.Chains[chain].Stated = after
+		}
+	}
+}
+
+// outlivesEvidence reports whether a promise may be judged on a block that is beyond the look-back, and that only
+// Awaiting still holds. A query could not repeat that judgment, so the promise is tracked, which keeps its verdict.
+func (a *blockApplier) outlivesEvidence(p *promise.Promise) bool {
+	for i := range p.Legs {
+		if r := a.awaiting(&p.Legs[i]); r != nil && r.FinalAt+a.lookback < max(a.Height, p.Deadline) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropStatedRollups ends step 4. A chain's legs are promised in order, so a block awaits no statement once one has
+// named its last position or a later place.
+func (a *blockApplier) dropStatedRollups() {
+	for i := range a.Chains {
+		t := &a.Chains[i]
+		t.Awaiting = slices.DeleteFunc(t.Awaiting, func(r finalRollup) bool {
+			end := protocol.Cursor{Block: r.Rollup.Header.Number, Next: promise.Position(r.Rollup.Count())}
+			return end.Compare(t.Stated) <= 0
+		})
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -81,9 +82,34 @@ func TestAHaltedChainIsPaidForAtTheDeadlineEvenIfTheLegLandsLater(t *testing.T) 
 	wantBalances(g, balances{escrow: 990, bond: 2000, alice: 10})
 }
 
-func TestALateStatementIsJudgedOnEvidenceWithinTheLookback(t *testing.T) {
+func TestAStatementIsJudgedOnItsBlockHoweverLateItComes(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	g.Seal(rulestest.Ferrow, 1, 2)
+	g.Seal(rulestest.Ferrow, 1, 2, 0)
+	g.EndBlocksUntil(15)
+	within := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	g.EndBlock()
+	g.WantVerdict(within, 16, 0)
+
+	g.EndBlocksUntil(60)
+	must(t, g.Store.Prune(g.OldestNeeded(), 0, 0))
+	var err error
+	g.State, err = rules.Restore(g.Config, g.Checkpoint())
+	must(t, err)
+	kept := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 1, 2)))
+	voided := g.AddStatement(g.Promise(20, 5, g.Leg(rulestest.Ferrow, 1, 2, 3)))
+	g.EndBlock()
+	wantBalances(g, balances{escrow: 980, bond: 2000, alice: 20})
+	g.WantVerdict(kept, 61, 0)
+	g.WantVerdict(voided, 61, 1)
+	if awaiting := g.Chains[rulestest.Ferrow].Awaiting; len(awaiting) > 0 {
+		t.Fatalf("%d blocks are kept after the statements have passed them", len(awaiting))
+	}
+}
+
+func TestABlockThatTheStatementsHavePassedCountsOnlyWithinTheLookback(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.Seal(rulestest.Ferrow, 1, 2, 3)
+	g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 2, 3)))
 	g.EndBlocksUntil(15)
 	within := g.AddStatement(g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)))
 	g.EndBlock()
@@ -91,6 +117,17 @@ func TestALateStatementIsJudgedOnEvidenceWithinTheLookback(t *testing.T) {
 	g.EndBlock()
 	g.WantVerdict(within, 16, 0)
 	g.WantVerdict(beyond, 17, 1)
+}
+
+func TestAClaimInTheLastBlockOfItsWindowIsDone(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.AddStatement(g.Promise(10, 50, g.Leg(rulestest.Quay, 1, 0, 1)))
+	hidden := g.Promise(10, 2, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	hidden.Sequence = 1
+	g.EndBlocksUntil(6)
+	g.EndBlock(g.ClaimOf(hidden))
+	g.WantVerdict(hidden, 7, 1)
+	wantCheck(g, g.ClaimOf(hidden), true, nil)
 }
 
 func TestAPromiseIsPaidOnceInAnyOrderOfStatementAndClaims(t *testing.T) {
@@ -214,6 +251,25 @@ func TestAnOperatorTxNeedsTheOperatorsKeyAndTakesEffectOnce(t *testing.T) {
 	wantCheck(g, deposit, true, nil)
 	g.EndBlock(g.OperatorTxOf(record.DepositBond, 7, common.Address{}), deposit)
 	g.EndBlocksUntil(20)
+	wantBalances(g, balances{escrow: 1005, bond: 2007})
+}
+
+func TestOfTwoEqualOperatorTxsWithOneNonceOnlyOneIsDone(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	tagged := func(tag uint64) *record.Action {
+		a := g.OperatorTxOf(record.DepositEscrow, 5, common.Address{})
+		a.OperatorTx.Tag = tag
+		must(t, a.OperatorTx.Sign(g.Genesis, rulestest.OperatorKey))
+		return a
+	}
+	first, second, repeat, retagged := tagged(1), tagged(2), tagged(0), tagged(1)
+	retagged.OperatorTx.Tag = 3
+	wantCheck(g, retagged, false, refusal.BadSignature)
+	g.EndBlock(first, second)
+	g.EndBlock(g.OperatorTxOf(record.DepositBond, 7, common.Address{})) // A later one changes no answer.
+	wantCheck(g, first, true, nil)
+	wantCheck(g, repeat, true, nil)
+	wantCheck(g, second, false, refusal.Malformed)
 	wantBalances(g, balances{escrow: 1005, bond: 2007})
 }
 

@@ -54,14 +54,30 @@ func (s *State) final(leg *promise.Leg) bool {
 	return chain >= 0 && leg.BlockNumber <= s.Chains[chain].Final.Header.Number
 }
 
+// awaiting returns the block of a leg if that block is final and awaits statements, and otherwise nil.
+func (s *State) awaiting(leg *promise.Leg) *finalRollup {
+	chain := s.genesis.ChainByID(leg.ChainID)
+	if chain < 0 {
+		return nil
+	}
+	blocks := s.Chains[chain].Awaiting
+	i, found := slices.BinarySearchFunc(blocks, leg.BlockNumber, func(r finalRollup, n promise.BlockNumber) int {
+		return cmp.Compare(r.Rollup.Header.Number, n)
+	})
+	if !found {
+		return nil
+	}
+	return &blocks[i]
+}
+
 // missed returns a bit for each leg that is not kept, as step 4 defines it. Bit i stands for leg i.
 func (e *evidence) missed(p *promise.Promise) (legs uint16) {
 	for i := range p.Legs {
 		hash, finalAt := e.position(&p.Legs[i])
 		atItsPosition := hash == p.Legs[i].TxHash && hash != (common.Hash{})
 		finalInTime := finalAt <= min(p.Deadline, e.now)
-		withinLookback := finalAt+e.lookback >= e.now
-		if !atItsPosition || !finalInTime || !withinLookback {
+		stillCounts := finalAt+e.lookback >= e.now || e.awaiting(&p.Legs[i]) != nil
+		if !atItsPosition || !finalInTime || !stillCounts {
 			legs |= 1 << i
 		}
 	}
@@ -73,6 +89,9 @@ func (e *evidence) missed(p *promise.Promise) (legs uint16) {
 func (e *evidence) position(leg *promise.Leg) (hash common.Hash, finalAt uint64) {
 	if leg.BlockNumber == 0 || !e.final(leg) {
 		return hash, 0
+	}
+	if r := e.awaiting(leg); r != nil {
+		return r.Rollup.At(leg.Position), r.FinalAt
 	}
 	if e.block != nil {
 		for i := range e.block.Rollups {

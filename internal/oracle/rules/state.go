@@ -15,8 +15,8 @@
 //   - An inclusion says which positions of a final rollup block hold a transaction. No rule reads inclusions.
 //
 // Invariants:
-//   - The rules read no clock, flag or map order, and use no block older than the look-back. So the verdicts and the
-//     digest depend on the genesis and the record alone, and not on what a node happens to retain.
+//   - The rules read no clock, flag or map order, and ask the History for no block older than the look-back. So the
+//     verdicts and the digest depend on the genesis and the record alone, and not on what a node happens to retain.
 //   - A promise is identified by its hash, and is judged once, whether its statement or a claim comes first.
 //   - No content of a well-formed block can make the rules overflow or panic.
 package rules
@@ -39,7 +39,7 @@ import (
 )
 
 // checkpointVersion is the first byte of a checkpoint.
-const checkpointVersion = 2
+const checkpointVersion = 3
 
 // maxDeadlineLead returns how far, in settlement blocks, an honest deadline can lie ahead of the record. It is 90 by
 // default. The formula is at the top of "The rules".
@@ -102,9 +102,8 @@ type savedState struct {
 	// Slashes holds the pending slashes of step 5, oldest first.
 	Slashes []slash
 
-	Signers        []signer    // every key that is or was a signer
-	Nonce          uint64      // the nonce that the next operator transaction must have
-	LastOperatorTx common.Hash // the digest of the last operator transaction that took effect
+	Signers     []signer            // every key that is or was a signer
+	OperatorTxs []record.OperatorTx // the operator transactions that took effect, by nonce
 
 	Tally
 }
@@ -122,11 +121,22 @@ type chainTip struct {
 	// Inclusions says, for each of the newest non-empty final blocks, which positions hold a transaction. The
 	// sequencers learn from it which of their legs were included. No rule reads it.
 	Inclusions []protocol.Inclusion
+	// Stated is the place after the furthest leg that a recorded statement has named.
+	Stated protocol.Cursor
+	// Awaiting holds the final blocks that await statements (step 4), oldest first. They are kept with their hashes,
+	// because nothing bounds how late a statement comes: the sequencers may be down for longer than the look-back.
+	Awaiting []finalRollup
 }
 
-// A trackedPromise is a promise that step 4 tracks by its hash: it was claimed before its statement was recorded, or
-// its deadline is unusually far away. A search of the statements within the look-back might miss such a promise while
-// it can still arrive again, so the State remembers it by its hash.
+// A finalRollup is a rollup block, and the settlement block in which it became final.
+type finalRollup struct {
+	Rollup  record.Rollup
+	FinalAt uint64
+}
+
+// A trackedPromise is a promise that step 4 tracks by its hash: it was claimed before its statement was recorded, its
+// deadline is unusually far away, or its statement came unusually late. The blocks within the look-back might not show
+// such a promise, or its verdict, so the State remembers it by its hash.
 type trackedPromise struct {
 	Promise promise.Promise
 	Verdict record.Verdict
@@ -239,6 +249,9 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	}
 	return status
 }
+
+// Nonce returns the nonce that the next operator transaction must have.
+func (s *State) Nonce() uint64 { return uint64(len(s.OperatorTxs)) }
 
 // lastClaimBlock returns deadline + claimWindow, the last block in which a receipt is in time (step 3). The sum
 // saturates, because a dishonest operator can sign any deadline.

@@ -47,7 +47,7 @@ func TestTheGoldenRecordIsJudgedAsEver(t *testing.T) {
 		}
 		return store.Append(b, verdicts)
 	}))
-	if state.Honored == 0 || state.Broken == 0 || state.Ledger.Burned.IsZero() || state.Nonce < 5 {
+	if state.Honored == 0 || state.Broken == 0 || state.Ledger.Burned.IsZero() || state.Nonce() < 5 {
 		t.Fatalf("the golden record is missing some kinds of event: %+v, %+v", state.Tally, state.Ledger.Totals)
 	}
 }

@@ -120,6 +120,7 @@ func describeAction(encoded []byte) object {
 			"nonce":     quantity(tx.Nonce),
 			"amount":    wei(tx.Amount),
 			"signer":    tx.Signer,
+			"tag":       quantity(tx.Tag),
 			"signature": hexutil.Bytes(tx.Signature[:]),
 		}
 	}

@@ -121,7 +121,7 @@ func (store *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error)
 			"debt":            wei(l.Debt),
 			"unbacked":        wei(l.Unbacked),
 			"withdrawing":     wei(l.Announced),
-			"operatorNonce":   quantity(s.Nonce),
+			"operatorNonce":   quantity(s.Nonce()),
 			"settlementBlock": quantity(s.Height),
 		}, nil
 	})

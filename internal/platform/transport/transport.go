@@ -35,7 +35,7 @@ import (
 )
 
 // version is the ALPN protocol name of every connection, so that nodes with different wire formats refuse each other.
-const version = "keelhaul/6"
+const version = "keelhaul/7"
 
 const (
 	// handshakeTimeout bounds the TLS handshakes and hellos of all stripes of one connection.

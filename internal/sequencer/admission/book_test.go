@@ -528,3 +528,20 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockGetsNoMorePositionsThanSettlementAccepts(t *testing.T) {
+	r := newRig(t, func(g *genesis.Genesis) { g.Chains[ferrow].GasLimit = 1 << 39 })
+	r.ask(r.request(spend{from: 1}))
+	c := r.chains[ferrow]
+	used := c.blocks[0].used
+	for range genesis.MaxPositions - 2 {
+		used = used.plus(c.blocks[0].used)
+	}
+	c.blocks[0].used, used = used, c.blocks[0].used
+	if block, _ := c.blockFor(used); block != 5 {
+		t.Fatalf("the last position of block 5 goes to block %d", block)
+	}
+	if block, _ := c.blockFor(used.plus(used)); block != 6 {
+		t.Fatalf("a leg beyond the last position goes to block %d", block)
+	}
+}

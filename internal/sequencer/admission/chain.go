@@ -152,7 +152,7 @@ func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.I
 	s.debit.Add(&s.debit, debit)
 }
 
-func usageOf(tx *ethtx.Tx) usage { return usage{gas: tx.Gas, bytes: uint64(len(tx.Raw))} }
+func usageOf(tx *ethtx.Tx) usage { return usage{gas: tx.Gas, bytes: uint64(len(tx.Raw)), positions: 1} }
 
 // expose counts a promise's penalty against the chain, until the block that holds its legs is closed.
 func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {

@@ -15,14 +15,15 @@ import (
 
 // rulesVersion starts every entry and checkpoint. Each replica decides the log for itself, so a change to any rule
 // needs a new version. Otherwise replicas with different rules could sign different promises for the same entry.
-const rulesVersion = 4
+const rulesVersion = 5
 
 // An Entry is one entry of the sequencers' log: requests, and all the outside facts that the leader knew when it
 // ordered them. Nothing else affects a decision.
 type Entry struct {
 	// ElapsedMs is the time since the leader's last entry, on its monotonic clock.
 	ElapsedMs uint64
-	// Stale means that the leader's settlement status is too old to set deadlines by, so no request is admitted.
+	// Stale means that the leader's settlement status is too old to set deadlines by, or shows that statements are not
+	// being recorded, so no request is admitted.
 	Stale bool
 	// Windows has a block window for each chain. It is empty in an entry that only carries Decided.
 	Windows BlockWindows

@@ -31,15 +31,19 @@ const (
 )
 
 // A usage is an amount of block space.
-type usage struct{ gas, bytes uint64 }
+type usage struct{ gas, bytes, positions uint64 }
 
-func (u usage) plus(v usage) usage { return usage{u.gas + v.gas, u.bytes + v.bytes} }
+func (u usage) plus(v usage) usage {
+	return usage{u.gas + v.gas, u.bytes + v.bytes, u.positions + v.positions}
+}
 
 // weight returns the space in units of gas. Bytes count instead of gas if they take the larger part of a block.
 func (u usage) weight() uint64 { return max(u.gas, u.bytes*genesis.GasPerByte) }
 
 // holds reports whether one block has that much space.
-func (c *chain) holds(u usage) bool { return u.gas <= c.GasLimit && u.bytes <= c.ByteLimit() }
+func (c *chain) holds(u usage) bool {
+	return u.gas <= c.GasLimit && u.bytes <= c.ByteLimit() && u.positions <= genesis.MaxPositions
+}
 
 // backlogLoad returns the chain's load if its last open block has that number and usage. The blocks before that one
 // take no more legs, so they count as full.
@@ -86,7 +90,7 @@ func (c *chain) price(surcharge uint64, at load, space usage) uint64 {
 }
 
 // plainTransfer is the space of the transaction for which prices are quoted.
-var plainTransfer = usage{gas: params.TxGas}
+var plainTransfer = usage{gas: params.TxGas, positions: 1}
 
 // minGasPrice returns what a plain transfer must offer now, if its recipient is not in demand.
 func (c *chain) minGasPrice(g *genesis.Genesis) uint64 {

@@ -145,6 +145,15 @@ func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Stateme
 	return m
 }
 
+// LastStatement returns the last sequence number that Statements can give, or 0 if it has none.
+func (b *Book) LastStatement() promise.Sequence {
+	batches := batchesFrom(b.batches, b.Fence)
+	if len(batches) == 0 {
+		return 0
+	}
+	return batches[len(batches)-1].next() - 1
+}
+
 // FinalAccounts captures a chain's accounts as of its last final block. It returns nil during an import of accounts,
 // and for the short time in which that block's legs are being closed.
 func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *accounts.Snapshot) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
@@ -35,7 +34,7 @@ func (m *memberNode) startCore() shell.Actor {
 	m.resume()
 	machine := settlement.NewMachine(m.Genesis, m)
 	m.open(memberElection, machine)
-	m.core = settlement.NewMember(m.Genesis, m.Names(config.Sequencer), machine, m.log, m)
+	m.core = settlement.NewMember(m.Network, m.Name, machine, m.log, m)
 	m.fillRecord()
 	return m.core
 }

@@ -174,7 +174,7 @@ func (g *Game) ConflictOf(a, b *promise.Promise) *record.Action {
 
 // OperatorTxOf returns a signed operator transaction with the next nonce.
 func (g *Game) OperatorTxOf(kind record.OperatorTxKind, amount uint64, signer common.Address) *record.Action {
-	m := &record.OperatorTx{Kind: kind, Nonce: g.Nonce, Amount: *uint256.NewInt(amount), Signer: signer}
+	m := &record.OperatorTx{Kind: kind, Nonce: g.Nonce(), Amount: *uint256.NewInt(amount), Signer: signer}
 	Must(g.T, m.Sign(g.Genesis, OperatorKey))
 	return &record.Action{OperatorTx: m}
 }
