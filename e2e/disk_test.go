@@ -155,9 +155,17 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	s.gateway.checkHonored(t, lost)
 	_, start := s.inject("rewind", "sequencers")
 	start()
-	// The sequencers agree with each other and elect a leader. Only what the other nodes have seen of the lost promises
-	// keeps that leader from serving.
-	awaitReady(t, slices.DeleteFunc(s.Nodes(), func(n devnet.Node) bool { return n.Role == config.Gateway }))
+	// The sequencers agree with each other. Only what the other nodes have seen of the lost promises keeps them from
+	// electing a leader.
+	awaitReady(t, slices.DeleteFunc(s.Nodes(), func(n devnet.Node) bool {
+		return n.Role == config.Gateway || n.Role == config.Sequencer
+	}))
+	harness.Eventually(t, "a sequencer has missed the lost promises", func() error {
+		warned := slices.ContainsFunc(s.Config.Names(config.Sequencer), func(name string) bool {
+			return strings.Contains(read(s.logOf(name)), "others know a later promise")
+		})
+		return expect(warned, "none has logged that")
+	})
 	first := s.checkOverride(lost)
 
 	// The only surviving copy belongs to a deposed leader, and has entries that were never committed. One other replica

@@ -17,10 +17,11 @@ import (
 // in a Raft entry, and an entry of this size takes it only a few milliseconds.
 const accountsChunkRows = 4096
 
-// AccountsAfter returns a snapshot of the current accounts if the given block is final, and nil otherwise. The snapshot
-// is the state after that block only if no later block holds a leg.
+// AccountsAfter returns a snapshot of the accounts after the given block. It returns nil unless that block is final and
+// no later block holds a leg. A later leg can come only from a sequencer that has missed an override. The sequencers
+// learn of such a leg from settlement, and then ask for a later block.
 func (s *State) AccountsAfter(block promise.BlockNumber) *accounts.Snapshot {
-	if s.final < block {
+	if s.final < block || len(s.heldAfter(block)) > 0 {
 		return nil
 	}
 	return s.accounts.Snapshot()
@@ -38,7 +39,7 @@ func (a *api) sendAccounts(asker config.Node, argument []byte, w io.Writer) erro
 		return err
 	}
 	if snapshot == nil {
-		return errors.New("that block is not yet known to be final")
+		return errors.New("that block is not yet known to be final, or a later block holds a leg")
 	}
 	return rlp.Encode(w, snapshot.Chunks(accountsChunkRows))
 }

@@ -39,6 +39,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -110,6 +111,7 @@ type Chain struct {
 
 	sources  legSources
 	finality finality
+	skipped  promise.Sequence // the highest Ping.Skipped since the start
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64
@@ -159,7 +161,10 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	}
 	switch m := message.(type) {
 	case *protocol.Ping:
+		c.skipped = max(c.skipped, m.Skipped)
 		c.onPing(now, sender, m)
+	case *protocol.WantHighestSequence:
+		c.net.Send(from, &protocol.HighestSequence{Sequence: c.highestSequence()})
 	case *protocol.Legs:
 		c.onLegs(now, sender, &VerifiedLegs{Legs: m})
 	case *VerifiedLegs:
@@ -169,6 +174,9 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.onDisconnect(now, sender)
 	}
 }
+
+// highestSequence returns the highest sequence number that the chain knows to be used or skipped.
+func (c *Chain) highestSequence() promise.Sequence { return max(c.state.sequence, c.skipped) }
 
 // Tick seals the blocks that are due, and sends the messages that are due or may have been lost.
 func (c *Chain) Tick(now time.Time) {

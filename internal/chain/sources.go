@@ -294,6 +294,6 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		ChainMs:  uint64(now.UnixMilli()),
 		Held:     s.heldAfter(ping.Final),
 		Sealed:   s.head().Header.Number,
-		Sequence: s.sequence,
+		Sequence: c.highestSequence(),
 	})
 }

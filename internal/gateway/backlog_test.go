@@ -48,7 +48,9 @@ func newHarness() *harness {
 }
 
 func (h *harness) Send(_ string, message any) {
-	h.frames = append(h.frames, message.(*protocol.Submit))
+	if frame, ok := message.(*protocol.Submit); ok {
+		h.frames = append(h.frames, frame)
+	}
 }
 
 // offer sends requests of one unit, each from a client of its own.

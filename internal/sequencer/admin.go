@@ -37,6 +37,8 @@ type AdminStatus struct {
 	Serving bool
 	Epoch   promise.Epoch
 	Last    raftlog.EntryID // the last entry in the replica's log
+	// HighestSeen is the highest sequence number that the replica knows to be used or skipped.
+	HighestSeen promise.Sequence
 }
 
 // Send sends the request to a replica. Replicas accept admin requests only from the operator's transport.
@@ -62,10 +64,11 @@ func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writ
 	h.Post(func(time.Time) {
 		s := h.sequencer
 		status = AdminStatus{
-			Name:    h.Name,
-			Serving: s.Serving(),
-			Epoch:   promise.Epoch(s.Replica.Term()),
-			Last:    s.Replica.Last(),
+			Name:        h.Name,
+			Serving:     s.Serving(),
+			Epoch:       promise.Epoch(s.Replica.Term()),
+			Last:        s.Replica.Last(),
+			HighestSeen: s.highestSeen(),
 		}
 		s.handleAdminRequest(&request, done)
 	})

@@ -77,6 +77,7 @@ func (s *Sequencer) pingChains() {
 			Final:             s.book.Final(i),
 			Leading:           s.leadership != nil,
 			SuggestedGasPrice: s.openSlot(i).SuggestedGasPrice,
+			Skipped:           max(s.book.Fence, 1) - 1,
 		}
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{s.now, m.Final})
@@ -92,7 +93,7 @@ func (s *Sequencer) reportChainStatus(toAll bool) {
 	if !s.Replica.Current() {
 		return
 	}
-	report := &protocol.ChainStatusReport{Next: s.book.NextSequence}
+	report := &protocol.ChainStatusReport{Next: s.book.NextSequence, Gateways: s.reach.count()}
 	for i := range s.chains {
 		report.Chains = append(report.Chains, s.chains[i].ownStatus(s.now))
 	}
@@ -117,7 +118,6 @@ func (s *Sequencer) handleReport(from string, m *protocol.ChainStatusReport) {
 		status.DelayMs += lagMs
 		status.ArrivalMs += lagMs
 		s.chains[i].reports[slices.Index(s.peers, from)] = report{status, s.now}
-		s.highestKnown = max(s.highestKnown, status.Sequence)
 	}
 }
 

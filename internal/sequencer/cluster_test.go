@@ -59,9 +59,10 @@ type replica struct {
 	*Sequencer
 	cluster *cluster
 	name    string
-	writes  int  // the disk writes that await their fsync
-	dead    bool // the replica neither runs nor receives messages
-	busy    bool // the replica is inside a call, so its messages wait
+	writes  int   // the disk writes that await their fsync
+	dead    bool  // the replica neither runs nor receives messages
+	busy    bool  // the replica is inside a call, so its messages wait
+	failure error // the reason for which the replica has stopped itself
 }
 
 func (r *replica) Send(to string, message any) {
@@ -79,6 +80,7 @@ func (r *replica) Reply(reply *Reply) {
 	r.work(r.cluster.replyTime)
 }
 
+func (r *replica) Fail(err error)      { r.failure = err }
 func (r *replica) Write(raftlog.Write) { r.writes++ }
 func (*replica) Gateways() []string    { return []string{"gateway"} }
 
@@ -200,6 +202,8 @@ func (c *cluster) deliver(sent envelope) {
 			pong.Held = slices.Clone(c.heldLegs)
 		}
 		answer(pong)
+	case *protocol.WantHighestSequence:
+		answer(&protocol.HighestSequence{})
 	case *protocol.Resigned:
 		if c.resignationsToLose > 0 {
 			c.resignationsToLose--

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -158,7 +159,7 @@ func (s *Sequencer) decide() {
 
 // followLeaderDecisions decides up to the entry that the newest protocol.Decided names, if that very entry is held.
 func (s *Sequencer) followLeaderDecisions() {
-	last := s.leaderDecided
+	last := raftlog.EntryID{Index: s.leaderDecided.Index, Term: s.leaderDecided.Term}
 	if len(s.held) == 0 || last.Index < s.held[0].at.Index {
 		return
 	}
@@ -208,7 +209,24 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 	if isOwn {
 		serving.confirmPauses(len(held.Pauses))
 	}
+	s.compareWithLeader()
 	s.host.Decided(held.at)
+}
+
+// decidedMessage describes the book as of the last decided entry.
+func (s *Sequencer) decidedMessage() protocol.Decided {
+	at := s.decided
+	return protocol.Decided{Index: at.Index, Term: at.Term, Next: s.book.NextSequence, ClockMs: s.book.ClockMs}
+}
+
+// compareWithLeader stops the replica if its book differs from the leader's at the same entry. Disks that were restored
+// from a backup can elect a leader in a term that the lost history had used too. Raft then takes the entries of the two
+// histories for the same, should a disk of the lost one come back.
+func (s *Sequencer) compareWithLeader() {
+	own, leaders := s.decidedMessage(), s.leaderDecided
+	if own.Index > 0 && own.Index == leaders.Index && own.Term == leaders.Term && own != leaders {
+		s.Replica.Abort(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
+	}
 }
 
 // isLate reports whether the leader must not decide requests by the block windows of source, one of its own entries. An
@@ -372,7 +390,7 @@ func (s *Sequencer) announceIfIdle() {
 func (s *Sequencer) announceDecisions() {
 	for _, peer := range s.peers {
 		if s.leadership != nil {
-			s.host.Send(peer, &protocol.Decided{Index: s.decided.Index, Term: s.decided.Term})
+			s.host.Send(peer, new(s.decidedMessage()))
 		}
 		if !s.owesResignation() {
 			continue

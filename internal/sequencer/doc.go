@@ -31,7 +31,8 @@
 //   - The legs of a promise are sent before the promise is signed, unless their chain is far behind or unreachable.
 //   - The frames of a gateway's session enter the log in order and without gaps (G12).
 //   - A Reply gets the decisions of its own frame. The leader checks that, and crashes rather than sign a mismatch.
-//   - A leader does not serve while settlement or a chain knows of a promise that the book lacks (G4, serving.go).
+//   - After most replicas have restarted, none leads until settlement and every chain have said which promises they
+//     know, and none serves if it lacks one of them (G4, witnesses.go).
 //
 // # How a promise survives a failover
 //
@@ -50,6 +51,6 @@
 // # Other files
 //
 // The operator's requests arrive in admin.go, and are carried out in operator.go. signerkey.go keeps a replica from
-// leading with a key that is not an active signer. transfers.go exchanges accounts with the chains, and health.go
-// provides the status page and the metrics.
+// leading with a key that is not an active signer, and reach.go from leading without the gateways. transfers.go
+// exchanges accounts with the chains, and health.go provides the status page and the metrics.
 package sequencer

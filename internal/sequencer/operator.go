@@ -81,7 +81,7 @@ func (w *operatorWork) confirmPauses(count int) {
 func (s *Sequencer) Override(decided time.Time) error {
 	era := uint64(decided.Unix())
 	if era < s.Replica.Term()>>eraShift {
-		return errors.New("the last override was dated later than this one; set the clock right")
+		return errors.New("the last override was dated later than this one; override again")
 	}
 	s.logger.Warn("an operator has overridden the wait for lost disks")
 	s.Replica.Override(era << eraShift)
@@ -96,20 +96,40 @@ func (s *Sequencer) overridePending() bool {
 // planOverride returns an override that skips every sequence number and block that a lost promise could have (G33).
 func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Override {
 	g := s.network.Genesis
-	tuning := &s.network.Tuning
 
-	pastKnown := max(s.highestKnown, s.book.NextSequence) + overrideSequenceGap
+	pastKnown := s.highestSeen() + overrideSequenceGap
 	fromDate := promise.Sequence(s.Replica.Term()) // See eraShift.
 	override := &admission.Override{NextSequence: max(fromDate, pastKnown)}
 
-	// blockWindow looks at most longestMargin ahead for the first open block. A request may go MaxBlocksAhead further.
-	longestMargin := tuning.Cutoff + tuning.LagLimit + maxExtraMargin
-	marginBlocks := promise.BlockNumber(longestMargin.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
+	// blockWindow looks at most maxTotalMargin ahead for the first open block. A request may go MaxBlocksAhead further.
+	marginBlocks := promise.BlockNumber(maxTotalMargin.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
 	for chain, window := range windows {
 		lastSealed := max(window.Due, g.BlockAt(chain, s.now.UnixMilli()))
 		override.Closed = append(override.Closed, lastSealed+marginBlocks+genesis.MaxBlocksAhead)
 	}
 	return override
+}
+
+// highestSeen returns the highest sequence number that the book has reached, or that another node has reported.
+func (s *Sequencer) highestSeen() promise.Sequence {
+	highest := max(s.highestKnown, s.book.NextSequence)
+	for i := range s.chains {
+		if reported := s.chains[i].bestStatus(s.now).Sequence; reported <= maxCredibleSequence {
+			highest = max(highest, reported)
+		}
+	}
+	return highest
+}
+
+// OverrideTime returns the time to give to an override, in Unix seconds: now, or else the earliest time whose era is
+// beyond all that the replicas have seen. So an override does not depend on the operator's clock being right. The
+// sequence numbers show the era of an earlier override even if no disk has its term any more.
+func OverrideTime(now time.Time, statuses []AdminStatus) uint64 {
+	at := uint64(max(now.Unix(), 1))
+	for _, status := range statuses {
+		at = max(at, uint64(status.Epoch>>eraShift)+1, uint64(status.HighestSeen>>eraShift)+1)
+	}
+	return at
 }
 
 // fetchAccounts requests the accounts of each chain whose accounts the book must import after an override.

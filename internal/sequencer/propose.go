@@ -141,7 +141,7 @@ func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Bef
 func (s *Sequencer) logHasRoom() bool {
 	serving := s.serving
 	// An entry that is still held has been found late. Any entry that followed now would have to wait with it.
-	if len(s.held) > 0 || serving.logPaidUntil.Sub(s.now) > logBurst {
+	if len(s.held) > 0 || serving.logPaidUntil.Sub(s.now) > logBurst || s.Replica.Backlogged() {
 		return false
 	}
 	inFlight := s.Replica.Pending()

@@ -62,6 +62,7 @@ type Sequencer struct {
 
 	sessions       sessions
 	heartbeatsSent uint64 // numbers the heartbeats to the gateways
+	reach          gatewayReach
 
 	chains   []chainLink
 	progress []progress // where the book stood at each recent heartbeat, oldest first
@@ -72,17 +73,18 @@ type Sequencer struct {
 	directStatusAt time.Time
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
 	awaited awaitedStatement
-	// highestKnown is the highest sequence number that settlement or a chain has reported.
+	// highestKnown is the highest sequence number that settlement has reported, or a chain has as a witness.
 	highestKnown promise.Sequence
+	witnesses    witnesses
 	caughtUpAt   time.Time // when this replica first caught up with the log, or zero until then
 
 	// These fields track how far the log is decided. The comment at the top of decide.go explains how that knowledge
 	// travels between the replicas.
-	held          []*heldEntry    // the entries that are committed and not yet decided, in log order
-	decided       raftlog.EntryID // the last entry that the book has decided
-	checkpointed  raftlog.EntryID // the last entry in the newest checkpoint
-	announced     raftlog.EntryID // the value of decided at the last announceDecisions
-	leaderDecided raftlog.EntryID // the leader's last decided entry, from the newest protocol.Decided
+	held          []*heldEntry     // the entries that are committed and not yet decided, in log order
+	decided       raftlog.EntryID  // the last entry that the book has decided
+	checkpointed  raftlog.EntryID  // the last entry in the newest checkpoint
+	announced     raftlog.EntryID  // the value of decided at the last announceDecisions
+	leaderDecided protocol.Decided // the newest that the leader has sent
 	// resignations maps a term to the last index that the term's leader decided, as sent in a protocol.Resigned.
 	resignations map[uint64]uint64
 	resigned     *resignation // this replica's own last resignation, or nil
@@ -101,8 +103,8 @@ type Sequencer struct {
 	lastFlush         time.Time
 	lastHeartbeat     time.Time
 	lastSlowHeartbeat time.Time
-	lastWarning       time.Time // when the replica last warned that its book lacks promises
-	lastHandOver      time.Time // when the replica last handed over because its key is not an active signer
+	lastWarning       time.Time // when the replica last warned that promises are or may be missing
+	lastHandOver      time.Time // when the replica last handed over because it could not serve
 }
 
 // New returns the sequencer with the given name, and with an empty book. The seed must differ at every start, so that
@@ -118,6 +120,8 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 		settlementMembers: network.Names(config.Settlement),
 		peers:             slices.DeleteFunc(network.Names(config.Sequencer), isSelf),
 	}
+	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
+	s.reach = gatewayReach{heardAt: map[string]uint64{}, ofPeers: make([]reachReport, len(s.peers))}
 	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
 	for _, c := range network.Genesis.Chains {
 		s.chains = append(s.chains, chainLink{name: c.Name, nextPing: firstPing, reports: make([]report, len(s.peers))})
@@ -189,18 +193,26 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	s.now = now
 	switch m := message.(type) {
 	case *protocol.Submit:
+		s.reach.hear(from)
 		s.handleSubmit(from, m)
+	case *protocol.HeartbeatAck:
+		s.reach.hear(from)
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].handlePong(now, m)
-		s.highestKnown = max(s.highestKnown, m.Sequence)
+	case *protocol.HighestSequence:
+		s.handleWitnessAnswer(s.network.Genesis.ChainByName(from), m.Sequence)
+	case *protocol.Testimony:
+		s.keepTestimony(m)
 	case *protocol.PullLegs:
 		s.handlePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:
-		s.leaderDecided = raftlog.EntryID{Index: m.Index, Term: m.Term}
+		s.leaderDecided = *m
+		s.compareWithLeader()
 	case *protocol.Resigned:
 		s.handleResignation(m)
 	case *protocol.ChainStatusReport:
 		s.handleReport(from, m)
+		s.reach.keepReport(slices.Index(s.peers, from), m.Gateways)
 	case *protocol.WantStatements:
 		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overridePending() {
 			s.host.Send(from, statements)
@@ -226,6 +238,8 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 // Tick does the periodic work that is due. Call Tick every few milliseconds.
 func (s *Sequencer) Tick(now time.Time) {
 	s.now = now
+	s.consultWitnesses()
+	s.Replica.SetUnfitToLead(s.signerInactive() || s.settlementIsStale())
 	s.Replica.Tick(now)
 	if !s.Replica.CaughtUp() {
 		return
@@ -254,6 +268,7 @@ func (s *Sequencer) heartbeat() {
 		s.sendGatewayHeartbeats()
 	}
 	s.handOverIfSignerInactive()
+	s.handOverIfCutFromGateways()
 	if slow {
 		s.lastSlowHeartbeat = s.now
 		s.askForSettlementStatus()

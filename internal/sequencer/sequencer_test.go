@@ -78,6 +78,10 @@ func newRig(t *testing.T) *rig {
 	if r.Replica, err = raftlog.New(r.now, c, raftlog.Stored{}, r.host, r.Sequencer); err != nil {
 		t.Fatal(err)
 	}
+	r.run(heartbeatInterval)
+	for _, chain := range r.chains {
+		r.Receive(r.now, chain.name, &protocol.HighestSequence{})
+	}
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		Escrow: new(uint256.Int),
 		Chains: make([]protocol.ChainFinality, len(r.chains)),

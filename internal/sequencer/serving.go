@@ -8,13 +8,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const (
-	// silentChainWait is how long after catching up a replica waits for every chain to report the highest promise that
-	// the chain knows. After that time the replica may serve without the chains that have not answered.
-	silentChainWait = time.Second
-	// warningInterval is the shortest time between two warnings that the book lacks promises.
-	warningInterval = 5 * time.Second
-)
+// silentChainWait is how long after catching up a replica waits for the first status of every chain, so that it refuses
+// no request for a healthy chain. After that time the replica may serve without the chains that have not answered.
+const silentChainWait = time.Second
 
 // A servingState holds the gateways' frames while a leader serves, that is, takes requests. Serving begins later than
 // the leadership (see that type), may end earlier, and lasts for at most one epoch.
@@ -53,7 +49,7 @@ func (s *Sequencer) updateServing() {
 		}
 		return
 	}
-	ready := mayServe && allDecided && s.knowsHighestPromise()
+	ready := mayServe && allDecided && s.hasFirstStatuses()
 	if ready && !s.lacksPromises() {
 		s.serving = &servingState{epoch: promise.Epoch(s.Replica.Term())}
 		s.sessions.restart(s.serving.epoch)
@@ -62,26 +58,11 @@ func (s *Sequencer) updateServing() {
 	}
 }
 
-// knowsHighestPromise reports whether settlement and the chains have had their chance to raise s.highestKnown.
-func (s *Sequencer) knowsHighestPromise() bool {
+// hasFirstStatuses reports whether settlement has given its status, and the chains have had their chance to.
+func (s *Sequencer) hasFirstStatuses() bool {
 	someChainSilent := slices.ContainsFunc(s.chains, func(c chainLink) bool { return !c.bestStatus(s.now).Known })
 	doneWithChains := !someChainSilent || s.now.Sub(s.caughtUpAt) > silentChainWait
 	return s.settlement != nil && doneWithChains
-}
-
-// lacksPromises reports whether settlement or a chain knows of a promise that this book lacks, and logs a warning if
-// so. The check is the last defence when a majority of the disks has lost the end of the log. To go on serving would
-// give the lost promise's position away again.
-func (s *Sequencer) lacksPromises() bool {
-	if s.highestKnown < s.book.NextSequence || s.undecided() > 0 || s.overridePending() {
-		return false
-	}
-	if s.now.Sub(s.lastWarning) > warningInterval {
-		s.lastWarning = s.now
-		s.logger.Warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
-			"known", s.highestKnown, "own", s.book.NextSequence-1)
-	}
-	return true
 }
 
 // sendGatewayHeartbeats sends every gateway a heartbeat, which says whether this replica takes requests.

@@ -29,6 +29,7 @@ func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
 // shareSettlementStatus keeps a settlement member's answer. A status of a new height is relayed to the other replicas,
 // so the leader needs no connection to settlement (G20).
 func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
+	s.handleWitnessAnswer(len(s.chains), max(status.Accepted, status.Recorded))
 	isNewHeight := s.keepSettlementStatus(status)
 	if !isNewHeight {
 		return
@@ -41,7 +42,7 @@ func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
 // keepSettlementStatus keeps a status if this book can use the status, and reports whether its height is new.
 func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus) (isNewHeight bool) {
 	isOlder := s.settlement != nil && status.Height < s.settlement.Height
-	if isOlder || len(status.Chains) != len(s.chains) {
+	if isOlder || len(status.Chains) != len(s.chains) || !hasValidVoids(status) {
 		return false
 	}
 	for i := range status.Chains {
@@ -59,6 +60,23 @@ func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus) (isN
 		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}
 	}
 	return isNewHeight
+}
+
+// hasValidVoids reports whether the void positions of each block ascend, and lie within the block. The book relies on
+// that. A status that broke it would be in the log of every replica, and would stop each of them at every start.
+func hasValidVoids(status *protocol.SettlementStatus) bool {
+	for _, chain := range status.Chains {
+		for _, inclusion := range chain.Inclusions {
+			var least promise.Position
+			for _, position := range inclusion.Voids {
+				if position < least || position >= inclusion.End {
+					return false
+				}
+				least = position + 1
+			}
+		}
+	}
+	return true
 }
 
 // An awaitedStatement is the book's last promise at the time when the settlement height was since.

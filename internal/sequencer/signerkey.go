@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// handOverInterval keeps replicas that all lack an active key from holding one election after another.
+// handOverInterval keeps replicas that cannot serve from holding one election after another.
 const handOverInterval = time.Second
 
 // SignAs gives the address of the key with which the host signs. From then on the replica serves only while the key is
@@ -22,8 +22,8 @@ func (s *Sequencer) signerInactive() bool {
 	return s.signer != nil && s.settlement != nil && !slices.Contains(s.settlement.Signers, *s.signer)
 }
 
-// handOverIfSignerInactive makes a leader without an active key hand over to the next replica that can take over. The
-// leadership thus goes round the replicas until it reaches one with an active key, if there is one.
+// handOverIfSignerInactive makes a leader without an active key hand over to the next replica that can take over. A
+// replica can take over only if its own key is active.
 func (s *Sequencer) handOverIfSignerInactive() {
 	if !s.Replica.Leading() || !s.signerInactive() || s.now.Sub(s.lastHandOver) < handOverInterval {
 		return

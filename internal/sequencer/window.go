@@ -7,10 +7,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the commit
-// margin together. A chain that would need more gets no promises. An override relies on the bound to know which blocks
-// may hold a promise.
-const maxExtraMargin = 2 * time.Second
+const (
+	// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the commit
+	// margin together. A chain that would need more gets no promises.
+	maxExtraMargin = 2 * time.Second
+	// maxTotalMargin bounds the whole time from a block's cut-off to its seal, whatever the tuning is. An override relies
+	// on the bound to know which blocks may hold a promise, so the bound must never be lowered.
+	maxTotalMargin = 4*time.Second - time.Millisecond
+)
 
 // blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
 // usual. The window is closed, and its First is 0, if the chain may get no promises now.
@@ -36,13 +40,23 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 		return window
 	}
 
+	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty, or
+	// has heard of an override that this leader has missed.
+	if s.serving != nil && status.Sequence >= s.book.NextSequence {
+		return window
+	}
+
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in the delay.
 	backlog := s.backlogTime(chain, &status)
 	if backlog+commitMargin > maxExtraMargin {
 		return window
 	}
 	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
-	lastClosed := max(g.BlockAt(chain, arrivalMs+(commitMargin+tuning.Cutoff).Milliseconds()), window.Due)
+	closedUntilMs := arrivalMs + (commitMargin + tuning.Cutoff).Milliseconds()
+	if closedUntilMs-chainMs > maxTotalMargin.Milliseconds() {
+		return window
+	}
+	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	window.First = lastClosed + 1
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs

@@ -60,6 +60,10 @@ var Routes = []Route{
 	{Decided{}, sequencer, sequencer},
 	{Resigned{}, sequencer, sequencer},
 	{Relay{}, settlement, settlement},
+	{WantHighestSequence{}, sequencer, chain},
+	{HighestSequence{}, chain, sequencer},
+	{Testimony{}, sequencer, sequencer},
+	{HeartbeatAck{}, gateway, sequencer},
 }
 
 var (
@@ -85,6 +89,8 @@ type Raft struct {
 	ForceTrusted  bool   // an operator has declared the sender trusted anyway
 	CanLead       bool   // the sender could lead at once
 	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
+	Voting        bool   // a vote or pre-vote of the sender waits for the sender's disk
+	Unheard       bool   // the sender has had no message from the receiver for several election timeouts
 
 	Term, Commit              uint64 // the sender's term and commit index
 	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk
@@ -102,7 +108,20 @@ type Entry struct {
 
 // Decided informs the followers that the leader has decided the log up to an entry, so that they may do the same. Each
 // entry carries that fact about earlier entries, so this message matters only for the last few.
-type Decided struct{ Index, Term uint64 }
+type Decided struct {
+	Index, Term uint64
+	// Next and ClockMs are the next sequence number and the clock of the leader's book after that entry. A follower
+	// whose book has other values there holds another history.
+	Next    promise.Sequence
+	ClockMs uint64
+}
+
+// Testimony passes on the highest sequence number that a witness has just reported, so that a sequencer need not reach
+// every witness itself. A witness is a chain's index, or the number of chains for settlement.
+type Testimony struct {
+	Witness  uint8
+	Sequence promise.Sequence
+}
 
 // Resigned comes from a sequencer that led in Term and has stepped down. That sequencer decided no entry after Decided,
 // and never will as that term's leader. So the next leader may place the later entries anew.
@@ -122,6 +141,9 @@ type Heartbeat struct {
 	// lost.
 	OldestWaiting FrameID
 }
+
+// HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
+type HeartbeatAck struct{}
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
 type FrameID struct{ Incarnation, Session, Frame uint64 }
@@ -212,7 +234,17 @@ type Ping struct {
 	Leading      bool
 	// SuggestedGasPrice is OpenSlot.SuggestedGasPrice, which the chain passes on to wallets.
 	SuggestedGasPrice uint64
+	// Skipped is the highest sequence number that the last override skipped, or 0. The chain reports it from then on,
+	// which keeps a sequencer that has missed the override from making promises on the chain.
+	Skipped promise.Sequence
 }
+
+// WantHighestSequence asks a chain for a HighestSequence. Sequencers that may all have lost promises send it before
+// they elect a leader. Unlike a Ping, it is answered at once, even by a chain that is not ready.
+type WantHighestSequence struct{}
+
+// HighestSequence gives the same number as Pong.Sequence.
+type HighestSequence struct{ Sequence promise.Sequence }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
 type Pong struct {
@@ -221,7 +253,7 @@ type Pong struct {
 	// Held gives the number of legs that each block after Ping.Final holds or was sealed with. It omits empty blocks.
 	Held     []Cursor
 	Sealed   promise.BlockNumber
-	Sequence promise.Sequence // the highest sequence number that the chain has received
+	Sequence promise.Sequence // the highest sequence number that the chain has received, in Legs or a Ping
 }
 
 // PullLegs makes a sequencer stream the legs after From, until a PullLegs with Stop arrives. The leader streams without
@@ -249,6 +281,8 @@ type Legs struct {
 type ChainStatusReport struct {
 	Next   promise.Sequence // the sequence number that the sender's book has reached
 	Chains []ChainStatus
+	// Gateways is the number of gateways that answer the sender's heartbeats.
+	Gateways uint64
 }
 
 // A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.

@@ -130,9 +130,21 @@ func CountRequests(frame []byte) (count int) {
 	return count
 }
 
-// skipRequest passes over the bytes that ReadRequest would read.
-func skipRequest(in *wire.Reader) {
-	switch RequestKind(in.UpTo(uint64(KindNonce))) {
+// CountPromiseRequests is like CountRequests, but leaves out the queries.
+func CountPromiseRequests(frame []byte) (count int) {
+	in := wire.Reader{Rest: frame}
+	for in.More() {
+		if kind := skipRequest(&in); kind == KindPromise && in.Err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// skipRequest passes over the bytes that ReadRequest would read, and returns the request's kind.
+func skipRequest(in *wire.Reader) RequestKind {
+	kind := RequestKind(in.UpTo(uint64(KindNonce)))
+	switch kind {
 	case KindReceipt:
 		in.Take(common.HashLength)
 	case KindNonce:
@@ -151,4 +163,5 @@ func skipRequest(in *wire.Reader) {
 			in.Bytes()
 		}
 	}
+	return kind
 }

@@ -178,6 +178,7 @@ func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
+		f.sender.Send(from, &protocol.HeartbeatAck{})
 		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:
 		f.receiveAnswer(now, m)

@@ -41,7 +41,11 @@ func newHarness() *harness {
 	return h
 }
 
-func (h *harness) Send(to string, message any) { h.sent = append(h.sent, packet{to, message}) }
+func (h *harness) Send(to string, message any) {
+	if _, isAck := message.(*protocol.HeartbeatAck); !isAck {
+		h.sent = append(h.sent, packet{to, message})
+	}
+}
 
 // flush collects the forwarder's results by tag, and panics if a request gets a second result.
 func (h *harness) flush() {

@@ -49,9 +49,7 @@ func (n Node) URL() string {
 	return "http://" + n.HTTP
 }
 
-// Tuning holds the settings that an operator may change at any restart. Safety depends on none of them, with one
-// exception. An override works out from Cutoff and LagLimit which blocks the lost promises may have used, so neither
-// may be lowered between the loss of the sequencers' disks and the override.
+// Tuning holds the settings that an operator may change at any restart. Safety depends on none of them.
 type Tuning struct {
 	// Election is the election timeout: how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
@@ -193,6 +191,8 @@ func (t *Tuning) validate() error {
 	switch {
 	case t.Election < 20*time.Millisecond:
 		return errors.New("set tuning.election to at least 20ms")
+	case t.Cutoff > 3*time.Second: // The sequencers allow 4 s for it and the chain's delay together.
+		return errors.New("set tuning.cutoff to at most 3s")
 	case t.LagLimit <= 0 || t.LagLimit >= t.Cutoff:
 		return errors.New("set tuning.lag_limit above zero and below tuning.cutoff, so that a chain is refused before it can miss a block")
 	case t.SilenceLimit <= 0 || t.FinalityLimit <= 0:

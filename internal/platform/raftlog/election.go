@@ -22,6 +22,8 @@ const (
 	slowDiskThreshold = time.Second
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
+	// electionsUntilLost is the number of election timeouts after which a silent replica counts as out of reach.
+	electionsUntilLost = 4
 )
 
 // timers is the state of a replica's heartbeat and election timers.
@@ -39,6 +41,8 @@ type timers struct {
 	heartbeats    int           // heartbeats counts the heartbeat intervals since the start.
 	campaigns     int           // campaigns counts this replica's campaigns since the last message from a leader.
 	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
+	unfit         bool          // unfit is set by SetUnfitToLead.
+	unheard       bool          // unheard says that the leader does not receive this replica's messages.
 }
 
 // Tick advances the replica's timers. The caller must call Tick many times in each Config.ElectionTimeout.
@@ -46,7 +50,11 @@ func (r *Replica) Tick(now time.Time) {
 	interval := r.ElectionTimeout / heartbeatsPerElection
 	// Time in which this process did not run is no evidence against the leader, so one tick counts as at most one
 	// heartbeat interval.
-	r.silence += min(now.Sub(r.lastTick), interval)
+	passed := min(now.Sub(r.lastTick), interval)
+	r.silence += passed
+	for i := range r.peers {
+		r.peers[i].silence += passed
+	}
 	r.now = now
 	r.lastTick = now
 	r.sendOldEntries()
@@ -58,12 +66,16 @@ func (r *Replica) Tick(now time.Time) {
 	if s.RaftState == raft.StateLeader {
 		r.resetElectionTimer(r.id)
 		r.leaderCommit = s.GetCommit()
+		r.unheard = false
 		return
 	}
 	// Raft ignores candidates while it remembers a leader. So every follower forgets the leader two heartbeat intervals
 	// before the first follower campaigns.
 	if s.Lead != raft.None && r.silence >= r.ElectionTimeout-2*interval {
 		_ = r.raft.ForgetLeader()
+	}
+	if r.electionAwaitsDisks() {
+		r.postponeCampaign()
 	}
 	if r.silence >= r.campaignAt && !r.behind() && !r.stopping {
 		r.campaigns++
@@ -74,6 +86,32 @@ func (r *Replica) Tick(now time.Time) {
 		r.tally = voteTally{}
 		_ = r.raft.Campaign()
 	}
+}
+
+// electionAwaitsDisks reports whether no election can be won before a vote that was granted earlier has reached its
+// disk. A campaign would then make that vote useless, and the next vote would be as slow, so on a slow disk no election
+// would ever end. A slow voter whom the others can do without holds nobody up.
+func (r *Replica) electionAwaitsDisks() bool {
+	if r.unsyncedVotes > 0 {
+		return true
+	}
+	needsAll := r.TooFewTrusted() || !r.ownVoteCounts()
+	someVoting := false
+	promptVoters := 1
+	for i := range r.peers {
+		p := &r.peers[i]
+		isLive := uint64(i+1) != r.id && p.incarnation != 0 && p.silence < r.ElectionTimeout
+		someVoting = someVoting || (isLive && p.voting)
+		if isLive && !p.voting && p.countsAlone() {
+			promptVoters++
+		}
+	}
+	return someVoting && (needsAll || promptVoters < r.majority())
+}
+
+// isLost reports whether a replica that has been silent for so long counts as out of reach.
+func (r *Replica) isLost(silence time.Duration) bool {
+	return silence >= electionsUntilLost*r.ElectionTimeout
 }
 
 // onHeartbeatInterval sends the replica's status to the peers that need it. On a leader it also ticks raft, which sends
@@ -156,13 +194,17 @@ func (r *Replica) behind() bool {
 // log.
 func (r *Replica) Current() bool {
 	nearLeader := r.leaderCommit <= r.applied.Index+maxLagEntries
-	leaderIsRecent := r.silence < 4*r.ElectionTimeout
-	keepsUp := nearLeader && leaderIsRecent
+	inTouch := !r.isLost(r.silence) && !r.unheard
+	keepsUp := nearLeader && inTouch
 	return r.CaughtUp() && !r.behind() && keepsUp
 }
 
 // canLead reports whether a leader may hand over to this replica.
-func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.stopping }
+func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.stopping && !r.unfit }
+
+// SetUnfitToLead says whether the state machine could not do its work if this replica led. No leader hands over to an
+// unfit replica. Such a replica may still win an election, because it may have the only complete log.
+func (r *Replica) SetUnfitToLead(unfit bool) { r.unfit = unfit }
 
 // PrepareToStop prepares a replica for a graceful shutdown, and is meant to be called until it returns true. A leader
 // tries to hand over in each call. PrepareToStop returns true once the replica can stop without costing the others an

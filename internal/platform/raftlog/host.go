@@ -41,7 +41,7 @@ type nodeHost struct {
 	fsyncs, saves prometheus.Observer
 
 	mu     sync.Mutex    // mu guards queue.
-	queue  []Write       // queue holds the writes for the next fsync. The entries in flight bound its size.
+	queue  []Write       // queue holds the writes for the next fsync. maxUnsyncedBytes bounds its size.
 	queued chan struct{} // queued wakes writeLoop.
 
 	// checkpointJobs run one after the other. The channel holds at most a removal, and a save or a fetch behind the

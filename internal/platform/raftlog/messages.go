@@ -12,6 +12,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
+// maxNumber bounds the terms and indexes that a peer may name, so that counting on from them never overflows.
+const maxNumber = 1 << 62
+
 // Receive handles a message from a peer. It ignores every type but protocol.Raft and protocol.Disconnected.
 func (r *Replica) Receive(now time.Time, from string, message any) {
 	id := uint64(slices.Index(r.Members, from) + 1)
@@ -22,6 +25,8 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	switch message := message.(type) {
 	case *protocol.Disconnected:
 		r.peer(id).canLead = false
+		r.peer(id).voting = false
+		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
 		r.expireLeader(id)
 	case *protocol.Raft:
 		r.updatePeer(id, message)
@@ -30,29 +35,83 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		}
 		if !message.Leading {
 			r.expireLeader(id)
+		} else if r.raft.BasicStatus().Lead == id {
+			// A leader that does not hear this replica sends only heartbeats, whose commit index is capped at what this
+			// log holds. The envelope has the true one.
+			r.leaderCommit = message.Commit
+			r.unheard = message.Unheard
 		}
 	}
 }
 
 // decode returns the raft message in an envelope from the given peer. It returns nil if the envelope has no message, or
-// one that is malformed, names another sender, or was made for an earlier incarnation of this replica.
+// one that is malformed or impossible, names another sender, or was made for an earlier incarnation of this
+// replica.
 func (r *Replica) decode(from uint64, envelope *protocol.Raft) *pb.Message {
 	if len(envelope.Message) == 0 || envelope.ToIncarnation != r.incarnation {
 		return nil
 	}
 	m := new(pb.Message)
-	if err := proto.Unmarshal(envelope.Message, m); err != nil || m.GetFrom() != from {
+	if err := proto.Unmarshal(envelope.Message, m); err != nil || m.GetFrom() != from || len(m.Entries) > 0 {
 		return nil
 	}
 	for i, e := range envelope.Entries {
 		index := m.GetIndex() + 1 + uint64(i)
 		m.Entries = append(m.Entries, &pb.Entry{Index: new(index), Term: new(e.Term), Data: e.Data})
 	}
+	if !r.isPossible(m) {
+		r.Log.Debug("dropped a message that no correct replica sends", "type", m.GetType(), "from", from)
+		return nil
+	}
 	return m
+}
+
+// isPossible reports whether a correct peer can have sent m. Raft panics at some messages that fail this check.
+func (r *Replica) isPossible(m *pb.Message) bool {
+	if m.GetTo() != r.id || m.GetTerm() > maxNumber || m.GetIndex() > maxNumber || len(m.Responses) > 0 {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp:
+		return m.GetTerm() > 0
+	case pb.MsgPreVoteResp:
+		return true
+	case pb.MsgTimeoutNow, pb.MsgHeartbeatResp:
+		return m.GetTerm() > 0 && len(m.Context) == 0
+	case pb.MsgHeartbeat:
+		return m.GetTerm() > 0 && r.reaches(m.GetCommit())
+	case pb.MsgAppResp:
+		return m.GetTerm() > 0 && r.reaches(m.GetIndex())
+	case pb.MsgSnap:
+		at := snapshotID(m.Snapshot)
+		return at.Term > 0 && at.Term <= m.GetTerm() && at.Index <= maxNumber
+	case pb.MsgApp:
+		term := m.GetLogTerm()
+		for _, entry := range m.Entries {
+			if entry.GetTerm() < max(term, 1) {
+				return false
+			}
+			term = entry.GetTerm()
+		}
+		namesAnEntry := (m.GetIndex() == 0) == (m.GetLogTerm() == 0)
+		return m.GetTerm() >= max(term, 1) && namesAnEntry
+	}
+	return false
+}
+
+// reaches reports whether the log has an entry at index, or had one before a checkpoint replaced it.
+func (r *Replica) reaches(index uint64) bool {
+	if index > r.store.last() {
+		r.processReady() // Raft may have entries that the store has not received yet.
+	}
+	return index <= r.store.last()
 }
 
 // step handles a raft message, as far as the trust rules allow. suspect says whether the sender is suspect.
 func (r *Replica) step(m *pb.Message, suspect bool) {
+	if m.GetType() == pb.MsgApp && r.Backlogged() {
+		return // The leader sends the entries again.
+	}
 	for _, m := range r.filterMessage(m, suspect) {
 		if m.GetType() == pb.MsgSnap && r.needsCheckpoint(m) {
 			r.handleMsgSnap(m)
@@ -73,9 +132,6 @@ func (r *Replica) stepFiltered(m *pb.Message) {
 	fromLeader := s.Lead == m.GetFrom() && s.GetTerm() == m.GetTerm()
 	if fromLeader && m.GetType() != pb.MsgPreVote {
 		r.resetElectionTimer(s.Lead)
-		if m.GetType() == pb.MsgApp { // The commit index in a heartbeat is capped at what this log holds.
-			r.leaderCommit = m.GetCommit()
-		}
 	}
 }
 
@@ -95,12 +151,18 @@ func (r *Replica) address(m *pb.Message) addressed {
 func (r *Replica) send(m addressed) {
 	mayReplicate := r.peer(m.GetTo()).mayReplicate(m.GetTerm())
 	if m.GetType() == pb.MsgSnap {
-		if mayReplicate && r.tryStartCatchUp(m.Message) {
+		// A follower that has yet to write what it has been sent needs nothing more for now.
+		p := r.peer(m.GetTo())
+		awaitsDisk := p.durable.Index < p.commit
+		if mayReplicate && !awaitsDisk && r.tryStartCatchUp(m.Message) {
 			return
 		}
 		// The MsgSnap only asks the follower to fetch a checkpoint. Reporting a failure makes raft repeat the message
 		// until the follower has done so.
 		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		if awaitsDisk {
+			return
+		}
 	}
 	if isReplication(m.Message) && !mayReplicate {
 		return
@@ -135,6 +197,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 	r.host.Send(r.Members[to-1], &protocol.Raft{
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForceTrusted: r.forceTrusted,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
+		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
 		Term: s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed,
 		Message: message, Entries: entries,

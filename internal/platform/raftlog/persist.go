@@ -6,11 +6,15 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
+// responseBytes is about the memory that one response takes while it waits for a write.
+const responseBytes = 256
+
 // A pendingWrite is a write that is not yet durable, with the responses that must wait for it.
 type pendingWrite struct {
 	since     time.Time   // since is when the write was queued.
 	first     uint64      // first is the lowest index that the write changes, or 0 if it changes no entry.
 	resets    bool        // resets says that the write drops the whole log.
+	bytes     int         // bytes is about the memory that the write's entries and responses take.
 	responses []addressed // responses are the votes and acknowledgements to send after the fsync.
 }
 
@@ -49,21 +53,42 @@ func (r *Replica) persist(m *pb.Message) {
 // write queues w at the host, and holds back responses until w and all earlier writes are durable. An empty w is not
 // queued, but its responses still wait for the earlier writes.
 func (r *Replica) write(w Write, responses []addressed) {
-	switch {
-	case w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0:
-		pending := pendingWrite{since: r.now, first: w.Reset, resets: w.Reset > 0, responses: responses}
+	changesDisk := w.HardState != nil || w.Reset > 0 || len(w.Entries) > 0
+	if !changesDisk && len(r.writes) == 0 {
+		r.respond(responses)
+		return
+	}
+	if changesDisk {
+		pending := pendingWrite{since: r.now, first: w.Reset, resets: w.Reset > 0}
 		if len(w.Entries) > 0 {
 			pending.first = w.Entries[0].GetIndex()
 		}
 		r.writes = append(r.writes, pending)
 		r.host.Write(w)
-	case len(r.writes) > 0:
-		last := &r.writes[len(r.writes)-1]
-		last.responses = append(last.responses, responses...)
-	default:
-		r.respond(responses)
 	}
+	bytes := len(responses) * responseBytes
+	for _, entry := range w.Entries {
+		bytes += sizeOf(entry)
+	}
+	last := &r.writes[len(r.writes)-1]
+	last.responses = append(last.responses, responses...)
+	last.bytes += bytes
+	r.unsyncedBytes += bytes
+	r.unsyncedVotes += countVotes(responses)
 }
+
+// countVotes returns how many of the responses grant a vote or a pre-vote.
+func countVotes(responses []addressed) (count int) {
+	for _, response := range responses {
+		if isVote(response.Message) && !response.GetReject() {
+			count++
+		}
+	}
+	return count
+}
+
+// Backlogged reports whether so much waits for the replica's disk that the replica should take no more entries.
+func (r *Replica) Backlogged() bool { return r.unsyncedBytes >= maxUnsyncedBytes }
 
 // Synced reports to the replica that its oldest count writes are durable.
 func (r *Replica) Synced(now time.Time, count int) {
@@ -71,6 +96,8 @@ func (r *Replica) Synced(now time.Time, count int) {
 	done := r.writes[:count]
 	r.writes = r.writes[count:]
 	for _, w := range done {
+		r.unsyncedBytes -= w.bytes
+		r.unsyncedVotes -= countVotes(w.responses)
 		r.respond(w.responses)
 	}
 }

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"cmp"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -79,6 +80,8 @@ const (
 	// inflightBytes bounds the entries that a follower receives in one round trip, which includes the follower's fsync.
 	// See journal/catching-up.md.
 	inflightBytes = 8 << 20
+	// maxUnsyncedBytes bounds the writes that wait for a slow disk, all of which stay in memory.
+	maxUnsyncedBytes = 4 * inflightBytes
 )
 
 // A Replica is one of the nodes that keep the log. Its methods must run on one goroutine.
@@ -95,6 +98,9 @@ type Replica struct {
 	trust
 	timers
 	checkpoints
+
+	unsyncedBytes int // unsyncedBytes is the sum of the bytes of writes.
+	unsyncedVotes int // unsyncedVotes counts the granted votes and pre-votes among the responses of writes.
 
 	writes  []pendingWrite // writes are queued at the host and not yet durable, oldest first.
 	toApply []*pb.Message  // toApply holds the committed entries that wait for the next Flush.
@@ -190,9 +196,25 @@ func (r *Replica) Last() EntryID { return r.store.entryID(r.store.last()) }
 // Pending returns how many entries of the log the state machine has not seen.
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
 
+// Unapplied yields the proposals in the log that the state machine has not seen, whether or not they are committed.
+func (r *Replica) Unapplied() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, entry := range r.store.entries[r.applied.Index+1-r.store.first:] {
+			_, isBarrier := decodeBarrier(entry)
+			if !isBarrier && len(entry.Data) > 0 && !yield(ProposalOf(entry.Data)) {
+				return
+			}
+		}
+	}
+}
+
+// Abort stops the replica permanently. It is for a state machine that finds that its state is wrong.
+func (r *Replica) Abort(err error) { r.host.Fail(err) }
+
 // Propose appends a copy of data to the log if this replica leads, and reports whether it did. If the replica remains
 // the leader in this term, the state machine will see the entry; otherwise the entry may or may not be committed. The
-// caller must keep Pending bounded. Propose may overwrite one byte of the spare capacity of data.
+// caller must keep Pending bounded, and should wait while Backlogged is true. Propose may overwrite one byte of the
+// spare capacity of data.
 func (r *Replica) Propose(data []byte) bool {
 	ok := r.Leading() && r.raft.Propose(append(data, proposalEntry)) == nil
 	r.processReady()

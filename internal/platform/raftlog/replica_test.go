@@ -21,10 +21,12 @@ type nullHost struct {
 	writes int
 }
 
-func (s *nullHost) Write(Write)         { s.writes++ }
-func (*nullHost) Send(string, any)      {}
-func (*nullHost) Wake()                 {}
-func (*nullHost) Apply(EntryID, []byte) {}
+func (s *nullHost) Write(Write)          { s.writes++ }
+func (*nullHost) Send(string, any)       {}
+func (*nullHost) Fail(error)             {}
+func (*nullHost) FetchCheckpoint(string) {}
+func (*nullHost) Wake()                  {}
+func (*nullHost) Apply(EntryID, []byte)  {}
 
 func (*nullHost) Checkpoint() (EntryID, checkpoint.Saver) { return EntryID{}, nil }
 
@@ -57,7 +59,7 @@ func TestAFollowerIsNotCurrentUntilItNearsTheLeadersCommit(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.Receive(now, "leader", &protocol.Raft{
-			Incarnation: 1, ToIncarnation: r.incarnation, Leading: true,
+			Incarnation: 1, ToIncarnation: r.incarnation, Leading: true, Commit: commit,
 			Message: message, Entries: []protocol.Entry{entry},
 		})
 		r.Flush(now)

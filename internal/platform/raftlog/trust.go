@@ -30,12 +30,17 @@ import (
 // With too few trusted replicas, nothing can be committed. The votes of suspect replicas then count, but only if the
 // vote is unanimous. Such an election is won by the best surviving log, in a term above every surviving term.
 //
+// Even the best log may lack committed entries. Its winner would write entries of a new term, and so make that log
+// better than a newer disk that turns up later. The state machine can therefore hold up such an election, with
+// SetLogInDoubt, for as long as it has reason to fear a loss.
+//
 // Replicas keep their raft IDs for ever, and the log never holds a configuration change.
 type trust struct {
 	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
 	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
 	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
 	forceTrusted bool      // forceTrusted is set by an operator's override.
+	logInDoubt   bool      // logInDoubt is set by SetLogInDoubt.
 	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
 	tally        voteTally // tally collects the votes of this replica's current campaign.
 }
@@ -49,9 +54,12 @@ type peer struct {
 	// These fields hold the status in the peer's latest envelope. An envelope (protocol.Raft) is the wrapper in which
 	// raft's messages travel, together with the status of the replica that sends them.
 	canLead      bool    // canLead says that the peer is ready to lead. A disconnection clears it.
+	voting       bool    // voting says that a vote of the peer waits for the peer's disk.
 	term, commit uint64  // term and commit are the peer's term and commit index.
 	durable      EntryID // durable is the last entry on the peer's disk.
 	installed    uint64  // installed is the index of the last fetched checkpoint that the peer installed.
+
+	silence time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
 
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
@@ -70,7 +78,7 @@ func (p *peer) mayReplicate(term uint64) bool {
 	if p.incarnation == 0 {
 		return false
 	}
-	return !p.suspect || p.forceTrusted || p.mayReplicateIn == term
+	return p.countsAlone() || p.mayReplicateIn == term
 }
 
 // A voteTally collects the votes that were granted in one round, pre-vote or vote, of this replica's campaign.
@@ -78,12 +86,48 @@ type voteTally struct {
 	kind   pb.MessageType
 	term   uint64
 	grants []*pb.Message // grants is indexed by raft ID minus one, and is nil where no vote has arrived.
+	// delayed is set while the vote is unanimous, and does not count because the log is in doubt.
+	delayed bool
 }
 
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
 // ownVoteCounts reports whether this replica's vote counts without waiting for a unanimous election.
 func (r *Replica) ownVoteCounts() bool { return r.trusted || r.forceTrusted }
+
+// countsAlone reports whether the peer's vote counts without waiting for a unanimous election.
+func (p *peer) countsAlone() bool { return !p.suspect || p.forceTrusted }
+
+// majority returns how many replicas form a quorum.
+func (r *Replica) majority() int { return len(r.Members)/2 + 1 }
+
+// TooFewTrusted reports whether so many replicas are known to be suspect that only a unanimous election can succeed.
+func (r *Replica) TooFewTrusted() bool {
+	suspects := 0
+	for i := range r.peers {
+		counts := r.peers[i].countsAlone()
+		if uint64(i+1) == r.id {
+			counts = r.ownVoteCounts()
+		}
+		if !counts {
+			suspects++
+		}
+	}
+	return suspects >= r.majority()
+}
+
+// DelayedByDoubt reports whether every replica has voted for this one, so that only SetLogInDoubt keeps it from
+// winning. This replica then has the best log.
+func (r *Replica) DelayedByDoubt() bool { return r.tally.delayed }
+
+// SetLogInDoubt says whether this replica's log may lack committed entries, as far as the state machine can tell from
+// outside the log. While it may, the replica wins no election that needs the votes of suspect replicas.
+func (r *Replica) SetLogInDoubt(inDoubt bool) {
+	r.logInDoubt = inDoubt
+	if r.tally.delayed && !inDoubt {
+		r.step(r.tally.grants[r.id-1], !r.ownVoteCounts())
+	}
+}
 
 // updatePeer records the status that an envelope gives of its sender. If the sender has restarted, updatePeer first
 // forgets everything about the earlier incarnation.
@@ -106,6 +150,8 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.suspect = p.suspect && envelope.Suspect
 	p.forceTrusted = p.forceTrusted || envelope.ForceTrusted
 	p.canLead = envelope.CanLead
+	p.voting = envelope.Voting
+	p.silence = 0
 	p.term = envelope.Term
 	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
@@ -147,7 +193,8 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	}
 	tally.grants[m.GetFrom()-1] = m
 	unanimous := !slices.Contains(tally.grants, nil)
-	if !unanimous {
+	tally.delayed = unanimous && r.logInDoubt && r.TooFewTrusted()
+	if !unanimous || tally.delayed {
 		if suspect || !r.ownVoteCounts() {
 			return nil
 		}

@@ -24,17 +24,20 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// version is the ALPN protocol name of every connection, so that nodes with different wire formats refuse each other.
+// version is the version of the wire format. The ALPN protocol name of every connection is the version followed by the
+// hash of the genesis, so nodes that differ in either refuse each other.
 const version = "keelhaul/7"
 
 const (
@@ -79,7 +82,7 @@ func New(network *config.Network, name string, log *slog.Logger) (*Transport, er
 		return nil, err
 	}
 	settings := identity.TLS()
-	settings.NextProtos = []string{version}
+	settings.NextProtos = []string{version + "/" + network.Genesis.Hash().Hex()}
 	// Small TLS records let a browser start early, but a message is useful only when it is complete.
 	settings.DynamicRecordSizingDisabled = true
 	t := &Transport{
@@ -176,7 +179,17 @@ func (t *Transport) dialStripe(ctx context.Context, peer config.Node, h hello, t
 	}
 	if err != nil {
 		raw.Close()
-		return stripe{}, err
+		return stripe{}, explainMismatch(err)
 	}
 	return stripe{conn, bufio.NewReader(conn)}, nil
+}
+
+// explainMismatch says what to do if a peer has refused the ALPN protocol name, and returns any other error unchanged.
+// Package tls does not export the type of the alerts that it receives, so only the text identifies this one.
+func explainMismatch(err error) error {
+	if !strings.HasSuffix(err.Error(), "no application protocol") {
+		return err
+	}
+	return fmt.Errorf("the peer has another %s or runs another version; give every node the same: %w",
+		config.GenesisFile, err)
 }

@@ -227,3 +227,18 @@ func FuzzEnvelopes(f *testing.F) {
 		}
 	})
 }
+
+func TestNodesWithDifferentGenesisFilesRefuseEachOther(t *testing.T) {
+	network, sequencer, _ := serveSequencer(t)
+	sequencer.Offer("nothing", func(config.Node, []byte, io.Writer) error { return nil })
+	other, err := config.Load(network.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	other.Genesis.PenaltyMultiple++
+	err = newTransport(t, other, "replica").Fetch(t.Context(), "sequencer", "nothing", nil,
+		func(*bufio.Reader) error { return nil })
+	if err == nil || !strings.Contains(err.Error(), config.GenesisFile) {
+		t.Fatalf("a node with another genesis got the error %v", err)
+	}
+}

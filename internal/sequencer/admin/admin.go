@@ -136,7 +136,7 @@ func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) 
 	slices.SortFunc(statuses, func(a, b sequencer.AdminStatus) int {
 		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
 	})
-	request := sequencer.AdminRequest{OverrideAt: uint64(time.Now().Unix())}
+	request := sequencer.AdminRequest{OverrideAt: sequencer.OverrideTime(time.Now(), statuses)}
 	for _, status := range statuses[:majority] {
 		if _, err := request.Send(ctx, o.transport, status.Name); err != nil {
 			return status, fmt.Errorf("%w; if the sequencers stay down, override again", err)

@@ -47,7 +47,7 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 		file, command string
 		plant         func(*sequencerNode)
 	}{
-		{"leader_dies.txt", "request", plantEntryEdit(followersDropRequests)},
+		{"leader_dies.txt", "request", plantForgetfulFollowers},
 		{"chain_lags.txt", "verdict", func(s *sequencerNode) { s.legsDelay = 2000 }},
 		{"disks_stall.txt", "verdict", plantEntryEdit(keepOldWindows)},
 		{"leader_deposed.txt", "signed-by", func(s *sequencerNode) { s.plantBug = plantAssumedAcks }},
@@ -73,6 +73,19 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 				t.Errorf("the bug changed the output of no %q command", bug.command)
 			}
 		})
+	}
+}
+
+// plantForgetfulFollowers plants followersDropRequests. It also drops the leader's Decided messages, by which a
+// follower would notice that its book is wrong, and stop.
+func plantForgetfulFollowers(s *sequencerNode) {
+	plantEntryEdit(followersDropRequests)(s)
+	observe := s.filterMessage
+	s.filterMessage = func(message any) any {
+		if _, decided := message.(*protocol.Decided); decided {
+			return nil
+		}
+		return observe(message)
 	}
 }
 

@@ -1,0 +1,79 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestAFollowerWhoseBookDiffersFromTheLeadersStops(t *testing.T) {
+	c := newCluster(t)
+	follower := c.replicas[0]
+	if follower == c.leader() {
+		follower = c.replicas[1]
+	}
+	follower.book.ClockMs++
+	c.propose()
+	c.run(100 * time.Millisecond)
+	for _, r := range c.replicas {
+		if stopped := r.failure != nil; stopped != (r == follower) {
+			t.Errorf("%s has stopped: %t", r.name, stopped)
+		}
+	}
+}
+
+func TestImpossibleVoidPositionsDoNotReachTheBook(t *testing.T) {
+	for _, voids := range [][]promise.Position{{2}, {1 << 20}, {1, 0}, {0, 0}} {
+		c := newCluster(t)
+		c.propose()
+		c.run(10 * time.Millisecond)
+		block := c.propose()
+		c.run(100 * time.Millisecond)
+		status := &protocol.SettlementStatus{
+			Height: 2,
+			Escrow: genesis.Ether(100),
+			Chains: make([]protocol.ChainFinality, len(c.network.Genesis.Chains)),
+		}
+		status.Chains[0].Final = block
+		status.Chains[0].Inclusions = []protocol.Inclusion{{Block: block, End: 2, Voids: voids}}
+		c.leader().Receive(c.now, "settlement", status)
+		c.run(100 * time.Millisecond)
+		if height := c.leader().book.Height; height != 1 {
+			t.Errorf("the book took a status with the void positions %v of 2", voids)
+		}
+	}
+}
+
+func TestAnOverrideSkipsTheBlocksThatAnyTuningCouldHavePromised(t *testing.T) {
+	for _, cutoff := range []time.Duration{320 * time.Millisecond, 3 * time.Second} {
+		r := newRig(t)
+		for range 80 { // The loss may happen at any time within a slot.
+			r.run(heartbeatInterval)
+			r.answerPings()
+			r.network.Tuning.Cutoff = cutoff
+			var first promise.BlockNumber
+			for margin := time.Duration(0); margin <= maxExtraMargin; margin += 100 * time.Millisecond {
+				first = max(first, r.blockWindow(0, margin).First)
+			}
+			r.network.Tuning.Cutoff, r.network.Tuning.LagLimit = 2*time.Millisecond, time.Millisecond
+			override := r.planOverride([]admission.BlockWindow{r.blockWindow(0, 0)})
+			if last := first + genesis.MaxBlocksAhead; first == 0 || override.Closed[0] < last {
+				t.Fatalf("a cut-off of %v opens the blocks %d to %d, and an override skips those up to %d",
+					cutoff, first, last, override.Closed[0])
+			}
+		}
+	}
+}
+
+func TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays(t *testing.T) {
+	const earlier = 2_000_000_000
+	for _, status := range []AdminStatus{{Epoch: earlier << eraShift}, {HighestSeen: earlier<<eraShift + 5}} {
+		if at := OverrideTime(time.Unix(0, 0), []AdminStatus{{}, status}); at <= earlier {
+			t.Errorf("after %+v, an override is dated %d", status, at)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// When most sequencers have restarted, even the best of their logs may lack promises, and no sequencer can tell that
+// from its disk. The chains and settlement are the witnesses: each knows the highest sequence number that reached it.
+// The sequencers elect no leader until every witness has answered, and the candidate's log is long enough for the
+// highest answer. Any one witness may be the only one that has seen the last promise, so none can be left out.
+//
+// The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
+// above a newer one that the operator puts back, and the promises on that disk would be lost for good.
+
+const (
+	// testimonyLifetime is how long a witness's answer counts. The witnesses are asked again in every heartbeat
+	// interval, and an answer from before the loss must not be taken for one from after it.
+	testimonyLifetime = time.Second
+	// warningInterval is the shortest time between two warnings that promises are or may be missing.
+	warningInterval = 5 * time.Second
+	// maxCredibleSequence bounds what a witness may report, so that an override can still skip past the report.
+	maxCredibleSequence = 1 << 62
+)
+
+// witnesses is the state of asking the chains and settlement for the highest sequence number that they know.
+type witnesses struct {
+	askingSince time.Time // zero unless the witnesses are being asked
+	askedAt     time.Time
+	// answeredAt has the time of each witness's last answer. It is indexed as protocol.Testimony describes.
+	answeredAt []time.Time
+}
+
+// consultWitnesses asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning
+// such an election unless its log may hold every promise that they know.
+func (s *Sequencer) consultWitnesses() {
+	w := &s.witnesses
+	if s.Replica.Leader() != "" || !s.Replica.TooFewTrusted() {
+		w.askingSince = time.Time{}
+		clear(w.answeredAt)
+		s.Replica.SetLogInDoubt(true)
+		return
+	}
+	if w.askingSince.IsZero() {
+		w.askingSince = s.now
+	}
+	if s.now.Sub(w.askedAt) >= heartbeatInterval {
+		w.askedAt = s.now
+		s.askForSettlementStatus()
+		for i := range s.chains {
+			s.host.Send(s.chains[i].name, &protocol.WantHighestSequence{})
+		}
+	}
+	// Only the replica with the best log checks it, because the others may well lack promises. An override makes any
+	// log good enough, because it skips whatever may have been lost.
+	cleared := s.Replica.DelayedByDoubt() && (s.overridePending() || !s.awaitsWitnesses() && !s.lacksPromises())
+	s.Replica.SetLogInDoubt(!cleared)
+}
+
+// handleWitnessAnswer keeps an answer that has come straight from a witness, and passes it on to the other replicas.
+func (s *Sequencer) handleWitnessAnswer(witness int, sequence promise.Sequence) {
+	if s.witnesses.askingSince.IsZero() {
+		return
+	}
+	testimony := &protocol.Testimony{Witness: uint8(witness), Sequence: sequence}
+	s.keepTestimony(testimony)
+	for _, peer := range s.peers {
+		s.host.Send(peer, testimony)
+	}
+}
+
+// keepTestimony notes a witness's answer, if the witnesses are being asked. At other times the trusted replicas hold
+// every promise, and a faulty chain must not be able to stop them.
+func (s *Sequencer) keepTestimony(m *protocol.Testimony) {
+	w := &s.witnesses
+	if !w.askingSince.IsZero() && int(m.Witness) < len(w.answeredAt) && m.Sequence <= maxCredibleSequence {
+		w.answeredAt[m.Witness] = s.now
+		s.highestKnown = max(s.highestKnown, m.Sequence)
+	}
+}
+
+// awaitsWitnesses reports whether a witness has not answered lately, and logs a warning if the wait is long.
+func (s *Sequencer) awaitsWitnesses() bool {
+	w := &s.witnesses
+	silent := slices.IndexFunc(w.answeredAt, func(at time.Time) bool { return s.now.Sub(at) > testimonyLifetime })
+	if silent >= 0 && s.now.Sub(w.askingSince) > warningInterval {
+		name := "settlement"
+		if silent < len(s.chains) {
+			name = s.chains[silent].name
+		}
+		s.warn("not serving: a node that may know a later promise does not answer; start it, or use keelhaul admin override",
+			"silent", name)
+	}
+	return silent >= 0
+}
+
+// lacksPromises reports whether a witness knows of a promise that this replica's log lacks, and logs a warning if so.
+// To serve would give the lost promise's position away again. While entries are undecided, any of their requests may
+// turn out to be that promise, so only the answer for a log that is wholly decided is exact.
+func (s *Sequencer) lacksPromises() bool {
+	if s.highestKnown < s.book.NextSequence || s.overridePending() {
+		return false
+	}
+	own := s.highestPossibleSequence()
+	if s.highestKnown <= own {
+		return false
+	}
+	s.warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
+		"known", s.highestKnown, "own", own)
+	return true
+}
+
+// highestPossibleSequence returns the sequence number that the book would reach if it gave a promise to every undecided
+// request in the log.
+func (s *Sequencer) highestPossibleSequence() promise.Sequence {
+	next := s.book.NextSequence
+	count := func(entry *admission.Entry) {
+		if entry.Override != nil {
+			next = max(next, entry.Override.NextSequence)
+		}
+		for _, frame := range entry.Frames {
+			next += promise.Sequence(protocol.CountPromiseRequests(frame))
+		}
+	}
+	for _, held := range s.held {
+		count(held.Entry)
+	}
+	for data := range s.Replica.Unapplied() {
+		if entry, err := admission.DecodeEntry(data); err == nil { // Apply reports an entry that cannot be decoded.
+			count(entry)
+		}
+	}
+	return next - 1
+}
+
+// warn logs why the replica does not serve, at most once in each warningInterval.
+func (s *Sequencer) warn(message string, args ...any) {
+	if s.now.Sub(s.lastWarning) > warningInterval {
+		s.lastWarning = s.now
+		s.logger.Warn(message, args...)
+	}
+}

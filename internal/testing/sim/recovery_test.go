@@ -1,0 +1,274 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// A story is a started transcript that a test drives itself, for faults that no command has.
+type story struct {
+	*transcript
+	t *testing.T
+}
+
+func newStory(t *testing.T) story {
+	s := story{newTranscript(0), t}
+	s.expect("start", "ok")
+	return s
+}
+
+// do carries out one command of a transcript, and returns its output.
+func (s story) do(command string) string {
+	name, args, err := datadriven.ParseLine(command)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return s.run(s.t, &datadriven.TestData{Cmd: name, CmdArgs: args})
+}
+
+// expect carries out a command, whose output must begin with want.
+func (s story) expect(command, want string) {
+	s.t.Helper()
+	if got := s.do(command); !strings.HasPrefix(got, want) {
+		s.t.Fatalf("%q gave %q, want %q", command, got, want)
+	}
+}
+
+// backUp returns a function for each sequencer that puts its disk back as it is now.
+func (s story) backUp() (restore []func()) {
+	for _, sequencer := range s.sequencers {
+		restore = append(restore, sequencer.copyDisk())
+	}
+	return restore
+}
+
+// restartFrom restarts the first sequencers, each on the disk that its function restores.
+func (s story) restartFrom(restore ...func()) {
+	for i := range restore {
+		s.sequencers[i].kill(true)
+		restore[i]()
+	}
+	for i := range restore {
+		s.sequencers[i].revive()
+	}
+}
+
+// expectLeaderWithin runs until the replicas of a role have a leader, which must not take longer than limit.
+func (s story) expectLeaderWithin(limit millis, role config.Role) {
+	s.t.Helper()
+	for start := s.now; s.leader(role) == nil; s.step() {
+		if s.now-start > limit {
+			s.t.Fatalf("no %s leads after %v", role, limit.duration())
+		}
+	}
+}
+
+func TestRestoredSequencersWaitForTheOnlyChainThatKnowsALostPromise(t *testing.T) {
+	s := newStory(t)
+	backup := s.backUp()
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 2000)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.runFor(1500)
+	s.do("kill quay")
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(3000)
+	s.expect("request bob chains=(ferrow)", "refused: unavailable")
+	s.do("restart quay")
+	s.runFor(3000)
+	s.expect("request bob", "refused: unavailable")
+}
+
+func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
+	for name, othersRestart := range map[string]bool{"while the others run": false, "with all restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			backup := s.backUp()
+			s.restartFrom(backup...) // The lost history has the term that the restored disks would elect a leader in.
+			s.runFor(3000)
+			s.expect("request alice chains=(ferrow)", "promise 1,")
+			s.runFor(2000)
+			newest := s.backUp()[0]
+
+			s.restartFrom(backup...)
+			s.runFor(3000)
+			s.expect("request bob chains=(quay)", "refused: unavailable")
+			if othersRestart {
+				s.restartFrom(newest, func() {}, func() {})
+			} else {
+				s.restartFrom(newest)
+			}
+			s.runFor(3000)
+			s.expect("request alice", "promise 1,")
+			s.expect("request bob", "promise 2,")
+			s.expect("check", "every rule held")
+		})
+	}
+}
+
+func TestAnElectionWaitsForTheVoteOfASlowDisk(t *testing.T) {
+	for _, c := range []struct {
+		role           config.Role
+		latency, limit millis
+	}{{config.Sequencer, 500, 3000}, {config.Settlement, 4500, 20_000}} {
+		for slow := 1; slow <= 2; slow++ {
+			s := newStory(t)
+			replicas, leader := s.replicas(c.role), s.leader(c.role)
+			replicas[(leader.index-replicas[0].index+slow)%len(replicas)].diskLatency = c.latency
+			leader.kill(true)
+			s.expectLeaderWithin(c.limit, c.role)
+		}
+	}
+}
+
+func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
+	s := newStory(t)
+	s.sequencers[1].diskLatency = 500
+	s.restartFrom(s.backUp()...)
+	s.expectLeaderWithin(3000, config.Sequencer)
+}
+
+func TestALeaderThatIsCutOffFromTheGatewaysHandsOver(t *testing.T) {
+	for _, direction := range []string{"to", "from", "to one"} {
+		s := newStory(t)
+		leader, gateways := s.nodesOf(config.Sequencer)[:1], s.nodesOf(config.Gateway)
+		switch direction {
+		case "to":
+			s.dropMessages(leader, gateways, 10_000)
+		case "from":
+			s.dropMessages(gateways, leader, 10_000)
+		case "to one":
+			s.dropMessages(leader, gateways[:1], 10_000)
+		}
+		s.runFor(450)
+		start := s.now
+		s.expect("request alice chains=(ferrow)", "promise 1,")
+		if took := s.now - start; took > 50 {
+			t.Errorf("with the messages %s the gateways lost, a receipt took another %v", direction, took.duration())
+		}
+	}
+}
+
+func TestTheLeadStaysWhenAGatewayDiesAndReturns(t *testing.T) {
+	s := newStory(t)
+	term := s.sequencers[0].log.Term()
+	for i := range millis(20) {
+		s.outage(s.gateways[0].node, i%2 == 0, 100+37*i)
+		s.runFor(1000)
+	}
+	if now := s.sequencers[0].log.Term(); now != term {
+		t.Fatalf("the term went from %d to %d", term, now)
+	}
+}
+
+func TestAFollowerThatTheLeaderCannotHearIsNotReady(t *testing.T) {
+	s := newStory(t)
+	nodes := s.nodesOf(config.Sequencer)
+	s.dropMessages(nodes[1:2], nodes[:1], 2000)
+	s.runFor(1000)
+	s.expect("status", "sequencer-1 is ready\nsequencer-2 is not ready\nsequencer-3 is ready")
+	s.runFor(2000)
+	s.expect("status", "sequencer-1 is ready\nsequencer-2 is ready\nsequencer-3 is ready")
+}
+
+func TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus(t *testing.T) {
+	s := newStory(t)
+	follower := s.sequencers[1]
+	s.disconnect([]*node{follower.node}, s.nodesOf(config.Settlement), 10_000)
+	for _, peer := range s.sequencers {
+		peer.filterMessage = withoutRelayedStatus
+	}
+	s.runFor(4000)
+	if err := s.sequencers[0].log.HandOver(follower.Name); err == nil {
+		t.Fatal("the leader hands over to a follower that would refuse every request")
+	}
+}
+
+// Two of three sequencers run on intact disks. They cannot know that, so they wait for the third. The journal shows why
+// serving here would be unsafe.
+func TestAMajorityServesAfterItRestartsWithoutTheThird(t *testing.T) {
+	s := newStory(t)
+	s.do("kill sequencer-3")
+	s.restartFrom(func() {}, func() {})
+	s.runFor(5000)
+	knownbug.Expect(t, 24, func() error {
+		if answer := s.do("request alice chains=(ferrow)"); !strings.HasPrefix(answer, "promise") {
+			return errors.New("with a majority up on intact disks, a request is " + answer)
+		}
+		return nil
+	})
+}
+
+// withoutRelayedStatus is a sequencerNode.filterMessage that drops each RelayedSettlementStatus.
+func withoutRelayedStatus(message any) any {
+	if _, relayed := message.(*protocol.RelayedSettlementStatus); relayed {
+		return nil
+	}
+	return message
+}
+
+// One sequencer keeps the lead of a majority that the operator cannot see, while the chains hear of an override.
+func TestALeaderThatHasMissedAnOverrideMakesNoMorePromises(t *testing.T) {
+	s := newStory(t)
+	for _, chain := range s.chains {
+		chain.core.Receive(chain.clock(), "sequencer-2", &protocol.Ping{Skipped: 1 << 40})
+	}
+	s.runFor(100)
+	s.expect("request alice chains=(ferrow)", "refused: chain_lagging")
+}
+
+func TestAChainThatReportsAnUnknownPromiseStopsOnlyItself(t *testing.T) {
+	s := newStory(t)
+	quay := s.chains[1]
+	quay.core.Receive(quay.clock(), "sequencer-2", &protocol.Ping{Skipped: 1000})
+	s.runFor(500)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	s.expect("request bob chains=(quay)", "refused: chain_lagging")
+	s.do("kill sequencer-1")
+	s.expect("request carol chains=(ferrow)", "promise 2,")
+}
+
+// After a restart of all sequencers, a chain's false report cannot be told from the report of a lost promise.
+func TestAChainsFalseReportDoesNotKeepRestartedSequencersDown(t *testing.T) {
+	s := newStory(t)
+	quay := s.chains[1]
+	quay.core.Receive(quay.clock(), "sequencer-2", &protocol.Ping{Skipped: 1000})
+	s.restartFrom(s.backUp()...)
+	s.runFor(5000)
+	knownbug.Expect(t, 36, func() error {
+		if answer := s.do("request alice chains=(ferrow)"); !strings.HasPrefix(answer, "promise") {
+			return errors.New("a request for a healthy chain is " + answer)
+		}
+		return nil
+	})
+}
+
+// The chain needs the sequencers' accounts, and after an override the sequencers need the chain's.
+func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
+	s := newStory(t)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.runFor(2000)
+	s.do("kill quay")
+	s.do("wipe quay")
+	s.restartFrom(s.sequencers[0].diskCopies[0], s.sequencers[1].diskCopies[0], s.sequencers[2].diskCopies[0])
+	s.do("restart quay")
+	s.judge.disasterAt = s.now
+	for _, sequencer := range s.sequencers {
+		sequencer.override()
+	}
+	s.runFor(20_000)
+	s.expect("request bob chains=(ferrow)", "promise")
+	knownbug.Expect(t, 2, func() error {
+		if answer := s.do("request carol chains=(quay)"); !strings.HasPrefix(answer, "promise") {
+			return errors.New("long after the override, a request for the chain is " + answer)
+		}
+		return nil
+	})
+}
