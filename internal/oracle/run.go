@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
@@ -44,7 +45,11 @@ func follow(ctx context.Context, store *verdictstore.Store, network *config.Netw
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
 		before := store.Head().Height
 		askedAt := time.Now()
-		header, err := store.Pull(ctx, verdictstore.HTTPSource(network.Locate(members[i]).URL()), timeout)
+		var sources []verdictstore.Source
+		for _, member := range slices.Concat(members[i:], members[:i]) {
+			sources = append(sources, verdictstore.HTTPSource(network.Locate(member).URL()))
+		}
+		header, err := store.Pull(ctx, sources[0], timeout, sources[1:]...)
 		if errors.Is(err, verdictstore.ErrDisk) {
 			return err
 		}

@@ -159,9 +159,13 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 	if len(w.blocks) > 0 {
 		return nil
 	}
-	_, err := w.Pull(ctx, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
-		return w.node.Transport.Fetch(ctx, peer, recordTransfer, record.Encode(from), read)
-	}, fetchTimeout)
+	var others []verdictstore.Source
+	for _, other := range w.peers {
+		if other != peer {
+			others = append(others, w.source(other))
+		}
+	}
+	_, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
 	if errors.Is(err, verdictstore.ErrDisk) {
 		return err
 	}
@@ -170,4 +174,11 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 	}
 	// The log cannot supply these blocks again after a power loss, and the peer's disk may be the next to fail.
 	return w.Sync()
+}
+
+// source returns a peer's record stream.
+func (w *blockWriter) source(peer string) verdictstore.Source {
+	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
+		return w.node.Transport.Fetch(ctx, peer, recordTransfer, record.Encode(from), read)
+	}
 }

@@ -50,9 +50,12 @@ func (s *Store) BlockVerdicts(number uint64) (verdicts *record.BlockVerdicts, ti
 	if err != nil {
 		return nil, 0, err
 	}
-	encoded := make([]byte, max(0, s.log.Len(number)-int(idx.start+idx.Size)))
-	if err := s.readAt(number, encoded, idx.start+idx.Size); err != nil {
-		return nil, 0, err
+	encoded := s.newestVerdicts
+	if isNewest := s.cached(number) != nil && s.cached(number+1) == nil; !isNewest {
+		encoded = make([]byte, max(0, s.log.Len(number)-int(idx.start+idx.Size)))
+		if err := s.readAt(number, encoded, idx.start+idx.Size); err != nil {
+			return nil, 0, err
+		}
 	}
 	verdicts = new(record.BlockVerdicts)
 	return verdicts, idx.TimeMs, rlp.DecodeBytes(encoded, verdicts)

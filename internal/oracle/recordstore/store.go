@@ -40,6 +40,8 @@ type Store struct {
 	rollups   map[uint64][]rollup            // each chain's retained blocks, consecutive, by chain ID
 	forgotten map[common.Hash]record.Verdict // the retained blocks' BlockVerdicts.Forgotten, by promise hash
 	recent    []*record.Block                // the newest blocks, consecutive
+	// newestVerdicts are the encoded verdicts of the last block of recent, which may not be in the log yet.
+	newestVerdicts []byte
 }
 
 // An index says where things are within one block. Its exported fields are stored as RLP, in this order.
@@ -149,8 +151,14 @@ func (s *Store) Range() (first, last uint64) {
 // Append adds the next block. The block survives a crash of the process at once, and a power loss after the next Sync.
 // The store refers to the bytes of the copies, and does not write them again.
 func (s *Store) Append(b *record.Block, verdicts *record.BlockVerdicts, copies ...Copy) error {
-	if b.Number != s.log.Next() {
-		return fmt.Errorf("store block %d: block %d is next", b.Number, s.log.Next())
+	return s.Stage(b, verdicts, copies...)()
+}
+
+// Stage is Append in two steps, for a caller that holds a lock. Stage makes the block readable from memory, and never
+// waits for the disk. The caller must then call write, before any other change. If that fails, the Store is unusable.
+func (s *Store) Stage(b *record.Block, verdicts *record.BlockVerdicts, copies ...Copy) (write func() error) {
+	if next := s.log.Next(); b.Number != next {
+		return func() error { return fmt.Errorf("store block %d: block %d is next", b.Number, next) }
 	}
 	idx := index{
 		TimeMs:           b.TimeMs,
@@ -170,23 +178,30 @@ func (s *Store) Append(b *record.Block, verdicts *record.BlockVerdicts, copies .
 	encoded := record.Encode(&idx)
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
 	idx.start = uint32(len(length) + len(encoded))
+	encodedVerdicts := record.Encode(verdicts)
 	parts := slices.Concat(
 		[]disk.Part{{Bytes: length}, {Bytes: encoded}},
 		splitAtCopies(b, copies),
-		[]disk.Part{{Bytes: record.Encode(verdicts)}},
+		[]disk.Part{{Bytes: encodedVerdicts}},
 	)
-	if err := s.log.AppendWithReferences(parts); err != nil {
-		return fmt.Errorf("store block %d: %w", b.Number, err)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.add(idx)
 	s.recent = append(slices.Delete(s.recent, 0, max(0, len(s.recent)+1-recentBlocks)), b)
-	return nil
+	s.newestVerdicts = encodedVerdicts
+	return func() error {
+		if err := s.log.AppendWithReferences(parts); err != nil {
+			return fmt.Errorf("store block %d: %w", b.Number, err)
+		}
+		return nil
+	}
 }
 
 // Sync makes every block durable.
 func (s *Store) Sync() error { return s.log.Sync() }
+
+// Damage is disk.Log.Damage for the Store's log.
+func (s *Store) Damage() error { return s.log.Damage() }
 
 // Close releases the files.
 func (s *Store) Close() error { return s.log.Close() }
@@ -194,8 +209,8 @@ func (s *Store) Close() error { return s.log.Close() }
 // Reset drops every block, and makes first the next.
 func (s *Store) Reset(first uint64) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.clear(first)
+	s.mu.Unlock()
 	return s.log.Reset(first)
 }
 

@@ -226,6 +226,15 @@ func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 	return newState(g, c.State, c.Slashed), nil
 }
 
+// HeightOf returns the height of a checkpoint of any network, or 0 if it is not one of this version.
+func HeightOf(encoded []byte) uint64 {
+	var c checkpoint
+	if len(encoded) == 0 || encoded[0] != checkpointVersion || rlp.DecodeBytes(encoded[1:], &c) != nil {
+		return 0
+	}
+	return c.State.Height
+}
+
 // SettlementStatus returns what sequencers and chains need to know of the state, with all the inclusions. The result
 // shares no memory that a later block changes.
 func (s *State) SettlementStatus() *protocol.SettlementStatus {

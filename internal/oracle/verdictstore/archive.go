@@ -2,6 +2,7 @@ package verdictstore
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,8 +78,8 @@ func readBlock(r *bufio.Reader) (*record.Block, error) {
 	return record.Decode(chunk)
 }
 
-// Archive adds to the archive in dir the blocks that it lacks, from the longest record among the data directories
-// of some settlement members. It only reads those, so the members may be running. It returns the new files.
+// Archive adds to the archive in dir the blocks that it lacks, from the data directories of some settlement members. It
+// only reads those, so the members may be running. It returns the new files, even if it could not add all blocks.
 func Archive(ctx context.Context, dataDirs []string, dir string) (added []ArchiveFile, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -87,51 +88,63 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 	if err != nil {
 		return nil, err
 	}
-	store, _, err := openLongest(dataDirs)
-	if err != nil {
+	records := openMemberRecords(dataDirs)
+	defer records.close()
+	if err := records.checkFound(); err != nil {
 		return nil, err
 	}
-	defer store.Close()
-	next, last := store.Range()
+	next := records.start()
 	if len(files) > 0 {
-		newest := files[len(files)-1]
-		if err := checkContinues(newest, store); err != nil {
-			return nil, err
-		}
-		next = newest.Last + 1
+		next = files[len(files)-1].Last + 1
 	} else if next > 1 {
 		slog.Warn("the record has been pruned, so this archive keeps its blocks but cannot be replayed", "first", next)
 	}
-	for next <= last && ctx.Err() == nil {
-		file, err := writeArchiveFile(store, dir, next, last)
-		if err != nil {
-			return added, err
+	for _, c := range records.copies {
+		if c.last+1 < next || c.last < c.first {
+			continue
 		}
-		added = append(added, file)
-		next = file.Last + 1
+		if c.first > next {
+			return added, errMissing(next, c.first-1, records.problems)
+		}
+		if len(files) > 0 {
+			if err := checkContinues(files[len(files)-1], c); err != nil {
+				return added, err
+			}
+		}
+		for next <= c.last && ctx.Err() == nil {
+			file, err := writeArchiveFile(c.Store, dir, next, c.last)
+			if err != nil {
+				return added, err
+			}
+			added, files = append(added, file), append(files, file)
+			next = file.Last + 1
+		}
 	}
-	return added, ctx.Err()
+	if err = cmp.Or(ctx.Err(), records.checkEnd()); err == nil && records.end+1 < next {
+		err = fmt.Errorf("the archive has blocks up to %d, and the members only up to %d; "+
+			"their disks are old, or of another network", next-1, records.end)
+	}
+	return added, err
 }
 
-// checkContinues checks that the store's blocks beyond the end of an archive, if there are any, continue that archive.
-func checkContinues(newest ArchiveFile, store *recordstore.Store) error {
-	first, last := store.Range()
-	if last <= newest.Last {
-		return nil
+// errMissing returns the error for blocks that an archive needs next, and that no readable copy of the record has.
+func errMissing(first, last uint64, problems []error) error {
+	if len(problems) > 0 {
+		return fmt.Errorf("blocks %d to %d are on no disk that can be read: %w", first, last, errors.Join(problems...))
 	}
-	if first > newest.Last+1 {
-		return fmt.Errorf(
-			"blocks %d to %d were pruned before they were archived; start an archive in another directory, which keeps the later blocks but cannot be replayed, and add to it more often",
-			newest.Last+1,
-			first-1,
-		)
-	}
-	next, err := store.Block(newest.Last + 1)
+	return fmt.Errorf("blocks %d to %d were pruned before they were archived; unless another member has them, start "+
+		"an archive in another directory, which keeps the later blocks but cannot be replayed, and add to it more often",
+		first, last)
+}
+
+// checkContinues checks that a copy which holds an archive's last block, or the next, is of the same record.
+func checkContinues(newest ArchiveFile, c memberRecord) error {
+	stored, err := c.Block(min(newest.Last+1, c.last))
 	if err != nil {
 		return err
 	}
 	return newest.read(func(b *record.Block) error {
-		if b.Number == newest.Last && b.Hash != next.ParentHash {
+		if contradicts(stored, b) {
 			return errors.New("this is the record of another network; choose another directory")
 		}
 		return nil

@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 	"math"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -85,7 +84,7 @@ func FuzzArchive(f *testing.F) {
 		fuzztest.LimitAllocations(t, content, func() {
 			state, _, err := Replay{
 				Genesis:  g.Config,
-				DataDirs: []string{os.DevNull},
+				DataDirs: nil,
 				Archive:  dir,
 				To:       math.MaxUint64,
 			}.Run(

@@ -1,6 +1,8 @@
 package verdictstore
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -8,11 +10,16 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -88,5 +95,121 @@ func TestAChainsBlocksAreSentWithOneReadOfEachSettlementBlock(t *testing.T) {
 	})
 	if sent != overdue || allocations > 50*overdue {
 		t.Fatalf("sent %d blocks with %.0f allocations", sent, allocations)
+	}
+}
+
+// longGame returns a bulkyGame that goes on until even a Store that retains 2 MiB has pruned its first blocks.
+func longGame(t *testing.T) *rulestest.Game {
+	g := bulkyGame(t)
+	for g.Height < 200 {
+		g.Seal(rulestest.Ferrow, bytes.Repeat([]byte{1}, 1000)...)
+		g.EndBlock()
+	}
+	return g
+}
+
+// filledStore returns an open Store, in a new directory, that has the game's blocks up to height.
+func filledStore(t *testing.T, g *rulestest.Game, retainMiB int64, height uint64) *Store {
+	dir := t.TempDir()
+	fill(t, g, dir, retainMiB, height)
+	f := openStore(t, g, dir, retainMiB)
+	t.Cleanup(func() { f.Close() })
+	return f
+}
+
+func wantRange(t *testing.T, f *Store, wantFirst, wantLast uint64) {
+	t.Helper()
+	if first, last := f.blocks.Range(); first != wantFirst || last != wantLast {
+		t.Fatalf("it holds blocks %d to %d, want %d to %d", first, last, wantFirst, wantLast)
+	}
+}
+
+func TestANewDiskGetsAllThatItsSourceHolds(t *testing.T) {
+	g := longGame(t)
+	member, f := filledStore(t, g, 3, g.Height), filledStore(t, g, 3, 0)
+	_, err := f.Pull(t.Context(), sourceOf(member, intact), time.Minute)
+	must(t, err)
+	first, _ := member.blocks.Range()
+	wantRange(t, f, first, g.Height)
+}
+
+func TestOwnBlocksAreNotGivenUpWhileAnotherSourceContinuesThem(t *testing.T) {
+	g := longGame(t)
+	short, whole := sourceOf(filledStore(t, g, 1, g.Height), intact), sourceOf(filledStore(t, g, 99, g.Height), intact)
+	f := filledStore(t, g, 99, 20)
+	if _, err := f.Pull(t.Context(), short, time.Minute, whole); err == nil {
+		t.Error("the shorter record was taken")
+	}
+	_, err := f.Pull(t.Context(), whole, time.Minute, short)
+	must(t, err)
+	wantRange(t, f, 1, g.Height)
+}
+
+func TestBlocksOutliveTheirCheckpoint(t *testing.T) {
+	g, dir := longGame(t), t.TempDir()
+	fill(t, g, dir, 3, 190)
+	corruptFile(t, filepath.Join(dir, checkpointFile))
+	f := openStore(t, g, dir, 3)
+	defer f.Close()
+	first, _ := f.blocks.Range()
+	wantRange(t, f, max(first, 2), 190)
+	_, err := f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, g.Height), intact), time.Minute)
+	must(t, err)
+	wantRange(t, f, first, g.Height)
+}
+
+func TestASourceWithADamagedOldBlockStillOffersTheLaterOnes(t *testing.T) {
+	g := longGame(t)
+	member, f := filledStore(t, g, 3, g.Height), filledStore(t, g, 3, 0)
+	damageBlock(t, member.dir, g.Blocks[120])
+	if _, err := f.Pull(t.Context(), sourceOf(member, intact), time.Minute); err == nil {
+		t.Fatal("a damaged block was sent")
+	}
+	_, err := f.Pull(t.Context(), sourceOf(member, intact), time.Minute)
+	must(t, err)
+	wantRange(t, f, 122, g.Height)
+}
+
+// damageBlock flips one bit of a block in a data directory, in place.
+func damageBlock(t *testing.T, dir string, b *record.Block) {
+	for path, content := range filesIn(t, filepath.Join(dir, recordDir)) {
+		if at := strings.Index(content, string(b.Bytes[:80])); at >= 0 {
+			damaged := []byte(content)
+			damaged[at+20] ^= 1
+			must(t, os.WriteFile(path, damaged, 0o644))
+		}
+	}
+}
+
+func TestQueriesAreAnsweredWhileABlockWaitsForTheDisk(t *testing.T) {
+	g := bulkyGame(t)
+	f := filledStore(t, g, 99, 10)
+	f.SetReady(true)
+	stall, endStall := context.WithCancel(t.Context())
+	disk.Stall(stall)
+	var work sync.WaitGroup
+	defer work.Wait()
+	defer endStall()
+	work.Go(func() { _ = f.Add(g.Blocks[10]) })
+	answered := make(chan error, 1)
+	work.Go(func() {
+		var err error
+		for height := uint64(0); height <= 10 && err == nil; runtime.Gosched() {
+			err = f.withState(func(s *rules.State) error {
+				height = s.Height
+				_, _, err := f.blocks.BlockVerdicts(height)
+				return err
+			})
+		}
+		answered <- errors.Join(err, f.WriteStream(io.Discard, 1))
+	})
+	select {
+	case err := <-answered:
+		must(t, err)
+	case <-time.After(20 * time.Second):
+		t.Fatal("a query waits for the disk")
+	}
+	if f.Head().Height != 10 {
+		t.Error("a block was published before it was stored")
 	}
 }

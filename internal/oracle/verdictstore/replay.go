@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
@@ -29,44 +28,65 @@ type Replay struct {
 // Run returns the state at the end, and the block that the replay started from. That block is 0, unless the record is
 // pruned and there is no archive.
 func (r Replay) Run(ctx context.Context) (state *rules.State, from uint64, err error) {
-	store, dir, err := openLongest(r.DataDirs)
-	if r.Archive != "" && errors.Is(err, errNoRecord) {
-		state, err = r.fromArchive(ctx, nil)
-		return state, 0, err
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	defer store.Close()
+	records := openMemberRecords(r.DataDirs)
+	defer records.close()
 	if r.Archive != "" {
-		state, err = r.fromArchive(ctx, store)
-		return state, 0, err
+		state, err = r.fromArchive(ctx, records)
+	} else {
+		state, from, err = r.fromMembers(ctx, records)
 	}
-	state = rules.NewState(r.Genesis)
-	first, last := store.Range()
-	if first > 1 {
-		if state, err = readCheckpoint(r.Genesis, dir); err == nil {
-			state, err = startingState(r.Genesis, state, store)
-		}
+	if err == nil && state.Height < r.To {
+		err = records.checkEnd()
+	}
+	return state, from, err
+}
+
+// fromMembers replays the members' copies, from the earliest state from which they lead to the end.
+func (r Replay) fromMembers(ctx context.Context, records *memberRecords) (state *rules.State, from uint64, err error) {
+	problems := []error{records.checkFound()}
+	for _, start := range records.copies {
+		state, err := r.firstStateOf(start)
 		if err != nil {
-			return nil, 0, fmt.Errorf("%s: %w", dir, err)
+			problems = append(problems, fmt.Errorf("%s: %w", start.dir, err))
+			continue
 		}
+		from := state.Height
+		for _, c := range records.copies {
+			if c.first > state.OldestNeeded() {
+				break
+			}
+			if err := reapply(ctx, state, c.Store, min(c.last, r.To)); err != nil {
+				return nil, 0, fmt.Errorf("%s: %w", c.dir, err)
+			}
+		}
+		if state.Height >= min(records.end, r.To) {
+			return state, from, nil
+		}
+		problems = append(problems, fmt.Errorf("the record from %s breaks off at block %d", start.dir, state.Height))
 	}
-	from = state.Height
-	if from > r.To {
-		return nil, 0, fmt.Errorf("the history before block %d is pruned; replay it from an archive", from)
+	return nil, 0, errors.Join(append(problems, records.problems...)...)
+}
+
+// firstStateOf returns the earliest state to which a copy's blocks can be applied.
+func (r Replay) firstStateOf(c memberRecord) (*rules.State, error) {
+	if c.first == 1 {
+		return rules.NewState(r.Genesis), nil
 	}
-	if err := reapply(ctx, state, store, min(last, r.To)); err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", dir, err)
+	state, err := readCheckpoint(r.Genesis, c.dir)
+	if err == nil {
+		state, err = startingState(r.Genesis, state, c.Store)
 	}
-	return state, from, nil
+	if err == nil && state.Height > r.To {
+		err = fmt.Errorf("the history before block %d is pruned; replay it from an archive", state.Height)
+	}
+	return state, err
 }
 
 var errReachedTarget = errors.New("the last block has been reached")
 
-// fromArchive applies the archive's blocks, and then the later blocks of rest, unless rest is nil. The rules need the
+// fromArchive applies the archive's blocks, and then the members' later blocks, if there are any. The rules need the
 // blocks of the look-back, which fromArchive keeps in a temporary store.
-func (r Replay) fromArchive(ctx context.Context, rest *recordstore.Store) (*rules.State, error) {
+func (r Replay) fromArchive(ctx context.Context, records *memberRecords) (*rules.State, error) {
 	files, err := listArchive(r.Archive)
 	if err != nil {
 		return nil, err
@@ -100,8 +120,8 @@ func (r Replay) fromArchive(ctx context.Context, rest *recordstore.Store) (*rule
 		}
 		err = files[i].read(apply)
 	}
-	if err == nil && rest != nil {
-		err = applyRest(state, rest, r.To, apply)
+	for i := 0; err == nil && i < len(records.copies); i++ {
+		err = applyRest(state, records.copies[i].Store, r.To, apply)
 	}
 	if errors.Is(err, errReachedTarget) {
 		err = nil
@@ -122,33 +142,4 @@ func applyRest(state *rules.State, rest *recordstore.Store, to uint64, apply fun
 		}
 	}
 	return nil
-}
-
-var errNoRecord = errors.New("found no settlement record")
-
-// openLongest opens, read-only, the store that reaches furthest. Of equally long stores it takes the one that starts
-// earliest.
-func openLongest(dataDirs []string) (best *recordstore.Store, bestDir string, err error) {
-	var bestFirst, bestLast uint64
-	problems := []error{errNoRecord}
-	for _, dir := range dataDirs {
-		store, err := recordstore.Open(filepath.Join(dir, recordDir), disk.Options{ReadOnly: true})
-		if err != nil {
-			problems = append(problems, err)
-			continue
-		}
-		first, last := store.Range()
-		startsEarlier := last == bestLast && first < bestFirst
-		if best == nil || last > bestLast || startsEarlier {
-			store, best = best, store // The previous best store is closed below.
-			bestDir, bestFirst, bestLast = dir, first, last
-		}
-		if store != nil {
-			store.Close()
-		}
-	}
-	if best == nil {
-		return nil, "", errors.Join(problems...)
-	}
-	return best, bestDir, nil
 }

@@ -6,10 +6,12 @@
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - rpc.go, pages.go, events.go and status.go: the methods of "Reading the record" in docs/record.md, and the
 //     metrics.
-//   - archive.go and replay.go: the offline commands of "Pruning and archives" in docs/record.md.
+//   - archive.go and replay.go: the offline commands of "Pruning and archives" in docs/record.md. members.go opens the
+//     members' disks for them.
 //
 // Invariants:
 //   - The stored blocks reach back a whole look-back from the saved checkpoint, or to block 1.
+//   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest.
 //   - A query sees the state and the stored blocks at the same height.
 //   - A Store that has not caught up answers no query, and a stale one withholds answers that can still change.
 package verdictstore
@@ -59,13 +61,16 @@ type Store struct {
 	dir     string
 	blocks  *recordstore.Store
 
-	// mu guards state. It is held from the moment a block is applied until that block is stored.
+	// mu guards state. It is held from the moment a block is applied until that block can be read, and never
+	// during a write to the disk.
 	mu sync.RWMutex
 	// state is nil during a rebuild, and after a failure has left it half changed.
 	state *rules.State
 
 	head  atomic.Pointer[Head]
 	ready atomic.Bool
+	// unreadable is the last block that a record stream found damaged, or 0.
+	unreadable atomic.Uint64
 	// staleAt is when an oracle stops assuming that its head is the record's end. It is nil in a settlement member.
 	staleAt atomic.Pointer[time.Time]
 
@@ -90,7 +95,8 @@ type Head struct {
 }
 
 // Open opens the Store of the named node in dir. If damage has left no checkpoint that fits the blocks, the Store
-// starts again from the genesis. Whatever else it cannot read or does not understand makes Open fail, and is kept.
+// keeps them, and is at the genesis until Pull brings a checkpoint. Whatever else it cannot read or does not understand
+// makes Open fail, and is kept too.
 func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Store, error) {
 	saved, err := readCheckpoint(network.Genesis, dir)
 	if err != nil {
@@ -111,9 +117,8 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		store.firstCheckpointAt = uint64(i * checkpointEvery / len(names))
 	}
 	if err = store.recover(ctx, saved); errors.Is(err, errNoCheckpoint) {
-		log.Warn("rebuilding the record", "reason", err)
-		store.state = rules.NewState(store.genesis)
-		err = store.reset(1)
+		log.Warn("keeping the blocks, and fetching their state from settlement", "reason", err)
+		store.state, err = rules.NewState(store.genesis), nil
 	}
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
@@ -185,18 +190,35 @@ func asDiskError(err error) error {
 	return nil
 }
 
-// applyAndAppend advances the state and the stored blocks under one lock, so that no query sees them differ.
+// applyAndAppend advances the state and the stored blocks. It writes to the disk only after it has released the lock,
+// since a query that waits for the lock holds one of the few turns of the node's HTTP port.
 func (store *Store) applyAndAppend(b *record.Block, copies []recordstore.Copy) error {
+	if _, last := store.blocks.Range(); last != store.state.Height {
+		// These blocks lost their checkpoint, and the whole record is arriving again from block 1.
+		if err := store.reset(1); err != nil {
+			return err
+		}
+	}
+	write, err := store.applyAndStage(b, copies)
+	if err == nil {
+		err = write()
+	}
+	if err != nil {
+		store.setState(nil)
+	}
+	return err
+}
+
+// applyAndStage advances the state and the readable blocks under one lock, so that no query sees them differ.
+func (store *Store) applyAndStage(b *record.Block, copies []recordstore.Copy) (write func() error, err error) {
 	store.mu.Lock()
 	defer store.mu.Unlock()
 	verdicts, err := store.state.ApplyBlock(b, store.blocks)
-	if err == nil {
-		err = store.blocks.Append(b, verdicts, copies...)
-	}
 	if err != nil {
 		store.state = nil
+		return nil, err
 	}
-	return err
+	return store.blocks.Stage(b, verdicts, copies...), nil
 }
 
 // withState calls read with the state, and keeps the state at the height of the stored blocks until read returns.

@@ -20,7 +20,7 @@ type StreamHeader struct {
 	Height uint64
 	Ready  bool // the sender has caught up with settlement
 	// Rebuild is 0 unless the block that was asked for is pruned. In that case a checkpoint at Height comes first, the
-	// blocks start at Rebuild, and each block is followed by its verdicts.
+	// blocks start at Rebuild, which is the sender's oldest, and each block is followed by its verdicts.
 	Rebuild uint64
 }
 
@@ -34,10 +34,14 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	var checkpoint []byte
 	from = max(from, 1)
 	err := store.withState(func(s *rules.State) error {
-		header.Height = s.Height
-		if first, _ := store.blocks.Range(); from < first {
-			from = s.OldestNeeded()
-			header.Rebuild = from
+		header.Height = min(s.Height, store.Head().Height) // The state's last block may not be on the disk yet.
+		first, _ := store.blocks.Range()
+		if damaged := store.unreadable.Load(); damaged < s.OldestNeeded() {
+			first = max(first, damaged+1)
+		}
+		if from < first && first <= s.Height {
+			from = first
+			header.Height, header.Rebuild = s.Height, first
 			checkpoint = s.Checkpoint()
 		}
 		return nil
@@ -50,6 +54,9 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	}
 	for number := from; err == nil && number <= header.Height; number++ {
 		err = store.writeBlock(w, number, checkpoint != nil)
+		if errors.Is(err, record.ErrDamaged) {
+			store.unreadable.Store(max(number, store.unreadable.Load()))
+		}
 	}
 	return err
 }
@@ -72,20 +79,21 @@ func (store *Store) writeBlock(w io.Writer, number uint64, withVerdicts bool) er
 // Pull adds the blocks that a source has beyond the Store's head. It gives up when one chunk takes longer than timeout
 // to arrive. A Store that turns out to be more than MaxLag behind stops being ready. An error that does not wrap
 // ErrDisk is the source's fault, and another source may be tried.
-func (store *Store) Pull(ctx context.Context, source Source, timeout time.Duration) (header StreamHeader, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timer := time.AfterFunc(timeout, cancel)
-	defer timer.Stop()
-	err = source(ctx, store.state.Height+1, func(r *bufio.Reader) error {
-		in := streamReader{r, timer, timeout}
-		if err := in.decode(&header); err != nil {
-			return err
-		}
+//
+// If the source has pruned the next block, Pull first asks the others, and fails if one of them has older blocks.
+func (store *Store) Pull(
+	ctx context.Context, source Source, timeout time.Duration, others ...Source,
+) (header StreamHeader, err error) {
+	err = store.openStream(ctx, source, timeout, &header, func(in streamReader) error {
 		if header.Rebuild > 0 || header.Height > store.state.Height+MaxLag {
 			store.SetReady(false)
 		}
 		if header.Rebuild > 0 {
+			for _, other := range others {
+				if store.startsBefore(ctx, other, timeout, header.Rebuild) {
+					return fmt.Errorf("its record starts at block %d, and another's earlier", header.Rebuild)
+				}
+			}
 			return store.rebuild(in, header)
 		}
 		for store.state.Height < header.Height {
@@ -102,8 +110,32 @@ func (store *Store) Pull(ctx context.Context, source Source, timeout time.Durati
 	return header, err
 }
 
-// rebuild replaces the Store's content with a checkpoint and the blocks behind it. A checkpoint that is refused changes
-// nothing, but a later failure leaves the Store at the genesis.
+// openStream asks a source for the blocks beyond the Store's head, decodes the header, and passes the rest to read.
+func (store *Store) openStream(
+	ctx context.Context, source Source, timeout time.Duration, header *StreamHeader, read func(streamReader) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
+	return source(ctx, store.state.Height+1, func(r *bufio.Reader) error {
+		in := streamReader{r, timer, timeout}
+		if err := in.decode(header); err != nil {
+			return err
+		}
+		return read(in)
+	})
+}
+
+// startsBefore reports whether a source answers, and can take the Store beyond a block from an earlier one.
+func (store *Store) startsBefore(ctx context.Context, source Source, timeout time.Duration, block uint64) bool {
+	var header StreamHeader
+	err := store.openStream(ctx, source, timeout, &header, func(streamReader) error { return nil })
+	return err == nil && header.Rebuild < block && header.Height >= block
+}
+
+// rebuild replaces the Store's state with a checkpoint, and stores the blocks behind it. After a failure the Store
+// keeps the blocks that have arrived, and is at the genesis unless there were none.
 func (store *Store) rebuild(in streamReader, header StreamHeader) error {
 	checkpoint, err := in.chunk()
 	if err != nil {
@@ -113,50 +145,79 @@ func (store *Store) rebuild(in streamReader, header StreamHeader) error {
 	if err != nil {
 		return err
 	}
-	if state.Height <= store.state.Height || state.OldestNeeded() != header.Rebuild {
-		return fmt.Errorf("%w: a checkpoint at block %d is of no use at block %d",
-			record.ErrDamaged, state.Height, store.state.Height)
+	previous := store.state
+	_, last := store.blocks.Range()
+	if state.Height <= previous.Height || state.Height < last || state.OldestNeeded() < header.Rebuild {
+		return fmt.Errorf("%w: a checkpoint at block %d is of no use at block %d", record.ErrDamaged, state.Height, last)
 	}
 	store.setState(nil)
-	if err = store.refill(in, state, checkpoint); err != nil {
+	if err = store.refill(in, header.Rebuild, state, checkpoint); err != nil {
 		state = rules.NewState(store.genesis)
-		err = errors.Join(err, asDiskError(store.reset(1)))
+		if _, lastNow := store.blocks.Range(); lastNow == last {
+			state = previous
+		}
 	}
 	store.setState(state)
 	store.publishHead()
 	return err
 }
 
-// refill stores the blocks and verdicts behind a received checkpoint, checks that they lead to it, and saves it.
-func (store *Store) refill(in streamReader, state *rules.State, checkpoint []byte) error {
-	if err := store.reset(state.OldestNeeded()); err != nil {
-		return asDiskError(err)
-	}
-	var last *record.Block
-	var verdicts record.BlockVerdicts
-	for number := state.OldestNeeded(); number <= state.Height; number++ {
-		b, err := in.block()
-		verdicts = record.BlockVerdicts{}
-		if err == nil {
-			err = in.decode(&verdicts)
-		}
-		if err != nil {
-			return err
-		}
-		followsLast := last == nil || b.ParentHash == last.Hash
-		if b.Number != number || !followsLast {
-			return fmt.Errorf("%w: block %d does not follow its parent", record.ErrDamaged, number)
-		}
-		if err := store.blocks.Append(b, &verdicts); err != nil {
+// refill stores the blocks and verdicts from start up to a received checkpoint, and then the checkpoint. It stores a
+// block only once the next block, or the checkpoint, has confirmed its hash.
+func (store *Store) refill(in streamReader, start uint64, state *rules.State, checkpoint []byte) error {
+	first, last := store.blocks.Range()
+	continuesOwn := first <= min(last, state.OldestNeeded()) && start <= last+1
+	var own *record.Block // the last of the Store's own blocks, if they are kept
+	if continuesOwn {
+		var err error
+		if own, err = store.blocks.Block(last); err != nil {
 			return asDiskError(err)
 		}
-		last = b
 	}
-	if last.Hash != state.Hash || verdicts.Digest != state.Digest {
+	keep := func(b judgedBlock) (err error) {
+		switch {
+		case own == nil && b.Number == start:
+			err = store.reset(start)
+		case own != nil && contradicts(b.Block, own):
+			return fmt.Errorf("%w: its block %d is not the one on this disk", record.ErrDamaged, last)
+		case own != nil && b.Number <= last:
+			return nil
+		}
+		if err == nil {
+			err = store.blocks.Append(b.Block, b.verdicts)
+		}
+		return asDiskError(err)
+	}
+	b, err := in.judgedBlock(start)
+	for err == nil && b.Number < state.Height {
+		parent := b
+		if b, err = in.judgedBlock(parent.Number + 1); err != nil {
+			return err
+		}
+		if contradicts(b.Block, parent.Block) {
+			return fmt.Errorf("%w: block %d does not follow its parent", record.ErrDamaged, b.Number)
+		}
+		err = keep(parent)
+	}
+	if err != nil {
+		return err
+	}
+	if b.Hash != state.Hash || b.verdicts.Digest != state.Digest {
 		return fmt.Errorf("%w: the blocks do not lead to the checkpoint", record.ErrDamaged)
+	}
+	if err := keep(b); err != nil {
+		return err
 	}
 	store.savedAt = state.Height
 	return asDiskError(store.save(checkpoint))
+}
+
+// contradicts reports whether b takes the place of known, or of its child, and is of another history.
+func contradicts(b, known *record.Block) bool {
+	if b.Number == known.Number {
+		return b.Hash != known.Hash
+	}
+	return b.Number == known.Number+1 && b.ParentHash != known.Hash
 }
 
 func (store *Store) setState(state *rules.State) {
@@ -191,4 +252,22 @@ func (in streamReader) block() (*record.Block, error) {
 	in.timer.Reset(in.timeout)
 	defer in.timer.Stop()
 	return readBlock(in.reader)
+}
+
+// A judgedBlock is a block with its verdicts.
+type judgedBlock struct {
+	*record.Block
+	verdicts *record.BlockVerdicts
+}
+
+// judgedBlock reads the block with the given number, and its verdicts.
+func (in streamReader) judgedBlock(number uint64) (b judgedBlock, err error) {
+	if b.Block, err = in.block(); err != nil {
+		return b, err
+	}
+	if b.Number != number {
+		return b, fmt.Errorf("%w: block %d came in the place of %d", record.ErrDamaged, b.Number, number)
+	}
+	b.verdicts = new(record.BlockVerdicts)
+	return b, in.decode(b.verdicts)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +81,7 @@ type Log struct {
 	// syncBegun is set if a Sync has begun since the last Append. The last page is then on the device, or on its way.
 	syncBegun atomic.Bool
 	warned    sync.Once // warned limits the log to one warning about damage.
+	damage    error     // damage is what Damage returns.
 
 	mu       sync.RWMutex // mu guards segments, and the records and links of each segment.
 	segments []*segment   // segments is in order, and is never empty.
@@ -163,7 +166,7 @@ func (l *Log) load() error {
 		if good == 0 {
 			return ErrNoRecord
 		}
-		return closeAll(found[good:])
+		return errors.Join(l.findDamage(good < len(found)), closeAll(found[good:]))
 	}
 	if err := l.setAside(found[good:]); err != nil {
 		return err
@@ -487,7 +490,11 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 
 // readPages reads whole pages of a record, and verifies their checksums. offset must be a multiple of pageBytes.
 func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offset int64) error {
-	if err := s.read(r, pages, offset); err != nil {
+	err := s.read(r, pages, offset)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		return errors.Join(l.damaged(number), err)
+	}
+	if err != nil {
 		return err
 	}
 	sums := pageSums(pages)
@@ -513,6 +520,7 @@ func (l *Log) find(number uint64) (*segment, record) {
 // the error only to a client. It logs only once, since a client can repeat the read.
 func (l *Log) damaged(number uint64) error {
 	err := fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+	foundDamage.Store(true)
 	l.warned.Do(func() {
 		slog.Error("the disk has changed what was stored; check it, and restart this node", "error", err)
 	})

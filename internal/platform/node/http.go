@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
@@ -108,6 +109,9 @@ func (n *Node) takeStatus() (status, error) {
 			fields["ready"] = ready
 			maps.Copy(fields, extra)
 		}
+	}
+	if disk.FoundDamage() {
+		fields["ready"], fields["diskDamaged"] = false, true
 	}
 	if n.stall.isActive() {
 		fields["stallInjected"] = true

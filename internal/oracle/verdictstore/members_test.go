@@ -1,0 +1,62 @@
+package verdictstore
+
+import (
+	"math"
+	"testing"
+)
+
+func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
+	g := bulkyGame(t)
+	for name, height := range map[string]uint64{"in one file": 20, "in many files": g.Height} {
+		t.Run(name, func(t *testing.T) {
+			damaged, sound, archive := t.TempDir(), t.TempDir(), t.TempDir()
+			fill(t, g, damaged, 16, height)
+			fill(t, g, sound, 16, height)
+			damageBlock(t, damaged, g.Blocks[7])
+			if _, err := Archive(t.Context(), []string{damaged}, archive); err == nil {
+				t.Error("the archive is said to be complete")
+			}
+			if _, _, err := (Replay{g.Config, []string{damaged}, "", math.MaxUint64}).Run(t.Context()); err == nil {
+				t.Error("the replay is said to be complete")
+			}
+			both := []string{damaged, sound}
+			_, err := Archive(t.Context(), both, archive)
+			must(t, err)
+			for _, from := range []string{"", archive} {
+				state, _, err := Replay{g.Config, both, from, math.MaxUint64}.Run(t.Context())
+				if err != nil || state.Height != height {
+					t.Fatalf("with a sound copy too, the replay gave %v", err)
+				}
+			}
+		})
+	}
+}
+
+func TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt(t *testing.T) {
+	g, old, current, archive := bulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
+	fill(t, g, old, 1, 10)
+	fill(t, g, current, 1, 20)
+	_, err := Archive(t.Context(), []string{current}, archive)
+	must(t, err)
+	if _, err := Archive(t.Context(), []string{old}, archive); err == nil {
+		t.Fatal("the archive is said to be up to date")
+	}
+}
+
+func TestArchiveAndReplayUseEveryMembersBlocks(t *testing.T) {
+	g, whole, newest, archive := bulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
+	members := []string{whole, newest}
+	fill(t, g, whole, 99, 10)
+	_, err := Archive(t.Context(), members, archive)
+	must(t, err)
+	fill(t, g, whole, 99, g.Height-1)
+	fill(t, g, newest, 1, g.Height)
+	added, err := Archive(t.Context(), members, archive)
+	if err != nil || added[len(added)-1].Last != g.Height {
+		t.Fatalf("added %v: %v", added, err)
+	}
+	state, from, err := Replay{g.Config, members, "", math.MaxUint64}.Run(t.Context())
+	if err != nil || from != 0 || state.Digest != g.Digest {
+		t.Fatalf("replayed from block %d: %v", from, err)
+	}
+}
