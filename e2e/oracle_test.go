@@ -73,16 +73,16 @@ func runOracleApart(t *testing.T, network *harness.Network, oracle config.Node) 
 	check(t, err)
 	dir := t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS(network.Config.Dir)))
-	copied, err := config.Load(dir)
-	check(t, err)
 	check(t, keelhaul(t, devnet.NodeArgs(oracle, dir, t.TempDir())...).Start())
 	return func(connected bool) {
-		copied.Nodes = slices.Clone(network.Config.Nodes)
-		for i, node := range copied.Nodes {
-			if node.Role == config.Settlement && !connected {
-				copied.Nodes[i].HTTP = "127.0.0.1:1"
+		check(t, config.EditTopology(dir, func(copied *config.Network) error {
+			copied.Nodes = slices.Clone(network.Config.Nodes)
+			for i, node := range copied.Nodes {
+				if node.Role == config.Settlement && !connected {
+					copied.Nodes[i].HTTP = "127.0.0.1:1"
+				}
 			}
-		}
-		check(t, copied.SaveTopology())
+			return nil
+		}))
 	}
 }

@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"slices"
-	"strconv"
 
 	"github.com/alecthomas/kong"
 
@@ -74,47 +71,21 @@ type replaceCmd struct {
 }
 
 func (c *replaceCmd) Run(parent *adminCmd) error {
-	network, err := config.Load(parent.configDir())
+	if notAHost(c.Host) {
+		return errors.New("give --host as a name or an IP address without a port")
+	}
+	node, err := config.MoveNode(parent.configDir(), c.Name, c.Host, c.HTTPPort, c.PeerPort)
 	if err != nil {
-		return err
-	}
-	i := slices.IndexFunc(network.Nodes, func(n config.Node) bool { return n.Name == c.Name })
-	if i < 0 || notAHost(c.Host) {
-		return fmt.Errorf("name a node of %s, and give --host as a name or an IP address without a port",
-			config.TopologyFile)
-	}
-	node := &network.Nodes[i]
-	node.HTTP = c.relocate(node.HTTP, c.HTTPPort)
-	node.Peer = c.relocate(node.Peer, c.PeerPort)
-	for _, other := range network.Nodes {
-		for _, address := range []string{other.HTTP, other.Peer} {
-			belongsToOther := other.Name != c.Name && address != ""
-			isWanted := address == node.HTTP || address == node.Peer
-			if belongsToOther && isWanted {
-				return fmt.Errorf("%s has the address %s; choose others with --http-port and --peer-port",
-					other.Name, address)
-			}
-		}
-	}
-	if err := network.SaveTopology(); err != nil {
 		return err
 	}
 	fmt.Printf("Make sure that the old %s is stopped for good: two processes must never share a name.\n", c.Name)
 	fmt.Printf("Copy the new %s to every host. Running nodes pick it up within a second.\n", config.TopologyFile)
-	printInstructions([]config.Node{*node})
-	return nil
-}
-
-// relocate returns address with the new host, and with the given port unless that port is 0.
-func (c *replaceCmd) relocate(address string, port uint16) string {
-	_, oldPort, err := net.SplitHostPort(address)
-	switch {
-	case err != nil: // A gateway or an oracle has an empty peer address, which stays empty.
-		return address
-	case port == 0:
-		return net.JoinHostPort(c.Host, oldPort)
+	if node.HTTPS {
+		fmt.Printf("If %s has a generated certificate, its clients and the other gateways need the new %s.\n", c.Name,
+			config.TrustFile)
 	}
-	return net.JoinHostPort(c.Host, strconv.Itoa(int(port)))
+	printInstructions([]config.Node{node})
+	return nil
 }
 
 type overrideCmd struct {

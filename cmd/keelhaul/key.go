@@ -16,7 +16,7 @@ type keyCmd struct {
 }
 
 type signerKeyCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory on the sequencer's host."`
+	Config string `required:"" type:"path" placeholder:"DIR" help:"The operator's configuration directory, from which the hosts get theirs."`
 	Name   string `required:"" help:"The sequencer's name in network.toml."`
 }
 
@@ -32,9 +32,10 @@ func (c *signerKeyCmd) Run() error {
 	fmt.Printf(`%s's new signer is %s
 Next:
   1. Note the old signer, which is in %[1]s's /status.
-  2. keelhaul collateral add-signer --config DIR %[2]s
-  3. Restart %[1]s.
-  4. keelhaul collateral retire-signer --config DIR OLD, and delete the old key's file.
+  2. Back up DIR afresh.
+  3. keelhaul collateral add-signer --config DIR %[2]s
+  4. Copy keys/%[1]s.* to its host, and restart %[1]s.
+  5. keelhaul collateral retire-signer --config DIR OLD, and delete the old key's files.
 `, c.Name, address)
 	return nil
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -17,6 +18,7 @@ func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
 	if status := s.chains[chain].bestStatus(s.now); status.Known {
 		health.DelayMs = &status.DelayMs
 	}
+	health.Exhausted = s.book.Exhausted(chain)
 	health.Accepting = s.Serving() && s.openSlot(chain).Accepting
 	return health
 }
@@ -27,14 +29,19 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 	for i := range chains {
 		chains[i] = s.chainHealth(i)
 	}
+	var activeSigners []common.Address
+	if s.settlement != nil {
+		activeSigners = s.settlement.Signers
+	}
 	return s.Replica.Current(), map[string]any{
-		"leader":      s.Serving(),
-		"epoch":       s.Replica.Term(),
-		"sequence":    s.book.NextSequence - 1,
-		"outstanding": s.book.Outstanding(time.Now().UnixMilli()),
-		"chains":      chains,
-		"signer":      *s.signer,
-		"registered":  s.settlement != nil && !s.signerInactive(),
+		"leader":        s.Serving(),
+		"epoch":         s.Replica.Term(),
+		"sequence":      s.book.NextSequence - 1,
+		"outstanding":   s.book.Outstanding(time.Now().UnixMilli()),
+		"chains":        chains,
+		"signer":        *s.signer,
+		"registered":    s.settlement != nil && !s.signerInactive(),
+		"activeSigners": activeSigners,
 	}
 }
 

@@ -22,6 +22,9 @@ const (
 	// slowHeartbeatInterval is how often a replica asks for the settlement status, and how often a follower sends its
 	// reports and heartbeats to nodes other than the leader.
 	slowHeartbeatInterval = 100 * time.Millisecond
+	// shortestPause is the time between two flushes beyond which the event loop counts as having paused. It is far
+	// longer than the time between two ticks.
+	shortestPause = 80 * time.Millisecond
 	// statementBytes is about the most that one message of statements to settlement holds.
 	statementBytes = 1 << 20
 	// manyEntries is the number of entries, decided in one Flush, at or above which the leader sends extra Raft
@@ -155,7 +158,7 @@ func (s *Sequencer) Flush(now time.Time) {
 // beginFlush sets the time, and notices whether the event loop has paused. After a pause, this replica's knowledge of
 // the chains is as old as the pause, so proposals wait one heartbeat interval for the chains to answer again.
 func (s *Sequencer) beginFlush(now time.Time) {
-	if elapsed(s.lastFlush, now) > s.network.Tuning.SilenceLimit {
+	if elapsed(s.lastFlush, now) > shortestPause {
 		s.resumeAt = now.Add(heartbeatInterval)
 	}
 	s.now = now

@@ -39,6 +39,9 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	if link.disconnected() || status.DelayMs > millis(tuning.LagLimit) || finalityLag > s.halfGrace() {
 		return window
 	}
+	if chainMs < g.TimeMs { // Before the launch, even the first block may be further ahead than any request allows.
+		return window
+	}
 
 	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty, or
 	// has heard of an override that this leader has missed.

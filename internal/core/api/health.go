@@ -9,4 +9,6 @@ type ChainHealth struct {
 	Accepting bool `json:"accepting"`
 	// Paused is true if the operator has paused the chain.
 	Paused bool `json:"paused"`
+	// Exhausted is true if too little collateral is left to back any promise on the chain.
+	Exhausted bool `json:"exhausted"`
 }

@@ -64,13 +64,14 @@ func TestControlsAreOnlyForALocalTestNetwork(t *testing.T) {
 
 func TestViewersShareAPollAndSeeNoAddress(t *testing.T) {
 	var polls atomic.Int64
+	g := genesis.Default(time.Now())
 	oracle := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		polls.Add(1)
-		fmt.Fprint(w, `{"name": "oracle-1", "ready": true, "honored": 7}`)
+		fmt.Fprintf(w, `{"name": "oracle-1", "genesis": "%s", "ready": true, "honored": 7}`, g.Hash())
 	}))
 	defer oracle.Close()
 	mux := http.NewServeMux()
-	Mount(mux, &config.Network{Genesis: genesis.Default(time.Now()), Topology: config.Topology{Nodes: []config.Node{
+	Mount(mux, &config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Name: "oracle-1", Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 		{Name: "oracle-2", Role: config.Oracle, HTTP: "127.0.0.1:1"},
 	}}}, nil)

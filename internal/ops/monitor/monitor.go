@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -43,10 +45,14 @@ type nodeStatus struct {
 	Name            string
 	Ready, Leader   bool
 	RemovedGateways int
+	Genesis         common.Hash
+	Addresses       string
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64
 	Registered                   bool
+	StoredSigner                 *common.Address
+	ActiveSigners                []common.Address
 	Chains                       []api.ChainHealth
 
 	// These fields come from a chain.

@@ -4,8 +4,11 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -16,7 +19,7 @@ func TestProblems(t *testing.T) {
 	// These constants are the indexes of the nodes.
 	const first, second, quay, member, oracle = 0, 1, 2, 3, 4
 	network := &config.Network{
-		Genesis: &genesis.Genesis{Chains: []genesis.Chain{{Name: "quay"}}},
+		Genesis: &genesis.Genesis{Chains: []genesis.Chain{{Name: "quay"}}, Bond: genesis.Ether(100)},
 		Topology: config.Topology{Tuning: config.DefaultTuning(), Nodes: []config.Node{
 			{Name: "first", Role: config.Sequencer},
 			{Name: "second", Role: config.Sequencer},
@@ -26,7 +29,7 @@ func TestProblems(t *testing.T) {
 		}},
 	}
 	lagLimitMs := uint64(network.Tuning.LagLimit.Milliseconds())
-	// Each case changes the statuses of a healthy network. Its key is the problem that the change must cause, if any.
+	// Each case changes the statuses of a healthy network. Its key has a line for each problem that must follow.
 	cases := map[string]func(s []*nodeStatus){
 		"": func(s []*nodeStatus) {
 			s[oracle].SettlementBlock = 1
@@ -56,6 +59,23 @@ func TestProblems(t *testing.T) {
 		"quay lags, and gets no promises": func(s []*nodeStatus) {
 			s[first].Chains[0] = api.ChainHealth{Name: "quay", DelayMs: new(lagLimitMs + 1)}
 		},
+		"quay gets no promises, for lack of collateral": func(s []*nodeStatus) {
+			s[first].Chains[0] = api.ChainHealth{Name: "quay", Exhausted: true}
+		},
+		"the bond has lost 1 ether": func(s []*nodeStatus) {
+			s[oracle].Ether.Bond--
+		},
+		"second could not lead after a restart, because its key file holds no active signing key": func(s []*nodeStatus) {
+			s[second].StoredSigner = &common.Address{2}
+		},
+		"second has other addresses in its network.toml, and so may not reach every node": func(s []*nodeStatus) {
+			stale := &config.Network{Topology: config.Topology{Nodes: slices.Clone(network.Nodes)}}
+			stale.Nodes[first].Peer = "old:1"
+			s[second].Addresses = stale.AddressDigest()
+		},
+		"the node at quay's address has another genesis.json, and so belongs to another network\nquay is down": func(s []*nodeStatus) {
+			s[quay].Genesis[0]++
+		},
 		"quay is down": func(s []*nodeStatus) {
 			s[quay] = nil
 		},
@@ -69,13 +89,16 @@ func TestProblems(t *testing.T) {
 		for i, node := range network.Nodes {
 			statuses = append(statuses, &nodeStatus{
 				Name: node.Name, Ready: true, Registered: true, Leader: i == first || i == member,
-				Chains: []api.ChainHealth{{Name: "quay", Accepting: i == first}},
+				Chains:  []api.ChainHealth{{Name: "quay", Accepting: i == first}},
+				Genesis: network.Genesis.Hash(), Addresses: network.AddressDigest(),
+				StoredSigner: &common.Address{1}, ActiveSigners: []common.Address{{1}},
+				VerdictTotals: VerdictTotals{Ether: Ether{Bond: 100}},
 			})
 		}
 		change(statuses)
 		var want []string
 		if problem != "" {
-			want = []string{problem}
+			want = strings.Split(problem, "\n")
 		}
 		got := summarize(network, network.Nodes, time.Now(), statuses).Problems
 		if !slices.Equal(got, want) {

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -97,6 +100,7 @@ type Ether struct {
 // answer.
 func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*nodeStatus) *Overview {
 	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}}
+	statuses = o.dropOtherNetworks(network.Genesis.Hash(), statuses)
 	byRole := map[config.Role][]*nodeStatus{}
 	for i, s := range statuses {
 		if role := nodes[i].Role; s != nil {
@@ -114,17 +118,39 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 		o.report("settlement has no leader, so nothing becomes final")
 	}
 	o.readVerdicts(slices.Concat(byRole[config.Oracle], byRole[config.Settlement]))
+	o.checkCollateral(genesis.InEther(*network.Genesis.Bond))
 	o.checkChains(network.Tuning.LagLimit)
 	for i, node := range nodes {
 		o.addNode(node, statuses[i])
 	}
-	removed := len(network.Removed())
+	o.checkTopologies(network, statuses)
+	return o
+}
+
+// dropOtherNetworks reports each node that runs with another genesis, and returns the statuses without its answer.
+func (o *Overview) dropOtherNetworks(genesisHash common.Hash, statuses []*nodeStatus) []*nodeStatus {
+	own := slices.Clone(statuses)
+	for i, s := range own {
+		if s != nil && s.Genesis != genesisHash {
+			o.report("the node at %s's address has another %s, and so belongs to another network", s.Name,
+				config.GenesisFile)
+			own[i] = nil
+		}
+	}
+	return own
+}
+
+// checkTopologies reports each node whose network.toml differs from this one in a way that matters.
+func (o *Overview) checkTopologies(network *config.Network, statuses []*nodeStatus) {
+	removed, addresses := len(network.Removed()), network.AddressDigest()
 	for _, s := range statuses {
 		if s != nil && s.RemovedGateways < removed {
 			o.report("%s has an old %s, and so still accepts a gateway that was removed", s.Name, config.TopologyFile)
 		}
+		if s != nil && s.Addresses != addresses {
+			o.report("%s has other addresses in its %s, and so may not reach every node", s.Name, config.TopologyFile)
+		}
 	}
-	return o
 }
 
 // report adds a problem.
@@ -173,8 +199,19 @@ func (o *Overview) readVerdicts(statuses []*nodeStatus) {
 			o.Verdicts = &s.VerdictTotals
 		}
 	}
-	if o.Verdicts != nil && o.Verdicts.Ether.Debt > 0 {
-		o.report("penalties of %g ether are owed and cannot be paid", o.Verdicts.Ether.Debt)
+}
+
+// checkCollateral reports debts, and a bond that has fallen below fullBond, which is in ether.
+func (o *Overview) checkCollateral(fullBond float64) {
+	if o.Verdicts == nil {
+		return
+	}
+	ether := o.Verdicts.Ether
+	if ether.Debt > 0 {
+		o.report("penalties of %g ether are owed and cannot be paid", ether.Debt)
+	}
+	if ether.Bond < fullBond {
+		o.report("the bond has lost %s ether", formatEther(fullBond-ether.Bond))
 	}
 }
 
@@ -185,6 +222,8 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 			o.report("%s is paused", c.Name)
 		case c.Accepting || o.Leader == "":
 			// A missing leader has been reported once, and is not repeated for each chain.
+		case c.Exhausted:
+			o.report("%s gets no promises, for lack of collateral", c.Name)
 		case c.DelayMs != nil && int64(*c.DelayMs) > lagLimit.Milliseconds():
 			o.report("%s lags, and gets no promises", c.Name)
 		default:
@@ -204,10 +243,13 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 			n.State = Ready
 		}
 	}
-	if n.State != Ready {
+	switch {
+	case n.State != Ready:
 		o.report("%s is %s", n.Name, n.State)
-	} else if n.Role == config.Sequencer && !s.Registered {
+	case n.Role == config.Sequencer && !s.Registered:
 		o.report("%s cannot lead until settlement confirms its signing key", n.Name)
+	case s.StoredSigner != nil && !slices.Contains(s.ActiveSigners, *s.StoredSigner):
+		o.report("%s could not lead after a restart, because its key file holds no active signing key", n.Name)
 	}
 	o.Nodes = append(o.Nodes, n)
 }

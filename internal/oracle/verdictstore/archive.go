@@ -84,6 +84,11 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
+	lock, err := disk.TryLockDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; run one keelhaul archive at a time", dir, err)
+	}
+	defer lock.Close()
 	files, err := listArchive(dir)
 	if err != nil {
 		return nil, err

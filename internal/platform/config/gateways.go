@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 )
 
 // portRangeSize is how many ports AddGateway may choose from, counting from the network's lowest HTTP port.
@@ -22,7 +21,7 @@ const portRangeSize = 49
 // gateway gets the lowest of the network's ports that no node on the host uses. The new gateway serves TLS if the first
 // gateway does.
 func AddGateway(dir, host string, port int) (added Node, err error) {
-	err = editTopology(dir, func(n *Network) error {
+	err = EditTopology(dir, func(n *Network) error {
 		issuer, err := n.gatewayAuthority()
 		if err != nil {
 			return err
@@ -45,19 +44,14 @@ func AddGateway(dir, host string, port int) (added Node, err error) {
 			files[TrustFile] = n.trustedCertificatesExcept(added.Name)
 			issueHTTPS(files, Topology{Nodes: []Node{added}})
 		}
-		for name, content := range files {
-			if err := replaceFile(filepath.Join(dir, name), content, 0o600); err != nil {
-				return err
-			}
-		}
-		return nil
+		return replaceFiles(dir, files)
 	})
 	return added, err
 }
 
 // RemoveGateway removes a gateway from the configuration directory dir, and adds its name to RemovedGateways.
 func RemoveGateway(dir, name string) error {
-	return editTopology(dir, func(n *Network) error {
+	return EditTopology(dir, func(n *Network) error {
 		gateway, err := n.RemovableGateway(name)
 		if err != nil {
 			return err
@@ -83,27 +77,6 @@ func (t *Topology) RemovableGateway(name string) (Node, error) {
 		return Node{}, fmt.Errorf("%s is the last gateway; add another first", name)
 	}
 	return gateway, nil
-}
-
-// editTopology loads the configuration, changes it and saves network.toml. A lock on the directory keeps concurrent
-// edits from overwriting each other.
-func editTopology(dir string, change func(*Network) error) error {
-	lock, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return err
-	}
-	n, err := Load(dir)
-	if err != nil {
-		return err
-	}
-	if err := change(n); err != nil {
-		return err
-	}
-	return n.SaveTopology()
 }
 
 // gatewayAuthority reads the certificate authority that signs for gateways. Only the operator has its key.

@@ -32,13 +32,13 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 
 	edited := must(Load(n.Dir))
 	edited.Nodes = append(edited.Nodes, first)
-	if edited.SaveTopology() == nil {
+	if edited.saveTopology() == nil {
 		t.Error("a removed name was entered by hand")
 	}
 
 	// An old network.toml is restored, which lacks gateway-2. The certificate of gateway-2 is still valid.
 	n.RemovedGateways = []string{first.Name}
-	must(0, n.SaveTopology())
+	must(0, n.saveTopology())
 	if third := must(AddGateway(n.Dir, "host", 0)); third.Name != "gateway-3" {
 		t.Errorf("after a restore the new gateway is %s", third.Name)
 	}
@@ -62,7 +62,7 @@ func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
 	if isAccepted(checker) || isAccepted(must(must(Load(running.Dir)).NodeTokens("gateway"))) {
 		t.Error("the token is accepted after the removal")
 	}
-	must(0, running.SaveTopology())
+	must(0, running.saveTopology())
 	if isAccepted(checker) {
 		t.Error("an older network.toml has brought the gateway back")
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -23,23 +24,54 @@ func issueHTTPS(files map[string][]byte, t Topology) {
 		if !n.HTTPS {
 			continue
 		}
-		template := &x509.Certificate{
-			Subject:   pkix.Name{CommonName: n.Name},
-			NotBefore: time.Now().Add(-time.Hour),
-			NotAfter:  time.Now().AddDate(2, 0, 0),
-		}
-		host, _, _ := net.SplitHostPort(n.HTTP)
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = []net.IP{ip}
-		} else {
-			template.DNSNames = []string{host}
-		}
 		key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-		cert := encodeCertificate(must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))
-		files[TrustFile] = append(files[TrustFile], cert...)
-		files[keyFile(n.Name, "https.crt")] = cert
 		files[keyFile(n.Name, "https.key")] = encodeKey(key)
+		certifyHost(files, n, key)
 	}
+}
+
+// certifyHost adds to files a self-signed certificate for the gateway's host, and appends it to the TrustFile there.
+func certifyHost(files map[string][]byte, gateway Node, key crypto.Signer) {
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: gateway.Name},
+		NotBefore: time.Now().Add(-time.Hour),
+		NotAfter:  time.Now().AddDate(2, 0, 0),
+	}
+	host, _, _ := net.SplitHostPort(gateway.HTTP)
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = []string{host}
+	}
+	cert := encodeCertificate(must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))
+	files[TrustFile] = append(files[TrustFile], cert...)
+	files[keyFile(gateway.Name, "https.crt")] = cert
+}
+
+// reissueHTTPS gives a gateway that has moved a certificate for its new host, with the key that it had. A certificate
+// that the operator got from an authority is never replaced, so the move fails if that does not name the new host.
+func (n *Network) reissueHTTPS(gateway Node) error {
+	settings, err := n.PublicTLS(gateway)
+	if err != nil {
+		return err
+	}
+	current := settings.Certificates[0]
+	host, _, _ := net.SplitHostPort(gateway.HTTP)
+	mismatch := current.Leaf.VerifyHostname(host)
+	if mismatch == nil {
+		return nil
+	}
+	if wasGenerated := current.Leaf.Issuer.CommonName == gateway.Name; !wasGenerated {
+		return fmt.Errorf("%w; first put a certificate for %s in %s", mismatch, host, keyFile(gateway.Name, "https.crt"))
+	}
+	files := map[string][]byte{TrustFile: n.trustedCertificatesExcept(gateway.Name)}
+	certifyHost(files, gateway, current.PrivateKey.(crypto.Signer)) // Every key that TLS accepts can sign.
+	// The trust file comes first, because a move that is run again after a crash looks only at the gateway's own file.
+	if err := replaceFile(filepath.Join(n.Dir, TrustFile), files[TrustFile], 0o600); err != nil {
+		return err
+	}
+	certFile := keyFile(gateway.Name, "https.crt")
+	return replaceFile(filepath.Join(n.Dir, certFile), files[certFile], 0o600)
 }
 
 // PublicTLS returns the settings with which a node serves its clients, or nil if it serves plain HTTP.

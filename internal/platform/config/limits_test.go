@@ -11,7 +11,7 @@ import (
 func TestAnOmittedLimitIsSafeInPublic(t *testing.T) {
 	n := smallNetwork(t)
 	n.Tuning.Limits = LoadTestLimits()
-	must(0, n.SaveTopology())
+	must(0, n.saveTopology())
 	path := filepath.Join(n.Dir, TopologyFile)
 	text := regexp.MustCompile(`(?m)^ *address_(rate|connections) = .*$`).ReplaceAll(must(os.ReadFile(path)), nil)
 	must(0, os.WriteFile(path, text, 0o644))

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 
 	"github.com/BurntSushi/toml"
 )
@@ -35,7 +36,8 @@ func Load(dir string) (*Network, error) {
 	path := filepath.Join(dir, GenesisFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w; make a configuration with keelhaul init", err)
+		return nil, fmt.Errorf("%w; if the network exists, copy that file from any of its hosts, "+
+			"and otherwise make a configuration with keelhaul init", err)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -64,16 +66,49 @@ func Load(dir string) (*Network, error) {
 	return n, nil
 }
 
-// SaveTopology replaces network.toml atomically, so that a running node never reads half of the file.
-func (n *Network) SaveTopology() error {
+// EditTopology loads the configuration directory dir, changes it and saves network.toml. Like everything that writes to
+// the directory, it holds the directory's lock, so that concurrent edits do not overwrite each other.
+func EditTopology(dir string, change func(*Network) error) error {
+	lock, err := disk.LockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	n, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	before := must(toml.Marshal(n.Topology))
+	if err := change(n); err != nil {
+		return err
+	}
+	if bytes.Equal(before, must(toml.Marshal(n.Topology))) {
+		return nil // Saving would only drop the operator's comments.
+	}
+	return n.saveTopology()
+}
+
+// saveTopology replaces network.toml atomically, so that a running node never reads half of the file.
+func (n *Network) saveTopology() error {
 	if err := n.Topology.Validate(n.Genesis); err != nil {
 		return err
 	}
 	return replaceFile(filepath.Join(n.Dir, TopologyFile), must(toml.Marshal(n.Topology)), 0o644)
 }
 
+// replaceFiles calls replaceFile for each of the files, which only their owner may read. Their names are relative to
+// dir.
+func replaceFiles(dir string, files map[string][]byte) error {
+	for name, content := range files {
+		if err := replaceFile(filepath.Join(dir, name), content, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // replaceFile replaces a file atomically and durably. After a power cut, the file has its old content or its new
-// content.
+// content. The caller holds the lock on the configuration directory.
 func replaceFile(path string, content []byte, mode os.FileMode) error {
 	if err := os.WriteFile(path+".new", content, mode); err != nil {
 		return err

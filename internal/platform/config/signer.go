@@ -14,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/google/uuid"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // These environment variables give the password for signing keys, or the path of a file that holds the password.
@@ -104,27 +106,60 @@ func isSafeToDecrypt(c *keystore.CryptoJSON) bool {
 	return isComplete && isAffordable && inRange("dklen", 32, 32)
 }
 
+// StoredSigner returns the address of the key with which a sequencer will sign after its next start. The address is
+// zero if the key's file is missing or damaged. It is nil for a keystore that does not show its address, as some
+// wallets write them, because decrypting one takes a second.
+func (n *Network) StoredSigner(name string) *common.Address {
+	text, _ := os.ReadFile(filepath.Join(n.Dir, keyFile(name, "signer"))) // A file that cannot be read has no key.
+	if key, err := crypto.HexToECDSA(string(bytes.TrimSpace(text))); err == nil {
+		return new(crypto.PubkeyToAddress(key.PublicKey))
+	}
+	var file struct{ Address string }
+	if json.Unmarshal(text, &file) == nil && file.Address == "" {
+		return nil
+	}
+	return new(common.HexToAddress(file.Address))
+}
+
 // ReplaceSigningKey gives a sequencer a new signing key, which the sequencer uses from its next start. The file with
-// the old key is kept under another name.
+// the old key is kept under another name. The new key also gets a copy that is named after its address, which survives
+// on the sequencer's host if an older configuration is shipped over it.
+//
+// Only the operator's directory can get new keys, because the hosts' directories are overwritten from that one.
 func (n *Network) ReplaceSigningKey(name string) (common.Address, error) {
 	if node, _ := n.Node(name); node.Role != Sequencer {
 		return common.Address{}, fmt.Errorf("%q is not a sequencer; use one of %v", name, n.Names(Sequencer))
+	}
+	if _, err := os.Stat(filepath.Join(n.Dir, keyFile(OperatorName, "crt"))); err != nil {
+		return common.Address{}, fmt.Errorf("%w; change keys where keelhaul init ran, and ship them from there", err)
 	}
 	password, err := readPassword()
 	if err != nil {
 		return common.Address{}, err
 	}
+	lock, err := disk.LockDir(n.Dir)
+	if err != nil {
+		return common.Address{}, err
+	}
+	defer lock.Close()
 	path := filepath.Join(n.Dir, keyFile(name, "signer"))
-	old, _ := os.ReadFile(path) // The old key may have been lost.
+	old, err := os.ReadFile(path)
+	wasLost := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !wasLost {
+		return common.Address{}, err
+	}
 	wasEncrypted := json.Valid(old)
 	if wasEncrypted && password == "" {
 		return common.Address{}, fmt.Errorf("%s is encrypted; set %s or %s, so that its successor is too",
 			path, PasswordVariable, PasswordFileVariable)
 	}
 	address, content := newSigner(password)
-	err = os.Rename(path, fmt.Sprintf("%s.before-%s", path, address))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	copies := map[string][]byte{keyFile(name, "signer."+address.Hex()): content}
+	if !wasLost {
+		copies[keyFile(name, "signer.before-"+address.Hex())] = old
+	}
+	if err := replaceFiles(n.Dir, copies); err != nil {
 		return common.Address{}, err
 	}
-	return address, os.WriteFile(path, content, 0o600)
+	return address, replaceFile(path, content, 0o600)
 }

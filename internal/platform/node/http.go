@@ -100,6 +100,11 @@ func (n *Node) takeStatus() (status, error) {
 		"ready":           false,
 		"pid":             os.Getpid(),
 		"removedGateways": len(n.Net.Removed()),
+		"genesis":         n.Net.Genesis.Hash(),
+		"addresses":       n.Net.AddressDigest(),
+	}
+	if n.Role == config.Sequencer {
+		fields["storedSigner"] = n.Net.StoredSigner(n.Name)
 	}
 	var ready bool
 	var extra map[string]any

@@ -545,3 +545,17 @@ func TestABlockGetsNoMorePositionsThanSettlementAccepts(t *testing.T) {
 		t.Fatalf("a leg beyond the last position goes to block %d", block)
 	}
 }
+
+func TestAChainWithoutCollateralIsNotAccepting(t *testing.T) {
+	r := newRig(t)
+	for _, c := range []struct {
+		escrow    *uint256.Int
+		accepting bool
+	}{{genesis.Ether(0), false}, {uint256.NewInt(plainPenalty), false}, {genesis.Ether(1), true}} {
+		r.status.Escrow = c.escrow
+		r.sendStatus()
+		if slot := r.Slot(quay, &r.windows[quay]); slot.Accepting != c.accepting || r.Exhausted(quay) == c.accepting {
+			t.Errorf("with %s wei in escrow, the slot is %+v", c.escrow, slot)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package admission
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
@@ -46,13 +47,28 @@ func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 	return protocol.OpenSlot{
 		OpenBlock:         tail,
 		GasLeft:           c.GasLimit - min(used.gas, c.GasLimit),
-		Accepting:         c.accepts(window),
+		Accepting:         c.accepts(window) && !b.Exhausted(chain),
 		MinGasPrice:       c.minGasPrice(b.genesis),
 		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
-		MaxPenalty: least(
-			c.Budget.maxPenalty(b.genesis, &b.limits, window.Healthy), minus(b.Escrow, &b.collateral.reserved),
-		),
+		MaxPenalty:        b.maxPenalty(chain, window.Healthy),
 	}
+}
+
+// maxPenalty returns the largest penalty that a chain would sell to a beneficiary who has no open promise.
+func (b *Book) maxPenalty(chain int, healthy bool) uint256.Int {
+	collateral := least(minus(b.Escrow, &b.collateral.reserved), b.limits.beneficiary)
+	return least(b.chains[chain].Budget.maxPenalty(b.genesis, &b.limits, healthy), collateral)
+}
+
+// Exhausted reports whether too little is left of the escrow, or of a chain's budget, to back even a plain transfer at
+// the base fee.
+func (b *Book) Exhausted(chain int) bool {
+	g := b.genesis
+	penalty := uint256.NewInt(params.TxGas)
+	penalty.Mul(penalty, uint256.NewInt(g.Chains[chain].BaseFee))
+	penalty.Mul(penalty, uint256.NewInt(g.PenaltyMultiple))
+	cheapest, available := least(*penalty, *g.MaxPenalty), b.maxPenalty(chain, true)
+	return available.Lt(&cheapest)
 }
 
 // BudgetUse shows how much of a chain's budget for penalties is used, in wei.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -17,7 +18,10 @@ import (
 // configure creates the configuration in dir, or updates an existing one to match o.
 func configure(dir string, o Options) (*config.Network, error) {
 	if _, err := os.Stat(filepath.Join(dir, config.GenesisFile)); !errors.Is(err, fs.ErrNotExist) {
-		return reconfigure(dir, o)
+		if err := config.EditTopology(dir, o.reconfigure); err != nil {
+			return nil, err
+		}
+		return config.Load(dir)
 	}
 	g := genesis.Default(time.Now().Truncate(time.Second))
 	g.Testing = true
@@ -40,13 +44,8 @@ func configure(dir string, o Options) (*config.Network, error) {
 }
 
 // reconfigure changes the ports and the tuning of an existing network. Nothing else about it can change.
-func reconfigure(dir string, o Options) (*config.Network, error) {
-	c, err := config.Load(dir)
-	if err != nil {
-		return nil, err
-	}
+func (o Options) reconfigure(c *config.Network) error {
 	rules := c.Genesis.Hash()
-	before := c.Topology
 	o.apply(c.Genesis, &c.Tuning)
 	counts := map[config.Role]int{}
 	for _, node := range c.Nodes {
@@ -54,25 +53,27 @@ func reconfigure(dir string, o Options) (*config.Network, error) {
 	}
 	differs := func(wanted int, role config.Role) bool { return wanted != 0 && wanted != counts[role] }
 	if c.Genesis.Hash() != rules || differs(o.Gateways, config.Gateway) || differs(o.Sequencers, config.Sequencer) {
-		return nil, fmt.Errorf("%s describes a network with other rules or nodes; choose an empty --dir", dir)
+		return fmt.Errorf("%s describes a network with other rules or nodes; choose an empty --dir", c.Dir)
 	}
 	if o.Port != 0 {
-		if c.Nodes, err = placeLocally(c.Genesis, counts, o.Port); err != nil {
-			return nil, err
+		if slices.ContainsFunc(c.Nodes, func(node config.Node) bool { return !isLocal(node) }) {
+			return fmt.Errorf("%s has hosts or TLS settings that --port would replace; leave out --port", c.Dir)
+		}
+		nodes, err := placeLocally(c.Genesis, counts, o.Port)
+		if err != nil {
+			return err
 		}
 		// The gateways come first. They keep their names, because a removal leaves a gap in their numbers.
-		for i, name := range before.Names(config.Gateway) {
-			c.Nodes[i].Name = name
+		for i, name := range c.Names(config.Gateway) {
+			nodes[i].Name = name
 		}
+		c.Nodes = nodes
 	}
-	if err := cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes)); err != nil {
-		return nil, err
-	}
-	if c.Tuning == before.Tuning && slices.Equal(c.Nodes, before.Nodes) {
-		return c, nil
-	}
-	return c, c.SaveTopology()
+	return cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes))
 }
+
+// isLocal reports whether a node serves plain HTTP on the loopback address, as the nodes of placeLocally do.
+func isLocal(node config.Node) bool { return strings.HasPrefix(node.URL(), "http://"+loopback+":") }
 
 func (o Options) apply(g *genesis.Genesis, t *config.Tuning) {
 	if o.Genesis != nil {

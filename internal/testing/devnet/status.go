@@ -9,10 +9,10 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -25,8 +25,8 @@ const (
 	pollInterval   = 50 * time.Millisecond
 )
 
-// A Status is a node's answer to /status. Leader, Epoch and Outstanding are set for sequencers, and SettlementBlock and
-// Digest for oracles.
+// A Status is a node's answer to /status. Leader, Epoch, Outstanding and Chains are set for sequencers, and
+// SettlementBlock and Digest for oracles.
 type Status struct {
 	Name            string
 	PID             int
@@ -37,6 +37,7 @@ type Status struct {
 	Outstanding     uint64
 	SettlementBlock uint64
 	Digest          string
+	Chains          []api.ChainHealth
 	StallInjected   bool // a test has stalled the node's disk
 }
 
@@ -86,17 +87,19 @@ func httpJSON(ctx context.Context, url string, body, result any) error {
 	return json.Unmarshal(answer, result)
 }
 
-// awaitService waits until every node is ready, and every gateway shows every chain accepting.
+// awaitService waits until every node is ready, and every gateway shows every chain accepting, except the chains that
+// wait for the operator.
 func (n *Network) awaitService(ctx context.Context) error {
 	deadline := time.Now().Add(startTimeout)
 	for {
 		var waiting error
+		_, leader := n.findLeader(ctx)
 		for _, m := range n.members() {
 			if !m.process.alive() {
 				return fmt.Errorf("%s ended as the network started: %s", m.Name, logTail(LogFile(n.dir, m.Name)))
 			}
 			if waiting == nil {
-				waiting = m.checkServing(ctx)
+				waiting = m.checkServing(ctx, leader.Chains)
 			}
 		}
 		if waiting == nil {
@@ -111,8 +114,8 @@ func (n *Network) awaitService(ctx context.Context) error {
 	}
 }
 
-// checkServing returns why m does not serve yet, or nil.
-func (m *member) checkServing(ctx context.Context) error {
+// checkServing returns why m does not serve yet, or nil. chains is what the leader says about the chains.
+func (m *member) checkServing(ctx context.Context, chains []api.ChainHealth) error {
 	if err := m.Ready(ctx); err != nil {
 		return fmt.Errorf("%s is not ready (%w)", m.Name, err)
 	}
@@ -124,8 +127,14 @@ func (m *member) checkServing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	err := jsonrpc.Call(ctx, m.URL, &slots, "keelhaul_slots")
-	if len(slots) == 0 || slices.Contains(slots, slot{Accepting: false}) {
-		return errors.Join(fmt.Errorf("%s does not show every chain accepting", m.Name), err)
+	if len(slots) == 0 || len(slots) != len(chains) {
+		return errors.Join(fmt.Errorf("%s has no leader", m.Name), err)
+	}
+	for i, chain := range chains {
+		waitsForOperator := chain.Paused || chain.Exhausted
+		if !slots[i].Accepting && !waitsForOperator {
+			return fmt.Errorf("%s does not show %s accepting", m.Name, chain.Name)
+		}
 	}
 	return nil
 }

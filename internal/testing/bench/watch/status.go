@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"reflect"
 	"sync"
 	"time"
 
@@ -63,7 +64,7 @@ func (w *Watcher) pollStatus(ctx context.Context, node devnet.Node, last devnet.
 	w.health[node.Name] = h
 	observation := history.Observation{At: w.now(), Node: node.Name}
 	switch {
-	case node.Role == config.Oracle && status.Digest != "" && status != last:
+	case node.Role == config.Oracle && status.Digest != "" && !reflect.DeepEqual(status, last):
 		observation.Subject = history.OracleDigest
 		observation.Number = status.SettlementBlock
 		observation.Hash = common.HexToHash(status.Digest)

@@ -1,0 +1,128 @@
+package config
+
+import (
+	"bytes"
+	"crypto/x509"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// filesIn returns the content of every file under dir, by its path within dir.
+func filesIn(dir string) map[string]string {
+	files := map[string]string{}
+	must(0, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = string(must(os.ReadFile(filepath.Join(dir, path))))
+		}
+		return err
+	}))
+	return files
+}
+
+func TestCreateLeavesWhatRemainsOfAConfigurationAlone(t *testing.T) {
+	n := smallNetwork(t)
+	for _, lost := range []string{GenesisFile, TopologyFile, authorityFile} {
+		must(0, os.Remove(filepath.Join(n.Dir, lost)))
+		before := filesIn(n.Dir)
+		if _, err := Create(n.Dir, n.Genesis, n.Topology); err == nil || !maps.Equal(before, filesIn(n.Dir)) {
+			t.Fatalf("without %s, the keys were replaced, or the error is missing: %v", lost, err)
+		}
+	}
+}
+
+func TestOnlyOneOfSeveralCreationsSucceeds(t *testing.T) {
+	model, dir := smallNetwork(t), t.TempDir()
+	var created atomic.Int32
+	var runs sync.WaitGroup
+	for range 8 {
+		runs.Go(func() {
+			if _, err := Create(dir, new(*model.Genesis), model.Topology); err == nil {
+				created.Add(1)
+			}
+		})
+	}
+	runs.Wait()
+	if n := must(Load(dir)); created.Load() != 1 || *n.StoredSigner("sequencer") != n.Genesis.Signers[0] {
+		t.Fatalf("%d creations succeeded, or their keys are mixed", created.Load())
+	}
+}
+
+func TestConcurrentEditsAllTakeEffect(t *testing.T) {
+	n := smallNetwork(t)
+	removed := must(AddGateway(n.Dir, "elsewhere", 0))
+	var edits sync.WaitGroup
+	edits.Go(func() { must(0, RemoveGateway(n.Dir, removed.Name)) })
+	for _, node := range n.Nodes {
+		edits.Go(func() { must(MoveNode(n.Dir, node.Name, "new-"+node.Name, 0, 0)) })
+	}
+	edits.Wait()
+	edited := must(Load(n.Dir))
+	hasStayed := func(node Node) bool { return !strings.HasPrefix(node.HTTP, "new-") }
+	if slices.ContainsFunc(edited.Nodes, hasStayed) || !edited.IsRemoved(removed.Name) {
+		t.Fatalf("an edit was lost: the nodes are %v, and %v are removed", edited.Nodes, edited.RemovedGateways)
+	}
+}
+
+func TestAGatewayThatMovesGetsACertificateForItsNewHost(t *testing.T) {
+	small := smallNetwork(t)
+	small.Nodes[0].HTTPS = true
+	n := must(Create(t.TempDir(), small.Genesis, small.Topology))
+	moved := must(MoveNode(n.Dir, "gateway", "10.0.0.4", 0, 0))
+	trusted := x509.NewCertPool()
+	trusted.AppendCertsFromPEM(must(os.ReadFile(filepath.Join(n.Dir, TrustFile))))
+	certificate := must(n.PublicTLS(moved)).Certificates[0].Leaf
+	if _, err := certificate.Verify(x509.VerifyOptions{DNSName: "10.0.0.4", Roots: trusted}); err != nil {
+		t.Fatal(err)
+	}
+
+	// A certificate from an authority is the operator's own, and stays.
+	files := map[string][]byte{}
+	newAuthority("public").issue(files, "gateway.https")
+	must(0, replaceFiles(n.Dir, files))
+	before := filesIn(n.Dir)
+	if _, err := MoveNode(n.Dir, "gateway", "10.0.0.5", 0, 0); err == nil || !maps.Equal(before, filesIn(n.Dir)) {
+		t.Fatalf("a move beyond the certificate's hosts changed a file, or the error is missing: %v", err)
+	}
+	must(MoveNode(n.Dir, "gateway", "gateway.https", 0, 0))
+}
+
+func TestShippingAnOldConfigurationDestroysNoSigningKey(t *testing.T) {
+	n := smallNetwork(t)
+	backup := filesIn(n.Dir)
+	address := must(n.ReplaceSigningKey("sequencer"))
+	if *n.StoredSigner("sequencer") != address {
+		t.Fatal("the new key is not the stored one")
+	}
+	active := fmt.Appendf(nil, "%x", crypto.FromECDSA(must(n.SigningKey("sequencer"))))
+	for name, content := range backup {
+		must(0, os.WriteFile(filepath.Join(n.Dir, name), []byte(content), 0o600))
+	}
+	holdsActive := func(content string) bool { return bytes.Contains([]byte(content), active) }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(filesIn(n.Dir))), holdsActive) {
+		t.Error("the active key is in no file")
+	}
+	if *n.StoredSigner("sequencer") != n.Genesis.Signers[0] {
+		t.Error("the return of the old key does not show")
+	}
+}
+
+func TestAHostsDirectoryGetsNoNewSigningKey(t *testing.T) {
+	n := smallNetwork(t)
+	for _, path := range must(filepath.Glob(filepath.Join(n.Dir, keyFile(OperatorName, "*")))) {
+		must(0, os.Remove(path))
+	}
+	before := filesIn(n.Dir)
+	if _, err := n.ReplaceSigningKey("sequencer"); err == nil || !maps.Equal(before, filesIn(n.Dir)) {
+		t.Fatalf("the key was replaced where the next shipment overwrites it, or the error is missing: %v", err)
+	}
+}
