@@ -26,6 +26,7 @@ const (
 // These reasons mean that the request cannot be promised in the present state of the network.
 const (
 	ErrNonceTooLow         Reason = "nonce_too_low"
+	ErrAlreadyKnown        Reason = "already_known" // Only a gateway's /chain/NAME gives this reason.
 	ErrNonceTooHigh        Reason = "nonce_too_high"
 	ErrInsufficientFunds   Reason = "insufficient_funds"
 	ErrUnderpriced         Reason = "underpriced"

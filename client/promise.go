@@ -98,14 +98,19 @@ func (r *Request) param() (any, error) {
 }
 
 // GetReceipt returns the verified receipt of a recent request, or nil if there is none. The function promise.RequestID
-// computes the ID.
+// computes the ID. For one transaction with the zero salt, as a wallet sends it, the receipt is that of the
+// transaction's newest promise, which may have replaced a broken one.
 func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promise.Receipt, error) {
 	if err := c.refreshNetworkIfStale(ctx); err != nil {
 		return nil, err
 	}
 	var receipt *promise.Receipt
-	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID); err != nil || receipt == nil {
+	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID, "latest"); err != nil || receipt == nil {
 		return nil, err
+	}
+	legs := receipt.Promise.Legs
+	if len(legs) == 1 && requestID == promise.RequestID([]common.Hash{legs[0].TxHash}, common.Hash{}) {
+		requestID = receipt.Promise.RequestID
 	}
 	check := c.receiptChecker(ctx, ErrUnavailable)
 	if err := check(receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {

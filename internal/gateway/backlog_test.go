@@ -63,7 +63,8 @@ func (h *harness) offer(count int, kind uint64) (refused int) {
 			continue
 		}
 		h.shedder.add(1)
-		h.Submit(h.now, data, replyTarget{kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
+		h.Submit(h.now, data,
+			replyTarget{ctx: context.Background(), kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
 		h.Started(1)
 	}
 	return refused

@@ -17,12 +17,12 @@ import (
 )
 
 // bundleMethod implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
-func (g *gateway) bundleMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+func (g *gateway) bundleMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
 		return nil, err
 	}
-	start := g.forward(r)
+	start := g.forward(ctx, r)
 	return func(reply jsonrpc.Reply) {
 		start(func(result any, err error) {
 			receipt, _ := result.(*promise.Receipt)
@@ -39,8 +39,8 @@ func (g *gateway) bundleMethod(_ context.Context, params []*fastjson.Value) (jso
 }
 
 // readBundle turns the parameter of eth_sendBundle into a request. The last block that the bundle allows, on the chain
-// of its first transaction, becomes maxBlocksAhead. If that block has sealed, the request only looks up an earlier
-// promise, so that sending the bundle again stays safe.
+// of its first transaction, becomes LastBlock, which holds however long the request waits. If that block has sealed,
+// the request only looks up an earlier promise, so that sending the bundle again stays safe.
 func readBundle(
 	rules *genesis.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration,
 ) (r *protocol.Request, err error) {
@@ -89,7 +89,8 @@ func readBundle(
 	case last <= rules.BlockAt(chain, now.UnixMilli()):
 		r = receiptLookupFor(r)
 	case last < math.MaxUint64:
-		// closed is the newest block whose cut-off has passed. The request allows at least the block after it.
+		r.LastBlock = last
+		// The bundle's other chains get about as much time. closed is the newest block whose cut-off has passed.
 		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
 		r.MaxBlocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
 	}
@@ -112,5 +113,5 @@ func receiptLookupFor(r *protocol.Request) *protocol.Request {
 	for i := range r.Txs {
 		hashes[i] = crypto.Keccak256Hash(r.Txs[i].Raw)
 	}
-	return &protocol.Request{Kind: protocol.KindReceipt, ID: promise.RequestID(hashes, r.Salt)}
+	return &protocol.Request{Kind: protocol.KindReceipt, ID: promise.RequestID(hashes, r.Salt), AnySalt: r.AnySalt}
 }

@@ -20,6 +20,10 @@ func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 	genesis := genesis.Default(time.Unix(1000, 0))
 	now := time.Unix(1021, 700e6) // Block 10 has sealed, and the cut-off of block 11 has passed.
 	tx := txtest.Transfer(genesis.Chains[0].ChainID, 0)
+	lastBlocks := map[string]promise.BlockNumber{
+		`"blockNumber":"0xb"`: 0xb, `"blockNumber":"0xc"`: 0xc, `"blockNumber":"0xd"`: 0xd,
+		`"blockNumber":"0xffff"`: 0xffff, `"maxTimestamp":1030`: 15, `"maxTimestamp":1029,"blockNumber":"0xffff"`: 14,
+	}
 	// The table below holds the expected maxBlocksAhead, or one of these two values.
 	const malformed, lookup = -1, 0
 	for members, want := range map[string]int{
@@ -37,7 +41,8 @@ func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 			ok = err == nil && r.Kind == protocol.KindReceipt &&
 				r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
 		} else if want > 0 {
-			ok = err == nil && r.Kind == protocol.KindPromise && r.MaxBlocksAhead == uint64(want)
+			ok = err == nil && r.Kind == protocol.KindPromise && r.MaxBlocksAhead == uint64(want) &&
+				r.LastBlock == lastBlocks[members]
 		}
 		if !ok {
 			t.Errorf("%s: got %+v, %v", members, r, err)

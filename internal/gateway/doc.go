@@ -7,6 +7,7 @@
 //   - Requests reach the leader in the order in which they started, even if they are sent again after a failover.
 //   - A request that was ever forwarded ends in a receipt, in a refusal that the replicated log has confirmed, or in
 //     outcome_unknown. The gateway refuses a request by its own decision only if no sequencer has seen the request.
+//   - A request is not forwarded once its client is known to have gone, or may have given up during a stall.
 //   - The backlog, which is all requests that were accepted and have not ended, never stays above maxBacklog.
 //
 // # The path of a request
@@ -46,7 +47,8 @@
 //   - run.go starts the gateway, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
 //   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7.
-//   - gateway.go and outcome.go are steps 8 and 9.
+//   - gateway.go and outcome.go are steps 8 and 9. payments.go tells a wallet's new promise from a repeated one.
+//   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go and subscribe.go serve the methods that oracles or settlement members answer.
 //   - metrics.go defines the Prometheus metrics.
 package gateway

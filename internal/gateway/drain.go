@@ -2,20 +2,14 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
-	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-const (
-	// httpDrainTimeout is how long a shutdown waits for the HTTP requests that are being served.
-	httpDrainTimeout = time.Second
-	// finalWriteDelay gives the last answers time to get from the event loop to their sockets.
-	finalWriteDelay = 100 * time.Millisecond
-)
+// drainTimeout bounds a shutdown. The longest call is eth_sendRawTransactionSync, which takes up to 8 s.
+const drainTimeout = 12 * time.Second
 
-// contextUntilDrained returns a context that outlives ctx until the gateway has answered the requests that it accepted.
+// contextUntilDrained returns a context that outlives ctx until the gateway has answered the calls that it started.
 func (g *gateway) contextUntilDrained(ctx context.Context) context.Context {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
@@ -25,26 +19,14 @@ func (g *gateway) contextUntilDrained(ctx context.Context) context.Context {
 	return running
 }
 
-// drain finishes the accepted requests before a shutdown, and refuses none. New connections fail, which makes their
-// clients use another gateway. A WebSocket may never stop sending, so its last requests are neither forwarded nor
-// answered. Its client sends those requests to another gateway when the WebSocket closes.
+// drain answers every call that has started, and refuses none. New connections fail, which makes their clients use
+// another gateway. A WebSocket may never stop sending, so its last calls are neither started nor answered. Its client
+// sends those calls to another gateway when the WebSocket closes.
 func (g *gateway) drain(ctx context.Context) {
-	finishing, cancel := context.WithTimeout(ctx, httpDrainTimeout)
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	g.node.FinishHTTP(finishing)
-
-	ctx, cancel = context.WithTimeout(ctx, forwarder.UnavailableAfter)
-	defer cancel()
-	backlog := 1
-	for backlog > 0 {
-		err := g.node.Call(ctx, func() {
-			g.draining = true
-			backlog = g.Backlog()
-		})
-		if err != nil {
-			return
-		}
-		time.Sleep(node.TickEvery)
-	}
-	time.Sleep(finalWriteDelay)
+	var finishing sync.WaitGroup
+	finishing.Go(func() { g.node.FinishHTTP(ctx) })
+	finishing.Go(func() { g.sockets.Finish(ctx) })
+	finishing.Wait()
 }

@@ -23,25 +23,30 @@ import (
 // A gateway is the actor that the node's event loop drives. It is also the JSON-RPC servers' load shedder and the
 // backend of the wallet endpoints.
 type gateway struct {
-	// The Forwarder, draining and newestSequence may be used only on the event loop.
+	// The Forwarder and payments may be used only on the event loop.
 	*forwarder.Forwarder[replyTarget]
-	// draining is set during shutdown. From then on, no new request is handed to the Forwarder.
-	draining bool
-	// newestSequence is the highest sequence number that this gateway has seen in answer to a request for a promise.
-	newestSequence uint64
+	payments paymentTracker
 
 	node     *node.Node
 	genesis  *genesis.Genesis
 	metrics  *metrics
 	shedder  loadShedder
 	recovery recoveryQueue
+	stalls   stallWatch
+	sockets  *jsonrpc.Sockets
 	// senderLimits limits the rate of new promises for each sender's account.
 	senderLimits *ratelimit.Senders
 }
 
 // A replyTarget holds what the gateway needs to answer a request once the Forwarder has ended the request.
 type replyTarget struct {
+	// ctx is the context of the client's call, which ends when the client has gone.
+	ctx  context.Context
 	kind protocol.RequestKind
+	// payment is nil unless a wallet asks for a promise.
+	payment *payment
+	// isLimited is set if the sender is over its rate. The leader is then asked only for an earlier promise.
+	isLimited bool
 	// sender is the sender of the request's first leg.
 	sender common.Address
 	// units is how much the request adds to the load shedder's backlog.
@@ -59,9 +64,18 @@ func newGateway(n *node.Node) *gateway {
 		genesis:      n.Net.Genesis,
 		metrics:      newMetrics(n),
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
+		sockets:      jsonrpc.NewSockets(),
 	}
+	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.recovery.onBatch = g.dispatchBatch
+	g.recovery.origin.Run = rand.Uint64()
 	return g
+}
+
+// Tick acts on timeouts. It runs on the event loop.
+func (g *gateway) Tick(now time.Time) {
+	g.stalls.tick(now)
+	g.Forwarder.Tick(now)
 }
 
 // repliesPerGoroutine is how many replies one goroutine builds and writes. It is small, so that the last client of a
@@ -71,28 +85,28 @@ const repliesPerGoroutine = 16
 // Flush sends the frames that are due, and ends the requests that have a result. It runs on the event loop, and leaves
 // the building and writing of receipts to other goroutines. The limit on the backlog also limits their number.
 func (g *gateway) Flush(now time.Time) {
+	if g.stalls.isTickOverdue(now) {
+		g.Tick(now) // The requests that expired during a stall must end before anything is sent.
+	}
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
 		g.release(results)
-		g.chargeSenders(now, results)
+		for i := range results {
+			g.payments.end(&results[i])
+			g.chargeSender(now, &results[i])
+		}
 		for group := range slices.Chunk(results, repliesPerGoroutine) {
 			go g.sendReplies(now, group)
 		}
 	}
-	g.shedder.review(now, g.Backlog(), g.deferredUnits)
+	g.shedder.review(now, g.deferredUnits)
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }
 
-// chargeSenders charges each new promise to its sender's rate limit, at most once. Anyone can send a request again, and
-// a repeat must not use up the sender's rate. Sequence numbers rise, so the promise that a repeat gets has a number no
-// higher than newestSequence.
-func (g *gateway) chargeSenders(now time.Time, results []forwarder.Result[replyTarget]) {
-	for i := range results {
-		r := &results[i]
-		isPromise := r.Tag.kind == protocol.KindPromise && r.Outcome.Refusal == refusal.None
-		if isPromise && r.Outcome.Number > g.newestSequence {
-			g.newestSequence = r.Outcome.Number
-			g.senderLimits.Charge(now, r.Tag.sender)
-		}
+// chargeSender charges a new promise to its sender's rate limit. Anyone can send a request again, so a repeat must not
+// use up the sender's rate.
+func (g *gateway) chargeSender(now time.Time, r *forwarder.Result[replyTarget]) {
+	if len(r.Outcome.Statement) > 0 && !r.Outcome.IsRepeat {
+		g.senderLimits.Charge(now, r.Tag.sender)
 	}
 }
 
@@ -101,7 +115,7 @@ func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[rep
 	reader := outcomeReader{genesis: g.genesis}
 	for i := range results {
 		target := &results[i].Tag
-		result, err := reader.read(target.kind, &results[i].Outcome, results[i].Batches)
+		result, err := reader.replyTo(&results[i])
 		if target.kind == protocol.KindPromise {
 			g.metrics.count(err)
 			g.metrics.forward.Observe(answered.Sub(target.decoded).Seconds())
@@ -123,9 +137,10 @@ func (g *gateway) countRefusals(method jsonrpc.Ordered) jsonrpc.Ordered {
 }
 
 // Promise implements ethrpc.Backend. It forwards a wallet's request without waiting for the answer.
-func (g *gateway) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
-	start := g.forward(r)
-	start(func(result any, err error) {
+func (g *gateway) Promise(ctx context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
+	p := newPendingRequest(ctx, r)
+	p.payment = &payment{txHash: r.Txs[0].Hash}
+	g.enqueue(p, func(result any, err error) {
 		receipt, _ := result.(*promise.Receipt)
 		reply(receipt, err)
 	})
@@ -133,20 +148,44 @@ func (g *gateway) Promise(r *protocol.Request, reply func(*promise.Receipt, erro
 
 // Nonce implements ethrpc.Backend. It asks the leader for the sender's next nonce, and waits for the answer.
 func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error) {
+	result, err := g.query(ctx, &protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})
+	nonce, _ := result.(uint64)
+	return nonce, err
+}
+
+// LatestReceipt implements ethrpc.Backend. It asks the leader for a transaction's newest promise, and waits for the
+// answer.
+func (g *gateway) LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error) {
+	id := promise.RequestID([]common.Hash{txHash}, common.Hash{})
+	result, err := g.query(ctx, &protocol.Request{Kind: protocol.KindReceipt, ID: id, AnySalt: true})
+	receipt, _ := result.(*promise.Receipt)
+	return receipt, err
+}
+
+// query forwards a query for a call that the JSON-RPC server has not shown to the load shedder, and waits for the
+// answer. The query passes the load shedder here, and counts in its client's load.
+func (g *gateway) query(ctx context.Context, r *protocol.Request) (any, error) {
 	task := fairqueue.Of(ctx)
 	task.Pause()
 	defer task.Resume()
-	var nonce uint64
+	p := newPendingRequest(ctx, r)
+	client := ratelimit.Of(ctx)
+	defer client.End(p.units)
+	if !g.shedder.accept(client.Begin(p.units), p.units) {
+		client.NoteRefusal()
+		return nil, refusal.Overloaded
+	}
+	var result any
 	answered := make(chan error, 1)
-	start := g.forward(&protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})
-	start(func(result any, err error) {
-		nonce, _ = result.(uint64)
+	g.enqueue(p, func(answer any, err error) {
+		result = answer
 		answered <- err
 	})
+	g.Started(p.units)
 	select {
 	case err := <-answered:
-		return nonce, err
+		return result, err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return nil, refusal.Unavailable
 	}
 }

@@ -38,8 +38,9 @@ import (
 // A testNetwork is a real gateway, with real connections to whichever other nodes a test fakes.
 type testNetwork struct {
 	*config.Network
-	t   *testing.T
-	url string
+	t           *testing.T
+	url         string
+	stopGateway func()
 }
 
 // must returns v, and panics if err is not nil.
@@ -72,7 +73,7 @@ func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwor
 		change(&topology)
 	}
 	s := &testNetwork{Network: must(config.Create(t.TempDir(), genesis, topology)), t: t, url: topology.Nodes[0].URL()}
-	s.start("gateway-1", config.Gateway, Run)
+	s.stopGateway = s.start("gateway-1", config.Gateway, Run)
 	return s
 }
 
@@ -143,6 +144,8 @@ func (s *testNetwork) startLeader(name string, l *fakeLeader) (stop func()) {
 // A fakeLeader stands in for the leading sequencer. It tracks the nonces of one sender.
 type fakeLeader struct {
 	epoch promise.Epoch
+	// block is how far after block 1 the promised blocks are.
+	block promise.BlockNumber
 	// unanswered, if set, receives a signal for each frame, and the leader then answers no frame.
 	unanswered chan struct{}
 
@@ -195,13 +198,13 @@ func (l *fakeLeader) decide(r *protocol.Request, a *protocol.Answer) protocol.Ou
 					Number: next}
 			}
 			l.nonces[tx.ChainID]++
-			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1,
+			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1 + l.block,
 				Position: promise.Position(tx.Nonce), TxHash: tx.Hash})
 		}
 		l.promised[r.ID] = p
 	}
 	a.Batches = append(a.Batches, l.sign(&p))
-	return protocol.Outcome{Number: uint64(p.Sequence), Batch: uint16(len(a.Batches) - 1),
+	return protocol.Outcome{Number: uint64(p.Sequence), Batch: uint16(len(a.Batches) - 1), IsRepeat: known,
 		Statement: wire.AppendStatement(nil, &p)}
 }
 

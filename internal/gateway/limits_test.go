@@ -95,6 +95,7 @@ func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
 	for nonce := uint64(1); ; nonce++ {
 		answer := s.postFrom("127.0.0.3", "", promiseCall(nonce))
 		if nonce > 1 && strings.Contains(answer, "rate_limited") {
+			s.wantFrom("127.0.0.3", "", promiseCall(0), "signature", 1) // A repeat gets its promise all the same.
 			return
 		}
 		if nonce == 1000 || !strings.Contains(answer, "signature") {

@@ -21,10 +21,6 @@ const (
 	// pipelineUnits is the largest backlog that is allowed regardless of targetDelay. A distant leader or a slow fsync
 	// needs many requests in flight, and refusing some of them would not speed up the others.
 	pipelineUnits = 4096
-	// ordinaryUnits is the size of an ordinary request, rounded up. The backlog that is allowed regardless of
-	// targetDelay is also limited to ordinaryUnits for each forwarded request. The allowance is meant for many requests
-	// in flight, and a few large requests must not claim all of it.
-	ordinaryUnits = 2
 
 	// reviewInterval is the least time between two adjustments of the capacity.
 	reviewInterval = 50 * time.Millisecond
@@ -116,26 +112,25 @@ func (s *loadShedder) remove(units int64) { s.backlog.Add(-units) }
 func (s *loadShedder) recordAnswers(units int64) {
 	s.answered += units
 	if s.shrinking {
-		s.withheld.Add(units * 3 / 4)
+		s.withheld.Store(min(s.withheld.Load()+units*3/4, maxBacklog))
 	}
 }
 
-// review adjusts the capacity if reviewInterval has passed. forwarded is how many requests wait for the leader.
+// review adjusts the capacity if reviewInterval has passed.
 //
 // The review ignores the messages that are starting, and the requests that wait for a late answer. A client can make
 // either last for seconds, and refusing other clients would not shorten that time.
-func (s *loadShedder) review(now time.Time, forwarded int, deferredUnits func() int64) {
+func (s *loadShedder) review(now time.Time, deferredUnits func() int64) {
 	elapsed := now.Sub(s.lastReview)
 	if elapsed < reviewInterval {
 		return
 	}
 	backlog := s.backlog.Load() - s.starting.Load() - deferredUnits()
 	answeredInTime := s.answered * int64(targetDelay) / int64(elapsed)
-	pipeline := min(pipelineUnits, ordinaryUnits*int64(forwarded))
 	// A backlog counts as falling if, since its peak, it has fallen by an eighth of the units that were answered.
 	s.fallingLimit -= s.answered / 8
 	switch {
-	case backlog <= max(answeredInTime, pipeline):
+	case backlog <= max(answeredInTime, pipelineUnits):
 		s.fallingLimit = backlog
 		s.growCapacity()
 	case s.answered == 0:

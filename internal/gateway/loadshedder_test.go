@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
@@ -87,7 +89,7 @@ func (model *loadModel) run(duration time.Duration, groups ...[]*caller) runResu
 		}
 		model.now = model.now.Add(time.Millisecond)
 		model.answer(&result)
-		model.shedder.review(model.now, len(model.waiting), noneDeferred)
+		model.shedder.review(model.now, noneDeferred)
 	}
 	return result
 }
@@ -252,7 +254,7 @@ func TestRequestsThatExpireDoNotShrinkTheCapacity(t *testing.T) {
 			{Tag: replyTarget{units: 10}, Outcome: protocol.Outcome{Refusal: refusal.OutcomeUnknown}},
 		})
 		model.now = model.now.Add(reviewInterval)
-		model.shedder.review(model.now, 0, noneDeferred)
+		model.shedder.review(model.now, noneDeferred)
 	}
 	if closed := model.shedder.withheld.Load(); closed > 0 {
 		t.Errorf("with no leader, the capacity shrank by %d", closed)
@@ -324,7 +326,7 @@ func TestBacklogIsBounded(t *testing.T) {
 		request := &protocol.Request{Txs: []ethtx.Tx{{Raw: make([]byte, c.size)}}}
 		refused := 0
 		for range c.fit + 2 {
-			g.forward(request)(func(_ any, err error) {
+			g.forward(t.Context(), request)(func(_ any, err error) {
 				if errors.Is(err, refusal.Overloaded) {
 					refused++
 				}
@@ -333,5 +335,45 @@ func TestBacklogIsBounded(t *testing.T) {
 		if refused != 2 || g.recovery.length() != c.fit {
 			t.Errorf("of requests of %d bytes, %d wait and %d were refused", c.size, g.recovery.length(), refused)
 		}
+	}
+}
+
+func TestAFewLargerRequestsWithALongRoundTripAreNotOverload(t *testing.T) {
+	for _, units := range []int64{4, unitsOf(128 << 10)} {
+		model := newLoadModel()
+		model.roundTrip = 80 * time.Millisecond
+		client := callers(1, nil, 10, 1)
+		client[0].units = units
+		if refused := model.run(10*time.Second, client).refused[0]; refused > 0 {
+			t.Errorf("%d of 1,000 requests of %d units were refused", refused, units)
+		}
+	}
+}
+
+// TestTheCapacityReturnsSoonAfterAnyFlood uses a flood that is not refused, as the further requests of wallets are not.
+func TestTheCapacityReturnsSoonAfterAnyFlood(t *testing.T) {
+	model := newLoadModel()
+	model.shedder.add(10 * pipelineUnits)
+	for range time.Minute / reviewInterval {
+		model.shedder.add(pipelineUnits)
+		model.release([]forwarder.Result[replyTarget]{{Tag: replyTarget{units: pipelineUnits}}})
+		model.now = model.now.Add(reviewInterval)
+		model.shedder.review(model.now, noneDeferred)
+	}
+	model.shedder.remove(10 * pipelineUnits)
+	model.run(2 * reviewInterval)
+	if refused := model.run(time.Second, callers(1, nil, 10, 1)).refused[0]; refused > 0 {
+		t.Errorf("an idle gateway refused %d requests", refused)
+	}
+}
+
+func TestAReadOfThePendingNoncePassesTheLoadShedder(t *testing.T) {
+	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
+	g.recovery.hasWorker = true // No worker starts, so a request would stay in the queue.
+	g.shedder.withheld.Store(maxBacklog)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := g.Nonce(ctx, 0, txtest.Sender); !errors.Is(err, refusal.Overloaded) || g.recovery.length() > 0 {
+		t.Errorf("with no capacity, got %v", err)
 	}
 }

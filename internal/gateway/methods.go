@@ -47,27 +47,29 @@ func (g *gateway) server() *jsonrpc.Server {
 			"keelhaul_getReceipt": g.receiptMethod,
 		},
 		LoadShedder: g,
+		Sockets:     g.sockets,
 		Written:     func(took time.Duration) { g.metrics.reply.Observe(took.Seconds()) },
 	}
 }
 
 // promiseMethod implements keelhaul_promise.
-func (g *gateway) promiseMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	var r protocol.Request
 	if err := readPromiseRequest(g.genesis, params, &r); err != nil {
 		return nil, err
 	}
-	return g.forward(&r), nil
+	return g.forward(ctx, &r), nil
 }
 
 // receiptMethod implements keelhaul_getReceipt.
-func (g *gateway) receiptMethod(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	if len(params) == 1 {
+func (g *gateway) receiptMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+	latest := len(params) == 2 && string(params[1].GetStringBytes()) == "latest"
+	if len(params) == 1 || latest {
 		if id, ok := readHash(params[0]); ok {
-			return g.forward(&protocol.Request{Kind: protocol.KindReceipt, ID: id}), nil
+			return g.forward(ctx, &protocol.Request{Kind: protocol.KindReceipt, ID: id, AnySalt: latest}), nil
 		}
 	}
-	return nil, refusal.Malformed.Because("the method takes a request id: 32 bytes of 0x-hex")
+	return nil, refusal.Malformed.Because(`the method takes a request id, 32 bytes of 0x-hex, and optionally "latest"`)
 }
 
 // slotsMethod implements keelhaul_slots, from the chains' open blocks in the leader's last heartbeat.

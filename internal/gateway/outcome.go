@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -21,6 +22,25 @@ type outcomeReader struct {
 	genesis *genesis.Genesis
 	batch   *protocol.SignedBatch
 	tree    promise.Tree
+}
+
+// replyTo returns the result and the error with which to answer a request that has ended. A payment that is already
+// known has both.
+func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, error) {
+	kind := ended.Tag.kind
+	if ended.Tag.isLimited {
+		kind = protocol.KindReceipt
+	}
+	result, err := r.read(kind, &ended.Outcome, ended.Batches)
+	switch {
+	case err != nil:
+		return nil, err
+	case result == nil && ended.Tag.isLimited:
+		return nil, errSenderLimited
+	case isAlreadyKnown(ended):
+		return result, refusal.AlreadyKnown
+	}
+	return result, nil
 }
 
 // read returns the result or the error with which to answer a request of the given kind.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
@@ -40,6 +41,8 @@ var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to c
 type recoveryQueue struct {
 	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
 	onBatch func([]*pendingRequest)
+	// origin is the origin of the last request that left the queue. It belongs to the worker.
+	origin protocol.Origin
 
 	mu      sync.Mutex
 	waiting []*pendingRequest
@@ -51,18 +54,18 @@ type recoveryQueue struct {
 type pendingRequest struct {
 	replyTarget
 	request *protocol.Request
-	arrived time.Time // arrived is when the gateway accepted the request.
+	arrived time.Time // arrived is when the request's time limits began.
 	size    int       // size is an upper bound on len(data).
 	data    []byte    // data is the encoded request. It is set once the senders are recovered.
 	err     error     // err is the reason for refusing the request, if there is one.
 }
 
-func newPendingRequest(r *protocol.Request) *pendingRequest {
-	// overhead is more bytes than the encoding adds to a request, or to one of the request's transactions.
-	const overhead = 72
-	p := &pendingRequest{replyTarget: replyTarget{kind: r.Kind}, request: r, size: overhead}
+func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
+	// These are more bytes than the encoding adds to a request, and to each of the request's transactions.
+	const requestOverhead, txOverhead = 104, 56
+	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind}, request: r, size: requestOverhead}
 	for i := range r.Txs {
-		p.size += overhead + len(r.Txs[i].Raw)
+		p.size += txOverhead + len(r.Txs[i].Raw)
 	}
 	p.units = unitsOf(p.size)
 	return p
@@ -129,6 +132,10 @@ func (q *recoveryQueue) processBatch() {
 		q.onBatch(overdue)
 	}
 	if len(batch) > 0 {
+		for _, p := range batch {
+			q.origin.Number++
+			p.request.Origin = q.origin
+		}
 		recoverSenders(batch)
 		q.onBatch(batch)
 	}
@@ -215,7 +222,9 @@ func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
 	p.sender = p.request.Txs[0].From
 	p.decoded = now
 	if p.err == nil && !g.senderLimits.Allow(now, p.sender) {
-		p.err = errSenderLimited
+		// The request may be a repeat, which must get its promise whatever the rate.
+		p.isLimited = true
+		p.data = protocol.AppendRequest(nil, receiptLookupFor(p.request))
 	}
 	if p.err != nil {
 		g.metrics.count(p.err)
@@ -228,25 +237,31 @@ func (g *gateway) submitBatch(batch []*pendingRequest) {
 	for _, p := range batch {
 		if p.err != nil {
 			g.shedder.remove(p.units)
-		} else if !g.draining {
-			g.Submit(p.arrived, p.data, p.replyTarget)
+			continue
 		}
+		if p.payment != nil {
+			g.payments.begin(p.payment)
+		}
+		g.Submit(p.arrived, p.data, p.replyTarget)
 	}
 }
 
-// forward returns the function that adds r to the backlog and to the recovery queue. The JSON-RPC server calls such
-// functions in the order in which the client sent its calls.
-func (g *gateway) forward(r *protocol.Request) jsonrpc.Start {
-	p := newPendingRequest(r)
-	return func(reply jsonrpc.Reply) {
-		added := g.shedder.add(p.units)
-		if !added {
-			g.metrics.count(refusal.Overloaded)
-			reply(nil, refusal.Overloaded)
-			return
-		}
-		p.arrived = time.Now()
-		p.reply = reply
-		g.recovery.enqueue(p)
+// forward returns the function that enqueues r. The JSON-RPC server calls such functions in the order in which the
+// client sent its calls.
+func (g *gateway) forward(ctx context.Context, r *protocol.Request) jsonrpc.Start {
+	p := newPendingRequest(ctx, r)
+	return func(reply jsonrpc.Reply) { g.enqueue(p, reply) }
+}
+
+// enqueue adds a request to the backlog and to the recovery queue.
+func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
+	added := g.shedder.add(p.units)
+	if !added {
+		g.metrics.count(refusal.Overloaded)
+		reply(nil, refusal.Overloaded)
+		return
 	}
+	p.arrived = g.stalls.earliestArrival(time.Now())
+	p.reply = reply
+	g.recovery.enqueue(p)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 // nonceRequest returns a pending request for a nonce, which arrived at the given time.
 func nonceRequest(arrived time.Time) *pendingRequest {
-	request := newPendingRequest(&protocol.Request{Kind: protocol.KindNonce})
+	request := newPendingRequest(context.Background(), &protocol.Request{Kind: protocol.KindNonce})
 	request.arrived = arrived
 	return request
 }
@@ -25,7 +26,7 @@ func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 	const overdue = 3 * maxRecoveryBatch
 	for range overdue {
 		// Recovery would fail on this transaction, with another reason.
-		request := newPendingRequest(&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
+		request := newPendingRequest(t.Context(), &protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
 		request.arrived = time.Now().Add(-maxQueueWait)
 		queue.waiting = append(queue.waiting, request)
 	}
@@ -66,5 +67,32 @@ func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 		if len(results) != 1 || results[0].Outcome.Refusal != reason {
 			t.Errorf("%v after the request arrived, the results are %v, want %s", limit, results, reason.String())
 		}
+	}
+}
+
+func TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded(t *testing.T) {
+	for _, hasTickedSince := range []bool{false, true} {
+		h := newHarness()
+		h.Tick(time.Now().Add(-maxQueueWait))
+		if hasTickedSince {
+			h.Tick(time.Now().Add(time.Minute)) // The future keeps the test from missing catchUpTime.
+		}
+		h.recovery.hasWorker = true // No worker starts, so the request stays in the queue.
+		h.forward(t.Context(), &protocol.Request{Kind: protocol.KindNonce})(nil)
+		if overdue, _ := h.recovery.takeBatch(time.Now()); len(overdue) != 1 {
+			t.Errorf("with a tick since the stall %t, the request counts as new", hasTickedSince)
+		}
+	}
+}
+
+func TestARequestThatExpiredDuringAStallIsNotSent(t *testing.T) {
+	h := newHarness()
+	h.Tick(h.now)
+	h.offer(1, newRequest)
+	h.now = h.now.Add(forwarder.UnavailableAfter)
+	h.Receive(h.now, "a", forwardertest.LeaderHeartbeat(1))
+	h.Flush(h.now)
+	if len(h.frames) > 0 {
+		t.Error("it was sent")
 	}
 }

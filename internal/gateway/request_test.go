@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/big"
@@ -44,7 +45,7 @@ func read(params string) (r protocol.Request, err error) {
 	if err = readPromiseRequest(defaults, fastjson.MustParse(params).GetArray(), &r); err != nil {
 		return r, err
 	}
-	e := newPendingRequest(&r)
+	e := newPendingRequest(context.Background(), &r)
 	recoverSenders([]*pendingRequest{e})
 	return r, e.err
 }

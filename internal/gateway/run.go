@@ -23,6 +23,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		server := ethrpc.Server(n.Net, i, g)
 		server.Ordered["eth_sendBundle"] = g.bundleMethod
 		server.LoadShedder = g
+		server.Sockets = g.sockets
 		for name, method := range server.Ordered {
 			server.Ordered[name] = g.countRefusals(method)
 		}

@@ -73,13 +73,14 @@ func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, err
 	if err != nil {
 		return nil, err
 	}
+	topic := p[0] // The stream must not keep the other parameters, for which its client is no longer charged.
 	var page api.Events
 	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
 		for text == nil && ctx.Err() == nil {
 			if !page.More {
 				fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
-			text, err = s.fetchPage(ctx, p[0], page.Next)
+			text, err = s.fetchPage(ctx, topic, page.Next)
 			isTemporary := errors.Is(err, refusal.Unavailable) ||
 				errors.Is(err, refusal.Overloaded) ||
 				errors.Is(err, refusal.RateLimited)

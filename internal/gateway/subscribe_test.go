@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"weak"
 
 	"github.com/coder/websocket"
 
@@ -56,4 +58,19 @@ func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASubscriptionKeepsOnlyItsTopic(t *testing.T) {
+	s := newTestNetwork(t)
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": func(context.Context, jsonrpc.Params) (any, error) {
+		return map[string]any{}, nil
+	}})
+	filter := fmt.Appendf(nil, `{"padding":%q}`, strings.Repeat("a", 1000))
+	kept := weak.Make(&filter[0])
+	stream := must(newEventSource(s.Network).subscribe(t.Context(), jsonrpc.Params{[]byte(`"promises"`), filter}))
+	runtime.GC()
+	if kept.Value() != nil {
+		t.Error("the filter is still in memory")
+	}
+	runtime.KeepAlive(stream)
 }

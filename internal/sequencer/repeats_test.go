@@ -218,3 +218,18 @@ func TestTheCacheOfOldBatchesStaysWithinItsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerSaysWhichPromisesAreRepeats(t *testing.T) {
+	o := newOutage(t)
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(genesis.Default(time.Time{}).Chains[0].ChainID,
+		oldBatchCount*oldBatchSize)))
+	o.check(err)
+	request := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 3})
+	answer, _, err := o.queue.signer.Answer(o.decide([][]byte{request, request}))
+	o.check(err)
+	late, err := o.queue.signer.AnswerLate(o.repeat(0))
+	o.check(err)
+	if answer.Outcomes[0].IsRepeat || !answer.Outcomes[1].IsRepeat || !late.Outcomes[0].IsRepeat {
+		t.Errorf("got %+v, and then %+v", answer.Outcomes, late.Outcomes)
+	}
+}

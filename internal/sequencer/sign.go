@@ -78,7 +78,7 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 		r := repeat{decision: d}
 		isRepeat := false
 		if d.Earlier != nil {
-			r.sequence, isRepeat = decisions.FindEarlier(d.Earlier)
+			r.sequence, isRepeat = decisions.FindEarlier(d.Earlier, d.AnySalt)
 		}
 		if !isRepeat {
 			answer.addDecision(d)
@@ -121,8 +121,9 @@ func (a *answerBuilder) addDecision(d admission.Decision) {
 // addRepeat adds the earlier promise if that is really the request's, and otherwise the book's refusal. The check is
 // needed because the archive's index holds only a part of each request ID.
 func (a *answerBuilder) addRepeat(r repeat, signed *signedTree) {
-	if signed.source.RequestID(int(r.sequence-signed.source.First)) == *r.decision.Earlier {
+	if r.decision.Matches(signed.source, int(r.sequence-signed.source.First)) {
 		a.addPromise(r.sequence, signed)
+		a.Outcomes[len(a.Outcomes)-1].IsRepeat = true
 	} else {
 		a.addDecision(r.decision)
 	}

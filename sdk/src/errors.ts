@@ -17,6 +17,7 @@ export type Reason =
   // The request cannot be promised in the present state of the network.
   | 'nonce_too_low'
   | 'nonce_too_high'
+  | 'already_known'
   | 'insufficient_funds'
   | 'underpriced'
   | 'block_full'

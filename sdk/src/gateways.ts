@@ -1,7 +1,7 @@
 import type { Address, Hash, Hex } from 'viem'
 import { InvalidReceiptError } from './errors.js'
 import { type Network, parseNetwork, parseSlot, type Slot } from './network.js'
-import { parseReceipt, type Receipt, type Wire } from './receipt.js'
+import { parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import type { Outcome, EndpointPool } from './endpoint-pool.js'
 import { checkReceipt, type Request, verifyReceipt } from './verify.js'
 
@@ -56,10 +56,13 @@ export class Gateways {
 
   async receipt(requestId: Hash): Promise<Receipt | null> {
     await this.network()
-    const found = await this.pool.call<Wire<Receipt> | null>({ name: 'keelhaul_getReceipt' }, requestId)
+    const found = await this.pool.call<Wire<Receipt> | null>({ name: 'keelhaul_getReceipt' }, requestId, 'latest')
     if (!found) return null
     const receipt = parseReceipt(found)
-    if (receipt.promise.requestId !== requestId.toLowerCase())
+    // A plain transaction whose promise broke may have a newer one, with a salt.
+    const { legs } = receipt.promise
+    const plainId = legs.length === 1 ? requestIdOf(legs.map((leg) => leg.txHash)) : undefined
+    if (![receipt.promise.requestId, plainId].includes(requestId.toLowerCase() as Hash))
       throw new InvalidReceiptError('request', 'it answers another request', receipt)
     await this.check((network) => verifyReceipt(network, receipt))
     return receipt

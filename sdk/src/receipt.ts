@@ -51,7 +51,10 @@ const types = {
   ],
 } as const
 
-/** Returns the ID of a request, for `getReceipt`. A wallet's plain transaction has the zero salt. */
+/**
+ * Returns the ID of a request, for `getReceipt`. For a wallet's plain transaction use the zero salt, with which
+ * `getReceipt` finds the transaction's newest promise.
+ */
 export function requestId(txHashes: readonly Hash[], salt: Hash = zeroHash): Hash {
   return keccak256(concat([...txHashes, salt]))
 }

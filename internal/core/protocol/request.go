@@ -19,8 +19,8 @@ type RequestKind uint8
 
 // These are the kinds of request, each with the fields of Request that it uses.
 const (
-	KindPromise RequestKind = iota // asks for a promise, with Txs, Salt, MaxBlocksAhead and MinPenalty
-	KindReceipt                    // asks for the receipt of an earlier request, with ID
+	KindPromise RequestKind = iota // asks for a promise, with every field but Chain and Sender
+	KindReceipt                    // asks for the receipt of an earlier request, with ID and AnySalt
 	KindNonce                      // asks for the next nonce after all open promises, with Chain and Sender
 )
 
@@ -34,7 +34,32 @@ type Request struct {
 	ID             common.Hash // derived by ReadRequests for KindPromise
 	Chain          uint8
 	Sender         common.Address
+
+	// LastBlock is the last acceptable block on the first transaction's chain, or 0 for no limit.
+	LastBlock promise.BlockNumber
+	// AnySalt is for a request whose ID is that of one transaction with the zero salt. The request then counts the
+	// newest promise for that transaction alone as its own earlier promise, whatever salt that promise has.
+	AnySalt bool
+	Origin  Origin
 }
+
+// An Origin is a request's place among all that one gateway process has forwarded.
+type Origin struct {
+	// Run is chosen at random when the gateway starts.
+	Run uint64
+	// Number rises with each request. A request that is sent again keeps its number.
+	Number uint64
+}
+
+// appendFlag appends what readFlag reads.
+func appendFlag(b []byte, isSet bool) []byte {
+	if isSet {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func readFlag(in *wire.Reader) bool { return in.UpTo(1) == 1 }
 
 // AppendRequest appends the encoding of r. With each transaction's raw bytes it stores the hash and the sender, which
 // are expensive to compute. The reader parses the other fields again.
@@ -42,10 +67,12 @@ func AppendRequest(b []byte, r *Request) []byte {
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
 	case KindReceipt:
-		return append(b, r.ID[:]...)
+		return appendFlag(append(b, r.ID[:]...), r.AnySalt)
 	case KindNonce:
 		return append(wire.AppendUint(b, uint64(r.Chain)), r.Sender[:]...)
 	}
+	b = wire.AppendUint(wire.AppendUint(b, r.Origin.Run), r.Origin.Number)
+	b = appendFlag(wire.AppendUint(b, uint64(r.LastBlock)), r.AnySalt)
 	b = wire.AppendAmount(b, new(uint256.Int).SetBytes32(r.Salt[:]))
 	b = wire.AppendUint(wire.AppendUint(wire.AppendAmount(b, &r.MinPenalty), r.MaxBlocksAhead), uint64(len(r.Txs)))
 	for i := range r.Txs {
@@ -88,12 +115,16 @@ func ReadRequest(in *wire.Reader, r *Request) {
 	switch r.Kind {
 	case KindReceipt:
 		r.ID = in.Hash()
+		r.AnySalt = readFlag(in)
 		return
 	case KindNonce:
 		r.Chain = uint8(in.UpTo(genesis.MaxChains - 1))
 		r.Sender = in.Address()
 		return
 	}
+	r.Origin = Origin{Run: in.Uint(), Number: in.Uint()}
+	r.LastBlock = promise.BlockNumber(in.Uint())
+	r.AnySalt = readFlag(in)
 	salt := in.Amount()
 	r.Salt = salt.Bytes32()
 	r.MinPenalty = in.Amount()
@@ -147,10 +178,15 @@ func skipRequest(in *wire.Reader) RequestKind {
 	switch kind {
 	case KindReceipt:
 		in.Take(common.HashLength)
+		readFlag(in)
 	case KindNonce:
 		in.Uint() // the chain
 		in.Take(common.AddressLength)
 	case KindPromise:
+		in.Uint() // the origin's run
+		in.Uint() // the origin's number
+		in.Uint() // LastBlock
+		readFlag(in)
 		in.Amount() // the salt
 		in.Amount() // the minimum penalty
 		in.Uint()   // MaxBlocksAhead

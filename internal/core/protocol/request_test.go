@@ -21,6 +21,8 @@ func samples(t testing.TB) []protocol.Request {
 		Salt:           common.Hash{1: 9},
 		MaxBlocksAhead: genesis.MaxBlocksAhead,
 		MinPenalty:     *uint256.NewInt(5),
+		LastBlock:      300,
+		Origin:         protocol.Origin{Run: 1 << 63, Number: 1000},
 	}
 	var hashes []common.Hash
 	for chain := range uint64(2) {
@@ -34,7 +36,7 @@ func samples(t testing.TB) []protocol.Request {
 	bundle.ID = promise.RequestID(hashes, bundle.Salt)
 	return []protocol.Request{
 		bundle,
-		{Kind: protocol.KindReceipt, ID: common.Hash{7}},
+		{Kind: protocol.KindReceipt, ID: common.Hash{7}, AnySalt: true},
 		{Kind: protocol.KindNonce, Chain: 5, Sender: txtest.Sender},
 	}
 }

@@ -40,6 +40,7 @@ const (
 	Pruned
 	Underpriced
 	Unsupported
+	AlreadyKnown
 	Count // the number of reasons, None included
 )
 
@@ -76,6 +77,7 @@ var reasons = [Count]struct {
 	Pruned:              {"pruned", -32001, "this node no longer holds that history; replay it from an archive"},
 	Underpriced:         {"underpriced", -32003, "block space is in demand; sign again at minGasPrice or more, or try again in a slot"},
 	Unsupported:         {"unsupported", -32602, "this chain runs no contracts; send a transaction that has a recipient"},
+	AlreadyKnown:        {"already_known", -32003, "an earlier call sent this transaction, and it counts once; wait for its receipt, and give a further payment the next nonce"},
 }
 
 // String returns the reason's name in the API.

@@ -1,11 +1,12 @@
 // Package ethrpc serves a gateway's /chain/NAME paths: Ethereum's JSON-RPC, for wallets that know nothing of promises.
 //
-// A transaction's hash is returned only once the transaction has a promise that is not known to be broken. The
-// transactions of one sender are admitted in the order sent, even if some of them need a new promise. The chain answers
-// every read except the pending nonce, so a transaction has no Ethereum receipt until its block is sealed.
+// A transaction's hash is returned only to the call that has won it a promise. Any other call with that transaction
+// gets "already known", unless the promise has broken. A transaction whose nonce is too high waits a moment for the
+// nonces before it. The chain answers every read except the pending nonce, so a transaction has no Ethereum receipt
+// until its block is sealed.
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
-// eth_sendRawTransactionSync. order.go keeps each sender's transactions in order.
+// eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high.
 package ethrpc
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -27,7 +29,7 @@ import (
 )
 
 const (
-	// callTimeout limits a call to a chain or to the oracles.
+	// callTimeout limits a relayed call to a chain.
 	callTimeout = 5 * time.Second
 	// oracleHedgeDelay is how long a call waits for one oracle before the next oracle is asked too.
 	oracleHedgeDelay = 250 * time.Millisecond
@@ -44,9 +46,13 @@ var relayedMethods = []string{
 type Backend interface {
 	// Promise forwards a request, after all earlier requests. The request's transactions must be checked, and their
 	// senders recovered. Promise does not wait. It calls reply once, on any goroutine, with a receipt or an error.
-	Promise(request *protocol.Request, reply func(*promise.Receipt, error))
+	// If another call has won the promise, reply gets both the receipt and refusal.AlreadyKnown. The request is not
+	// sent after ctx has ended.
+	Promise(ctx context.Context, request *protocol.Request, reply func(*promise.Receipt, error))
 	// Nonce returns the sender's next nonce on a chain, counting open promises.
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
+	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
+	LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error)
 }
 
 // An endpoint implements Ethereum's JSON-RPC methods for one chain.
@@ -60,25 +66,33 @@ type endpoint struct {
 	// reads limits the concurrent reads from the chain's node, and shares them fairly among clients.
 	reads   *fairqueue.Queue
 	oracles *jsonrpc.HedgedCaller
-	// verdictTimeout limits the wait for an oracle's verdict. Only tests change it.
-	verdictTimeout time.Duration
-	order          sendOrder
-	// resending enforces maxResending, and oracleCalls enforces maxOracleCalls.
-	resending, oracleCalls *semaphore.Weighted
+	// sendTimeout limits all the steps of a send together, and holdTimeout the part of that time in which a transaction
+	// may wait for a gap to be filled. Only tests change them.
+	sendTimeout, holdTimeout time.Duration
+	gaps                     gapKeeper
+	// These enforce maxSending, maxResending and maxOracleCalls.
+	sending, resending, oracleCalls *semaphore.Weighted
 }
 
 func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 	return &endpoint{
-		backend:        backend,
-		genesis:        net.Genesis,
-		chain:          chain,
-		node:           func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) },
-		reads:          fairqueue.NewQueue(jsonrpc.MaxReads),
-		oracles:        jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.URLs(config.Oracle)),
-		verdictTimeout: callTimeout,
-		order:          sendOrder{last: map[common.Address]*pendingSend{}},
-		resending:      semaphore.NewWeighted(maxResending),
-		oracleCalls:    semaphore.NewWeighted(maxOracleCalls),
+		backend:     backend,
+		genesis:     net.Genesis,
+		chain:       chain,
+		node:        func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) },
+		reads:       fairqueue.NewQueue(jsonrpc.MaxReads),
+		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.URLs(config.Oracle)),
+		sendTimeout: forwarder.UnknownAfter,
+		holdTimeout: forwarder.UnavailableAfter,
+		gaps: gapKeeper{
+			nextNonce: func(sender common.Address) (uint64, error) {
+				return backend.Nonce(context.Background(), chain, sender)
+			},
+			senders: map[common.Address]*heldSender{},
+		},
+		sending:     semaphore.NewWeighted(maxSending),
+		resending:   semaphore.NewWeighted(maxResending),
+		oracleCalls: semaphore.NewWeighted(maxOracleCalls),
 	}
 }
 

@@ -25,59 +25,118 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A fakeNetwork stands in for the sequencers and an oracle, and knows one sender. The node of its chain is down.
+// A fakeNetwork stands in for the sequencers, an oracle and a chain, and knows one sender.
 type fakeNetwork struct {
 	*testing.T
 	url     string
 	chainID uint64
+	chain   *httptest.Server
 
 	mu       sync.Mutex
 	nonce    uint64
 	promises []promise.Promise
 	salts    []common.Hash
 	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
+	// forgotten is how many of the promises the leader no longer remembers.
+	forgotten int
+	// landing, if not 0, makes the chain keep the promise with that number, counted from 1, once it is made.
+	landing int
+	// roundTrip delays the leader's answers.
+	roundTrip time.Duration
+	// onPoll, if set, is called once, before the chain next answers.
+	onPoll func()
 }
 
-// newFakeNetwork serves Ferrow's Ethereum endpoint, backed by a fake oracle. The chain itself is unreachable, and the
-// genesis is an hour old.
+// newFakeNetwork serves Ferrow's Ethereum endpoint, backed by fakes. The genesis is an hour old.
 func newFakeNetwork(t *testing.T) *fakeNetwork {
 	g := genesis.Default(time.Now().Add(-time.Hour)) // Every promised block has therefore sealed.
 	w := &fakeNetwork{T: t, chainID: g.Chains[0].ChainID}
 	oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": w.verdict}))
 	t.Cleanup(oracle.Close)
+	w.chain = httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"eth_getTransactionReceipt": w.chainReceipt}))
+	t.Cleanup(w.chain.Close)
 	gateway := httptest.NewServer(Server(&config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
-		{Name: "ferrow", Role: config.ChainRole, HTTP: "127.0.0.1:1"},
+		{Name: "ferrow", Role: config.ChainRole, HTTP: w.chain.Listener.Addr().String()},
 	}}}, 0, w))
 	t.Cleanup(gateway.Close)
 	w.url = gateway.URL
 	return w
 }
 
-func (w *fakeNetwork) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
+func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	id := promise.RequestID([]common.Hash{r.Txs[0].Hash}, r.Salt) // A sequencer derives the ID in the same way.
-	i := slices.IndexFunc(w.promises, func(p promise.Promise) bool { return p.RequestID == id })
-	switch {
-	case i >= 0:
-	case r.Txs[0].Nonce < w.nonce:
-		reply(nil, refusal.NonceTooLow)
-		return
-	case r.Txs[0].Nonce > w.nonce:
-		reply(nil, refusal.NonceTooHigh)
-		return
-	default:
-		i = len(w.promises)
-		w.salts = append(w.salts, r.Salt)
-		w.promises = append(w.promises,
-			promise.Promise{Sequence: promise.Sequence(i), RequestID: id, Legs: []promise.Leg{{TxHash: r.Txs[0].Hash}}})
-		w.nonce++
+	receipt, err := w.decide(r)
+	time.AfterFunc(w.roundTrip, func() { reply(receipt, err) })
+}
+
+// decide gives each promise a position of its own in block 0.
+func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
+	tx := &r.Txs[0]
+	id := promise.RequestID([]common.Hash{tx.Hash}, r.Salt) // A sequencer derives the ID in the same way.
+	for _, p := range slices.Backward(w.promises[w.forgotten:]) {
+		if p.RequestID == id || (r.AnySalt && p.Legs[0].TxHash == tx.Hash) {
+			return &promise.Receipt{Promise: p}, refusal.AlreadyKnown
+		}
 	}
-	reply(&promise.Receipt{Promise: w.promises[i]}, nil)
+	switch {
+	case tx.Nonce < w.nonce:
+		return nil, refusal.NonceTooLow
+	case tx.Nonce > w.nonce:
+		return nil, refusal.NonceTooHigh
+	}
+	i := len(w.promises)
+	w.salts = append(w.salts, r.Salt)
+	w.promises = append(w.promises, promise.Promise{
+		Sequence: promise.Sequence(i), RequestID: id,
+		Legs: []promise.Leg{{TxHash: tx.Hash, Position: promise.Position(i)}},
+	})
+	w.nonce++
+	return &promise.Receipt{Promise: w.promises[i]}, nil
+}
+
+func (w *fakeNetwork) LatestReceipt(context.Context, common.Hash) (*promise.Receipt, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &promise.Receipt{Promise: w.promises[len(w.promises)-1]}, nil
+}
+
+// chainReceipt fakes eth_getTransactionReceipt.
+func (w *fakeNetwork) chainReceipt(context.Context, jsonrpc.Params) (any, error) {
+	w.mu.Lock()
+	onPoll := w.onPoll
+	w.onPoll = nil
+	w.mu.Unlock()
+	if onPoll != nil {
+		onPoll()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.landing == 0 || w.landing > len(w.promises) {
+		return nil, nil
+	}
+	return map[string]hexutil.Uint64{"blockNumber": 0, "transactionIndex": hexutil.Uint64(w.landing - 1)}, nil
+}
+
+// change changes the fields that w.mu guards.
+func (w *fakeNetwork) change(fields func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fields()
+}
+
+// expectAlreadyKnown sends the transaction with nonce 0, and expects an error that cannot lead to a second payment.
+func (w *fakeNetwork) expectAlreadyKnown(method string) {
+	w.Helper()
+	err := jsonrpc.Call(w.Context(), w.url, nil, method, sign(w.chainID, 0, 21_000))
+	if !errors.Is(err, refusal.AlreadyKnown) || !strings.HasPrefix(err.Error(), "already known") {
+		w.Errorf("a repeat with %s got %v", method, err)
+	}
 }
 
 func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error) {
@@ -149,7 +208,7 @@ func TestABrokenPromiseSaltsTheNext(t *testing.T) {
 	w := newFakeNetwork(t)
 	for range 3 {
 		w.send(1)
-		w.send(1) // The repeat finds the promise that has not broken.
+		w.expectAlreadyKnown("eth_sendRawTransaction") // The repeat finds the promise that has not broken.
 		w.breakAll()
 	}
 	if want := []common.Hash{{}, w.promises[0].Hash(), w.promises[1].Hash()}; !slices.Equal(w.salts, want) {
@@ -172,7 +231,7 @@ func TestNewTransactionsDoNotOvertakeThoseThatNeedANewPromise(t *testing.T) {
 // A promisingBackend promises every transaction the block whose number equals the transaction's nonce.
 type promisingBackend struct{ Backend }
 
-func (promisingBackend) Promise(r *protocol.Request, reply func(*promise.Receipt, error)) {
+func (promisingBackend) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
 	leg := promise.Leg{BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}
 	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{leg}}}, nil)
 }
@@ -186,10 +245,10 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 		Topology: config.Topology{Nodes: []config.Node{
 			{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 		}}}, 0, promisingBackend{})
-	e.verdictTimeout = time.Hour
+	e.sendTimeout = time.Hour
 	answers := make(chan error, maxSending)
 	for i := range maxSending {
-		e.send(ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
+		e.send(t.Context(), ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
 		if i < maxResending {
 			continue
 		}
@@ -198,31 +257,131 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 		}
 	}
 	fresh := make(chan error)
-	e.send(ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { fresh <- err })
+	e.send(t.Context(), ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { fresh <- err })
 	if err := <-fresh; err != nil {
 		t.Fatalf("a new transaction got %v", err)
 	}
 }
 
-func TestASendWaitsForAllEarlierSendsEvenIfOneBetweenHasEnded(t *testing.T) {
-	order := sendOrder{last: map[common.Address]*pendingSend{}}
-	sender := common.Address{}
-	slow := order.begin(sender)
-	quick := order.begin(sender)
-	order.end(sender, quick)
-	last := order.begin(sender)
-	awaited := make(chan bool)
-	go func() { awaited <- last.awaitEarlier() }()
-	slow.requestedAgain = true
-	order.end(sender, slow)
-	sawRequestAgain := <-awaited
-	if !sawRequestAgain {
-		t.Error("the last send did not wait for the first")
+func TestARepeatIsAlreadyKnownEvenAfterTheLeaderHasForgottenIt(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.expectAlreadyKnown("eth_sendRawTransaction")
+	w.expectAlreadyKnown("eth_sendRawTransactionSync")
+	w.breakAll()
+	w.send(1)
+	w.change(func() { w.forgotten = 1 })
+	w.expectAlreadyKnown("eth_sendRawTransaction")
+	w.change(func() { w.forgotten, w.landing = 2, 2 })
+	w.expectAlreadyKnown("eth_sendRawTransaction")
+
+	w.chain.Close()
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+	if !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("with no way to tell who spent the nonce, got %v", err)
 	}
-	order.end(sender, last)
-	if len(order.last) > 0 || order.count > 0 {
-		t.Errorf("%d sends of %d senders are left", order.count, len(order.last))
+}
+
+func TestTransactionsThatArriveInReverseOrderAreAllPromised(t *testing.T) {
+	w := newFakeNetwork(t)
+	var sends sync.WaitGroup
+	for _, nonce := range []uint64{4, 3, 2, 1, 0} {
+		sends.Go(func() {
+			err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, nonce, 21_000))
+			if err != nil {
+				t.Errorf("nonce %d got %v", nonce, err)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
 	}
+	sends.Wait()
+}
+
+// TestResendsDoNotTakeARoundTripEach sends so many that one after another they would need four times the time limit.
+func TestResendsDoNotTakeARoundTripEach(t *testing.T) {
+	const count = 200
+	w := newFakeNetwork(t)
+	w.send(count)
+	w.breakAll()
+	w.change(func() { w.roundTrip = 100 * time.Millisecond })
+	began := time.Now()
+	w.send(count)
+	if took := time.Since(began); took > count*100*time.Millisecond/2 {
+		t.Errorf("the resends took %v", took)
+	}
+}
+
+// A silentBackend answers the first request for a transaction with an old promise, and answers no other.
+type silentBackend struct{ Backend }
+
+func (silentBackend) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
+	if r.AnySalt {
+		reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{}}}}, refusal.AlreadyKnown)
+	}
+}
+
+func TestOneTimeLimitCoversAllStepsOfASend(t *testing.T) {
+	for name, verdict := range map[string]jsonrpc.Method{
+		"a silent oracle": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+		"a silent leader": func(context.Context, jsonrpc.Params) (any, error) {
+			return map[string]string{"status": "broken"}, nil
+		},
+	} {
+		oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": verdict}))
+		defer oracle.Close()
+		e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(-time.Hour)),
+			Topology: config.Topology{Nodes: []config.Node{
+				{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
+			}}}, 0, silentBackend{})
+		began := time.Now()
+		a := e.startSend(t.Context(), ethtx.Tx{}, 100*time.Millisecond).finish()
+		if took := time.Since(began); !errors.Is(a.err, refusal.OutcomeUnknown) || took >= e.sendTimeout {
+			t.Errorf("with %s, got %v after %v", name, a.err, took)
+		}
+	}
+}
+
+func TestSyncReturnsThePromiseThatWasKept(t *testing.T) {
+	for _, isRebroadcast := range []bool{true, false} {
+		w := newFakeNetwork(t)
+		raw := sign(w.chainID, 0, 21_000)
+		w.change(func() {
+			w.landing = 2
+			w.onPoll = func() {
+				w.breakAll()
+				if isRebroadcast {
+					jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", raw)
+				}
+			}
+		})
+		var landed struct {
+			KeelhaulReceipt struct {
+				Promise struct{ Sequence hexutil.Uint64 }
+			}
+		}
+		err := jsonrpc.Call(t.Context(), w.url, &landed, "eth_sendRawTransactionSync", raw)
+		if got := landed.KeelhaulReceipt.Promise.Sequence; err != nil || got != 1 {
+			t.Errorf("with a rebroadcast %t, got promise %d and %v", isRebroadcast, got, err)
+		}
+	}
+}
+
+func TestAWalletThatPollsLearnsThatItsPromiseBroke(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.breakAll()
+	w.change(func() { w.landing = 2 })
+	knownbug.Expect(t, 13, func() error {
+		var landed map[string]any
+		hash := crypto.Keccak256Hash(sign(w.chainID, 0, 21_000))
+		if err := jsonrpc.Call(t.Context(), w.url, &landed, "eth_getTransactionReceipt", hash); err != nil || landed != nil {
+			return nil
+		}
+		return errors.New("the transaction will never land, and its receipt is null as if it still might")
+	})
 }
 
 func TestErrorsKeepTheirReasonInWordsThatWalletsKnow(t *testing.T) {
@@ -245,6 +404,7 @@ func TestErrorsKeepTheirReasonInWordsThatWalletsKnow(t *testing.T) {
 			t.Errorf("got %v, want %s with %q", err, c.reason.String(), c.words)
 		}
 	}
+	w.chain.Close()
 	if err := jsonrpc.Call(t.Context(), w.url, nil, "eth_blockNumber"); !errors.Is(err, refusal.Unavailable) {
 		t.Errorf("a read from a chain that is down got %v", err)
 	}

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -14,14 +15,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
-	// maxResending bounds the sends that wait for an oracle's verdict, together with the sends whose nonce is too high
-	// and that wait for earlier sends. Anyone can cause such waits by resending transactions that are already in a
-	// block, so those sends get only a part of maxSending.
+	// maxSending bounds the transactions of one chain that wait for an answer. It is more than one second of full load
+	// on all chains together.
+	maxSending = 1 << 16
+	// maxResending bounds the sends that wait for an oracle's verdict. Anyone can cause such waits by resending
+	// transactions that are already in a block, so those sends get only a part of maxSending.
 	maxResending = maxSending / 16
 	// maxOracleCalls bounds the concurrent calls for a verdict.
 	maxOracleCalls = 32
@@ -29,6 +33,7 @@ const (
 
 // gethMessages holds go-ethereum's error messages for some refusals. Wallets search an error's text for them.
 var gethMessages = map[refusal.Reason]string{
+	refusal.AlreadyKnown:      "already known",
 	refusal.NonceTooLow:       "nonce too low",
 	refusal.NonceTooHigh:      "nonce too high",
 	refusal.InsufficientFunds: "insufficient funds for gas * price + value",
@@ -48,29 +53,28 @@ func withGethMessage(err error) error {
 }
 
 // sendRawTransaction implements eth_sendRawTransaction.
-func (e *endpoint) sendRawTransaction(_ context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+func (e *endpoint) sendRawTransaction(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	tx, err := e.decode(params)
 	if err != nil {
 		return nil, withGethMessage(err)
 	}
 	return func(reply jsonrpc.Reply) {
-		e.send(tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
+		e.send(ctx, tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
 	}, nil
 }
 
 // send requests a promise for tx without waiting, and calls done once with the result. If there is a receipt, done runs
-// on a goroutine of its own, and so may block.
-func (e *endpoint) send(tx ethtx.Tx, done func(*promise.Receipt, error)) {
-	pending := e.order.begin(tx.From)
-	if pending == nil {
+// on a goroutine of its own, and so may block. With refusal.AlreadyKnown there may be a receipt too.
+func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Receipt, error)) {
+	if !e.sending.TryAcquire(1) {
 		done(nil, refusal.Overloaded)
 		return
 	}
-	first := e.requestPromise(tx, common.Hash{})
+	s := e.startSend(ctx, tx, e.sendTimeout)
 	go func() {
-		receipt, err := e.followBrokenPromises(tx, <-first, pending)
-		e.order.end(tx.From, pending)
-		done(receipt, withGethMessage(err))
+		a := s.finish()
+		e.sending.Release(1)
+		done(a.receipt, withGethMessage(a.err))
 	}()
 }
 
@@ -104,55 +108,121 @@ type answer struct {
 	err     error
 }
 
-// requestPromise forwards one request for a promise, and returns the channel on which the answer will arrive.
-func (e *endpoint) requestPromise(tx ethtx.Tx, salt common.Hash) <-chan answer {
-	answered := make(chan answer, 1)
+// A pendingSend is the work for one call that sends a transaction. It makes one request for a promise at a time.
+type pendingSend struct {
+	*endpoint
+	tx ethtx.Tx
+	// ctx ends when the client has gone, or the send's time is up. No request is forwarded after that.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// started is when the send began, and deadline is when it must be answered.
+	started, deadline time.Time
+	// salt is the salt of the current request, and answers receives that request's answer.
+	salt    common.Hash
+	answers chan answer
+}
+
+// startSend forwards the first request for tx, behind all earlier requests. The caller must call finish.
+func (e *endpoint) startSend(ctx context.Context, tx ethtx.Tx, timeout time.Duration) *pendingSend {
+	now := time.Now()
+	s := &pendingSend{endpoint: e, tx: tx, started: now, deadline: now.Add(timeout), answers: make(chan answer, 1)}
+	s.ctx, s.cancel = context.WithDeadline(ctx, s.deadline)
+	s.forward()
+	return s
+}
+
+// forward forwards a request with the current salt.
+func (s *pendingSend) forward() {
 	// A wallet cannot say how long it will wait, so the request allows the latest block. Each later block costs more,
 	// so the transaction's fee sets the limit.
 	request := &protocol.Request{
-		Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx}, Salt: salt, MaxBlocksAhead: genesis.MaxBlocksAhead,
+		Kind: protocol.KindPromise, Txs: []ethtx.Tx{s.tx}, MaxBlocksAhead: genesis.MaxBlocksAhead,
+		Salt: s.salt, AnySalt: s.salt == common.Hash{},
 	}
-	e.backend.Promise(request, func(receipt *promise.Receipt, err error) { answered <- answer{receipt, err} })
-	return answered
+	s.backend.Promise(s.ctx, request, func(receipt *promise.Receipt, err error) { s.answers <- answer{receipt, err} })
 }
 
-// followBrokenPromises starts from a, the answer to the request with the zero salt, and makes new requests until tx has
-// a promise that has not broken or is refused. The salt of each new request is the hash of the broken promise, so every
-// gateway makes the same requests and arrives at the same promise.
-func (e *endpoint) followBrokenPromises(tx ethtx.Tx, a answer, pending *pendingSend) (*promise.Receipt, error) {
-	if errors.Is(a.err, refusal.NonceTooHigh) {
-		a = e.retryAfterEarlierSends(tx, a, pending)
-	}
-	for a.err == nil {
-		if broken, err := e.isBroken(&a.receipt.Promise); !broken {
-			return a.receipt, err
+// finish makes further requests until the transaction has a promise that has not broken, or is refused. The salt of a
+// new request is the hash of the broken promise, so every gateway makes the same request and gets the same promise.
+func (s *pendingSend) finish() answer {
+	defer s.cancel()
+	for {
+		a := s.awaitAnswer()
+		switch {
+		case errors.Is(a.err, refusal.NonceTooLow):
+			return answer{err: s.explainSpentNonce(a.err)}
+		case errors.Is(a.err, refusal.NonceTooHigh):
+			if forwarded := s.holdForGap(); forwarded {
+				continue
+			}
+			return a
+		case a.receipt == nil:
+			return a
 		}
-		pending.awaitEarlier()
-		a = <-e.requestPromise(tx, a.receipt.Promise.Hash())
-		pending.requestedAgain = true
+		p := &a.receipt.Promise
+		broken, err := s.isBroken(s.ctx, p)
+		switch {
+		case err != nil:
+			return answer{err: err}
+		case broken:
+			s.salt = p.Hash()
+			s.forward()
+		case a.err != nil:
+			return answer{a.receipt, refusal.AlreadyKnown.Because("promise %d, of request %s, is for block %d",
+				p.Sequence, p.RequestID, p.Legs[0].BlockNumber)}
+		default:
+			s.gaps.notePromise(s.tx.From)
+			return a
+		}
 	}
-	return nil, a.err
 }
 
-// retryAfterEarlierSends handles a nonce that was refused as too high. If an earlier send of the same sender had to
-// replace a broken promise, tx may have overtaken the request that fills the gap in the nonces, so tx is requested
-// again. Otherwise the function returns the refusal that it was given.
-func (e *endpoint) retryAfterEarlierSends(tx ethtx.Tx, refused answer, pending *pendingSend) answer {
-	acquired := e.resending.TryAcquire(1)
-	if !acquired {
-		return refused
+// awaitAnswer waits for the answer to the current request, until the deadline. It does not give up with s.ctx, because
+// a client that seems to have gone may still read the answer.
+func (s *pendingSend) awaitAnswer() answer {
+	timeout := time.NewTimer(time.Until(s.deadline))
+	defer timeout.Stop()
+	select {
+	case a := <-s.answers:
+		return a
+	case <-timeout.C:
+		return answer{err: refusal.OutcomeUnknown}
 	}
-	defer e.resending.Release(1)
-	mayHaveOvertaken := pending.awaitEarlier()
-	if !mayHaveOvertaken {
-		return refused
+}
+
+// holdForGap waits until the nonces before the transaction's are promised, and reports whether it has then forwarded
+// the request again.
+func (s *pendingSend) holdForGap() (forwarded bool) {
+	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
+	defer cancel()
+	return ctx.Err() == nil && s.gaps.hold(ctx, s.tx.From, s.tx.Nonce, s.forward)
+}
+
+// explainSpentNonce returns the error for a nonce that was refused as too low. The refusal advises signing again, which
+// would pay twice if the transaction itself spent the nonce, longer ago than the leader remembers promises.
+func (s *pendingSend) explainSpentNonce(refused error) error {
+	landed, err := s.chainReceipt(s.ctx, s.tx.Hash)
+	switch {
+	case err != nil:
+		return refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
+	case landed != nil:
+		return refusal.AlreadyKnown.Because("the transaction is in a block")
 	}
-	return <-e.requestPromise(tx, common.Hash{})
+	return refused
+}
+
+// chainReceipt returns the members of the chain's receipt for a transaction, or nil if the transaction has not landed.
+func (e *endpoint) chainReceipt(ctx context.Context, txHash common.Hash) (map[string]json.RawMessage, error) {
+	var members map[string]json.RawMessage
+	err := e.reads.Do(ctx, func() error {
+		return jsonrpc.Call(ctx, e.node().URL(), &members, "eth_getTransactionReceipt", txHash)
+	})
+	return members, err
 }
 
 // isBroken reports whether p has the verdict broken. It fails with outcome_unknown if it gets no verdict from an
-// oracle.
-func (e *endpoint) isBroken(p *promise.Promise) (bool, error) {
+// oracle before ctx ends.
+func (e *endpoint) isBroken(ctx context.Context, p *promise.Promise) (bool, error) {
 	if time.Now().UnixMilli() < e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber) {
 		// A promise cannot have broken before its block seals. Every new promise takes this branch, so sending a new
 		// transaction does not depend on an oracle.
@@ -164,14 +234,14 @@ func (e *endpoint) isBroken(p *promise.Promise) (bool, error) {
 		return false, unknown
 	}
 	defer e.resending.Release(1)
-	ctx, cancel := context.WithTimeout(context.Background(), e.verdictTimeout)
-	defer cancel()
-	if err := e.oracleCalls.Acquire(ctx, 1); err != nil {
+	var err error
+	fairqueue.Wait(ctx, func() { err = e.oracleCalls.Acquire(ctx, 1) })
+	if err != nil {
 		return false, unknown
 	}
 	defer e.oracleCalls.Release(1)
 	var verdict struct{ Status string }
-	err := e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
+	err = e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
 	if err != nil {
 		return false, unknown
 	}

@@ -3,12 +3,14 @@ package ethrpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -47,13 +49,13 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 			return
 		}
 		deadline := time.Now().Add(timeout)
-		e.send(tx, func(receipt *promise.Receipt, err error) {
+		e.send(ctx, tx, func(receipt *promise.Receipt, err error) {
 			defer client.Release(awaitingBytes)
 			if err != nil {
 				reply(nil, err)
 				return
 			}
-			reply(e.awaitInclusion(ctx, receipt, deadline))
+			reply(e.awaitInclusion(ctx, tx, receipt, deadline))
 		})
 	}, nil
 }
@@ -72,37 +74,78 @@ func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
 }
 
 // awaitInclusion waits until the chain has included the promised transaction. It returns the chain's transaction
-// receipt, with Keelhaul's receipt added as keelhaulReceipt.
-func (e *endpoint) awaitInclusion(ctx context.Context, receipt *promise.Receipt, deadline time.Time) (any, error) {
+// receipt, with the receipt of the promise that was kept as keelhaulReceipt. If the promise breaks meanwhile, it asks
+// for a new one.
+func (e *endpoint) awaitInclusion(
+	ctx context.Context, tx ethtx.Tx, receipt *promise.Receipt, deadline time.Time,
+) (any, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	// The task makes the polls count as reads of this client.
 	task := ratelimit.Of(ctx).NewTask()
 	defer task.End()
-	ctx, cancel := context.WithDeadline(fairqueue.With(ctx, task), deadline)
-	defer cancel()
-	leg := receipt.Promise.Legs[0]
-	// The first poll waits for the block to seal, and later polls back off.
-	delay := time.Until(time.UnixMilli(e.genesis.SealMs(e.chain, leg.BlockNumber)))
-	backoff := minPollInterval
-	for {
+	polling := fairqueue.With(ctx, task)
+	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minPollInterval), maxPollInterval) {
+		p := &receipt.Promise
+		seal := time.UnixMilli(e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber))
 		task.Pause()
 		select {
-		case <-time.After(delay):
+		case <-time.After(max(time.Until(seal), backoff)):
 		case <-ctx.Done():
-			message := fmt.Sprintf(
-				"the transaction is promised for block %d, but has not landed within the timeout; "+
-					"poll eth_getTransactionReceipt, or get the promise with keelhaul_getReceipt(%s)",
-				leg.BlockNumber, receipt.Promise.RequestID)
-			return nil, &jsonrpc.Error{Code: codeTimeout, Data: jsonrpc.ErrorData{TxHash: leg.TxHash}, Message: message}
+			return nil, timeoutError(p)
 		}
-		var chainReceipt map[string]json.RawMessage
-		err := e.reads.Do(ctx, func() error {
-			return jsonrpc.Call(ctx, e.node().URL(), &chainReceipt, "eth_getTransactionReceipt", leg.TxHash)
-		})
-		if err == nil && chainReceipt != nil {
-			chainReceipt["keelhaulReceipt"] = receipt.AppendJSON(nil)
-			return chainReceipt, nil
+		landed, err := e.chainReceipt(polling, tx.Hash)
+		if err == nil && landed != nil {
+			if err := e.addKeptPromise(polling, landed, receipt); err != nil {
+				continue
+			}
+			return landed, nil
 		}
-		delay = backoff
-		backoff = min(2*backoff, maxPollInterval)
+		mayBeJudged := time.Since(seal).Milliseconds() >= e.genesis.SettlementBlockMs
+		if !mayBeJudged {
+			continue
+		}
+		if broken, _ := e.isBroken(polling, p); !broken { // Without a verdict, the wait goes on.
+			continue
+		}
+		task.Pause()
+		next := e.startSend(ctx, tx, min(e.sendTimeout, time.Until(deadline))).finish()
+		switch {
+		case next.receipt != nil:
+			receipt = next.receipt
+		case !errors.Is(next.err, refusal.AlreadyKnown): // With that error, the next poll finds the transaction.
+			return nil, fmt.Errorf("promise %d broke, and the request for a new one failed: %w",
+				p.Sequence, withGethMessage(next.err))
+		}
 	}
+}
+
+// addKeptPromise adds keelhaulReceipt to the chain's receipt of a transaction. That is the given receipt, unless its
+// promise broke and someone got the transaction another. If that one is not for the transaction alone, it cannot be
+// found, and nothing is added.
+func (e *endpoint) addKeptPromise(
+	ctx context.Context, landed map[string]json.RawMessage, receipt *promise.Receipt,
+) (err error) {
+	var block, position hexutil.Uint64
+	err = errors.Join(block.UnmarshalJSON(landed["blockNumber"]), position.UnmarshalJSON(landed["transactionIndex"]))
+	isKept := func(r *promise.Receipt) bool {
+		leg := &r.Promise.Legs[0]
+		return uint64(leg.BlockNumber) == uint64(block) && uint64(leg.Position) == uint64(position)
+	}
+	if err == nil && !isKept(receipt) {
+		receipt, err = e.backend.LatestReceipt(ctx, receipt.Promise.Legs[0].TxHash)
+	}
+	if err == nil && receipt != nil && isKept(receipt) {
+		landed["keelhaulReceipt"] = receipt.AppendJSON(nil)
+	}
+	return err
+}
+
+// timeoutError returns EIP-7966's error for a transaction that has the promise p, and has not been seen to land.
+func timeoutError(p *promise.Promise) error {
+	message := fmt.Sprintf(
+		"the transaction is promised for block %d, but has not landed within the timeout; "+
+			"poll eth_getTransactionReceipt, or get the promise with keelhaul_getReceipt(%s)",
+		p.Legs[0].BlockNumber, p.RequestID)
+	return &jsonrpc.Error{Code: codeTimeout, Data: jsonrpc.ErrorData{TxHash: p.Legs[0].TxHash}, Message: message}
 }

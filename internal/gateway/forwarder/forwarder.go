@@ -11,6 +11,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,13 +65,14 @@ const (
 // for concurrent use. T is the type of the tag by which the caller identifies a request.
 //
 // Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
-// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, with one
-// exception. A fourth list, deferred, holds requests that are decided and wait for a late answer. A new session sends
-// the deferred requests first, even if an older request was still in flight. The leader has decided the deferred
-// requests already, so their place in the order cannot change a decision.
+// toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, so requests
+// expire from their fronts. A fourth list, deferred, holds requests that are decided and wait for a late answer.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
+	// IsAbandoned, if set, reports whether a request's client has gone. Such a request ends instead of being sent,
+	// because its client may have been refused at another gateway since.
+	IsAbandoned func(tag *T) bool
 
 	sender protocol.Sender
 	// incarnation distinguishes this start of the gateway from earlier ones, whose answers must be ignored.
@@ -107,6 +109,8 @@ type Forwarder[T any] struct {
 	unsent []request[T]
 	// backlog is the number of requests in the four lists above.
 	backlog int
+	// submitted counts the calls to Submit.
+	submitted uint64
 	// results holds the Results that the next Flush returns.
 	results []Result[T]
 }
@@ -116,6 +120,10 @@ type request[T any] struct {
 	tag     T
 	data    []byte
 	arrived time.Time
+	// order is the number of the call to Submit.
+	order uint64
+	// sends is how many frames have carried the request.
+	sends int
 }
 
 // A sentFrame is a frame that waits for an answer.
@@ -135,6 +143,8 @@ type Result[T any] struct {
 	Tag     T // Tag is the value that was passed to Submit.
 	Outcome protocol.Outcome
 	Batches []protocol.SignedBatch // Batches is the list that Outcome.Batch indexes.
+	// WasResent is set if the request was sent more than once, so that an earlier copy may have got the promise.
+	WasResent bool
 }
 
 // New returns a Forwarder that knows no leader yet. incarnation must be chosen at random for each start of the gateway.
@@ -170,7 +180,8 @@ func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller must bound the backlog.
 // The request's time limits count from arrived, which is when the gateway accepted the request.
 func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
-	f.unsent = append(f.unsent, request[T]{tag, data, arrived})
+	f.unsent = append(f.unsent, request[T]{tag: tag, data: data, arrived: arrived, order: f.submitted})
+	f.submitted++
 	f.backlog++
 }
 
@@ -320,7 +331,7 @@ func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
 
 // finish ends one request, which the caller removes from its list.
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	f.results = append(f.results, Result[T]{r.tag, outcome, batches})
+	f.results = append(f.results, Result[T]{Tag: r.tag, Outcome: outcome, Batches: batches, WasResent: r.sends > 1})
 	f.backlog--
 }
 
@@ -337,6 +348,7 @@ func (f *Forwarder[T]) newSession() {
 	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
 		unanswered = append(unanswered, frame.requests...)
 	}
+	slices.SortFunc(unanswered, func(a, b request[T]) int { return cmp.Compare(a.order, b.order) })
 	f.inFlight = nil
 	f.deferred = nil
 	f.toResend = append(unanswered, f.toResend...)
@@ -359,10 +371,7 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	for i := range f.inFlight {
 		f.expire(&f.inFlight[i].requests, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		if len(f.inFlight[i].requests) > 0 {
-			// joinFrames needs requests to expire in the order sent, so expiry stops here. After a new session has put
-			// deferred requests first, an older request can be behind a younger one. The older request then expires
-			// with the younger, and so exceeds UnknownAfter by the difference of their ages.
-			break
+			break // The later frames are younger, and joinFrames needs requests to expire in the order sent.
 		}
 	}
 	for i := range f.deferred {
@@ -392,14 +401,14 @@ func pop[T any](queue *[]request[T]) (r request[T]) {
 // Instead, requests accumulate while earlier frames are in flight, so frames grow with the load.
 func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
 	for f.leader != "" && len(f.inFlight) < f.sendWindow {
-		count, bytes, full := f.measureFrame()
+		count, full := f.measureFrame()
 		if count == 0 {
 			break
 		}
 		if !full && !f.maySendPartialFrame(now) {
 			break
 		}
-		f.sendFrame(now, count, bytes)
+		f.sendFrame(now, count)
 	}
 	results = f.results
 	f.results = nil
@@ -418,39 +427,52 @@ func (f *Forwarder[T]) maySendPartialFrame(now time.Time) bool {
 	return len(f.inFlight) < f.EagerFrames && now.Sub(newest) >= now.Sub(oldest)/partialFramesPerRoundTrip
 }
 
-// measureFrame returns how many requests and bytes the next frame would carry, and whether that frame would be full.
-func (f *Forwarder[T]) measureFrame() (count, bytes int, full bool) {
+// measureFrame returns how many requests the next frame would carry, and whether that frame would be full.
+func (f *Forwarder[T]) measureFrame() (count int, full bool) {
+	bytes := 0
 	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
 		for i := range queue {
 			size := len(queue[i].data)
 			if count > 0 && bytes+size > maxFrameBytes {
-				return count, bytes, true
+				return count, true
 			}
 			count++
 			bytes += size
 			if count == protocol.MaxFrameRequests {
-				return count, bytes, true
+				return count, true
 			}
 		}
 	}
-	return count, bytes, bytes >= maxFrameBytes
+	return count, bytes >= maxFrameBytes
 }
 
-// sendFrame sends the next count requests, which measureFrame has measured, to the leader as one frame.
-func (f *Forwarder[T]) sendFrame(now time.Time, count, bytes int) {
-	requests := make([]request[T], count)
-	for i := range requests {
-		queue := &f.toResend
+// sendFrame sends the next count requests, which measureFrame has measured, to the leader as one frame. It leaves out
+// the abandoned ones.
+func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
+	requests := make([]request[T], 0, count)
+	bytes := 0
+	for range count {
+		queue, ifAbandoned := &f.toResend, refusal.OutcomeUnknown
 		if len(f.toResend) == 0 {
-			queue = &f.unsent
+			queue, ifAbandoned = &f.unsent, refusal.Unavailable
 		}
-		requests[i] = pop(queue)
+		if f.IsAbandoned != nil && f.IsAbandoned(&(*queue)[0].tag) {
+			f.finish(pop(queue), protocol.Outcome{Refusal: ifAbandoned}, nil)
+			continue
+		}
+		r := pop(queue)
+		r.sends++
+		bytes += len(r.data)
+		requests = append(requests, r)
+	}
+	if len(requests) == 0 {
+		return
 	}
 	data := joinData(requests, bytes)
 	if len(f.inFlight) == 0 {
 		f.resendTimerStart = now
 	}
-	f.inFlight = append(f.inFlight, sentFrame[T]{number: f.nextFrame, sent: now, size: count, requests: requests})
+	f.inFlight = append(f.inFlight, sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests})
 	f.sender.Send(f.leader, &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
 	})

@@ -555,9 +555,9 @@ func TestFramesThatAreNotFullAreSpreadOverALongRoundTrip(t *testing.T) {
 	}
 }
 
-// TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder has deferred requests sent again before an
+// TestAJoinedAnswerGivesEachRequestItsOwnOutcomeAfterAnOlderOneExpired has deferred requests sent again with an
 // older request whose answer was lost.
-func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder(t *testing.T) {
+func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeAfterAnOlderOneExpired(t *testing.T) {
 	h := newHarness()
 	h.receive("a", forwardertest.LeaderHeartbeat(1))
 	h.submit(1, 0)
@@ -582,5 +582,38 @@ func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeEvenIfALaterFrameIsOlder(t *t
 		if !ended || hasWrongOutcome {
 			t.Fatalf("request %d got %+v", number, result)
 		}
+	}
+}
+
+func TestARequestThatIsSentAgainWithYoungerOnesExpiresOnTime(t *testing.T) {
+	h := newHarness()
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
+	h.submit(1, 0)
+	expiry := h.now.Add(UnknownAfter)
+	h.now = h.now.Add(2 * time.Second)
+	h.submit(1, 0)
+	deferred := forwardertest.Answer(expectSizes(t, h.take(), 1, 1)[1])
+	deferred.Outcomes[0] = protocol.Outcome{Deferred: true}
+	h.receive("a", deferred)
+	h.receive("b", forwardertest.LeaderHeartbeat(2))
+	h.wait(expiry.Sub(h.now))
+	if h.results[0].Refusal != refusal.OutcomeUnknown || h.Backlog() != 1 {
+		t.Errorf("when the older request is due, the results are %v", h.results)
+	}
+}
+
+func TestNothingIsSentForAClientThatHasGone(t *testing.T) {
+	h := newHarness()
+	h.receive("a", forwardertest.LeaderHeartbeat(1))
+	h.submit(1, 0)
+	h.take()
+	h.receive("a", &protocol.Disconnected{})
+	h.submit(2, 0)
+	h.IsAbandoned = func(tag *uint64) bool { return *tag < 2 }
+	h.receive("b", forwardertest.LeaderHeartbeat(2))
+	h.receive("b", forwardertest.Answer(expectSizes(t, h.take(), 1)[0]))
+	if h.results[0].Refusal != refusal.OutcomeUnknown || h.results[1].Refusal != refusal.Unavailable ||
+		h.results[2].Number != 2 {
+		t.Errorf("the results are %v", h.results)
 	}
 }

@@ -30,7 +30,7 @@ const (
 	maxResultBytes = 64 << 20
 	// maxParamBytes limits the parameters of one call of a Method. The largest transaction takes about a quarter of it.
 	maxParamBytes = 1 << 20
-	// writeTimeout is how long a client may take to accept one write.
+	// writeTimeout is how long a client may take to accept an HTTP answer, or may accept nothing on a WebSocket.
 	writeTimeout = 10 * time.Second
 )
 
@@ -47,8 +47,12 @@ var parsers fastjson.ParserPool
 // A dispatcher starts the calls of one HTTP request or one WebSocket, within the limits of its client.
 type dispatcher struct {
 	server *Server
-	ctx    context.Context
-	client *ratelimit.Client
+	// ctx ends when no answer can be written any more.
+	ctx context.Context
+	// callCtx is the context of the calls. It ends with ctx, or earlier if the client seems to have gone; see hangUp.
+	callCtx      context.Context
+	abandonCalls context.CancelFunc
+	client       *ratelimit.Client
 	// task belongs to the goroutine that dispatches. It is nil on a gateway, where only Methods run as tasks.
 	task *fairqueue.Task
 	// done receives each message after its last reply. It must not block.
@@ -67,7 +71,9 @@ type dispatcher struct {
 
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
-	return &dispatcher{server: s, ctx: ctx, client: ratelimit.Of(ctx), task: fairqueue.Of(ctx),
+	callCtx, abandonCalls := context.WithCancel(ctx)
+	return &dispatcher{server: s, ctx: ctx, callCtx: callCtx, abandonCalls: abandonCalls,
+		client: ratelimit.Of(ctx), task: fairqueue.Of(ctx),
 		done: done, capacityFreed: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
 }
 
@@ -211,7 +217,7 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	if ordered, ok := d.server.Ordered[string(c.method)]; ok {
-		c.start, c.err = ordered(d.ctx, c.params)
+		c.start, c.err = ordered(d.callCtx, c.params)
 		return
 	}
 	method, ok := d.server.Methods[string(c.method)]
@@ -264,10 +270,10 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 	task := d.client.NewTask()
 	task.Resume()
 	defer task.End()
-	if d.ctx.Err() != nil { // The client left while the call waited for its turn.
+	if d.callCtx.Err() != nil { // The client left while the call waited for its turn.
 		return nil, refusal.Unavailable
 	}
-	ctx := fairqueue.With(d.ctx, task)
+	ctx := fairqueue.With(d.callCtx, task)
 	result, err = method(ctx, params)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"strconv"
@@ -72,7 +73,12 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answered := make(chan *message, 1)
-	d := s.newDispatcher(r.Context(), func(m *message) { answered <- m })
+	// net/http ends the request's context when the client closes its sending side, though the client may still read.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer cancel()
+	defer context.AfterFunc(in.client.Connection(), cancel)()
+	d := s.newDispatcher(ctx, func(m *message) { answered <- m })
+	defer context.AfterFunc(r.Context(), func() { d.hangUp(cancel) })()
 	if d.dispatch(body.Bytes()) == nil {
 		d.task.Pause()
 		select {
@@ -81,7 +87,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 			respond(w, http.StatusOK, m)
 			d.written(m)
 			return
-		case <-r.Context().Done():
+		case <-ctx.Done():
 		}
 	}
 	// The client has left or has no memory for answers, or the node is stopping. Returning would send an empty 200.

@@ -61,6 +61,8 @@ type Server struct {
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller
 
+	// Sockets, if set, keeps count of the server's WebSockets, so that they can be finished.
+	Sockets *Sockets
 	// LoadShedder, if set, decides about each message that has Ordered calls.
 	LoadShedder LoadShedder
 	// Written, if set, is called for each message with the time from its last reply until its answer was written.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gobwas/ws"
 
@@ -30,6 +31,9 @@ type socket struct {
 	tcp *poll.Conn
 	// disconnect ends the socket, by canceling its context.
 	disconnect context.CancelFunc
+
+	// isDispatching is set while a message is about to start, and may not count in unwritten yet.
+	isDispatching atomic.Bool
 
 	input input
 	// handOver passes the ownership of input from the poller to the socket's reading goroutine.
@@ -75,6 +79,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))
 	if k.moveToPoller() == nil {
+		defer s.Sockets.add(k)()
 		k.readUntilEnd()
 	}
 }

@@ -60,6 +60,10 @@ func (k *socket) readUntilEnd() {
 		k.task.Pause()
 		if err != poll.ErrWouldBlock {
 			k.dropInput()
+			if err == io.EOF { // The client has closed its sending side, and may still read.
+				k.hangUp(k.disconnect)
+				k.awaitAnswers()
+			}
 			return
 		}
 		// The poller never gets the input of a large message, so that this goroutine can free it when the socket ends.
@@ -223,11 +227,15 @@ func (k *socket) dispatchMessage(onPoller bool) (err error) {
 		// The message has arrived. If its calls now wait for capacity, the client is not to blame for the delay.
 		in.deadline.Stop()
 	}
-	if onPoller {
+	k.isDispatching.Store(true)
+	switch {
+	case k.server.Sockets.isFinishing(): // The message is ignored.
+	case onPoller:
 		err = k.dispatchInline(in.message)
-	} else {
+	default:
 		err = k.dispatch(in.message)
 	}
+	k.isDispatching.Store(false)
 	if err != nil {
 		return err
 	}

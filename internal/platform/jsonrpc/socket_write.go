@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"time"
 
 	"github.com/gobwas/ws"
 
@@ -164,9 +163,8 @@ func (k *socket) writeAndWait(frames []byte) error {
 	if k.ctx.Err() != nil {
 		return k.ctx.Err()
 	}
-	deadline := time.Now().Add(writeTimeout)
 	for {
-		err := k.tcp.Drain(k.ctx, deadline)
+		err := k.tcp.Drain(k.ctx, writeTimeout)
 		if err != nil || len(frames) == 0 {
 			return err
 		}

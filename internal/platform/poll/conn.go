@@ -171,19 +171,29 @@ func (c *Conn) Backlog() int {
 	return len(c.backlog)
 }
 
-// Drain waits until the kernel has taken the backlog. One goroutine may call it at a time.
-func (c *Conn) Drain(ctx context.Context, deadline time.Time) error {
+// Drain waits until the kernel has taken the backlog. It fails if the kernel takes nothing for the time silence. One
+// goroutine may call it at a time.
+func (c *Conn) Drain(ctx context.Context, silence time.Duration) error {
+	// The kernel reports room only once a third of its buffer is free, which a slow peer needs long for. So Drain also
+	// tries at intervals.
+	const triesPerSilence = 20
+	deadline := time.Now().Add(silence)
 	for {
+		before := c.Backlog()
 		done, err := c.sendBacklog()
-		if done || err != nil {
+		switch {
+		case done || err != nil:
 			return err
+		case c.Backlog() < before:
+			deadline = time.Now().Add(silence)
+		case !time.Now().Before(deadline):
+			return os.ErrDeadlineExceeded
 		}
 		select {
 		case <-c.writable:
+		case <-time.After(silence / triesPerSilence):
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(time.Until(deadline)):
-			return os.ErrDeadlineExceeded
 		}
 	}
 }

@@ -164,7 +164,7 @@ func TestASlowPeerGetsEveryByteInOrder(t *testing.T) {
 		must(t, err)
 		_, err = c.Write([]byte("last"))
 		must(t, err)
-		must(t, c.Drain(t.Context(), time.Now().Add(testTimeout)))
+		must(t, c.Drain(t.Context(), testTimeout))
 		_, err = io.ReadFull(peer, got[inKernel:])
 		must(t, err)
 		if !bytes.Equal(got, append(want, "last"...)) {
@@ -177,7 +177,7 @@ func TestASlowPeerGetsEveryByteInOrder(t *testing.T) {
 func clog(t *testing.T, c *Conn) {
 	for {
 		fill(t, c)
-		err := c.Drain(t.Context(), time.Now().Add(100*time.Millisecond))
+		err := c.Drain(t.Context(), 100*time.Millisecond)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
@@ -202,7 +202,7 @@ func TestDrainWaitsUntilThePeerReadsOrSomethingEnds(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			drained := make(chan error, 1)
-			go func() { drained <- c.Drain(ctx, time.Now().Add(time.Hour)) }()
+			go func() { drained <- c.Drain(ctx, time.Hour) }()
 			time.Sleep(10 * time.Millisecond) // Drain is most likely waiting by then.
 			succeeds := end(c, peer, cancel)
 			err := await(t, "Drain", drained)
@@ -249,10 +249,29 @@ func TestCloseEndsTheSocketAndLeavesItsDescriptorAlone(t *testing.T) {
 	_, readErr := c.Read(make([]byte, 1))
 	_, writeErr := c.Write([]byte{0})
 	watchErr := c.Watch(func() {})
-	drainErr := c.Drain(t.Context(), time.Now())
+	drainErr := c.Drain(t.Context(), 0)
 	for _, err := range []error{readErr, writeErr, watchErr, drainErr, c.SetLinger(0), c.Close()} {
 		if !errors.Is(err, net.ErrClosed) {
 			t.Errorf("a closed connection returned %v", err)
 		}
 	}
+}
+
+// TestDrainOutlastsItsTimeoutWhileThePeerReads lets the peer read so slowly that the whole takes several timeouts.
+func TestDrainOutlastsItsTimeoutWhileThePeerReads(t *testing.T) {
+	const silence, pieces, pieceBytes = time.Second, 100, 64 << 10
+	p, _ := start(t)
+	c, peer := connect(t, p)
+	must(t, unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, pieceBytes))
+	must(t, peer.(*net.TCPConn).SetReadBuffer(pieceBytes))
+	c.backlog = make([]byte, pieces*pieceBytes)
+	go func() {
+		for {
+			time.Sleep(3 * silence / pieces)
+			if _, err := io.CopyN(io.Discard, peer, pieceBytes); err != nil {
+				return
+			}
+		}
+	}()
+	must(t, c.Drain(t.Context(), silence))
 }

@@ -87,6 +87,14 @@ func Of(ctx context.Context) *Client {
 	return c
 }
 
+// Connection returns a context that ends when the client's connection is closed or has failed.
+func (c *Client) Connection() context.Context {
+	if c == nil {
+		return context.Background()
+	}
+	return c.conn.ctx
+}
+
 // Wait slows a connection that has exceeded its rate. It returns when the connection may be read again, or when ctx has
 // ended.
 func (c *Client) Wait(ctx context.Context) {

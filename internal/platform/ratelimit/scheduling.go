@@ -1,8 +1,10 @@
 package ratelimit
 
 import (
+	"errors"
 	"hash/maphash"
 	"net/http"
+	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 )
@@ -44,7 +46,11 @@ func (c *conn) Read(p []byte) (int, error) {
 	// must not take a turn, which it would never give back.
 	if len(p) == 1 {
 		task.Pause()
-		return c.Conn.Read(p)
+		n, err := c.Conn.Read(p)
+		if errors.Is(err, syscall.ECONNRESET) {
+			c.cancel() // Unlike the end of the input, a reset proves that the client has gone.
+		}
+		return n, err
 	}
 	return task.Read(c.Conn, p)
 }

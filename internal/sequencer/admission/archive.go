@@ -80,10 +80,10 @@ func (a *Archive) lock() {
 	a.recent = append(a.recent, added...)
 }
 
-func (a *Archive) find(id *common.Hash, first, next promise.Sequence) (sequence promise.Sequence, found bool) {
+func (a *Archive) find(hash uint64, first, next promise.Sequence) (sequence promise.Sequence, found bool) {
 	a.lock()
 	defer a.mu.Unlock()
-	return a.index.find(id, first, next)
+	return a.index.find(hash, first, next)
 }
 
 // Recent returns the batch of a promise if the batch is in memory, and otherwise nil.
@@ -284,19 +284,30 @@ func hashOf(id *common.Hash) uint64 {
 	return flatmap.Hash((*[16]byte)(id[:16])) ^ bits.RotateLeft64(flatmap.Hash((*[16]byte)(id[16:])), 32)
 }
 
+// saltedHashOf is the second hash under which a salted promise for one transaction is indexed. id is that transaction's
+// request ID with the zero salt.
+func saltedHashOf(id *common.Hash) uint64 { return ^hashOf(id) }
+
 func (x *requestIndex) addBatch(batch *Batch) {
+	var scratch promise.Promise
 	for i := range batch.Count() {
 		sequence := batch.First + promise.Sequence(i)
-		hash := hashOf(new(batch.RequestID(i)))
-		t := x.tableFor(sequence)
-		probe := hash
-		for *t.slot(probe) != 0 {
-			probe++
+		x.add(hashOf(new(batch.RequestID(i))), sequence)
+		if id, isSalted := batch.unsaltedID(i, &scratch); isSalted {
+			x.add(saltedHashOf(&id), sequence)
 		}
-		*t.slot(probe) = hash&^distanceMask | (uint64(sequence-t.first) + 1)
-		t.last = sequence
-		t.used++
 	}
+}
+
+func (x *requestIndex) add(hash uint64, sequence promise.Sequence) {
+	t := x.tableFor(sequence)
+	probe := hash
+	for *t.slot(probe) != 0 {
+		probe++
+	}
+	*t.slot(probe) = hash&^distanceMask | (uint64(sequence-t.first) + 1)
+	t.last = sequence
+	t.used++
 }
 
 func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(len(t.slots)-1)] }
@@ -320,8 +331,7 @@ func (x *requestIndex) tableFor(sequence promise.Sequence) *indexTable {
 }
 
 // find returns the highest sequence number from first up to next whose request has the same hash.
-func (x *requestIndex) find(id *common.Hash, first, next promise.Sequence) (newest promise.Sequence, found bool) {
-	hash := hashOf(id)
+func (x *requestIndex) find(hash uint64, first, next promise.Sequence) (newest promise.Sequence, found bool) {
 	for _, t := range slices.Backward(x.tables) {
 		for probe := hash; *t.slot(probe) != 0; probe++ {
 			slot := *t.slot(probe)

@@ -54,6 +54,17 @@ func (b *Batch) reservation(i int) (beneficiary common.Address, penalty uint256.
 // RequestID returns the request ID of promise i, which is the first field of its statement.
 func (b *Batch) RequestID(i int) common.Hash { return common.Hash(b.statements[b.starts[i]:]) }
 
+// unsaltedID returns the ID that the request of promise i would have with the zero salt, if the request has one
+// transaction and another salt. It reads the promise into scratch.
+func (b *Batch) unsaltedID(i int, scratch *promise.Promise) (id common.Hash, isSalted bool) {
+	b.Promise(i, scratch)
+	if len(scratch.Legs) != 1 {
+		return id, false
+	}
+	id = promise.RequestID([]common.Hash{scratch.Legs[0].TxHash}, common.Hash{})
+	return id, id != scratch.RequestID
+}
+
 // Holds reports whether the batch has the promise with that sequence number.
 func (b *Batch) Holds(sequence promise.Sequence) bool {
 	return b.First <= sequence && sequence < b.next()

@@ -32,6 +32,7 @@ type Book struct {
 	batches  []*Batch
 	openLegs legCounts
 	broken   brokenRequests
+	origins  origins
 	// archive keeps the promises of the last retryWindowMs, open or not, so that a repeated request gets the same
 	// promise.
 	archive *Archive
@@ -80,6 +81,17 @@ type Decision struct {
 	// Earlier is the request's ID if the request may have got a promise before. If Decisions.FindEarlier finds that
 	// promise, the client gets it instead of this decision.
 	Earlier *common.Hash
+	// AnySalt is the request's protocol.Request.AnySalt.
+	AnySalt bool
+}
+
+// Matches reports whether promise i of a batch is an earlier promise of the decision's request.
+func (d *Decision) Matches(batch *Batch, i int) bool {
+	if batch.RequestID(i) == *d.Earlier {
+		return true
+	}
+	id, isSalted := batch.unsaltedID(i, new(promise.Promise))
+	return d.AnySalt && isSalted && id == *d.Earlier
 }
 
 // Sequence returns the promise's sequence number. It is valid only for a decision with a Batch.
@@ -98,9 +110,14 @@ type Decisions struct {
 }
 
 // FindEarlier returns the sequence number of the newest promise that probably belongs to the request with that ID. It
-// compares only a hash of the ID and reads no disk, so the caller must check the promise's own request ID.
-func (d *Decisions) FindEarlier(id *common.Hash) (sequence promise.Sequence, found bool) {
-	return d.Archive.find(id, d.first, d.next)
+// compares only a hash of the ID and reads no disk, so the caller must check the promise with Decision.Matches.
+func (d *Decisions) FindEarlier(id *common.Hash, anySalt bool) (sequence promise.Sequence, found bool) {
+	sequence, found = d.Archive.find(hashOf(id), d.first, d.next)
+	if anySalt {
+		salted, foundSalted := d.Archive.find(saltedHashOf(id), d.first, d.next)
+		return max(sequence, salted), found || foundSalted
+	}
+	return sequence, found
 }
 
 // New returns the book of a network that has made no promises. The book's archive has no access to a disk, so it cannot
@@ -240,6 +257,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		}
 	}
 	decision.Earlier = new(r.ID)
+	decision.AnySalt = r.AnySalt
 	return decision
 }
 
@@ -250,6 +268,7 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 	p.RequestID = r.ID
 	p.Legs = p.Legs[:0]
 	b.NextSequence++
+	b.origins.noteAdmitted(r.Origin)
 	var last *block // the promise's block that seals last
 	var lastSealMs int64
 	var exposed uint16 // a bit for each chain that has counted the penalty

@@ -136,7 +136,7 @@ func (r *rig) answer(frame *Decisions, d Decision) Decision {
 	if d.Earlier == nil {
 		return d
 	}
-	sequence, found := frame.FindEarlier(d.Earlier)
+	sequence, found := frame.FindEarlier(d.Earlier, d.AnySalt)
 	if !found {
 		return d
 	}
@@ -144,7 +144,7 @@ func (r *rig) answer(frame *Decisions, d Decision) Decision {
 	if err != nil {
 		r.Fatalf("promise %d is indexed, and cannot be read: %v", sequence, err)
 	}
-	if batch.RequestID(int(sequence-batch.First)) != *d.Earlier {
+	if !d.Matches(batch, int(sequence-batch.First)) {
 		r.Fatalf("promise %d is another request's", sequence)
 	}
 	return Decision{Number: uint64(sequence), Batch: batch}

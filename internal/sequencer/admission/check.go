@@ -75,7 +75,12 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		sealHeight := window.SealHeight + uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
 		p.Deadline = max(p.Deadline, sealHeight+g.GraceBlocks)
 	}
-	return b.checkPenalty(e, len(r.Txs))
+	refused := b.checkPenalty(e, len(r.Txs))
+	// This rule comes last, so that a copy of a refused request gets the reason again while the reason holds.
+	if refused.Refusal == refusal.None && b.origins.hasOvertaken(r.Origin) {
+		refused.Refusal = refusal.Unavailable
+	}
+	return refused
 }
 
 // checkPenalty checks the planned penalty against the escrow, and against each chain's budget for penalties.
@@ -176,8 +181,9 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 
 	offered := tx.GasPrice(c.BaseFee)
 	chain := uint8(planned.chain)
+	isAfterLastBlock := r.LastBlock != 0 && tx.ChainID == r.Txs[0].ChainID && block > r.LastBlock
 	switch {
-	case !c.holds(space) || block >= c.First+promise.BlockNumber(r.MaxBlocksAhead):
+	case isAfterLastBlock || !c.holds(space) || block >= c.First+promise.BlockNumber(r.MaxBlocksAhead):
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case recipientUsed+recipientGas > share:
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}

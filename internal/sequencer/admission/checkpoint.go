@@ -35,6 +35,7 @@ type savedHead struct {
 	SweptCount uint64           // Batch.sweptCount of the first batch
 	Open       []byte           // Book.openLegs
 	Chains     []savedChain
+	Origins    origins
 }
 
 type savedChain struct {
@@ -84,6 +85,7 @@ func (b *Book) captureHead() *capturedHead {
 		head.FirstOpen = b.batches[0].First
 		head.SweptCount = uint64(b.batches[0].sweptCount)
 	}
+	head.Origins = slices.Clone(b.origins)
 	head.Open = slices.Clone(b.openLegs.counts)
 	for _, c := range b.chains {
 		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.recovering))}

@@ -357,7 +357,7 @@ func TestTheBookGoesOnWhileItIsSavedAndRead(t *testing.T) {
 		})
 		concurrent.Go(func() {
 			for _, id := range recent[:min(len(recent), 50)] {
-				sequence, _ := known.FindEarlier(&id)
+				sequence, _ := known.FindEarlier(&id, false)
 				batch, err := known.Archive.Batch(sequence)
 				if err != nil {
 					t.Errorf("the promise of %s cannot be read: %v", id, err)

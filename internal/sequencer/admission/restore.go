@@ -37,6 +37,7 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 		}
 	}
 	b.totals = head.Totals
+	b.origins = head.Origins
 	b.limits = newBudgetLimits(g, &b.Escrow)
 
 	var set *accounts.Set

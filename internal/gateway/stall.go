@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// minStall is the shortest time without a tick that counts as a stall. Ticks come every few milliseconds.
+	minStall = 500 * time.Millisecond
+	// catchUpTime is how long a gateway may need after a stall to read what has waited in its sockets.
+	catchUpTime = 250 * time.Millisecond
+)
+
+// A stallWatch notices that the gateway has stood still, as when its process or its machine was paused. Requests wait
+// in their sockets meanwhile, and their clients give up and ask another gateway, which may refuse them. So the time
+// limits of such a request count from the start of the stall, and a request that may be old is refused unforwarded.
+type stallWatch struct {
+	mu       sync.Mutex
+	lastTick time.Time
+	// began and ended are the times of the last stall.
+	began, ended time.Time
+}
+
+// tick records that the gateway is running.
+func (w *stallWatch) tick(now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.isStalled(now) {
+		w.began, w.ended = w.lastTick, now
+	}
+	w.lastTick = now
+}
+
+// earliestArrival returns the earliest time at which a request that is read now may have reached this machine.
+func (w *stallWatch) earliestArrival(now time.Time) time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.isStalled(now):
+		return w.lastTick
+	case now.Sub(w.ended) < catchUpTime:
+		return w.began
+	}
+	return now
+}
+
+// isTickOverdue reports whether a stall has just ended, and no tick has followed yet.
+func (w *stallWatch) isTickOverdue(now time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.isStalled(now)
+}
+
+// isStalled is isTickOverdue for a caller that holds w.mu.
+func (w *stallWatch) isStalled(now time.Time) bool {
+	return !w.lastTick.IsZero() && now.Sub(w.lastTick) >= minStall
+}

@@ -1,0 +1,88 @@
+package jsonrpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+)
+
+const (
+	// hangUpGrace is how long calls go on after their client has closed its sending side. Such a client has usually
+	// left, but may be waiting for its answers, and a server cannot tell which. After this time no new work begins for
+	// the client, and its calls are answered with what is known.
+	hangUpGrace = 500 * time.Millisecond
+	// hangUpTimeout is how long the connection of such a client is kept for its answers.
+	hangUpTimeout = 10 * time.Second
+
+	// finishPollInterval is how often a connection that is about to end checks whether its answers are written.
+	finishPollInterval = 5 * time.Millisecond
+	// finalWriteDelay gives the last answers time to leave the kernel. Closing a socket that has unread input drops
+	// them.
+	finalWriteDelay = 100 * time.Millisecond
+)
+
+// hangUp is called when the client has closed its sending side. It starts hangUpGrace and hangUpTimeout.
+func (d *dispatcher) hangUp(disconnect func()) {
+	grace := time.AfterFunc(hangUpGrace, d.abandonCalls)
+	timeout := time.AfterFunc(hangUpTimeout, disconnect)
+	context.AfterFunc(d.ctx, func() {
+		grace.Stop()
+		timeout.Stop()
+	})
+}
+
+// awaitAnswers returns when the answer to every call that has started is written, or the socket has ended.
+func (k *socket) awaitAnswers() {
+	for k.isDispatching.Load() || k.unwritten.Load() > 0 || k.tcp.Backlog() > 0 {
+		rpcclient.Sleep(k.ctx, finishPollInterval)
+		if k.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// Sockets lets a process end the WebSockets of its servers without losing an answer, as http.Server.Shutdown does for
+// HTTP requests.
+type Sockets struct {
+	// finishing ends when Finish is called.
+	finishing      context.Context
+	beginFinishing context.CancelFunc
+	open           atomic.Int64
+}
+
+// NewSockets returns a value for Server.Sockets, which several servers may share.
+func NewSockets() *Sockets {
+	s := new(Sockets)
+	s.finishing, s.beginFinishing = context.WithCancel(context.Background())
+	return s
+}
+
+// Finish makes the WebSockets ignore all further messages, and closes each once its calls are answered. It returns when
+// all are closed, or when ctx ends.
+func (s *Sockets) Finish(ctx context.Context) {
+	s.beginFinishing()
+	for s.open.Load() > 0 && ctx.Err() == nil {
+		rpcclient.Sleep(ctx, finishPollInterval)
+	}
+}
+
+func (s *Sockets) isFinishing() bool { return s != nil && s.finishing.Err() != nil }
+
+// add counts a socket as open until remove is called.
+func (s *Sockets) add(k *socket) (remove func()) {
+	if s == nil {
+		return func() {}
+	}
+	s.open.Add(1)
+	stop := context.AfterFunc(s.finishing, func() {
+		k.awaitAnswers()
+		rpcclient.Sleep(k.ctx, finalWriteDelay)
+		k.disconnect()
+	})
+	return func() {
+		stop()
+		s.open.Add(-1)
+	}
+}
