@@ -89,7 +89,7 @@ type Raft struct {
 	ForceTrusted  bool   // an operator has declared the sender trusted anyway
 	CanLead       bool   // the sender could lead at once
 	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
-	Voting        bool   // a vote or pre-vote of the sender waits for the sender's disk
+	Voting        bool   // a vote of the sender waits for the sender's disk
 	Unheard       bool   // the sender has had no message from the receiver for several election timeouts
 
 	Term, Commit              uint64 // the sender's term and commit index

@@ -42,6 +42,13 @@ const formatVersion = 1
 // keptHeads is how many heads stay on disk, so that damage to the newest data need not cost the whole state.
 const keptHeads = 8
 
+// spareCopies is how many copies that are no longer needed may always stay, so that a few needed ones seldom move.
+const spareCopies = 64
+
+// maxBytesDuringSend bounds what the logs may grow by while transfers keep them from being pruned. It is over a minute
+// of full load. Transfers that take longer are broken off.
+const maxBytesDuringSend = 1 << 30
+
 // indexBytes is the size of the index that precedes an entry's data in the log of copies.
 const indexBytes = 8
 
@@ -94,6 +101,8 @@ type head struct {
 type Store struct {
 	logs   Logs
 	source EntrySource
+	// unprunedBytes counts what Save has appended since it last pruned.
+	unprunedBytes int64
 
 	mu     sync.Mutex        // mu guards the fields below.
 	head   *head             // head is the newest durable head.
@@ -221,9 +230,10 @@ type Saver func(streams []*Appender) (data []byte, entries []uint64, err error)
 
 // An Appender adds log records to one stream. It remembers its first error, which then fails the checkpoint.
 type Appender struct {
-	log  Log
-	span Span
-	err  error
+	log   Log
+	span  Span
+	bytes int64
+	err   error
 }
 
 // Next returns the number that the next log record will have.
@@ -234,6 +244,7 @@ func (a *Appender) Append(record []byte) {
 	if a.err == nil {
 		a.err = a.log.Append(record)
 		a.span.Next++
+		a.bytes += int64(len(record))
 	}
 }
 
@@ -252,8 +263,12 @@ func (s *Store) Save(at EntryID, logFirst uint64, save Saver) error {
 	for _, a := range appenders {
 		err = cmp.Or(err, a.err)
 		h.Streams = append(h.Streams, a.span)
+		s.unprunedBytes += a.bytes
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.moveOldCopies(entries); err != nil {
 		return err
 	}
 	if h.Copies, err = s.copyEntries(entries, logFirst); err != nil {
@@ -261,6 +276,9 @@ func (s *Store) Save(at EntryID, logFirst uint64, save Saver) error {
 	}
 	if err := s.commit(h); err != nil {
 		return err
+	}
+	if s.unprunedBytes > maxBytesDuringSend {
+		s.breakOffTransfers()
 	}
 	// A running transfer may need entries that h no longer names, so those are copied too. A transfer that starts after
 	// this point starts from h.
@@ -300,12 +318,37 @@ func (s *Store) copyEntries(entries []uint64, logFirst uint64) (Span, error) {
 	return Span{min(first, next), next}, nil
 }
 
+// moveOldCopies copies an entry again once the copies that follow its own are more than twice as many as the entries
+// need. A log is pruned only at its start, so one entry that is needed for long would keep all later copies too.
+func (s *Store) moveOldCopies(entries []uint64) error {
+	isUncopied := func(index uint64) bool {
+		_, copied := s.copyOf(index)
+		return !copied
+	}
+	needed := slices.DeleteFunc(slices.Clone(entries), isUncopied)
+	keptCopies := uint64(2*len(needed) + spareCopies)
+	next := s.logs.Copies.Next()
+	for _, index := range needed {
+		if number, _ := s.copyOf(index); next-number > keptCopies {
+			data, err := s.entry(index)
+			if err != nil {
+				return err
+			}
+			if _, err := s.addCopy(index, data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // addCopy appends an entry to logs.Copies, and returns the number of the copy.
 func (s *Store) addCopy(index uint64, data []byte) (number uint64, err error) {
 	number = s.logs.Copies.Next()
 	if err := s.logs.Copies.Append(binary.BigEndian.AppendUint64(nil, index), data); err != nil {
 		return 0, err
 	}
+	s.unprunedBytes += int64(len(data))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.copies[index] = number
@@ -341,6 +384,7 @@ func (s *Store) commit(h *head) error {
 
 // prune drops the log records that h does not need, and all but the newest keptHeads heads.
 func (s *Store) prune(h *head) error {
+	s.unprunedBytes = 0
 	s.mu.Lock()
 	maps.DeleteFunc(s.copies, func(_, number uint64) bool { return number < h.Copies.First })
 	s.mu.Unlock()
@@ -350,6 +394,17 @@ func (s *Store) prune(h *head) error {
 		err = errors.Join(err, stream.Prune(h.Streams[i].First))
 	}
 	return err
+}
+
+// FirstNeededEntry returns the oldest entry of the replicated log that the newest checkpoint cannot do without.
+func (s *Store) FirstNeededEntry() uint64 {
+	h := s.current()
+	for _, index := range h.Entries {
+		if _, copied := s.copyOf(index); !copied {
+			return min(index, h.At.Index)
+		}
+	}
+	return h.At.Index
 }
 
 // current returns the newest durable head.

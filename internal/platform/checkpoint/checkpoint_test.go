@@ -403,3 +403,56 @@ func TestATransferThatFailsLeavesNoPartOfACheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryThatIsNeededForEverKeepsNoLaterCopies(t *testing.T) {
+	m := newMachine(t, 1)
+	for index := uint64(10); index < 2000; index++ {
+		m.setLog(m.logFirst, index+1)
+		save := func([]*checkpoint.Appender) ([]byte, []uint64, error) { return nil, []uint64{1, index - 1}, nil }
+		if err := m.store.Save(checkpoint.EntryID{Index: index, Term: 1}, index, save); err != nil {
+			t.Fatal(err)
+		}
+		m.setLog(index, index+1)
+		if index%7 == 0 {
+			m.disk.Crash(m.random)
+			m.open()
+		}
+	}
+	copies := m.disk.Logs().Copies
+	data, err := m.store.Reader().Entry(1)
+	if kept := copies.Next() - copies.First(); kept > 100 || err != nil || !bytes.Equal(data, entryData(1)) {
+		t.Fatalf("%d copies are kept for two entries, and the old entry is %q (%v)", kept, data, err)
+	}
+}
+
+// A countingLog keeps only the first byte of each log record, so that a test can append gigabytes.
+type countingLog struct{ checkpoint.Log }
+
+func (l countingLog) Append(parts ...[]byte) error { return l.Log.Append(parts[0][:1]) }
+
+func TestASlowTransferDoesNotKeepTheLogsFromBeingPruned(t *testing.T) {
+	logs := memlog.NewDisk(1).Logs()
+	logs.Streams[0] = countingLog{logs.Streams[0]}
+	store, err := checkpoint.Open(logs, nil, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	record := make([]byte, 16<<20)
+	save := func(out []*checkpoint.Appender) ([]byte, []uint64, error) {
+		out[0].KeepFrom(out[0].Next())
+		out[0].Append(record)
+		return nil, nil, nil
+	}
+	var mostKept uint64
+	err = store.Send(&busyWriter{meanwhile: sync.OnceFunc(func() {
+		for range 200 {
+			if err := store.Save(checkpoint.EntryID{}, 0, save); err != nil {
+				t.Fatal(err)
+			}
+			mostKept = max(mostKept, logs.Streams[0].Next()-logs.Streams[0].First())
+		}
+	})})
+	if err == nil || mostKept > 70 {
+		t.Fatalf("the stream grew to %d MiB, and the transfer ended with the error %v", 16*mostKept, err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
 )
 
 // A transfer is a sequence of chunks. Each chunk has a kind, a number, a length, and that many bytes of data.
@@ -78,6 +79,16 @@ func (s *Store) unpin(transfer *chunkWriter) {
 	delete(s.sending, transfer)
 }
 
+// breakOffTransfers makes every running transfer fail, and unpins its head.
+func (s *Store) breakOffTransfers() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for transfer := range s.sending {
+		transfer.brokenOff.Store(true)
+	}
+	clear(s.sending)
+}
+
 // headsBeingSent returns the heads that running transfers have pinned.
 func (s *Store) headsBeingSent() []*head {
 	s.mu.Lock()
@@ -110,9 +121,14 @@ func (s *Store) sendRecords(out *chunkWriter, h *head, sent []uint64) (err error
 type chunkWriter struct {
 	w   io.Writer
 	err error
+	// brokenOff is set, on another goroutine, when the store no longer keeps what the transfer has yet to send.
+	brokenOff atomic.Bool
 }
 
 func (c *chunkWriter) writeChunk(kind byte, number uint64, data []byte) {
+	if c.brokenOff.Load() {
+		c.err = errors.New("the transfer is too slow, and would fill the sender's disk")
+	}
 	header := binary.AppendUvarint(binary.AppendUvarint([]byte{kind}, number), uint64(len(data)))
 	for _, part := range [][]byte{header, data} {
 		if c.err == nil {

@@ -377,3 +377,25 @@ func TestALogIsFoundAgainInADirectoryWithAnyName(t *testing.T) {
 		}
 	}
 }
+
+func TestALogWithSmallerSegmentsKeepsNoneOfItsLargeFiles(t *testing.T) {
+	dir := t.TempDir()
+	write := func(segmentBytes int64) {
+		l, err := Open(dir, Options{SegmentBytes: segmentBytes})
+		must(t, err)
+		for range 200 {
+			must(t, l.Append(make([]byte, 64<<10)))
+			must(t, l.Prune(l.Next()))
+		}
+		must(t, l.Close())
+	}
+	write(4 << 20)
+	write(256 << 10)
+	files, err := os.ReadDir(dir)
+	must(t, err)
+	for _, file := range files {
+		if info, err := file.Info(); err != nil || info.Size() > 1<<20 {
+			t.Errorf("%s is still large; error: %v", file.Name(), err)
+		}
+	}
+}

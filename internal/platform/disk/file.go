@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -31,6 +32,25 @@ func WriteFileOn(fsys FS, path string, write func(io.Writer) error) error {
 		return err
 	}
 	return fsys.SyncDir(filepath.Dir(path))
+}
+
+// OverwriteFileOn is WriteFileOn for content that is always of one size, and that fits in a sector with its checksum. A
+// device writes a sector whole, so the file is overwritten in place, with one fsync instead of three. The caller must
+// have synced the directory since the process started.
+func OverwriteFileOn(fsys FS, path string, content []byte) error {
+	if !writable(fsys, path) {
+		return WriteFileOn(fsys, path, func(out io.Writer) error {
+			_, err := out.Write(content)
+			return err
+		})
+	}
+	f, err := fsys.OpenFile(path, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	stored := binary.BigEndian.AppendUint32(bytes.Clone(content), crc32.Checksum(content, castagnoli))
+	_, err = f.WriteAt(stored, 0)
+	return errors.Join(err, f.Truncate(int64(len(stored))), f.Sync(), f.Close())
 }
 
 // fill durably replaces the content of f with what write produces, followed by its checksum.

@@ -36,6 +36,9 @@ const cachedSegments = 8
 // cachedAhead is how many bytes beyond its end an urgent log keeps in the page cache.
 const cachedAhead = 8 << 20
 
+// overhangBytes allows for the last record of a small segment, which may end far beyond Options.SegmentBytes.
+const overhangBytes = 1 << 20
+
 // minAllocation is the smallest step by which a segment file is preallocated ahead of its records.
 const minAllocation = 64 << 10
 
@@ -112,7 +115,7 @@ func Open(dir string, options Options) (*Log, error) {
 		fsys:     fsys,
 		dir:      dir,
 		options:  options,
-		recycled: recycledFiles{fsys: fsys, dir: dir},
+		recycled: recycledFiles{fsys: fsys, dir: dir, maxFileBytes: options.SegmentBytes*3/2 + overhangBytes},
 		dirty:    make(chan struct{}, 1),
 		pacer:    pacer{fsys: fsys},
 	}

@@ -20,6 +20,9 @@ const RecycledSuffix = ".spare"
 type recycledFiles struct {
 	fsys FS
 	dir  string
+	// maxFileBytes is the size above which a file is not worth keeping. Such a file comes from a time when the log had
+	// larger segments, and would take that space for ever.
+	maxFileBytes int64
 
 	mu    sync.Mutex
 	paths []string
@@ -27,9 +30,34 @@ type recycledFiles struct {
 
 // find lists the recycled files that an earlier process left. It must run after MakeDir has synced the directory, so
 // that no power cut can give one of those files its old name back.
-func (s *recycledFiles) find() (err error) {
-	s.paths, err = ListOn(s.fsys, s.dir, RecycledSuffix)
+func (s *recycledFiles) find() error {
+	paths, err := ListOn(s.fsys, s.dir, RecycledSuffix)
+	if err != nil {
+		return err
+	}
+	s.paths, err = s.removeOversized(paths)
 	return err
+}
+
+// removeOversized removes the files that are larger than maxFileBytes, and returns the others. It frees their space at
+// once, because an operator lowers a log's size when the disk is full.
+func (s *recycledFiles) removeOversized(paths []string) (kept []string, err error) {
+	for _, path := range paths {
+		f, err := s.fsys.OpenFile(path, os.O_RDONLY)
+		if err != nil {
+			return nil, err
+		}
+		size, err := f.Size()
+		if err := errors.Join(err, f.Close()); err != nil {
+			return nil, err
+		}
+		if size <= s.maxFileBytes {
+			kept = append(kept, path)
+		} else if err := s.fsys.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	return kept, nil
 }
 
 // add recycles the files of pruned segments. It frees the recycled files that the log is unlikely to need before its
@@ -61,6 +89,10 @@ func (s *recycledFiles) add(segments []*segment) error {
 			return err
 		}
 	}
+	paths, err := s.removeOversized(paths)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	s.paths = append(s.paths, paths...)
 	// Before the next Prune, the log is expected to need about as many files as it has just dropped. Keeping twice as
@@ -75,6 +107,18 @@ func (s *recycledFiles) add(segments []*segment) error {
 		}
 	}
 	return nil
+}
+
+// FreeRecycled gives the space of the log's recycled files back to the file system at once.
+func (l *Log) FreeRecycled() (err error) {
+	s := &l.recycled
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, path := range s.paths {
+		err = errors.Join(err, s.fsys.Remove(path))
+	}
+	s.paths = nil
+	return err
 }
 
 // reuse renames the oldest recycled file to path. It leaves path missing if there is no such file, or if that file may

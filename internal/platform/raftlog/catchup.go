@@ -80,8 +80,21 @@ func (r *Replica) sendOldEntries() {
 	}
 }
 
+// someFollowerCatchesUp reports whether a follower is fetching a checkpoint or old entries. A checkpoint is seconds old
+// when it has been installed. If the entries that follow it were gone by then, the follower would fetch one after
+// another for ever.
+func (r *Replica) someFollowerCatchesUp() (some bool) {
+	leads := r.raft.BasicStatus().RaftState == raft.StateLeader
+	for i := range r.peers {
+		p := &r.peers[i]
+		p.needsOld = p.needsOld && leads && !r.isLost(p.silence) && r.progressOf(uint64(i+1)).Match+1 < r.store.first
+		some = some || p.needsOld
+	}
+	return some
+}
+
 // catchUpTimeout returns how long a follower may go without acknowledging old entries before they count as lost.
-func (r *Replica) catchUpTimeout() time.Duration { return 4 * r.ElectionTimeout }
+func (r *Replica) catchUpTimeout() time.Duration { return electionsUntilLost * r.ElectionTimeout }
 
 // noteRejection ends a catch-up whose entries the follower has rejected. Raft itself ignores a rejection while it waits
 // for a snapshot to be delivered.
@@ -106,7 +119,9 @@ func (r *Replica) sendReadEntries(id uint64, c *catchUp, entries []*pb.Entry) {
 	if r.peer(id).catchUp != c || !r.LeadsIn(c.term) {
 		return
 	}
-	if len(entries) == 0 { // The entries have been pruned meanwhile.
+	if len(entries) == 0 {
+		// The entry has been pruned meanwhile, or cannot be read. A follower that needs it must fetch a checkpoint.
+		r.store.diskFirst = max(r.store.diskFirst, c.next+1)
 		r.abandonCatchUp(id)
 		return
 	}

@@ -67,7 +67,7 @@ func (r *Replica) advanceCheckpoints() {
 	if c := r.captured; c != nil && r.durableIndex() >= c.at.Index {
 		r.captured = nil
 		r.saving = true
-		r.host.SaveCheckpoint(c.at, c.save)
+		r.host.SaveCheckpoint(c.at, c.save, r.someFollowerCatchesUp())
 	}
 	if f := r.fetched; f != nil {
 		overtaken := f.at.Index <= r.raft.BasicStatus().GetCommit()
@@ -75,6 +75,15 @@ func (r *Replica) advanceCheckpoints() {
 		if overtaken || expired {
 			r.discardFetched()
 		}
+	}
+}
+
+// watchFetch cancels a fetch whose source has fallen silent, because the new leader may need this replica at once. The
+// host also checks the transfer itself, since a transfer that fills the link can delay the source's other messages.
+func (r *Replica) watchFetch() {
+	limit := 2 * r.ElectionTimeout
+	if r.fetching && r.peers[slices.Index(r.Members, r.source)].silence > limit {
+		r.host.CancelStalledFetch(limit)
 	}
 }
 
@@ -140,7 +149,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 func (r *Replica) chooseSource(msgSnap *pb.Message) string {
 	for i, p := range r.peers {
 		follows := p.canLead && p.term == msgSnap.GetTerm() && uint64(i+1) != msgSnap.GetFrom()
-		if follows && r.fetches%2 == 1 {
+		if follows && p.silence < r.ElectionTimeout && r.fetches%2 == 1 {
 			return r.Members[i]
 		}
 	}

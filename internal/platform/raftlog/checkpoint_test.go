@@ -18,6 +18,7 @@ type follower struct {
 	t              *testing.T
 	fetches, saves int
 	adoptions      int
+	cancels        int
 	state          EntryID // state is the last entry that the state machine includes.
 }
 
@@ -31,8 +32,9 @@ func newFollower(t *testing.T) *follower {
 	return f
 }
 
-func (f *follower) FetchCheckpoint(string)                   { f.fetches++ }
-func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver) { f.saves++ }
+func (f *follower) FetchCheckpoint(string)                         { f.fetches++ }
+func (f *follower) SaveCheckpoint(EntryID, checkpoint.Saver, bool) { f.saves++ }
+func (f *follower) CancelStalledFetch(time.Duration)               { f.cancels++ }
 
 func (f *follower) Write(w Write) {
 	f.nullHost.writes++
@@ -133,5 +135,23 @@ func TestAMsgSnapForAnEntryThatWasJustReplacedStartsAFetch(t *testing.T) {
 	f.Flush(f.now)
 	if f.fetches != 1 || f.adoptions > 0 {
 		t.Fatalf("there were %d fetches and %d adoptions, want one fetch and no adoption", f.fetches, f.adoptions)
+	}
+}
+
+func TestAFetchIsCancelledOnlyOnceItsSourceFallsSilent(t *testing.T) {
+	f, at := newFollower(t), EntryID{Index: 100, Term: 1}
+	for range 100 {
+		f.deliverMsgSnap(1, 1, at)
+		f.Tick(f.now.Add(f.ElectionTimeout / heartbeatsPerElection))
+	}
+	if f.fetches != 1 || f.cancels > 0 {
+		t.Fatalf("with a live source, there were %d fetches and %d cancellations", f.fetches, f.cancels)
+	}
+	for range 3 * heartbeatsPerElection {
+		f.deliverMsgSnap(3, 2, at)
+		f.Tick(f.now.Add(f.ElectionTimeout / heartbeatsPerElection))
+	}
+	if f.cancels == 0 {
+		t.Fatal("the follower still waits for a source that has been silent for three election timeouts")
 	}
 }

@@ -58,6 +58,7 @@ func (r *Replica) Tick(now time.Time) {
 	r.now = now
 	r.lastTick = now
 	r.sendOldEntries()
+	r.watchFetch()
 	s := r.raft.BasicStatus()
 	if now.Sub(r.lastHeartbeat) >= interval {
 		r.lastHeartbeat = now
@@ -74,7 +75,11 @@ func (r *Replica) Tick(now time.Time) {
 	if s.Lead != raft.None && r.silence >= r.ElectionTimeout-2*interval {
 		_ = r.raft.ForgetLeader()
 	}
-	if r.electionAwaitsDisks() {
+	if r.unsyncedVotes > 0 {
+		// This replica's own vote in a new campaign would be even later. The wait is longer than a peer's, so after a
+		// split vote the replica with the faster disk campaigns first.
+		r.campaignAt = max(r.campaignAt, r.silence+r.ElectionTimeout/2)
+	} else if r.electionAwaitsDisks() {
 		r.postponeCampaign()
 	}
 	if r.silence >= r.campaignAt && !r.behind() && !r.stopping {
@@ -88,13 +93,10 @@ func (r *Replica) Tick(now time.Time) {
 	}
 }
 
-// electionAwaitsDisks reports whether no election can be won before a vote that was granted earlier has reached its
+// electionAwaitsDisks reports whether no election can be won before an earlier vote of a peer has reached the peer's
 // disk. A campaign would then make that vote useless, and the next vote would be as slow, so on a slow disk no election
 // would ever end. A slow voter whom the others can do without holds nobody up.
 func (r *Replica) electionAwaitsDisks() bool {
-	if r.unsyncedVotes > 0 {
-		return true
-	}
 	needsAll := r.TooFewTrusted() || !r.ownVoteCounts()
 	someVoting := false
 	promptVoters := 1

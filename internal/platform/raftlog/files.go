@@ -34,12 +34,16 @@ const (
 	termBytes     = 8
 )
 
+// minCatchUpLogBytes is the least that the log may grow to for a follower that is catching up, however small LogBytes
+// is. It is almost five seconds of full load.
+const minCatchUpLogBytes = 128 << 20
+
 // Options describe the files of a replica.
 type Options struct {
 	// Streams names the streams of the state machine's checkpoints.
 	Streams []string
 	// LogBytes is the size of the newest entries that stay on the disk, for followers that are behind. Twice as much
-	// stays while a checkpoint is being sent.
+	// stays while a checkpoint is being sent or a follower is catching up.
 	LogBytes int64
 	// MaxSyncDelay, if it is not 0, makes the log a paced background writer; see disk.Options. It must be 0 for a log
 	// whose fsync receipts wait for.
@@ -106,6 +110,9 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	err = disk.ReadFileOn(fsys, filepath.Join(dir, hardStateFile), func(in *bufio.Reader) error {
 		return binary.Read(in, binary.BigEndian, &stored.HardState)
 	})
+	if err == nil { // A process that died may have left the hard state unsynced.
+		return f, stored, f.write(Write{HardState: &stored.HardState})
+	}
 	// A missing or damaged hard state is tolerated, since the replica starts as suspect anyway.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		err = nil
@@ -238,9 +245,8 @@ func (f *Files) Write(writes []Write) error {
 
 func (f *Files) write(w Write) (err error) {
 	if w.HardState != nil {
-		err = disk.WriteFileOn(f.fs, filepath.Join(f.dir, hardStateFile), func(out io.Writer) error {
-			return binary.Write(out, binary.BigEndian, w.HardState)
-		})
+		content := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.HardState.Term), w.HardState.Vote)
+		err = disk.OverwriteFileOn(f.fs, filepath.Join(f.dir, hardStateFile), content)
 	}
 	if err == nil && w.Adopt {
 		err = f.adopt()
@@ -285,8 +291,13 @@ func (f *Files) adopt() error {
 }
 
 // Save makes a checkpoint durable, and prunes the log behind it. It returns the first entry that is sure to remain.
-func (f *Files) Save(at EntryID, save checkpoint.Saver) (logFirst uint64, err error) {
-	logFirst = f.firstToKeep(at, f.options.LogBytes)
+// keepMore is as for Host.SaveCheckpoint.
+func (f *Files) Save(at EntryID, save checkpoint.Saver, keepMore bool) (logFirst uint64, err error) {
+	keptBytes := f.options.LogBytes
+	if keepMore {
+		keptBytes = max(2*keptBytes, minCatchUpLogBytes)
+	}
+	logFirst = f.firstToKeep(at, keptBytes)
 	if err := f.own.Load().Save(at, logFirst, save); err != nil {
 		return 0, err
 	}
@@ -297,6 +308,19 @@ func (f *Files) Save(at EntryID, save checkpoint.Saver) (logFirst uint64, err er
 		return logFirst, f.log.Prune(min(logFirst, f.firstToKeep(at, 2*f.options.LogBytes)))
 	}
 	return logFirst, f.log.Prune(logFirst)
+}
+
+// Shrink frees the space of the entries that LogBytes does not allow and the checkpoint does not need, and returns the
+// first entry that remains. It is for a start with a lowered LogBytes on a full disk, where Save would need space
+// before it could free any.
+func (f *Files) Shrink() (logFirst uint64, err error) {
+	own := f.own.Load()
+	before := f.log.First()
+	err = f.log.Prune(min(f.firstToKeep(own.Reader().At, f.options.LogBytes), own.FirstNeededEntry()))
+	if err == nil && f.log.First() > before {
+		err = f.log.FreeRecycled()
+	}
+	return f.log.First(), err
 }
 
 // firstToKeep returns the index at which the log must begin to take at most maxBytes. It does not advance past at.

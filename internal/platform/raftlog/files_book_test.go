@@ -185,7 +185,7 @@ func (r *bookReplica) advance(last uint64) (logFirst uint64) {
 	for _, entry := range entries {
 		r.must(applyToBook(r.book, entry))
 	}
-	logFirst, err := r.files.Save(EntryID{Index: last, Term: 1}, r.book.Checkpoint())
+	logFirst, err := r.files.Save(EntryID{Index: last, Term: 1}, r.book.Checkpoint(), false)
 	r.must(err)
 	r.noteDurable(last, last)
 	return logFirst

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
@@ -210,7 +211,7 @@ func (s recovered) remainsUsable(fsys *memfs.FS, h history) error {
 	if err := s.Write([]Write{w}); err != nil {
 		return err
 	}
-	logFirst, err := s.Save(at, h.saver(at))
+	logFirst, err := s.Save(at, h.saver(at), false)
 	if err != nil {
 		return err
 	}
@@ -333,7 +334,7 @@ func (s *scenario) save(index uint64) {
 	after := s.after
 	after.checkpoint, after.logFirst = after.log.entryID(index), index
 	s.step(fmt.Sprintf("save at %d", index), after, func() (err error) {
-		after.logFirst, err = s.files.Save(after.checkpoint, after.log.saver(after.checkpoint))
+		after.logFirst, err = s.files.Save(after.checkpoint, after.log.saver(after.checkpoint), false)
 		s.expect(s.name, after, after)
 		return err
 	})
@@ -536,7 +537,7 @@ func TestWriteSaveSendAndReceiveRunConcurrently(t *testing.T) {
 		work.Go(func() error { return sender.files.Write([]Write{{Entries: entries}}) })
 		work.Go(func() (err error) {
 			for index := max(durable, step) - step + 1; index <= durable && err == nil; index++ {
-				_, err = sender.files.Save(h.entryID(index), h.saver(h.entryID(index)))
+				_, err = sender.files.Save(h.entryID(index), h.saver(h.entryID(index)), false)
 			}
 			return err
 		})
@@ -553,5 +554,37 @@ func TestWriteSaveSendAndReceiveRunConcurrently(t *testing.T) {
 		if err := work.Wait(); err != nil {
 			t.Fatalf("with %d entries: %v", durable, err)
 		}
+	}
+}
+
+// A full disk has no room for the checkpoint that would prune the log.
+func TestAStartFreesWhatALoweredLimitMakesSurplus(t *testing.T) {
+	fsys := memfs.New()
+	large := Options{Streams: smallFiles.Streams, LogBytes: 1 << 20}
+	h := history{}.replace(1, 400, 1)
+	at := h.entryID(390)
+	s, err := start(fsys, large)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = s.Write([]Write{{Reset: 1, Entries: h.entriesFrom(1)}})
+	_, saveErr := s.Save(at, h.saver(at), false)
+	s.close()
+	fsys = fsys.Restart()
+	s, startErr := start(fsys, smallFiles)
+	if err := errors.Join(err, saveErr, startErr); err != nil {
+		t.Fatal(err)
+	}
+	logFirst, err := s.Shrink()
+	s.close()
+	spares, listErr := disk.ListOn(fsys, dataDir+"/log", disk.RecycledSuffix)
+	s, startErr = start(fsys.PowerCut(0, 0), smallFiles)
+	if err := errors.Join(err, listErr, startErr); err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	if err := s.follows(h); err != nil || s.stored.Checkpoint != at || logFirst < 200 || len(spares) > 0 {
+		t.Fatalf("the log begins at %d, beside the checkpoint at %v and %d recycled files; error: %v",
+			logFirst, s.stored.Checkpoint, len(spares), err)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +49,21 @@ type nodeHost struct {
 	// checkpointJobs run one after the other. The channel holds at most a removal, and a save or a fetch behind the
 	// removal, so sending to it never blocks.
 	checkpointJobs chan func()
+
+	fetch *runningFetch // fetch is the newest call of FetchCheckpoint. Only the event loop uses the field.
+}
+
+// A runningFetch reads the transfer of a checkpoint, and notes when data last arrived.
+type runningFetch struct {
+	in        io.Reader
+	cancel    context.CancelCauseFunc
+	arrivedAt atomic.Pointer[time.Time] // arrivedAt is nil until the first data has arrived.
+}
+
+func (f *runningFetch) Read(p []byte) (int, error) {
+	n, err := f.in.Read(p)
+	f.arrivedAt.Store(new(time.Now()))
+	return n, err
 }
 
 // Open restores machine from n's disk, and returns a replica whose peers are the nodes with n's role. Open fills in
@@ -70,6 +87,9 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMac
 		return nil, fmt.Errorf("restore the checkpoint in %s: %w", n.DataDir, err)
 	}
 	install()
+	if stored.First, err = files.Shrink(); err != nil {
+		return nil, err
+	}
 
 	h := &nodeHost{
 		Node:           n,
@@ -160,10 +180,10 @@ func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb
 		var entries []*pb.Entry
 		for index := first; index <= last && maxBytes > 0; index++ {
 			entry, err := h.files.Read(index)
-			if errors.Is(err, disk.ErrCorrupt) {
-				h.Fail(err) // The next start truncates the log at the damage.
-			}
 			if err != nil {
+				if !errors.Is(err, disk.ErrNoRecord) {
+					h.Logger.Error("could not read an old entry for a follower; check this disk", "error", err)
+				}
 				break
 			}
 			entries = append(entries, entry)
@@ -174,10 +194,10 @@ func (h *nodeHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb
 }
 
 // SaveCheckpoint implements Host.
-func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver) {
+func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool) {
 	h.checkpointJobs <- func() {
 		start := time.Now()
-		logFirst, err := h.files.Save(at, save)
+		logFirst, err := h.files.Save(at, save, keepMore)
 		if err != nil {
 			h.failDisk(err)
 			return
@@ -189,14 +209,19 @@ func (h *nodeHost) SaveCheckpoint(at EntryID, save checkpoint.Saver) {
 
 // FetchCheckpoint implements Host.
 func (h *nodeHost) FetchCheckpoint(from string) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	fetch := &runningFetch{cancel: cancel}
+	h.fetch = fetch
 	h.checkpointJobs <- func() {
+		defer cancel(nil)
 		h.Logger.Info("fetching a checkpoint", "from", from)
 		began := time.Now()
 		var at EntryID
 		var install func()
 		var received, restored time.Time
-		err := h.Transport.Fetch(context.Background(), from, checkpointTransfer, nil, func(in *bufio.Reader) error {
-			return h.files.Receive(in, func(r *checkpoint.Reader) (err error) {
+		err := h.Transport.Fetch(ctx, from, checkpointTransfer, nil, func(in *bufio.Reader) error {
+			fetch.in = in
+			return h.files.Receive(bufio.NewReader(fetch), func(r *checkpoint.Reader) (err error) {
 				at = r.At
 				received = time.Now()
 				install, err = h.machine.Restore(r)
@@ -204,8 +229,12 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 				return err
 			})
 		})
+		if errors.Is(err, syscall.ENOSPC) { // Trying again would only burden the source.
+			h.failDisk(err)
+			return
+		}
 		if err != nil {
-			h.Logger.Warn("could not fetch a checkpoint", "error", err)
+			h.Logger.Warn("could not fetch a checkpoint", "error", errors.Join(context.Cause(ctx), err))
 			install = nil
 			time.Sleep(fetchBackoff)
 		} else {
@@ -215,6 +244,13 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 				"syncing", time.Since(restored).Round(time.Millisecond))
 		}
 		h.Post(func(now time.Time) { h.replica.Fetched(now, at, install) })
+	}
+}
+
+// CancelStalledFetch implements Host.
+func (h *nodeHost) CancelStalledFetch(within time.Duration) {
+	if at := h.fetch.arrivedAt.Load(); at == nil || time.Since(*at) > within {
+		h.fetch.cancel(errors.New("the source has fallen silent"))
 	}
 }
 

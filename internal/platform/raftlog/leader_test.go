@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
 // storedBytes is the size of each old entry.
@@ -26,10 +27,16 @@ type testLeader struct {
 // A recordingHost is a host whose disk has a log of term 1. It records what the replica reads and sends.
 type recordingHost struct {
 	nullHost
-	readBytes int                 // readBytes counts the bytes that ReadEntries was asked for.
-	reads     []func()            // reads are the calls of ReadEntries that have yet to finish.
-	msgSnaps  int                 // msgSnaps counts the MsgSnap messages that were sent.
-	ends      map[string][]uint64 // ends holds, for each peer, the last index of each message with entries.
+	readBytes  int                 // readBytes counts the bytes that ReadEntries was asked for.
+	reads      []func()            // reads are the calls of ReadEntries that have yet to finish.
+	msgSnaps   int                 // msgSnaps counts the MsgSnap messages that were sent.
+	ends       map[string][]uint64 // ends holds, for each peer, the last index of each message with entries.
+	unreadable uint64              // unreadable is the index of an entry that ReadEntries cannot read, or 0.
+	keptMore   bool                // keptMore is the last argument of the last SaveCheckpoint.
+}
+
+func (h *recordingHost) SaveCheckpoint(_ EntryID, _ checkpoint.Saver, keepMore bool) {
+	h.keptMore = keepMore
 }
 
 func (h *recordingHost) Read(index uint64) (*pb.Entry, error) {
@@ -38,7 +45,7 @@ func (h *recordingHost) Read(index uint64) (*pb.Entry, error) {
 
 func (h *recordingHost) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry)) {
 	var entries []*pb.Entry
-	for index := first; index <= last && len(entries)*storedBytes < maxBytes; index++ {
+	for index := first; index <= last && index != h.unreadable && len(entries)*storedBytes < maxBytes; index++ {
 		entry, _ := h.Read(index)
 		entries = append(entries, entry)
 	}
@@ -270,5 +277,36 @@ func TestASlowReadOfOldEntriesIsAwaitedAndNotRepeated(t *testing.T) {
 	e.tick()
 	if got := (e.sent(3) - 1) * storedBytes; got != 2*catchUpBytes {
 		t.Fatalf("the follower got %d bytes, want the slow read and the next", got)
+	}
+}
+
+func TestAFollowerThatNeedsAnUnreadableEntryIsSentMsgSnap(t *testing.T) {
+	e := elect(t, 2000)
+	e.host.unreadable = 100
+	e.rejectProbe(3, 1)
+	e.tick()
+	e.acknowledge(3, e.sent(3))
+	e.tick()
+	e.deliver(3, e.sent(3), &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	if e.sent(3) != e.host.unreadable-1 || e.host.msgSnaps == 0 {
+		t.Fatalf("the follower got %d entries and %d MsgSnap messages", e.sent(3), e.host.msgSnaps)
+	}
+}
+
+func TestALeaderKeepsMoreOfItsLogUntilAFollowerThatFetchesHasCaughtUp(t *testing.T) {
+	e := elect(t, 2000)
+	e.acknowledge(2, e.Last().Index)
+	keepsMore := func() bool {
+		e.captured = &capturedCheckpoint{}
+		e.flush()
+		e.Saved(1000)
+		return e.host.keptMore
+	}
+	before := keepsMore()
+	e.rejectProbe(3, 1)
+	during := keepsMore()
+	e.acknowledge(3, e.Last().Index)
+	if after := keepsMore(); before || !during || after {
+		t.Fatalf("the leader keeps more before the fetch: %t, during it: %t, after it: %t", before, during, after)
 	}
 }

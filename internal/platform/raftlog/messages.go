@@ -154,6 +154,7 @@ func (r *Replica) send(m addressed) {
 		// A follower that has yet to write what it has been sent needs nothing more for now.
 		p := r.peer(m.GetTo())
 		awaitsDisk := p.durable.Index < p.commit
+		p.needsOld = p.needsOld || !awaitsDisk
 		if mayReplicate && !awaitsDisk && r.tryStartCatchUp(m.Message) {
 			return
 		}

@@ -39,15 +39,20 @@ func (r *Replica) persist(m *pb.Message) {
 	}
 	r.store.append(m.Entries)
 	r.findOwnBarrier(m.Entries)
-	var responses []addressed
+	var responses, preVotes []addressed
 	for _, response := range m.Responses {
-		if response.GetType() == pb.MsgStorageAppendResp {
+		switch response.GetType() {
+		case pb.MsgStorageAppendResp:
 			r.stepRaft(response)
-		} else {
+		case pb.MsgPreVoteResp:
+			// A pre-vote binds nobody. If it waited for a slow disk, two campaigns would overlap and split the vote.
+			preVotes = append(preVotes, r.address(response))
+		default:
 			responses = append(responses, r.address(response))
 		}
 	}
 	r.write(w, responses)
+	r.respond(preVotes)
 }
 
 // write queues w at the host, and holds back responses until w and all earlier writes are durable. An empty w is not
@@ -77,7 +82,7 @@ func (r *Replica) write(w Write, responses []addressed) {
 	r.unsyncedVotes += countVotes(responses)
 }
 
-// countVotes returns how many of the responses grant a vote or a pre-vote.
+// countVotes returns how many of the responses grant a vote.
 func countVotes(responses []addressed) (count int) {
 	for _, response := range responses {
 		if isVote(response.Message) && !response.GetReject() {

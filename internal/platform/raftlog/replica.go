@@ -34,13 +34,16 @@ type Host interface {
 	// Write queues w behind earlier writes, and calls Replica.Synced when w is durable.
 	Write(w Write)
 	// ReadEntries reads about maxBytes of the durable entries from first to last, and passes them to done on the
-	// replica's goroutine. It passes no entries if the first has been pruned.
+	// replica's goroutine. It passes no entries if the first has been pruned, or cannot be read.
 	ReadEntries(first, last uint64, maxBytes int, done func([]*pb.Entry))
-	// SaveCheckpoint stores a checkpoint, prunes the log behind the checkpoint, and calls Replica.Saved.
-	SaveCheckpoint(at EntryID, save checkpoint.Saver)
+	// SaveCheckpoint stores a checkpoint, prunes the log behind the checkpoint, and calls Replica.Saved. With
+	// keepMore it keeps more of the log than usual, for a follower that is catching up.
+	SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool)
 	// FetchCheckpoint stores another replica's checkpoint beside the replica's own, passes it to StateMachine.Restore,
 	// and calls Replica.Fetched.
 	FetchCheckpoint(from string)
+	// CancelStalledFetch makes the running FetchCheckpoint fail, unless data has arrived within the given time.
+	CancelStalledFetch(within time.Duration)
 	// DiscardFetched removes the fetched checkpoint. A fetched checkpoint is either discarded, or adopted by a Write.
 	DiscardFetched()
 	// Wake asks the host to call Replica.Flush again soon.
@@ -100,7 +103,7 @@ type Replica struct {
 	checkpoints
 
 	unsyncedBytes int // unsyncedBytes is the sum of the bytes of writes.
-	unsyncedVotes int // unsyncedVotes counts the granted votes and pre-votes among the responses of writes.
+	unsyncedVotes int // unsyncedVotes counts the granted votes among the responses of writes.
 
 	writes  []pendingWrite // writes are queued at the host and not yet durable, oldest first.
 	toApply []*pb.Message  // toApply holds the committed entries that wait for the next Flush.

@@ -62,7 +62,7 @@ func (t *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver
 	if t.self.Role != config.Sequencer {
 		return fmt.Errorf("%s is a gateway, and may speak only to sequencers", gateway.Name)
 	}
-	if err := setTCPTimeouts("", "", conn.stripes[0].socket().raw); err != nil {
+	if err := setTCPTimeouts(conn.stripes[0].socket().raw, unansweredTimeout); err != nil {
 		return err
 	}
 

@@ -164,6 +164,9 @@ func (l *link) serveConn(ctx context.Context, conn *stripedConn) error {
 	for _, s := range conn.stripes {
 		go func() { cancel(l.read(conn, s)) }()
 	}
+	if len(conn.stripes) > 1 {
+		go func() { cancel(conn.watch(ctx)) }()
+	}
 	var batch bytes.Buffer
 	for {
 		select {

@@ -2,9 +2,12 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -14,6 +17,10 @@ import (
 // bandwidth than they give two machines, because of TCP's window or a limit on each flow. A replica that is catching up
 // needs several times the rate at which the log grows. See journal/braids.md.
 const replicaStripes = 8
+
+// stripeKeepAlive probes an idle stripe, so that a stripe which a firewall has dropped is noticed before a burst needs
+// it. One lost probe is repeated within unansweredTimeout.
+var stripeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
 
 // A segment is the unit in which a stream is spread over stripes. Its header is one byte with the index of the stripe
 // that carries the next segment, and a little-endian length of 3 bytes. At most segmentBytes of data follow.
@@ -132,6 +139,28 @@ func (c *stripedConn) Read(p []byte) (int, error) {
 	n, err := c.stripes[c.reading].in.Read(p[:min(len(p), c.unread)])
 	c.unread -= n
 	return n, err
+}
+
+// watch returns an error once a stripe has had no answer for unansweredTimeout. It returns early if ctx ends.
+func (c *stripedConn) watch(ctx context.Context) error {
+	const checks = 6
+	ticker := time.NewTicker(unansweredTimeout / checks)
+	defer ticker.Stop()
+	unanswered := make([]int, len(c.stripes))
+	for slices.Max(unanswered) < checks {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ticker.C:
+		}
+		for i, s := range c.stripes {
+			unanswered[i]++
+			if !awaitsAnswer(s.socket().raw) {
+				unanswered[i] = 0
+			}
+		}
+	}
+	return errors.New("the peer's host does not answer")
 }
 
 func (c *stripedConn) setDeadline(t time.Time) {

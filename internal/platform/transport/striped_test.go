@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -125,5 +127,61 @@ func TestASegmentCannotNameAStripeThatDoesNotExist(t *testing.T) {
 	b := &stripedConn{stripes: []stripe{{in: bufio.NewReader(bytes.NewReader(segments))}}}
 	if got, err := io.ReadAll(b); err == nil {
 		t.Fatalf("read %q", got)
+	}
+}
+
+// connectReplica returns a link between two replicas that is up, and the receiver's end of the link's connection.
+func connectReplica(t *testing.T) (server, replica *Transport, inbound *stripedConn, inbox <-chan received) {
+	server, replica, inbox = serveReplica(t)
+	replica.Send("sequencer", new(protocol.Raft))
+	<-inbox
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	return server, replica, server.inbound["replica"], inbox
+}
+
+func TestAReplicaThatReadsSlowlyLosesNoMessage(t *testing.T) {
+	t.Parallel()
+	_, replica, _, inbox := connectReplica(t)
+	for range cap(inbox) { // The receiver stops reading once its inbox is full.
+		replica.SendNow("sequencer", new(protocol.Raft))
+	}
+	const large = 64
+	for range large {
+		replica.Send("sequencer", &protocol.Raft{Message: make([]byte, 512<<10)})
+	}
+	time.Sleep(3 * unansweredTimeout)
+	for count := 0; count < large; {
+		select {
+		case got := <-inbox:
+			m, ok := got.message.(*protocol.Raft)
+			if !ok {
+				t.Fatalf("the connection ended after %d of %d large messages", count, large)
+			}
+			count += min(len(m.Message), 1)
+		case <-time.After(30 * time.Second):
+			t.Fatalf("only %d of %d large messages arrived", count, large)
+		}
+	}
+}
+
+func TestALinkIsDialledAgainIfAnIdleStripeIsDroppedSilently(t *testing.T) {
+	t.Parallel()
+	server, _, first, _ := connectReplica(t)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	var filterErr error
+	err := first.stripes[replicaStripes-1].socket().raw.Control(func(fd uintptr) {
+		filterErr = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	})
+	if err != nil || filterErr != nil {
+		t.Fatal(err, filterErr)
+	}
+	for now, began := first, time.Now(); now == first; time.Sleep(redialDelay) {
+		if time.Since(began) > 14*time.Second {
+			t.Fatal("the link was not dialled again")
+		}
+		server.mu.Lock()
+		now = server.inbound["replica"]
+		server.mu.Unlock()
 	}
 }

@@ -31,6 +31,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -46,6 +47,12 @@ const (
 	// connectTimeout bounds one TCP connect. The kernel repeats a lost SYN only after a second, so a fresh attempt is
 	// sooner.
 	connectTimeout = 500 * time.Millisecond
+	// unansweredTimeout ends a connection whose packets get no answer. Otherwise TCP would back off during a partition,
+	// and stay quiet for about as long again after the partition has healed.
+	unansweredTimeout = 1500 * time.Millisecond
+	// unreadStripeTimeout ends a connection between replicas if one stripe stays full. A slow reader takes the stripes
+	// in turn, so one may stay full for long while the connection makes progress.
+	unreadStripeTimeout = time.Minute
 )
 
 // A Transport is one node's connections to the others.
@@ -157,12 +164,14 @@ func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*strip
 
 // dialStripe opens one TLS connection and sends the hello. The timeout applies only to the TCP connect.
 func (t *Transport) dialStripe(ctx context.Context, peer config.Node, h hello, timeout time.Duration) (stripe, error) {
-	dialer := net.Dialer{Timeout: timeout, Control: setTCPTimeouts}
+	dialer := net.Dialer{Timeout: timeout}
+	kernelTimeout := unansweredTimeout
 	if t.stripesTo(peer) > 1 {
-		// Keep-alive is off, because one lost probe on an idle stripe would trip TCP's user timeout and end the whole
-		// connection. The peer still sends its own probes.
-		dialer.KeepAlive = -1
+		// The kernel has one timeout for unanswered and for unread data, so stripedConn.watch applies the shorter one.
+		kernelTimeout = unreadStripeTimeout
+		dialer.KeepAliveConfig = stripeKeepAlive
 	}
+	dialer.Control = func(_, _ string, conn syscall.RawConn) error { return setTCPTimeouts(conn, kernelTimeout) }
 	if t.self.Role == config.Gateway {
 		dialer.KeepAliveConfig = gatewayKeepAlive
 	}

@@ -272,3 +272,18 @@ func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 		return nil
 	})
 }
+
+// The vote, the new term's first entries and the request each wait for the slow disk, one after the other.
+func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
+	s := newStory(t)
+	s.sequencers[1].diskLatency = 200
+	s.do("kill sequencer-1")
+	start := s.now
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	knownbug.Expect(t, 108, func() error {
+		if gap := s.now - start; gap > 500 {
+			return errors.New("the failover left no receipt for " + gap.duration().String())
+		}
+		return nil
+	})
+}

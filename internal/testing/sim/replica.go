@@ -212,10 +212,14 @@ func (r *replica) ReadEntries(first, last uint64, maxBytes int, done func([]*pb.
 }
 
 // SaveCheckpoint writes a checkpoint after a random delay, and prunes the log behind it.
-func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver) {
+func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver, keepMore bool) {
 	d := &r.disk
+	keptEntries := r.keptEntries
+	if keepMore {
+		keptEntries *= 2
+	}
 	r.saving = func() error {
-		firstKept := d.next() - min(d.next(), r.keptEntries)
+		firstKept := d.next() - min(d.next(), keptEntries)
 		logFirst := max(d.first, min(at.Index, firstKept))
 		if err := r.checkpoints.Save(at, logFirst, save); err != nil {
 			return err
@@ -227,7 +231,7 @@ func (r *replica) SaveCheckpoint(at raftlog.EntryID, save checkpoint.Saver) {
 	r.afterDisk(between(r.random, 1, 80)+r.diskLatency, func() {
 		err := r.saving()
 		if errors.Is(err, errWouldBlock) {
-			r.SaveCheckpoint(at, save)
+			r.SaveCheckpoint(at, save, keepMore)
 			return
 		}
 		if err != nil {
@@ -276,6 +280,9 @@ func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
 		r.judge.applied(r)
 	}
 }
+
+// CancelStalledFetch does nothing, because a simulated fetch from a silent peer fails soon by itself.
+func (r *replica) CancelStalledFetch(time.Duration) {}
 
 func (r *replica) DiscardFetched() {
 	r.fetched = nil
