@@ -8,7 +8,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -16,8 +19,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// retryDelay is the pause before the oracle asks the next member.
-const retryDelay = 50 * time.Millisecond
+const (
+	// retryDelay is the pause before the oracle asks the next member for blocks.
+	retryDelay = 50 * time.Millisecond
+	// hedgeDelay is how long the oracle waits for one member to name the record's end, before it asks the next too.
+	hedgeDelay = 150 * time.Millisecond
+)
 
 // Run runs an oracle node. The node needs nothing but the public HTTP port of one settlement member.
 func Run(ctx context.Context, n *node.Node) error {
@@ -25,6 +32,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
+	finder := &endFinder{members: jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.URLs(config.Settlement))}
+	store.ProveWith(finder.find)
 	n.Status = func() (bool, map[string]any) { return store.Ready() && !store.Stale(), store.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(store.Methods()))
 	store.RegisterMetrics(n.Metrics)
@@ -32,19 +41,41 @@ func Run(ctx context.Context, n *node.Node) error {
 		ctx,
 		n,
 		idleActor{},
-		func(ctx context.Context) error { return follow(ctx, store, n.Net, n.Logger) },
+		func(ctx context.Context) error { return follow(ctx, store, finder.end.Load, n.Net, n.Logger) },
 	)
 }
 
+// An endFinder learns from the members where the record ends.
+type endFinder struct {
+	members *jsonrpc.HedgedCaller
+	end     atomic.Uint64 // the height that was found last
+}
+
+// find is the oracle's verdictstore.EndFinder. A member answers keelhaul_collateral only once it has proved that it is
+// current, and the answer names its height.
+func (f *endFinder) find(ctx context.Context) (uint64, error) {
+	var answer struct{ SettlementBlock hexutil.Uint64 }
+	if err := f.members.Call(ctx, &answer, "keelhaul_collateral"); err != nil {
+		return 0, err
+	}
+	f.end.Store(uint64(answer.SettlementBlock))
+	return uint64(answer.SettlementBlock), nil
+}
+
 // follow pulls the record into the store until ctx ends or the disk fails. It stays with one member for as long as that
-// member sends new blocks, and otherwise tries the next.
-func follow(ctx context.Context, store *verdictstore.Store, network *config.Network, log *slog.Logger) error {
+// member sends new blocks, and reaches the end that was known when it was asked. Otherwise it tries the next.
+func follow(
+	ctx context.Context,
+	store *verdictstore.Store,
+	knownEnd func() uint64,
+	network *config.Network,
+	log *slog.Logger,
+) error {
 	timeout := verdictstore.PollWait(network.Genesis) + time.Second
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
-		before := store.Head().Height
-		askedAt := time.Now()
+		wanted := max(store.Head().Height+1, knownEnd())
 		var sources []verdictstore.Source
 		for _, member := range slices.Concat(members[i:], members[:i]) {
 			sources = append(sources, verdictstore.HTTPSource(network.Locate(member).URL()))
@@ -53,17 +84,7 @@ func follow(ctx context.Context, store *verdictstore.Store, network *config.Netw
 		if errors.Is(err, verdictstore.ErrDisk) {
 			return err
 		}
-		memberReady := err == nil && header.Ready
-		caughtUp := memberReady && header.Height <= before+verdictstore.MaxLag
-		gotBlocks := memberReady && header.Height > before
-		// A member that is cut off from the others still answers. So once the oracle is ready, only a new block shows
-		// that its head is current.
-		provesCurrent := gotBlocks || !store.Ready()
-		if caughtUp && provesCurrent {
-			store.ConfirmHead(askedAt)
-			store.SetReady(true)
-		}
-		if gotBlocks {
+		if err == nil && header.Ready && header.Height >= wanted {
 			continue
 		}
 		if err != nil && ctx.Err() == nil && time.Since(warned) > 10*time.Second {

@@ -84,7 +84,7 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 	}
 	for round := 0; ; round++ {
 		head := api.store.Head()
-		done, err := api.store.Check(action)
+		done, err := api.store.Check(ctx, action)
 		// After the first round the action may have been forwarded, so the client must not be told that it was refused.
 		if round > 0 && errors.Is(err, refusal.Unavailable) {
 			return refusal.OutcomeUnknown

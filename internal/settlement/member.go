@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -42,6 +43,8 @@ type Log interface {
 	Leading() bool
 	Leader() string
 	CaughtUp() bool
+	Last() raftlog.EntryID
+	Applied() raftlog.EntryID
 	Pending() int
 	Propose(data []byte) bool
 }
@@ -51,6 +54,7 @@ type Log interface {
 type Member struct {
 	genesis    *genesis.Genesis
 	name       string
+	members    []string
 	sequencers []string
 	machine    *Machine
 	log        Log
@@ -69,6 +73,8 @@ type Member struct {
 	// detours holds, by name, the way to each node that has asked for the status through a follower.
 	detours map[string]detour
 
+	searches []*endSearch // see FindEnd
+
 	// These fields hold what the leader has yet to propose.
 	statements *statements
 	posted     [][]record.Rollup // each chain's posted blocks, checked and consecutive
@@ -80,6 +86,7 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 	return &Member{
 		genesis:    network.Genesis,
 		name:       name,
+		members:    network.Names(config.Settlement),
 		sequencers: network.Names(config.Sequencer),
 		machine:    machine,
 		log:        log,
@@ -92,16 +99,28 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 // Ready reports whether the member has caught up with the log, and its BlockWriter has caught up with the machine.
 func (m *Member) Ready() bool { return m.ready }
 
-// Receive handles a message. A member that does not lead handles only Raft's messages, and relays others.
+// Receive handles a message.
 func (m *Member) Receive(now time.Time, from string, message any) {
 	m.log.Receive(now, from, message)
-	if _, raft := message.(*protocol.Raft); raft {
-		return
+	switch message := message.(type) {
+	case *protocol.Raft:
+	case *protocol.WantLogEnd:
+		if end := m.logEnd(message.ID); end != nil {
+			m.net.Send(from, end)
+		}
+	case *protocol.LogEnd:
+		m.takeLogEnd(from, message)
+	default:
+		if m.log.Leading() {
+			m.gather(now, from, message)
+		} else {
+			m.relay(from, message)
+		}
 	}
-	if !m.log.Leading() {
-		m.relay(from, message)
-		return
-	}
+}
+
+// gather handles a message that is for the leader.
+func (m *Member) gather(now time.Time, from string, message any) {
 	switch message := message.(type) {
 	case *protocol.Relay:
 		m.takeRelay(now, from, message)
@@ -126,6 +145,7 @@ func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 // Flush applies what is committed, and on the leader starts the next entry.
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
+	m.finishSearches(now)
 	applied := m.machine.writer.SettlementStatus().Height
 	height := m.machine.Height
 	// To become ready, the writer must have every block. To stay ready, it may lag by a few.

@@ -53,6 +53,12 @@ func (rigLog) Leader() string                 { return "settlement-3" }
 func (l rigLog) Leading() bool                { return l.leading }
 func (l rigLog) Pending() int                 { return len(l.pending) }
 
+func (l rigLog) Applied() raftlog.EntryID { return raftlog.EntryID{Index: uint64(len(l.entries))} }
+
+func (l rigLog) Last() raftlog.EntryID {
+	return raftlog.EntryID{Index: uint64(len(l.entries) + len(l.pending))}
+}
+
 func (l rigLog) Propose(data []byte) bool {
 	l.pending = append(l.pending, data)
 	return true
@@ -92,6 +98,9 @@ func newRig() *rig {
 	network.Nodes = []config.Node{
 		{Name: "sequencer-1", Role: config.Sequencer},
 		{Name: "sequencer-2", Role: config.Sequencer},
+		{Name: "settlement-1", Role: config.Settlement},
+		{Name: "settlement-2", Role: config.Settlement},
+		{Name: "settlement-3", Role: config.Settlement},
 	}
 	r.Member = NewMember(network, "settlement-1", NewMachine(g, r), rigLog{r}, r)
 	return r
@@ -401,5 +410,23 @@ func TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower(t *testing.T)
 	}
 	if sequences, headers := leader.recorded(t); len(sequences) != 9 || len(headers) != 2 || statuses == 0 {
 		t.Fatalf("%d statements and %d blocks are recorded, and %d statuses came", len(sequences), len(headers), statuses)
+	}
+}
+
+func TestTheEndIsFoundOnlyOnceTheLogsOfAMajorityAreApplied(t *testing.T) {
+	r := newRig()
+	r.advance(100*time.Millisecond, nil) // Entry 1 ends block 1.
+	var found []uint64
+	r.FindEnd(r.now, 7, func(height uint64) { found = append(found, height) })
+	r.advance(100*time.Millisecond, nil)
+	r.Receive(r.now, "settlement-2", &protocol.LogEnd{ID: 6, Index: 1}) // the answer to an earlier search
+	r.Receive(r.now, "settlement-3", &protocol.LogEnd{ID: 7, Index: 2})
+	r.advance(100*time.Millisecond, nil)
+	if len(found) > 0 {
+		t.Fatalf("the end is block %d, though another member has a further entry", found[0])
+	}
+	r.advance(time.Second, nil)
+	if !slices.Equal(found, []uint64{2}) {
+		t.Fatalf("the ends that were found are %v, want block 2", found)
 	}
 }

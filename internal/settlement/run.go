@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -61,11 +62,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 
+	store.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	n.Status = func() (bool, map[string]any) {
 		status := store.Status()
 		status["leader"] = log.Leading()
-		return store.Ready(), status
+		return store.Ready() && !store.Stale(), status
 	}
 	api := &actionAPI{store: store, forward: func(ctx context.Context, action *protocol.ForwardedAction) {
 		_ = n.PublicCall(ctx, func() { // The action API forwards a lost action again.
@@ -90,6 +92,18 @@ func Run(ctx context.Context, n *node.Node) error {
 	)
 	offerTransfers(n, store)
 	return store.RunWithNode(ctx, n, readinessCheck{member, store}, writer.run)
+}
+
+// findEnd is the verdictstore.EndFinder of a member.
+func findEnd(ctx context.Context, n *node.Node, member *Member) (uint64, error) {
+	found := make(chan uint64, 1)
+	n.Post(func(now time.Time) { member.FindEnd(now, rand.Uint64(), func(height uint64) { found <- height }) })
+	select {
+	case height := <-found:
+		return height, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 }
 
 // A readinessCheck is the member's actor, extended so that the store answers queries exactly while the member is ready.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -249,4 +250,39 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 		t.Fatalf("the replay has digest %s with %d of %d promises broken; the nodes had %+v",
 			state.Digest, state.Broken, state.Recorded, live)
 	}
+}
+
+func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	last := c.agree().SettlementBlock
+	c.stop("settlement-2", "settlement-3")
+	member, _ := c.Node("settlement-1")
+	foreign := c.sign(promiseAt(c.Genesis, 1))
+	foreign.Signature[0]++ // The member may lack the block that registers this signer.
+	for method, params := range map[string][]any{
+		"keelhaul_getVerdict":         {"0x1", common.Hash{1}},
+		"keelhaul_getVerdicts":        {last + 1000},
+		"keelhaul_getSettlementBlock": {"latest"},
+		"keelhaul_getBalance":         {common.Address{1}},
+		"keelhaul_collateral":         {},
+		"keelhaul_getSigners":         {},
+		"keelhaul_claim":              {foreign},
+	} {
+		if err := jsonrpc.Call(t.Context(), member.URL(), nil, method, params...); !errors.Is(err, refusal.Unavailable) {
+			t.Fatalf("%s answers with the error %v", method, err)
+		}
+	}
+	c.until("the member is not ready", func() bool {
+		response, err := http.Get(member.URL() + "/readyz")
+		must(t, err)
+		must(t, response.Body.Close())
+		return response.StatusCode == http.StatusServiceUnavailable
+	})
+	if err := jsonrpc.Call(t.Context(), member.URL(), nil, "keelhaul_getEvents", "verdicts"); err == nil {
+		t.Fatal("the member says that there are no new events")
+	}
+	must(t, c.call(member.Name, nil, "keelhaul_getVerdicts", last))
+	c.start("settlement-2", "settlement-3")
+	c.agree()
 }

@@ -60,6 +60,8 @@ var Routes = []Route{
 	{Decided{}, sequencer, sequencer},
 	{Resigned{}, sequencer, sequencer},
 	{Relay{}, settlement, settlement},
+	{WantLogEnd{}, settlement, settlement},
+	{LogEnd{}, settlement, settlement},
 	{WantHighestSequence{}, sequencer, chain},
 	{HighestSequence{}, chain, sequencer},
 	{Testimony{}, sequencer, sequencer},
@@ -426,6 +428,13 @@ const RollupBlocks = "rollup-blocks"
 type ForwardedAction struct {
 	Action []byte // record.Action.Encode
 }
+
+// WantLogEnd asks another settlement member where its Raft log ends. A member asks in order to prove that it is
+// current, and asks again with another ID if it gets too few answers.
+type WantLogEnd struct{ ID uint64 }
+
+// LogEnd answers WantLogEnd with the index of the last entry, committed or not.
+type LogEnd struct{ ID, Index uint64 }
 
 // End returns the cursor after these legs.
 func (l *Legs) End() Cursor {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -49,6 +50,23 @@ func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error
 	if !store.Ready() {
 		return nil, errCatchingUp
 	}
+	page, err := store.eventsPage(ctx, topic, cursor)
+	saysNothingIsNew := err == nil && len(page.Items) == 0 && !page.More
+	if saysNothingIsNew {
+		// A page names the block that it reaches, and its cursor skips nothing. So a proof that is one block old will
+		// do, which spares the subscribers a wait for each page.
+		if err = store.awaitProof(ctx, time.Now().Add(-store.blockTime())); err != nil {
+			return nil, err
+		}
+		if uint64(page.SettlementBlock) < store.Head().Height {
+			page, err = store.eventsPage(ctx, topic, &page.Next)
+		}
+	}
+	return jsonrpc.Encoded(page.Encode()), err
+}
+
+// eventsPage returns the page that starts at a cursor, or at the Store's head if the cursor is nil.
+func (store *Store) eventsPage(ctx context.Context, topic string, cursor *api.Cursor) (*pager, error) {
 	head := store.Head()
 	page := &pager{
 		store:  store.blocks,
@@ -67,11 +85,7 @@ func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error
 	default:
 		err = refusal.Malformed.Because(`the topic is "promises" or "verdicts"`)
 	}
-	saysNothingIsNew := err == nil && len(page.Items) == 0 && !page.More
-	if saysNothingIsNew && store.Stale() {
-		return nil, errStale
-	}
-	return jsonrpc.Encoded(page.Encode()), err
+	return page, err
 }
 
 // fill calls add, which moves the cursor on, until the page is full or the cursor has passed last.

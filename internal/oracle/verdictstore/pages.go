@@ -26,13 +26,18 @@ type page struct {
 	Offset quantity `json:"offset"`
 }
 
-func (store *Store) getSettlementBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	var asked *page
 	if err := p.Bind(&tag, &asked); err != nil {
 		return nil, err
 	}
-	number, found, err := store.resolve(tag)
+	if tag.latest {
+		if err := store.awaitProofInMember(ctx); err != nil {
+			return nil, err
+		}
+	}
+	number, found, err := store.resolve(ctx, tag)
 	if !found {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package verdictstore
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -33,46 +34,53 @@ func (store *Store) Methods() jsonrpc.Methods {
 	}
 }
 
-// getVerdict answers keelhaul_getVerdict. A stale oracle gives only a verdict that is judged and fully paid.
-func (store *Store) getVerdict(_ context.Context, p jsonrpc.Params) (any, error) {
+// getVerdict answers keelhaul_getVerdict. Only a verdict that is judged and fully paid can never change.
+func (store *Store) getVerdict(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var sequence quantity
 	var hash common.Hash
 	if err := p.Bind(&sequence, &hash); err != nil {
 		return nil, err
 	}
-	return store.answer(func(s *rules.State) (any, error) {
-		v, err := s.Verdict(promise.Sequence(sequence), hash, store.blocks)
-		result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legIndexes(0), "settlementBlock": nil}
-		judged := v != nil && v.JudgedAt != 0
-		owed := s.Ledger.Owed(hash)
-		mayChange := !judged || !owed.IsZero()
-		if err == nil && mayChange && store.Stale() {
-			return nil, errStale
-		}
-		switch {
-		case v == nil:
-		case v.JudgedAt == 0:
-			result["status"] = "pending"
-		case v.Missed == 0:
-			result["status"], result["settlementBlock"] = "honored", quantity(v.JudgedAt)
-		default:
-			result["status"], result["settlementBlock"] = "broken", quantity(v.JudgedAt)
-			result["paid"] = wei(*v.Penalty.Sub(&v.Penalty, &owed))
-			result["missedLegs"] = legIndexes(v.Missed)
-		}
-		return result, err
+	return store.current(ctx, func() (result any, mayChange bool, err error) {
+		result, err = store.answer(func(s *rules.State) (any, error) {
+			v, err := s.Verdict(promise.Sequence(sequence), hash, store.blocks)
+			judged := v != nil && v.JudgedAt != 0
+			owed := s.Ledger.Owed(hash)
+			mayChange = err == nil && (!judged || !owed.IsZero())
+			return describeVerdict(v, &owed), err
+		})
+		return result, mayChange, err
 	})
 }
 
-func (store *Store) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error) {
+// describeVerdict returns the result of keelhaul_getVerdict. v is nil if the promise is not in the record.
+func describeVerdict(v *record.Verdict, owed *uint256.Int) object {
+	result := object{"status": "unknown", "paid": quantity(0), "missedLegs": legIndexes(0), "settlementBlock": nil}
+	switch {
+	case v == nil:
+	case v.JudgedAt == 0:
+		result["status"] = "pending"
+	case v.Missed == 0:
+		result["status"], result["settlementBlock"] = "honored", quantity(v.JudgedAt)
+	default:
+		result["status"], result["settlementBlock"] = "broken", quantity(v.JudgedAt)
+		result["paid"] = wei(*v.Penalty.Sub(&v.Penalty, owed))
+		result["missedLegs"] = legIndexes(v.Missed)
+	}
+	return result
+}
+
+func (store *Store) getVerdicts(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var tag blockTag
 	if err := p.Bind(&tag); err != nil {
 		return nil, err
 	}
-	if tag.latest && store.Stale() {
-		return nil, errStale
+	if tag.latest {
+		if err := store.awaitProof(ctx, time.Now()); err != nil {
+			return nil, err
+		}
 	}
-	number, found, err := store.resolve(tag)
+	number, found, err := store.resolve(ctx, tag)
 	if !found {
 		return nil, err
 	}
@@ -99,19 +107,19 @@ func (store *Store) getVerdicts(_ context.Context, p jsonrpc.Params) (any, error
 	}, nil
 }
 
-func (store *Store) getBalance(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getBalance(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var account common.Address
 	if err := p.Bind(&account); err != nil {
 		return nil, err
 	}
-	return store.answerIfFresh(func(s *rules.State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
+	return store.answerIfCurrent(ctx, func(s *rules.State) (any, error) { return wei(s.Ledger.Balance(account)), nil })
 }
 
-func (store *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) collateral(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	return store.answerIfFresh(func(s *rules.State) (any, error) {
+	return store.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
 		l := s.Ledger
 		return object{
 			"escrow":          wei(l.Escrow),
@@ -127,10 +135,11 @@ func (store *Store) collateral(_ context.Context, p jsonrpc.Params) (any, error)
 	})
 }
 
-// getSigners answers even in a stale oracle, as getSettlementBlock does for "latest". A gateway reads the two together,
-// and takes the list's age from the block's time, so that clients can still connect while settlement is down.
-func (store *Store) getSigners(_ context.Context, p jsonrpc.Params) (any, error) {
+func (store *Store) getSigners(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
+		return nil, err
+	}
+	if err := store.awaitProofInMember(ctx); err != nil {
 		return nil, err
 	}
 	return store.answer(func(s *rules.State) (any, error) { return s.SignerAddresses(), nil })
@@ -151,25 +160,26 @@ func (t *blockTag) UnmarshalJSON(text []byte) error {
 }
 
 // resolve returns the number of the block that a tag names, and whether that block exists yet.
-func (store *Store) resolve(tag blockTag) (number uint64, found bool, err error) {
+func (store *Store) resolve(ctx context.Context, tag blockTag) (number uint64, found bool, err error) {
 	if !store.Ready() {
 		return 0, false, errCatchingUp
 	}
-	height := store.Head().Height
 	if tag.latest {
-		return height, true, nil
+		return store.Head().Height, true, nil
 	}
-	found = uint64(tag.number) <= height
-	if !found && store.Stale() {
-		return 0, false, errStale
+	number = uint64(tag.number)
+	if number > store.Head().Height {
+		if err := store.awaitProof(ctx, time.Now()); err != nil {
+			return 0, false, err
+		}
 	}
-	return uint64(tag.number), found, nil
+	return number, number <= store.Head().Height, nil
 }
 
 var (
 	errCatchingUp = refusal.Unavailable.Because("this node is catching up with settlement")
 	errStale      = refusal.Unavailable.Because(
-		"this oracle gets no new blocks from settlement, so its answer could be out of date",
+		"this node cannot show that it has settlement's newest block, so its answer could be out of date",
 	)
 )
 

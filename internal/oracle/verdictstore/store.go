@@ -4,6 +4,7 @@
 // The files are:
 //   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
+//   - current.go: the proof that a Store has every block that any node has.
 //   - rpc.go, pages.go, events.go and status.go: the methods of "Reading the record" in docs/record.md, and the
 //     metrics.
 //   - archive.go and replay.go: the offline commands of "Pruning and archives" in docs/record.md. members.go opens the
@@ -13,7 +14,8 @@
 //   - The stored blocks reach back a whole look-back from the saved checkpoint, or to block 1.
 //   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest.
 //   - A query sees the state and the stored blocks at the same height.
-//   - A Store that has not caught up answers no query, and a stale one withholds answers that can still change.
+//   - A Store that has not caught up answers no query. An answer that can still change needs proof that the Store is
+//     current.
 package verdictstore
 
 import (
@@ -71,8 +73,9 @@ type Store struct {
 	ready atomic.Bool
 	// unreadable is the last block that a record stream found damaged, or 0.
 	unreadable atomic.Uint64
-	// staleAt is when an oracle stops assuming that its head is the record's end. It is nil in a settlement member.
-	staleAt atomic.Pointer[time.Time]
+	// prover is set by ProveWith.
+	prover   *prover
+	isOracle bool
 
 	// The remaining fields belong to the goroutine that calls Add and Pull.
 
@@ -112,6 +115,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		return nil, err
 	}
 	store := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, blocks: blocks}
+	store.isOracle = slices.Contains(network.Names(config.Oracle), name)
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {
 		store.firstCheckpointAt = uint64(i * checkpointEvery / len(names))
@@ -141,23 +145,8 @@ func (store *Store) Head() *Head { return store.head.Load() }
 // Ready reports whether the Store has caught up, and so answers queries.
 func (store *Store) Ready() bool { return store.ready.Load() }
 
-// SetReady sets what Ready reports. The Store's owner calls it, because only the owner knows how long the record is.
+// SetReady sets what Ready reports. A member calls it as its log says. An oracle becomes ready with a proof.
 func (store *Store) SetReady(ready bool) { store.ready.Store(ready) }
-
-// Stale reports whether an oracle has had no new block for so long that the record may have gone on without it. The
-// oracle cannot tell whether it is cut off or settlement has stopped. So it still gives the answers that can never
-// change, and refuses the others with errStale, which sends a gateway on to the next oracle.
-func (store *Store) Stale() bool {
-	staleAt := store.staleAt.Load()
-	return staleAt != nil && time.Now().After(*staleAt)
-}
-
-// ConfirmHead notes that the head was near the record's end at the given time. The Store is then not stale for the time
-// of MaxLag more blocks.
-func (store *Store) ConfirmHead(at time.Time) {
-	staleAt := at.Add(MaxLag * time.Duration(store.genesis.SettlementBlockMs) * time.Millisecond)
-	store.staleAt.Store(&staleAt)
-}
 
 // publishHead replaces the Head with one of the current state, and wakes the goroutines that wait for a new Head.
 func (store *Store) publishHead() {
@@ -243,19 +232,25 @@ func (store *Store) answer(read func(*rules.State) (any, error)) (result any, er
 	return result, err
 }
 
-// answerIfFresh is answer for a question whose answer a later block may change.
-func (store *Store) answerIfFresh(read func(*rules.State) (any, error)) (any, error) {
-	if store.Stale() {
-		return nil, errStale
+// answerIfCurrent is answer for a question whose answer a later block may change.
+func (store *Store) answerIfCurrent(ctx context.Context, read func(*rules.State) (any, error)) (any, error) {
+	if err := store.awaitProof(ctx, time.Now()); err != nil {
+		return nil, err
 	}
 	return store.answer(read)
 }
 
-// Check calls rules.State.Check on the newest state.
-func (store *Store) Check(a *record.Action) (done bool, err error) {
-	_, err = store.answer(func(s *rules.State) (_ any, err error) {
-		done, err = s.Check(a, store.blocks)
-		return nil, err
+// Check calls rules.State.Check on the newest state. It refuses an action only if the Store is current, because a block
+// that the Store lacks may have registered the signer, or used the nonce before, or hold this very action. A stale
+// Store says only that an action is done, so that the caller takes any other action to another member.
+func (store *Store) Check(ctx context.Context, a *record.Action) (done bool, err error) {
+	_, err = store.current(ctx, func() (_ any, mayChange bool, err error) {
+		_, err = store.answer(func(s *rules.State) (_ any, err error) {
+			done, err = s.Check(a, store.blocks)
+			mayChange = !done && (err != nil || store.Stale())
+			return nil, err
+		})
+		return nil, mayChange, err
 	})
 	return done, err
 }

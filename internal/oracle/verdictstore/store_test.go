@@ -106,7 +106,7 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 			dir := t.TempDir()
 			prepare(dir)
 			f := openStore(t, g, dir, 1)
-			if _, err := f.Check(g.OperatorTxOf(record.DepositBond, 1, rulestest.Alice)); !errors.Is(
+			if _, err := f.Check(t.Context(), g.OperatorTxOf(record.DepositBond, 1, rulestest.Alice)); !errors.Is(
 				err,
 				refusal.Unavailable,
 			) {

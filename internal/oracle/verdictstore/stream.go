@@ -30,7 +30,7 @@ type Source func(ctx context.Context, from uint64, read func(*bufio.Reader) erro
 // WriteStream writes the record from block from on. Even a Store that is not ready may do so, because its blocks are
 // final.
 func (store *Store) WriteStream(w io.Writer, from uint64) error {
-	header := StreamHeader{Ready: store.Ready()}
+	header := StreamHeader{Ready: store.Ready() && !store.Stale()}
 	var checkpoint []byte
 	from = max(from, 1)
 	err := store.withState(func(s *rules.State) error {

@@ -1,0 +1,61 @@
+package oracle
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
+	const height = 20
+	g := rulestest.SmallGame(t)
+	g.EndBlocksUntil(height)
+	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	quiet := slog.New(slog.DiscardHandler)
+	open := func() *verdictstore.Store {
+		store, err := verdictstore.Open(t.Context(), network, "", t.TempDir(), quiet)
+		rulestest.Must(t, err)
+		t.Cleanup(func() { store.Close() })
+		store.SetReady(true)
+		return store
+	}
+	// The member that the oracle asks first lags: it has one more block at each request. The other has them all.
+	lagging, current, oracle := open(), open(), open()
+	for _, b := range g.Blocks {
+		rulestest.Must(t, current.Add(b))
+	}
+	var askedFirst string
+	for _, name := range []string{"settlement-1", "settlement-2"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			member := current
+			if askedFirst == "" || askedFirst == name {
+				askedFirst, member = name, lagging
+				_ = lagging.Add(g.Blocks[min(lagging.Head().Height, height-1)])
+			}
+			_ = member.WriteStream(w, oracle.Head().Height+1)
+		}))
+		defer server.Close()
+		address := server.Listener.Addr().String()
+		network.Nodes = append(network.Nodes, config.Node{Name: name, Role: config.Settlement, HTTP: address})
+	}
+
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	knownEnd := func() uint64 {
+		if oracle.Head().Height == height {
+			stop()
+		}
+		return height
+	}
+	rulestest.Must(t, follow(ctx, oracle, knownEnd, network, quiet))
+	if got := lagging.Head().Height; oracle.Head().Height != height || got == height {
+		t.Fatalf("the oracle has block %d, and asked the lagging member %d times", oracle.Head().Height, got)
+	}
+}

@@ -1,0 +1,166 @@
+package verdictstore
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+)
+
+const (
+	// ProofTimeout limits the wait for a proof. It allows for an oracle's change of member.
+	ProofTimeout = 3 * time.Second
+	// proofGap is the least time between two attempts at a proof, so that a flood of queries shares few of them.
+	proofGap = 5 * time.Millisecond
+	// proofRetry is how long an attempt that has not succeeded holds up the next one.
+	proofRetry = 200 * time.Millisecond
+)
+
+// An EndFinder returns a height that is at least that of every block that any node had when the call began. It must
+// learn that from a majority of settlement: one member cannot tell whether the others have gone on without it.
+type EndFinder func(context.Context) (height uint64, err error)
+
+// A prover shows that a Store is current. A proof for the time t is that the Store has reached the height that an
+// EndFinder returned when called at t.
+type prover struct {
+	findEnd EndFinder
+	wanted  chan struct{} // asks for another attempt
+
+	mu       sync.Mutex
+	provenAt time.Time     // the time of the newest proof
+	proven   chan struct{} // closed and replaced at each newer proof
+}
+
+// ProveWith makes the Store give an answer that can change only after it has proved that it is current. It must be
+// called before RunWithNode. Without it, the Store's head counts as the record's end.
+func (store *Store) ProveWith(findEnd EndFinder) {
+	store.prover = &prover{findEnd: findEnd, wanted: make(chan struct{}, 1), proven: make(chan struct{})}
+}
+
+// newest returns the time of the newest proof, and a channel that is closed once there is a newer one.
+func (p *prover) newest() (time.Time, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.provenAt, p.proven
+}
+
+// note keeps a proof, unless an attempt that began later has succeeded already.
+func (p *prover) note(at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at.After(p.provenAt) {
+		close(p.proven)
+		p.provenAt, p.proven = at, make(chan struct{})
+	}
+}
+
+func (store *Store) blockTime() time.Duration {
+	return time.Duration(store.genesis.SettlementBlockMs) * time.Millisecond
+}
+
+// Stale reports whether the Store has had no proof for the time of MaxLag blocks, because it is cut off or behind, or
+// settlement has stopped. A stale Store still gives the answers that can never change, and refuses the others at once.
+func (store *Store) Stale() bool {
+	if store.prover == nil {
+		return false
+	}
+	provenAt, _ := store.prover.newest()
+	return time.Since(provenAt) > MaxLag*store.blockTime()
+}
+
+// keepProving attempts a proof twice in each block time, and whenever a query wants one, until ctx ends.
+func (store *Store) keepProving(ctx context.Context) {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	for ctx.Err() == nil {
+		_, proven := store.prover.newest()
+		attempts.Go(func() { store.prove(ctx) })
+		time.Sleep(proofGap)
+		select {
+		case <-proven:
+		case <-time.After(proofRetry):
+			continue
+		}
+		select {
+		case <-store.prover.wanted:
+		case <-time.After(store.blockTime() / 2):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// prove makes one attempt at a proof.
+func (store *Store) prove(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ProofTimeout)
+	defer cancel()
+	began := time.Now()
+	end, err := store.prover.findEnd(ctx)
+	if err != nil {
+		return
+	}
+	for head := store.Head(); head.Height < end; head = store.Head() {
+		select {
+		case <-head.Superseded:
+		case <-ctx.Done():
+			return
+		}
+	}
+	store.prover.note(began)
+	if store.isOracle { // A member's readiness comes from its log.
+		store.SetReady(true)
+	}
+}
+
+// awaitProof waits until the Store is proved to have every block that any node had at the time since. Otherwise it
+// returns a refusal, which sends the caller on to another node.
+func (store *Store) awaitProof(ctx context.Context, since time.Time) error {
+	if store.prover == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ProofTimeout)
+	defer cancel()
+	for ctx.Err() == nil && !store.Stale() {
+		provenAt, proven := store.prover.newest()
+		if !provenAt.Before(since) {
+			return nil
+		}
+		select {
+		case store.prover.wanted <- struct{}{}:
+		default:
+		}
+		fairqueue.Wait(ctx, func() {
+			select {
+			case <-proven:
+			case <-ctx.Done():
+			}
+		})
+	}
+	return errStale
+}
+
+// current returns what read returns. If read says that a later block may change its result, current first proves that
+// the Store had every block when the query came, and calls read again if the Store has got a block meanwhile.
+func (store *Store) current(ctx context.Context, read func() (result any, mayChange bool, err error)) (any, error) {
+	came, head := time.Now(), store.Head()
+	result, mayChange, err := read()
+	if !mayChange {
+		return result, err
+	}
+	if err := store.awaitProof(ctx, came); err != nil {
+		return nil, err
+	}
+	if store.Head() != head {
+		result, _, err = read()
+	}
+	return result, err
+}
+
+// awaitProofInMember is awaitProof for the signers and the latest settlement block. An oracle gives those without a
+// proof, so that clients can still connect while settlement is down. The block's time shows how old both are.
+func (store *Store) awaitProofInMember(ctx context.Context) error {
+	if store.isOracle {
+		return nil
+	}
+	return store.awaitProof(ctx, time.Now())
+}
