@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +62,9 @@ type Files struct {
 	own     atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
 	fetched atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
 	senders atomic.Int32             // senders counts the running calls of Send.
+
+	mu       sync.Mutex // mu guards expected.
+	expected []uint64   // expected holds the first entry of each queued Write that has entries, oldest first.
 }
 
 // A stateDir is an open directory state-N.
@@ -229,8 +234,36 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 
 // Locate returns where the log holds the given bytes of a committed entry, so that another disk.Log can refer to them
 // instead of storing a copy. It returns the zero Location if the entry is not in the log yet, or no longer.
+//
+// It does the same while a queued Write reaches back to the entry. With five replicas, an entry on this disk can be
+// replaced by another leader's and then come back and commit, all while the disk stalls. The queued truncation would
+// remove the bytes that were located.
 func (f *Files) Locate(at EntryID, bytes []byte) disk.Location {
+	f.mu.Lock()
+	willBeRewritten := slices.ContainsFunc(f.expected, func(first uint64) bool { return first <= at.Index })
+	f.mu.Unlock()
+	if willBeRewritten {
+		return disk.Location{}
+	}
 	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
+}
+
+// Expect notes that w has been queued for Write; see Locate. It may run on any goroutine.
+func (f *Files) Expect(w Write) {
+	if len(w.Entries) > 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.expected = append(f.expected, w.Entries[0].GetIndex())
+	}
+}
+
+// noteWritten undoes Expect.
+func (f *Files) noteWritten(w Write) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(w.Entries) > 0 && len(f.expected) > 0 {
+		f.expected = f.expected[1:]
+	}
 }
 
 // Write carries out writes in order, and makes them durable.
@@ -239,6 +272,7 @@ func (f *Files) Write(writes []Write) error {
 		if err := f.write(w); err != nil {
 			return err
 		}
+		f.noteWritten(w)
 	}
 	return f.log.Sync()
 }

@@ -526,6 +526,37 @@ func TestTheLogKeepsTheEntriesThatATransferHasYetToSend(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatAQueuedTruncationWillRemoveIsNotLocated(t *testing.T) {
+	files, _, err := OpenFiles(disk.OS, t.TempDir(), smallFiles)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer recovered{Files: files}.close()
+	h := history{1, 1, 1}
+	host := &nodeHost{files: files}
+	write := func() {
+		if err := files.Write(host.queue); err != nil {
+			t.Fatal(err)
+		}
+		host.queue = nil
+	}
+	located := func(index uint64) bool {
+		return files.Locate(h.entryID(index), dataAt(h.entryID(index))) != disk.Location{}
+	}
+	host.Write(Write{Reset: 1, Entries: h.entriesFrom(1)})
+	write()
+	// While the disk stalls, another leader replaces entries 2 and 3, and a third brings them back and commits them.
+	host.Write(Write{Entries: h.replace(2, 2, 2).entriesFrom(2)})
+	host.Write(Write{Entries: h.entriesFrom(2)})
+	if !located(1) || located(2) || located(3) {
+		t.Errorf("during the stall, entries 1 to 3 are located: %t, %t, %t", located(1), located(2), located(3))
+	}
+	write()
+	if !located(3) {
+		t.Error("after the stall, entry 3 is not located")
+	}
+}
+
 func TestWriteSaveSendAndReceiveRunConcurrently(t *testing.T) {
 	t.Parallel()
 	const last, step = 300, 3
