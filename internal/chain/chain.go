@@ -7,7 +7,9 @@
 //   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
 //   - A block is sealed on time whether or not its legs have arrived. The one exception is a bounded wait for legs
-//     after a start or a pause. A block is shown to clients and posted to settlement only once it is durable.
+//     after a start or a pause. A block is posted to settlement only once it is durable.
+//   - A block is shown to clients only once settlement has accepted it. Until then only this disk has it, and a chain
+//     that lost the disk could seal another.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
 //     block there. If the disk lacks or contradicts that block, the state is rebuilt.
 //   - A rebuild erases nothing. The disk is the only lasting copy of the transactions, so all that agree with the final
@@ -49,8 +51,8 @@ const (
 	pauseThreshold = 100 * time.Millisecond
 	// catchUpLimit is the longest that overdue seals wait if no sequencer is known to have legs for them.
 	catchUpLimit = time.Second
-	// refetchLimit is the longest that overdue seals wait in total while a sequencer has legs for them. The limit keeps
-	// a slow or lying source from halting the chain. See journal/retries-and-lost-legs.md.
+	// refetchLimit is the longest that overdue seals wait after a pause, while a sequencer has legs for them. The
+	// limit keeps a slow or lying source from halting the chain. See journal/retries-and-lost-legs.md.
 	refetchLimit = 5 * time.Second
 )
 
@@ -105,6 +107,9 @@ type Chain struct {
 	state        *State
 	phase        phase
 	catchUpStart time.Time // when the chain last entered the phase catchingUp
+	// caughtUp is set once the chain has been in the phase sealing since its state was checked. Before that, the state
+	// may lack legs that the chain had acknowledged, and the chain answers no read.
+	caughtUp bool
 
 	tickedAt  time.Time // when Tick last ran
 	resumedAt time.Time // when the process last resumed after a pause
@@ -205,7 +210,7 @@ func (c *Chain) Flush(now time.Time) {
 // would drop the legs that arrived during the pause, and so break their promises.
 func (c *Chain) sealDue(now time.Time) {
 	s := c.state
-	overdue := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, s.head().Header.Number+1)))
+	overdue := c.overdue(now)
 	justResumed := now.Sub(c.resumedAt) < pauseThreshold
 	mayHaveUnreadLegs := overdue > pauseThreshold || (overdue >= 0 && justResumed)
 	switch {
@@ -217,6 +222,7 @@ func (c *Chain) sealDue(now time.Time) {
 		return
 	}
 	c.phase = sealing
+	c.caughtUp = true
 	if overdue < 0 {
 		return
 	}
@@ -228,14 +234,35 @@ func (c *Chain) sealDue(now time.Time) {
 }
 
 // awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs
-// before they are durable. After a power cut it therefore has to fetch several seconds of legs again, on a busy
-// machine.
+// before they are durable, because the sequencers hold them durably. After a start it may therefore lack some, and only
+// a majority of the sequencers can tell.
 func (c *Chain) awaitsLegs(now time.Time) bool {
 	waited := now.Sub(c.catchUpStart)
+	mayHaveLostLegs := !c.caughtUp && (!c.sources.hasHeardMajority() || c.mayLackOverdueLegs(now))
+	if mayHaveLostLegs && c.hasTimeToWait(now) {
+		return true
+	}
 	if c.mayLackOverdueLegs(now) {
 		return waited < refetchLimit
 	}
 	return waited < catchUpLimit && !c.sources.hasLegsCommittedBy(c.catchUpStart)
+}
+
+// hasTimeToWait reports whether a chain that has started can go on waiting, without making the legs that it does hold
+// miss their deadlines. A block that is a whole grace period overdue has missed them already, unless settlement was
+// down too, and then most of the grace period is left.
+func (c *Chain) hasTimeToWait(now time.Time) bool {
+	s := c.state
+	grace := time.Duration(s.genesis.GraceBlocks) * time.Duration(s.genesis.SettlementBlockMs) * time.Millisecond
+	overdue := c.overdue(now)
+	deadlineIsNear := overdue > grace*2/3 && overdue < grace
+	return now.Sub(c.catchUpStart) < grace/2 && !deadlineIsNear
+}
+
+// overdue returns how long ago the next seal was due. It is negative if that seal is still to come.
+func (c *Chain) overdue(now time.Time) time.Duration {
+	s := c.state
+	return now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, s.head().Header.Number+1)))
 }
 
 // mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond

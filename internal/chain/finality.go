@@ -93,8 +93,8 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	f.height = status.Height
 	f.accepted = max(reported.Accepted, reported.Final)
 
-	own := s.block(reported.Final)
-	holdsFinalBlock := own != nil && own.hash == reported.FinalHash
+	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)
+	holdsAcceptedBlock := f.accepted == reported.Final || s.holds(f.accepted, reported.AcceptedHash)
 	switch {
 	case c.phase == discarded || !holdsFinalBlock:
 		c.markUnchecked(now, discarded)
@@ -102,12 +102,13 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		if f.accepted == reported.Final {
 			c.rebuild(RebuildTarget{Number: reported.Final, Hash: reported.FinalHash})
 		}
-	case f.accepted > s.head().Header.Number:
-		// Settlement holds a block that this disk lacks. That block will be final in a moment, unless settlement's
-		// leader changes first, so the chain must not seal another block with the same number.
+	case !holdsAcceptedBlock:
+		// Settlement holds a block that this disk lacks. That block will be final in a moment, so the chain must not
+		// seal or show another block with the same number.
 		c.markUnchecked(now, unchecked)
 	default:
 		s.finalize(reported.Final)
+		s.shown = max(s.shown, f.accepted)
 		if c.phase == unchecked {
 			c.phase = catchingUp
 			c.catchUpStart = now
@@ -119,6 +120,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 // accepts no legs in such a phase, so markUnchecked also stops the stream of legs.
 func (c *Chain) markUnchecked(now time.Time, next phase) {
 	c.phase = next
+	c.caughtUp = false
 	if ls := &c.sources; ls.source != nil {
 		c.stopStream(now, ls.source)
 		ls.source = nil

@@ -23,7 +23,7 @@ import (
 
 // history finds sealed blocks and their transactions in the log. It indexes the log off the event loop, by reading the
 // log records back, so the index is built in the same way at a start, after a rebuild and as blocks are sealed. history
-// does not know which blocks are durable, so its callers must check that.
+// does not know which blocks may be shown, so its callers must check that.
 type history struct {
 	log     *disk.Log
 	genesis *genesis.Genesis

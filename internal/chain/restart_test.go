@@ -1,10 +1,12 @@
 package chain
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -33,16 +35,55 @@ func TestARestartedChainFetchesItsLostLegsBeforeItSeals(t *testing.T) {
 
 func TestASourceThatTricklesCannotHaltARestartedChain(t *testing.T) {
 	const gap = 250 * time.Millisecond
-	r := newRestartedRig(t)
-	for position := range promise.Position(refetchLimit / gap) {
-		want(t, "sealed before the limit", r.sealed(), 0)
-		r.pingAll(protocol.Cursor{Block: 1, Next: 1000})
-		r.legs(1, position, alice.pay(uint64(position)))
-		r.run(gap)
+	paused := newReadyRig(t)
+	paused.now = paused.now.Add(slot + tick)
+	for r, limit := range map[*rig]time.Duration{newRestartedRig(t): restartWait, paused: refetchLimit} {
+		for position := range promise.Position(limit / gap) {
+			want(t, "sealed before the limit", r.sealed(), 0)
+			r.pingAll(protocol.Cursor{Block: 1, Next: 1000})
+			r.legs(1, position, alice.pay(uint64(position)))
+			r.run(gap)
+		}
+		r.run(tick)
+		due := promise.BlockNumber(1 + limit/slot)
+		want(t, "sealed at the limit", r.sealed(), due)
+		r.run(slot)
+		want(t, "sealed on time from then on", r.sealed(), due+1)
 	}
-	want(t, "sealed at the limit", r.sealed(), 3)
-	r.run(slot)
-	want(t, "sealed on time from then on", r.sealed(), 4)
+}
+
+// sealsLostLeg lets the sequencers stay silent for some time after the start of a chain that has lost a leg, and
+// reports whether the leg is in its block all the same.
+func sealsLostLeg(t *testing.T, silence time.Duration) bool {
+	r := newRestartedRig(t)
+	r.ping("c", protocol.Cursor{}) // One sequencer is behind, and knows nothing of the leg.
+	r.run(silence)
+	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+	r.run(tick)
+	r.legs(1, 0, alice.pay(0))
+	r.run(catchUpLimit)
+	return len(r.state.block(1).Hashes) == 1
+}
+
+func TestARestartedChainWaitsForSilentSequencersBeforeItSeals(t *testing.T) {
+	want(t, "the leg is in its block", sealsLostLeg(t, restartWait-time.Second), true)
+}
+
+func TestALostLegIsSealedHoweverLongTheSequencersAreAway(t *testing.T) {
+	knownbug.Expect(t, 4, func() error {
+		if !sealsLostLeg(t, restartWait+time.Second) {
+			return errors.New("the chain sealed without a leg that it had lost in a power cut")
+		}
+		return nil
+	})
+}
+
+func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T) {
+	r := newRig(t)
+	r.now = r.now.Add(slot + 18*time.Second)
+	r.settlementStatus(0, 0)
+	r.run(2*time.Second + tick)
+	want(t, "ready", r.Ready(), true)
 }
 
 func TestLegsForLaterBlocksDoNotProlongTheWaitOfARestartedChain(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	slot = 2 * time.Second      // the slot of the default genesis
 	tick = 5 * time.Millisecond // how far a rig's clock advances at once
 	fee  = 21_000 * 1e9         // the fee of a transaction from wallet.pay, in wei
+
+	restartWait = 15 * time.Second // half the grace period of the default genesis
 )
 
 var (
@@ -156,6 +158,9 @@ func (r *rig) settlementStatus(final, accepted promise.BlockNumber) {
 // settlementStatusWithHash delivers a settlement status whose final block has the given hash.
 func (r *rig) settlementStatusWithHash(final promise.BlockNumber, hash common.Hash, accepted promise.BlockNumber) {
 	chains := []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted}}
+	if b := r.state.block(accepted); b != nil {
+		chains[0].AcceptedHash = b.hash
+	}
 	r.deliver("l1", &protocol.SettlementStatus{Chains: chains})
 }
 

@@ -55,36 +55,34 @@ func (a *api) methods() jsonrpc.Methods {
 	}
 }
 
-// readState runs f on the event loop. It returns a refusal instead if the state has not been checked against
-// settlement.
+// readState runs f on the event loop. It returns a refusal instead if the chain has not caught up since it started.
 func (a *api) readState(ctx context.Context, f func(*State)) error {
-	checked := false
+	caughtUp := false
 	err := a.onLoop(ctx, func() {
-		if s := a.chain.State(); s != nil {
-			checked = true
-			f(s)
+		if caughtUp = a.chain.caughtUp; caughtUp {
+			f(a.chain.state)
 		}
 	})
-	if err != nil || !checked {
-		return a.errUnchecked()
+	if err != nil || !caughtUp {
+		return a.errCatchingUp()
 	}
 	return nil
 }
 
-func (a *api) errUnchecked() error {
-	return refusal.Unavailable.Because("%s has not been checked against settlement yet", a.rules.Name)
+func (a *api) errCatchingUp() error {
+	return refusal.Unavailable.Because("%s is catching up with settlement and the sequencers", a.rules.Name)
 }
 
-// heads holds the numbers of the last durable block and the last final block.
+// heads holds the numbers of the last shown block and the last final block.
 type heads struct{ latest, final promise.BlockNumber }
 
-// heads returns the published heads, or a refusal if the state has not been checked against settlement.
+// heads returns the published heads, or a refusal if the chain has not caught up since it started.
 func (a *api) heads() (heads, error) {
 	p := a.published()
-	if !p.checked {
-		return heads{}, a.errUnchecked()
+	if !p.caughtUp {
+		return heads{}, a.errCatchingUp()
 	}
-	return heads{p.sealed, p.final}, nil
+	return heads{p.shown, p.final}, nil
 }
 
 // A blockTag is an RPC parameter that selects a block, by a name such as "latest" or by number.
@@ -176,7 +174,7 @@ func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
 	return a.renderBlock(ctx, b, full != nil && *full)
 }
 
-// locate returns the durable block and the position that the index holds for a hash, or a nil block. The caller must
+// locate returns the shown block and the position that the index holds for a hash, or a nil block. The caller must
 // confirm the match. A hash that has been pruned looks the same as a hash that was never included.
 func (a *api) locate(hash common.Hash) (b *storedBlock, position promise.Position, err error) {
 	t, err := a.heads()
@@ -225,8 +223,8 @@ func (a *api) accountMethod(render func(accounts.Account) any) jsonrpc.Method {
 		var number, latest promise.BlockNumber
 		var account func() accounts.Account
 		err := a.readState(ctx, func(s *State) {
-			latest = s.durable
-			number = which.resolve(heads{s.durable, s.final})
+			latest = s.shown
+			number = which.resolve(heads{s.shown, s.final})
 			account = s.accountAt(address, number)
 		})
 		switch {

@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -53,6 +54,13 @@ func serve(t *testing.T, r *rig) *rpcRig {
 	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
 	t.Cleanup(server.Close)
 	return &rpcRig{r, a, server.URL, dir}
+}
+
+// seal is rig.seal, after which settlement accepts the block.
+func (s *rpcRig) seal() *block {
+	b := s.rig.seal()
+	s.settlementStatus(s.state.final, b.Header.Number)
+	return b
 }
 
 // copyRecords appends the rig's new log records to the real log.
@@ -94,6 +102,29 @@ func TestASuspectChainAnswersNoRead(t *testing.T) {
 	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", common.Hash{})
 }
 
+func TestAChainThatIsCatchingUpAnswersNoRead(t *testing.T) {
+	s := serve(t, newRestartedRig(t))
+	s.run(tick)
+	s.wantRefusal(refusal.Unavailable, "eth_blockNumber")
+	s.wantRefusal(refusal.Unavailable, "eth_getTransactionCount", carol, "latest")
+	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", common.Hash{})
+}
+
+func TestABlockIsShownOnlyOnceSettlementHasAcceptedThatBlock(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.rig.seal()
+	want(t, "latest, with the block on this disk alone", call[hexutil.Uint64](s, "eth_blockNumber"), 0)
+	want(t, "the block", call[*hashedBlock](s, "eth_getBlockByNumber", "0x1", false), nil)
+	s.settlementStatus(0, 1)
+	want(t, "latest, once accepted", call[hexutil.Uint64](s, "eth_blockNumber"), 1)
+
+	// Settlement has accepted a block 2 that the chain posted before it lost its disk.
+	s.rig.seal()
+	other := protocol.ChainFinality{FinalHash: s.state.block(0).hash, Accepted: 2, AcceptedHash: common.Hash{2}}
+	s.deliver("l1", &protocol.SettlementStatus{Chains: []protocol.ChainFinality{other}})
+	s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "0x2", false)
+}
+
 func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	for nonce := range uint64(4) {
@@ -116,8 +147,9 @@ func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	want(t, "a block that is not durable", call[*hashedBlock](s, "eth_getBlockByNumber", "0x3", false), nil)
 	want(t, "its receipt", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2))), nil)
 	s.synced()
+	s.settlementStatus(1, 3)
 	receipt := call[types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(2)))
-	want(t, "the receipt's block after the fsync", receipt.BlockNumber.Int64(), 3)
+	want(t, "the receipt's block once it is accepted", receipt.BlockNumber.Int64(), 3)
 }
 
 func TestGoEthereumReadsEachKindOfTransactionBack(t *testing.T) {

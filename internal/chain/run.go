@@ -54,14 +54,15 @@ type process struct {
 // progress is what other goroutines may know about the chain, as of the event loop's last Flush.
 type progress struct {
 	Counts
-	cursor  protocol.Cursor
-	sealed  promise.BlockNumber // the last durable block
-	final   promise.BlockNumber
-	checked bool
+	cursor   protocol.Cursor
+	sealed   promise.BlockNumber // the last durable block
+	shown    promise.BlockNumber
+	final    promise.BlockNumber
+	caughtUp bool
 }
 
 func (c *Chain) progress() progress {
-	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.final, c.checked()}
+	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.shown, c.state.final, c.caughtUp}
 }
 
 // Tick runs the chain's timers, and starts a checkpoint if one is due.

@@ -118,6 +118,17 @@ func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
 	return 2*answered > len(ls.replicas)
 }
 
+// hasHeardMajority reports whether a majority of the replicas have sent a Ping on their present connections.
+func (ls *legSources) hasHeardMajority() bool {
+	heard := 0
+	for _, r := range ls.replicas {
+		if !r.lastPingAt.IsZero() {
+			heard++
+		}
+	}
+	return 2*heard > len(ls.replicas)
+}
+
 // isAhead reports whether r's last Ping shows legs that the chain lacks.
 func (c *Chain) isAhead(r *replica) bool {
 	return r.lastPing.CommitCursor.Compare(c.state.Cursor()) > 0

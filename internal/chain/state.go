@@ -32,6 +32,7 @@ type State struct {
 	unsealed []*block            // the unsealed blocks that hold legs, in order
 	final    promise.BlockNumber // the last block that is known to be final
 	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be posted
+	shown    promise.BlockNumber // the last block that settlement has accepted, and that clients may therefore see
 	sequence promise.Sequence    // the highest sequence number that the chain has received
 	// needsRebuild marks a state that could not be restored. Only its final and sequence are valid.
 	needsRebuild bool
@@ -123,6 +124,12 @@ func (s *State) block(number promise.BlockNumber) *block {
 		return s.sealed[i]
 	}
 	return nil
+}
+
+// holds reports whether the sealed block with that number is in memory, and has that hash.
+func (s *State) holds(number promise.BlockNumber, hash common.Hash) bool {
+	b := s.block(number)
+	return b != nil && b.hash == hash
 }
 
 // heldAfter returns the end of each non-empty block after the given one, whether sealed or not.

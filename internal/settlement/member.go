@@ -329,7 +329,7 @@ func (m *Member) status(known []promise.BlockNumber) *protocol.SettlementStatus 
 	status.Chains = slices.Clone(status.Chains)
 	for chain := range status.Chains {
 		c := &status.Chains[chain]
-		c.Accepted = m.machine.Chains[chain].Number
+		c.Accepted, c.AcceptedHash = m.machine.Chains[chain].Number, m.machine.Chains[chain].Hash
 		c.After = math.MaxUint64
 		if chain < len(known) {
 			c.After = known[chain]

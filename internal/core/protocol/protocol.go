@@ -410,6 +410,8 @@ type ChainFinality struct {
 	Accepted   promise.BlockNumber // the last block that settlement holds, perhaps for its next block
 	Inclusions []Inclusion         // the non-empty final blocks after After, in order
 	After      promise.BlockNumber // from WantSettlementStatus.Final
+	// AcceptedHash is the hash of block Accepted.
+	AcceptedHash common.Hash
 }
 
 // An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.
