@@ -148,7 +148,7 @@ func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 }
 
 // TestFinalBlocksOutliveTheChainsDisk restarts a chain on an intact, an old, an empty and a corrupt disk. Every final
-// block must be unchanged each time (G35).
+// block must be unchanged each time (G35), and its transaction must keep its Ethereum receipt.
 func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{})
@@ -169,6 +169,10 @@ func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 			if block.Hash != r.BlockHash || !slices.Equal(block.Transactions, []common.Hash{r.TxHash}) {
 				t.Fatalf("after %s block %d is %+v, and was %s with %s", fault, r.BlockNumber, block, r.BlockHash,
 					r.TxHash)
+			}
+			var again types.Receipt
+			if err := u.call(&again, "eth_getTransactionReceipt", r.TxHash); err != nil || again.BlockHash != r.BlockHash {
+				t.Fatalf("after %s the receipt of %s is %+v: %v", fault, r.TxHash, again, err)
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,63 +24,58 @@ const bodiesTimeout = 10 * time.Second
 // spareBodies finds the transactions of the blocks that a rebuild brings from settlement, which keeps only hashes. They
 // may be in the chain's own withdrawn blocks, in the part of its log that was set aside, or in the sequencers' logs.
 type spareBodies struct {
-	own      map[promise.BlockNumber][]ownBlock
-	setAside *disk.Log // nil if it is not open
+	own map[promise.BlockNumber][]ownRun
 
 	mu      sync.Mutex             // guards fetched while the sequencers are asked
 	fetched map[common.Hash][]byte // the transactions from the sequencers, by hash
 }
 
-// An ownBlock is a block, or the start of one, in one of the chain's logs.
-type ownBlock struct {
-	*storedBlock
-	history *history
+// An ownRun is a run record in one of the chain's logs.
+type ownRun struct {
+	log    *disk.Log
+	record uint64
 }
 
-// addOwn notes the blocks of the history, and those of the log that was set aside, if there is one.
-func (s *spareBodies) addOwn(h *history, setAsideDir string) error {
-	if s.own != nil {
-		return nil
-	}
-	histories := []*history{h}
-	log, err := disk.Open(setAsideDir, disk.Options{ReadOnly: true})
-	if err == nil {
-		s.setAside = log
-		histories = append(histories, newHistory(log, h.genesis, h.chain))
-	} else if !errors.Is(err, disk.ErrNoRecord) {
-		return err
-	}
-	own := map[promise.BlockNumber][]ownBlock{}
-	for _, h := range histories {
-		sealed, unsealed, err := h.snapshot()
+func newSpareBodies() *spareBodies {
+	return &spareBodies{own: map[promise.BlockNumber][]ownRun{}, fetched: map[common.Hash][]byte{}}
+}
+
+// addOwn notes a log's run records of the blocks from first on, whether or not they have been withdrawn.
+func (s *spareBodies) addOwn(log *disk.Log, first promise.BlockNumber) error {
+	start := make([]byte, prefixBytes)
+	for record := log.First(); record < log.Next(); record++ {
+		err := log.ReadAt(record, start, 0)
+		if errors.Is(err, disk.ErrNoRecord) { // It has just been pruned.
+			continue
+		}
 		if err != nil {
-			s.release()
 			return err
 		}
-		for _, b := range slices.Concat(sealed, unsealed) {
-			own[b.header.Number] = append(own[b.header.Number], ownBlock{b, h})
+		if p := readPrefix(&wire.Reader{Rest: start}); p.kind == runRecord && p.start.Block >= first {
+			s.own[p.start.Block] = append(s.own[p.start.Block], ownRun{log, record})
 		}
 	}
-	s.own = own
 	return nil
 }
 
-// release forgets all transactions.
-func (s *spareBodies) release() {
-	if s.setAside != nil {
-		s.setAside.Close()
+// legs returns the run's legs, or none if the run can no longer be read.
+func (r ownRun) legs() []storedLeg {
+	if record, err := r.log.Read(r.record); err == nil {
+		if run, err := decodeRun(record); err == nil {
+			return run.legs
+		}
 	}
-	s.own, s.setAside, s.fetched = nil, nil, nil
+	return nil
 }
 
 // fetchBodies gets the chain's transactions from the log of every live sequencer, since each log starts elsewhere.
-func (d *diskStore) fetchBodies(ctx context.Context, target RebuildTarget) {
+func (d *diskStore) fetchBodies(ctx context.Context, target RebuildTarget, spare *spareBodies) {
 	ctx, cancel := context.WithTimeout(ctx, bodiesTimeout)
 	defer cancel()
 	var fetches sync.WaitGroup
 	for _, sequencer := range target.Sequencers {
 		fetches.Go(func() {
-			if err := d.fetch(ctx, sequencer, protocol.LoggedTransactions, nil, d.spare.readFetched); err != nil {
+			if err := d.fetch(ctx, sequencer, protocol.LoggedTransactions, nil, spare.readFetched); err != nil {
 				d.node.Logger.Warn("could not fetch all of a sequencer's transactions", "error", err)
 			}
 		})
@@ -99,9 +93,6 @@ func (s *spareBodies) readFetched(in *bufio.Reader) error {
 			return err
 		}
 		s.mu.Lock()
-		if s.fetched == nil {
-			s.fetched = map[common.Hash][]byte{}
-		}
 		for _, raw := range raws {
 			s.fetched[crypto.Keccak256Hash(raw)] = raw
 		}
@@ -113,13 +104,9 @@ func (s *spareBodies) readFetched(in *bufio.Reader) error {
 // of no use, because an Ethereum receipt states the gas of all earlier transactions.
 func (s *spareBodies) legsOf(b *protocol.RollupBlock, rules *genesis.Chain) (legs []storedLeg) {
 	found := map[common.Hash]storedLeg{{}: {}} // The zero hash is a void position.
-	for _, own := range s.own[b.Header.Number] {
-		for _, part := range own.parts {
-			if run, err := own.history.readRun(own.storedBlock, part); err == nil {
-				for _, leg := range run.legs {
-					found[leg.hash] = leg
-				}
-			}
+	for _, run := range s.own[b.Header.Number] {
+		for _, leg := range run.legs() {
+			found[leg.hash] = leg
 		}
 	}
 	var fetched [][]byte

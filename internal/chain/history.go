@@ -217,12 +217,14 @@ func (h *history) search(number promise.BlockNumber) (i int, found bool) {
 	})
 }
 
-// snapshot returns all sealed and unsealed blocks. It is for a log that nobody is appending to.
-func (h *history) snapshot() (sealed, unsealed []*storedBlock, err error) {
+// newest returns the last sealed block that the history holds, or 0 if it holds none.
+func (h *history) newest() (promise.BlockNumber, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	err = h.indexNewRecords()
-	return slices.Clone(h.blocks), slices.Clone(h.unsealed), err
+	if err := h.indexNewRecords(); err != nil || len(h.blocks) == 0 {
+		return 0, err
+	}
+	return h.blocks[len(h.blocks)-1].header.Number, nil
 }
 
 // find looks up a block hash or a transaction hash. The result may be a false match, so the caller must confirm it.

@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -74,31 +75,35 @@ func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget)
 	if err != nil {
 		return err
 	}
-	if err := d.spare.addOwn(d.history, d.setAsidePath()); err != nil {
-		return err
-	}
+	spare := newSpareBodies()
 	if agreed < target.Number {
-		d.fetchBodies(ctx, target)
+		setAside, err := disk.Open(d.setAsidePath(), disk.Options{ReadOnly: true})
+		if err == nil {
+			defer setAside.Close()
+			err = spare.addOwn(setAside, agreed+1)
+		}
+		if err != nil && !errors.Is(err, disk.ErrNoRecord) {
+			return err
+		}
+		if err := spare.addOwn(d.log, agreed+1); err != nil {
+			return err
+		}
+		d.fetchBodies(ctx, target, spare)
 	}
 	if err := d.log.Append(encodeRebuild(agreed+1, target.Sequence)); err != nil {
 		return err
 	}
-	err = d.fetchBlocks(ctx, target, agreed+1, target.Number, func(b *protocol.RollupBlock) error {
-		return d.appendBlock(b, target.Sequence)
+	return d.fetchBlocks(ctx, target, agreed+1, target.Number, func(b *protocol.RollupBlock) error {
+		return d.appendBlock(b, spare.legsOf(b, &d.node.Net.Genesis.Chains[d.chain]), target.Sequence)
 	})
-	if err == nil {
-		d.spare.release()
-	}
-	return err
 }
 
 // lastAgreedBlock returns the newest block of the history that is known to be final, and so are all before it.
 func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (promise.BlockNumber, error) {
-	sealed, _, err := d.history.snapshot()
-	if err != nil || len(sealed) == 0 {
+	newest, err := d.history.newest()
+	if newest = min(newest, target.Number); err != nil || newest == 0 {
 		return 0, err
 	}
-	newest := min(sealed[len(sealed)-1].header.Number, target.Number)
 	agreed := min(target.Known, newest)
 	noteIfHeld := func(number promise.BlockNumber, hash common.Hash) {
 		if own, err := d.history.block(number); err == nil && own.hash == hash {
@@ -121,9 +126,8 @@ func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (
 // legsPerRun bounds the run records of a rebuilt block, since a read of one transaction decodes a whole run.
 const legsPerRun = 256
 
-// appendBlock appends a final block to the log, with its transactions up to the first that cannot be found.
-func (d *diskStore) appendBlock(b *protocol.RollupBlock, sequence promise.Sequence) error {
-	legs := d.spare.legsOf(b, &d.node.Net.Genesis.Chains[d.chain])
+// appendBlock appends a final block to the log, with the legs of its first positions.
+func (d *diskStore) appendBlock(b *protocol.RollupBlock, legs []storedLeg, sequence promise.Sequence) error {
 	run := legRun{start: protocol.Cursor{Block: b.Header.Number}, sequence: sequence}
 	for run.legs = range slices.Chunk(legs, legsPerRun) {
 		if err := d.log.Append(run.appendTo(nil)); err != nil {

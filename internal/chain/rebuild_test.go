@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -19,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -29,6 +31,8 @@ const finalBlocks = 4
 type diskRig struct {
 	*rig // the chain as settlement knows it
 	dir  string
+	// segmentBytes is the size of the files that store writes. At first each has one log record.
+	segmentBytes int64
 
 	logged [][]byte // the transactions in each sequencer's log
 	// stopsAt has, for each peer that fails, the first block that the peer cannot send.
@@ -37,7 +41,7 @@ type diskRig struct {
 }
 
 func newDiskRig(t *testing.T) *diskRig {
-	r := &diskRig{rig: newReadyRig(t), dir: t.TempDir()}
+	r := &diskRig{rig: newReadyRig(t), dir: t.TempDir(), segmentBytes: 1}
 	for nonce := range uint64(finalBlocks) {
 		r.legs(promise.BlockNumber(nonce+1), 0, alice.pay(nonce))
 		r.seal()
@@ -45,9 +49,9 @@ func newDiskRig(t *testing.T) *diskRig {
 	return r
 }
 
-// store writes log records to the data directory, each in a file of its own, and returns those files.
+// store writes log records to the data directory, and returns the log's files.
 func (r *diskRig) store(records ...[]byte) []string {
-	log, err := disk.Open(filepath.Join(r.dir, logDir), disk.Options{SegmentBytes: 1})
+	log, err := disk.Open(filepath.Join(r.dir, logDir), disk.Options{SegmentBytes: r.segmentBytes})
 	want(r.t, "error", err, nil)
 	for _, record := range records {
 		want(r.t, "error", log.Append(record), nil)
@@ -55,6 +59,16 @@ func (r *diskRig) store(records ...[]byte) []string {
 	want(r.t, "error", log.Close(), nil)
 	files, _ := disk.List(filepath.Join(r.dir, logDir), ".log")
 	return files
+}
+
+// storeWithBadBit writes the whole log to one file, and flips a bit at that distance from the start of block 2's legs.
+func (r *diskRig) storeWithBadBit(distance int) {
+	r.segmentBytes = 1 << 20
+	path := r.store(r.records...)[0]
+	content, err := os.ReadFile(path)
+	want(r.t, "error", err, nil)
+	content[bytes.Index(content, r.records[2])+distance] ^= 1
+	want(r.t, "error", os.WriteFile(path, content, 0o644), nil)
 }
 
 // open opens the data directory for the chain with the given index.
@@ -103,15 +117,22 @@ func (r *diskRig) rebuild() error {
 	return err
 }
 
-// wantTransactions checks that the disk restores to the last final block, and has the transactions of exactly the given
-// blocks.
+// wantTransactions checks that the disk has the transactions of exactly the given blocks.
 func (r *diskRig) wantTransactions(blocks ...promise.BlockNumber) {
+	r.t.Helper()
+	if got := r.blocksWithTransactions(); !slices.Equal(got, blocks) {
+		r.t.Fatalf("the disk has the transactions of blocks %v, want %v", got, blocks)
+	}
+}
+
+// blocksWithTransactions checks that the disk restores to the last final block, and lists the blocks whose transactions
+// it has.
+func (r *diskRig) blocksWithTransactions() (got []promise.BlockNumber) {
 	r.t.Helper()
 	d, state, err := r.open(0)
 	want(r.t, "error", err, nil)
 	defer d.log.Close()
 	want(r.t, "restored", !state.needsRebuild && state.head().hash == r.state.head().hash, true)
-	var got []promise.BlockNumber
 	for number := promise.BlockNumber(1); number <= finalBlocks; number++ {
 		b, err := d.history.block(number)
 		if err != nil {
@@ -124,9 +145,7 @@ func (r *diskRig) wantTransactions(blocks ...promise.BlockNumber) {
 			}
 		}
 	}
-	if !slices.Equal(got, blocks) {
-		r.t.Fatalf("the disk has the transactions of blocks %v, want %v", got, blocks)
-	}
+	return got
 }
 
 func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
@@ -149,6 +168,7 @@ func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
 		"a disk with damage in block 2": {func(r *diskRig) {
 			want(r.t, "error", os.WriteFile(r.store(r.records...)[2], []byte("damage"), 0o644), nil)
 		}, []promise.BlockNumber{1, 3, 4}},
+		"a file with a bad bit in block 2": {func(r *diskRig) { r.storeWithBadBit(0) }, []promise.BlockNumber{1, 3, 4}},
 		"a disk that ends before settlement's oldest block": {func(r *diskRig) {
 			r.store(r.records[:2]...)
 			d, state, _ := r.open(0)
@@ -164,6 +184,25 @@ func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
 			c.prepare(r)
 			want(t, "error", r.rebuild(), nil)
 			r.wantTransactions(c.want...)
+		})
+	}
+}
+
+func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
+	for name, harm := range map[string]func(*diskRig){
+		"an empty disk":                      func(*diskRig) {},
+		"a bad bit in a log record's length": func(r *diskRig) { r.storeWithBadBit(-8) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDiskRig(t)
+			harm(r)
+			want(t, "error", r.rebuild(), nil)
+			knownbug.Expect(t, 52, func() error {
+				if got := r.blocksWithTransactions(); !slices.Contains(got, 3) {
+					return fmt.Errorf("only blocks %v still have their transactions", got)
+				}
+				return nil
+			})
 		})
 	}
 }

@@ -49,10 +49,7 @@ type diskStore struct {
 	log     *disk.Log
 	history *history
 	// fetch is Transport.Fetch.
-	fetch func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
-	// spare belongs to the goroutine for long jobs. It outlives a failed rebuild, which may have withdrawn its blocks.
-	spare spareBodies
-
+	fetch   func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
 	// jobs has room for one checkpoint and one rebuild. There are never more, so a send never blocks.

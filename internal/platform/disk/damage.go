@@ -2,6 +2,7 @@ package disk
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -47,21 +48,78 @@ func (l *Log) findDamage(hasHole bool) error {
 func (s *segment) goesOn() (bool, error) {
 	in := &scanBuffer{file: s.file, fileSize: s.allocated}
 	// Each write pads its last page with zeros.
-	nextPage := pageEnd(s.end())
-	padding, err := in.at(s.end(), min(nextPage, s.allocated)-s.end())
+	padding, err := in.at(s.end(), min(pageEnd(s.end()), s.allocated)-s.end())
 	if err != nil || slices.ContainsFunc(padding, func(b byte) bool { return b != 0 }) {
 		return true, err
 	}
 	// The next page may have old bytes of a recycled file. So a record there counts only if a valid one follows it.
-	header, err := in.at(nextPage, headerBytes)
-	if header == nil {
-		return false, err
-	}
-	end := nextPage + headerBytes + int64(binary.LittleEndian.Uint32(header)&^referencesFlag)
+	rest, err := s.beyondBadRecord()
+	return rest != nil, err
+}
+
+// beyondBadRecord returns the valid records that follow the segment's first bad one, as a segment of the same file. It
+// returns nil if there is none, or if the bad record's length is damaged too.
+func (s *segment) beyondBadRecord() (*segment, error) {
+	in := &scanBuffer{file: s.file, fileSize: s.allocated}
 	rest := &segment{file: s.file, first: s.next() + 1, salt: s.salt, links: s.links}
 	var buffer []byte
-	if found, err := rest.scanRecord(in, end, &buffer); found || err != nil {
-		return found, err
+	for _, badStart := range []int64{s.end(), pageEnd(s.end())} {
+		header, err := in.at(badStart, headerBytes)
+		if header == nil {
+			return nil, err
+		}
+		badEnd := badStart + headerBytes + int64(binary.LittleEndian.Uint32(header)&^referencesFlag)
+		for _, start := range []int64{badEnd, pageEnd(badEnd)} {
+			if found, err := rest.scanRecord(in, start, &buffer); err != nil {
+				return nil, err
+			} else if found {
+				return rest, rest.scan()
+			}
+		}
 	}
-	return rest.scanRecord(in, pageEnd(end), &buffer)
+	return nil, nil
+}
+
+// setAside copies to Options.SetAside, durably, the valid records that Open is about to drop. The first of segments is
+// the last that the log keeps.
+func (l *Log) setAside(segments []*segment) error {
+	if l.options.SetAside == "" {
+		return nil
+	}
+	var dropped []*segment
+	for i, s := range segments {
+		for part := s; part != nil; {
+			if i > 0 || part != s {
+				dropped = append(dropped, part)
+			}
+			var err error
+			if part, err = part.beyondBadRecord(); err != nil {
+				return err
+			}
+		}
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	aside, err := Open(l.options.SetAside, Options{FS: l.fsys})
+	if err != nil {
+		return err
+	}
+	return errors.Join(aside.appendFrom(dropped), aside.Sync(), aside.Close())
+}
+
+// appendFrom appends the records of another log's segments.
+func (l *Log) appendFrom(segments []*segment) error {
+	for _, s := range segments {
+		for _, r := range s.records {
+			content := make([]byte, r.length())
+			if err := s.read(&r, content, 0); err != nil {
+				return err
+			}
+			if err := l.Append(content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

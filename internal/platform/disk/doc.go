@@ -19,7 +19,7 @@
 //   - fs.go defines FS, the file system interface. os_linux.go implements FS, and stall.go makes that implementation
 //     stall for fault tests. Package memfs is an FS that simulates power cuts.
 //   - log.go has the operations of Log, and segment.go has its file format and its recovery after a restart.
-//   - damage.go reports damage, to a node and to a reader of another process's Log.
+//   - damage.go reports damage, and saves the records that lie beyond it.
 //   - reference.go lets a record refer to bytes that another Log has written, instead of writing them again.
 //   - file.go reads and writes whole files, and dir.go makes, lists and removes directories durably.
 //   - pace.go paces background writes, and recycle.go reuses old files or frees them gradually.

@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sort"
 	"sync"
@@ -59,8 +58,8 @@ type Options struct {
 	// Check is optional, and may read the log before Open repairs anything. If it fails, so does Open, and every file
 	// is left as it was.
 	Check func(*Log) error
-	// SetAside is optional, and names a directory. Open moves there the segments that lie beyond damage, instead of
-	// deleting them. The directory can be opened as a Log, unless its records have references.
+	// SetAside is optional, and names a directory. Before Open drops the records that lie beyond damage, it appends
+	// those that it can still find to the Log in that directory.
 	SetAside string
 	// Spread stretches each round of writeback to about this duration. It delays Sync, so set it only for a log that
 	// several nodes append to at the same moment, whose writes would otherwise arrive as one burst.
@@ -171,7 +170,7 @@ func (l *Log) load() error {
 		}
 		return errors.Join(l.findDamage(good < len(found)), closeAll(found[good:]))
 	}
-	if err := l.setAside(found[good:]); err != nil {
+	if err := l.setAside(found[max(0, good-1):]); err != nil {
 		return err
 	}
 	if err := l.removeAll(found[good:]); err != nil {
@@ -190,24 +189,6 @@ func (l *Log) load() error {
 		}
 	}
 	return l.TruncateFrom(l.Next())
-}
-
-// setAside durably gives segments a second name in the directory Options.SetAside, if there is one.
-func (l *Log) setAside(segments []*segment) error {
-	dir := l.options.SetAside
-	if dir == "" || len(segments) == 0 {
-		return nil
-	}
-	if err := MakeDir(l.fsys, dir); err != nil {
-		return err
-	}
-	for _, s := range segments {
-		err := l.fsys.Link(s.file.Name(), filepath.Join(dir, filepath.Base(s.file.Name())))
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return l.fsys.SyncDir(dir)
 }
 
 func syncAll(files []File) error {
