@@ -71,6 +71,9 @@ func (u *user) trySend(nonce uint64) (hash common.Hash, err error) {
 	})
 	raw, _ := tx.MarshalBinary()
 	err = u.call(&hash, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	if errors.Is(err, refusal.AlreadyKnown) { // An earlier attempt, whose outcome was unknown, has the promise.
+		return tx.Hash(), nil
+	}
 	return hash, err
 }
 
@@ -139,11 +142,13 @@ func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 	must(t, heal(t.Context()))
 
 	included := u.final(u.send(0))
-	second, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, first.Promise.Hash()))
 	includedIn := promise.BlockNumber(included.BlockNumber.Uint64())
-	if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != includedIn {
-		t.Fatalf("the transaction was included in block %d, and the salted promise is %+v: %v", included.BlockNumber,
-			second, err)
+	for _, salt := range []common.Hash{first.Promise.Hash(), {}} { // A wallet knows only the zero salt.
+		second, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, salt))
+		if err != nil || second == nil || second.Promise.Legs[0].BlockNumber != includedIn {
+			t.Fatalf("the transaction was included in block %d, and the promise for salt %s is %+v: %v", includedIn,
+				salt, second, err)
+		}
 	}
 }
 

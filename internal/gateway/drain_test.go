@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,10 +18,12 @@ import (
 func TestAGatewayThatStopsAnswersTheCallsThatItHasStarted(t *testing.T) {
 	s := newTestNetwork(t)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
+	var hasLanded atomic.Bool
 	polled := make(chan struct{}, 1)
 	s.serve("ferrow", jsonrpc.Methods{"eth_getTransactionReceipt": func(context.Context, jsonrpc.Params) (any, error) {
 		polled <- struct{}{}
 		time.Sleep(2 * time.Second)
+		hasLanded.Store(true)
 		return map[string]string{"blockNumber": "0x1", "transactionIndex": "0x0", "status": "0x1"}, nil
 	}})
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
@@ -34,6 +37,9 @@ func TestAGatewayThatStopsAnswersTheCallsThatItHasStarted(t *testing.T) {
 	must(0, ws.Write(t.Context(), websocket.MessageText, call))
 	<-polled
 	s.stopGateway()
+	if !hasLanded.Load() {
+		t.Fatal("the gateway has stopped before the call could be answered")
+	}
 	if _, text, err := ws.Read(t.Context()); !strings.Contains(string(text), "keelhaulReceipt") {
 		t.Errorf("got %s, %v", text, err)
 	}

@@ -1,6 +1,7 @@
 package verdictstore
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -41,12 +42,22 @@ type pager struct {
 	scanned int       // how many events have been examined, whether or not they passed the filter
 }
 
+// A strictCursor refuses unknown members, because a misspelt one would silently skip events or drop the filter.
+type strictCursor api.Cursor
+
+func (c *strictCursor) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*api.Cursor)(c))
+}
+
 func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var topic string
-	var cursor *api.Cursor
-	if err := p.Bind(&topic, &cursor); err != nil {
+	var given *strictCursor
+	if err := p.Bind(&topic, &given); err != nil {
 		return nil, err
 	}
+	cursor := (*api.Cursor)(given)
 	if !store.Ready() {
 		return nil, errCatchingUp
 	}

@@ -145,3 +145,10 @@ func TestPrunedEventsAreAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestAMisspeltMemberOfACursorIsRefused(t *testing.T) {
+	_, err := new(Store).getEvents(t.Context(), jsonrpc.Params{[]byte(`"promises"`), []byte(`{"form":"0x1"}`)})
+	if !errors.Is(err, refusal.Malformed) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -3,13 +3,16 @@ package jsonrpc_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
 // The server's accept queue holds one connection and is never read, so the kernel ignores further attempts to connect.
@@ -44,5 +47,12 @@ func TestAnAbandonedCallStopsDialling(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the dials outlive their calls")
 		}
+	}
+}
+
+func TestARelayedParameterKeepsItsSize(t *testing.T) {
+	param := json.RawMessage(`"` + strings.Repeat("<", 1000) + `"`)
+	if body, err := rpcclient.EncodeCall("any", []any{param}); err != nil || len(body) > 2*len(param) {
+		t.Errorf("%d bytes became %d: %v", len(param), len(body), err)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -15,7 +17,14 @@ import (
 type HedgedCaller struct {
 	pool       *rpcclient.Pool
 	hedgeDelay time.Duration
+	// probes lets the calls that wait for one node share a probe of that node.
+	probes singleflight.Group
 }
+
+// probeTimeout is how long a node may take to answer a probe before it counts as silent.
+const probeTimeout = 1500 * time.Millisecond
+
+var errSilent = errors.New("the node is silent")
 
 // NewHedgedCaller returns a caller that waits hedgeDelay for one node before it also calls the next. The function
 // urls returns one or more nodes, and may return others later.
@@ -31,7 +40,14 @@ func (h *HedgedCaller) Call(ctx context.Context, result any, method string, para
 		return err
 	}
 	caller := fairqueue.Of(ctx)
+	oneHasEnded, noteEnd := context.WithCancel(context.Background())
+	defer noteEnd()
 	attempt := func(ctx context.Context, url string) rpcclient.Outcome {
+		defer noteEnd()
+		ctx, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		// Once a node has failed, a silent one must not keep the caller from hearing that until the call's deadline.
+		defer context.AfterFunc(oneHasEnded, func() { h.watchForSilence(ctx, url, giveUp) })()
 		task := caller.Fork()
 		defer task.End()
 		text, err := nodeTransport.CallEncoded(fairqueue.With(ctx, task), url, body)
@@ -41,9 +57,10 @@ func (h *HedgedCaller) Call(ctx context.Context, result any, method string, para
 	outcome, failures := h.pool.Hedge(ctx, h.hedgeDelay, anotherNodeMayAnswer, attempt)
 	caller.Resume()
 	if outcome == nil {
-		// A node that gave no conclusive answer may have acted. Another node's refusal would wrongly deny that.
+		// A node that gave no conclusive answer may have acted, or may hold what another has lost. That other node's
+		// error would wrongly deny it.
 		if slices.ContainsFunc(failures, Inconclusive) {
-			failures = slices.DeleteFunc(failures, isBusy)
+			failures = slices.DeleteFunc(failures, func(err error) bool { return !Inconclusive(err) })
 		}
 		return errors.Join(failures...)
 	}
@@ -51,6 +68,26 @@ func (h *HedgedCaller) Call(ctx context.Context, result any, method string, para
 		return outcome.Err
 	}
 	return rpcclient.DecodeResult(outcome.Result, result)
+}
+
+// watchForSilence probes a node until ctx ends, and calls giveUp if the node does not answer. A node that answers
+// probes is working on the call, and may take as long as the call's deadline allows.
+func (h *HedgedCaller) watchForSilence(ctx context.Context, url string, giveUp context.CancelCauseFunc) {
+	for {
+		rpcclient.Sleep(ctx, h.hedgeDelay)
+		if ctx.Err() != nil {
+			return
+		}
+		_, err, _ := h.probes.Do(url, func() (any, error) {
+			probing, cancel := context.WithTimeout(context.Background(), probeTimeout)
+			defer cancel()
+			_ = Call(probing, url, nil, "rpc.probe") // No node has this method, but any answer will do.
+			return nil, probing.Err()
+		})
+		if err != nil {
+			giveUp(errSilent)
+		}
+	}
 }
 
 // Inconclusive reports whether a call that ended in err is worth repeating, because the server was not reached or
@@ -65,10 +102,7 @@ func Inconclusive(err error) bool {
 func anotherNodeMayAnswer(err error) bool {
 	e, answered := errors.AsType[*Error](err)
 	isInternal := answered && e.Code == CodeInternal
-	isLocalToNode := isInternal || errors.Is(err, refusal.Pruned) || isBusy(err)
+	isBusy := errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
+	isLocalToNode := isInternal || errors.Is(err, refusal.Pruned) || isBusy
 	return isLocalToNode || Inconclusive(err)
-}
-
-func isBusy(err error) bool {
-	return errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
 }

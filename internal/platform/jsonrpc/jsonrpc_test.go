@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -287,9 +288,12 @@ func TestAHedgedCallGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 	damaged := serve(t, jsonrpc.Handler(jsonrpc.Methods{"repeat": func(context.Context, jsonrpc.Params) (any, error) {
 		return nil, errors.New("damaged data")
 	}}))
-	err = callAny(t, []string{damaged, dead}, "repeat", 1)
+	err = callAny(t, []string{damaged, damaged}, "repeat", 1)
 	if jsonrpc.Inconclusive(err) || err == nil {
 		t.Fatalf("the only answer, an internal error, came back as %v", err)
+	}
+	if err := callAny(t, []string{damaged, dead}, "repeat", 1); !jsonrpc.Inconclusive(err) {
+		t.Fatalf("beside a server that did not answer, an internal error came back as %v", err)
 	}
 	working := serve(t, jsonrpc.Handler(methods))
 	caller := jsonrpc.NewHedgedCaller(10*time.Millisecond, rpcclient.Fixed(paused, dead, unready, damaged, working))
@@ -313,9 +317,33 @@ func TestAHedgedCallGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
 			t.Errorf("got %v, want %v", err, reason)
 		}
 		err := callAny(t, []string{refusing, "http://127.0.0.1:1"}, "repeat")
-		if jsonrpc.Inconclusive(err) == (reason == refusal.Pruned) {
+		if !jsonrpc.Inconclusive(err) {
 			t.Errorf("beside a server that did not answer: %v", err)
 		}
+	}
+}
+
+func TestAfterOneServerHasFailedAHedgedCallWaitsForASlowServerButNotForASilentOne(t *testing.T) {
+	unready := serve(t, jsonrpc.Handler(jsonrpc.Methods{"work": failing(refusal.Unavailable)}))
+	slow := serve(t, jsonrpc.Handler(jsonrpc.Methods{"work": func(context.Context, jsonrpc.Params) (any, error) {
+		time.Sleep(2 * time.Second)
+		return nil, nil
+	}}))
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	call := func(second string) error {
+		return jsonrpc.NewHedgedCaller(10*time.Millisecond, rpcclient.Fixed(unready, second)).Call(ctx, nil, "work")
+	}
+	if err := call(slow); err != nil {
+		t.Errorf("with a slow server: %v", err)
+	}
+	if err := call("http://" + paused.Addr().String()); !jsonrpc.Inconclusive(err) || ctx.Err() != nil {
+		t.Errorf("with a silent server: %v", err)
 	}
 }
 

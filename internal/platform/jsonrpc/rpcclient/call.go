@@ -91,7 +91,12 @@ func (send Transport) post(ctx context.Context, url string, body []byte) (text [
 
 // EncodeCall returns the body of a single call, whose ID is 1.
 func EncodeCall(method string, params []any) ([]byte, error) {
-	return json.Marshal(callObject(1, method, params))
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	// Escaping could make a relayed parameter six times as large as what its client is charged for.
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(callObject(1, method, params))
+	return body.Bytes(), err
 }
 
 func callObject(id int, method string, params []any) map[string]any {

@@ -1,0 +1,15 @@
+# 6. A request is refused, and is executed all the same
+
+- **State:** fixed
+- **Found by:** reading the journal and the documents
+- **How it showed:** A gateway was paused for 4 s. Its clients gave up and were refused at the other gateway. The first
+  then woke, and forwarded their requests.
+- **Cause:** A request's time limits began when the gateway read it, however long it had waited in the socket. After a
+  pause, the Forwarder sent before it looked for expired requests. It also sent the requests of clients that had gone.
+- **Fix:** A request that is read just after a stall counts as having arrived when the stall began (`gateway/stall.go`),
+  and expired requests end before anything is sent. Nothing is sent, or sent again, for a client whose connection is
+  closed. No gateway can recall a copy that is already on its way to the log, so after silence a refusal at another
+  gateway still speaks of that attempt alone, as G10 says. It is for the client to treat that as an unknown outcome.
+- **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
+- **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
+  and `TestNothingIsSentForAClientThatHasGone`, which fail without the fix. An independent tester's script now passes.
