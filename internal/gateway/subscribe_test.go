@@ -19,6 +19,11 @@ import (
 func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 	s := newTestNetwork(t)
 	var failed atomic.Bool
+	// This oracle has pruned everything, which must not end the subscription while the other has its outage.
+	s.serve("oracle-1", jsonrpc.Methods{
+		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.Pruned },
+		"keelhaul_getEvents":          func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.Pruned },
+	})
 	s.serve("oracle-2", jsonrpc.Methods{
 		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) {
 			return settlementHead{Number: 1}, nil
