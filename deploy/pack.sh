@@ -16,6 +16,8 @@ mkdir -p "$root/usr/local/bin" "$root/etc/keelhaul/keys" "$root/etc/sysusers.d" 
 install -m 755 "$deploy/../bin/keelhaul" "$root/usr/local/bin"
 install -m 644 "$deploy/keelhaul@.service" "$deploy/keelhaul.target" "$units"
 install -m 644 "$config/genesis.json" "$config/network.toml" "$config"/*.crt "$root/etc/keelhaul"
+# A node refuses to start on another host than its own, as it otherwise would here after it has moved away.
+echo "$host" > "$root/etc/keelhaul/host"
 echo 'u keelhaul - "Keelhaul nodes"' > "$root/etc/sysusers.d/keelhaul.conf"
 for node in $nodes; do
 	install -m 600 "$config/keys/$node".* "$root/etc/keelhaul/keys"

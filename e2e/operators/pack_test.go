@@ -1,7 +1,9 @@
 package operators
 
 import (
+	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,7 +13,7 @@ import (
 )
 
 // TestAHostGetsItsOwnKeysAndUnitsAndNoOthers unpacks what deploy/pack.sh makes for one of three hosts. The archive must
-// hold the keys and units of that host's nodes only (G45).
+// hold the keys and units of that host's nodes only, and a node that moves away must not start there again (G45).
 func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	checkout, root := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(filepath.Join(checkout, "deploy"), os.DirFS("../../deploy")))
@@ -20,7 +22,10 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	const hosts = "host1,host10,host11" // The first name is a prefix of the others.
 	run(t, harness.Binary, "init", "--dir", net, "--gateways", "host1", "--sequencers", hosts, "--chains", hosts,
 		"--settlement", hosts, "--oracles", "host10")
-	run(t, "bash", "-o", "pipefail", "-c", `"$0"/deploy/pack.sh "$1" host1 | tar -xC "$2"`, checkout, net, root)
+	ship := func() {
+		run(t, "bash", "-o", "pipefail", "-c", `"$0"/deploy/pack.sh "$1" host1 | tar -xC "$2"`, checkout, net, root)
+	}
+	ship()
 
 	var units, keys []string
 	for _, name := range []string{"ferrow", "gateway-1", "quay", "sequencer-1", "settlement-1"} {
@@ -30,7 +35,7 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	keys = append(keys, "sequencer-1.signer")
 	slices.Sort(keys)
 	for dir, want := range map[string][]string{
-		"etc/keelhaul":      {"ca.crt", "genesis.json", "keys", "network.toml"},
+		"etc/keelhaul":      {"ca.crt", "genesis.json", "host", "keys", "network.toml"},
 		"etc/keelhaul/keys": keys,
 		"etc/systemd/system/keelhaul.target.wants": units,
 		"usr/local/bin": {"keelhaul"},
@@ -39,5 +44,15 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("%s holds %v, want %v", dir, got, want)
 		}
+	}
+
+	run(t, harness.Binary, "admin", "--config", net, "replace", "quay", "--host", "host2")
+	ship()
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	output, _ := exec.CommandContext(ctx, harness.Binary, "node", "--config", filepath.Join(root, "etc/keelhaul"),
+		"--name", "quay", "--data", t.TempDir()).CombinedOutput()
+	if !strings.Contains(string(output), "quay belongs on host2") {
+		t.Errorf("quay started on the host that it has left:\n%s", output)
 	}
 }

@@ -2,11 +2,19 @@ package config
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 )
+
+// hostFile names the host for which deploy/pack.sh packed a configuration directory. The operator's has no such file.
+const hostFile = "host"
 
 // MoveNode gives a node of the configuration directory dir another host. A port that is 0 stays as it was. If the node
 // serves TLS with a generated certificate, it gets one for the new host.
@@ -68,4 +76,22 @@ func (n *Network) AddressDigest() string {
 		}
 	}
 	return fmt.Sprintf("%x", digest.Sum(nil)[:8])
+}
+
+// CheckHost returns an error if the configuration directory was packed for another host than the node's. A host keeps
+// the keys and the unit of a node that has moved away, and must not start a second process under that node's name.
+func (n *Network) CheckHost(node Node) error {
+	text, err := os.ReadFile(filepath.Join(n.Dir, hostFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(node.HTTP)
+	if here := strings.TrimSpace(string(text)); here != host {
+		return fmt.Errorf("%s belongs on %s, and this configuration was packed for %s; disable the node here",
+			node.Name, host, here)
+	}
+	return nil
 }

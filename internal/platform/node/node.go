@@ -100,6 +100,9 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 		return nil, fmt.Errorf("%s has no %s named %q; use one of %v",
 			config.TopologyFile, role, name, network.Names(role))
 	}
+	if err := network.CheckHost(self); err != nil {
+		return nil, err
+	}
 	registry := prometheus.NewRegistry()
 	n := &Node{
 		Node: self, Net: network, DataDir: dataDir, Mux: http.NewServeMux(), Metrics: promauto.With(registry),
