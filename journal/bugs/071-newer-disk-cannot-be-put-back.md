@@ -1,0 +1,16 @@
+# 71. A newer disk cannot be put back after a restore
+
+- **State:** fixed
+- **Found by:** an independent tester
+- **How it showed:** The node with the newest disk stopped, and told the operator to empty the only disk that had the
+  promises.
+- **Cause:** The loss was noticed only after the election. By then the winner had written entries of a new term, so
+  Raft, and the override too, ranked the old disks above the newest.
+- **Fix:** The check now comes before the election (`SetLogInDoubt`). The candidate counts every undecided request in
+  its log as a promise, and does not win if even that is too few. If fewer promises were lost than its last second of
+  requests has refusals, it does win, and then finds the loss and signs nothing. The runbook has the one further step
+  that this case needs: move the other disks aside.
+- **Cost:** Sequencers that lack promises are no longer ready, since they have no leader.
+- **Test:** `TestANewerDiskThatIsPutBackAfterARestoreWins`, which fails without the fix. The tester's script now passes,
+  also with all three stopped first. `TestLostPromisesKeepTheSequencersDownUntilAnOverride` now waits for the warning
+  where it waited for the sequencers to be ready.

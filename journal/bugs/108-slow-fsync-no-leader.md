@@ -1,0 +1,18 @@
+# 108. If one follower's fsync is slow, no leader is elected
+
+- **State:** partly fixed
+- **Found by:** an independent tester
+- **How it showed:** With fsyncs of 150 ms there was no leader for 32 s after the leader's death. With 20 ms the gap was
+  0.75 s.
+- **Cause:** A candidate campaigned again before a vote could reach its disk, and each new term cost three more fsyncs.
+- **Fix:** A replica says when its vote waits for its disk, and nobody campaigns meanwhile unless a majority can do
+  without that vote. A pre-vote no longer waits for the disk, and a vote costs one fsync. Settlement has the same code.
+  The tester's script now gives gaps of 0.14 s at 20 ms, 0.25 s at 50 ms, 0.83 s at 150 ms and 0.95 s at 200 ms. At 200
+  ms no fix can reach the 500 ms of G18 with certainty: the write in progress, the vote and the first commit each need
+  the slow disk, in turn.
+- **Cost:** The wire version is 7.
+- **Test:** `TestAnElectionWaitsForTheVoteOfASlowDisk`, for both roles, and `TestSequencersStartAlthoughOneDiskIsSlow`,
+  which fail without the fix. The tester's script asks for 500 ms, so it passes at 20 and 50 ms, and still fails at 150
+  and 200. `TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap` is expected to fail.
+- **Known issue:** A failover that needs a sequencer whose fsyncs take over about 100 ms leaves a gap of about five such
+  fsyncs, which is more than the 500 ms of G18.
