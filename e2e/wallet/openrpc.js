@@ -65,6 +65,7 @@ const { promise } = await call('keelhaul_promise', { txs: [await transfer(0)], m
 await call('eth_sendBundle', { txs: [await transfer(1)], blockNumber: toHex(BigInt(openBlock) + 8n), minTimestamp: 1, maxTimestamp: 2 ** 40, ...options })
 await call('keelhaul_getReceipt', promise.requestId)
 await call('keelhaul_getReceipt', zeroHash)
+await call('keelhaul_getReceipt', promise.requestId, 'latest')
 
 const start = { from: '0x1', skip: '0x0', beneficiary: account.address }
 const subscription = await call('keelhaul_subscribe', 'promises', start)

@@ -47,7 +47,7 @@
 //   - run.go starts the gateway, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
 //   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7.
-//   - gateway.go and outcome.go are steps 8 and 9. payments.go tells a wallet's new promise from a repeated one.
+//   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go and subscribe.go serve the methods that oracles or settlement members answer.
 //   - metrics.go defines the Prometheus metrics.

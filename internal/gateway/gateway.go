@@ -23,9 +23,8 @@ import (
 // A gateway is the actor that the node's event loop drives. It is also the JSON-RPC servers' load shedder and the
 // backend of the wallet endpoints.
 type gateway struct {
-	// The Forwarder and payments may be used only on the event loop.
+	// The Forwarder may be used only on the event loop.
 	*forwarder.Forwarder[replyTarget]
-	payments paymentTracker
 
 	node     *node.Node
 	genesis  *genesis.Genesis
@@ -43,8 +42,9 @@ type replyTarget struct {
 	// ctx is the context of the client's call, which ends when the client has gone.
 	ctx  context.Context
 	kind protocol.RequestKind
-	// payment is nil unless a wallet asks for a promise.
-	payment *payment
+	// isPayment is set if a wallet asks for a promise. A wallet takes each success for one more payment, so a promise
+	// that another call has won must not look like a success.
+	isPayment bool
 	// isLimited is set if the sender is over its rate. The leader is then asked only for an earlier promise.
 	isLimited bool
 	// sender is the sender of the request's first leg.
@@ -91,7 +91,6 @@ func (g *gateway) Flush(now time.Time) {
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
 		g.release(results)
 		for i := range results {
-			g.payments.end(&results[i])
 			g.chargeSender(now, &results[i])
 		}
 		for group := range slices.Chunk(results, repliesPerGoroutine) {
@@ -139,7 +138,7 @@ func (g *gateway) countRefusals(method jsonrpc.Ordered) jsonrpc.Ordered {
 // Promise implements ethrpc.Backend. It forwards a wallet's request without waiting for the answer.
 func (g *gateway) Promise(ctx context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
 	p := newPendingRequest(ctx, r)
-	p.payment = &payment{txHash: r.Txs[0].Hash}
+	p.isPayment = true
 	g.enqueue(p, func(result any, err error) {
 		receipt, _ := result.(*promise.Receipt)
 		reply(receipt, err)

@@ -37,7 +37,7 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, erro
 		return nil, err
 	case result == nil && ended.Tag.isLimited:
 		return nil, errSenderLimited
-	case isAlreadyKnown(ended):
+	case ended.Tag.isPayment && ended.Outcome.IsRepeat:
 		return result, refusal.AlreadyKnown
 	}
 	return result, nil

@@ -237,12 +237,9 @@ func (g *gateway) submitBatch(batch []*pendingRequest) {
 	for _, p := range batch {
 		if p.err != nil {
 			g.shedder.remove(p.units)
-			continue
+		} else {
+			g.Submit(p.arrived, p.data, p.replyTarget)
 		}
-		if p.payment != nil {
-			g.payments.begin(p.payment)
-		}
-		g.Submit(p.arrived, p.data, p.replyTarget)
 	}
 }
 

@@ -219,17 +219,21 @@ func TestTheCacheOfOldBatchesStaysWithinItsBound(t *testing.T) {
 	}
 }
 
-func TestAnAnswerSaysWhichPromisesAreRepeats(t *testing.T) {
+func TestOnlyOneOfTwoRequestsWinsAPromiseEvenIfBothAreSentAgain(t *testing.T) {
 	o := newOutage(t)
 	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(genesis.Default(time.Time{}).Chains[0].ChainID,
 		oldBatchCount*oldBatchSize)))
 	o.check(err)
-	request := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 3})
-	answer, _, err := o.queue.signer.Answer(o.decide([][]byte{request, request}))
-	o.check(err)
-	late, err := o.queue.signer.AnswerLate(o.repeat(0))
-	o.check(err)
-	if answer.Outcomes[0].IsRepeat || !answer.Outcomes[1].IsRepeat || !late.Outcomes[0].IsRepeat {
-		t.Errorf("got %+v, and then %+v", answer.Outcomes, late.Outcomes)
+	request := func(run uint64) []byte {
+		origin := protocol.Origin{Run: run, Number: 100}
+		return protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 3, Origin: origin})
+	}
+	for range 2 { // The second time, both gateways send their requests again.
+		answer, _, err := o.queue.signer.Answer(o.decide([][]byte{request(1), request(2)}))
+		o.check(err)
+		first, second := answer.Outcomes[0], answer.Outcomes[1]
+		if first.IsRepeat || !second.IsRepeat || first.Sequence() != second.Sequence() {
+			t.Errorf("got %+v and %+v", first, second)
+		}
 	}
 }

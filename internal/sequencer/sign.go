@@ -123,7 +123,7 @@ func (a *answerBuilder) addDecision(d admission.Decision) {
 func (a *answerBuilder) addRepeat(r repeat, signed *signedTree) {
 	if r.decision.Matches(signed.source, int(r.sequence-signed.source.First)) {
 		a.addPromise(r.sequence, signed)
-		a.Outcomes[len(a.Outcomes)-1].IsRepeat = true
+		a.Outcomes[len(a.Outcomes)-1].IsRepeat = !r.decision.IsCopy
 	} else {
 		a.addDecision(r.decision)
 	}

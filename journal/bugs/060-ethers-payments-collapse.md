@@ -6,12 +6,11 @@
   Each call returned the hash.
 - **Cause:** The gateway could not tell a new promise from a repeat, and gave both as a success. Wallets rely on
   Ethereum's "already known".
-- **Fix:** The leader marks an outcome that repeats a promise. At `/chain/NAME` such a call, Sync included, fails with
-  "already known" (the new reason `already_known`), which names the promise and does not advise signing again. A request
-  that the gateway itself sent again is still a success, unless this gateway had seen the promise before the call, or
-  another call with the transaction was ahead of it (`gateway/payments.go`). One case cannot be told apart: the first
-  call went to another gateway, which has seen a newer promise than this one, and the answer to the second was lost in a
-  failover. `keelhaul_promise` is unchanged.
-- **Cost:** A wallet's retry gets an error where it got the hash. The wire version rose.
-- **Test:** `TestAWalletGetsOneSuccessForOnePayment` and `TestTheGatewaysOwnResendIsOneSuccessToo`, which fail without
-  the fix. The tester's script now passes.
+- **Fix:** The leader marks an outcome whose promise another request has won. At `/chain/NAME` such a call, Sync
+  included, fails with "already known" (the new reason `already_known`), which names the promise and does not advise
+  signing again. A gateway numbers its requests, and the book remembers which numbers it admitted, so the gateway's own
+  resend after a failover is still a success. `keelhaul_promise` is unchanged.
+- **Cost:** A wallet's retry gets an error where it got the hash. So may a first call whose answer was lost when all
+  sequencers restarted. The wire version rose.
+- **Test:** `TestAWalletGetsOneSuccessForOnePayment` and `TestOnlyOneOfTwoRequestsWinsAPromiseEvenIfBothAreSentAgain`,
+  which fail without the fix. The tester's script now passes.

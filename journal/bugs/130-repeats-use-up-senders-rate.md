@@ -6,7 +6,6 @@
 - **Cause:** The gateway took any promise with a higher number than it had seen for a new one.
 - **Fix:** The leader says which outcomes are repeats, and only the others are charged. A sender that is over its rate
   still gets the promise of a repeat: its request becomes a look-up.
-- **Cost:** The wire version rose. A promise whose first answer was lost is not charged. A request over the rate is
-  refused only after a round trip.
+- **Cost:** The wire version rose. A request over the rate is refused only after a round trip.
 - **Test:** `TestARepeatCostsItsSenderNothingAtAGatewayThatHasSeenNoPromise` and `TestOnlyNewPromisesSpendASendersRate`,
   which fail without the fix. The tester's script now passes.

@@ -186,7 +186,7 @@ type Answer struct {
 // An Outcome is a refusal, a receipt, or the answer to a query.
 type Outcome struct {
 	Deferred  bool // the outcome follows in a Late answer
-	IsRepeat  bool // the promise was given to an earlier request, or to an earlier copy of this one
+	IsRepeat  bool // the promise was won by another request, and not by this one or an earlier copy of it
 	Refusal   refusal.Reason
 	Chain     uint8         // the chain's index, if a refusal concerns one chain
 	Number    uint64        // one of three numbers; read it with Sequence, NextNonce or MinGasPrice

@@ -122,8 +122,6 @@ type request[T any] struct {
 	arrived time.Time
 	// order is the number of the call to Submit.
 	order uint64
-	// sends is how many frames have carried the request.
-	sends int
 }
 
 // A sentFrame is a frame that waits for an answer.
@@ -143,8 +141,6 @@ type Result[T any] struct {
 	Tag     T // Tag is the value that was passed to Submit.
 	Outcome protocol.Outcome
 	Batches []protocol.SignedBatch // Batches is the list that Outcome.Batch indexes.
-	// WasResent is set if the request was sent more than once, so that an earlier copy may have got the promise.
-	WasResent bool
 }
 
 // New returns a Forwarder that knows no leader yet. incarnation must be chosen at random for each start of the gateway.
@@ -331,7 +327,7 @@ func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
 
 // finish ends one request, which the caller removes from its list.
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
-	f.results = append(f.results, Result[T]{Tag: r.tag, Outcome: outcome, Batches: batches, WasResent: r.sends > 1})
+	f.results = append(f.results, Result[T]{r.tag, outcome, batches})
 	f.backlog--
 }
 
@@ -461,7 +457,6 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 			continue
 		}
 		r := pop(queue)
-		r.sends++
 		bytes += len(r.data)
 		requests = append(requests, r)
 	}

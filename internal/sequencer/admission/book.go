@@ -33,6 +33,7 @@ type Book struct {
 	openLegs legCounts
 	broken   brokenRequests
 	origins  origins
+	admitted admittedOrigins
 	// archive keeps the promises of the last retryWindowMs, open or not, so that a repeated request gets the same
 	// promise.
 	archive *Archive
@@ -83,6 +84,8 @@ type Decision struct {
 	Earlier *common.Hash
 	// AnySalt is the request's protocol.Request.AnySalt.
 	AnySalt bool
+	// IsCopy is set if the gateway has sent this very request before, and the book admitted it then.
+	IsCopy bool
 }
 
 // Matches reports whether promise i of a batch is an earlier promise of the decision's request.
@@ -258,6 +261,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 	}
 	decision.Earlier = new(r.ID)
 	decision.AnySalt = r.AnySalt
+	decision.IsCopy = r.Kind == protocol.KindPromise && b.admitted.has(r.Origin)
 	return decision
 }
 
@@ -269,6 +273,7 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 	p.Legs = p.Legs[:0]
 	b.NextSequence++
 	b.origins.noteAdmitted(r.Origin)
+	b.admitted.add(r.Origin, b.ClockMs)
 	var last *block // the promise's block that seals last
 	var lastSealMs int64
 	var exposed uint16 // a bit for each chain that has counted the penalty

@@ -44,3 +44,33 @@ func (all *origins) noteAdmitted(request protocol.Origin) {
 	}
 	*all = append(*all, request)
 }
+
+// admittedMemoryMs is how long admittedOrigins remembers a request at least: twice as long as a gateway sends it again.
+const admittedMemoryMs = 10_000
+
+// admittedOrigins is the set of the origins of recently admitted requests. It tells a gateway's copy of an admitted
+// request from another request for the same promise. It affects no decision, so no checkpoint stores it. A copy that it
+// has forgotten counts as another request, which is the safe mistake.
+type admittedOrigins struct {
+	// The set has two generations. Each has a bit for each request, and is keyed by the origin of a word's first bit.
+	newer, older map[protocol.Origin]uint64
+	// newerSinceMs is the book's clock when newer began.
+	newerSinceMs uint64
+}
+
+func (a *admittedOrigins) add(origin protocol.Origin, clockMs uint64) {
+	if a.newer == nil || clockMs-a.newerSinceMs >= admittedMemoryMs {
+		*a = admittedOrigins{newer: map[protocol.Origin]uint64{}, older: a.newer, newerSinceMs: clockMs}
+	}
+	word, bit := bitOf(origin)
+	a.newer[word] |= bit
+}
+
+func (a *admittedOrigins) has(origin protocol.Origin) bool {
+	word, bit := bitOf(origin)
+	return (a.newer[word]|a.older[word])&bit != 0
+}
+
+func bitOf(origin protocol.Origin) (word protocol.Origin, bit uint64) {
+	return protocol.Origin{Run: origin.Run, Number: origin.Number &^ 63}, 1 << (origin.Number & 63)
+}

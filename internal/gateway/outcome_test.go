@@ -27,39 +27,13 @@ func TestAWalletGetsOneSuccessForOnePayment(t *testing.T) {
 	}
 }
 
-// repeated returns the result of a request that was sent again after a failover, and found promise 5.
-func repeated(p *payment) *forwarder.Result[replyTarget] {
-	return &forwarder.Result[replyTarget]{
-		Tag: replyTarget{payment: p}, WasResent: true,
-		Outcome: protocol.Outcome{IsRepeat: true, Number: 5, Statement: []byte{1}},
-	}
-}
-
-func TestTheGatewaysOwnResendIsOneSuccessToo(t *testing.T) {
-	var tracker paymentTracker
-	original, concurrent, later := new(payment), new(payment), new(payment)
-	tracker.begin(original)
-	tracker.begin(concurrent)
-	tracker.end(repeated(original))
-	tracker.end(repeated(concurrent))
-	tracker.begin(later)
-	tracker.end(repeated(later))
-	if isAlreadyKnown(repeated(original)) {
-		t.Error("the call that won the promise is told that it is already known")
-	}
-	if !isAlreadyKnown(repeated(concurrent)) || !isAlreadyKnown(repeated(later)) {
-		t.Error("a second call is a success")
-	}
-	if len(tracker.underWay) > 0 {
-		t.Errorf("%d transactions are left", len(tracker.underWay))
-	}
-}
-
 func TestARepeatCostsItsSenderNothingAtAGatewayThatHasSeenNoPromise(t *testing.T) {
 	h := newHarness()
 	h.senderLimits = ratelimit.NewSenders(1)
 	now := time.Now()
-	h.chargeSender(now, repeated(nil))
+	h.chargeSender(now, &forwarder.Result[replyTarget]{
+		Outcome: protocol.Outcome{IsRepeat: true, Number: 5, Statement: []byte{1}},
+	})
 	if !h.senderLimits.Allow(now, common.Address{}) {
 		t.Error("the repeat has used up the sender's rate")
 	}
