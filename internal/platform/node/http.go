@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -92,7 +94,33 @@ type status struct {
 	text  []byte
 }
 
-// takeStatus builds the answer to /status. If the event loop has stopped, the answer says that the node is not ready.
+// stuckAfter is how long the operators' endpoints wait for the event loop.
+const stuckAfter = time.Second
+
+var errStuck = errors.New("the event loop is stuck")
+
+// callUnlessStuck is Call for the operators' endpoints, which must answer even while the event loop waits for a stalled
+// disk. After errStuck, f may still run later.
+func (n *Node) callUnlessStuck(f func()) error {
+	if n.stuckCalls.Load() > 0 {
+		return errStuck
+	}
+	result := make(chan error, 1)
+	go func() { result <- n.Call(context.Background(), f) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(stuckAfter):
+		n.stuckCalls.Add(1)
+		go func() {
+			<-result
+			n.stuckCalls.Add(-1)
+		}()
+		return errStuck
+	}
+}
+
+// takeStatus builds the answer to /status. If the event loop has stopped or is stuck, the node is not ready.
 func (n *Node) takeStatus() (status, error) {
 	fields := map[string]any{
 		"name":            n.Name,
@@ -109,7 +137,7 @@ func (n *Node) takeStatus() (status, error) {
 	var ready bool
 	var extra map[string]any
 	if n.Status != nil {
-		err := n.Call(context.Background(), func() { ready, extra = n.Status() })
+		err := n.callUnlessStuck(func() { ready, extra = n.Status() })
 		if err == nil {
 			fields["ready"] = ready
 			maps.Copy(fields, extra)

@@ -2,7 +2,7 @@ package node
 
 import (
 	"bytes"
-	"context"
+	"errors"
 	"math"
 	"net/http"
 	"sync/atomic"
@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/procfs"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // Reading lets a metric read the actor's state, at no cost to the event loop between scrapes. Each scrape calls all
@@ -51,12 +53,14 @@ func OneIf(holds func() bool) func() float64 {
 func (n *Node) routeMetrics(registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector())
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.Gauge("keelhaul_ready", "1 if the node has caught up.", nil, OneIf(func() (ready bool) {
+	roleIsReady := n.Reading(OneIf(func() (ready bool) {
 		if n.Status != nil {
 			ready, _ = n.Status()
 		}
 		return ready
 	}))
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_ready", Help: "1 if the node has caught up."},
+		OneIf(func() bool { return roleIsReady() == 1 && n.stuckCalls.Load() == 0 && !disk.FoundDamage() }))
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keelhaul_disk_free_bytes",
 		Help: "The space left where the node keeps its data.",
@@ -77,9 +81,10 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 	})
 }
 
-// scrape returns all metrics in Prometheus's text format.
+// scrape returns all metrics in Prometheus's text format. If the event loop is stuck, the readings are the last
+// that it took.
 func (n *Node) scrape(registry *prometheus.Registry) ([]byte, error) {
-	if err := n.Call(context.Background(), n.takeReadings); err != nil {
+	if err := n.callUnlessStuck(n.takeReadings); err != nil && !errors.Is(err, errStuck) {
 		return nil, err
 	}
 	families, err := registry.Gather()
@@ -113,9 +118,9 @@ func writtenBytes() float64 {
 
 // freeBytes returns the space left on the data directory's file system, or NaN if that is unknown.
 func (n *Node) freeBytes() float64 {
-	var disk syscall.Statfs_t
-	if syscall.Statfs(n.DataDir, &disk) != nil {
+	var stat syscall.Statfs_t
+	if syscall.Statfs(n.DataDir, &stat) != nil {
 		return math.NaN()
 	}
-	return float64(disk.Bavail) * float64(disk.Bsize)
+	return float64(stat.Bavail) * float64(stat.Bsize)
 }

@@ -70,6 +70,8 @@ type Node struct {
 	readings []func()
 	eventLoop
 	hasFailed atomic.Bool
+	// stuckCalls counts the calls that callUnlessStuck has given up on, and that the event loop has not run yet.
+	stuckCalls atomic.Int32
 	// publicCalls holds the functions of PublicCall until they run.
 	publicCalls chan func()
 	// failed carries the first error given to Fail.

@@ -5,7 +5,11 @@ import (
 	"os"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -31,6 +35,22 @@ func TestANodeThatHasReadDamagedDataIsNotReady(t *testing.T) {
 		n.Status = func() (bool, map[string]any) { return true, nil }
 		if current, err := n.takeStatus(); err != nil || current.ready {
 			t.Fatalf("the status is %s: %v", current.text, err)
+		}
+	})
+}
+
+func TestANodeWhoseLoopIsStuckSaysThatItIsNotReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _, stop := runLoop(t)
+		defer stop()
+		n.Net = &config.Network{Genesis: genesis.Default(time.Now())}
+		n.Status = func() (bool, map[string]any) { return true, nil }
+		n.Post(func(time.Time) { time.Sleep(time.Hour) })
+		started := time.Now()
+		current, err := n.takeStatus()
+		_, scrapeErr := n.scrape(prometheus.NewRegistry())
+		if err := errors.Join(err, scrapeErr); err != nil || current.ready || time.Since(started) > stuckAfter {
+			t.Fatalf("after %v, the status is %s: %v", time.Since(started), current.text, err)
 		}
 	})
 }

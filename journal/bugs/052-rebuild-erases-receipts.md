@@ -1,0 +1,22 @@
+# 52. A chain that restarts on an old disk erases every transaction and Ethereum receipt
+
+- **State:** partly fixed
+- **Found by:** an independent tester
+- **How it showed:** After a restart on a disk that lacked one final block, all receipts answered `pruned`, even those
+  that the disk had held.
+- **Cause:** A rebuild erased the log, and wrote settlement's blocks, which have only hashes. A damaged checkpoint
+  erased the log too.
+- **Fix:** A rebuild keeps every block that agrees with settlement, and appends the rest. It fills those with the
+  transactions from its own withdrawn blocks, from intact records beyond damage in its log, and from the logs of all
+  live sequencers. A damaged checkpoint is recomputed from the log, or else rebuilt in the same way. What is left cannot
+  be fixed by a rebuild, because no other node keeps transactions for long. Two rarer cases also lose some: damage to a
+  log record's length hides the rest of that 32 MiB file, and a disk that ends before settlement's oldest block keeps
+  only the blocks up to its checkpoint, since nothing can confirm the later ones.
+- **Cost:** A new kind of log record, and a new transfer from the sequencers, which each read their whole log once. The
+  transfer also shows a chain its refused transactions. A rebuild waits up to 10 s for it.
+- **Test:** `TestARebuildKeepsAndFetchesEveryTransactionThatStillExists`, which fails without the fix,
+  `TestADamagedCheckpointIsRecomputedFromTheLog` and `TestFinalBlocksOutliveTheChainsDisk`. The tester's script now
+  passes. `TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs` shows what is left.
+- **Known issue:** A chain's disk is the only lasting copy of its transactions. If it is lost or badly damaged, those
+  that have also left the sequencers' logs can no longer be read, nor can their Ethereum receipts. Blocks, balances and
+  verdicts are not affected.

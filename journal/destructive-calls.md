@@ -1,0 +1,69 @@
+# Every call that destroys data
+
+Bugs 49 and 51 to 53 had one cause: code destroyed what it did not understand. So every call that removes, truncates,
+resets or overwrites a file was read. This page lists them, each with the reason why it is safe.
+
+The rule is that a node drops only what fails its checksum, what its limits of retention tell it to prune, or what has
+a replacement. Data that cannot be read, or has the right checksum and makes no sense, stops the node.
+
+## The nodes
+
+### Logs and files (`internal/platform/disk`)
+
+| call | what goes | why that is safe |
+| --- | --- | --- |
+| `Log.load`: `removeAll`, `TruncateFrom` | the first bad record and all after it | A torn write looks the same, and must go. A failed read or a file of another format fails `Open` first, and so does the owner's `Options.Check`. Replicas, members and oracles fetch the records again. A chain first copies the intact ones aside. See the first of the limits below. |
+| `Log.load`: `Reset(0)` | nothing | The directory has no segment. |
+| `Log.load`: `freeStrayLinks` | hard links without a segment | No record refers to them. |
+| `Log.Prune`, `TruncateFrom`, `Reset` | what the owner names | Each caller is listed below. |
+| `Log.write` | the bytes after the last record | They are padding, or old bytes of a recycled file. |
+| `recycledFiles.add`, `reuse`, `openRecycled`, `shrink` | pruned segments, and replaced files | The new name is durable first. A file is overwritten or shrunk only if it has no reader and no other link. |
+| `WriteFileOn` | the old content | The new file is complete and synced before the two are exchanged. After an error only the new one is removed. |
+| `linkFor`: `Remove` | a link that it has just made | Nothing refers to it yet. |
+| `RemoveTree` | a directory | It is renamed first, so a crash leaves all or nothing. Each caller is listed below. |
+
+### Replicas (`internal/platform/raftlog`, `internal/platform/checkpoint`)
+
+| call | what goes | why that is safe |
+| --- | --- | --- |
+| `Files.write`: the hard state | the old term and vote | It is replaced atomically. |
+| `Files.write`: `TruncateFrom` | entries that the leader replaces | Raft replaces no committed entry. After an override it does, which the operator has accepted. |
+| `Files.reset` | the whole log | A peer's checkpoint has been adopted durably, or the log does not continue the replica's own. The replica is then suspect until it has caught up. |
+| `Files.adopt`: `remove` | the replica's own checkpoints | The fetched one is durable and marked as adopted first. |
+| `Files.Receive`, `Discard`, `keepNewestState` | fetched checkpoints that were not adopted, and superseded ones | The newest adopted one stays. |
+| `Files.Save`: `Prune` | old entries | A durable checkpoint covers them, and has copied those that it needs. |
+| `checkpoint.Open`: `truncateTo`, `empty` | checkpoints that lack a part | A head of another format, or one that cannot be read, fails `Open` first. The state follows from an earlier checkpoint and the log, or comes from a peer. |
+| `checkpoint.Store.prune` | old heads, copies and stream records | The newest durable head names none of them. |
+| `checkpoint.Receive`: `Reset` | nothing | The directory is new. |
+
+### Members and oracles (`internal/oracle`)
+
+| call | what goes | why that is safe |
+| --- | --- | --- |
+| `recordstore.Open`: `Reset(1)` | nothing | The log is new. |
+| `Store.save` | the old checkpoint | It is replaced atomically, after its blocks are durable. |
+| `saveAndPrune`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
+| `refill`: `reset` | the checkpoint and all blocks | The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
+| `applyAndAppend`: `reset` | blocks that have lost their checkpoint | Block 1 has arrived, so its source has the whole record. |
+| `writeArchiveFile` | the file `unfinished` | It is the rest of a run that failed. A finished file gets a name that starts after the archive's end. |
+| `Replay.fromArchive`: `Prune`, `RemoveAll` | a temporary store | The call made it. |
+
+### Chains (`internal/chain`)
+
+| call | what goes | why that is safe |
+| --- | --- | --- |
+| `writeCheckpoint` | the old checkpoint | It is replaced atomically, after the log is synced. It carries the highest sequence number on. |
+| `writeCheckpoint`: `RemoveTree` | the records that were set aside | The chain agrees with settlement, so a rebuild has copied those that belong to final blocks. |
+| `indexAndPrune`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. What a restart needs stays. |
+
+A rebuild has no such call: it only appends. Gateways store nothing. Every node writes two empty files, whose names say
+who owns the data directory, and only after it has checked the names that are there.
+
+### Limits
+
+- A member that restarts on a damaged block drops its later blocks too, and relies on the others for them. If all
+  members restart on damage before any has been repaired, only an archive has the blocks after the latest damage.
+- A node whose own blocks are older than those of every member that answers gives them up, even if a member that is
+  down could have bridged the gap. The members that answer have pruned those blocks under the same limits.
+- A chain's log record with a damaged length hides the rest of its file; see
+  [bug 52](bugs/052-rebuild-erases-receipts.md).
