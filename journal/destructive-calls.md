@@ -19,6 +19,8 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 | `Log.write` | the bytes after the last record | They are padding, or old bytes of a recycled file. |
 | `recycledFiles.add`, `reuse`, `openRecycled`, `shrink` | pruned segments, and replaced files | The new name is durable first. A file is overwritten or shrunk only if it has no reader and no other link. |
 | `WriteFileOn` | the old content | The new file is complete and synced before the two are exchanged. After an error only the new one is removed. |
+| `OverwriteFileOn` | the old content, in place | The content has one size and fits in a sector, which a device writes whole. A file with a reader or another link is replaced instead. |
+| `removeOversized`, `FreeRecycled` | recycled files | They were pruned before. |
 | `linkFor`: `Remove` | a link that it has just made | Nothing refers to it yet. |
 | `RemoveTree` | a directory | It is renamed first, so a crash leaves all or nothing. Each caller is listed below. |
 
@@ -26,13 +28,13 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 
 | call | what goes | why that is safe |
 | --- | --- | --- |
-| `Files.write`: the hard state | the old term and vote | It is replaced atomically. |
+| `Files.write`: the hard state | the old term and vote | It is one sector, and a replica that finds it damaged starts as suspect anyway. |
 | `Files.write`: `TruncateFrom` | entries that the leader replaces | Raft replaces no committed entry. After an override it does, which the operator has accepted. |
 | `Files.reset` | the whole log | A peer's checkpoint has been adopted durably, or the log does not continue the replica's own. The replica is then suspect until it has caught up. |
 | `Files.adopt`: `remove` | the replica's own checkpoints | The fetched one is durable and marked as adopted first. |
 | `Files.Receive`, `Discard`, `keepNewestState` | fetched checkpoints that were not adopted, and superseded ones | The newest adopted one stays. |
-| `Files.Save`: `Prune` | old entries | A durable checkpoint covers them, and has copied those that it needs. |
-| `checkpoint.Open`: `truncateTo`, `empty` | checkpoints that lack a part | A head of another format, or one that cannot be read, fails `Open` first. The state follows from an earlier checkpoint and the log, or comes from a peer. |
+| `Files.Save`, `Shrink`: `Prune` | old entries | A durable checkpoint covers them, and those that it needs stay or have been copied. |
+| `checkpoint.Open`: `truncateTo`, `empty` | checkpoints that lack a part | A head of another format, or one that cannot be read, fails `Open` first. A part that cannot be read counts as missing, just after the whole log has been read without an error. The state follows from an earlier checkpoint and the log, or comes from a peer. |
 | `checkpoint.Store.prune` | old heads, copies and stream records | The newest durable head names none of them. |
 | `checkpoint.Receive`: `Reset` | nothing | The directory is new. |
 
