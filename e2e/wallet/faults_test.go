@@ -176,7 +176,8 @@ func TestFinalBlocksOutliveTheChainsDisk(t *testing.T) {
 					r.TxHash)
 			}
 			var again types.Receipt
-			if err := u.call(&again, "eth_getTransactionReceipt", r.TxHash); err != nil || again.BlockHash != r.BlockHash {
+			err := u.call(&again, "eth_getTransactionReceipt", r.TxHash)
+			if err != nil || again.BlockHash != r.BlockHash {
 				t.Fatalf("after %s the receipt of %s is %+v: %v", fault, r.TxHash, again, err)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The log has three kinds of log record. Each consists of a prefix, some of a block's transaction hashes, and a payload.
+// The log has three kinds of log record. Each has a prefix, some of a block's transaction hashes, and a payload.
 // With this layout, the history can be indexed, and a block's hashes listed, without reading any transaction body.
 const (
 	// A runRecord holds a legRun. Its payload has the legs' senders and bodies.

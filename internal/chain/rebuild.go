@@ -176,7 +176,8 @@ func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget, final 
 // fetchBlocks calls handle once for each final block from first to last that settlement retains, in order. If a member
 // fails, the next one goes on from the same block.
 func (d *diskStore) fetchBlocks(
-	ctx context.Context, target RebuildTarget, first, last promise.BlockNumber, handle func(*protocol.RollupBlock) error,
+	ctx context.Context, target RebuildTarget, first, last promise.BlockNumber,
+	handle func(*protocol.RollupBlock) error,
 ) error {
 	if first > last {
 		return nil

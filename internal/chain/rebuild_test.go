@@ -251,13 +251,15 @@ func TestAChainRefusesADiskThatItDoesNotUnderstandAndLeavesItAlone(t *testing.T)
 		chain   int
 		prepare func(*diskRig) error
 	}{
-		"another chain's":               {1, func(*diskRig) error { return nil }},
-		"an unknown kind of log record": {0, func(r *diskRig) error { r.store(bytes.Repeat([]byte{9}, 50)); return nil }},
+		"another chain's":       {1, func(*diskRig) error { return nil }},
+		"an unknown log record": {0, func(r *diskRig) error { r.store(bytes.Repeat([]byte{9}, 50)); return nil }},
 		"a later version's": {0, func(r *diskRig) error {
 			return os.WriteFile(filepath.Join(r.dir, checkpointPrefix+"2"), nil, 0o644)
 		}},
 		"an unknown checkpoint": {0, func(r *diskRig) error {
-			return disk.WriteFile(filepath.Join(r.dir, checkpointFile), func(w io.Writer) error { return rlp.Encode(w, "?") })
+			return disk.WriteFile(filepath.Join(r.dir, checkpointFile), func(w io.Writer) error {
+				return rlp.Encode(w, "?")
+			})
 		}},
 		"a checkpoint that cannot be opened": {0, func(r *diskRig) error {
 			return os.Symlink(checkpointFile, filepath.Join(r.dir, checkpointFile))

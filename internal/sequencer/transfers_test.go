@@ -12,7 +12,8 @@ import (
 
 func TestAChainIsSentOnlyItsOwnTransactionsFromTheLog(t *testing.T) {
 	own, other := txtest.Raw(txtest.Transfer(7, 0)), txtest.Raw(txtest.Transfer(8, 0))
-	frame := protocol.AppendRequest(nil, &protocol.Request{MaxBlocksAhead: 1, Txs: []ethtx.Tx{{Raw: other}, {Raw: own}}})
+	bundle := protocol.Request{MaxBlocksAhead: 1, Txs: []ethtx.Tx{{Raw: other}, {Raw: own}}}
+	frame := protocol.AppendRequest(nil, &bundle)
 	frame = protocol.AppendRequest(frame, &protocol.Request{Kind: protocol.KindNonce})
 	entry := admission.Entry{Frames: [][]byte{frame}}
 	if got := transactionsIn(entry.Encode(), 7); !reflect.DeepEqual(got, [][]byte{own}) {

@@ -138,8 +138,8 @@ func errMissing(first, last uint64, problems []error) error {
 		return fmt.Errorf("blocks %d to %d are on no disk that can be read: %w", first, last, errors.Join(problems...))
 	}
 	return fmt.Errorf("blocks %d to %d were pruned before they were archived; unless another member has them, start "+
-		"an archive in another directory, which keeps the later blocks but cannot be replayed, and add to it more often",
-		first, last)
+		"an archive in another directory, which keeps the later blocks but cannot be replayed, "+
+		"and add to it more often", first, last)
 }
 
 // checkContinues checks that a copy which holds an archive's last block, or the next, is of the same record.

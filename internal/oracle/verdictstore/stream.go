@@ -148,7 +148,8 @@ func (store *Store) rebuild(in streamReader, header StreamHeader) error {
 	previous := store.state
 	_, last := store.blocks.Range()
 	if state.Height <= previous.Height || state.Height < last || state.OldestNeeded() < header.Rebuild {
-		return fmt.Errorf("%w: a checkpoint at block %d is of no use at block %d", record.ErrDamaged, state.Height, last)
+		return fmt.Errorf("%w: a checkpoint at block %d is of no use at block %d",
+			record.ErrDamaged, state.Height, last)
 	}
 	store.setState(nil)
 	if err = store.refill(in, header.Rebuild, state, checkpoint); err != nil {

@@ -22,7 +22,8 @@ func TestANodeThatHasReadDamagedDataIsNotReady(t *testing.T) {
 	}
 	defer log.Close()
 	files, err := disk.List(dir, ".log")
-	if err := errors.Join(err, log.Append([]byte("stored")), os.WriteFile(files[0], make([]byte, 99), 0o644)); err != nil {
+	err = errors.Join(err, log.Append([]byte("stored")), os.WriteFile(files[0], make([]byte, 99), 0o644))
+	if err != nil {
 		t.Fatal(err)
 	}
 	if _, err := log.Read(0); !errors.Is(err, disk.ErrCorrupt) {
