@@ -26,17 +26,30 @@ var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidRe
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
 // window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
+	if err := n.checkTerms(r, request); err != nil {
+		return err
+	}
+	return n.checkTimes(&r.Promise, request, false)
+}
+
+// checkNew is Check for a receipt that has just arrived, against a network that a Client has just fetched.
+func (n *Network) checkNew(r *promise.Receipt, request Request) error {
+	if err := n.checkTerms(r, request); err != nil {
+		return err
+	}
+	return n.checkTimes(&r.Promise, request, true)
+}
+
+// checkTerms checks all but the times of a receipt.
+func (n *Network) checkTerms(r *promise.Receipt, request Request) error {
 	txs := request.Txs
 	p := &r.Promise
-	hashes := make([]common.Hash, len(txs))
-	for i, tx := range txs {
-		hashes[i] = tx.Hash()
-	}
-	if err := n.verify(r, promise.RequestID(hashes, request.Salt)); err != nil {
+	if err := cmp.Or(checkRequestID(r, request.id()), r.Verify(n.Domain, n.Signers)); err != nil {
 		return err
 	}
 	isLegOf := func(leg promise.Leg, tx *types.Transaction) bool {
-		return leg.TxHash == tx.Hash() && tx.ChainId().IsUint64() && leg.ChainID == tx.ChainId().Uint64()
+		_, known := n.ChainByID(leg.ChainID)
+		return known && leg.TxHash == tx.Hash() && tx.ChainId().IsUint64() && leg.ChainID == tx.ChainId().Uint64()
 	}
 	if !slices.EqualFunc(p.Legs, txs, isLegOf) {
 		return fmt.Errorf("%w: its legs are not the request's transactions", promise.ErrInvalidReceipt)
@@ -51,19 +64,20 @@ func (n *Network) Check(r *promise.Receipt, request Request) error {
 		return fmt.Errorf("%w: its penalty is %s wei, of %s that are due",
 			promise.ErrInvalidReceipt, p.Penalty.Dec(), due)
 	}
-	return n.checkTimes(p, request)
+	return nil
 }
 
 // checkTimes rejects a deadline that is so late that the promise is worthless, or so early that the promise cannot be
-// claimed. It also rejects blocks that are further ahead than the request allowed.
-func (n *Network) checkTimes(p *promise.Promise, request Request) error {
+// claimed. It also rejects blocks that are further ahead than the request allowed. If isCurrent is false,
+// n may have been saved long ago.
+func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool) error {
 	// maxBlocks bounds block numbers, so that the arithmetic on times cannot overflow.
 	const maxBlocks = 1 << 31
 	// seal is the time at which the last of the promise's blocks seals.
 	var seal time.Time
 	for _, leg := range p.Legs {
-		if _, known := n.ChainByID(leg.ChainID); !known || leg.BlockNumber > maxBlocks || p.Deadline > maxBlocks {
-			return fmt.Errorf("%w: it names a chain or a block that will never be", errUnfairTimes)
+		if leg.BlockNumber > maxBlocks || p.Deadline > maxBlocks {
+			return fmt.Errorf("%w: it names a block that will never be", errUnfairTimes)
 		}
 		if at := n.Seal(leg); at.After(seal) {
 			seal = at
@@ -78,10 +92,17 @@ func (n *Network) checkTimes(p *promise.Promise, request Request) error {
 		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at most %d",
 			errUnfairTimes, deadline, latest)
 	}
+	// lost is how many blocks settlement may have lost in outages, beyond the allowed error, since n was saved.
+	var lost int64
+	if !isCurrent {
+		lost = max(0, heightAtSeal-int64(n.Settlement.Number+n.GraceBlocks))
+	} else if err := n.checkSignerLasts(p); err != nil {
+		return err
+	}
 	knowsHeight := !n.Settlement.Time.IsZero()
-	if knowsHeight && deadline < heightAtSeal {
+	if knowsHeight && deadline < heightAtSeal-lost {
 		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at least %d",
-			errUnfairTimes, deadline, heightAtSeal)
+			errUnfairTimes, deadline, heightAtSeal-lost)
 	}
 	if request.Answered.IsZero() {
 		return nil
@@ -93,9 +114,24 @@ func (n *Network) checkTimes(p *promise.Promise, request Request) error {
 			errUnfairTimes, seal)
 	}
 	// The holder must have at least half of the claim window left in which to claim the promise.
-	if knowsHeight && n.heightAt(request.Answered.Add(-maxClockSkew)) > deadline+int64(n.ClaimWindow/2) {
+	if knowsHeight && n.heightAt(request.Answered.Add(-maxClockSkew))-lost > deadline+int64(n.ClaimWindow/2) {
 		return fmt.Errorf("%w: most of its claim window has passed; if it is new, set this machine's clock",
 			errUnfairTimes)
+	}
+	return nil
+}
+
+// checkSignerLasts rejects a deadline for which a listed key may no longer bind the operator, because the key may be a
+// retired one. The bound is counted in settlement blocks, so it holds however long settlement is down, and however old
+// the list is. An honest deadline is far below it.
+func (n *Network) checkSignerLasts(p *promise.Promise) error {
+	// This is retiredKeyLead of internal/oracle/rules: how far a key's registration reaches beyond its listing.
+	const slots, allowance = genesis.MaxBlocksAhead + 7, 120 * time.Second
+	inBlocks := func(d time.Duration) uint64 { return uint64((d + n.SettlementBlock - 1) / n.SettlementBlock) }
+	last := max(n.Settlement.Number, n.earlierBlock) + 2*n.GraceBlocks + inBlocks(slots*n.Slot) + inBlocks(allowance)
+	if p.Deadline > last {
+		return fmt.Errorf("%w: its deadline is settlement block %d, and its signer is known to bind only up to %d",
+			errUnfairTimes, p.Deadline, last)
 	}
 	return nil
 }
@@ -106,12 +142,20 @@ func (n *Network) heightAt(t time.Time) int64 {
 	return int64(n.Settlement.Number) + int64(t.Sub(cmp.Or(n.Settlement.Time, n.GenesisTime))/n.SettlementBlock)
 }
 
-// verify checks that the receipt is for the request with that ID, and that one of the network's signers signed it.
-func (n *Network) verify(r *promise.Receipt, requestID common.Hash) error {
+// verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched.
+func (n *Network) verifyCurrent(r *promise.Receipt) error {
+	if err := r.Verify(n.Domain, n.Signers); err != nil {
+		return err
+	}
+	return n.checkSignerLasts(&r.Promise)
+}
+
+// checkRequestID checks that the receipt is for the request with that ID.
+func checkRequestID(r *promise.Receipt, requestID common.Hash) error {
 	if r.Promise.RequestID != requestID {
 		return fmt.Errorf("%w: it answers another request", promise.ErrInvalidReceipt)
 	}
-	return r.Verify(n.Domain, n.Signers)
+	return nil
 }
 
 // Penalty returns what a broken promise for txs pays: PenaltyMultiple times their fees, but at most MaxPenalty.
@@ -119,11 +163,7 @@ func (n *Network) Penalty(txs []*types.Transaction) *big.Int {
 	penalty := new(big.Int)
 	for _, tx := range txs {
 		chain, _ := n.ChainByID(tx.ChainId().Uint64())
-		price := new(big.Int).Add(tx.GasTipCap(), new(big.Int).SetUint64(chain.BaseFee))
-		if price.Cmp(tx.GasFeeCap()) > 0 {
-			price.Set(tx.GasFeeCap())
-		}
-		fee := new(big.Int).Mul(price, new(big.Int).SetUint64(tx.Gas()))
+		fee := new(big.Int).Mul(chain.pricePaid(tx), new(big.Int).SetUint64(tx.Gas()))
 		penalty.Add(penalty, fee)
 	}
 	penalty.Mul(penalty, new(big.Int).SetUint64(n.PenaltyMultiple))
@@ -131,4 +171,13 @@ func (n *Network) Penalty(txs []*types.Transaction) *big.Int {
 		penalty.Set(n.MaxPenalty)
 	}
 	return penalty
+}
+
+// pricePaid returns what a transaction pays for each gas on the chain.
+func (c Chain) pricePaid(tx *types.Transaction) *big.Int {
+	price := new(big.Int).Add(tx.GasTipCap(), new(big.Int).SetUint64(c.BaseFee))
+	if price.Cmp(tx.GasFeeCap()) > 0 {
+		return tx.GasFeeCap()
+	}
+	return price
 }

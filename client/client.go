@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
@@ -33,6 +34,8 @@ type Client struct {
 	// networkFetchedMs is the Unix time at which network was requested. It is on the wall clock, because the monotonic
 	// clock stops while a machine sleeps.
 	networkFetchedMs atomic.Int64
+	// unresolved holds the requests that have ended in ErrOutcomeUnknown.
+	unresolved requestSet
 	// suggestions holds the suggested gas prices. It is nil when they must be fetched.
 	suggestions atomic.Pointer[suggestions]
 	// fetches lets concurrent callers share one fetch of the network or of the suggestions.
@@ -89,11 +92,21 @@ func (c *Client) refreshNetworkIfStale(ctx context.Context) error {
 func (c *Client) refreshNetwork(ctx context.Context) error {
 	requested := time.Now()
 	n := new(Network)
-	if err := c.gateways.read(ctx, n, "keelhaul_network"); err != nil {
+	accept := func(text json.RawMessage) error {
+		if err := decodeInto(n)(text); err != nil {
+			return err
+		}
+		if known := c.Network(); known != nil && !known.isSameNetwork(n) {
+			return errors.New("the gateway now describes another network; check its URL, and dial again")
+		}
+		return nil
+	}
+	m := method{name: "keelhaul_network", ifUnanswered: ErrUnavailable}
+	if err := c.gateways.callOne(ctx, m, accept); err != nil {
 		return err
 	}
-	if known := c.Network(); known != nil && known.Domain != n.Domain {
-		return errors.New("the gateways now describe another network; check their URLs, and dial again")
+	if known := c.Network(); known != nil && n.Settlement.Time.IsZero() {
+		n.earlierBlock = max(known.Settlement.Number, known.earlierBlock)
 	}
 	c.network.Store(n)
 	c.gateways.setListed(n.Gateways)
@@ -144,7 +157,11 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 // included count as used.
 func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
 	var nonce hexutil.Uint64
-	m := method{path: "chain/" + chain, name: "eth_getTransactionCount", ifUnanswered: ErrUnavailable}
-	err := c.gateways.call(ctx, m, &nonce, address, "pending")
+	err := c.gateways.call(ctx, chainRead(chain, "eth_getTransactionCount"), &nonce, address, "pending")
 	return uint64(nonce), err
+}
+
+// chainRead returns the method with that name at a chain's Ethereum endpoint.
+func chainRead(chain, name string) method {
+	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable}
 }

@@ -4,9 +4,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"math"
 	"math/big"
@@ -14,6 +16,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -230,6 +233,7 @@ func TestANewSignerIsAcceptedAndAnUnknownOneIsNot(t *testing.T) {
 }
 
 func TestAReceiptThatCannotBeCheckedYetHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"keelhaul_network": scripted(refusal.RateLimited, networkJSON),
 		"keelhaul_promise": scripted(receipt()),
@@ -278,11 +282,14 @@ func TestARetiredSignerIsForgotten(t *testing.T) {
 }
 
 func TestRetries(t *testing.T) {
+	t.Parallel()
 	answering := func(script ...any) string { return gateway(t, "keelhaul_promise", script...) }
 	crashing := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		panic(http.ErrAbortHandler)
 	}))
 	t.Cleanup(crashing.Close)
+	spoiled := receipt()
+	spoiled.Promise.Deadline++
 	for name, c := range map[string]struct {
 		gateways []string
 		want     error
@@ -312,8 +319,23 @@ func TestRetries(t *testing.T) {
 		"a crash leaves the outcome unknown": {
 			[]string{crashing.URL, answering(refusal.Overloaded)}, ErrOutcomeUnknown,
 		},
-		"a refusal resolves an unknown outcome": {
-			[]string{crashing.URL, answering(refusal.NonceTooLow)}, ErrNonceTooLow,
+		"a refusal that may pass does not resolve an unknown outcome": {
+			[]string{crashing.URL, answering(refusal.NonceTooHigh)}, ErrOutcomeUnknown,
+		},
+		"a refusal that passes leads to the receipt": {
+			[]string{crashing.URL, answering(refusal.ChainLagging, receipt())}, nil,
+		},
+		"a wrong request resolves an unknown outcome": {
+			[]string{crashing.URL, answering(refusal.GasTooLow)}, ErrGasTooLow,
+		},
+		"a bad answer is retried": {
+			[]string{
+				answering(errors.New("internal error")), answering(object{}), answering(spoiled), answering(receipt()),
+			},
+			nil,
+		},
+		"a bad receipt leaves the outcome unknown": {
+			[]string{answering(spoiled)}, ErrOutcomeUnknown,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -348,6 +370,7 @@ func TestWaitVerdict(t *testing.T) {
 }
 
 func TestAPromiseThatIsNotInTheRecordIsClaimed(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		before, claim, after any
 		want                 error
@@ -376,6 +399,113 @@ func TestAPromiseThatIsNotInTheRecordIsClaimed(t *testing.T) {
 			defer member.Close()
 			if _, err := NewRecord(member.URL).WaitVerdict(t.Context(), receipt()); !errors.Is(err, c.want) {
 				t.Fatalf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+// serve starts a node that has these methods at every path, and returns its URL.
+func serve(t *testing.T, methods jsonrpc.Methods) string {
+	server := httptest.NewServer(jsonrpc.Handler(methods))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// networkWith returns networkJSON with one field replaced.
+func networkWith(field string, value any) object {
+	changed := maps.Clone(networkJSON)
+	changed[field] = value
+	return changed
+}
+
+func TestASavedNetworkAcceptsAReceiptFromAfterAnOutage(t *testing.T) {
+	saved := network
+	saved.Settlement = SettlementHead{Number: 500, Time: started.Add(500 * time.Second)}
+	// Settlement has lost 400 s since, and so will be at block 602 when the promised blocks seal.
+	for deadline, want := range map[uint64]error{632: nil, 529: promise.ErrInvalidReceipt} {
+		r := receipt(func(p *promise.Promise) { p.Deadline = deadline })
+		if err := saved.Check(r, Request{Txs: txs, Answered: time.Now()}); !errors.Is(err, want) {
+			t.Errorf("the deadline %d got %v, want %v", deadline, err, want)
+		}
+	}
+}
+
+// The keys that are listed at block 600 bind for deadlines up to block 810. By the clock, settlement would be at 900.
+func TestADeadlineThatARetiredKeyMayNotReachIsRejectedWhileSettlementIsDown(t *testing.T) {
+	stalled := object{"number": hexutil.Uint64(600), "timeMs": hexutil.Uint64(started.UnixMilli() + 700_000)}
+	for _, head := range []any{stalled, nil} {
+		c, err := Dial(t.Context(), serve(t, jsonrpc.Methods{
+			"keelhaul_network":    scripted(networkWith("settlement", head)),
+			"keelhaul_promise":    scripted(receipt()),
+			"keelhaul_getReceipt": scripted(receipt()),
+		}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Promise(t.Context(), txs, Options{}); !errors.Is(err, promise.ErrInvalidReceipt) {
+			t.Errorf("with the block %v, Promise got %v", head, err)
+		}
+		if _, err := c.GetReceipt(t.Context(), receipt().Promise.RequestID); !errors.Is(err, promise.ErrInvalidReceipt) {
+			t.Errorf("with the block %v, GetReceipt got %v", head, err)
+		}
+	}
+}
+
+func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {
+	describing := func(script ...any) string { return serve(t, jsonrpc.Methods{"keelhaul_network": scripted(script...)}) }
+	zeroID, oneMissing := []object{{"chainId": "0x0"}, {"chainId": "0x2"}}, []object{{"chainId": "0x2"}}
+	c, err := Dial(t.Context(), describing(networkWith("chains", zeroID), networkJSON),
+		describing(networkJSON, networkWith("chains", oneMissing)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if _, known := c.Network().ChainByID(1); !known {
+			t.Errorf("the client believes in the chains %+v", c.Network().Chains)
+		}
+		if err := c.refreshNetwork(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestErrorsDoNotQuoteTheAPIKey(t *testing.T) {
+	notRPC := httptest.NewServer(http.NotFoundHandler())
+	defer notRPC.Close()
+	for _, url := range []string{deadURL, notRPC.URL, "http://a b"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+		_, err := Dial(ctx, url+"?key=SECRET")
+		cancel()
+		if err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("the error is %v", err)
+		}
+	}
+}
+
+func TestASlowLinkIsNotTakenForSilence(t *testing.T) {
+	t.Parallel()
+	answer := append(append([]byte(`[{"id":0,"result":`), receipt().AppendJSON(nil)...), "}]"...)
+	// Each exchange takes one and a half times attemptTimeout.
+	const steps, pause = 30, attemptTimeout / 20
+	for name, c := range map[string]struct{ requestBytes, paddingBytes int }{
+		"download": {0, 2 << 10},
+		"upload":   {256 << 10, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				io.Copy(io.Discard, r.Body)
+				for range steps {
+					time.Sleep(pause)
+					w.Write(bytes.Repeat([]byte(" "), c.paddingBytes))
+					w.(http.Flusher).Flush()
+				}
+				w.Write(answer)
+			}))
+			defer link.Close()
+			call := strings.Repeat("0", c.requestBytes)
+			if err := clientOf(link.URL).gateways.write(t.Context(), new(promise.Receipt), "m", call); err != nil {
+				t.Error(err)
 			}
 		})
 	}

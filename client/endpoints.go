@@ -6,19 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
-	// attemptTimeout is how long one node has to answer before the call goes to the next node.
+	// attemptTimeout is how long one node may be silent before the call goes to the next node.
 	attemptTimeout = 2 * time.Second
-	// callTimeout is how long a call is retried in all.
+	// callTimeout is how long a call is retried in all. An attempt whose answer is still arriving is not cut off.
 	callTimeout = 10 * time.Second
+	// slowUploadRate is the speed, in bytes a second, of the slowest link that a retry allows for. A node is silent
+	// until it has the whole call, and a client cannot see how much of the call is still in buffers on the way.
+	slowUploadRate = 32 << 10
 	// roundBackoff is the pause each time that every node has failed once more.
 	roundBackoff = 100 * time.Millisecond
 )
@@ -80,15 +86,36 @@ type method struct {
 	name string
 	// ifUnanswered is the error that a call ends in if an attempt may have arrived and no attempt was answered.
 	ifUnanswered Reason
+	// mayRunLate is true if a copy of a call that a gateway still holds can succeed after another copy was refused.
+	mayRunLate bool
 }
 
 // An rpcCall is one JSON-RPC call, with the outcome of its latest attempt.
 type rpcCall struct {
 	params []any
-	result any // points to the variable that receives the result, or is nil
+	// accept decodes and checks a result. If it fails, the call goes to the next node.
+	accept func(json.RawMessage) error
 	err    error
 	// mayHaveRun is set once an attempt has ended without telling whether the call took effect.
 	mayHaveRun bool
+	// invalidReceipt is why the latest receipt that a node sent was rejected.
+	invalidReceipt error
+	// ruledOut holds the nodes that would only answer the same again: with ErrPruned, or with an invalid receipt.
+	ruledOut []string
+}
+
+// decodeInto returns an accept function that sets the variable to which result points, unless result is nil.
+func decodeInto(result any) func(json.RawMessage) error {
+	return func(text json.RawMessage) error {
+		if result == nil {
+			return nil
+		}
+		if string(text) == "null" {
+			return errors.New("the result is null")
+		}
+		reflect.ValueOf(result).Elem().SetZero() // An earlier attempt may have decoded a part of a bad answer.
+		return json.Unmarshal(text, result)
+	}
 }
 
 // read calls a method that changes nothing, so that its outcome is never unknown.
@@ -102,47 +129,48 @@ func (e *endpoints) write(ctx context.Context, result any, name string, params .
 }
 
 func (e *endpoints) call(ctx context.Context, m method, result any, params ...any) error {
-	c := &rpcCall{params: params, result: result}
+	return e.callOne(ctx, m, decodeInto(result), params...)
+}
+
+func (e *endpoints) callOne(ctx context.Context, m method, accept func(json.RawMessage) error, params ...any) error {
+	c := &rpcCall{params: params, accept: accept}
 	e.callAll(ctx, m, []*rpcCall{c})
 	return c.err
 }
 
 // callAll tries one node after another until each call has a result or a conclusive error, or callTimeout has passed.
 func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	retrying, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	e.pool.Retry(ctx, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) (done bool) {
-		m.attempt(ctx, node, pending)
-		pending = m.toSendAgain(pending)
+	isRetry := false
+	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) (done bool) {
+		m.attempt(ctx, node, pending, isRetry)
+		isRetry = true
+		pending = e.dropHopeless(m, m.toSendAgain(pending), node)
 		return len(pending) == 0
 	})
 	for _, c := range pending {
-		reason := ErrUnavailable
-		if c.mayHaveRun {
-			reason = m.ifUnanswered
-		}
-		// The last error is quoted and not wrapped, so that errors.Is finds only one Reason.
-		lastError := "no attempt"
-		if c.err != nil {
-			lastError = c.err.Error()
-		}
-		c.err = fmt.Errorf("%w: gave up on %s (%w) after: %s", reason, m.name, ctx.Err(), lastError)
+		m.giveUp(c, retrying.Err())
 	}
 }
 
 // toSendAgain returns the calls whose latest attempt was not conclusive, in their order.
 func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 	for _, c := range calls {
-		_, answered := errors.AsType[*Error](c.err)
+		refusal, answered := errors.AsType[*Error](c.err)
 		switch {
 		case c.err == nil:
 			continue
-		case neverSent(c.err), errors.Is(c.err, ErrUnavailable):
-			// This attempt has certainly had no effect.
-		case !answered, errors.Is(c.err, ErrOutcomeUnknown):
+		case neverSent(c.err), errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
+			// This attempt has certainly had no effect, and another node may do better.
+		case !answered, refusal.Reason == "", errors.Is(c.err, ErrOutcomeUnknown):
+			// An error without a reason comes from a failing node, or from a proxy.
 			c.mayHaveRun = true
 		case c.mayHaveRun && m.ifUnanswered == ErrOutcomeUnknown && isTransient(c.err):
 			// A refusal for one gateway's load says nothing about the earlier attempt.
+		case c.mayHaveRun && m.mayRunLate && !isWrongRequest(c.err) && !errors.Is(c.err, ErrNonceTooLow):
+			// The cause of the refusal may pass before the earlier attempt arrives. Whether a nonce that is too low
+			// stays so is for Client.explainSpentNonce to find out.
 		case len(again) > 0:
 			// The refusal may be due to the gap in the nonces that an earlier, unfinished call has left.
 		default:
@@ -153,10 +181,40 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 	return again
 }
 
+// dropHopeless ends the calls for which every node is ruled out, now that node has answered, and returns the others.
+func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest []*rpcCall) {
+	for _, c := range calls {
+		pruned := errors.Is(c.err, ErrPruned)
+		if (pruned || errors.Is(c.err, promise.ErrInvalidReceipt)) && !slices.Contains(c.ruledOut, node) {
+			c.ruledOut = append(c.ruledOut, node)
+		}
+		if slices.ContainsFunc(e.urls(), func(url string) bool { return !slices.Contains(c.ruledOut, url) }) {
+			rest = append(rest, c)
+		} else if !pruned {
+			m.giveUp(c, errors.New("every node was asked"))
+		}
+	}
+	return rest
+}
+
+// giveUp sets the error of a call that got no conclusive answer.
+func (m method) giveUp(c *rpcCall, why error) {
+	reason := ErrUnavailable
+	if c.mayHaveRun {
+		reason = m.ifUnanswered
+	}
+	// The last error is quoted and not wrapped, so that errors.Is finds only one Reason.
+	last := errors.New("no attempt")
+	if c.invalidReceipt != nil {
+		last = c.invalidReceipt
+	} else if c.err != nil {
+		last = errors.New(c.err.Error())
+	}
+	c.err = fmt.Errorf("%w: gave up on %s (%w) after: %w", reason, m.name, why, last)
+}
+
 // attempt sends the calls to one node as one JSON-RPC batch, and sets the result or the error of each call.
-func (m method) attempt(ctx context.Context, node string, calls []*rpcCall) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRetry bool) {
 	params := make([][]any, len(calls))
 	for i, c := range calls {
 		params[i] = c.params
@@ -165,18 +223,35 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall) {
 	if joined, err := url.JoinPath(node, m.path); err == nil {
 		node = joined
 	}
-	answers, err := rpcclient.Direct.Batch(ctx, node, m.name, params)
+	answers, err := untilSilence(isRetry).Batch(ctx, node, m.name, params)
 	for i, c := range calls {
 		switch {
 		case err != nil:
 			c.err = publicError(err)
 		case answers[i].Error != nil:
 			c.err = publicError(answers[i].Error)
-		case c.result != nil:
-			c.err = json.Unmarshal(answers[i].Result, c.result)
 		default:
-			c.err = nil
+			c.err = c.accept(answers[i].Result)
 		}
+		if errors.Is(c.err, promise.ErrInvalidReceipt) {
+			c.invalidReceipt = c.err
+		}
+	}
+}
+
+// untilSilence returns a transport that gives up once the node has been silent for attemptTimeout. Only a retry allows
+// for a slow link as well, so that a large call leaves a dead node as soon as a small one does.
+func untilSilence(isRetry bool) rpcclient.Transport {
+	return func(request *http.Request) ([]byte, string, error) {
+		ctx, cancel := context.WithCancelCause(request.Context())
+		defer cancel(nil)
+		timeout := attemptTimeout
+		if isRetry {
+			timeout += time.Duration(request.ContentLength) * time.Second / slowUploadRate
+		}
+		silence := time.AfterFunc(timeout, func() { cancel(errors.New("the node is silent")) })
+		defer silence.Stop()
+		return rpcclient.Watched(func() { silence.Reset(attemptTimeout) })(request.WithContext(ctx))
 	}
 }
 
@@ -201,6 +276,14 @@ func isTransient(err error) bool {
 	isDown := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown)
 	isBusy := errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRateLimited)
 	return isDown || isBusy
+}
+
+// isWrongRequest reports whether err is a refusal that every copy of the request gets, whenever it arrives.
+func isWrongRequest(err error) bool {
+	reason, _ := errors.AsType[Reason](err)
+	return slices.Contains([]Reason{
+		ErrMalformed, ErrBadSignature, ErrUnknownChain, ErrTooLarge, ErrFeeTooLow, ErrGasTooLow, ErrUnsupported,
+	}, reason)
 }
 
 // neverSent reports whether err is a failure to connect, after which the node cannot have received the call.

@@ -1,7 +1,8 @@
 package client
 
 // A Reason says why a call failed. It is the value of error.data.reason in the JSON-RPC error. Test for a Reason with
-// errors.Is. After any reason but ErrOutcomeUnknown, the attempt that was refused has reserved nothing.
+// errors.Is. After any reason but ErrOutcomeUnknown and ErrAlreadyIncluded, the request has reserved nothing, and no
+// copy that this Client has sent will.
 type Reason string
 
 // Error returns the reason as the API spells it.
@@ -16,8 +17,8 @@ const (
 	ErrFeeTooLow    Reason = "fee_too_low"
 	ErrGasTooLow    Reason = "gas_too_low"
 	ErrUnsupported  Reason = "unsupported"
-	// ErrInvalidReceipt is settlement's refusal of a claim. A receipt that fails this client's own checks gives
-	// promise.ErrInvalidReceipt instead.
+	// ErrInvalidReceipt is settlement's refusal of a claim. If a receipt fails this client's own checks, the error
+	// wraps promise.ErrInvalidReceipt instead, and has the Reason of a call that got no answer.
 	ErrInvalidReceipt Reason = "invalid_receipt"
 	ErrClaimExpired   Reason = "claim_expired"
 	ErrNoConflict     Reason = "no_conflict"
@@ -48,6 +49,10 @@ const (
 	ErrOutcomeUnknown Reason = "outcome_unknown"
 	ErrPruned         Reason = "pruned"
 )
+
+// ErrAlreadyIncluded means that a transaction of the request is in a block, so it must not be signed again. The Client
+// finds this out from the chain when a request is sent again after the gateways have forgotten its receipt.
+const ErrAlreadyIncluded Reason = "already_included"
 
 // An Error is a gateway's refusal, with its details. Get it with errors.As.
 type Error struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -54,14 +55,33 @@ func (c *Client) fetchSuggestions(ctx context.Context) *suggestions {
 
 func (c *Call) maxGasPrice() uint64 { return cmp.Or(c.MaxGasPrice, DefaultMaxGasPrice) }
 
-// fees returns the tip and the fee cap of a call. A call that sets no tip offers the suggested price or floor,
-// whichever is higher, but at most its MaxGasPrice.
-func (c *Client) fees(ctx context.Context, call Call, chain Chain, floor uint64) (tip, feeCap *big.Int) {
+// price returns what a call offers for each gas. A call that sets no tip offers the suggested price or floor, whichever
+// is higher, but at most its MaxGasPrice.
+func (c *Client) price(ctx context.Context, call Call, chain Chain, floor uint64) *big.Int {
 	if call.Tip != nil {
-		return call.Tip, new(big.Int).Add(call.Tip, new(big.Int).SetUint64(chain.BaseFee))
+		return new(big.Int).Add(call.Tip, new(big.Int).SetUint64(chain.BaseFee))
 	}
-	price := min(max(c.suggestedPrice(ctx, chain), floor), call.maxGasPrice())
-	return new(big.Int).SetUint64(price - min(price, chain.BaseFee)), new(big.Int).SetUint64(price)
+	return new(big.Int).SetUint64(min(max(c.suggestedPrice(ctx, chain), floor), call.maxGasPrice()))
+}
+
+// minFeeChoices is the fewest pairs of tip and fee cap that uniqueFees chooses from.
+const minFeeChoices = 1 << 24
+
+// uniqueFees returns a tip and a fee cap, chosen at random from those that pay exactly price. A nonce is used again
+// after a broken promise or an unknown outcome. Without the random choice, an equal call would then be the very same
+// transaction, and one payment would be confirmed for two requests.
+func uniqueFees(price *big.Int, baseFee uint64) (tip, feeCap *big.Int) {
+	tip = new(big.Int).Sub(price, new(big.Int).SetUint64(baseFee))
+	if tip.Sign() < 0 {
+		return new(big.Int), price // The transaction will be refused.
+	}
+	spare := new(big.Int).SetUint64(rand.Uint64N(max(baseFee, minFeeChoices)))
+	if baseFee < minFeeChoices {
+		// There are too few tips to choose from. A higher cap is not paid either, but the balance must cover it.
+		return tip, spare.Add(spare, price)
+	}
+	// The cap keeps a higher tip from being paid.
+	return tip.Add(tip, spare), price
 }
 
 // withHeadroom returns what to offer after a refusal that demanded price. It adds half, because the price may rise
@@ -73,14 +93,14 @@ func withHeadroom(price uint64) uint64 {
 // toSignAgain returns the requests that were underpriced and may pay more, and the requests that were refused only
 // because the former left a gap in the nonces. It raises floors, the lowest price to offer for each chain ID, to what
 // the refusals demanded plus headroom.
-func toSignAgain(requests []*Future, floors map[uint64]uint64) (again []*Future) {
+func toSignAgain(n *Network, requests []*Future, floors map[uint64]uint64) (again []*Future) {
 	hasGap := map[uint64]bool{} // by chain ID
 	for _, future := range requests {
 		refusal, refused := errors.AsType[*Error](future.err)
 		switch {
 		case !refused:
 			continue
-		case refusal.Reason == ErrUnderpriced && future.mayPay(refusal.ChainID, refusal.MinGasPrice):
+		case refusal.Reason == ErrUnderpriced && future.mayPay(n, refusal.ChainID, refusal.MinGasPrice):
 			floors[refusal.ChainID] = max(floors[refusal.ChainID], withHeadroom(refusal.MinGasPrice))
 		case refusal.Reason == ErrNonceTooHigh && hasGap[refusal.ChainID]:
 		default:
@@ -96,10 +116,11 @@ func toSignAgain(requests []*Future, floors map[uint64]uint64) (again []*Future)
 
 // mayPay reports whether some calls of the request offered less than price on that chain, and all of those calls are
 // allowed to offer price.
-func (f *Future) mayPay(chainID, price uint64) bool {
+func (f *Future) mayPay(n *Network, chainID, price uint64) bool {
+	chain, _ := n.ChainByID(chainID)
 	offeredLess := false
 	for i, tx := range f.request.Txs {
-		if tx.ChainId().Uint64() != chainID || tx.GasFeeCapIntCmp(new(big.Int).SetUint64(price)) >= 0 {
+		if tx.ChainId().Uint64() != chainID || chain.pricePaid(tx).Cmp(new(big.Int).SetUint64(price)) >= 0 {
 			continue
 		}
 		if f.calls[i].Tip != nil || f.calls[i].maxGasPrice() < price {

@@ -37,9 +37,14 @@ type Network struct {
 
 	// SettlementBlock is the time between two settlement blocks.
 	SettlementBlock time.Duration
-	// Settlement is a recent settlement block, from which Check estimates a fair deadline. If Settlement is zero, Check
-	// catches a deadline that is too late, but not one that is too early.
+	// Settlement is a settlement block, from which Check estimates a fair deadline. Check always catches a deadline that
+	// is too late. It catches one that is too early only if Settlement is recent, because settlement may have been down
+	// since an old block.
 	Settlement SettlementHead
+
+	// earlierBlock is the settlement block that came with an earlier list of signers. A Client sets it if Settlement is
+	// zero.
+	earlierBlock uint64
 }
 
 // A Chain is one rollup. Its block n seals at GenesisTime + Offset + n * Slot.
@@ -77,6 +82,12 @@ func (n *Network) chainNames() (names []string) {
 		names = append(names, chain.Name)
 	}
 	return names
+}
+
+// isSameNetwork reports whether other has the same domain and the same chains, which never change.
+func (n *Network) isSameNetwork(other *Network) bool {
+	sameID := func(a, b Chain) bool { return a.ChainID == b.ChainID }
+	return n.Domain == other.Domain && slices.EqualFunc(n.Chains, other.Chains, sameID)
 }
 
 // Seal returns when a leg's block seals.
@@ -130,6 +141,9 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	}
 	if len(n.Chains) == 0 || n.SettlementBlock <= 0 {
 		return errors.New("the network has no chains, or no settlementBlockMs")
+	}
+	if slices.ContainsFunc(n.Chains, func(c Chain) bool { return c.ChainID == 0 }) {
+		return errors.New("the network has a chain with the ID 0")
 	}
 	return nil
 }

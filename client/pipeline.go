@@ -7,7 +7,6 @@ import (
 	"crypto/ecdsa"
 	"fmt"
 	"math/big"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,6 +25,8 @@ const (
 	// maxBatchBytes is the amount of call data at which a JSON-RPC batch is full. It is low enough that the request
 	// that exceeds it still fits into the largest message that a gateway accepts.
 	maxBatchBytes = 2 << 20
+	// maxDataBytes is the size of the largest transaction that a gateway accepts, so no call can have more data.
+	maxDataBytes = 128 << 10
 )
 
 // A Call is a transaction that still lacks its nonce and signature.
@@ -59,6 +60,9 @@ type Call struct {
 // included. So when a request is finally refused, the requests right behind it on its chains end in ErrNonceTooHigh,
 // and the caller must send them again. After any failure, the Pipeline continues from the nonce that the network
 // expects.
+//
+// A request that ends in ErrOutcomeUnknown may still be included, so do not Send its calls again: see Future.Txs. Every
+// Send makes transactions of its own, so an equal call is another payment, even if it gets the same nonce.
 type Pipeline struct {
 	client *Client
 	ctx    context.Context
@@ -93,19 +97,23 @@ func (f *Future) Wait() (*promise.Receipt, error) {
 }
 
 // Txs waits for the request to end, and returns its transactions as they were last signed. After ErrOutcomeUnknown,
-// pass them to Client.Promise with the same options to learn the outcome.
+// pass them to Promise of the same Client, with the same options, to learn the outcome.
 func (f *Future) Txs() []*types.Transaction {
 	<-f.done
 	return f.request.Txs
 }
 
-// Send queues a request for one promise that covers 1 to 16 calls, and returns at once.
+// Send queues a request for one promise that covers 1 to 16 calls, and returns at once. It copies its arguments.
 func (p *Pipeline) Send(options Options, calls ...Call) *Future {
-	future := &Future{calls: slices.Clone(calls), request: Request{Options: options}, done: make(chan struct{})}
+	options.MinPenalty = cloneAmount(options.MinPenalty)
+	future := &Future{request: Request{Options: options}, done: make(chan struct{})}
+	future.calls, future.err = cloneCalls(calls)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.queue) == maxQueued {
 		future.err = fmt.Errorf("%w: the pipeline is full; wait for earlier requests", ErrOverloaded)
+	}
+	if future.err != nil {
 		close(future.done)
 		return future
 	}
@@ -115,6 +123,33 @@ func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 		go p.run()
 	}
 	return future
+}
+
+// cloneCalls returns a copy of calls that shares no memory with them. It refuses a request that could make a gateway
+// refuse the whole JSON-RPC batch, or that cannot be encoded.
+func cloneCalls(calls []Call) (clones []Call, err error) {
+	if len(calls) == 0 {
+		return nil, fmt.Errorf("%w: a request needs a call", ErrMalformed)
+	}
+	isNegative := func(amount *big.Int) bool { return amount != nil && amount.Sign() < 0 }
+	for _, call := range calls {
+		if len(calls) > promise.MaxLegs || len(call.Data) > maxDataBytes {
+			return nil, fmt.Errorf("%w: send at most %d calls, each within 128 KiB", ErrTooLarge, promise.MaxLegs)
+		}
+		if isNegative(call.Value) || isNegative(call.Tip) {
+			return nil, fmt.Errorf("%w: a value or a tip is negative", ErrMalformed)
+		}
+		call.Value, call.Tip, call.Data = cloneAmount(call.Value), cloneAmount(call.Tip), bytes.Clone(call.Data)
+		clones = append(clones, call)
+	}
+	return clones, nil
+}
+
+func cloneAmount(amount *big.Int) *big.Int {
+	if amount == nil {
+		return nil
+	}
+	return new(big.Int).Set(amount)
 }
 
 // run signs and sends the queued requests, one JSON-RPC batch at a time, until the queue is empty.
@@ -151,7 +186,7 @@ func (p *Pipeline) promiseWithRepricing(requests []*Future) {
 	floors := map[uint64]uint64{} // the lowest price to offer, by chain ID
 	for len(requests) > 0 {
 		p.client.promiseAll(p.ctx, requests)
-		requests = toSignAgain(requests, floors)
+		requests = toSignAgain(p.client.Network(), requests, floors)
 		if len(requests) > 0 {
 			p.client.suggestions.Store(nil)
 		}
@@ -220,7 +255,7 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 }
 
 func (p *Pipeline) signCall(call Call, chain Chain, nonce, priceFloor uint64) (*types.Transaction, error) {
-	tip, feeCap := p.client.fees(p.ctx, call, chain, priceFloor)
+	tip, feeCap := uniqueFees(p.client.price(p.ctx, call, chain, priceFloor), chain.BaseFee)
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID))
 	return types.SignNewTx(p.key, signer, &types.DynamicFeeTx{
 		Nonce: nonce, To: &call.To, Value: call.Value, Data: call.Data,

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
@@ -35,8 +37,22 @@ type Request struct {
 	Answered time.Time
 }
 
+// id returns the request ID.
+func (r *Request) id() common.Hash {
+	hashes := make([]common.Hash, len(r.Txs))
+	for i, tx := range r.Txs {
+		hashes[i] = tx.Hash()
+	}
+	return promise.RequestID(hashes, r.Salt)
+}
+
 // Promise asks for one promise that covers 1 to 16 signed transactions, and checks the receipt with Network.Check. The
-// same transactions and salt get the same promise for at least a minute.
+// same transactions and salt get the same promise for at least a minute. Later, they get ErrAlreadyIncluded if they are
+// in a block.
+//
+// A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
+// Client reports every refusal of the request as ErrOutcomeUnknown, in later calls too, until no copy can be admitted.
+// That is so when the request is wrong, or when another transaction has used one of its nonces in a final block.
 func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options Options) (*promise.Receipt, error) {
 	f := &Future{request: Request{Txs: txs, Options: options}}
 	c.promiseAll(ctx, []*Future{f})
@@ -45,37 +61,53 @@ func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options 
 
 // promiseAll sends the requests in order, as one JSON-RPC batch, and sets the receipt or the error of each.
 func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
-	if err := c.refreshNetworkIfStale(ctx); err != nil {
-		for _, f := range requests {
-			f.err = err
-		}
-		return
-	}
+	outage := c.refreshNetworkIfStale(ctx)
+	check := c.receiptChecker(ctx)
 	var calls []*rpcCall
 	var sent []*Future // sent[i] is the request of calls[i].
 	for _, f := range requests {
 		param, err := f.request.param()
-		f.err = err
-		if err == nil {
-			calls = append(calls, &rpcCall{params: []any{param}, result: new(promise.Receipt)})
+		isUnresolved := c.unresolved.has(f.request.id())
+		f.err = cmp.Or(err, outage)
+		if f.err == nil {
+			calls = append(calls, &rpcCall{params: []any{param}, accept: f.acceptReceipt(check), mayHaveRun: isUnresolved})
 			sent = append(sent, f)
+		} else if isUnresolved {
+			f.err = fmt.Errorf("%w: the request could not be sent again: %v", ErrOutcomeUnknown, f.err)
 		}
 	}
-	if len(calls) > 0 {
-		c.gateways.callAll(ctx, method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown}, calls)
+	if len(calls) == 0 {
+		return
 	}
-	now := time.Now()
-	check := c.receiptChecker(ctx, ErrOutcomeUnknown)
+	c.gateways.callAll(ctx, method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true}, calls)
+	lookups, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	for i, f := range sent {
-		receipt := calls[i].result.(*promise.Receipt)
-		f.request.Answered = now
 		f.err = calls[i].err
-		if f.err == nil {
-			f.err = check(receipt, func(n *Network) error { return n.Check(receipt, f.request) })
+		// A Pipeline's transactions are new, so they cannot be in a block unless one of these attempts put them there.
+		mayBeIncluded := calls[i].mayHaveRun || f.calls == nil
+		if errors.Is(f.err, ErrNonceTooLow) && mayBeIncluded {
+			f.err = c.explainSpentNonce(lookups, f.request.Txs, calls[i])
 		}
-		if f.err == nil {
-			f.receipt = receipt
+		if errors.Is(f.err, ErrOutcomeUnknown) {
+			c.unresolved.add(f.request.id())
 		}
+	}
+}
+
+// acceptReceipt returns the accept function of the call that asks for the Future's promise.
+func (f *Future) acceptReceipt(check receiptChecker) func(json.RawMessage) error {
+	return func(text json.RawMessage) error {
+		receipt := new(promise.Receipt)
+		if err := decodeInto(receipt)(text); err != nil {
+			return err
+		}
+		f.request.Answered = time.Now()
+		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, f.request) }); err != nil {
+			return err
+		}
+		f.receipt = receipt
+		return nil
 	}
 }
 
@@ -105,28 +137,42 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 		return nil, err
 	}
 	var receipt *promise.Receipt
-	if err := c.gateways.read(ctx, &receipt, "keelhaul_getReceipt", requestID, "latest"); err != nil || receipt == nil {
-		return nil, err
+	check := c.receiptChecker(ctx)
+	accept := func(text json.RawMessage) error {
+		if err := json.Unmarshal(text, &receipt); err != nil || receipt == nil {
+			return err
+		}
+		legs := receipt.Promise.Legs
+		isOfPlainTx := len(legs) == 1 && requestID == promise.RequestID([]common.Hash{legs[0].TxHash}, common.Hash{})
+		if err := checkRequestID(receipt, requestID); err != nil && !isOfPlainTx {
+			return err
+		}
+		return check(receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
 	}
-	legs := receipt.Promise.Legs
-	if len(legs) == 1 && requestID == promise.RequestID([]common.Hash{legs[0].TxHash}, common.Hash{}) {
-		requestID = receipt.Promise.RequestID
-	}
-	check := c.receiptChecker(ctx, ErrUnavailable)
-	if err := check(receipt, func(n *Network) error { return n.verify(receipt, requestID) }); err != nil {
+	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable}
+	if err := c.gateways.callOne(ctx, m, accept, requestID, "latest"); err != nil {
 		return nil, err
 	}
 	return receipt, nil
 }
 
-// receiptChecker returns a function that checks receipts against the client's copy of the network. If a check may have
-// failed because that copy is out of date, the function fetches the network again, at most once for all receipts. The
-// copy goes out of date when a signing key is rotated, and when an outage leaves the height of settlement behind the
-// clock. If no gateway describes the network, the receipt may still be good, so the error is ifUnanswered.
-func (c *Client) receiptChecker(
-	ctx context.Context,
-	ifUnanswered Reason,
-) func(*promise.Receipt, func(*Network) error) error {
+// Verify checks that a receipt binds the operator, by the signers that the gateways list now. If the receipt does not,
+// the error wraps promise.ErrInvalidReceipt.
+func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
+	if err := c.refreshNetworkIfStale(ctx); err != nil {
+		return err
+	}
+	return c.receiptChecker(ctx)(receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+}
+
+// A receiptChecker runs a check of a receipt against the client's copy of the network.
+type receiptChecker func(*promise.Receipt, func(*Network) error) error
+
+// receiptChecker returns the checker for the receipts of one call. If a check may have failed because the copy of the
+// network is out of date, the checker fetches the network again, at most once for all receipts. The copy goes out of
+// date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. If no
+// gateway describes the network, the receipt may still be good, so the error does not wrap promise.ErrInvalidReceipt.
+func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
 	refresh := sync.OnceValue(func() error { return c.refreshNetwork(ctx) })
 	return func(r *promise.Receipt, check func(*Network) error) error {
 		n := c.Network()
@@ -140,8 +186,7 @@ func (c *Client) receiptChecker(
 			return err
 		}
 		if failure := refresh(); failure != nil {
-			return fmt.Errorf("%w: a receipt came, but cannot be checked (%v) until keelhaul_network answers (%v)",
-				ifUnanswered, err, failure)
+			return fmt.Errorf("the receipt cannot be checked (%v) until keelhaul_network answers (%v)", err, failure)
 		}
 		return check(c.Network())
 	}

@@ -72,14 +72,14 @@ func latestAcceptedPromise(t *testing.T, g *genesis.Genesis, listedAt uint64) *p
 	rejects := func(block promise.BlockNumber) bool {
 		p.Legs[0].BlockNumber = block
 		p.Deadline = uint64(n.heightAt(n.Seal(p.Legs[0]))) + g.GraceBlocks
-		return n.checkTimes(p, request) != nil
+		return n.checkTimes(p, request, true) != nil
 	}
 	next := p.Legs[0].BlockNumber + 1
 	accepted := sort.Search(100_000, func(i int) bool { return rejects(next + promise.BlockNumber(i)) })
 	if accepted == 0 || rejects(next+promise.BlockNumber(accepted-1)) {
 		t.Fatal("the client rejects an honest promise")
 	}
-	for n.checkTimes(p, request) == nil {
+	for n.checkTimes(p, request, true) == nil {
 		p.Deadline++
 	}
 	p.Deadline--

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -13,7 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A Filter restricts a subscription. The zero value asks for all future events.
+// A Filter restricts a subscription. The zero value asks for all events from the call of Promises or Verdicts on. If
+// no node answers at once, a few events from just before that call may come too.
 type Filter struct {
 	// From is where to start: a sequence number for promises, and a settlement block for verdicts. Both are counted
 	// from 1.
@@ -80,28 +83,29 @@ func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, 
 
 // subscribe polls keelhaul_getEvents. Each page carries the cursor of the next page, which every node understands.
 func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filter) iter.Seq2[T, error] {
+	opened := time.Now()
 	return func(yield func(T, error) bool) {
-		var cursor any = struct {
-			From        hexutil.Uint64  `json:"from,omitzero"`
-			Beneficiary *common.Address `json:"beneficiary,omitzero"`
-		}{hexutil.Uint64(filter.From), filter.Beneficiary}
+		cursor := filter.cursor(filter.From)
+		hasPosition := filter.From > 0
 		var nothing T
 		for ctx.Err() == nil {
-			var page struct {
-				Items []T
-				Next  json.RawMessage
-				More  bool
+			var page eventPage[T]
+			err := r.nodes.callOne(ctx, method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable}, page.accept,
+				topic, cursor)
+			if err == nil && !hasPosition && time.Since(opened) > recordPollInterval {
+				// The node has started the stream at its own present, which is too late.
+				var from uint64
+				from, err = r.positionAt(ctx, topic, opened)
+				page = eventPage[T]{Next: filter.cursor(from), More: true}
 			}
-			err := r.nodes.read(ctx, &page, "keelhaul_getEvents", topic, cursor)
 			switch {
 			case isTransient(err):
-				page.Items = nil
-				page.More = false
+				page = eventPage[T]{}
 			case err != nil:
 				yield(nothing, err)
 				return
 			default:
-				cursor = page.Next
+				cursor, hasPosition = page.Next, true
 			}
 			for _, item := range page.Items {
 				if !yield(item, nil) {
@@ -114,4 +118,52 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 		}
 		yield(nothing, ctx.Err())
 	}
+}
+
+// cursor returns the cursor of keelhaul_getEvents at a position. Position 0 stands for the next event to come.
+func (f Filter) cursor(from uint64) json.RawMessage {
+	text, _ := json.Marshal(struct { // Encoding these types cannot fail.
+		From        hexutil.Uint64  `json:"from,omitzero"`
+		Beneficiary *common.Address `json:"beneficiary,omitzero"`
+	}{hexutil.Uint64(from), f.Beneficiary})
+	return text
+}
+
+// An eventPage is the result of keelhaul_getEvents.
+type eventPage[T any] struct {
+	Items []T
+	Next  json.RawMessage
+	More  bool
+}
+
+// accept decodes a page. It rejects one without a cursor, after which the stream would skip to the present.
+func (p *eventPage[T]) accept(text json.RawMessage) error {
+	if err := decodeInto(p)(text); err != nil {
+		return err
+	}
+	if fastjson.GetString(p.Next, "from") == "" {
+		return errors.New("a page of events has no cursor")
+	}
+	return nil
+}
+
+// positionAt returns a position in a topic that misses no event since a moment in the past. It compares the times of
+// settlement blocks only with each other, so this machine's clock may be wrong.
+func (r *Record) positionAt(ctx context.Context, topic string, moment time.Time) (from uint64, err error) {
+	var block struct{ Number, TimeMs, FirstSequence, StatementCount hexutil.Uint64 }
+	if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", "latest"); err != nil {
+		return 0, err
+	}
+	// The latest block is no later than the present, so this is no later than the moment.
+	momentMs := int64(block.TimeMs) - time.Since(moment).Milliseconds()
+	for number := block.Number; number > 0 && int64(block.TimeMs) > momentMs; {
+		number--
+		if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", number); err != nil {
+			return 0, err
+		}
+	}
+	if topic == "promises" {
+		return uint64(block.FirstSequence + block.StatementCount), nil
+	}
+	return uint64(block.Number) + 1, nil
 }

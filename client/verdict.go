@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -59,6 +60,9 @@ func (v *Verdict) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &in); err != nil {
 		return err
 	}
+	if !slices.Contains([]Status{Unknown, Pending, Honored, Broken}, in.Status) {
+		return fmt.Errorf("a verdict has the status %q", in.Status)
+	}
 	*v = Verdict{Status: in.Status, Paid: in.Paid.ToInt()}
 	for _, leg := range in.MissedLegs {
 		v.MissedLegs = append(v.MissedLegs, int(leg))
@@ -96,8 +100,12 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 			return v, err
 		default:
 			refused := r.Claim(ctx, receipt)
-			if refused != nil && !isTransient(refused) {
-				return v, errors.Join(err, refused)
+			// A claim for an old promise is refused even if the promise is in the record. So a refusal is final only if
+			// the verdict could be read.
+			if isFinal := refused != nil && !isTransient(refused); isFinal && pruned {
+				return v, fmt.Errorf("%w; its claim was refused: %v", err, refused)
+			} else if isFinal && err == nil {
+				return v, refused
 			}
 			claimAt = time.Now().Add(claimDelay)
 			claimed = refused == nil

@@ -14,7 +14,7 @@ type claimCmd struct {
 }
 
 func (c *claimCmd) Run(ctx context.Context) error {
-	receipt, record, err := c.open(c.nodeFlags)
+	receipt, record, err := c.open(ctx, c.nodeFlags)
 	if err != nil {
 		return err
 	}

@@ -46,8 +46,6 @@ type cli struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
@@ -56,7 +54,10 @@ func main() {
 		kong.Description("A shared sequencer whose promises of inclusion are kept or paid for."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
-		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	// Parsing opens the files that are named, which can block. So signals are caught only from here on.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command.BindTo(ctx, (*context.Context)(nil))
 	command.FatalIfErrorf(command.Run())
 }

@@ -56,10 +56,22 @@ type receiptArg struct {
 	Receipt *os.File `arg:"" optional:"" default:"-" help:"A file with the receipt as JSON (default: standard input)."`
 }
 
-func (a receiptArg) read() (*promise.Receipt, error) {
-	text, err := io.ReadAll(io.LimitReader(a.Receipt, 1<<20))
-	if err != nil {
-		return nil, err
+// read returns the receipt. A read from a terminal or a pipe cannot be interrupted, so it is abandoned if ctx ends.
+func (a receiptArg) read(ctx context.Context) (*promise.Receipt, error) {
+	var text []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		text, err = io.ReadAll(io.LimitReader(a.Receipt, 1<<20))
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no receipt came from %s: %w", a.Receipt.Name(), context.Cause(ctx))
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
 	}
 	receipt := new(promise.Receipt)
 	if err := json.Unmarshal(text, receipt); err != nil {
@@ -69,7 +81,7 @@ func (a receiptArg) read() (*promise.Receipt, error) {
 }
 
 // open returns the receipt, and a client of the record in which to look for the receipt's promise.
-func (a receiptArg) open(nodes nodeFlags) (*promise.Receipt, *client.Record, error) {
+func (a receiptArg) open(ctx context.Context, nodes nodeFlags) (*promise.Receipt, *client.Record, error) {
 	urls, err := nodes.urls()
 	if err != nil {
 		return nil, nil, err
@@ -77,7 +89,7 @@ func (a receiptArg) open(nodes nodeFlags) (*promise.Receipt, *client.Record, err
 	if len(urls) == 0 {
 		return nil, nil, errors.New("name a node with --url")
 	}
-	receipt, err := a.read()
+	receipt, err := a.read(ctx)
 	return receipt, client.NewRecord(urls[0], urls[1:]...), err
 }
 

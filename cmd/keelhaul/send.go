@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -36,32 +37,74 @@ type sendCmd struct {
 	nodeFlags
 }
 
+// A promisedError is a failure after the request was promised. It has an exit code of its own, so that a script can
+// tell that it must not pay again.
+type promisedError struct{ error }
+
+func (promisedError) ExitCode() int { return 3 }
+
 func (c *sendCmd) Run(ctx context.Context) error {
+	if err := c.checkOut(); err != nil {
+		return fmt.Errorf("nothing was sent, because the receipt could not be saved: %w", err)
+	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}
 	receipt, err := c.requestPromise(ctx, gateways)
+	if errors.Is(err, client.ErrAlreadyIncluded) {
+		return promisedError{err}
+	}
 	if err != nil {
 		return err
 	}
-	if c.JSON {
-		err = json.NewEncoder(os.Stdout).Encode(receipt)
-	} else {
-		fmt.Printf("Promise %d is signed, and its receipt is verified.\n", receipt.Promise.Sequence)
-		describe(gateways.Network(), receipt)
+	if err := c.report(ctx, gateways, receipt); err != nil {
+		return promisedError{fmt.Errorf("%w\nThe request is promised, so do not repeat it. This is its receipt:\n%s",
+			err, receipt.AppendJSON(nil))}
 	}
-	if c.Out != "" {
-		err = cmp.Or(err, os.WriteFile(c.Out, append(receipt.AppendJSON(nil), '\n'), 0o644))
+	return nil
+}
+
+// checkOut returns an error unless the file of --out can be written. It leaves that file as it was.
+func (c *sendCmd) checkOut() error {
+	if c.Out == "" {
+		return nil
 	}
-	if err != nil || !c.Wait {
+	info, err := os.Stat(c.Out)
+	if err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+		return nil // Closing a pipe would end its reader's input.
+	}
+	var file *os.File
+	if err == nil {
+		file, err = os.OpenFile(c.Out, os.O_WRONLY, 0)
+	} else if file, err = os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err == nil {
+		defer os.Remove(c.Out)
+	}
+	if err != nil {
 		return err
 	}
-	verdict, err := gateways.WaitVerdict(ctx, receipt)
-	if err == nil {
+	return file.Close()
+}
+
+// report saves and prints a receipt, and with --wait its verdict. It saves first, because printing to a closed pipe
+// ends the process.
+func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *promise.Receipt) (err error) {
+	if c.Out != "" {
+		err = os.WriteFile(c.Out, append(receipt.AppendJSON(nil), '\n'), 0o644)
+	}
+	if c.JSON {
+		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(receipt))
+	}
+	fmt.Printf("Promise %d is signed, and its receipt is verified.\n", receipt.Promise.Sequence)
+	describe(gateways.Network(), receipt)
+	if !c.Wait {
+		return err
+	}
+	verdict, failure := gateways.WaitVerdict(ctx, receipt)
+	if failure == nil {
 		fmt.Println(explain(receipt, verdict))
 	}
-	return err
+	return errors.Join(err, failure)
 }
 
 // requestPromise gets a promise for the transactions of --tx, or else for new transactions that it builds and signs.
@@ -71,7 +114,8 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 		return nil, errors.New("a signed transaction names its own chain; give either chains or --tx")
 	}
 	if len(c.Tx) > 0 {
-		return gateways.Promise(ctx, c.Tx.list(), options)
+		receipt, err := gateways.Promise(ctx, c.Tx.list(), options)
+		return receipt, c.advise(err, c.Tx.list())
 	}
 	key, err := crypto.GenerateKey()
 	if c.Key != "" {
@@ -96,14 +140,27 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 	if errors.Is(err, client.ErrUnderpriced) {
 		err = fmt.Errorf("%w\nTo pay that much, raise --max-gas-price", err)
 	}
-	if errors.Is(err, client.ErrOutcomeUnknown) {
+	return receipt, c.advise(err, future.Txs())
+}
+
+// advise adds to the error of a request for txs what the user must know in order not to pay twice.
+func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
+	isSettled := err == nil || errors.Is(err, client.ErrAlreadyIncluded) || errors.Is(err, client.ErrNonceTooLow)
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
 		err = fmt.Errorf("%w\nIt may have been promised. To find out without paying twice, send it again with", err)
-		for _, tx := range future.Txs() {
+		for _, tx := range txs {
 			raw, _ := tx.MarshalBinary() // Encoding cannot fail, because the transaction was encoded when it was sent.
 			err = fmt.Errorf("%w --tx %#x", err, raw)
 		}
+		if c.Salt != (common.Hash{}) {
+			err = fmt.Errorf("%w --salt %s", err, c.Salt)
+		}
+	case len(c.Tx) > 0 && !isSettled:
+		// This process cannot know of an earlier one's attempts.
+		err = fmt.Errorf("%w\nIf an earlier attempt ended in outcome_unknown, that attempt may still be promised", err)
 	}
-	return receipt, err
+	return err
 }
 
 // hexData is a flag that holds bytes in 0x-hex.

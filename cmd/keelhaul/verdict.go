@@ -18,7 +18,7 @@ type verdictCmd struct {
 }
 
 func (c *verdictCmd) Run(ctx context.Context) error {
-	receipt, record, err := c.open(c.nodeFlags)
+	receipt, record, err := c.open(ctx, c.nodeFlags)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -22,17 +24,21 @@ type verifyCmd struct {
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
-	network, err := c.network(ctx)
+	network, binds, err := c.network(ctx)
 	if err != nil {
 		return err
 	}
-	receipt, err := c.verify(network)
+	receipt, err := c.verify(ctx, network, binds)
 	if err != nil {
 		if c.JSON {
 			// An error in printing is ignored, because the exit code reports the invalid receipt too.
 			_ = json.NewEncoder(os.Stdout).Encode(map[string]any{"valid": false, "error": err.Error()})
 		}
 		return err
+	}
+	if len(c.Tx) > 0 && !knowsHeightAtSeal(network, receipt) {
+		fmt.Fprintln(os.Stderr, "The network's settlement block is older than the promise, so a deadline that is too "+
+			"early would go unnoticed.")
 	}
 	signer, _ := network.Domain.Signer(receipt.Batch, receipt.Signature) // The signature was verified above.
 	if c.JSON {
@@ -44,34 +50,46 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// verify reads the receipt and checks its signature. With --tx, it also checks the receipt against the request.
-func (c *verifyCmd) verify(network *client.Network) (*promise.Receipt, error) {
-	receipt, err := c.read()
+// verify reads the receipt and checks that it binds. With --tx, it also checks the receipt against the request.
+func (c *verifyCmd) verify(ctx context.Context, network *client.Network, binds bindingCheck) (*promise.Receipt, error) {
+	receipt, err := c.read(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(c.Tx) > 0 {
-		return receipt, network.Check(receipt, client.Request{Txs: c.Tx.list(), Options: client.Options{Salt: c.Salt}})
+	if err := binds(ctx, receipt); err != nil || len(c.Tx) == 0 {
+		return receipt, err
 	}
-	return receipt, receipt.Verify(network.Domain, network.Signers)
+	return receipt, network.Check(receipt, client.Request{Txs: c.Tx.list(), Options: client.Options{Salt: c.Salt}})
 }
 
-// network returns the network's rules and signers, from the file of --network or else from a gateway.
-func (c *verifyCmd) network(ctx context.Context) (*client.Network, error) {
+// knowsHeightAtSeal reports whether the network's settlement block is recent enough for Network.Check to catch a
+// deadline that is too early.
+func knowsHeightAtSeal(network *client.Network, receipt *promise.Receipt) bool {
+	until := network.Settlement.Time.Add(time.Duration(network.GraceBlocks) * network.SettlementBlock)
+	sealsLater := func(leg promise.Leg) bool { return network.Seal(leg).After(until) }
+	return !slices.ContainsFunc(receipt.Promise.Legs, sealsLater)
+}
+
+// A bindingCheck checks that a receipt binds the operator.
+type bindingCheck func(context.Context, *promise.Receipt) error
+
+// network returns the network's rules and the check by its signers, from the file of --network or else from a gateway.
+func (c *verifyCmd) network(ctx context.Context) (*client.Network, bindingCheck, error) {
 	if c.Network == "" {
 		gateways, err := c.dial(ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return gateways.Network(), nil
+		return gateways.Network(), gateways.Verify, nil
 	}
 	text, err := os.ReadFile(c.Network)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	network := new(client.Network)
 	if err := json.Unmarshal(text, network); err != nil {
-		return nil, fmt.Errorf("%s should hold the result of keelhaul_network: %w", c.Network, err)
+		return nil, nil, fmt.Errorf("%s should hold the result of keelhaul_network: %w", c.Network, err)
 	}
-	return network, nil
+	binds := func(_ context.Context, r *promise.Receipt) error { return r.Verify(network.Domain, network.Signers) }
+	return network, binds, nil
 }

@@ -1,17 +1,13 @@
 // The last test needs a network, which `go test ./e2e/wallet` starts for it.
 import { hashBatch, hashPromise, keelhaulActions, parseReceipt } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
-import { spawn } from 'node:child_process'
 import { readFileSync } from 'node:fs'
 import { createRequire } from 'node:module'
-import { createInterface } from 'node:readline'
-import { after, test } from 'node:test'
-import solc from 'solc'
+import { test } from 'node:test'
 import {
   concat,
   createWalletClient,
   fromRlp,
-  getContract,
   http,
   keccak256,
   publicActions,
@@ -21,61 +17,14 @@ import {
   zeroAddress,
 } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
-import { foundry } from 'viem/chains'
+import { deploy, evm, forSolidity } from './evm.js'
 
 const require = createRequire(import.meta.url)
 const vectors = require('../../promise/testdata/receipts.json')
 const domain = { chainId: BigInt(vectors.domain.chainId), salt: vectors.domain.salt }
-const artifacts = compile('../examples/Bridge.sol', './Meter.sol')
-const evm = await startAnvil()
 const signer = privateKeyToAccount(toHex(1, { size: 32 }))
 const vault = privateKeyToAccount(generatePrivateKey()).address
 
-function compile(...paths) {
-  const read = (path) => readFileSync(require.resolve(path), 'utf8')
-  const input = {
-    language: 'Solidity',
-    sources: Object.fromEntries(paths.map((path) => [path, { content: read(path) }])),
-    settings: {
-      evmVersion: 'cancun',
-      optimizer: { enabled: true },
-      outputSelection: { '*': { '*': ['abi', 'evm.bytecode.object'] } },
-    },
-  }
-  const output = JSON.parse(solc.compile(JSON.stringify(input), { import: (path) => ({ contents: read(path) }) }))
-  const ours = (output.errors ?? []).filter(
-    (e) => e.severity === 'error' || !e.sourceLocation?.file.startsWith('@openzeppelin'),
-  )
-  assert.deepEqual(
-    ours.map((e) => e.formattedMessage),
-    [],
-  )
-  return Object.assign({}, ...Object.values(output.contracts))
-}
-
-async function startAnvil() {
-  const anvil = spawn(process.execPath, [require.resolve('@foundry-rs/anvil/bin.mjs'), '--port', '0'], {
-    stdio: ['ignore', 'pipe', 'inherit'],
-  })
-  after(() => anvil.kill())
-  for await (const line of createInterface(anvil.stdout)) {
-    const address = line.match(/^Listening on (.*)/)?.[1]
-    if (!address) continue
-    const options = { chain: foundry, transport: http(`http://${address}`), pollingInterval: 50 }
-    const [account] = await createWalletClient(options).getAddresses()
-    anvil.stdout.resume()
-    return createWalletClient({ ...options, account }).extend(publicActions)
-  }
-  assert.fail('anvil did not start')
-}
-
-async function deploy(name, ...args) {
-  const { abi, evm: code } = artifacts[name]
-  const hash = await evm.deployContract({ abi, bytecode: `0x${code.bytecode.object}`, args })
-  return getContract({ abi, address: (await evm.waitForTransactionReceipt({ hash })).contractAddress, client: evm })
-}
-
-const forSolidity = (receipt) => ({ ...receipt, statement: receipt.promise })
 const revertsWith = (name) => (error) => error.cause.data.errorName === name
 
 test('the vectors', async () => {

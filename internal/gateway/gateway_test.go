@@ -201,6 +201,7 @@ func (l *fakeLeader) decide(r *protocol.Request, a *protocol.Answer) protocol.Ou
 			p.Legs = append(p.Legs, promise.Leg{ChainID: tx.ChainID, BlockNumber: 1 + l.block,
 				Position: promise.Position(tx.Nonce), TxHash: tx.Hash})
 		}
+		p.Deadline = genesis.GraceBlocks
 		l.promised[r.ID] = p
 	}
 	a.Batches = append(a.Batches, l.sign(&p))
@@ -222,9 +223,7 @@ func (l *fakeLeader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
 func TestPromisesQueriesAndMetrics(t *testing.T) {
 	s := newTestNetwork(t)
 	ctx := t.Context()
-	s.serve("settlement-1", jsonrpc.Methods{
-		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return s.Genesis.Signers, nil },
-	})
+	s.serve("settlement-1", signerSource(time.Now(), s.Genesis.Signers...))
 	c := must(client.Dial(ctx, s.url))
 	if status, _ := s.get("/readyz"); status == http.StatusOK || must(c.Slots(ctx))[0].Accepting {
 		t.Error("ready or accepting with no leader")
@@ -365,10 +364,9 @@ func TestRelaysGetPastPausedNodes(t *testing.T) {
 	paused := must(net.Listen("tcp", s.Of(config.Oracle)[0].HTTP))
 	defer paused.Close()
 	rotated := []common.Address{{1}}
-	stop := s.serve("oracle-2", jsonrpc.Methods{
-		"keelhaul_getBalance": func(_ context.Context, p jsonrpc.Params) (any, error) { return p, nil },
-		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return rotated, nil },
-	})
+	oracle := signerSource(time.Now().Add(time.Hour), rotated...) // The list stays fresh, however slow the test is.
+	oracle["keelhaul_getBalance"] = func(_ context.Context, p jsonrpc.Params) (any, error) { return p, nil }
+	stop := s.serve("oracle-2", oracle)
 	s.serve("settlement-2", jsonrpc.Methods{
 		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.ClaimExpired },
 	})

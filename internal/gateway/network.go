@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,20 +54,16 @@ type signerLister struct {
 func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, error) {
 	var newest *signerList
 	for _, source := range l.sources {
-		next := &signerList{asOf: now}
-		fetched := next.fetch(ctx, source, l.timeout)
-		if !fetched {
+		next := new(signerList)
+		if !next.fetch(ctx, source, l.timeout) {
 			continue
 		}
-		headTime := next.headTime()
-		if newest != nil && !headTime.After(newest.headTime()) {
-			continue
+		if newest == nil || next.headTime().After(newest.headTime()) {
+			newest = next
+			// The list is as old as the copy of the record that it came from.
+			newest.asOf = slices.MinFunc([]time.Time{now, next.headTime()}, time.Time.Compare)
 		}
-		newest = next
-		if now.Sub(headTime) < maxSignerListAge {
-			if headTime.Before(now) {
-				next.asOf = headTime // The list is as old as the copy of the record that it came from.
-			}
+		if now.Sub(newest.asOf) < maxSignerListAge {
 			break
 		}
 	}
@@ -81,25 +78,19 @@ func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, er
 	return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")
 }
 
-// fetch fills the list from one source, and reports whether the source returned the signers.
+// fetch fills the list from one source, and reports whether that succeeded. A client counts from the head for how long
+// a listed key binds, so the signers must be no older than the head, even if another node gives them.
 func (l *signerList) fetch(ctx context.Context, source relay, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := source.read(ctx, &l.signers, "keelhaul_getSigners"); err != nil {
+	if err := source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest"); err != nil || l.head == nil {
 		return false
 	}
-	// An error is ignored, because clients can do without the head.
-	_ = source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest")
-	return true
+	return source.read(ctx, &l.signers, "keelhaul_getSigners", l.head.Number) == nil
 }
 
-// headTime returns the time of the newest settlement block, or the zero time if that block is not known.
-func (l *signerList) headTime() (at time.Time) {
-	if l.head != nil {
-		at = time.UnixMilli(int64(l.head.TimeMs))
-	}
-	return at
-}
+// headTime returns the time of the newest settlement block.
+func (l *signerList) headTime() time.Time { return time.UnixMilli(int64(l.head.TimeMs)) }
 
 // networkMethod returns the implementation of keelhaul_network. It tries the sources of the signers in the given order.
 func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {

@@ -77,3 +77,29 @@ func TestAListIsAsOldAsItsRecord(t *testing.T) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
+
+func TestSignersAreNotServedWithTheHeadOfANewerRecord(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	retired, rotated := common.Address{1}, common.Address{2}
+	// The first oracle is far behind, and gives its signers unless they must be recent.
+	behind := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_getSigners": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			if len(p.Any()) > 0 {
+				return nil, refusal.Unavailable
+			}
+			return []common.Address{retired}, nil
+		},
+		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) {
+			return nil, refusal.Overloaded
+		},
+	}))
+	defer behind.Close()
+	current := httptest.NewServer(jsonrpc.Handler(signerSource(now, rotated)))
+	defer current.Close()
+	oracles := relayTo(current.URL)
+	oracles.nodes = jsonrpc.NewHedgedCaller(time.Minute, rpcclient.Fixed(behind.URL, current.URL))
+	l := signerLister{timeout: time.Minute, sources: []relay{oracles}}
+	if got, err := l.list(t.Context(), now); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}

@@ -1,4 +1,5 @@
 import type { Address, Client, Hash, LocalAccount } from 'viem'
+import { asKeelhaulError, KeelhaulError } from './errors.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
 import type { Network, Slot } from './network.js'
@@ -36,7 +37,14 @@ export type KeelhaulActions = {
   getNetwork(): Promise<Network>
   /** Returns each chain's open block, its prices, and the largest penalty on offer. */
   getSlots(): Promise<Slot[]>
-  /** Asks for one promise over signed transactions. The same request gets the same promise for at least a minute. */
+  /**
+   * Asks for one promise over signed transactions. The same request gets the same promise for at least a minute. Later,
+   * it gets `already_included` if its transactions are in a block.
+   *
+   * A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
+   * client reports every refusal of the request as `outcome_unknown`, in later calls too, until no copy can be
+   * admitted: the request is wrong, or another transaction has used one of its nonces in a final block.
+   */
   promise(request: Request): Promise<Receipt>
   /**
    * Assigns nonces to 1 to 16 calls, signs them, and asks for one promise that covers them. An account's requests keep
@@ -44,7 +52,10 @@ export type KeelhaulActions = {
    *
    * A request that is refused as `underpriced` is signed again at a higher price, up to the `maxGasPrice` of its calls.
    * When a request is finally refused, the requests right behind it on its chains end in `nonce_too_high`, and later
-   * requests continue from the nonce that the network expects.
+   * requests continue from the nonce that the network expects. After `outcome_unknown`, do not send the calls again:
+   * pass the error's `txs` to `promise`.
+   *
+   * The arguments are copied. While no `send` of an account is open, the account may also use `sendTransaction`.
    */
   send(parameters: Options & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
   /** Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. */
@@ -89,27 +100,38 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => gateways.slots(),
-      async promise(request) {
-        const [outcome] = (await gateways.promiseAll([request])) as [Outcome<Receipt>]
+      promise: withReason(async (request) => {
+        const [outcome] = (await gateways.promiseAll([{ ...request, txs: [...request.txs] }])) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result
-      },
-      async send({ calls, account = client.account, ...options }) {
-        if (account?.type !== 'local')
-          throw new TypeError('send needs a local account; with any other, use sendTransaction and getReceipt')
+      }),
+      send: withReason(async ({ calls, account = client.account, ...options }) => {
+        const advice = 'send needs a local account; with any other, use sendTransaction and getReceipt'
+        if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
         const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, account)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
-      },
-      getReceipt: ({ requestId }) => gateways.receipt(requestId),
-      getVerdict: ({ receipt }) => record.verdict(receipt),
+      }),
+      getReceipt: withReason(({ requestId }) => gateways.receipt(requestId)),
+      getVerdict: withReason(({ receipt }) => record.verdict(receipt)),
       waitForVerdict: ({ receipt, signal }) => record.waitForVerdict(receipt, signal),
-      claim: ({ receipt }) => record.claim(receipt),
+      claim: withReason(({ receipt }) => record.claim(receipt)),
       getBalance: ({ address }) => record.balance(address),
       watchPromises: (filter = {}) => record.promises(filter),
       watchVerdicts: (filter = {}) => record.verdicts(filter),
     }
     return { keelhaul }
+  }
+}
+
+/** Returns an action that fails only with a `KeelhaulError`, whatever arguments it is given. */
+function withReason<P, R>(action: (parameters: P) => Promise<R>): (parameters: P) => Promise<R> {
+  return async (parameters) => {
+    try {
+      return await action(parameters)
+    } catch (error) {
+      throw asKeelhaulError(error)
+    }
   }
 }
 

@@ -1,28 +1,61 @@
 import type { Hex } from 'viem'
-import { isTransient, isReason, KeelhaulError, type Reason } from './errors.js'
+import { InvalidReceiptError, isReason, isTransient, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
+import { pacer, sleep } from './pacing.js'
 import { toJson } from './receipt.js'
 
-/** How long one node has to answer before the call goes to the next node. */
+/** How long one node may be silent before the call goes to the next node. */
 const attemptTimeoutMs = 2_000
-/** How long a call is retried in all. */
-const callTimeoutMs = 10_000
+/** How long a call is retried in all. An attempt whose answer is still arriving is not cut off. */
+export const callTimeoutMs = 10_000
+/** How much of an answer counts as progress, so that a node cannot hold a call by sending a byte now and then. */
+const progressBytes = 1024
+/**
+ * The speed of the slowest link that a retry allows for. A node is silent until it has the whole call, and a client
+ * cannot see how much of the call is still on the way.
+ */
+const slowUploadBytesPerMs = 32
 /** The pause each time that every node has failed once more. */
 const roundBackoffMs = 100
 
-/**
- * Describes what the calls of one JSON-RPC batch have in common. A method that `writes` may have taken effect even if
- * the call fails. A `brief` method is retried for only two seconds.
- */
-export type Method = { name: string; path?: string; writes?: boolean; brief?: boolean }
+/** Describes what the calls of one JSON-RPC batch have in common. */
+export type Method = {
+  name: string
+  path?: string
+  /** The method may have taken effect even if the call fails. */
+  writes?: boolean
+  /** A copy of the call that a gateway still holds can succeed after another copy was refused. */
+  mayRunLate?: boolean
+  /** The method is tried once at each node, for only two seconds in all. */
+  brief?: boolean
+}
 
 export type Outcome<T> = { result: T; error?: undefined } | { error: Error }
 
-/** A call with the outcome of its latest attempt. `mayHaveRun` is set once a write has had an unknown outcome. */
-type PendingCall<T> = { params: unknown[]; outcome: Outcome<T>; mayHaveRun: boolean }
+/** Reads and checks a result, which can be anything that a node sends. If it throws, the call goes to the next node. */
+export type Accept<T> = (result: any, answeredMs: number) => T | Promise<T>
 
-type Answer<T> = {
+/** One JSON-RPC call, with the outcome of its latest attempt. */
+export class RpcCall<T> {
+  outcome: Outcome<T> = { error: new Error('no attempt') }
+  /** Why the latest receipt that a node sent was rejected. */
+  invalidReceipt?: InvalidReceiptError
+  /** The nodes that would only answer the same again: with `pruned`, or with an invalid receipt. */
+  readonly ruledOut = new Set<string>()
+  readonly params: string
+
+  constructor(
+    params: unknown[],
+    readonly accept: Accept<T>,
+    /** Set once an attempt at a write has ended without telling whether it took effect. */
+    public mayHaveRun = false,
+  ) {
+    this.params = toJson(params)
+  }
+}
+
+type Answer = {
   id: number
-  result: T
+  result?: unknown
   error?: { message: string; data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex; minGasPrice?: Hex } }
 }
 
@@ -39,6 +72,7 @@ export class EndpointPool {
 
   constructor(private readonly given: readonly string[]) {
     if (given.length === 0) throw new TypeError('name at least one node')
+    if (!given.every((url) => URL.canParse(url))) throw new TypeError('a URL has the form http://host:port')
     this.urls = given
   }
 
@@ -57,49 +91,65 @@ export class EndpointPool {
     this.urls = [...this.given, ...others.map(String)]
   }
 
-  async call<T>(method: Method, ...params: unknown[]): Promise<T> {
-    const [outcome] = (await this.batch<T>(method, [params])) as [Outcome<T>]
-    if (outcome.error) throw outcome.error
-    return outcome.result
+  async call<T>(method: Method, accept: Accept<T>, ...params: unknown[]): Promise<T> {
+    const call = new RpcCall(params, accept)
+    await this.batch(method, [call])
+    if (call.outcome.error) throw call.outcome.error
+    return call.outcome.result
   }
 
   /** Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. */
-  async batch<T>(method: Method, params: unknown[][]): Promise<Outcome<T>[]> {
-    const unsent = { error: new Error('no attempt') }
-    const calls = params.map((params): PendingCall<T> => ({ params, outcome: unsent, mayHaveRun: false }))
+  async batch<T>(method: Method, calls: RpcCall<T>[]) {
     const first = this.preferred
     const end = Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)
     let pending = calls
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
       const node = (first + attempt) % this.urls.length
-      await send(this.urls[node] as string, method, pending)
-      pending = toSendAgain(method, pending)
+      await send(this.urls[node] as string, method, pending, attempt > 0)
+      pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) break
       this.preferred = (node + 1) % this.urls.length
-      if ((attempt + 1) % this.urls.length === 0) await sleep(roundBackoffMs)
+      if ((attempt + 1) % this.urls.length !== 0) continue
+      if (method.brief) break
+      await sleep(roundBackoffMs)
     }
-    for (const call of pending) {
-      const reason = call.mayHaveRun ? 'outcome_unknown' : 'unavailable'
-      const cause = call.outcome.error
-      const message = `${reason}: gave up on ${method.name} after: ${cause}`
-      call.outcome = { error: new KeelhaulError(reason, message, { cause }) }
+    for (const call of pending) giveUp(method, call)
+  }
+
+  /** Ends the calls for which every node is ruled out, and returns the others. */
+  private dropHopeless<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
+    const rest: RpcCall<T>[] = []
+    for (const call of calls) {
+      if (this.urls.some((url) => !call.ruledOut.has(url))) rest.push(call)
+      else if (!isReason(call.outcome.error, 'pruned')) giveUp(method, call)
     }
-    return calls.map((call) => call.outcome)
+    return rest
   }
 }
 
+/** Sets the error of a call that got no conclusive answer. */
+function giveUp<T>(method: Method, call: RpcCall<T>) {
+  const reason = call.mayHaveRun ? 'outcome_unknown' : 'unavailable'
+  const cause = call.invalidReceipt ?? call.outcome.error
+  call.outcome = { error: new KeelhaulError(reason, `${reason}: gave up on ${method.name} after: ${cause}`, { cause }) }
+}
+
 /** Returns the calls whose latest attempt was not conclusive, in their order. */
-function toSendAgain<T>(method: Method, calls: PendingCall<T>[]): PendingCall<T>[] {
-  const pending: PendingCall<T>[] = []
+function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
+  const pending: RpcCall<T>[] = []
   for (const call of calls) {
     const { error } = call.outcome
     if (!error) continue
+    const isRefusal = error instanceof KeelhaulError && !(error instanceof InvalidReceiptError)
     // Browsers do not tell whether a request that failed had been sent.
-    const unanswered = !(error instanceof KeelhaulError) || isReason(error, 'outcome_unknown')
+    const unanswered = !isRefusal || isReason(error, 'outcome_unknown')
     call.mayHaveRun ||= unanswered && method.writes === true
-    const nodeFailed = unanswered || isReason(error, 'unavailable')
+    const nodeFailed = unanswered || isReason(error, 'unavailable', 'pruned')
+    // The cause of a refusal may pass before an earlier attempt arrives. Whether a nonce that is too low stays so is
+    // for `explainSpentNonce` to find out.
+    const mayPass = method.mayRunLate && !isWrongRequest(error) && !isReason(error, 'nonce_too_low')
     // A refusal for one gateway's load says nothing about an earlier attempt.
-    const stillUnknown = call.mayHaveRun && isTransient(error)
+    const stillUnknown = call.mayHaveRun && (mayPass || isTransient(error))
     // A refusal may be due to the gap in the nonces that an earlier, unfinished call has left.
     const isBehindUnfinishedCall = pending.length > 0
     if (nodeFailed || stillUnknown || isBehindUnfinishedCall) pending.push(call)
@@ -108,38 +158,72 @@ function toSendAgain<T>(method: Method, calls: PendingCall<T>[]): PendingCall<T>
 }
 
 /** Sends the calls to one node as one JSON-RPC batch, and sets the outcome of each call. */
-async function send<T>(node: string, method: Method, calls: PendingCall<T>[]) {
+async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetry: boolean) {
   const url = new URL(node)
   if (method.path) url.pathname = `${url.pathname.replace(/\/$/, '')}/${method.path}`
   const body = calls.map(
-    ({ params }, id) => `{"jsonrpc":"2.0","id":${id},"method":"${method.name}","params":${toJson(params)}}`,
+    ({ params }, id) => `{"jsonrpc":"2.0","id":${id},"method":"${method.name}","params":${params}}`,
   )
+  let answers: Answer[]
   try {
-    const response = await fetch(url, {
-      method: 'POST',
-      headers: { 'Content-Type': 'application/json' },
-      body: `[${body}]`,
-      signal: AbortSignal.timeout(attemptTimeoutMs),
-    })
-    const answers: Answer<T>[] | Answer<T> = await response.json()
-    if (Array.isArray(answers)) answers.sort((a, b) => a.id - b.id)
-    for (const [id, call] of calls.entries()) call.outcome = read(Array.isArray(answers) ? answers[id] : answers)
+    const answered = JSON.parse(await post(url, `[${body}]`, isRetry))
+    // A node that refuses a whole batch sends a single error object.
+    answers = Array.isArray(answered) ? answered : calls.map((_, id) => ({ id, error: answered.error }))
   } catch (cause) {
     for (const call of calls) call.outcome = { error: new Error(`${url.origin} does not answer`, { cause }) }
+    return
+  }
+  const answeredMs = Date.now()
+  const pace = pacer()
+  for (const [id, call] of calls.entries()) {
+    try {
+      call.outcome = { result: await call.accept(resultOf(answers.find((answer) => answer.id === id)), answeredMs) }
+    } catch (error) {
+      call.outcome = { error: error as Error }
+      if (error instanceof InvalidReceiptError) call.invalidReceipt = error
+      if (error instanceof InvalidReceiptError || isReason(error, 'pruned')) call.ruledOut.add(node)
+    }
+    await pace()
   }
 }
 
-function read<T>(answer?: Answer<T>): Outcome<T> {
-  if (answer?.result !== undefined) return { result: answer.result }
+/**
+ * Posts a body and returns the answer, unless the node is silent for `attemptTimeoutMs`. Only a retry allows for a slow
+ * link as well, so that a large call leaves a dead node as soon as a small one does.
+ */
+async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
+  const attempt = new AbortController()
+  const abortIn = (ms: number) => setTimeout(() => attempt.abort(new Error('the node is silent')), ms)
+  let silence = abortIn(attemptTimeoutMs + (isRetry ? body.length / slowUploadBytesPerMs : 0))
+  try {
+    const headers = { 'Content-Type': 'application/json' }
+    const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
+    if (!response.body) return await response.text()
+    const reader = response.body.getReader()
+    const decoder = new TextDecoder()
+    let text = ''
+    let lengthAtProgress = 0
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      text += decoder.decode(chunk.value, { stream: true })
+      if (text.length - lengthAtProgress < progressBytes) continue
+      lengthAtProgress = text.length
+      clearTimeout(silence)
+      silence = abortIn(attemptTimeoutMs)
+    }
+    return text
+  } finally {
+    clearTimeout(silence)
+  }
+}
+
+/** Returns the result in an answer, or throws its error. Only a node's refusal is thrown as a `KeelhaulError`. */
+function resultOf(answer?: Answer): unknown {
+  if (answer?.result !== undefined) return answer.result
   const { message = 'the answer is not JSON-RPC; check the URL', data } = answer?.error ?? {}
-  if (!data?.reason) return { error: new Error(message) }
+  if (!data?.reason) throw new Error(message)
   const error = new KeelhaulError(data.reason, message)
   if (data.chainId) error.chainId = BigInt(data.chainId)
   if (data.expectedNonce) error.expectedNonce = Number(data.expectedNonce)
   if (data.minGasPrice) error.minGasPrice = BigInt(data.minGasPrice)
-  return { error }
-}
-
-export function sleep(ms: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, ms))
+  throw error
 }

@@ -1,7 +1,10 @@
 import type { Hex } from 'viem'
 import type { Receipt } from './receipt.js'
 
-/** Why a call failed. After any reason but `outcome_unknown`, the attempt that was refused has reserved nothing. */
+/**
+ * Why a call failed. After any reason but `outcome_unknown` and `already_included`, the request has reserved nothing,
+ * and no copy that this client has sent will.
+ */
 export type Reason =
   // The request is wrong, and will be refused again.
   | 'malformed'
@@ -33,6 +36,9 @@ export type Reason =
   | 'unavailable'
   | 'outcome_unknown'
   | 'pruned'
+  // A transaction of the request is in a block, so it must not be signed again. The client finds this out from the
+  // chain when a request is sent again after the gateways have forgotten its receipt.
+  | 'already_included'
 
 /** A refusal from a node, or the client's report that it has given up retrying. The message says what to do next. */
 export class KeelhaulError extends Error {
@@ -55,7 +61,10 @@ export class KeelhaulError extends Error {
   }
 }
 
-/** Reports a receipt that does not bind the operator, or that does not answer the request fairly. */
+/**
+ * Reports a receipt that does not bind the operator, or that does not answer the request fairly. A request that gets
+ * only such receipts may have been promised all the same, so it ends in `outcome_unknown`, with this error as `cause`.
+ */
 export class InvalidReceiptError extends KeelhaulError {
   override name = 'InvalidReceiptError'
 
@@ -76,4 +85,15 @@ export function isReason(error: unknown, ...reasons: Reason[]): error is Keelhau
 /** Reports whether an error is about the present state of the service, and not about the call. */
 export function isTransient(error: unknown): boolean {
   return isReason(error, 'unavailable', 'outcome_unknown', 'overloaded', 'rate_limited')
+}
+
+/** Reports whether an error is a refusal that every copy of the request gets, whenever it arrives. */
+export function isWrongRequest(error: unknown): boolean {
+  const invalidTransaction = isReason(error, 'bad_signature', 'fee_too_low', 'gas_too_low', 'unsupported')
+  return invalidTransaction || isReason(error, 'malformed', 'unknown_chain', 'too_large')
+}
+
+/** Returns an error that has a reason as it is. Any other is due to the caller's arguments, so it is `malformed`. */
+export function asKeelhaulError(cause: unknown): KeelhaulError {
+  return cause instanceof KeelhaulError ? cause : new KeelhaulError('malformed', `malformed: ${cause}`, { cause })
 }

@@ -29,7 +29,7 @@ export class Fees {
 
   constructor(private readonly gateways: Gateways) {}
 
-  /** Returns a call's fee cap. A call that sets no tip offers at least `floor`, up to its `maxGasPrice`. */
+  /** Returns a call's gas price. A call that sets no tip offers at least `floor`, up to its `maxGasPrice`. */
   async price({ tip, maxGasPrice = defaultMaxGasPrice }: Pricing, chain: Rollup, floor = 0n): Promise<bigint> {
     if (tip !== undefined) return chain.baseFee + tip
     const wanted = max(await this.suggested(chain), floor)
@@ -61,6 +61,24 @@ export class Fees {
     const slots = await this.gateways.slots({ brief: true }).catch(() => [])
     return { prices: new Map(slots.map((slot) => [slot.chainId, slot.suggestedGasPrice])), fetchedMs: Date.now() }
   }
+}
+
+/** The fewest pairs of tip and fee cap that `uniqueFees` chooses from. */
+const minFeeChoices = 1n << 24n
+
+/**
+ * Returns a tip and a fee cap, chosen at random from those that pay exactly `price`. A nonce is used again after a
+ * broken promise or an unknown outcome. Without the random choice, an equal call would then be the very same
+ * transaction, and one payment would be confirmed for two requests.
+ */
+export function uniqueFees(price: bigint, { baseFee }: Rollup) {
+  if (price < baseFee) return { maxFeePerGas: price, maxPriorityFeePerGas: 0n } // It will be refused.
+  const tip = price - baseFee
+  const random = crypto.getRandomValues(new BigUint64Array(1))[0] as bigint
+  // The cap keeps a higher tip from being paid.
+  if (baseFee >= minFeeChoices) return { maxFeePerGas: price, maxPriorityFeePerGas: tip + (random % baseFee) }
+  // There are too few tips to choose from. A higher cap is not paid either, but the balance must cover it.
+  return { maxFeePerGas: price + (random % minFeeChoices), maxPriorityFeePerGas: tip }
 }
 
 /** Reports whether a call may raise its offer to that price. */

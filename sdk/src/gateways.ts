@@ -1,9 +1,10 @@
-import type { Address, Hash, Hex } from 'viem'
-import { InvalidReceiptError } from './errors.js'
+import type { Address, Hash } from 'viem'
+import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpoint-pool.js'
+import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError } from './errors.js'
 import { type Network, parseNetwork, parseSlot, type Slot } from './network.js'
-import { parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
-import type { Outcome, EndpointPool } from './endpoint-pool.js'
-import { checkReceipt, type Request, verifyReceipt } from './verify.js'
+import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
+import { explainSpentNonce, UnresolvedRequests } from './unresolved.js'
+import { type CurrentNetwork, checkNewReceipt, checkSignerLasts, type Request, verifyReceipt } from './verify.js'
 
 /**
  * How long the client trusts a list of signers. A key that has left the list still binds the operator for 30 s. Of
@@ -13,9 +14,10 @@ const networkTtlMs = 10_000
 
 /** Asks the gateways for receipts, and checks every receipt before returning it. */
 export class Gateways {
-  private known?: Network
+  private known?: CurrentNetwork
   private fetchedMs = 0
-  private pendingRefresh?: Promise<Network>
+  private pendingRefresh?: Promise<CurrentNetwork>
+  private readonly unresolved = new UnresolvedRequests()
 
   constructor(private readonly pool: EndpointPool) {}
 
@@ -23,7 +25,7 @@ export class Gateways {
    * Returns the network, which is fetched again if the copy is too old. This is called before a receipt is requested,
    * so that no receipt is accepted from a retired key, and so that a failure here cannot lose a receipt.
    */
-  async network(): Promise<Network> {
+  async network(): Promise<CurrentNetwork> {
     if (this.known && Math.abs(Date.now() - this.fetchedMs) < networkTtlMs) return this.known
     this.pendingRefresh ??= this.refresh().finally(() => {
       this.pendingRefresh = undefined
@@ -31,77 +33,108 @@ export class Gateways {
     return this.pendingRefresh
   }
 
-  /** Sends the requests in order, as one JSON-RPC batch, and returns a receipt or an error for each. */
-  async promiseAll(requests: Request[]): Promise<Outcome<Receipt>[]> {
-    await this.network()
-    const params = requests.map(({ txs, maxBlocksAhead, minPenalty, salt }) => [
-      { txs, maxBlocksAhead, minPenalty, salt },
-    ])
-    const answers = await this.pool.batch<Wire<Receipt>>({ name: 'keelhaul_promise', writes: true }, params)
-    const answeredMs = Date.now()
-    const outcomes: Outcome<Receipt>[] = []
-    for (const [i, answer] of answers.entries()) {
-      const request = requests[i] as Request
-      try {
-        if (answer.error) throw answer.error
-        const receipt = parseReceipt(answer.result)
-        await this.check((network) => checkReceipt(network, receipt, request, answeredMs))
-        outcomes.push({ result: receipt })
-      } catch (error) {
-        outcomes.push({ error: Object.assign(error as Error, { txs: request.txs }) })
+  /**
+   * Sends the requests in order, as one JSON-RPC batch, and returns a receipt or an error for each. `areNew` says that
+   * their transactions have never been sent before.
+   */
+  async promiseAll(requests: Request[], { areNew = false } = {}): Promise<Outcome<Receipt>[]> {
+    const check = this.checker()
+    const calls = requests.map((request) => {
+      const { txs, maxBlocksAhead, minPenalty, salt } = request
+      const accept = async (result: Wire<Receipt>, answeredMs: number) => {
+        const receipt = parseReceipt(result)
+        await check((network) => checkNewReceipt(network, receipt, request, answeredMs))
+        return receipt
       }
+      return new RpcCall([{ txs, maxBlocksAhead, minPenalty, salt }], accept, this.unresolved.has(request))
+    })
+    try {
+      await this.network()
+    } catch (cause) {
+      const unknown = `outcome_unknown: the request could not be sent again: ${cause}`
+      const { reason, message } = asKeelhaulError(cause)
+      return calls.map(({ mayHaveRun }, i) => {
+        const error = new KeelhaulError(mayHaveRun ? 'outcome_unknown' : reason, mayHaveRun ? unknown : message)
+        return { error: Object.assign(error, { cause, txs: requests[i]?.txs }) }
+      })
     }
-    return outcomes
+    await this.pool.batch({ name: 'keelhaul_promise', writes: true, mayRunLate: true }, calls)
+    const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
+    for (const [i, call] of calls.entries()) {
+      const request = requests[i] as Request
+      const { error } = call.outcome
+      if (isReason(error, 'nonce_too_low') && (call.mayHaveRun || !areNew))
+        call.outcome = { error: await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun) }
+      if (isReason(call.outcome.error, 'outcome_unknown')) this.unresolved.add(request)
+      if (call.outcome.error) Object.assign(call.outcome.error, { txs: request.txs })
+    }
+    return calls.map((call) => call.outcome)
   }
 
   async receipt(requestId: Hash): Promise<Receipt | null> {
     await this.network()
-    const found = await this.pool.call<Wire<Receipt> | null>({ name: 'keelhaul_getReceipt' }, requestId, 'latest')
-    if (!found) return null
-    const receipt = parseReceipt(found)
-    // A plain transaction whose promise broke may have a newer one, with a salt.
-    const { legs } = receipt.promise
-    const plainId = legs.length === 1 ? requestIdOf(legs.map((leg) => leg.txHash)) : undefined
-    if (![receipt.promise.requestId, plainId].includes(requestId.toLowerCase() as Hash))
-      throw new InvalidReceiptError('request', 'it answers another request', receipt)
-    await this.check((network) => verifyReceipt(network, receipt))
-    return receipt
+    const check = this.checker()
+    const accept = async (found: Wire<Receipt> | null) => {
+      if (found === null) return null
+      const receipt = parseReceipt(found)
+      // A plain transaction whose promise broke may have a newer one, with a salt.
+      const { legs } = receipt.promise
+      const plainId = legs.length === 1 ? requestIdOf(legs.map((leg) => leg.txHash)) : undefined
+      if (![receipt.promise.requestId, plainId].includes(requestId.toLowerCase() as Hash))
+        throw new InvalidReceiptError('request', 'it answers another request', receipt)
+      await check(async (network) => {
+        await verifyReceipt(network, receipt)
+        checkSignerLasts(network, receipt)
+      })
+      return receipt
+    }
+    return this.pool.call({ name: 'keelhaul_getReceipt' }, accept, requestId, 'latest')
   }
 
-  async slots({ brief = false } = {}): Promise<Slot[]> {
-    const slots = await this.pool.call<Wire<Slot>[]>({ name: 'keelhaul_slots', brief })
-    return slots.map(parseSlot)
+  slots({ brief = false } = {}): Promise<Slot[]> {
+    return this.pool.call({ name: 'keelhaul_slots', brief }, (slots: Wire<Slot>[]) => slots.map(parseSlot))
   }
 
-  async nonce(chain: string, address: Address): Promise<number> {
-    const method = { name: 'eth_getTransactionCount', path: `chain/${chain}` }
-    return Number(await this.pool.call<Hex>(method, address, 'pending'))
+  async nonce(chain: string, address: Address, { brief = false } = {}): Promise<number> {
+    const method = { name: 'eth_getTransactionCount', path: `chain/${chain}`, brief }
+    return Number(await this.pool.call(method, (nonce) => parseQuantity(nonce), address, 'pending'))
   }
 
   /**
-   * Runs a check against the client's copy of the network. If the check may have failed because that copy is out of
-   * date, it fetches the network and checks again. The copy goes out of date when a signing key is rotated, and when an
-   * outage leaves the height of settlement behind the clock.
+   * Returns a function that runs a check against the client's copy of the network. If the check may have failed because
+   * that copy is out of date, the function fetches the network again, at most once for all the receipts of a call. The
+   * copy goes out of date when a signing key is rotated, and when an outage leaves the height of settlement behind the
+   * clock. If no gateway describes the network, the receipt may still be good, so the error says nothing of it.
    */
-  private async check(check: (network: Network) => Promise<unknown>) {
-    try {
-      await check(this.known ?? (await this.network()))
-    } catch (error) {
-      const flaw = error instanceof InvalidReceiptError ? error.flaw : undefined
-      if (flaw !== 'signer' && flaw !== 'deadline') throw error
-      await check(await this.refresh().catch(() => Promise.reject(error)))
+  private checker() {
+    let refreshed: Promise<CurrentNetwork> | undefined
+    return async (check: (network: CurrentNetwork) => Promise<void>) => {
+      try {
+        await check(this.known as CurrentNetwork)
+      } catch (error) {
+        const flaw = error instanceof InvalidReceiptError ? error.flaw : undefined
+        if (flaw !== 'signer' && flaw !== 'deadline') throw error
+        refreshed ??= this.refresh().catch((cause) => {
+          throw new Error(`a receipt cannot be checked (${error}) until keelhaul_network answers`, { cause })
+        })
+        await check(await refreshed)
+      }
     }
   }
 
-  private async refresh(): Promise<Network> {
+  private async refresh(): Promise<CurrentNetwork> {
     const fetchedMs = Date.now()
-    const described = await this.pool.call<Wire<Network> & { gateways?: string[] }>({ name: 'keelhaul_network' })
-    const network = parseNetwork(described)
-    if (this.known && this.known.domain.salt !== network.domain.salt)
-      throw new Error('the gateways now describe another network; check their URLs, and make a new client')
-    this.known = network
-    this.pool.setListed(described.gateways ?? [])
+    const accept = (described: Wire<Network> & { gateways?: string[] }) => {
+      const network = parseNetwork(described)
+      if (this.known && this.known.domain.salt !== network.domain.salt)
+        throw new Error('the gateway now describes another network; check its URL, and make a new client')
+      this.pool.setListed(described.gateways ?? [])
+      return network
+    }
+    const network = await this.pool.call({ name: 'keelhaul_network' }, accept)
+    // A gateway that has lost sight of settlement names no block, and repeats the last list of signers that it had.
+    this.known = { ...network, listedAt: network.settlement?.number ?? this.known?.listedAt ?? 0n }
     this.fetchedMs = fetchedMs
-    return network
+    return this.known
   }
 }

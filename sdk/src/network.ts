@@ -17,14 +17,16 @@ export type Network = {
   claimWindow: bigint
   chains: Rollup[]
   /**
-   * A recent settlement block, from which a fair deadline is estimated. Without it, the check catches a deadline that
-   * is too late, but not one that is too early.
+   * A settlement block, from which a fair deadline is estimated. `checkReceipt` always catches a deadline that is too
+   * late. It catches one that is too early only if this block is recent, because settlement may have been down since.
    */
   settlement: { number: bigint; timeMs: bigint } | null
 }
 
 /** Reads the result of `keelhaul_network`. */
 export function parseNetwork(n: Wire<Network>): Network {
+  if (BigInt(n.settlementBlockMs) === 0n || n.chains.some(({ chainId }) => BigInt(chainId) === 0n))
+    throw new TypeError('the network has no settlementBlockMs, or a chain with the ID 0')
   return {
     domain: { chainId: BigInt(n.domain.chainId), salt: n.domain.salt },
     signers: n.signers,

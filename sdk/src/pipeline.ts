@@ -1,9 +1,10 @@
-import { type Address, type Hex, hexToBytes, type LocalAccount } from 'viem'
+import { type Address, type Hex, hexToBytes, isHex, type LocalAccount } from 'viem'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
-import { type Fees, max, mayPay, type Pricing, withHeadroom } from './fees.js'
+import { type Fees, max, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
-import type { Receipt } from './receipt.js'
+import { pacer } from './pacing.js'
+import { maxLegs, type Receipt, toJson } from './receipt.js'
 import type { Options } from './verify.js'
 
 /** The most requests that may wait in a pipeline. */
@@ -15,6 +16,8 @@ const maxBatch = 256
  * add 4 MiB more, for 16 transactions of 128 KiB. The sum is about half of the 16 MiB that a gateway accepts.
  */
 const maxBatchData = 4 << 20
+/** The size of the largest transaction that a gateway accepts, so no call can have more data. */
+const maxDataBytes = 128 << 10
 
 /** A transaction that still lacks its nonce and signature. In this file, "call" never means a JSON-RPC call. */
 export type Call = Pricing & {
@@ -47,10 +50,14 @@ type SignedRequest = Queued & { signed: SignedCall[] }
  * requests on its chains. Requests on other chains may overtake it meanwhile. A call keeps its nonce, so at most one of
  * its signatures can be included in a block. No call is ever signed with a second nonce, because a gateway may still
  * hold the first signature and both could be included.
+ *
+ * Every request gets transactions of its own, so an equal call is another payment, even if it gets the same nonce.
  */
 export class Pipeline {
   private readonly queue: Queued[] = []
   private nonces = new Map<string, number>()
+  /** The chains whose nonces date from before the pipeline was last idle, when the account may have sent otherwise. */
+  private outdated = new Set<string>()
   private running = false
 
   constructor(
@@ -63,13 +70,15 @@ export class Pipeline {
     return new Promise((resolve, reject) => {
       if (this.queue.length === maxQueued)
         throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
-      this.queue.push({ calls, options, resolve, reject })
+      toJson(options) // This throws for options that would fail the whole JSON-RPC batch.
+      this.queue.push({ calls: cloneCalls(calls), options: { ...options }, resolve, reject })
       if (!this.running) queueMicrotask(() => this.run())
       this.running = true
     })
   }
 
   private async run() {
+    this.outdated = new Set(this.nonces.keys())
     while (this.queue.length > 0) {
       const batch = this.takeBatch()
       await this.sendBatch(batch).catch((error) => {
@@ -92,8 +101,10 @@ export class Pipeline {
   }
 
   private async sendBatch(batch: Queued[]) {
+    const pace = pacer()
     let pending: SignedRequest[] = []
     for (const queued of batch) {
+      await pace()
       try {
         pending.push({ ...queued, signed: await this.sign(queued.calls) })
       } catch (error) {
@@ -112,6 +123,7 @@ export class Pipeline {
       // A refusal as underpriced shows that the cached price suggestions are stale, so they are fetched again.
       if (pending.length > 0) this.fees.forget()
       for (const { signed } of pending) {
+        await pace()
         for (const [i, { call, chain, nonce }] of signed.entries())
           signed[i] = await this.signCall(call, chain, nonce, floors.get(chain.chainId))
       }
@@ -125,7 +137,7 @@ export class Pipeline {
    */
   private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
     const params = requests.map(({ options, signed }) => ({ ...options, txs: signed.map(({ tx }) => tx) }))
-    const outcomes = await this.gateways.promiseAll(params)
+    const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
     const chainsWithGap = new Set<bigint>()
     for (const [i, outcome] of outcomes.entries()) {
@@ -152,7 +164,7 @@ export class Pipeline {
   /** Signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails. */
   private async sign(calls: readonly Call[]): Promise<SignedCall[]> {
     const { chains } = await this.gateways.network()
-    const nonces = new Map(this.nonces)
+    const nonces = new Map<string, number>()
     const signed: SignedCall[] = []
     for (const call of calls) {
       const chain = chains.find((chain) => chain.name === call.chain)
@@ -160,22 +172,51 @@ export class Pipeline {
         const names = chains.map((chain) => chain.name).join(', ')
         throw new KeelhaulError('unknown_chain', `"${call.chain}" is none of ${names}`)
       }
-      const nonce = nonces.get(chain.name) ?? (await this.gateways.nonce(chain.name, this.account.address))
+      const nonce = nonces.get(chain.name) ?? (await this.firstNonce(chain.name))
       signed.push(await this.signCall(call, chain, nonce))
       nonces.set(chain.name, nonce + 1)
     }
-    this.nonces = nonces
+    for (const [chain, nonce] of nonces) this.nonces.set(chain, nonce)
     return signed
+  }
+
+  /** Returns the nonce of a request's first call on a chain. */
+  private async firstNonce(chain: string): Promise<number> {
+    const counted = this.nonces.get(chain)
+    if (counted === undefined) {
+      this.outdated.delete(chain)
+      return this.gateways.nonce(chain, this.account.address)
+    }
+    if (!this.outdated.delete(chain)) return counted
+    // If no gateway tells the nonce, the pipeline's own count is worth a try: at worst it is refused.
+    const nonce = await this.gateways.nonce(chain, this.account.address, { brief: true }).catch(() => counted)
+    this.nonces.set(chain, nonce)
+    return nonce
   }
 
   private async signCall(call: Call, chain: Rollup, nonce: number, priceFloor?: bigint): Promise<SignedCall> {
     const { to, value, data, gas = minGas(data) } = call
     const price = await this.fees.price(call, chain, priceFloor)
-    const fees = { maxFeePerGas: price, maxPriorityFeePerGas: max(0n, price - chain.baseFee) }
+    const fees = uniqueFees(price, chain)
     const chainId = Number(chain.chainId)
     const tx = await this.account.signTransaction({ chainId, nonce, to, value, data, gas, ...fees })
     return { call, chain, nonce, price, tx }
   }
+}
+
+/** Returns a copy of the calls. It refuses a request that could make a gateway refuse the whole JSON-RPC batch. */
+function cloneCalls(calls: readonly Call[]): Call[] {
+  if (!Array.isArray(calls) || calls.length === 0) throw new KeelhaulError('malformed', 'a request needs a call')
+  return calls.map((call: Call) => {
+    // In a call that comes from JSON, null stands for a field that is left out.
+    const { chain, to, value, data, gas, tip, maxGasPrice } = call
+    const fields = Object.entries({ chain, to, value, data, gas, tip, maxGasPrice })
+    const clone = Object.fromEntries(fields.filter(([, value]) => value !== null)) as Call
+    if (!isHex(clone.data ?? '0x')) throw new KeelhaulError('malformed', "a call's data must be in 0x-hex")
+    if (calls.length > maxLegs || (clone.data ?? '').length > 2 * maxDataBytes)
+      throw new KeelhaulError('too_large', `send at most ${maxLegs} calls, each within 128 KiB`)
+    return clone
+  })
 }
 
 /**

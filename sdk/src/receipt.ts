@@ -55,8 +55,8 @@ const types = {
  * Returns the ID of a request, for `getReceipt`. For a wallet's plain transaction use the zero salt, with which
  * `getReceipt` finds the transaction's newest promise.
  */
-export function requestId(txHashes: readonly Hash[], salt: Hash = zeroHash): Hash {
-  return keccak256(concat([...txHashes, salt]))
+export function requestId(txHashes: readonly Hash[], salt?: Hash): Hash {
+  return keccak256(concat([...txHashes, salt ?? zeroHash]))
 }
 
 /** Returns the `promiseHash`, which identifies a promise to settlement and to the oracles. */
@@ -70,31 +70,59 @@ export function hashBatch({ chainId, salt }: Domain, batch: Batch): Hash {
   return hashTypedData({ domain, types, primaryType: 'Batch', message: batch })
 }
 
+/** The most transactions that one promise covers. */
+export const maxLegs = 16
+/** The most hashes that settlement accepts in a proof. */
+const maxProofLength = 32
+
+/** Reads a hex number that must fit into that many bits. This and the readers below accept what settlement accepts. */
+export function parseQuantity(text: unknown, bits = 64): bigint {
+  const isHex = typeof text === 'string' && /^0[xX](0|[1-9a-fA-F][0-9a-fA-F]*)$/.test(text)
+  if (!isHex || text.length > 2 + bits / 4) throw new TypeError(`${text} is not a hex number of ${bits} bits`)
+  return BigInt(text)
+}
+
+/** Reads exactly that many bytes, and returns them in lower case. viem would hash any other string as text. */
+function parseData(text: unknown, bytes = 32): Hex {
+  const isHex = typeof text === 'string' && /^0x[0-9a-fA-F]*$/.test(text)
+  if (!isHex || text.length !== 2 + 2 * bytes) throw new TypeError(`${text} is not ${bytes} bytes in 0x-hex`)
+  return text.toLowerCase() as Hex
+}
+
+function parseList<T>(list: T[], limit: number): T[] {
+  if (!Array.isArray(list) || list.length > limit) throw new TypeError(`a list is missing, or has over ${limit} items`)
+  return list
+}
+
 /** Reads a promise in the form that it has inside a receipt. */
 export function parseStatement(p: Wire<Statement>): Statement {
   return {
-    sequence: BigInt(p.sequence),
-    requestId: p.requestId,
-    beneficiary: p.beneficiary,
-    penalty: BigInt(p.penalty),
-    deadline: BigInt(p.deadline),
-    legs: p.legs.map(({ chainId, blockNumber, position, txHash }) => ({
-      chainId: BigInt(chainId),
-      blockNumber: BigInt(blockNumber),
-      position: Number(position),
-      txHash,
+    sequence: parseQuantity(p.sequence),
+    requestId: parseData(p.requestId),
+    beneficiary: parseData(p.beneficiary, 20),
+    penalty: parseQuantity(p.penalty, 256),
+    deadline: parseQuantity(p.deadline),
+    legs: parseList(p.legs, maxLegs).map(({ chainId, blockNumber, position, txHash }) => ({
+      chainId: parseQuantity(chainId),
+      blockNumber: parseQuantity(blockNumber),
+      position: Number(parseQuantity(position, 32)),
+      txHash: parseData(txHash),
     })),
   }
 }
 
-/** Reads a receipt as a gateway sends it. This does not verify the receipt. */
+/** Reads a receipt as a gateway sends it, and throws if it is malformed. This does not verify the receipt. */
 export function parseReceipt({ promise, batch, proof, signature }: Wire<Receipt>): Receipt {
-  const { epoch, firstSequence, count, root } = batch
   return {
     promise: parseStatement(promise),
-    batch: { epoch: BigInt(epoch), firstSequence: BigInt(firstSequence), count: Number(count), root },
-    proof,
-    signature,
+    batch: {
+      epoch: parseQuantity(batch.epoch),
+      firstSequence: parseQuantity(batch.firstSequence),
+      count: Number(parseQuantity(batch.count, 32)),
+      root: parseData(batch.root),
+    },
+    proof: parseList(proof, maxProofLength).map((sibling) => parseData(sibling)),
+    signature: parseData(signature, 65),
   }
 }
 

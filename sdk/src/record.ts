@@ -1,7 +1,8 @@
 import type { Address, Hash, Hex } from 'viem'
 import { isTransient, isReason } from './errors.js'
-import { hashPromise, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
-import { type EndpointPool, sleep } from './endpoint-pool.js'
+import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
+import type { EndpointPool } from './endpoint-pool.js'
+import { sleep } from './pacing.js'
 
 const pollIntervalMs = 200
 /**
@@ -29,26 +30,37 @@ export type Judged = Verdict & { sequence: bigint; promiseHash: Hash; beneficiar
 
 /** Restricts a subscription. */
 export type Filter = {
-  /** Where to start: a sequence number for promises, a settlement block for verdicts. @default only future events */
+  /**
+   * Where to start: a sequence number for promises, a settlement block for verdicts.
+   *
+   * @default the moment of the call. If no node answers at once, a few events from just before it may come too.
+   */
   from?: bigint
   beneficiary?: Address
   signal?: AbortSignal
 }
+
+type Topic = 'promises' | 'verdicts'
 
 /** Gives access to the settlement chain's published blocks, through gateways or settlement members. */
 export class SettlementRecord {
   constructor(private readonly pool: EndpointPool) {}
 
   async verdict({ promise }: Receipt): Promise<Verdict> {
-    return parseVerdict(await this.pool.call({ name: 'keelhaul_getVerdict' }, promise.sequence, hashPromise(promise)))
+    return this.pool.call({ name: 'keelhaul_getVerdict' }, parseVerdict, promise.sequence, hashPromise(promise))
   }
 
-  claim(receipt: Receipt): Promise<Hash> {
-    return this.pool.call({ name: 'keelhaul_claim', writes: true }, receipt)
+  async claim(receipt: Receipt): Promise<Hash> {
+    const hash = hashPromise(receipt.promise)
+    const accept = (claimed: Hash) => {
+      if (claimed !== hash) throw new Error('the answer to the claim names another promise')
+      return hash
+    }
+    return this.pool.call({ name: 'keelhaul_claim', writes: true }, accept, receipt)
   }
 
-  async balance(address: Address): Promise<bigint> {
-    return BigInt(await this.pool.call<Hex>({ name: 'keelhaul_getBalance' }, address))
+  balance(address: Address): Promise<bigint> {
+    return this.pool.call({ name: 'keelhaul_getBalance' }, (wei: Hex) => parseQuantity(wei, 256), address)
   }
 
   async waitForVerdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
@@ -56,16 +68,22 @@ export class SettlementRecord {
     let claimed = false
     for (;;) {
       signal?.throwIfAborted()
+      let pruned: unknown
       const verdict = await this.verdict(receipt).catch((error) => {
+        if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
         // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
         // final only after the promise has been claimed, and the claim has had time to take effect.
-        const claimMayHelp = !claimed || Date.now() < claimAt
-        const mayBeHidden = isReason(error, 'pruned') && claimMayHelp
-        if (!isTransient(error) && !mayBeHidden) throw error
+        if (claimed && Date.now() >= claimAt) throw error
+        pruned = error
       })
       if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
       if (verdict?.status !== 'pending' && Date.now() >= claimAt) {
-        claimed = (await this.claim(receipt).catch(ignoreIfTransient)) !== undefined
+        const hash = await this.claim(receipt).catch((refusal) => {
+          // A claim for an old promise is refused even if the promise is in the record. So a refusal is final only if
+          // the verdict could be read.
+          if (!isTransient(refusal) && (pruned || verdict)) throw pruned ?? refusal
+        })
+        claimed = hash !== undefined
         claimAt = Date.now() + claimDelayMs
       }
       await sleep(pollIntervalMs)
@@ -73,7 +91,7 @@ export class SettlementRecord {
   }
 
   promises(filter: Filter): AsyncGenerator<Recorded> {
-    return this.subscribe('promises', filter, (item: Wire<Recorded>) => ({
+    return this.subscribe('promises', { ...filter }, Date.now(), (item: Wire<Recorded>) => ({
       ...parseStatement(item),
       promiseHash: item.promiseHash,
       settlementBlock: BigInt(item.settlementBlock),
@@ -81,22 +99,53 @@ export class SettlementRecord {
   }
 
   verdicts(filter: Filter): AsyncGenerator<Judged> {
-    return this.subscribe('verdicts', filter, (item: Wire<Judged>) => ({
+    return this.subscribe('verdicts', { ...filter }, Date.now(), (item: Wire<Judged>) => ({
       ...item,
       ...parseVerdict(item),
       sequence: BigInt(item.sequence),
     }))
   }
 
-  private async *subscribe<T>(topic: string, { signal, ...start }: Filter, parse: (item: Wire<T>) => T) {
-    type Page = { items: Wire<T>[]; next: object; more: boolean }
-    for (let cursor: object = start; ; ) {
+  private async *subscribe<T>(topic: Topic, filter: Filter, openedMs: number, parse: (item: Wire<T>) => T) {
+    const { signal, ...start } = filter
+    const accept = ({ items, next, more }: { items: Wire<T>[]; next: { from: Hex }; more: boolean }) => {
+      parseQuantity(next.from) // Without a cursor, the stream would skip to the present.
+      return { items: items.map(parse), next: next as object, more }
+    }
+    let cursor: object = start
+    let hasPosition = start.from !== undefined
+    const nextPage = async () => {
+      const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, topic, cursor)
+      if (hasPosition || Date.now() - openedMs <= pollIntervalMs) return page
+      // The node has started the stream at its own present, which is too late.
+      return { items: [], next: { ...start, from: await this.positionAt(topic, openedMs) }, more: true }
+    }
+    for (;;) {
       signal?.throwIfAborted()
-      const page = await this.pool.call<Page>({ name: 'keelhaul_getEvents' }, topic, cursor).catch(ignoreIfTransient)
-      if (page) yield* page.items.map(parse)
+      const page = await nextPage().catch(ignoreIfTransient)
+      if (page) yield* page.items
       if (!page?.more) await sleep(pollIntervalMs)
       cursor = page?.next ?? cursor
+      hasPosition ||= page !== undefined
     }
+  }
+
+  /**
+   * Returns a position in a topic that misses no event since a moment in the past. It compares the times of settlement
+   * blocks only with each other, so this machine's clock may be wrong.
+   */
+  private async positionAt(topic: Topic, momentMs: number): Promise<bigint> {
+    const accept = (block: Record<'number' | 'timeMs' | 'firstSequence' | 'statementCount', Hex>) => ({
+      number: parseQuantity(block.number),
+      timeMs: Number(parseQuantity(block.timeMs)),
+      nextSequence: parseQuantity(block.firstSequence) + parseQuantity(block.statementCount),
+    })
+    const read = (tag: bigint | 'latest') => this.pool.call({ name: 'keelhaul_getSettlementBlock' }, accept, tag)
+    let block = await read('latest')
+    // The latest block is no later than the present, so this is no later than the moment.
+    const sinceMs = block.timeMs - (Date.now() - momentMs)
+    for (let { number } = block; number > 0n && block.timeMs > sinceMs; ) block = await read(--number)
+    return topic === 'promises' ? block.nextSequence : block.number + 1n
   }
 }
 
@@ -105,6 +154,7 @@ function ignoreIfTransient(error: unknown): undefined {
 }
 
 function parseVerdict({ status, paid, missedLegs, settlementBlock }: Wire<Verdict>): Verdict {
+  if (!['unknown', 'pending', 'honored', 'broken'].includes(status)) throw new Error(`a verdict is ${status}`)
   return {
     status,
     paid: BigInt(paid),

@@ -14,7 +14,7 @@ import {
 } from 'viem'
 import { InvalidReceiptError } from './errors.js'
 import type { Network, Rollup } from './network.js'
-import { hashBatch, hashPromise, type Receipt, requestId } from './receipt.js'
+import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
 
 /** Restricts the promise that a request accepts. */
 export type Options = {
@@ -34,32 +34,64 @@ export type Options = {
 /** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
 export type Request = Options & { txs: readonly Hex[] }
 
-const maxLegs = 16
+/** A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. */
+export type CurrentNetwork = Network & { listedAt: bigint }
+
 const defaultBlocksAhead = 3
 /** A gateway reads a larger `maxBlocksAhead` as this value. */
 const blocksAheadCap = 8
-const maxProofLength = 32
 const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
 /** How far this machine's clock may differ from the clocks of the chains. */
 const maxClockSkewMs = 30_000n
 
 /** Verifies offline that one of the network's signers made the promise, and returns that signer. */
 export async function verifyReceipt(network: Pick<Network, 'domain' | 'signers'>, receipt: Receipt): Promise<Address> {
-  const { promise, batch, proof, signature } = receipt
-  if (promise.legs.length < 1 || promise.legs.length > maxLegs)
+  const { promise, batch, proof, signature } = asSettlementReads(receipt)
+  if (promise.legs.length === 0)
     throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)
   if (promise.sequence < batch.firstSequence || promise.sequence - batch.firstSequence >= batch.count)
     throw new InvalidReceiptError('proof', 'its sequence number lies outside its batch', receipt)
-  // Settlement refuses a longer proof or a hash of another length, so such a receipt could not be claimed.
-  const wellFormed = proof.length <= maxProofLength && proof.every((sibling) => /^0x[0-9a-f]{64}$/i.test(sibling))
-  if (!wellFormed || proof.reduce(hashPair, hashPromise(promise)) !== batch.root.toLowerCase())
+  if (proof.reduce(hashPair, hashPromise(promise)) !== batch.root)
     throw new InvalidReceiptError('proof', "the proof does not lead from the promise to the batch's root", receipt)
-  if (!/^0x[0-9a-f]{128}1[bc]$/i.test(signature) || hexToBigInt(slice(signature, 32, 64)) > halfCurveOrder)
+  if (!/1[bc]$/.test(signature) || hexToBigInt(slice(signature, 32, 64)) > halfCurveOrder)
     throw new InvalidReceiptError('proof', 'a signature needs a low s, and v 27 or 28', receipt)
-  const signer = await recoverAddress({ hash: hashBatch(network.domain, batch), signature }).catch(() => undefined)
+  const signer = await signerOf(hashBatch(network.domain, batch), signature)
   if (!signer || !network.signers.some((known) => isAddressEqual(known, signer)))
     throw new InvalidReceiptError('signer', 'it is not signed by a signer of this network', receipt)
   return signer
+}
+
+/** Returns a receipt as settlement would read it in a claim. The caller may have built it without `parseReceipt`. */
+function asSettlementReads(receipt: Receipt): Receipt {
+  try {
+    return parseReceipt(serializeReceipt(receipt))
+  } catch (error) {
+    throw new InvalidReceiptError('proof', `it is malformed: ${error}`, receipt)
+  }
+}
+
+/** The signature that was recovered last. All the receipts of a batch have the same one. */
+let recovered: { hash: Hash; signature: Hex; signer: Promise<Address | undefined> } | undefined
+
+function signerOf(hash: Hash, signature: Hex): Promise<Address | undefined> {
+  if (recovered?.hash !== hash || recovered.signature !== signature)
+    recovered = { hash, signature, signer: recoverAddress({ hash, signature }).catch(() => undefined) }
+  return recovered.signer
+}
+
+/**
+ * Rejects a deadline for which a listed key may no longer bind the operator, because the key may be a retired one. The
+ * bound is counted in settlement blocks from `listedAt`, so it holds however long settlement is down, and however old
+ * the list is. An honest deadline is far below it.
+ */
+export function checkSignerLasts(network: CurrentNetwork, receipt: Receipt) {
+  const inBlocks = (ms: bigint) => (ms + network.settlementBlockMs - 1n) / network.settlementBlockMs
+  // This is how far the record's rules let a key's registration reach beyond its listing.
+  const lead = 2n * network.graceBlocks + inBlocks(15n * network.slotMs) + inBlocks(120_000n)
+  const { deadline } = receipt.promise
+  const last = network.listedAt + lead
+  const flaw = `its deadline is settlement block ${deadline}, and its signer is known to bind only up to ${last}`
+  if (deadline > last) throw new InvalidReceiptError('deadline', flaw, receipt)
 }
 
 function hashPair(a: Hash, b: Hash): Hash {
@@ -73,8 +105,24 @@ function hashPair(a: Hash, b: Hash): Hash {
  * how far ahead the blocks are, or how much of the claim window is left.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
+  const sealMs = await checkTerms(network, receipt, request)
+  // The network may have been saved long ago, and settlement may have been down since.
+  const lastSureHeight = (network.settlement?.number ?? 0n) + network.graceBlocks
+  const lost = max(0n, heightAt(network, sealMs) - lastSureHeight)
+  checkTimes(network, receipt, request, { sealMs, answeredMs, lost })
+}
+
+/** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
+export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: Request, answeredMs: number) {
+  const sealMs = await checkTerms(network, receipt, request)
+  checkTimes(network, receipt, request, { sealMs, answeredMs, lost: 0n })
+  checkSignerLasts(network, receipt)
+}
+
+/** Checks all but the times of a receipt, and returns the time at which the last of its blocks seals. */
+async function checkTerms(network: Network, receipt: Receipt, request: Request): Promise<bigint> {
   await verifyReceipt(network, receipt)
-  const { promise } = receipt
+  const { promise } = asSettlementReads(receipt)
   const hashes = request.txs.map((tx) => keccak256(tx))
   if (promise.requestId !== requestId(hashes, request.salt) || promise.legs.length !== hashes.length)
     throw new InvalidReceiptError('request', 'it answers another request', receipt)
@@ -94,8 +142,7 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
   const due = min(fees * network.penaltyMultiple, network.maxPenalty)
   if (promise.penalty !== due || due < (request.minPenalty ?? 0n))
     throw new InvalidReceiptError('penalty', `its penalty is ${promise.penalty} wei, of ${due} that are due`, receipt)
-  const flaw = findUnfairTime(network, promise.deadline, sealMs, request, answeredMs)
-  if (flaw) throw new InvalidReceiptError('deadline', flaw, receipt)
+  return sealMs
 }
 
 function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
@@ -103,26 +150,31 @@ function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
   return price * (tx.gas ?? 0n)
 }
 
-/**
- * Returns what is unfair about a promise's times, if anything is. A deadline may be so late that the promise is
- * worthless, or so early that the promise cannot be claimed.
- */
-function findUnfairTime(network: Network, deadline: bigint, sealMs: bigint, options: Options, answeredMs?: number) {
-  // Settlement does not make up for time lost in an outage, so an estimate from the genesis is only an upper bound.
-  const known = network.settlement ?? { number: 0n, timeMs: network.genesisTimeMs }
-  const heightAt = (ms: bigint) => known.number + (ms - known.timeMs) / network.settlementBlockMs
+/** `lost` is how many blocks settlement may have lost in outages that the network's settlement block does not show. */
+type Times = { sealMs: bigint; answeredMs: number | undefined; lost: bigint }
+
+/** Rejects a deadline that is so late that the promise is worthless, or so early that it cannot be claimed. */
+function checkTimes(network: Network, receipt: Receipt, options: Options, { sealMs, answeredMs, lost }: Times) {
+  const unfair = (flaw: string) => new InvalidReceiptError('deadline', flaw, receipt)
+  const { deadline } = receipt.promise
   // An honest deadline is graceBlocks after the seal. The client allows an error of graceBlocks in either direction.
-  const earliest = network.settlement ? heightAt(sealMs) : 0n
-  const latest = max(heightAt(sealMs), known.number) + 2n * network.graceBlocks
+  const earliest = network.settlement ? heightAt(network, sealMs) - lost : 0n
+  const latest = max(heightAt(network, sealMs), network.settlement?.number ?? 0n) + 2n * network.graceBlocks
   if (deadline < earliest || deadline > latest)
-    return `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
+    throw unfair(`its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`)
   if (answeredMs === undefined) return
   const nowMs = BigInt(Math.floor(answeredMs))
-  const blocksAhead = Math.min(options.maxBlocksAhead ?? defaultBlocksAhead, blocksAheadCap)
+  const blocksAhead = Math.min(options.maxBlocksAhead || defaultBlocksAhead, blocksAheadCap)
   if (sealMs - nowMs > BigInt(blocksAhead) * network.slotMs + maxClockSkewMs)
-    return "its last block is further ahead than was asked; if that cannot be, set this machine's clock"
-  if (network.settlement && heightAt(nowMs - maxClockSkewMs) > deadline + network.claimWindow / 2n)
-    return "most of its claim window has passed; if it is new, set this machine's clock"
+    throw unfair("its last block is further ahead than was asked; if that cannot be, set this machine's clock")
+  if (network.settlement && heightAt(network, nowMs - maxClockSkewMs) - lost > deadline + network.claimWindow / 2n)
+    throw unfair("most of its claim window has passed; if it is new, set this machine's clock")
+}
+
+/** Estimates settlement's height at a time. Settlement does not make up for an outage, so this is an upper bound. */
+function heightAt(network: Network, ms: bigint): bigint {
+  const known = network.settlement ?? { number: 0n, timeMs: network.genesisTimeMs }
+  return known.number + (ms - known.timeMs) / network.settlementBlockMs
 }
 
 const min = (a: bigint, b: bigint) => (a < b ? a : b)

@@ -1,6 +1,7 @@
 import { keelhaulActions } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import { createClient, http, zeroHash } from 'viem'
 import { serve } from './support.js'
 
@@ -38,4 +39,15 @@ test('a client turns to a listed gateway, with its API key, when its own has gon
   gone = true
   await client.keelhaul.getSlots()
   assert.deepEqual(asked, ['/?key=k'])
+})
+
+test('a slow link is not taken for silence', async (t) => {
+  const link = await serve(t, async (_, response) => {
+    for (let i = 0; i < 30; i++) {
+      await sleep(100)
+      response.write(' '.repeat(2048))
+    }
+    response.end('[{"id":0,"result":[]}]')
+  })
+  assert.deepEqual(await createClient({ transport: http(link) }).extend(keelhaulActions()).keelhaul.getSlots(), [])
 })

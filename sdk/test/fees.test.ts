@@ -10,6 +10,7 @@ import {
 import assert from 'node:assert/strict'
 import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import {
   createClient,
   type Hex,
@@ -227,4 +228,65 @@ test('slots have prices', async (t) => {
     maxPenalty: 9n,
   }
   assert.deepEqual(await keelhaul.getSlots(), [slot])
+})
+
+test('an equal call is another transaction', async (t) => {
+  const market = new Market(flat(baseFee), baseFee)
+  const ids = new Set()
+  for (let i = 0; i < 2; i++) {
+    market.promised.length = 0 // The promise has broken, so its nonce is free again.
+    const { send } = await market.connect(t)
+    ids.add((await send()).promise.requestId)
+    assert.equal(market.promised[0]?.price, baseFee)
+  }
+  assert.equal(ids.size, 2, 'the second payment would get the receipt of the first')
+})
+
+test('send copies its arguments', async (t) => {
+  const market = new Market(flat(baseFee), baseFee)
+  const { keelhaul } = await market.connect(t)
+  const call = { chain: 'ferrow', to: zeroAddress, value: 1n }
+  const sent = keelhaul.send({ calls: [call] })
+  call.value = 2n
+  await sent
+  assert.equal(market.promised[0]?.value, 1n)
+})
+
+test('send goes on after the account has sent a transaction in another way', async (t) => {
+  const market = new Market(flat(baseFee), baseFee)
+  const { send } = await market.connect(t)
+  await send()
+  await sleep(0)
+  market.promised.push({ nonce: 1, value: 0n, gas: 21_000n, price: baseFee })
+  await send()
+})
+
+test('a bad call fails alone, and with a reason', { timeout: 30_000 }, async (t) => {
+  const { keelhaul, send } = await new Market(flat(baseFee), baseFee).connect(t)
+  await Promise.all([
+    send(JSON.parse('{"data": null}')),
+    assert.rejects(keelhaul.send(JSON.parse('{}')), { reason: 'malformed' }),
+    assert.rejects(send({ to: '0x12' }), { reason: 'malformed' }),
+    assert.rejects(send({ data: `0x${'00'.repeat(1 << 20)}` }), { reason: 'too_large' }),
+    send(),
+  ])
+})
+
+test('a burst lets other work run while it is signed', async (t) => {
+  const { keelhaul } = await new Market(flat(baseFee), baseFee).connect(t)
+  const turns = new Set()
+  let turn = 0
+  const ticker = setInterval(() => turn++, 0)
+  t.after(() => clearInterval(ticker))
+  const slowSigner: typeof account = {
+    ...account,
+    signTransaction(transaction) {
+      turns.add(turn)
+      for (const until = performance.now() + 20; performance.now() < until; );
+      return account.signTransaction(transaction)
+    },
+  }
+  const calls = [{ chain: 'ferrow', to: zeroAddress }]
+  await Promise.all(Array.from({ length: 10 }, () => keelhaul.send({ calls, account: slowSigner })))
+  assert.ok(turns.size >= 5, `ten signatures took ${turns.size} turns of the event loop`)
 })

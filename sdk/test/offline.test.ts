@@ -15,9 +15,9 @@ import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
-import { createClient, http, toHex, zeroAddress, zeroHash } from 'viem'
+import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
-import { serve, sign } from './support.js'
+import { type Methods, scripted, serve, serveMethods, sign } from './support.js'
 
 const vectors = JSON.parse(readFileSync(new URL('../../../promise/testdata/receipts.json', import.meta.url), 'utf8'))
 const signer = privateKeyToAccount(generatePrivateKey())
@@ -92,6 +92,24 @@ test('a maxBlocksAhead above 8 counts as 8', async () => {
   await assert.rejects(checkReceipt(network, await inBlock(64n), request, answeredMs), { flaw: 'deadline' })
 })
 
+test('a proof hash that settlement cannot read is rejected', async () => {
+  const { promise } = parseReceipt(good)
+  const sibling = `0X${'f'.repeat(64)}` as Hex
+  const root = keccak256(concat([hashPromise(promise), sibling]))
+  const batch = { epoch: 1n, firstSequence: promise.sequence, count: 2, root }
+  const signature = await signer.sign({ hash: hashBatch(domain, batch) })
+  await assert.rejects(verifyReceipt(network, { promise, batch, proof: [sibling], signature }), { flaw: 'proof' })
+})
+
+test('a saved network accepts a receipt from after an outage', async () => {
+  const { promise } = parseReceipt(good)
+  // Settlement has lost 70 s since the network was saved at block 0.
+  const saved = { ...network, settlement: { number: 0n, timeMs: genesisTimeMs } }
+  await checkReceipt(saved, await sign(signer, domain, { ...promise, deadline: 42n }), { txs }, Date.now())
+  const tooEarly = await sign(signer, domain, { ...promise, deadline: 29n })
+  await assert.rejects(checkReceipt(saved, tooEarly, { txs }, Date.now()), { flaw: 'deadline' })
+})
+
 /**
  * Starts a gateway that answers with each item of `script` in turn, and then repeats the last item. It answers
  * `keelhaul_network` outside the script.
@@ -113,6 +131,10 @@ async function connect(t: TestContext, ...scripts: Parameters<typeof gateway>[1]
   return createClient({ transport: http(gateways[0]) }).extend(keelhaulActions({ gateways })).keelhaul
 }
 
+/** Matches the error of a call that got only receipts with that flaw. */
+const hasFlaw = (flaw: InvalidReceiptError['flaw']) => (error: Error) =>
+  error.cause instanceof InvalidReceiptError && error.cause.flaw === flaw
+
 test('a retired signer is forgotten', async (t) => {
   t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
   const [promiseClient, lookupClient] = [await connect(t, [good]), await connect(t, [good])]
@@ -125,7 +147,7 @@ test('a retired signer is forgotten', async (t) => {
   t.after(() => Object.assign(network, { signers }))
   network.signers = [signer.address]
   t.mock.timers.tick(10_000)
-  for (const call of calls) await assert.rejects(call, { flaw: 'signer' })
+  for (const call of calls) await assert.rejects(call, hasFlaw('signer'))
 })
 
 describe('retries', { concurrency: true }, () => {
@@ -144,8 +166,11 @@ describe('retries', { concurrency: true }, () => {
     ['overload after an unknown outcome is retried', undefined, ['outcome_unknown', 'overloaded', good]],
     ['never admitted', 'unavailable', ['unavailable']],
     ['an unknown outcome is remembered', 'outcome_unknown', ['crash', 'unavailable']],
-    ['a refusal resolves an unknown outcome', 'nonce_too_low', ['crash'], ['nonce_too_low']],
-    ['a forgery is no receipt', 'invalid_receipt', [vectors.invalid[0].receipt]],
+    ['a refusal that may pass does not resolve an unknown outcome', 'outcome_unknown', ['crash'], ['nonce_too_high']],
+    ['a refusal that passes leads to the receipt', undefined, ['crash'], ['chain_lagging', good]],
+    ['a wrong request resolves an unknown outcome', 'gas_too_low', ['crash'], ['gas_too_low']],
+    ['a bad answer is retried', undefined, [{}], [vectors.invalid[0].receipt], [good]],
+    ['a forgery is no receipt, and leaves the outcome unknown', 'outcome_unknown', [vectors.invalid[0].receipt]],
   ]
   for (const [name, reason, ...scripts] of cases)
     test(name, async (t) => {
@@ -153,4 +178,107 @@ describe('retries', { concurrency: true }, () => {
       if (reason) await assert.rejects(asked, { reason, txs })
       else assert.deepEqual(await asked, parseReceipt(good))
     })
+})
+
+/** Returns a client of one node that has these methods, and `keelhaul_network` unless they replace it. */
+async function clientOf(t: TestContext, methods: Methods) {
+  const url = await serveMethods(t, { keelhaul_network: () => network, ...methods })
+  return createClient({ transport: http(url) }).extend(keelhaulActions()).keelhaul
+}
+
+describe('unknown outcomes', { concurrency: true }, () => {
+  const mayBeHeld = ['outcome_unknown', 'nonce_too_low']
+  const cases: [string, string[], Hex, unknown, Reason][] = [
+    ['its own transaction is in a block', ['nonce_too_low'], '0x1', { blockNumber: 7n }, 'already_included'],
+    ['another transaction is final', mayBeHeld, '0x1', null, 'nonce_too_low'],
+    ['another transaction may yet be missed', mayBeHeld, '0x0', null, 'outcome_unknown'],
+    ['the chain no longer knows whose it was', ['nonce_too_low'], '0x1', 'pruned', 'outcome_unknown'],
+  ]
+  for (const [name, answers, finalNonce, included, reason] of cases)
+    test(`a nonce is too low, and ${name}`, async (t) => {
+      const keelhaul = await clientOf(t, {
+        keelhaul_promise: scripted(...answers),
+        eth_getTransactionCount: scripted(finalNonce),
+        eth_getTransactionReceipt: scripted(included),
+      })
+      await assert.rejects(keelhaul.promise({ txs }), { reason })
+    })
+
+  test('a refusal of a later call does not resolve an unknown outcome', async (t) => {
+    const keelhaul = await clientOf(t, { keelhaul_promise: scripted({}, 'nonce_too_high') })
+    for (let i = 0; i < 2; i++) await assert.rejects(keelhaul.promise({ txs }), { reason: 'outcome_unknown' })
+  })
+
+  test('a receipt that cannot be checked yet has an unknown outcome', async (t) => {
+    const keelhaul = await clientOf(t, {
+      keelhaul_network: scripted({ ...network, signers: [] }, 'rate_limited'),
+      keelhaul_promise: scripted(good),
+    })
+    await assert.rejects(keelhaul.promise({ txs }), { reason: 'outcome_unknown' })
+  })
+})
+
+test('a deadline that a retired key may not reach is rejected while settlement is down', async (t) => {
+  // The keys that are listed at block 0 bind for deadlines up to block 210. By the clock, settlement would be at 300.
+  const stalledMs = BigInt(Date.now() - 300_000)
+  const { promise } = parseReceipt(good)
+  const legs = promise.legs.map((leg) => ({ ...leg, blockNumber: 151n }))
+  const receipt = serializeReceipt(await sign(signer, domain, { ...promise, legs, deadline: 332n }))
+  for (const settlement of [{ number: 0n, timeMs: stalledMs }, null]) {
+    const keelhaul = await clientOf(t, {
+      keelhaul_network: () => ({ ...network, genesisTimeMs: stalledMs, settlement }),
+      keelhaul_promise: () => receipt,
+      keelhaul_getReceipt: () => receipt,
+    })
+    await assert.rejects(keelhaul.promise({ txs }), hasFlaw('deadline'))
+    await assert.rejects(keelhaul.getReceipt({ requestId: promise.requestId }), hasFlaw('deadline'))
+  }
+})
+
+describe('the record', { concurrency: true }, () => {
+  const receipt = parseReceipt(good)
+  const honored = { status: 'honored', paid: 0n, missedLegs: [], settlementBlock: 1n }
+
+  test("one member's failure is not final", async (t) => {
+    for (const failure of ['pruned', 'unavailable', {}]) {
+      const scripts = [scripted(failure), scripted('unavailable', honored)]
+      const settlement = await Promise.all(scripts.map((script) => serveMethods(t, { keelhaul_getVerdict: script })))
+      const { keelhaul } = createClient({ transport: http(settlement[0]) }).extend(keelhaulActions({ settlement }))
+      assert.deepEqual(await keelhaul.getVerdict({ receipt }), honored)
+    }
+  })
+
+  test('a refused claim is not final while the verdict cannot be read', async (t) => {
+    let claimed = false
+    const keelhaul = await clientOf(t, {
+      keelhaul_getVerdict: () => (claimed ? honored : 'overloaded'),
+      keelhaul_claim() {
+        claimed = true
+        return 'claim_expired'
+      },
+    })
+    assert.deepEqual(await keelhaul.waitForVerdict({ receipt }), honored)
+  })
+
+  test('a stream starts where it was opened', async (t) => {
+    // The stream opens after block 10. No node answers until blocks 11 and 12 have followed, 400 ms apart.
+    const timesMs = new Map([
+      [10n, 0n],
+      [11n, 1_000_000n],
+      [12n, 1_000_400n],
+    ])
+    let firstCallMs: number
+    const keelhaul = await clientOf(t, {
+      keelhaul_getSettlementBlock(tag: string) {
+        const number = tag === 'latest' ? 12n : BigInt(tag)
+        return { number, timeMs: timesMs.get(number), firstSequence: 1n, statementCount: 0n }
+      },
+      keelhaul_getEvents(_: string, { from = '0xd' }) {
+        firstCallMs ??= Date.now()
+        if (Date.now() - firstCallMs < 800) return 'unavailable'
+        return { items: [{ ...honored, sequence: 1n, settlementBlock: from }], next: { from: BigInt(from) + 1n } }
+      },
+    })
+    assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 11n)
+  })
 })

@@ -1,8 +1,9 @@
 import { hashBatch, hashPromise, type Domain, type Receipt, type Statement } from '@keelhaul/sdk'
 import { createServer, type RequestListener } from 'node:http'
 import type { AddressInfo } from 'node:net'
+import { json } from 'node:stream/consumers'
 import type { TestContext } from 'node:test'
-import type { PrivateKeyAccount } from 'viem'
+import { type PrivateKeyAccount, toHex } from 'viem'
 
 /** Signs any promise, in a batch of its own. */
 export async function sign(signer: PrivateKeyAccount, domain: Domain, promise: Statement): Promise<Receipt> {
@@ -16,4 +17,25 @@ export async function serve(t: TestContext, listener: RequestListener): Promise<
   await new Promise<void>((resolve) => server.listen(0, '127.0.0.1', resolve))
   t.after(() => server.close().closeAllConnections())
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`
+}
+
+/** A method returns its result, or else the reason for which it refuses. */
+export type Methods = Record<string, (...params: never[]) => unknown>
+
+/** Serves JSON-RPC batches until the test ends, and returns the URL. */
+export function serveMethods(t: TestContext, methods: Methods): Promise<string> {
+  return serve(t, async (request, response) => {
+    const calls = (await json(request)) as { id: number; method: string; params: never[] }[]
+    const answers = calls.map(({ id, method, params }) => {
+      const result = methods[method]?.(...params)
+      const isReason = typeof result === 'string' && !result.startsWith('0x')
+      return isReason ? { id, error: { message: result, data: { reason: result } } } : { id, result }
+    })
+    response.end(JSON.stringify(answers, (_, value) => (typeof value === 'bigint' ? toHex(value) : value)))
+  })
+}
+
+/** Returns a method that answers with each item of `script` in turn, and then repeats the last item. */
+export function scripted(...script: unknown[]) {
+  return () => (script.length > 1 ? script.shift() : script[0])
 }

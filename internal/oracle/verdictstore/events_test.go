@@ -152,3 +152,14 @@ func TestAMisspeltMemberOfACursorIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestSignersAreNotGivenForABlockThatTheNodeLacks(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.EndBlocksUntil(3)
+	f := readyStoreOf(t, g, 1)
+	for height, want := range map[quantity]error{3: nil, 4: refusal.Unavailable} {
+		if _, err := f.getSigners(t.Context(), jsonrpc.Params{mustJSON(t, height)}); !errors.Is(err, want) {
+			t.Errorf("block %d got %v, want %v", height, err, want)
+		}
+	}
+}

@@ -136,13 +136,19 @@ func (store *Store) collateral(ctx context.Context, p jsonrpc.Params) (any, erro
 }
 
 func (store *Store) getSigners(ctx context.Context, p jsonrpc.Params) (any, error) {
-	if err := p.Bind(); err != nil {
+	var minHeight *quantity
+	if err := p.Bind(&minHeight); err != nil {
 		return nil, err
 	}
 	if err := store.awaitProofInMember(ctx); err != nil {
 		return nil, err
 	}
-	return store.answer(func(s *rules.State) (any, error) { return s.SignerAddresses(), nil })
+	return store.answer(func(s *rules.State) (any, error) {
+		if minHeight != nil && s.Height < uint64(*minHeight) {
+			return nil, errCatchingUp
+		}
+		return s.SignerAddresses(), nil
+	})
 }
 
 // A blockTag is a settlement block's number, or "latest".

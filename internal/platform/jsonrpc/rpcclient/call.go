@@ -73,20 +73,25 @@ func (send Transport) Batch(ctx context.Context, url, method string, params [][]
 	if json.Unmarshal(text, &answers) != nil || len(answers) != len(calls) {
 		// A server that refuses a whole batch sends a single error object.
 		_, err := readAnswer(text, url, status)
-		return nil, cmp.Or(err, fmt.Errorf("%s does not answer batches; check the URL", url))
+		return nil, cmp.Or(err, fmt.Errorf("%s does not answer batches; check the URL", withoutKey(url)))
 	}
 	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Compare(a.ID, b.ID) })
+	for id, answer := range answers {
+		if answer.ID != id {
+			return nil, fmt.Errorf("%s did not answer each call of a batch once", withoutKey(url))
+		}
+	}
 	return answers, nil
 }
 
 func (send Transport) post(ctx context.Context, url string, body []byte) (text []byte, status string, err error) {
-	ctx = context.WithValue(ctx, callContextKey{}, ctx)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(withCallContext(ctx), http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return nil, "", err
+		return nil, "", hideKey(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
-	return send(request)
+	text, status, err = send(request)
+	return text, status, hideKey(err)
 }
 
 // EncodeCall returns the body of a single call, whose ID is 1.
@@ -131,7 +136,7 @@ func readAnswer(text []byte, url, status string) (json.RawMessage, error) {
 		return nil, answer.Error
 	}
 	if err != nil || answer.Result == nil {
-		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", url, status)
+		return nil, fmt.Errorf("%s answered %s with no JSON-RPC result; check the URL", withoutKey(url), status)
 	}
 	return answer.Result, nil
 }

@@ -1,6 +1,7 @@
 package rpcclient
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -14,17 +15,30 @@ import (
 type Transport func(request *http.Request) (body []byte, status string, err error)
 
 // Direct is the Transport that adds nothing to the HTTP exchange.
-var Direct Transport = func(request *http.Request) (body []byte, status string, err error) {
-	response, err := HTTPClient.Do(request)
-	if err != nil {
-		return nil, "", err
+var Direct = Watched(func() {})
+
+// progressBytes is how much of an answer must arrive to count as progress, so that a server cannot hold a call for long
+// by sending a byte now and then.
+const progressBytes = 1 << 10
+
+// Watched returns a Transport like Direct, which calls progressed each time that another KiB of the answer has arrived.
+func Watched(progressed func()) Transport {
+	return func(request *http.Request) (body []byte, status string, err error) {
+		// The caller may have narrowed the context of the request, and a dial must end with it.
+		response, err := HTTPClient.Do(request.WithContext(withCallContext(request.Context())))
+		if err != nil {
+			return nil, "", err
+		}
+		defer response.Body.Close()
+		var answer bytes.Buffer
+		for limited := io.LimitReader(response.Body, MaxAnswerBytes); err == nil; progressed() {
+			_, err = io.CopyN(&answer, limited, progressBytes)
+		}
+		if err != io.EOF {
+			return nil, "", fmt.Errorf("read the answer of %s: %w", withoutKey(request.URL.String()), err)
+		}
+		return answer.Bytes(), response.Status, nil
 	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, MaxAnswerBytes))
-	if err != nil {
-		return nil, "", fmt.Errorf("read the answer of %s: %w", request.URL, err)
-	}
-	return body, response.Status, nil
 }
 
 // MaxIdleConnections is how many connections to one server are kept open for later calls.
@@ -40,6 +54,10 @@ var HTTPClient = &http.Client{Transport: &http.Transport{
 
 // callContextKey is the context key of the context of the call for which a connection is dialed.
 type callContextKey struct{}
+
+func withCallContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callContextKey{}, ctx)
+}
 
 // dialWithCallContext stops dialing when the call is canceled. By default net/http goes on, for two minutes if the
 // server is silent, so abandoned calls could take all of a gateway's file descriptors.

@@ -1,0 +1,81 @@
+// These tests run the JSON-RPC server, which compiles only for Linux.
+//go:build linux
+
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+func TestOneMembersFailureIsNotFinal(t *testing.T) {
+	for _, failure := range []any{errors.New("damaged record"), refusal.Pruned, refusal.Unavailable, object{}} {
+		restarting := gateway(t, "keelhaul_getVerdict", refusal.Unavailable, object{"status": "honored"})
+		v, err := NewRecord(gateway(t, "keelhaul_getVerdict", failure), restarting).Verdict(t.Context(), receipt())
+		if err != nil || v.Status != Honored {
+			t.Errorf("after %v, the verdict is %q: %v", failure, v.Status, err)
+		}
+	}
+}
+
+func TestARefusedClaimIsNotFinalWhileTheVerdictCannotBeRead(t *testing.T) {
+	t.Parallel()
+	var claimed atomic.Bool
+	record := NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
+			claimed.Store(true)
+			return nil, refusal.ClaimExpired
+		},
+		"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
+			if !claimed.Load() {
+				return nil, refusal.Overloaded
+			}
+			return object{"status": "honored"}, nil
+		},
+	}))
+	if v, err := record.WaitVerdict(t.Context(), receipt()); err != nil || v.Status != Honored {
+		t.Errorf("the verdict is %q: %v", v.Status, err)
+	}
+}
+
+func TestAStreamStartsWhereItWasOpened(t *testing.T) {
+	t.Parallel()
+	// The stream opens after block 10. No node answers until blocks 11 and 12 have followed, 400 ms apart.
+	const blockMs = 400
+	var firstCall atomic.Pointer[time.Time]
+	record := NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			number := hexutil.Uint64(12)
+			_ = p.Bind(&number) // The tag "latest" is not a number.
+			// However slow this machine is, block 10 is older than the stream.
+			timeMs := map[hexutil.Uint64]hexutil.Uint64{10: 0, 11: 1e6, 12: 1e6 + blockMs}
+			return object{"number": number, "timeMs": timeMs[number]}, nil
+		},
+		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			firstCall.CompareAndSwap(nil, new(time.Now()))
+			if time.Since(*firstCall.Load()) < 2*blockMs*time.Millisecond {
+				return nil, refusal.Unavailable
+			}
+			cursor := struct{ From hexutil.Uint64 }{13}
+			if err := p.Bind(new(string), &cursor); err != nil {
+				return nil, err
+			}
+			verdict := object{"status": "honored", "settlementBlock": cursor.From}
+			return object{"items": []object{verdict}, "next": object{"from": cursor.From + 1}}, nil
+		},
+	}))
+	for judged, err := range record.Verdicts(t.Context(), Filter{}) {
+		if err != nil || judged.SettlementBlock != 11 {
+			t.Errorf("the first verdict is from block %d: %v", judged.SettlementBlock, err)
+		}
+		break
+	}
+}

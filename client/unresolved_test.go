@@ -1,0 +1,61 @@
+// These tests run the JSON-RPC server, which compiles only for Linux.
+//go:build linux
+
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+// answeringNull is a method whose result is null.
+func answeringNull(context.Context, jsonrpc.Params) (any, error) { return jsonrpc.Encoded("null"), nil }
+
+func TestANonceThatIsTooLowIsLookedUpOnItsChain(t *testing.T) {
+	t.Parallel()
+	resent := []any{refusal.NonceTooLow}
+	mayBeHeld := []any{refusal.OutcomeUnknown, refusal.NonceTooLow}
+	included := scripted(object{"blockNumber": "0x7"})
+	for name, c := range map[string]struct {
+		answers    []any
+		finalNonce string
+		receipt    jsonrpc.Method
+		want       error
+	}{
+		"its own transaction is in a block":      {resent, "0x1", included, ErrAlreadyIncluded},
+		"another transaction is final":           {mayBeHeld, "0x1", answeringNull, ErrNonceTooLow},
+		"another transaction may yet be missed":  {mayBeHeld, "0x0", answeringNull, ErrOutcomeUnknown},
+		"the chain no longer knows whose it was": {resent, "0x1", scripted(refusal.Pruned), ErrOutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := clientOf(serve(t, jsonrpc.Methods{
+				"keelhaul_promise":          scripted(c.answers...),
+				"eth_getTransactionCount":   scripted(c.finalNonce),
+				"eth_getTransactionReceipt": c.receipt,
+			}))
+			_, err := client.Promise(t.Context(), txs, Options{})
+			if !errors.Is(err, c.want) || c.want != ErrNonceTooLow && strings.Contains(err.Error(), "sign again") {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+func TestARefusalOfALaterCallDoesNotResolveAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	c := clientOf(gateway(t, "keelhaul_promise", refusal.OutcomeUnknown, refusal.NonceTooHigh))
+	for range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), attemptTimeout)
+		_, err := c.Promise(ctx, txs, Options{})
+		cancel()
+		if !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+func TestSendCallsNoGatewayIfItCannotSaveTheReceipt(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("a gateway was called")
+	}))
+	defer gateway.Close()
+	send := sendCmd{Out: filepath.Join(t.TempDir(), "missing", "receipt.json")}
+	send.URL = []string{gateway.URL}
+	if err := send.Run(t.Context()); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASendThatFailsLeavesTheFileOfOutAsItWas(t *testing.T) {
+	dir := t.TempDir()
+	earlier, absent := filepath.Join(dir, "earlier.json"), filepath.Join(dir, "absent.json")
+	if err := os.WriteFile(earlier, []byte("receipt"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{earlier, absent} {
+		if (&sendCmd{Out: path}).Run(t.Context()) == nil {
+			t.Fatal("it was sent to no gateway")
+		}
+	}
+	text, _ := os.ReadFile(earlier)
+	if _, err := os.Stat(absent); string(text) != "receipt" || err == nil {
+		t.Errorf("the earlier file holds %q, and the absent one gives %v", text, err)
+	}
+}
+
+func TestTheAdviceAfterAnUnknownOutcomeHasTheSalt(t *testing.T) {
+	send := sendCmd{Salt: common.Hash{1}}
+	if advice := send.advise(client.ErrOutcomeUnknown, nil).Error(); !strings.Contains(advice, "--salt 0x01") {
+		t.Error(advice)
+	}
+}
+
+func TestACommandThatWaitsForItsInputCanBeInterrupted(t *testing.T) {
+	input, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	claim := claimCmd{receiptArg: receiptArg{input}, nodeFlags: nodeFlags{URL: []string{"http://127.0.0.1:1"}}}
+	if err := claim.Run(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
