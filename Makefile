@@ -4,7 +4,7 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build demo test lint portable vulncheck
+.PHONY: browser build demo test lint portable promtool vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -19,7 +19,8 @@ demo: build
 #     command, which Go's test cache does not see, so they always run.
 SIMULATION = internal/testing/sim
 PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-test: lint vulncheck browser
+test: export PATH := $(PATH):$(CURDIR)/bin
+test: lint vulncheck browser promtool
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)$$')
 	go test -race -timeout 30m ./$(SIMULATION)
 	go test -race -timeout 30m -count=1 ./e2e/...
@@ -28,6 +29,12 @@ test: lint vulncheck browser
 browser:
 	@command -v chromium >/dev/null || { [ "$$(id -u)" = 0 ] && apt-get update -qq && apt-get install -qq --no-install-recommends chromium fonts-dejavu-core; } \
 		|| echo "The dashboard will not be tested in a browser; install chromium for that."
+
+# The alerts' test is skipped without promtool. This target takes it from Debian's package, without installing a server.
+promtool:
+	@command -v promtool >/dev/null || { mkdir -p bin && cd bin && { [ "$$(id -u)" != 0 ] || apt-get update -qq; } && \
+		apt-get download -qq prometheus && dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=3 ./usr/bin/promtool && \
+		rm prometheus_*.deb; } || echo "The alerts will not be tested; install Prometheus, for promtool, for that."
 
 lint: portable
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \

@@ -36,7 +36,10 @@ groups:
           runbook: docs/operating.md#debt
 
       - alert: KeelhaulBondSlashed
-        expr: max(keelhaul_burned_ether) > min_over_time(max(keelhaul_burned_ether)[1h:5s])
+        # Only ready nodes count, because a node that is catching up passes through the totals of the past.
+        expr: |
+          max(keelhaul_burned_ether and on (node) keelhaul_ready == 1)
+          > min_over_time(max(keelhaul_burned_ether and on (node) keelhaul_ready == 1)[1h:5s])
         labels: {severity: critical}
         annotations:
           summary: "Two receipts contradict each other, and the bond has been slashed."
@@ -53,7 +56,9 @@ groups:
           runbook: docs/operating.md#nosparereplica
 
       - alert: KeelhaulPromisesBroken
-        expr: max(keelhaul_promises_broken) - min_over_time(max(keelhaul_promises_broken)[5m:5s]) > 0
+        expr: |
+          max(keelhaul_promises_broken and on (node) keelhaul_ready == 1)
+          - min_over_time(max(keelhaul_promises_broken and on (node) keelhaul_ready == 1)[5m:5s]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} promises were broken in five minutes."

@@ -10,4 +10,4 @@ scrape_configs:
     file_sd_configs:
       - files: [targets.json]
     # Enable the next line if the gateways serve the certificates that keelhaul init --https made.
-    # tls_config: {ca_file: gateways.crt}
+    # tls_config: {ca_file: ../gateways.crt}

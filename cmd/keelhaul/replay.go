@@ -26,7 +26,7 @@ func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error
 		return nil, nil, err
 	}
 	if len(f.Data) > 0 {
-		return network.Genesis, f.Data, nil
+		return network.Genesis, f.Data, verdictstore.RequireRecords(f.Data)
 	}
 	for _, name := range network.Names(config.Settlement) {
 		dataDirs = append(dataDirs, devnet.DataDir(f.Dir, name))

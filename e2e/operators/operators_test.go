@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -165,10 +166,27 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 	}
 }
 
-// TestPrometheusTakesTheRules checks the Prometheus configuration and the alerts with promtool (G45).
+// TestPrometheusTakesTheRules checks the Prometheus configuration with promtool, and plays the cases of
+// alerts_test.yml against the alerts (G45).
 func TestPrometheusTakesTheRules(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("install Prometheus, for promtool, to check the syntax of the alerts")
 	}
 	run(t, "promtool", "check", "config", "../../deploy/prometheus.yml")
+	run(t, "promtool", "test", "rules", "alerts_test.yml")
+
+	// The runbook's steps for gateways that serve TLS must lead Prometheus to their certificates.
+	net := t.TempDir()
+	run(t, harness.Binary, "init", "--dir", net, "--https", "--gateways", "a", "--sequencers", "a", "--chains", "a",
+		"--settlement", "a", "--oracles", "a")
+	steps := regexp.MustCompile(`(?s)mkdir -p \$NET/prometheus.*?\nprometheus `).FindString(read(t, "../../docs/operating.md"))
+	run(t, "env", "NET="+net, "PATH="+filepath.Dir(harness.Binary)+":"+os.Getenv("PATH"), "bash", "-ec",
+		"cd ../..\n"+strings.TrimSuffix(steps, "prometheus "))
+	written := filepath.Join(net, "prometheus", "prometheus.yml")
+	run(t, "promtool", "check", "config", written)
+	caFile := regexp.MustCompile(`(?m)^ *tls_config: \{ca_file: (.*)\}`).FindStringSubmatch(read(t, written))
+	if caFile == nil {
+		t.Fatal("Prometheus would not trust the gateways")
+	}
+	read(t, filepath.Join(net, "prometheus", caFile[1]))
 }

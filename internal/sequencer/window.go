@@ -101,12 +101,19 @@ func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
 	}
 	window := s.blockWindow(chain, commitMargin)
 	slot := s.book.Slot(chain, &window)
-	slot.Accepting = slot.Accepting && !s.settlementIsStale()
+	slot.Accepting = slot.Accepting && !s.settlementIsStale() && !s.logIsStalled()
 	if !slot.Accepting {
 		slot.MaxPenalty.Clear()
 	}
 	slot.SuggestedGasPrice = s.chains[chain].gasPricePeak.observe(s.now, slot.SuggestedGasPrice)
 	return slot
+}
+
+// logIsStalled reports whether this leader has waited for a commit for longer than any block window allows, as it does
+// while the sequencers' disks stall. Requests then wait too, so no chain is accepting them.
+func (s *Sequencer) logIsStalled() bool {
+	leader := s.leadership
+	return leader != nil && len(leader.uncommitted) > 0 && elapsed(leader.uncommitted[0].at, s.now) > maxExtraMargin
 }
 
 // peakSeconds is how long the suggested gas price stays up. The price falls at every cut-off, and whoever fills the

@@ -3,6 +3,9 @@ package sequencer
 import (
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 func TestNoBlockIsOpenBeforeTheGenesisTime(t *testing.T) {
@@ -22,5 +25,30 @@ func TestASmallSilenceLimitDoesNotStopProposals(t *testing.T) {
 	r.run(time.Second)
 	if len(r.host.answered) != 1 {
 		t.Fatal("the frame was not answered")
+	}
+}
+
+func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
+	r := newRig(t)
+	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
+		Height: 1,
+		Escrow: genesis.Ether(1),
+		Chains: make([]protocol.ChainFinality, len(r.chains)),
+	})
+	r.run(time.Second)
+	r.submit("a", 1, 1, 0, 1)
+	for range 2 * maxExtraMargin / heartbeatInterval {
+		r.now = r.now.Add(heartbeatInterval)
+		r.Tick(r.now)
+		r.answerPings()
+		r.Flush(r.now) // The disk finishes no write.
+	}
+	if !r.Serving() || r.chainHealth(0).Accepting {
+		t.Fatal("the chain is accepting during the stall, or the leader has stepped down")
+	}
+	r.run(time.Second)
+	r.answerPings()
+	if !r.chainHealth(0).Accepting {
+		t.Fatal("the chain is not accepting after the stall")
 	}
 }

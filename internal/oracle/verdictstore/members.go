@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -103,6 +104,17 @@ func (m *memberRecords) start() (start uint64) {
 }
 
 var errNoRecord = errors.New("found no settlement record")
+
+// RequireRecords fails if one of the data directories has no copy of the record. It is for directories that the user
+// has named, where a missing record means a wrong path and not a new member.
+func RequireRecords(dataDirs []string) error {
+	for _, dir := range dataDirs {
+		if _, err := os.Stat(filepath.Join(dir, recordDir)); err != nil {
+			return fmt.Errorf("%w in %s; name a settlement member's data directory: %w", errNoRecord, dir, err)
+		}
+	}
+	return nil
+}
 
 // checkFound fails if no copy could be opened.
 func (m *memberRecords) checkFound() error {

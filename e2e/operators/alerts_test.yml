@@ -1,0 +1,34 @@
+# These are cases for "promtool test rules".
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - name: an oracle on a new disk passes through the old totals, which is no new loss
+    interval: 1m
+    input_series:
+      - {series: 'keelhaul_ready{node="oracle-1"}', values: 1 1 0 0 1 1}
+      - {series: 'keelhaul_burned_ether{node="oracle-1"}', values: 950 950 0 950 950 950}
+      - {series: 'keelhaul_promises_broken{node="oracle-1"}', values: 7 7 0 3 7 7}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KeelhaulBondSlashed}
+      - {eval_time: 5m, alertname: KeelhaulPromisesBroken}
+
+  - name: a new loss is reported
+    interval: 1m
+    input_series:
+      - {series: 'keelhaul_ready{node="oracle-1"}', values: 1 1 0 0 1 1}
+      - {series: 'keelhaul_burned_ether{node="oracle-1"}', values: 0 0 0 950 950 950}
+      - {series: 'keelhaul_promises_broken{node="oracle-1"}', values: 7 7 0 3 9 9}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: KeelhaulBondSlashed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Two receipts contradict each other, and the bond has been slashed.
+              runbook: docs/operating.md#bondslashed
+      - eval_time: 5m
+        alertname: KeelhaulPromisesBroken
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 2 promises were broken in five minutes.
+              runbook: docs/operating.md#promisesbroken
