@@ -41,6 +41,16 @@ func awaitReady(t *testing.T, nodes []devnet.Node) {
 	}
 }
 
+// lastSealed returns a chain's last durable block. Clients see that block only once it has reached settlement.
+func lastSealed(t *testing.T, network *harness.Network, chain int) promise.BlockNumber {
+	t.Helper()
+	nodes, name := network.Nodes(), network.Config.Genesis.Chains[chain].Name
+	i := slices.IndexFunc(nodes, func(n devnet.Node) bool { return n.Name == name })
+	status, err := nodes[i].Status(t.Context())
+	check(t, err)
+	return promise.BlockNumber(status.Sealed)
+}
+
 // noRefusal is the reason of an answer that is a receipt.
 const noRefusal = ""
 
@@ -80,8 +90,10 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"})
 	r, heal := promiseAsQuayLags(t, network, g, bundle(a.nextTx(ferrow), a.peekTx(quay)))
 
-	equal(t, "whether the leg on Ferrow was included", g.isIncluded(t, r.Promise.Legs[0]), true)
-	equal(t, "whether the leg on Quay was included", g.isIncluded(t, r.Promise.Legs[1]), false)
+	harness.Eventually(t, "the promised block of Quay seals", func() error {
+		sealed := lastSealed(t, network, quay)
+		return expect(sealed >= r.Promise.Legs[1].BlockNumber, "the last block is %d", sealed)
+	})
 	g.awaitAccepting(t, quay, false)
 	answers, err := g.post(bundle(g.newAccount().nextTx(quay)))
 	check(t, err)
@@ -92,6 +104,8 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	afresh := bundle(a.nextTx(quay))
 	g.refuses(t, afresh, -32003, "sender_recovering")
 	resume()
+	equal(t, "whether the leg on Ferrow was included", g.isIncluded(t, r.Promise.Legs[0]), true)
+	equal(t, "whether the leg on Quay was included", g.isIncluded(t, r.Promise.Legs[1]), false)
 	v := g.awaitVerdict(t, r)
 	check(t, expect(v.Status == "broken" && slices.Equal(v.MissedLegs, []hexutil.Uint64{1}), "the verdict is %+v", v))
 	equal(t, "the payment", v.Paid.ToInt().String(), r.Promise.Penalty.Dec())

@@ -213,7 +213,7 @@ func TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement(t *testing.T) {
 	})
 
 	// Otterby's next block seals after the cut, so it cannot become final.
-	stuck := promise.BlockNumber(call[hexutil.Uint64](t, g.chainURL(otterby), "eth_blockNumber")) + 1
+	stuck := lastSealed(t, network, otterby) + 1
 	seal := time.UnixMilli(network.Config.Genesis.SealMs(otterby, stuck))
 	time.Sleep(time.Until(seal.Add(finalityLimit + silenceLimit)))
 

@@ -182,7 +182,15 @@ func (a *api) locate(hash common.Hash) (b *storedBlock, position promise.Positio
 		return nil, 0, err
 	}
 	p, found, err := a.history.find(hash)
-	if err != nil || !found || p.block > t.latest {
+	if err != nil || !found {
+		return nil, 0, err
+	}
+	if p.block > t.latest {
+		// A block that waits for settlement for a moment is simply not there yet. After a whole slot, the caller could
+		// conclude from null that the transaction has missed its block.
+		if a.published().sealed > t.latest+1 {
+			err = refusal.Unavailable.Because("the newest blocks of %s have not reached settlement", a.rules.Name)
+		}
 		return nil, 0, err
 	}
 	b, err = a.history.block(p.block)

@@ -125,6 +125,14 @@ func TestABlockIsShownOnlyOnceSettlementHasAcceptedThatBlock(t *testing.T) {
 	s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "0x2", false)
 }
 
+func TestATransactionIsNotDeniedWhileItsBlockWaitsLongForSettlement(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.rig.seal()
+	s.rig.seal()
+	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
+}
+
 func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	for nonce := range uint64(4) {

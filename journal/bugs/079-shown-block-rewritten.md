@@ -9,7 +9,11 @@
   proves. A chain that finds another block accepted rebuilds. Letting the sequencers remember the seals was turned down:
   they hear nothing from a chain that is cut off, and forget at a restart.
 - **Cost:** `latest` and receipts appear one round trip to settlement later, with the status polled every 100 ms. They
-  stand still while a chain cannot reach settlement. The settlement status has a new field.
+  stand still while a chain cannot reach settlement, and after one slot a transaction in a withheld block gets
+  `unavailable` instead of null. The settlement status has a new field.
 - **Test:** `TestABlockIsShownOnlyOnceSettlementHasAcceptedThatBlock`, which fails without the fix. The tester's script
   no longer fits, because the cut-off chain now withholds the block. An adapted one compares the block from the first
-  time that it is shown. It fails on the old code, and passes now.
+  time that it is shown. It fails on the old code, and passes now. `TestALagBreaksABundleAndItIsPaidOnce` demanded this
+  bug: it read a block from a chain that neither settlement nor the sequencers could hear in time. It now waits for the
+  seal at `/status`, and makes the same checks of both blocks once settlement is back.
+  `TestAWatcherGainsLittleWhenBlocksDoNotReachSettlement` takes the last sealed block from `/status` too.

@@ -25,8 +25,8 @@ const (
 	pollInterval   = 50 * time.Millisecond
 )
 
-// A Status is a node's answer to /status. Leader, Epoch, Outstanding and Chains are set for sequencers, and
-// SettlementBlock and Digest for oracles.
+// A Status is a node's answer to /status. Leader, Epoch, Outstanding and Chains are set for sequencers,
+// SettlementBlock and Digest for oracles, and Sealed for chains.
 type Status struct {
 	Name            string
 	PID             int
@@ -37,6 +37,7 @@ type Status struct {
 	Outstanding     uint64
 	SettlementBlock uint64
 	Digest          string
+	Sealed          uint64
 	Chains          []api.ChainHealth
 	StallInjected   bool // a test has stalled the node's disk
 }
