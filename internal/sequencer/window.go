@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the commit
-	// margin together. A chain that would need more gets no promises.
+	// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the
+	// commit margin together. A chain that would need more gets no promises.
 	maxExtraMargin = 2 * time.Second
-	// maxTotalMargin bounds the whole time from a block's cut-off to its seal, whatever the tuning is. An override relies
-	// on the bound to know which blocks may hold a promise, so the bound must never be lowered.
+	// maxTotalMargin bounds the whole time from a block's cut-off to its seal, whatever the tuning is. An override
+	// relies on the bound to know which blocks may hold a promise, so the bound must never be lowered.
 	maxTotalMargin = 4*time.Second - time.Millisecond
 )
 
@@ -43,8 +43,8 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 		return window
 	}
 
-	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty, or
-	// has heard of an override that this leader has missed.
+	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty,
+	// or has heard of an override that this leader has missed.
 	if s.serving != nil && status.Sequence >= s.book.NextSequence {
 		return window
 	}

@@ -179,7 +179,7 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 			return nil
 		}
 	case extendsLog && m.GetTerm() >= term && r.contradictsApplied(m):
-		r.host.Fail(fmt.Errorf("this disk holds a history that the other replicas gave up; keep a copy, empty the data directory and start again"))
+		r.host.Fail(fmt.Errorf("this disk holds a history that the other replicas gave up; keep a copy and, if the others serve, empty the data directory and start again; if not, see Disaster in docs/operating.md"))
 		return nil
 	}
 	return []*pb.Message{m}
