@@ -445,14 +445,20 @@ func TestADeadlineThatARetiredKeyMayNotReachIsRejectedWhileSettlementIsDown(t *t
 		if _, err := c.Promise(t.Context(), txs, Options{}); !errors.Is(err, promise.ErrInvalidReceipt) {
 			t.Errorf("with the block %v, Promise got %v", head, err)
 		}
-		if _, err := c.GetReceipt(t.Context(), receipt().Promise.RequestID); !errors.Is(err, promise.ErrInvalidReceipt) {
+		_, err = c.GetReceipt(t.Context(), receipt().Promise.RequestID)
+		if !errors.Is(err, promise.ErrInvalidReceipt) {
 			t.Errorf("with the block %v, GetReceipt got %v", head, err)
+		}
+		if err := c.Verify(t.Context(), receipt()); err == nil || errors.Is(err, ErrUnavailable) != (head == nil) {
+			t.Errorf("with the block %v, Verify got %v", head, err)
 		}
 	}
 }
 
 func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {
-	describing := func(script ...any) string { return serve(t, jsonrpc.Methods{"keelhaul_network": scripted(script...)}) }
+	describing := func(script ...any) string {
+		return serve(t, jsonrpc.Methods{"keelhaul_network": scripted(script...)})
+	}
 	zeroID, oneMissing := []object{{"chainId": "0x0"}, {"chainId": "0x2"}}, []object{{"chainId": "0x2"}}
 	c, err := Dial(t.Context(), describing(networkWith("chains", zeroID), networkJSON),
 		describing(networkJSON, networkWith("chains", oneMissing)))

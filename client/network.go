@@ -37,9 +37,9 @@ type Network struct {
 
 	// SettlementBlock is the time between two settlement blocks.
 	SettlementBlock time.Duration
-	// Settlement is a settlement block, from which Check estimates a fair deadline. Check always catches a deadline that
-	// is too late. It catches one that is too early only if Settlement is recent, because settlement may have been down
-	// since an old block.
+	// Settlement is a settlement block, from which Check estimates a fair deadline. Check always catches a deadline
+	// that is too late. It catches one that is too early only if Settlement is recent, because settlement may have been
+	// down since an old block.
 	Settlement SettlementHead
 
 	// earlierBlock is the settlement block that came with an earlier list of signers. A Client sets it if Settlement is

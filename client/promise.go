@@ -70,7 +70,8 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		isUnresolved := c.unresolved.has(f.request.id())
 		f.err = cmp.Or(err, outage)
 		if f.err == nil {
-			calls = append(calls, &rpcCall{params: []any{param}, accept: f.acceptReceipt(check), mayHaveRun: isUnresolved})
+			call := &rpcCall{params: []any{param}, accept: f.acceptReceipt(check), mayHaveRun: isUnresolved}
+			calls = append(calls, call)
 			sent = append(sent, f)
 		} else if isUnresolved {
 			f.err = fmt.Errorf("%w: the request could not be sent again: %v", ErrOutcomeUnknown, f.err)
@@ -162,7 +163,12 @@ func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
 	if err := c.refreshNetworkIfStale(ctx); err != nil {
 		return err
 	}
-	return c.receiptChecker(ctx)(receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+	err := c.receiptChecker(ctx)(receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+	lacksHeight := errors.Is(err, errUnfairTimes) && c.Network().Settlement.Time.IsZero()
+	if err != nil && (lacksHeight || !errors.Is(err, promise.ErrInvalidReceipt)) {
+		return fmt.Errorf("%w: the gateways cannot say now whether the receipt binds: %v", ErrUnavailable, err)
+	}
+	return err
 }
 
 // A receiptChecker runs a check of a receipt against the client's copy of the network.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -30,7 +31,8 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	}
 	receipt, err := c.verify(ctx, network, binds)
 	if err != nil {
-		if c.JSON {
+		_, isOutage := errors.AsType[client.Reason](err)
+		if c.JSON && !isOutage && ctx.Err() == nil {
 			// An error in printing is ignored, because the exit code reports the invalid receipt too.
 			_ = json.NewEncoder(os.Stdout).Encode(map[string]any{"valid": false, "error": err.Error()})
 		}
