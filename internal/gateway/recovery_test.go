@@ -26,7 +26,8 @@ func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 	const overdue = 3 * maxRecoveryBatch
 	for range overdue {
 		// Recovery would fail on this transaction, with another reason.
-		request := newPendingRequest(t.Context(), &protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
+		request := newPendingRequest(t.Context(),
+			&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
 		request.arrived = time.Now().Add(-maxQueueWait)
 		queue.waiting = append(queue.waiting, request)
 	}

@@ -14,3 +14,4 @@
 - **Test:** `TestAPlainTransactionLeadsToItsNewestPromiseWhateverTheSalt` and
   `TestARepeatIsAlreadyKnownEvenAfterTheLeaderHasForgottenIt`, which fail without the fix. The tester's script now
   passes.
+  So does a copy of it that accepts "already known" for a promised transaction, and no other refusal of a repeat.

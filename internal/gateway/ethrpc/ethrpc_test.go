@@ -377,7 +377,8 @@ func TestAWalletThatPollsLearnsThatItsPromiseBroke(t *testing.T) {
 	knownbug.Expect(t, 13, func() error {
 		var landed map[string]any
 		hash := crypto.Keccak256Hash(sign(w.chainID, 0, 21_000))
-		if err := jsonrpc.Call(t.Context(), w.url, &landed, "eth_getTransactionReceipt", hash); err != nil || landed != nil {
+		err := jsonrpc.Call(t.Context(), w.url, &landed, "eth_getTransactionReceipt", hash)
+		if err != nil || landed != nil {
 			return nil
 		}
 		return errors.New("the transaction will never land, and its receipt is null as if it still might")

@@ -467,7 +467,8 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	if len(f.inFlight) == 0 {
 		f.resendTimerStart = now
 	}
-	f.inFlight = append(f.inFlight, sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests})
+	frame := sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests}
+	f.inFlight = append(f.inFlight, frame)
 	f.sender.Send(f.leader, &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
 	})
