@@ -29,7 +29,7 @@ groups:
           runbook: docs/operating.md#chainrefusing
 
       - alert: KeelhaulDebt
-        expr: max(keelhaul_debt_ether) > 0
+        expr: max(keelhaul_debt_ether and on (node) keelhaul_ready == 1) > 0
         labels: {severity: critical}
         annotations:
           summary: "Penalties of {{ $value }} ether are owed and cannot be paid."

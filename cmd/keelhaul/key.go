@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/BurntSushi/toml"
@@ -46,6 +47,9 @@ type apiKeyCmd struct {
 }
 
 func (c *apiKeyCmd) Run() error {
+	if c.Rate == 0 {
+		return errors.New("set --rate to at least 1")
+	}
 	key := rand.Text()
 	apiKey := config.APIKey{Name: c.Name, SHA256: sha256.Sum256([]byte(key)), Rate: int64(c.Rate)}
 	entry, err := toml.Marshal(map[string][]config.APIKey{"api_key": {apiKey}})

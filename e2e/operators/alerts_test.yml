@@ -7,7 +7,9 @@ tests:
       - {series: 'keelhaul_ready{node="oracle-1"}', values: 1 1 0 0 1 1}
       - {series: 'keelhaul_burned_ether{node="oracle-1"}', values: 950 950 0 950 950 950}
       - {series: 'keelhaul_promises_broken{node="oracle-1"}', values: 7 7 0 3 7 7}
+      - {series: 'keelhaul_debt_ether{node="oracle-1"}', values: 0 0 0 5 0 0}
     alert_rule_test:
+      - {eval_time: 3m, alertname: KeelhaulDebt}
       - {eval_time: 5m, alertname: KeelhaulBondSlashed}
       - {eval_time: 5m, alertname: KeelhaulPromisesBroken}
 

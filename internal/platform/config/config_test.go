@@ -47,6 +47,9 @@ func TestAKeyIsEncryptedOnceThereIsAPassword(t *testing.T) {
 		t.Error("a plain key replaced an encrypted one")
 	}
 	t.Setenv(PasswordVariable, "wrong")
+	if _, err := n.ReplaceSigningKey("sequencer"); err == nil {
+		t.Error("a key with a mistyped password replaced one with the right password")
+	}
 	if _, err := n.SigningKey("sequencer"); err == nil || !strings.Contains(err.Error(), PasswordFileVariable) {
 		t.Errorf("a wrong password gives %v", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -124,5 +125,18 @@ func TestAHostsDirectoryGetsNoNewSigningKey(t *testing.T) {
 	before := filesIn(n.Dir)
 	if _, err := n.ReplaceSigningKey("sequencer"); err == nil || !maps.Equal(before, filesIn(n.Dir)) {
 		t.Fatalf("the key was replaced where the next shipment overwrites it, or the error is missing: %v", err)
+	}
+}
+
+func TestAKeyChangeThatFailsLeavesTheOldKey(t *testing.T) {
+	n := smallNetwork(t)
+	// A file of no bytes is the most that may be written, as on a full disk. Go ignores the signal that goes with it.
+	var limit syscall.Rlimit
+	must(0, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}))
+	_, err := n.ReplaceSigningKey("sequencer")
+	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	if err == nil || *n.StoredSigner("sequencer") != n.Genesis.Signers[0] {
+		t.Fatalf("the old key is gone, or the error is missing: %v", err)
 	}
 }

@@ -148,10 +148,9 @@ func (n *Network) ReplaceSigningKey(name string) (common.Address, error) {
 	if err != nil && !wasLost {
 		return common.Address{}, err
 	}
-	wasEncrypted := json.Valid(old)
-	if wasEncrypted && password == "" {
-		return common.Address{}, fmt.Errorf("%s is encrypted; set %s or %s, so that its successor is too",
-			path, PasswordVariable, PasswordFileVariable)
+	// A damaged key may be replaced. But the successor of an encrypted key must get the password that its host has.
+	if _, err := decodeSigner(old, password); err != nil && !errors.Is(err, errNotAKey) {
+		return common.Address{}, fmt.Errorf("%s: %w; to change the password too, move that file away first", path, err)
 	}
 	address, content := newSigner(password)
 	copies := map[string][]byte{keyFile(name, "signer."+address.Hex()): content}
