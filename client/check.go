@@ -21,6 +21,10 @@ const maxClockSkew = 30 * time.Second
 // errUnfairTimes marks a receipt whose blocks or deadline do not match the client's estimate of the time.
 var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidReceipt)
 
+// errMayExpire marks a receipt whose only flaw is that too little time may be left in which to claim it. That is no
+// flaw if its promise is in the record.
+var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
+
 // Check verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
 // request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
@@ -99,24 +103,24 @@ func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool
 	} else if err := n.checkSignerLasts(p); err != nil {
 		return err
 	}
-	knowsHeight := !n.Settlement.Time.IsZero()
-	if knowsHeight && deadline < heightAtSeal-lost {
-		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at least %d",
-			errUnfairTimes, deadline, heightAtSeal-lost)
-	}
-	if request.Answered.IsZero() {
-		return nil
-	}
 	blocksAhead := min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
 	ahead := time.Duration(blocksAhead) * n.Slot
-	if seal.Sub(request.Answered) > ahead+maxClockSkew {
+	knowsArrival := !request.Answered.IsZero()
+	if knowsArrival && seal.Sub(request.Answered) > ahead+maxClockSkew {
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock",
 			errUnfairTimes, seal)
 	}
+	if n.Settlement.Time.IsZero() {
+		return nil
+	}
+	if deadline < heightAtSeal-lost {
+		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at least %d",
+			errMayExpire, deadline, heightAtSeal-lost)
+	}
 	// The holder must have at least half of the claim window left in which to claim the promise.
-	if knowsHeight && n.heightAt(request.Answered.Add(-maxClockSkew))-lost > deadline+int64(n.ClaimWindow/2) {
+	if knowsArrival && n.heightAt(request.Answered.Add(-maxClockSkew))-lost > deadline+int64(n.ClaimWindow/2) {
 		return fmt.Errorf("%w: most of its claim window has passed; if it is new, set this machine's clock",
-			errUnfairTimes)
+			errMayExpire)
 	}
 	return nil
 }

@@ -516,3 +516,33 @@ func TestASlowLinkIsNotTakenForSilence(t *testing.T) {
 		})
 	}
 }
+
+func TestAReceiptThatLooksTooLateToClaimIsAcceptedIfItsPromiseIsInTheRecord(t *testing.T) {
+	t.Parallel()
+	slowClock := object{"number": "0x320", "timeMs": hexutil.Uint64(network.Settlement.Time.UnixMilli() - 35_000)}
+	fromBeforeAnOutage := receipt(func(p *promise.Promise) {
+		p.Legs[0].BlockNumber, p.Legs[1].BlockNumber, p.Deadline = 381, 381, 692
+	})
+	for name, c := range map[string]struct {
+		network object
+		receipt *promise.Receipt
+		status  Status
+		want    error
+	}{
+		"settlement's clock is slow": {networkWith("settlement", slowClock), receipt(), Pending, nil},
+		"an outage has delayed it":   {networkJSON, fromBeforeAnOutage, Honored, nil},
+		"it is hidden":               {networkJSON, fromBeforeAnOutage, Unknown, promise.ErrInvalidReceipt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := newClient([]string{serve(t, jsonrpc.Methods{
+				"keelhaul_network":    scripted(c.network),
+				"keelhaul_promise":    scripted(c.receipt),
+				"keelhaul_getVerdict": scripted(object{"status": Unknown}, object{"status": c.status}),
+			})})
+			if _, err := client.Promise(t.Context(), txs, Options{}); !errors.Is(err, c.want) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}

@@ -114,19 +114,15 @@ func toSignAgain(n *Network, requests []*Future, floors map[uint64]uint64) (agai
 	return again
 }
 
-// mayPay reports whether some calls of the request offered less than price on that chain, and all of those calls are
-// allowed to offer price.
+// mayPay reports whether some call of the request offered less than price on that chain, and is allowed to offer price.
+// A refusal does not say which leg was underpriced, so a leg that may not pay more can be one that need not.
 func (f *Future) mayPay(n *Network, chainID, price uint64) bool {
 	chain, _ := n.ChainByID(chainID)
-	offeredLess := false
 	for i, tx := range f.request.Txs {
-		if tx.ChainId().Uint64() != chainID || chain.pricePaid(tx).Cmp(new(big.Int).SetUint64(price)) >= 0 {
-			continue
+		offeredLess := tx.ChainId().Uint64() == chainID && chain.pricePaid(tx).Cmp(new(big.Int).SetUint64(price)) < 0
+		if offeredLess && f.calls[i].Tip == nil && f.calls[i].maxGasPrice() >= price {
+			return true
 		}
-		if f.calls[i].Tip != nil || f.calls[i].maxGasPrice() < price {
-			return false
-		}
-		offeredLess = true
 	}
-	return offeredLess
+	return false
 }

@@ -258,3 +258,12 @@ func TestSlotsHavePrices(t *testing.T) {
 		t.Errorf("got %+v, %v", slots, err)
 	}
 }
+
+func TestABundleIsRepricedAlthoughOneLegHasATip(t *testing.T) {
+	m := &market{minimum: flat(params.GWei), suggested: baseFee}
+	// The market prices only a request's first leg. Its receipt lacks the second, so only the offers count here.
+	m.pipeline(t).Send(Options{}, Call{Chain: "ferrow"}, Call{Chain: "ferrow", Tip: new(big.Int)}).Wait()
+	if len(m.promised) != 1 {
+		t.Errorf("none of %d offers was enough", len(m.offered))
+	}
+}

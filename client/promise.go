@@ -178,8 +178,12 @@ type receiptChecker func(*promise.Receipt, func(*Network) error) error
 // network is out of date, the checker fetches the network again, at most once for all receipts. The copy goes out of
 // date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. If no
 // gateway describes the network, the receipt may still be good, so the error does not wrap promise.ErrInvalidReceipt.
+//
+// An honest receipt looks too late to claim if an outage has delayed it, or if settlement's clock is slow. The checker
+// accepts such a receipt once its promise is in the record, where it is judged without a claim.
 func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
 	refresh := sync.OnceValue(func() error { return c.refreshNetwork(ctx) })
+	asksRecord := true // It turns false at the first miss, so that a batch of bad receipts waits only once.
 	return func(r *promise.Receipt, check func(*Network) error) error {
 		n := c.Network()
 		err := check(n)
@@ -194,6 +198,12 @@ func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
 		if failure := refresh(); failure != nil {
 			return fmt.Errorf("the receipt cannot be checked (%v) until keelhaul_network answers (%v)", err, failure)
 		}
-		return check(c.Network())
+		err = check(c.Network())
+		if errors.Is(err, errMayExpire) && asksRecord {
+			if asksRecord = c.isRecordedSoon(ctx, r); asksRecord {
+				return nil
+			}
+		}
+		return err
 	}
 }

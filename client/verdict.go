@@ -80,6 +80,18 @@ func (r *Record) Verdict(ctx context.Context, receipt *promise.Receipt) (v Verdi
 	return v, err
 }
 
+// isRecordedSoon reports whether the receipt's promise is in the record, or enters it within claimDelay.
+func (r *Record) isRecordedSoon(ctx context.Context, receipt *promise.Receipt) bool {
+	ctx, cancel := context.WithTimeout(ctx, claimDelay)
+	defer cancel()
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
+		if v, err := r.Verdict(ctx, receipt); err == nil && v.Status != Unknown {
+			return true
+		}
+	}
+	return false
+}
+
 // WaitVerdict waits until the promise is Honored or Broken, or ctx ends. It also waits through outages. If the promise
 // stays out of the record for three seconds, WaitVerdict claims it.
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestSendCallsNoGatewayIfItCannotSaveTheReceipt(t *testing.T) {
@@ -62,5 +65,24 @@ func TestACommandThatWaitsForItsInputCanBeInterrupted(t *testing.T) {
 	claim := claimCmd{receiptArg: receiptArg{input}, nodeFlags: nodeFlags{URL: []string{"http://127.0.0.1:1"}}}
 	if err := claim.Run(ctx); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Printing to a closed pipe ends the process, so by then the file must exist.
+func TestSendSavesTheReceiptBeforeItPrints(t *testing.T) {
+	// The receipt is saved to the same pipe as standard output, so that the order shows.
+	output, stdout, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func(real *os.File) { os.Stdout = real }(os.Stdout)
+	os.Stdout = stdout
+	send := sendCmd{Out: fmt.Sprint("/dev/fd/", stdout.Fd())}
+	err = send.report(t.Context(), new(client.Client), new(promise.Receipt))
+	if err := errors.Join(err, stdout.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if text, _ := io.ReadAll(output); !strings.HasPrefix(string(text), `{"promise":`) {
+		t.Errorf("the order is wrong:\n%s", text)
 	}
 }

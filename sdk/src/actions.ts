@@ -7,7 +7,7 @@ import { type Call, Pipeline } from './pipeline.js'
 import type { Receipt } from './receipt.js'
 import { type Filter, type Judged, type Recorded, SettlementRecord, type Verdict } from './record.js'
 import { type Outcome, EndpointPool } from './endpoint-pool.js'
-import type { Options, Request } from './verify.js'
+import { cloneOptions, type Options, type Request } from './verify.js'
 
 export type KeelhaulConfig = {
   /**
@@ -93,15 +93,16 @@ export type KeelhaulActions = {
 export function keelhaulActions(config: KeelhaulConfig = {}) {
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
     const pool = new EndpointPool(config.gateways ?? [gatewayOf(client.transport.url)])
-    const gateways = new Gateways(pool)
-    const fees = new Fees(gateways)
     const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
+    const gateways = new Gateways(pool, record)
+    const fees = new Fees(gateways)
     const pipelines = new Map<Address, Pipeline>()
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => gateways.slots(),
       promise: withReason(async (request) => {
-        const [outcome] = (await gateways.promiseAll([{ ...request, txs: [...request.txs] }])) as [Outcome<Receipt>]
+        const clone = { ...cloneOptions(request), txs: [...request.txs] }
+        const [outcome] = (await gateways.promiseAll([clone])) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result
       }),

@@ -97,3 +97,6 @@ export function isWrongRequest(error: unknown): boolean {
 export function asKeelhaulError(cause: unknown): KeelhaulError {
   return cause instanceof KeelhaulError ? cause : new KeelhaulError('malformed', `malformed: ${cause}`, { cause })
 }
+
+/** Reports a receipt whose only flaw is that too little time may be left in which to claim it. */
+export class MayExpireError extends InvalidReceiptError {}

@@ -1,8 +1,9 @@
 import type { Address, Hash } from 'viem'
 import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpoint-pool.js'
-import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError } from './errors.js'
+import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
 import { type Network, parseNetwork, parseSlot, type Slot } from './network.js'
 import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
+import type { SettlementRecord } from './record.js'
 import { explainSpentNonce, UnresolvedRequests } from './unresolved.js'
 import { type CurrentNetwork, checkNewReceipt, checkSignerLasts, type Request, verifyReceipt } from './verify.js'
 
@@ -19,7 +20,10 @@ export class Gateways {
   private pendingRefresh?: Promise<CurrentNetwork>
   private readonly unresolved = new UnresolvedRequests()
 
-  constructor(private readonly pool: EndpointPool) {}
+  constructor(
+    private readonly pool: EndpointPool,
+    private readonly record: SettlementRecord,
+  ) {}
 
   /**
    * Returns the network, which is fetched again if the copy is too old. This is called before a receipt is requested,
@@ -105,9 +109,13 @@ export class Gateways {
    * that copy is out of date, the function fetches the network again, at most once for all the receipts of a call. The
    * copy goes out of date when a signing key is rotated, and when an outage leaves the height of settlement behind the
    * clock. If no gateway describes the network, the receipt may still be good, so the error says nothing of it.
+   *
+   * An honest receipt looks too late to claim if an outage has delayed it, or if settlement's clock is slow. The
+   * function accepts such a receipt once its promise is in the record, where it is judged without a claim.
    */
   private checker() {
     let refreshed: Promise<CurrentNetwork> | undefined
+    let asksRecord = true // It turns false at the first miss, so that a batch of bad receipts waits only once.
     return async (check: (network: CurrentNetwork) => Promise<void>) => {
       try {
         await check(this.known as CurrentNetwork)
@@ -117,7 +125,11 @@ export class Gateways {
         refreshed ??= this.refresh().catch((cause) => {
           throw new Error(`a receipt cannot be checked (${error}) until keelhaul_network answers`, { cause })
         })
-        await check(await refreshed)
+        await check(await refreshed).catch(async (error) => {
+          if (!(error instanceof MayExpireError)) throw error
+          asksRecord &&= await this.record.isRecordedSoon(error.receipt)
+          if (!asksRecord) throw error
+        })
       }
     }
   }

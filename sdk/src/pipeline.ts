@@ -4,8 +4,8 @@ import { type Fees, max, mayPay, type Pricing, uniqueFees, withHeadroom } from '
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 import { pacer } from './pacing.js'
-import { maxLegs, type Receipt, toJson } from './receipt.js'
-import type { Options } from './verify.js'
+import { maxLegs, type Receipt } from './receipt.js'
+import { cloneOptions, type Options } from './verify.js'
 
 /** The most requests that may wait in a pipeline. */
 const maxQueued = 16_384
@@ -70,8 +70,7 @@ export class Pipeline {
     return new Promise((resolve, reject) => {
       if (this.queue.length === maxQueued)
         throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
-      toJson(options) // This throws for options that would fail the whole JSON-RPC batch.
-      this.queue.push({ calls: cloneCalls(calls), options: { ...options }, resolve, reject })
+      this.queue.push({ calls: cloneCalls(calls), options: cloneOptions(options), resolve, reject })
       if (!this.running) queueMicrotask(() => this.run())
       this.running = true
     })
@@ -147,7 +146,7 @@ export class Pipeline {
         continue
       }
       const { chainId = 0n, minGasPrice = 0n } = outcome.error as KeelhaulError
-      const paysMore = isReason(outcome.error, 'underpriced') && mayAllPay(request.signed, chainId, minGasPrice)
+      const paysMore = isReason(outcome.error, 'underpriced') && mayAnyPay(request.signed, chainId, minGasPrice)
       const isBehindGap = isReason(outcome.error, 'nonce_too_high') && chainsWithGap.has(chainId)
       if (paysMore) floors.set(chainId, max(floors.get(chainId) ?? 0n, withHeadroom(minGasPrice)))
       if (paysMore || isBehindGap) {
@@ -220,12 +219,12 @@ function cloneCalls(calls: readonly Call[]): Call[] {
 }
 
 /**
- * Reports whether a higher offer can overcome a refusal as underpriced. That needs at least one call on the chain that
- * offered less than `minGasPrice`. Each such call must also have no fixed tip, and a high enough `maxGasPrice`.
+ * Reports whether some call offered less than `minGasPrice` on that chain, and is allowed to offer that much. A refusal
+ * does not say which leg was underpriced, so a leg that may not pay more can be one that need not.
  */
-function mayAllPay(signed: SignedCall[], chainId: bigint, minGasPrice: bigint): boolean {
+function mayAnyPay(signed: SignedCall[], chainId: bigint, minGasPrice: bigint): boolean {
   const tooCheap = signed.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
-  return tooCheap.length > 0 && tooCheap.every(({ call }) => mayPay(call, minGasPrice))
+  return tooCheap.some(({ call }) => mayPay(call, minGasPrice))
 }
 
 /**

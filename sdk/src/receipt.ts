@@ -83,7 +83,7 @@ export function parseQuantity(text: unknown, bits = 64): bigint {
 }
 
 /** Reads exactly that many bytes, and returns them in lower case. viem would hash any other string as text. */
-function parseData(text: unknown, bytes = 32): Hex {
+export function parseData(text: unknown, bytes = 32): Hex {
   const isHex = typeof text === 'string' && /^0x[0-9a-fA-F]*$/.test(text)
   if (!isHex || text.length !== 2 + 2 * bytes) throw new TypeError(`${text} is not ${bytes} bytes in 0x-hex`)
   return text.toLowerCase() as Hex

@@ -46,8 +46,17 @@ type Topic = 'promises' | 'verdicts'
 export class SettlementRecord {
   constructor(private readonly pool: EndpointPool) {}
 
-  async verdict({ promise }: Receipt): Promise<Verdict> {
-    return this.pool.call({ name: 'keelhaul_getVerdict' }, parseVerdict, promise.sequence, hashPromise(promise))
+  async verdict({ promise }: Receipt, { brief = false } = {}): Promise<Verdict> {
+    return this.pool.call({ name: 'keelhaul_getVerdict', brief }, parseVerdict, promise.sequence, hashPromise(promise))
+  }
+
+  /** Reports whether the receipt's promise is in the record, or enters it within `claimDelayMs`. */
+  async isRecordedSoon(receipt: Receipt): Promise<boolean> {
+    for (const end = Date.now() + claimDelayMs; Date.now() < end; await sleep(pollIntervalMs)) {
+      const verdict = await this.verdict(receipt, { brief: true }).catch(() => undefined)
+      if (verdict && verdict.status !== 'unknown') return true
+    }
+    return false
   }
 
   async claim(receipt: Receipt): Promise<Hash> {

@@ -12,9 +12,21 @@ import {
   slice,
   type TransactionSerialized,
 } from 'viem'
-import { InvalidReceiptError } from './errors.js'
+import { InvalidReceiptError, MayExpireError } from './errors.js'
 import type { Network, Rollup } from './network.js'
-import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
+import {
+  hashBatch,
+  hashPromise,
+  maxLegs,
+  parseData,
+  parseQuantity,
+  parseReceipt,
+  type Receipt,
+  requestId,
+  serializeReceipt,
+  toJson,
+  type Wire,
+} from './receipt.js'
 
 /** Restricts the promise that a request accepts. */
 export type Options = {
@@ -29,6 +41,19 @@ export type Options = {
   minPenalty?: bigint
   /** Part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken. */
   salt?: Hash
+}
+
+/**
+ * Returns a copy of the options, as a gateway will read them. It throws for a value that cannot be sent, and so leaves
+ * none that would fail a whole JSON-RPC batch, or the check of a receipt after the payment.
+ */
+export function cloneOptions({ maxBlocksAhead, minPenalty, salt }: Options): Options {
+  const wire: Wire<Options> = JSON.parse(toJson({ maxBlocksAhead, minPenalty, salt }))
+  const clone: Options = {}
+  if (wire.maxBlocksAhead) clone.maxBlocksAhead = Math.min(Number(parseQuantity(wire.maxBlocksAhead)), blocksAheadCap)
+  if (wire.minPenalty) clone.minPenalty = parseQuantity(wire.minPenalty, 256)
+  if (wire.salt) clone.salt = parseData(wire.salt)
+  return clone
 }
 
 /** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
@@ -115,8 +140,8 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
 /** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
 export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: Request, answeredMs: number) {
   const sealMs = await checkTerms(network, receipt, request)
-  checkTimes(network, receipt, request, { sealMs, answeredMs, lost: 0n })
   checkSignerLasts(network, receipt)
+  checkTimes(network, receipt, request, { sealMs, answeredMs, lost: 0n })
 }
 
 /** Checks all but the times of a receipt, and returns the time at which the last of its blocks seals. */
@@ -160,15 +185,17 @@ function checkTimes(network: Network, receipt: Receipt, options: Options, { seal
   // An honest deadline is graceBlocks after the seal. The client allows an error of graceBlocks in either direction.
   const earliest = network.settlement ? heightAt(network, sealMs) - lost : 0n
   const latest = max(heightAt(network, sealMs), network.settlement?.number ?? 0n) + 2n * network.graceBlocks
-  if (deadline < earliest || deadline > latest)
-    throw unfair(`its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`)
-  if (answeredMs === undefined) return
-  const nowMs = BigInt(Math.floor(answeredMs))
+  const expected = `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
+  if (deadline > latest) throw unfair(expected)
+  const nowMs = answeredMs === undefined ? undefined : BigInt(Math.floor(answeredMs))
   const blocksAhead = Math.min(options.maxBlocksAhead || defaultBlocksAhead, blocksAheadCap)
-  if (sealMs - nowMs > BigInt(blocksAhead) * network.slotMs + maxClockSkewMs)
+  if (nowMs !== undefined && sealMs - nowMs > BigInt(blocksAhead) * network.slotMs + maxClockSkewMs)
     throw unfair("its last block is further ahead than was asked; if that cannot be, set this machine's clock")
-  if (network.settlement && heightAt(network, nowMs - maxClockSkewMs) - lost > deadline + network.claimWindow / 2n)
-    throw unfair("most of its claim window has passed; if it is new, set this machine's clock")
+  if (deadline < earliest) throw new MayExpireError('deadline', expected, receipt)
+  if (nowMs === undefined || !network.settlement) return
+  const late = "most of its claim window has passed; if it is new, set this machine's clock"
+  if (heightAt(network, nowMs - maxClockSkewMs) - lost > deadline + network.claimWindow / 2n)
+    throw new MayExpireError('deadline', late, receipt)
 }
 
 /** Estimates settlement's height at a time. Settlement does not make up for an outage, so this is an upper bound. */

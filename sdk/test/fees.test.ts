@@ -290,3 +290,25 @@ test('a burst lets other work run while it is signed', async (t) => {
   await Promise.all(Array.from({ length: 10 }, () => keelhaul.send({ calls, account: slowSigner })))
   assert.ok(turns.size >= 5, `ten signatures took ${turns.size} turns of the event loop`)
 })
+
+test('a bundle is repriced although one leg has a tip', async (t) => {
+  const market = new Market(flat(gwei), baseFee)
+  const { keelhaul } = await market.connect(t)
+  // The market prices only a request's first leg. Its receipt lacks the second, so only the offers count here.
+  const call = { chain: 'ferrow', to: zeroAddress }
+  await keelhaul.send({ calls: [call, { ...call, tip: 0n }] }).catch(() => {})
+  assert.equal(market.promised.length, 1)
+})
+
+test('options of the wrong type get a receipt, or are refused before the payment', async (t) => {
+  const market = new Market(flat(baseFee), baseFee)
+  const { keelhaul } = await market.connect(t)
+  const sendWith = (options: object) => keelhaul.send({ calls: [{ chain: 'ferrow', to: zeroAddress }], ...options })
+  const sendable = [{ salt: null }, { maxBlocksAhead: 3n }, { minPenalty: 1 }]
+  const unsendable = [{ salt: 1n }, { maxBlocksAhead: 1.5 }, { minPenalty: -1n }]
+  await Promise.all([
+    ...sendable.map(sendWith),
+    ...unsendable.map((options) => assert.rejects(sendWith(options), { reason: 'malformed' })),
+  ])
+  assert.equal(market.promised.length, sendable.length)
+})

@@ -282,3 +282,26 @@ describe('the record', { concurrency: true }, () => {
     assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 11n)
   })
 })
+
+describe('a receipt that looks too late to claim', { concurrency: true }, () => {
+  const slowClock = { ...network, settlement: { number: 80n, timeMs: genesisTimeMs + 40_000n } }
+  const earlierMs = genesisTimeMs - 240_000n
+  const settlement = { number: 320n, timeMs: earlierMs + 320_000n }
+  const afterAnOutage = { ...network, genesisTimeMs: earlierMs, settlement }
+  const cases: [string, Network, string][] = [
+    ["is accepted if settlement's clock is slow", slowClock, 'pending'],
+    ['is accepted if an outage has delayed it', afterAnOutage, 'honored'],
+    ['is rejected if its promise is hidden', afterAnOutage, 'unknown'],
+  ]
+  for (const [name, described, status] of cases)
+    test(name, async (t) => {
+      const verdict = { paid: 0n, missedLegs: [], settlementBlock: null }
+      const keelhaul = await clientOf(t, {
+        keelhaul_network: () => described,
+        keelhaul_promise: () => good,
+        keelhaul_getVerdict: scripted({ ...verdict, status: 'unknown' }, { ...verdict, status }),
+      })
+      if (status === 'unknown') await assert.rejects(keelhaul.promise({ txs }), hasFlaw('deadline'))
+      else assert.deepEqual(await keelhaul.promise({ txs }), parseReceipt(good))
+    })
+})
