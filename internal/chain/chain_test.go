@@ -441,3 +441,17 @@ func TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers(t *testing.
 	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: &protocol.SettlementStatus{Chains: chains}})
 	want(t, "final", r.state.final, 1)
 }
+
+func TestAPongSaysWhichBlocksItLeavesOut(t *testing.T) {
+	r := newReadyRig(t)
+	r.legs(1, 0, alice.pay(0))
+	for range keptBehindFinal + 2 {
+		r.seal()
+	}
+	r.settlementStatus(r.sealed(), r.sealed())
+	r.outbox = nil
+	r.ping("a", protocol.Cursor{})
+	_, pongs := drain[protocol.Pong](r)
+	want(t, "the blocks with legs in the pong", len(pongs[0].Held), 0)
+	want(t, "the last block that it leaves out", pongs[0].Forgotten, 2)
+}

@@ -301,10 +301,11 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 	r.unanswered = r.unanswered[reached:]
 	r.answeredSentMs = int64(ping.SentMs)
 	c.net.Send(r.name, &protocol.Pong{
-		ID:       ping.ID,
-		ChainMs:  uint64(now.UnixMilli()),
-		Held:     s.heldAfter(ping.Final),
-		Sealed:   s.head().Header.Number,
-		Sequence: c.highestSequence(),
+		ID:        ping.ID,
+		ChainMs:   uint64(now.UnixMilli()),
+		Held:      s.heldAfter(ping.Final),
+		Sealed:    s.head().Header.Number,
+		Sequence:  c.highestSequence(),
+		Forgotten: s.sealed[0].Header.Number,
 	})
 }

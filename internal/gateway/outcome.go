@@ -71,10 +71,15 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	switch o.Refusal {
 	case refusal.NonceTooLow, refusal.NonceTooHigh:
 		detail := fmt.Sprintf("the next nonce on %s is %d", chain.Name, o.NextNonce())
+		if o.Leg > 0 {
+			detail += fmt.Sprintf(" for the sender of txs[%d], whose legs must count up from that one by one", o.Leg)
+		}
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.NextNonce()}
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
+	case refusal.PenaltyTooLow:
+		return o.Refusal.Because("no fee buys a penalty above %s wei", r.genesis.MaxPenalty.Dec())
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
 		refusal.ChainLagging:
 		return o.Refusal.Because("on %s", chain.Name)

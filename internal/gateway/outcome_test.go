@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
@@ -36,5 +38,17 @@ func TestARepeatCostsItsSenderNothingAtAGatewayThatHasSeenNoPromise(t *testing.T
 	})
 	if !h.senderLimits.Allow(now, common.Address{}) {
 		t.Error("the repeat has used up the sender's rate")
+	}
+}
+
+func TestARefusalSaysWhatCanBeChanged(t *testing.T) {
+	r := outcomeReader{genesis: genesis.Default(time.Now())}
+	for hint, outcome := range map[string]protocol.Outcome{
+		"no fee buys a penalty above " + r.genesis.MaxPenalty.Dec(): {Refusal: refusal.PenaltyTooLow},
+		"the sender of txs[2]": {Refusal: refusal.NonceTooHigh, Leg: 2},
+	} {
+		if err := r.refusal(&outcome); !strings.Contains(err.Error(), hint) {
+			t.Errorf("%q does not say %q", err, hint)
+		}
 	}
 }

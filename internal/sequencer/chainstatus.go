@@ -163,7 +163,7 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 		DelayMs:   millis(delay),
 		ArrivalMs: arrivalMs,
 		SilentMs:  millis(pingAge),
-		Final:     c.answered.final,
+		Final:     max(c.answered.final, c.lastPong.Forgotten),
 		Held:      c.lastPong.Held,
 		Sealed:    c.lastPong.Sealed,
 		Sequence:  c.lastPong.Sequence,

@@ -115,7 +115,7 @@ func (a *answerBuilder) addBatch(signed *signedTree) *protocol.SignedBatch {
 
 // addDecision adds a refusal, or the answer to a query.
 func (a *answerBuilder) addDecision(d admission.Decision) {
-	a.Outcomes = append(a.Outcomes, protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Number: d.Number})
+	a.Outcomes = append(a.Outcomes, protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Leg: d.Leg, Number: d.Number})
 }
 
 // addRepeat adds the earlier promise if that is really the request's, and otherwise the book's refusal. The check is

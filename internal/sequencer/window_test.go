@@ -52,3 +52,12 @@ func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 		t.Fatal("the chain is not accepting after the stall")
 	}
 }
+
+func TestAWindowSaysNothingOfTheBlocksThatTheChainHasForgotten(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	r.chains[0].lastPong.Forgotten = 7
+	if after := r.blockWindow(0, 0).HeldAfter; after != 7 {
+		t.Fatalf("the blocks after %d count as unacknowledged, though the chain reports only on those after 7", after)
+	}
+}

@@ -189,6 +189,7 @@ type Outcome struct {
 	IsRepeat  bool // the promise was won by another request, and not by this one or an earlier copy of it
 	Refusal   refusal.Reason
 	Chain     uint8         // the chain's index, if a refusal concerns one chain
+	Leg       uint8         // the index of the transaction whose nonce is refused
 	Number    uint64        // one of three numbers; read it with Sequence, NextNonce or MinGasPrice
 	Batch     uint16        // the index of the promise's batch in Answer.Batches
 	Statement []byte        // wire.AppendStatement; empty if there is no promise
@@ -257,6 +258,9 @@ type Pong struct {
 	Held     []Cursor
 	Sealed   promise.BlockNumber
 	Sequence promise.Sequence // the highest sequence number that the chain has received, in Legs or a Ping
+	// Forgotten is the last block whose legs the chain may no longer have in memory. It is final, and Held says nothing
+	// about it or about earlier blocks.
+	Forgotten promise.BlockNumber
 }
 
 // PullLegs makes a sequencer stream the legs after From, until a PullLegs with Stop arrives. The leader streams without
@@ -419,6 +423,8 @@ type Inclusion struct {
 	Block promise.BlockNumber
 	End   promise.Position
 	Voids []promise.Position
+	// FinalAt is the settlement block that made the block final.
+	FinalAt uint64
 }
 
 // RollupBlocks names the transfer in which a settlement member gives a chain its final blocks. The argument is the

@@ -69,7 +69,7 @@ var reasons = [Count]struct {
 	ChainLagging:        {"chain_lagging", -32003, "the chain is behind or paused; try again when keelhaul_slots shows it accepting"},
 	CollateralExhausted: {"collateral_exhausted", -32003, "all of the escrow backs open promises; try again in a slot"},
 	ExposureLimit:       {"exposure_limit", -32003, "the penalty is more than the chain or the beneficiary may have open now; pay a lower fee, so that it is within maxPenalty of keelhaul_slots, or try again later"},
-	PenaltyTooLow:       {"penalty_too_low", -32003, "the penalty would be below minPenalty; pay a higher fee or ask for less"},
+	PenaltyTooLow:       {"penalty_too_low", -32003, "the penalty would be below minPenalty; ask for less, or pay a higher fee if minPenalty is within maxPenalty"},
 	RateLimited:         {"rate_limited", -32005, "slow down and try again"},
 	Overloaded:          {"overloaded", -32005, "try again shortly, or at another gateway"},
 	Unavailable:         {"unavailable", -32002, "this attempt was not admitted; try again shortly"},

@@ -91,7 +91,7 @@ func (a *blockApplier) applyRollups(b *record.Block) {
 			continue
 		}
 		t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
-		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count())}
+		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count()), FinalAt: b.Number}
 		for position := range inclusion.End {
 			if r.At(position) == (common.Hash{}) {
 				inclusion.Voids = append(inclusion.Voids, position)

@@ -71,6 +71,8 @@ type Decision struct {
 	Refusal refusal.Reason
 	// Chain is the index of the chain that a refusal or a nonce query concerns.
 	Chain uint8
+	// Leg is the index of the transaction whose nonce is refused.
+	Leg uint8
 	// Number has one of three meanings:
 	//   - With a Batch, it is the promise's sequence number.
 	//   - For a nonce query, NonceTooLow and NonceTooHigh, it is the sender's next nonce.

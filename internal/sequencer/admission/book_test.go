@@ -169,6 +169,7 @@ func (r *rig) sendStatus() {
 func (r *rig) finalize(chain int, inclusion protocol.Inclusion) {
 	c := &r.status.Chains[chain]
 	c.Final = inclusion.Block
+	inclusion.FinalAt = cmp.Or(inclusion.FinalAt, r.status.Height+1)
 	c.Inclusions = append(c.Inclusions, inclusion)
 	r.sendStatus()
 }
@@ -556,6 +557,17 @@ func TestAChainWithoutCollateralIsNotAccepting(t *testing.T) {
 		r.sendStatus()
 		if slot := r.Slot(quay, &r.windows[quay]); slot.Accepting != c.accepting || r.Exhausted(quay) == c.accepting {
 			t.Errorf("with %s wei in escrow, the slot is %+v", c.escrow, slot)
+		}
+	}
+}
+
+func TestTheNonceInABundlesRefusalDoesNotCountItsOwnLegs(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1})
+	for second, reason := range map[uint64]refusal.Reason{1: refusal.NonceTooLow, 3: refusal.NonceTooHigh} {
+		d := r.refused(reason, r.request(spend{from: 1, nonce: 1}, spend{from: 1, nonce: second}))
+		if d.Number != 1 || d.Leg != 1 {
+			t.Errorf("nonces 1 and %d are refused with the nonce %d, for leg %d", second, d.Number, d.Leg)
 		}
 	}
 }

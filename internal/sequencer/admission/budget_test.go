@@ -154,3 +154,27 @@ func TestLargePenaltiesSellAtALimitedRate(t *testing.T) {
 	r.apply(Entry{ElapsedMs: 60_000})
 	r.sells("large penalties after a quiet minute", r.buyAll(largePrice, ferrow), 25)
 }
+
+func TestABlockThatWasFinalInTimeIsNoLossHoweverLateTheBookHearsOfIt(t *testing.T) {
+	r := newBudgetRig(t)
+	p := r.promised(spend{from: 2, price: largePrice})
+	r.status.Height = p.Deadline + 10
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1, FinalAt: p.Deadline})
+	r.offers(ferrow, topLarge)
+}
+
+func TestAMissThatIsFinalAtItsDeadlineIsCounted(t *testing.T) {
+	r := newBudgetRig(t)
+	// Ferrow's legs use up one entry's steps for closing legs, so the sweep gets to Quay's promise first.
+	p := r.promised(spend{chain: quay, from: 2, price: ordinaryPrice})
+	for nonce := range uint64(cleanupStepsWhenIdle) {
+		r.promised(spend{from: 3, nonce: nonce})
+	}
+	r.status.Height = p.Deadline - 1
+	r.status.Chains[quay].Final = 5
+	r.windows[quay].Healthy = false
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: cleanupStepsWhenIdle, FinalAt: 11})
+	if lost := r.chains[quay].Budget.Lost; lost.Uint64() != topOrdinary {
+		t.Fatalf("the miss counts as %s", lost.Dec())
+	}
+}

@@ -79,13 +79,15 @@ type blockTotals struct {
 	Deadline uint64
 	// Unconfirmed counts the legs at the end of the block whose senders have been marked as recovering.
 	Unconfirmed uint32
+	// OpeningGas and OpeningBytes are the space of the block's first request.
+	OpeningGas, OpeningBytes uint64
 
 	// The remaining fields are set once the block is final. The legs before IncludedEnd were included, except Voids.
 	IncludedEnd promise.Position
 	Voids       []promise.Position
 	// Closed is the position of the next leg to close.
 	Closed promise.Position
-	// Late means that the block may have become final after Deadline, so all of Exposure counts as lost.
+	// Late means that the block became final after Deadline, so all of Exposure counts as lost.
 	Late bool
 	// LastLost is the last promise that was counted as lost for a missed leg. It keeps a bundle from counting twice.
 	LastLost promise.Sequence
@@ -145,6 +147,9 @@ func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.I
 	l.offset = b.used.bytes
 	b.legs.add(l)
 	b.used = b.used.plus(usageOf(tx))
+	if l.sequence == b.legs.at(0).sequence {
+		b.OpeningGas, b.OpeningBytes = b.used.gas, b.used.bytes
+	}
 	recipientGas := c.recipientGas.Open(&tx.To)
 	*recipientGas += tx.Gas
 	c.maxRecipientGas = max(c.maxRecipientGas, *recipientGas)
@@ -214,11 +219,15 @@ func (c *chain) applyFinality(status *protocol.ChainFinality, height uint64) {
 		} else {
 			b.IncludedEnd = inclusion.End
 			b.Voids = inclusion.Voids
+			b.Late = inclusion.FinalAt > b.Deadline
 		}
 	}
 	for _, b := range c.blocks {
 		if b.Number > c.Final && b.Number <= status.Final {
-			b.Late = height > b.Deadline
+			if b.IncludedEnd == 0 {
+				// The status does not say when an empty block became final, but all its penalties are lost either way.
+				b.Late = height > b.Deadline
+			}
 			c.markRecoveringFrom(b, b.IncludedEnd)
 			for _, position := range b.Voids {
 				c.markRecovering(b.legs.at(position).from)

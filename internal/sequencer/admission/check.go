@@ -75,6 +75,9 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		sealHeight := window.SealHeight + uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
 		p.Deadline = max(p.Deadline, sealHeight+g.GraceBlocks)
 	}
+	if refused := b.checkPrices(r.Txs); refused.Refusal != refusal.None {
+		return refused
+	}
 	refused := b.checkPenalty(e, len(r.Txs))
 	// This rule comes last, so that a copy of a refused request gets the reason again while the reason holds.
 	if refused.Refusal == refusal.None && b.origins.hasOvertaken(r.Origin) {
@@ -109,6 +112,8 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	if !open {
 		s.nonce = account.Nonce
 	}
+	// A refusal reserves nothing, so the nonce that it names does not count the request's own legs.
+	refused := Decision{Chain: uint8(planned.chain), Leg: uint8(i), Number: s.nonce}
 	for j := range i {
 		if txs[j].ChainID == tx.ChainID && txs[j].From == tx.From {
 			s.nonce++
@@ -117,8 +122,6 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	}
 	needed := tx.MaxCost()
 	needed.Add(&needed, &s.debit)
-	// In this decision, Number is the nonce that the leg must have.
-	refused := Decision{Chain: uint8(planned.chain), Number: s.nonce}
 	switch {
 	case s.recovering:
 		refused.Refusal = refusal.SenderRecovering
@@ -132,9 +135,8 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	return refused
 }
 
-// findBlock plans the block of leg i, and checks that the leg pays the price of its space there. The block is chosen
-// for all of the request's legs on that chain together, so those legs always share a block. The recipient's share and
-// the offered price are checked for each leg.
+// findBlock plans the block of leg i, and the price of its space there. The block is chosen for all of the request's
+// legs on that chain together, so those legs always share a block. The recipient's share is checked for each leg.
 func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	g := b.genesis
 	tx := &r.Txs[i]
@@ -166,10 +168,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	}
 
 	// Space in the first open block costs the base fee, and space in a later block costs more; see price.go.
-	minPrice := c.BaseFee
-	if block > c.First {
-		minPrice = c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
-	}
+	minPrice := c.backlogPrice(g, space)
 	share := c.recipientShare(g)
 	// The recipient's share is the most gas of one block that may go to one recipient. The price rises once half of
 	// that share is used. A bundle's earlier legs count as used, or else one bundle could take most of a share at the
@@ -179,7 +178,6 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	}
 	planned.minPrice = minPrice
 
-	offered := tx.GasPrice(c.BaseFee)
 	chain := uint8(planned.chain)
 	isAfterLastBlock := r.LastBlock != 0 && tx.ChainID == r.Txs[0].ChainID && block > r.LastBlock
 	switch {
@@ -187,8 +185,25 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case recipientUsed+recipientGas > share:
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}
-	case offered.LtUint64(minPrice):
-		return Decision{Refusal: refusal.Underpriced, Chain: chain, Number: minPrice}
 	}
 	return Decision{}
+}
+
+// checkPrices checks that each leg pays the price of its space. A refusal names the chain of the dearest leg that does
+// not, and a price that is enough for all the request's legs on that chain.
+func (b *Book) checkPrices(txs []ethtx.Tx) (refused Decision) {
+	legs := b.plan.legs[:len(txs)]
+	for i := range legs {
+		planned := &legs[i]
+		offered := txs[i].GasPrice(b.chains[planned.chain].BaseFee)
+		if offered.LtUint64(planned.minPrice) && planned.minPrice > refused.Number {
+			refused = Decision{Refusal: refusal.Underpriced, Chain: uint8(planned.chain), Number: planned.minPrice}
+		}
+	}
+	for i := range legs {
+		if refused.Refusal != refusal.None && legs[i].chain == int(refused.Chain) {
+			refused.Number = max(refused.Number, legs[i].minPrice)
+		}
+	}
+	return refused
 }

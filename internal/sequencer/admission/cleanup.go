@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/keelhaul/keelhaul/promise"
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
 
 // Each entry does a limited number of steps of each cleanup task. An entry with requests does cleanupStepsPerEntry,
 // plus one and a half steps for each of its legs, so that the cleanup keeps up with admission. If it went faster, the
@@ -119,7 +123,16 @@ func (b *Book) sweepable() bool {
 		return true
 	}
 	batch.Promise(i, &b.plan.promise)
-	return b.plan.promise.Deadline <= b.Height
+	return b.plan.promise.Deadline <= b.Height && !b.awaitsClosing(&b.plan.promise)
+}
+
+// awaitsClosing reports whether a leg of the promise lies in a final block that closeLegs has not finished. The sweep
+// must not overtake closeLegs there, or countLoss would miss the promise.
+func (b *Book) awaitsClosing(p *promise.Promise) bool {
+	return slices.ContainsFunc(p.Legs, func(l promise.Leg) bool {
+		c := b.chains[b.genesis.ChainByID(l.ChainID)]
+		return l.BlockNumber <= c.Final && c.block(l.BlockNumber) != nil
+	})
 }
 
 // release frees the reserved penalty of promise i of a batch.

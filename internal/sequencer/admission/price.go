@@ -51,6 +51,27 @@ func (c *chain) backlogLoad(block promise.BlockNumber, used usage) load {
 	return load(block-c.First)*fullLoad + load(used.weight())*fullLoad/load(c.GasLimit)
 }
 
+// backlogPrice returns the minimum gas price for legs of that size, if their recipient is not in demand.
+func (c *chain) backlogPrice(g *genesis.Genesis, space usage) uint64 {
+	block, used := c.blockFor(space)
+	if block == c.First || c.fitsRoomLeftBehind(space) {
+		return c.BaseFee
+	}
+	return c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(space)), space)
+}
+
+// fitsRoomLeftBehind reports whether the first open block would still hold legs of that size, had a larger request not
+// spilled into the next block and so closed it. That room is sold at the base fee all the same, in the next block.
+func (c *chain) fitsRoomLeftBehind(space usage) bool {
+	n := len(c.blocks)
+	if n < 2 || c.blocks[n-2].Number != c.First {
+		return false
+	}
+	first, next := c.blocks[n-2], c.blocks[n-1]
+	sinceSpill := usage{gas: next.used.gas - next.OpeningGas, bytes: next.used.bytes - next.OpeningBytes}
+	return c.holds(first.used.plus(sinceSpill).plus(space)) && c.holds(next.used.plus(space))
+}
+
 // recipientShare returns how much of a block's gas one recipient may take.
 func (c *chain) recipientShare(g *genesis.Genesis) uint64 {
 	return c.GasLimit * g.AccountGasShareBps / basisPoints
@@ -94,8 +115,7 @@ var plainTransfer = usage{gas: params.TxGas, positions: 1}
 
 // minGasPrice returns what a plain transfer must offer now, if its recipient is not in demand.
 func (c *chain) minGasPrice(g *genesis.Genesis) uint64 {
-	block, used := c.blockFor(plainTransfer)
-	return c.price(g.BacklogSurcharge, c.backlogLoad(block, used.plus(plainTransfer)), plainTransfer)
+	return c.backlogPrice(g, plainTransfer)
 }
 
 // suggestedGasPrice returns a price that would still admit a plain transfer to any recipient, if demand rose somewhat.

@@ -130,3 +130,32 @@ func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 	r.windows[ferrow].First++
 	r.promised(spend{from: 7, price: base})
 }
+
+func TestTheRoomThatASpillLeavesBehindCostsTheBaseFee(t *testing.T) {
+	r := newMarket(t)
+	base := r.genesis.Chains[ferrow].BaseFee
+	const tenth = 2e9 / 10
+	r.promised(spend{from: 1, to: 1, gas: 4 * tenth, price: base})
+	r.promised(spend{from: 2, to: 2, gas: 4 * tenth, price: base})
+	r.at(r.promised(spend{from: 3, to: 3, gas: 3 * tenth, price: 3 * base}).Legs[0], 6, 0)
+	r.save(0)
+	r.restart()
+	if quoted := r.Slot(ferrow, &r.windows[ferrow]).MinGasPrice; quoted != base {
+		t.Fatalf("with a fifth of the first block unused, a transfer costs %d wei", quoted)
+	}
+	r.at(r.promised(spend{from: 4, to: 4, gas: 2 * tenth, price: base}).Legs[0], 6, 1)
+	r.refused(refusal.Underpriced, r.request(spend{from: 5, to: 5, price: base}))
+}
+
+func TestThePriceInABundlesRefusalAdmitsTheBundle(t *testing.T) {
+	r := newMarket(t)
+	const percentOfAShare = 1e9 / 100
+	r.promised(spend{from: 1, to: 1, gas: 55 * percentOfAShare})
+	r.promised(spend{from: 2, to: 2, gas: 60 * percentOfAShare})
+	bundle := func(price uint64) []spend {
+		return []spend{{from: 3, to: 1, price: price}, {from: 4, to: 2, price: price}}
+	}
+	d := r.refused(refusal.Underpriced, r.request(bundle(r.genesis.Chains[ferrow].BaseFee)...))
+	r.refused(refusal.Underpriced, r.request(bundle(d.Number-1)...))
+	r.promised(bundle(d.Number)...)
+}
