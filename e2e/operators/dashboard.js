@@ -51,7 +51,7 @@ async function aBundleIsHonored() {
 
 async function lookupsFindIt(receipt) {
   await lookUp(`0x${"12".repeat(32)}`);
-  await shows("#trace .bad", "paste the receipt");
+  await shows("#trace .bad", /^No receipt to show.*may have a promise all the same: paste the receipt/s);
   await lookUp(receipt.promise.requestId);
   await follows(receipt);
   await lookUp(JSON.stringify({ ...receipt, promise: { ...receipt.promise, penalty: "0xffff" } }));

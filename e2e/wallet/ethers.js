@@ -1,7 +1,7 @@
 // Usage: node ethers.js URL PRIVATE_KEY RECIPIENT
 // This script sends 1,000 wei, and prints the transaction's hash.
 import assert from 'node:assert/strict'
-import { JsonRpcProvider, parseEther, Wallet } from 'ethers'
+import { JsonRpcProvider, parseEther, Wallet, WebSocketProvider } from 'ethers'
 
 const [url, key, to] = process.argv.slice(2)
 const provider = new JsonRpcProvider(url, undefined, { pollingInterval: 200 })
@@ -15,5 +15,12 @@ assert.equal(block.getPrefetchedTransaction(receipt.hash).from, wallet.address)
 
 await assert.rejects(wallet.sendTransaction({ to, value: 1n, nonce: 0 }), { code: 'NONCE_EXPIRED' })
 await assert.rejects(wallet.sendTransaction({ to, value: parseEther('1000'), nonce: 1 }), { code: 'INSUFFICIENT_FUNDS' })
+
+// Over a WebSocket, ethers waits for a transaction with eth_subscribe.
+const socket = new WebSocketProvider(url.replace('http', 'ws'))
+const sent = await wallet.connect(socket).sendTransaction({ to, value: 0n, nonce: 1 })
+assert.equal((await sent.wait()).status, 1)
+await socket.destroy()
+
 console.log(receipt.hash)
 provider.destroy()

@@ -4,12 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
-	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -37,7 +34,10 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	if percentiles != nil && len(*percentiles) > 100 {
 		return nil, refusal.Malformed.Because("ask for at most 100 percentiles")
 	}
-	heads, err := a.heads()
+	last, isShown, err := a.resolve(&newest)
+	if err == nil && !isShown {
+		last, err = a.resolveShown(nil)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	// The range is [first, end). It never starts before the oldest block kept, unless the newest block asked for does.
-	end := min(newest.resolve(heads), heads.latest) + 1
+	end := last + 1
 	length := min(end, promise.BlockNumber(count), maxFeeHistory)
 	first := max(end-length, min(oldest, end-1))
 	fees := feeHistory{
@@ -75,24 +75,4 @@ func (a *api) gasPriceMethod(base uint64) jsonrpc.Method {
 	return func(context.Context, jsonrpc.Params) (any, error) {
 		return hexutil.Uint64(base + a.chain.suggestedTip.Load()), nil
 	}
-}
-
-// estimateGas answers eth_estimateGas with the lowest valid gas limit. With no EVM, a transaction needs no more.
-func estimateGas(_ context.Context, p jsonrpc.Params) (any, error) {
-	var call struct {
-		To          *common.Address
-		Data, Input hexutil.Bytes
-		AccessList  types.AccessList
-	}
-	if err := p[:min(len(p), 1)].Bind(&call); err != nil {
-		return nil, err
-	}
-	if len(call.Input) > 0 {
-		call.Data = call.Input
-	}
-	if call.To == nil {
-		return nil, ethtx.ErrCreation
-	}
-	gas := ethtx.MinGas(call.Data, false, len(call.AccessList), call.AccessList.StorageKeys())
-	return hexutil.Uint64(gas), nil
 }

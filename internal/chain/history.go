@@ -53,11 +53,14 @@ type storedBlock struct {
 
 // size returns the block's size as the RPC reports it, which is the size of its transaction hashes. The number of
 // stored bytes would not do: a rebuild changes that number.
-func (b *storedBlock) size() (bytes uint64) {
+func (b *storedBlock) size() (bytes uint64) { return b.positions() * common.HashLength }
+
+// positions returns how many positions the block has, void ones included.
+func (b *storedBlock) positions() (count uint64) {
 	for _, p := range b.parts {
-		bytes += uint64(p.hashes) * common.HashLength
+		count += uint64(p.hashes)
 	}
-	return bytes
+	return count
 }
 
 // A blockPart is one of a block's log records, with the record's number and prefix.
@@ -238,7 +241,7 @@ func (h *history) find(hash common.Hash) (p location, found bool, err error) {
 
 // hashes returns a block's transaction hashes by position. A void position has the zero hash.
 func (h *history) hashes(b *storedBlock) ([]common.Hash, error) {
-	list := make([]common.Hash, 0, b.size()/common.HashLength)
+	list := make([]common.Hash, 0, b.positions())
 	var buffer []byte
 	for _, p := range b.parts {
 		buffer = slices.Grow(buffer[:0], p.payloadOffset())[:p.payloadOffset()-prefixBytes]

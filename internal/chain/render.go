@@ -35,10 +35,7 @@ func (a *api) renderBlock(ctx context.Context, b *storedBlock, full bool) (jsonr
 	}
 	text = append(bytes.TrimSuffix(text, []byte("}")), `,"transactions":[`...)
 	if full {
-		err = fairqueue.Long(ctx, func() (err error) {
-			text, err = a.appendTransactions(ctx, text, b)
-			return err
-		})
+		text, err = a.appendTransactions(ctx, text, b, a.renderTransaction)
 	} else {
 		text, err = a.appendHashes(text, b)
 	}
@@ -60,25 +57,49 @@ func (a *api) appendHashes(text []byte, b *storedBlock) ([]byte, error) {
 	return text, err
 }
 
-// appendTransactions appends a block's transactions, each followed by a comma. It yields to other RPC calls after each
-// transaction.
-func (a *api) appendTransactions(ctx context.Context, text []byte, b *storedBlock) ([]byte, error) {
+// appendTransactions appends the result of render for each of a block's transactions, and a comma after each. It yields
+// to other RPC calls after each transaction.
+func (a *api) appendTransactions(
+	ctx context.Context, text []byte, b *storedBlock, render func(*includedTx) any,
+) ([]byte, error) {
 	task := fairqueue.Of(ctx)
 	list := bytes.NewBuffer(text)
-	for tx, err := range a.transactions(b, 0, wholeBlock) {
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
+	err := fairqueue.Long(ctx, func() error {
+		for tx, err := range a.transactions(b, 0, wholeBlock) {
+			if err := cmp.Or(err, ctx.Err(), jsonrpc.CheckResultSize(list.Len())); err != nil {
+				return err
+			}
+			encoded, err := json.Marshal(render(tx))
+			if err != nil {
+				return err
+			}
+			list.Write(encoded)
+			list.WriteByte(',')
+			task.Yield()
 		}
-		encoded, err := json.Marshal(tx.toRPC(a.rules))
-		if err != nil {
-			return nil, err
-		}
-		list.Write(encoded)
-		list.WriteByte(',')
-		task.Yield()
-	}
-	return list.Bytes(), nil
+		return nil
+	})
+	return list.Bytes(), err
 }
+
+// renderReceipts returns the Ethereum receipts of a block's transactions.
+func (a *api) renderReceipts(ctx context.Context, b *storedBlock) (any, error) {
+	text, err := a.appendTransactions(ctx, []byte("["), b, a.renderReceipt)
+	return jsonrpc.Encoded(append(bytes.TrimSuffix(text, []byte(",")), ']')), err
+}
+
+func (a *api) renderHeader(_ context.Context, b *storedBlock) (any, error) {
+	return a.blockFields(b), nil
+}
+
+// countPositions returns the length of a block's list of hashes, so that every transaction's index is below it.
+func countPositions(_ context.Context, b *storedBlock) (any, error) {
+	return hexutil.Uint64(b.positions()), nil
+}
+
+func (a *api) renderTransaction(tx *includedTx) any { return tx.toRPC(a.rules) }
+
+func (a *api) renderReceipt(tx *includedTx) any { return tx.ethReceipt(a.rules) }
 
 // blockFields returns all of a block's fields except its transactions.
 func (a *api) blockFields(b *storedBlock) jsonObject {

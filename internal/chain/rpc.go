@@ -6,7 +6,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -23,6 +22,7 @@ type api struct {
 	chain     *Chain
 	onLoop    func(context.Context, func()) error // runs a function on the event loop, and waits for it
 	published func() *progress                    // returns the progress that the event loop last published
+	filters   filterTable
 }
 
 func (a *api) methods() jsonrpc.Methods {
@@ -37,21 +37,38 @@ func (a *api) methods() jsonrpc.Methods {
 		"web3_clientVersion":       constant("keelhaul/" + a.rules.Name),
 		"eth_gasPrice":             a.gasPriceMethod(a.rules.BaseFee),
 		"eth_maxPriorityFeePerGas": a.gasPriceMethod(0),
-		// With no EVM, every address is a plain account.
-		"eth_getCode": constant(hexutil.Bytes{}),
-		"eth_call":    constant(hexutil.Bytes{}),
-		"eth_getLogs": constant([]types.Log{}),
+		"net_listening":            constant(true),
+		"eth_feeHistory":           a.feeHistory,
+		"eth_syncing":              a.syncing,
+		"eth_blockNumber":          a.blockNumber,
 
-		"eth_syncing":               a.syncing,
-		"eth_blockNumber":           a.blockNumber,
-		"eth_getBlockByNumber":      a.blockByNumber,
-		"eth_getBlockByHash":        a.blockByHash,
+		"eth_getBlockByNumber":                    a.block,
+		"eth_getBlockByHash":                      a.block,
+		"eth_getHeaderByNumber":                   a.blockMethod(a.renderHeader),
+		"eth_getBlockReceipts":                    a.blockMethod(a.renderReceipts),
+		"eth_getBlockTransactionCountByNumber":    a.blockMethod(countPositions),
+		"eth_getBlockTransactionCountByHash":      a.blockMethod(countPositions),
+		"eth_getTransactionByBlockNumberAndIndex": a.transactionAt,
+		"eth_getTransactionByBlockHashAndIndex":   a.transactionAt,
+
 		"eth_getBalance":            a.accountMethod(balance),
 		"eth_getTransactionCount":   a.accountMethod(nonce),
-		"eth_getTransactionByHash":  a.transactionMethod(func(tx *includedTx) any { return tx.toRPC(a.rules) }),
-		"eth_getTransactionReceipt": a.transactionMethod(func(tx *includedTx) any { return tx.ethReceipt(a.rules) }),
-		"eth_feeHistory":            a.feeHistory,
-		"eth_estimateGas":           estimateGas,
+		"eth_getTransactionByHash":  a.transactionMethod(a.renderTransaction),
+		"eth_getTransactionReceipt": a.transactionMethod(a.renderReceipt),
+
+		"eth_call":             a.trialMethod(callResult),
+		"eth_estimateGas":      a.trialMethod(gasEstimate),
+		"eth_createAccessList": a.trialMethod(accessListResult),
+		"eth_getCode":          a.code,
+		"eth_getStorageAt":     a.storageAt,
+
+		"eth_getLogs":                     a.logs,
+		"eth_newFilter":                   a.newLogFilter,
+		"eth_newBlockFilter":              a.newBlockFilter,
+		"eth_newPendingTransactionFilter": a.newPendingTransactionFilter,
+		"eth_getFilterChanges":            a.filterChanges,
+		"eth_getFilterLogs":               a.filterLogs,
+		"eth_uninstallFilter":             a.uninstallFilter,
 	}
 }
 
@@ -85,36 +102,6 @@ func (a *api) heads() (heads, error) {
 	return heads{p.shown, p.final}, nil
 }
 
-// A blockTag is an RPC parameter that selects a block, by a name such as "latest" or by number.
-type blockTag struct {
-	name   string // empty for a number
-	number promise.BlockNumber
-}
-
-func (t *blockTag) UnmarshalText(text []byte) (err error) {
-	switch name := string(text); name {
-	case "latest", "pending", "finalized", "safe", "earliest":
-		t.name = name
-	default:
-		var number uint64
-		number, err = hexutil.DecodeUint64(name)
-		t.number = promise.BlockNumber(number)
-	}
-	return err
-}
-
-// resolve returns the number of the block that the tag selects. A nil tag means "latest". So does "pending", because
-// legs are private until their block is sealed.
-func (t *blockTag) resolve(h heads) promise.BlockNumber {
-	switch {
-	case t == nil || t.name == "latest" || t.name == "pending":
-		return h.latest
-	case t.name == "finalized" || t.name == "safe":
-		return h.final
-	}
-	return t.number
-}
-
 func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 	var progress any = false
 	err := a.onLoop(ctx, func() {
@@ -138,40 +125,53 @@ func (a *api) blockNumber(_ context.Context, _ jsonrpc.Params) (any, error) {
 	return hexutil.Uint64(t.latest), err
 }
 
-func (a *api) blockByNumber(ctx context.Context, p jsonrpc.Params) (any, error) {
+// block answers eth_getBlockByNumber and eth_getBlockByHash.
+func (a *api) block(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var which blockTag
 	var full *bool
 	if err := p.Bind(&which, &full); err != nil {
 		return nil, err
 	}
-	t, err := a.heads()
-	if err == nil && which.name == "earliest" {
-		which.number, err = a.history.oldest()
-	}
-	if err != nil || which.resolve(t) > t.latest {
-		return nil, err
-	}
-	b, err := a.history.block(which.resolve(t))
-	if err != nil {
+	b, err := a.shownBlock(&which)
+	if b == nil {
 		return nil, err
 	}
 	return a.renderBlock(ctx, b, full != nil && *full)
 }
 
-func (a *api) blockByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var hash common.Hash
-	var full *bool
-	if err := p.Bind(&hash, &full); err != nil {
+// blockMethod returns an RPC method whose one parameter selects a block, and which answers with the result of render.
+func (a *api) blockMethod(render func(context.Context, *storedBlock) (any, error)) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var which blockTag
+		if err := p.Bind(&which); err != nil {
+			return nil, err
+		}
+		b, err := a.shownBlock(&which)
+		if b == nil {
+			return nil, err
+		}
+		return render(ctx, b)
+	}
+}
+
+// transactionAt answers with the transaction at a position of a block, or with null if the position is void or unused.
+func (a *api) transactionAt(_ context.Context, p jsonrpc.Params) (any, error) {
+	var which blockTag
+	var index hexutil.Uint64
+	if err := p.Bind(&which, &index); err != nil {
 		return nil, err
 	}
-	b, _, err := a.locate(hash)
-	if err == nil && b == nil {
-		b, err = a.history.block(0) // The genesis is the only block that is in no log record.
-	}
-	if err != nil || b.hash != hash {
+	b, err := a.shownBlock(&which)
+	if b == nil || uint64(index) >= b.positions() {
 		return nil, err
 	}
-	return a.renderBlock(ctx, b, full != nil && *full)
+	for tx, err := range a.transactions(b, promise.Position(index), promise.Position(index)) {
+		if err != nil {
+			return nil, err
+		}
+		return a.renderTransaction(tx), nil
+	}
+	return nil, nil
 }
 
 // locate returns the shown block and the position that the index holds for a hash, or a nil block. The caller must
@@ -228,22 +228,31 @@ func (a *api) accountMethod(render func(accounts.Account) any) jsonrpc.Method {
 		if err := p.Bind(&address, &which); err != nil {
 			return nil, err
 		}
-		var number, latest promise.BlockNumber
-		var account func() accounts.Account
-		err := a.readState(ctx, func(s *State) {
-			latest = s.shown
-			number = which.resolve(heads{s.shown, s.final})
-			account = s.accountAt(address, number)
-		})
-		switch {
-		case err != nil:
-			return nil, err
-		case number > latest:
-			return nil, refusal.Malformed.Because("block %d is not sealed; the latest is %d", number, latest)
-		case account == nil:
-			return nil, refusal.Pruned.Because(
-				"the accounts of block %d; they are kept from the finalized block on", number)
-		}
-		return render(account()), nil
+		account, err := a.account(ctx, address, which)
+		return render(account), err
 	}
+}
+
+// account returns an account as it was after a block.
+func (a *api) account(ctx context.Context, address common.Address, which *blockTag) (accounts.Account, error) {
+	number, err := a.resolveShown(which)
+	if err != nil {
+		return accounts.Account{}, err
+	}
+	var compute func() accounts.Account
+	err = a.readState(ctx, func(s *State) {
+		// The heads may have moved on so far that the block which they named has left the memory.
+		if head, isHead := which.among(heads{s.shown, s.final}); isHead {
+			number = head
+		}
+		compute = s.accountAt(address, number)
+	})
+	if err != nil {
+		return accounts.Account{}, err
+	}
+	if compute == nil {
+		return accounts.Account{}, refusal.Pruned.Because(
+			"the accounts of block %d; they are kept from the finalized block on", number)
+	}
+	return compute(), nil
 }

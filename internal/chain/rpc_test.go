@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -271,4 +272,103 @@ func TestEthclientReadsABlockWhosePositionsAreAllVoid(t *testing.T) {
 	block, err := client.BlockByNumber(t.Context(), big.NewInt(1))
 	want(t, "error", err, nil)
 	want(t, "the root", block.TxHash(), types.EmptyTxsHash)
+}
+
+func TestABlocksTransactionsCanBeReadByPosition(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0), alice.pay(9), alice.pay(1))
+	b := s.seal()
+	for by, block := range map[string]any{"Number": "0x1", "Hash": b.hash} {
+		want(t, "count", call[hexutil.Uint64](s, "eth_getBlockTransactionCountBy"+by, block), 3)
+		method := "eth_getTransactionByBlock" + by + "AndIndex"
+		want(t, "position 2", call[*types.Transaction](s, method, block, "0x2").Hash(), hashOf(alice.pay(1)))
+		for _, empty := range []string{"0x1", "0x3", "0x100000000"} {
+			want(t, "position "+empty, call[*types.Transaction](s, method, block, empty), nil)
+		}
+		receipts := call[[]types.Receipt](s, "eth_getBlockReceipts", block)
+		want(t, "receipts", len(receipts), 2)
+		want(t, "the last receipt", receipts[1].TransactionIndex, 2)
+	}
+	want(t, "the genesis' receipts", string(call[json.RawMessage](s, "eth_getBlockReceipts", "0x0")), "[]")
+	want(t, "a later block's receipts", string(call[json.RawMessage](s, "eth_getBlockReceipts", "0x2")), "null")
+}
+
+func TestAnAccountCanBeReadByBlockHash(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.legs(2, 0, alice.pay(1))
+	first := s.seal()
+	s.seal()
+	for _, block := range []any{first.hash, jsonObject{"blockHash": first.hash}, jsonObject{"blockNumber": "0x1"}} {
+		want(t, "nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, block), 1)
+	}
+	s.wantRefusal(refusal.Malformed, "eth_getBalance", carol, common.Hash{1})
+}
+
+func TestEarliestIsOneBlockForEveryMethod(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	for range 3 {
+		s.seal()
+	}
+	s.copyRecords()
+	s.api.history.setCheckpointBlock(2)
+	want(t, "error", s.api.history.indexAndPrune(s.now, &config.Tuning{RetainFor: time.Millisecond}), nil)
+	want(t, "the block", call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Number, 2)
+	want(t, "a nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "earliest"), 1)
+	want(t, "the fees", call[feeHistory](s, "eth_feeHistory", 1, "earliest").Oldest, 2)
+}
+
+func TestATrialNeedsTheFunds(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	all := jsonObject{"from": alice.address, "to": carol, "value": genesis.Ether(1000).Hex()}
+	want(t, "gas", call[hexutil.Uint64](s, "eth_estimateGas", all), 21_000)
+	all["maxFeePerGas"] = "0x1"
+	for _, method := range []string{"eth_estimateGas", "eth_call", "eth_createAccessList"} {
+		s.wantRefusal(refusal.InsufficientFunds, method, all)
+	}
+}
+
+func TestMethodsWithConstantAnswersRefuseNonsense(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.seal()
+	for _, c := range [][]any{
+		{"eth_call"}, {"eth_call", 7}, {"eth_call", jsonObject{"to": carol}, "0x9"},
+		{"eth_getCode", "carol"}, {"eth_getCode", carol, "soon"}, {"eth_getStorageAt", carol, "first"},
+		{"eth_getLogs", 7}, {"eth_getLogs", jsonObject{"address": "carol"}},
+		{"eth_getLogs", jsonObject{"topics": []any{[]int{1}}}}, {"eth_getLogs", jsonObject{"blockHash": common.Hash{1}}},
+		{"eth_getLogs", jsonObject{"fromBlock": "0x1", "toBlock": "0x0"}},
+	} {
+		s.wantRefusal(refusal.Malformed, c[0].(string), c[1:]...)
+	}
+	topics := []any{nil, common.Hash{}, []common.Hash{{1}, {2}}}
+	filter := jsonObject{"address": carol, "topics": topics, "fromBlock": "0x0"}
+	want(t, "logs", string(call[json.RawMessage](s, "eth_getLogs", filter)), "[]")
+	want(t, "a call", call[string](s, "eth_call", jsonObject{"to": carol}, "latest"), "0x")
+	want(t, "code", call[string](s, "eth_getCode", carol, "latest"), "0x")
+	want(t, "storage", call[common.Hash](s, "eth_getStorageAt", carol, "0x0", "latest"), common.Hash{})
+}
+
+func TestABlockFilterReportsEachNewBlockOnce(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.seal()
+	blocks, pending := call[string](s, "eth_newBlockFilter"), call[string](s, "eth_newPendingTransactionFilter")
+	hashes := []common.Hash{s.seal().hash, s.seal().hash}
+	want(t, "changes", fmt.Sprint(call[[]common.Hash](s, "eth_getFilterChanges", blocks)), fmt.Sprint(hashes))
+	for _, id := range []string{blocks, pending} {
+		want(t, "further changes", string(call[json.RawMessage](s, "eth_getFilterChanges", id)), "[]")
+		want(t, "uninstalled", call[bool](s, "eth_uninstallFilter", id), true)
+		s.wantRefusal(refusal.Malformed, "eth_getFilterChanges", id)
+	}
+}
+
+func TestABlocksHashIsThatOfTheHeaderShown(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	b := s.seal()
+	knownbug.Expect(t, 12, func() error {
+		if shown := call[*types.Header](s, "eth_getBlockByNumber", "latest", false); shown.Hash() != b.hash {
+			return fmt.Errorf("the block's hash is %s, and its Ethereum header hashes to %s", b.hash, shown.Hash())
+		}
+		return nil
+	})
 }

@@ -321,7 +321,7 @@ func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 	}
 }
 
-func TestOnlyARefusedCallWithAValidIDIsAnsweredWithoutValidation(t *testing.T) {
+func TestInvalidJSONIsMalformedEvenInOverload(t *testing.T) {
 	const (
 		refused = `{"jsonrpc":"2.0","id":7,"error":{"code":-32005,`
 		notJSON = `{"jsonrpc":"2.0","id":null,"error":{"code":-32700,`
@@ -330,7 +330,8 @@ func TestOnlyARefusedCallWithAValidIDIsAnsweredWithoutValidation(t *testing.T) {
 		backlog    int64
 		text, want string
 	}{
-		{maxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, refused},
+		{maxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1]}`, refused},
+		{maxBacklog, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
 		{maxBacklog, `{"jsonrpc":"2.0","id":7.7.7,"method":"keelhaul_promise"}`, notJSON},
 		{maxBacklog, `{"jsonrpc":"2.0","id":"\x","method":"keelhaul_promise"}`, notJSON},
 		{maxBacklog, `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[1.2.3]}`, notJSON},

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -30,6 +32,8 @@ const (
 	maxQueuedFrames  = 1 << 15
 	// oldBatchBytes holds the signed batches of about eight seconds of full load.
 	oldBatchBytes = 64 << 20
+	// unreadableReportInterval keeps the repeats of an unreadable batch from flooding the log.
+	unreadableReportInterval = 10 * time.Second
 )
 
 // Repeats are the requests of one frame whose promises lie in batches that must be read or signed again.
@@ -164,6 +168,7 @@ func (s *Signer) signedBatchOf(archive *admission.Archive, sequence promise.Sequ
 	if err != nil {
 		// A batch that cannot be read fails only this request, with outcome_unknown. The error result is for a failure
 		// to sign, which fails the whole answer.
+		s.reportUnreadable(sequence, err)
 		return nil, nil
 	}
 	signed, err := s.sign(batch)
@@ -172,6 +177,15 @@ func (s *Signer) signedBatchOf(archive *admission.Archive, sequence promise.Sequ
 	}
 	s.oldBatches.add(signed, oldBatchBytes)
 	return signed, nil
+}
+
+// reportUnreadable logs why a promise could not be read, unless it has merely expired.
+func (s *Signer) reportUnreadable(sequence promise.Sequence, err error) {
+	if errors.Is(err, admission.ErrForgotten) || time.Since(s.reportedAt) < unreadableReportInterval {
+		return
+	}
+	s.reportedAt = time.Now()
+	slog.Error("cannot read an earlier promise, so repeats get outcome_unknown", "sequence", sequence, "error", err)
 }
 
 // A batchCache holds signed batches that were read from the disk, so that all repeats of one batch share one read and

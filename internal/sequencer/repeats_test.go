@@ -1,8 +1,11 @@
 package sequencer
 
 import (
+	"errors"
+	"log"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,18 +33,22 @@ type outage struct {
 	requests [][]byte                                  // in the order of their promises
 	signed   map[promise.Sequence]protocol.SignedBatch // by the first promise of each batch, as first signed
 	reads    int                                       // of the disk
+	readErr  error                                     // if set, the error of every read
 	queue    *repeatQueue
 	answers  []*protocol.Answer // that the queue has sent
 }
 
-// A countedLog counts the reads of a log.
+// A countedLog counts the reads of a log, and can fail them.
 type countedLog struct {
 	*memlog.Log
-	reads *int
+	outage *outage
 }
 
 func (l countedLog) ReadInto(number uint64, buffer []byte) ([]byte, error) {
-	*l.reads++
+	l.outage.reads++
+	if l.outage.readErr != nil {
+		return nil, l.outage.readErr
+	}
 	return l.Log.ReadInto(number, buffer)
 }
 
@@ -66,7 +73,7 @@ func newOutage(t *testing.T) *outage {
 	g.BacklogSurcharge, g.RecipientSurcharge = 0, 0
 	logs := memlog.NewDisk(len(admission.Streams)).Logs()
 	for i, stream := range logs.Streams {
-		logs.Streams[i] = countedLog{stream.(*memlog.Log), &o.reads}
+		logs.Streams[i] = countedLog{stream.(*memlog.Log), o}
 	}
 	entries := func(index uint64) (uint64, []byte, error) { return 1, o.log[index-1], nil }
 	store, err := checkpoint.Open(logs, entries, 1)
@@ -235,5 +242,18 @@ func TestOnlyOneOfTwoRequestsWinsAPromiseEvenIfBothAreSentAgain(t *testing.T) {
 		if first.IsRepeat || !second.IsRepeat || first.Sequence() != second.Sequence() {
 			t.Errorf("got %+v and %+v", first, second)
 		}
+	}
+}
+
+func TestAnUnreadableBatchIsLoggedOnce(t *testing.T) {
+	o := newOutage(t)
+	var logged strings.Builder
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged) // The default slog.Logger writes there.
+	o.readErr = errors.New("bad sector")
+	o.queue.add(time.Now(), o.repeat(0, 1))
+	o.drain(time.Now())
+	if strings.Count(logged.String(), "bad sector") != 1 {
+		t.Fatalf("the log has %q", logged.String())
 	}
 }

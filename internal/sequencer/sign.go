@@ -40,8 +40,9 @@ type Signer struct {
 	newer, older map[*admission.Batch]*signedTree
 	newerBytes   int
 
-	// oldBatches belongs to the goroutine that calls AnswerLate.
+	// oldBatches and reportedAt belong to the goroutine that calls AnswerLate.
 	oldBatches batchCache
+	reportedAt time.Time // when an unreadable batch was last logged
 }
 
 // generationBytes bounds one generation of a Signer's cache. It is about three seconds of full load.

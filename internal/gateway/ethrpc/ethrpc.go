@@ -6,17 +6,21 @@
 // until its block is sealed.
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
-// eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high.
+// eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high. subscribe.go implements
+// eth_subscribe.
 package ethrpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -31,15 +35,21 @@ import (
 const (
 	// callTimeout limits a relayed call to a chain.
 	callTimeout = 5 * time.Second
+	// wholeBlockTimeout replaces callTimeout for a call that reads all of a block's transactions, which can be 100 MB.
+	wholeBlockTimeout = 30 * time.Second
 	// oracleHedgeDelay is how long a call waits for one oracle before the next oracle is asked too.
 	oracleHedgeDelay = 250 * time.Millisecond
 )
 
 // relayedMethods lists the methods that are passed on to the chain's node.
 var relayedMethods = []string{
-	"eth_blockNumber", "eth_call", "eth_chainId", "eth_estimateGas", "eth_feeHistory", "eth_gasPrice", "eth_getBalance",
-	"eth_getBlockByHash", "eth_getBlockByNumber", "eth_getCode", "eth_getLogs", "eth_getTransactionByHash",
-	"eth_getTransactionReceipt", "eth_maxPriorityFeePerGas", "eth_syncing", "net_version", "web3_clientVersion",
+	"eth_blockNumber", "eth_call", "eth_chainId", "eth_createAccessList", "eth_estimateGas", "eth_feeHistory",
+	"eth_gasPrice", "eth_getBalance", "eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
+	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
+	"eth_getFilterChanges", "eth_getFilterLogs", "eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
+	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex", "eth_getTransactionReceipt",
+	"eth_maxPriorityFeePerGas", "eth_newBlockFilter", "eth_newFilter", "eth_newPendingTransactionFilter", "eth_syncing",
+	"eth_uninstallFilter", "net_listening", "net_version", "web3_clientVersion",
 }
 
 // A Backend takes a wallet's requests to the sequencers. The gateway implements it.
@@ -67,9 +77,11 @@ type endpoint struct {
 	reads   *fairqueue.Queue
 	oracles *jsonrpc.HedgedCaller
 	// sendTimeout limits all the steps of a send together, and holdTimeout the part of that time in which a transaction
-	// may wait for a gap to be filled. Only tests change them.
+	// may wait for a gap to be filled, or for a credit to be final. Only tests change them.
 	sendTimeout, holdTimeout time.Duration
 	gaps                     gapKeeper
+	// headerPolls lets the calls that wait for the same block share one polling loop.
+	headerPolls singleflight.Group
 	// These enforce maxSending, maxResending and maxOracleCalls.
 	sending, resending, oracleCalls *semaphore.Weighted
 }
@@ -100,7 +112,10 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 	e := newEndpoint(net, chain, backend)
 	methods := jsonrpc.Methods{
-		"eth_getTransactionCount": e.transactionCount,
+		"eth_getTransactionCount":  e.transactionCount,
+		"eth_getTransactionByHash": e.transactionByHash,
+		"eth_subscribe":            e.subscribe,
+		"eth_unsubscribe":          jsonrpc.Unsubscribe,
 		"eth_accounts": func(context.Context, jsonrpc.Params) (any, error) {
 			return []common.Address{}, nil
 		},
@@ -115,14 +130,51 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 
 // relay passes a call on to the chain's node, and returns that node's result or JSON-RPC error.
 func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var result jsonrpc.Encoded
-	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), &result, method, p.Any()...) })
-	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
-		return nil, refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
+	timeout := callTimeout
+	wantsTransactions := strings.HasPrefix(method, "eth_getBlockBy") && len(p) == 2 && string(p[1]) == "true"
+	if wantsTransactions || method == "eth_getBlockReceipts" {
+		timeout = wholeBlockTimeout
 	}
+	var result jsonrpc.Encoded
+	err := e.read(ctx, timeout, &result, method, p.Any()...)
 	return result, err
+}
+
+// read calls a method of the chain's node. The error is that node's own, or refusal.Unavailable.
+func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, method string, params ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), result, method, params...) })
+	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
+		return refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
+	}
+	return err
+}
+
+// transactionByHash implements eth_getTransactionByHash. A promised transaction is private until its block is shown,
+// but null would tell its sender that it was lost. So the call waits for that block.
+func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
+	const method = "eth_getTransactionByHash"
+	var hash common.Hash
+	if err := p.Bind(&hash); err != nil {
+		return nil, err
+	}
+	var tx *json.RawMessage
+	if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
+		return tx, err
+	}
+	waiting, cancel := context.WithTimeout(ctx, e.inclusionTimeout())
+	defer cancel()
+	// If the leader does not answer, no promise is known, and the chain's answer stands.
+	receipt, _ := e.backend.LatestReceipt(waiting, hash)
+	if receipt == nil || receipt.Promise.Legs[0].ChainID != e.genesis.Chains[e.chain].ChainID {
+		return nil, nil
+	}
+	block := receipt.Promise.Legs[0].BlockNumber
+	if _, err := e.awaitHeader(waiting, block); err != nil {
+		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, which is not shown yet", block)
+	}
+	return e.relay(ctx, method, p)
 }
 
 // transactionCount implements eth_getTransactionCount. The leader answers for the tag "pending", because only the

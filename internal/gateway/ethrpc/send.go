@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -17,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -29,6 +31,8 @@ const (
 	maxResending = maxSending / 16
 	// maxOracleCalls bounds the concurrent calls for a verdict.
 	maxOracleCalls = 32
+	// creditPause is the time between two requests for a transaction that waits for a credit to be final.
+	creditPause = 250 * time.Millisecond
 )
 
 // gethMessages holds go-ethereum's error messages for some refusals. Wallets search an error's text for them.
@@ -156,6 +160,9 @@ func (s *pendingSend) finish() answer {
 				continue
 			}
 			return a
+		case errors.Is(a.err, refusal.InsufficientFunds) && s.awaitCredit():
+			s.forward()
+			continue
 		case a.receipt == nil:
 			return a
 		}
@@ -196,6 +203,20 @@ func (s *pendingSend) holdForGap() (forwarded bool) {
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
 	defer cancel()
 	return ctx.Err() == nil && s.gaps.hold(ctx, s.tx.From, s.tx.Nonce, s.forward)
+}
+
+// awaitCredit pauses and reports true if the sender's latest balance covers the transaction. The book counts a credit
+// only once it is final, which is a moment after the wallet has seen it, so the request is then worth making again.
+func (s *pendingSend) awaitCredit() bool {
+	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
+	defer cancel()
+	var balance hexutil.U256
+	err := s.read(ctx, callTimeout, &balance, "eth_getBalance", s.tx.From, "latest")
+	if cost := s.tx.MaxCost(); err != nil || cost.Gt((*uint256.Int)(&balance)) {
+		return false
+	}
+	rpcclient.Sleep(ctx, creditPause)
+	return ctx.Err() == nil
 }
 
 // explainSpentNonce returns the error for a nonce that was refused as too low. The refusal advises signing again, which

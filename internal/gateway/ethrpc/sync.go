@@ -32,7 +32,7 @@ const (
 // sendRawTransactionSync implements eth_sendRawTransactionSync, of EIP-7966. It waits for the promise regardless of the
 // timeout, so a timeout error means that the transaction has a promise.
 func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	timeout := time.Duration((genesis.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
+	timeout := e.inclusionTimeout()
 	if len(params) == 2 {
 		timeout = readTimeout(params[1], timeout)
 		params = params[:1]
@@ -58,6 +58,11 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 			reply(e.awaitInclusion(ctx, tx, receipt, deadline))
 		})
 	}, nil
+}
+
+// inclusionTimeout returns the longest that a call waits for a promised transaction to land.
+func (e *endpoint) inclusionTimeout() time.Duration {
+	return time.Duration((genesis.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
 }
 
 // readTimeout reads milliseconds, as a number or a hex quantity. As the EIP says, an invalid value means the longest

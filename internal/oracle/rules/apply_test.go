@@ -61,7 +61,7 @@ func TestABundleIsJudgedWhenItsLastBlockIsFinal(t *testing.T) {
 	g.EndBlocksUntil(8)
 	wantBalances(g, balances{escrow: 940, bond: 2000, alice: 60})
 	got := g.SettlementStatus().Chains[rulestest.Quay].Inclusions
-	want := []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}}}
+	want := []protocol.Inclusion{{Block: 1, End: 2, Voids: []promise.Position{1}, FinalAt: 2}}
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("Quay's inclusions are %v, want %v", got, want)
 	}

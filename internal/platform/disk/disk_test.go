@@ -399,3 +399,15 @@ func TestALogWithSmallerSegmentsKeepsNoneOfItsLargeFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestWrittenBytesCountsWhatWasWritten(t *testing.T) {
+	f, err := OS.OpenFile(filepath.Join(t.TempDir(), "file"), os.O_RDWR|os.O_CREATE)
+	must(t, err)
+	defer f.Close()
+	before := WrittenBytes()
+	_, err = f.WriteAt(make([]byte, 100), 1<<20)
+	must(t, err)
+	if counted := WrittenBytes() - before; counted != 100 {
+		t.Fatalf("a write of 100 bytes counts as %d", counted)
+	}
+}

@@ -3,6 +3,7 @@ package disk
 import (
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,6 +11,12 @@ import (
 
 // OS is the real file system.
 var OS FS = osFS{}
+
+var writtenBytes atomic.Uint64
+
+// WrittenBytes returns how many bytes the process has written to the files of OS. The kernel's own count would not do:
+// once a file has been read back into an empty page cache, as after a power cut, a small write can count as 2 MiB.
+func WrittenBytes() uint64 { return writtenBytes.Load() }
 
 // osFS implements FS with system calls. Its changes go through onDevice, so that Stall can block them.
 type osFS struct{}
@@ -72,6 +79,7 @@ func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
 		n, err = f.File.WriteAt(p, offset)
 		return err
 	})
+	writtenBytes.Add(uint64(n))
 	return n, err
 }
 

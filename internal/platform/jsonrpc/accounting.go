@@ -21,6 +21,8 @@ const (
 	// messageCopies is the memory for each byte of a message: two bytes in a buffer that doubles, and one in the
 	// parser.
 	messageCopies = 3
+	// answerCopies is the same for another node's answer, which is read in pieces and then joined, but not parsed.
+	answerCopies = 2
 	// bytesPerValue is what the parser allocates for one JSON value.
 	bytesPerValue = 80
 	// freeValues is the number of JSON values up to which a message is not charged for its values.
@@ -47,6 +49,8 @@ type messageMemory struct {
 	client *ratelimit.Client
 	// task belongs to the goroutine that reads the message.
 	task *fairqueue.Task
+	// isAnswer is set if the message is another node's answer.
+	isAnswer bool
 
 	// size is how many bytes of the message have arrived, and held is how many bytes the client is charged for them.
 	size, held int64
@@ -64,7 +68,11 @@ func (in *messageMemory) growTo(size int64) error {
 	if in.size <= freeBytes {
 		return nil
 	}
-	more := messageCopies*in.size - in.held
+	copies := int64(messageCopies)
+	if in.isAnswer {
+		copies = answerCopies
+	}
+	more := copies*in.size - in.held
 	if !in.client.Hold(in.task, more) {
 		return errOverClientLimit
 	}

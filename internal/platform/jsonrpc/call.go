@@ -58,7 +58,7 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	}
 	defer response.Body.Close()
 	body := io.LimitReader(task.Body(response.Body), rpcclient.MaxAnswerBytes)
-	in := messageMemory{reader: body, client: client, task: task}
+	in := messageMemory{reader: body, client: client, task: task, isAnswer: true}
 	defer in.release()
 	text, err = io.ReadAll(&in)
 	if errors.Is(err, errOverClientLimit) {

@@ -26,8 +26,10 @@ const (
 	maxUnwritten = 16 * MaxBatch
 	// maxRunning is the most Methods that may run at once.
 	maxRunning = 128
-	// maxResultBytes is the most bytes of results of Methods that may wait to be written.
-	maxResultBytes = 64 << 20
+	// maxResultBytes is the most bytes of results of Methods that may wait to be written. One result alone may be
+	// larger, up to maxLoneResultBytes, which leaves room for the rest of its answer.
+	maxResultBytes     = 64 << 20
+	maxLoneResultBytes = rpcclient.MaxAnswerBytes - 1<<20
 	// maxParamBytes limits the parameters of one call of a Method. The largest transaction takes about a quarter of it.
 	maxParamBytes = 1 << 20
 	// writeTimeout is how long a client may take to accept an HTTP answer, or may accept nothing on a WebSocket.
@@ -127,9 +129,6 @@ func (d *dispatcher) start(m *message, text []byte) error {
 	d.shed(m, int64(units))
 	if m.load > 0 {
 		defer d.server.LoadShedder.Started(m.load)
-	}
-	if m.needsValidation {
-		m.validateSingleCall(text)
 	}
 	m.done = d.done
 	m.unanswered.Store(int32(len(m.calls)))
@@ -288,13 +287,25 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 			return nil, err
 		}
 	}
+	if err := CheckResultSize(len(text)); err != nil {
+		return nil, err
+	}
 	size := int64(len(text))
 	waiting := d.resultBytes.Add(size)
-	if waiting > maxResultBytes || !d.client.Hold(task, size) {
+	if waiting > max(maxResultBytes, size) || !d.client.Hold(task, size) {
 		d.resultBytes.Add(-size)
 		return nil, refusal.Overloaded.Because(
 			"too many results wait for this client, which should ask for less at once")
 	}
 	m.resultBytes.Add(size)
 	return text, nil
+}
+
+// CheckResultSize returns an error if a result of that many bytes can never be sent.
+func CheckResultSize(bytes int) error {
+	if bytes > maxLoneResultBytes {
+		return tooLarge("the result is over %d MiB; ask for it in parts, such as one transaction of a block at a time",
+			maxLoneResultBytes>>20)
+	}
+	return nil
 }

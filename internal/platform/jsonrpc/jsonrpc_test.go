@@ -1,6 +1,7 @@
 package jsonrpc_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -367,4 +368,18 @@ func FuzzServer(f *testing.F) {
 			t.Fatal("no answer to what is not JSON")
 		}
 	})
+}
+
+func TestALargeResultIsSentIfItIsAloneAndRefusedForGoodIfNoClientCouldReadIt(t *testing.T) {
+	handler := jsonrpc.Handler(jsonrpc.Methods{"digits": func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var mib int
+		err := p.Bind(&mib)
+		return jsonrpc.Encoded(bytes.Repeat([]byte("1"), mib<<20)), err
+	}})
+	if answer := post(handler, call(1, "digits", "[65]")).Body.Bytes(); len(answer) < 65<<20 {
+		t.Errorf("a result of 65 MiB became %s", answer)
+	}
+	if answer := post(handler, call(1, "digits", "[128]")).Body.String(); !strings.Contains(answer, "too_large") {
+		t.Errorf("a result of 128 MiB became %.200s", answer)
+	}
 }

@@ -21,9 +21,7 @@ type message struct {
 	batch bool
 	// isInline is set if dispatchInline started the message. Its answer may then be written without a goroutine.
 	isInline bool
-	// needsValidation is set if parse has left the validation of the text to validateSingleCall.
-	needsValidation bool
-	client          *ratelimit.Client
+	client   *ratelimit.Client
 	// load is what the message adds to its client's load until the last reply, in rate-limit units.
 	load int64
 	// unanswered counts the calls that have no reply yet.
@@ -62,20 +60,14 @@ func failedMessage(err error) *message { return &message{calls: []call{{id: null
 var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch")
 
 // parse parses text, which must have passed rpcclient.CountValues. A call that is malformed has its err set.
-//
-// The parser accepts malformed numbers and escapes, so the text must also be validated. For a single call, parse leaves
-// the validation to validateSingleCall.
 func parse(parser *fastjson.Parser, text []byte) *message {
 	root, err := parser.ParseBytes(text)
-	if err != nil {
+	// The parser accepts malformed numbers and escapes, so the text must also be validated.
+	if err != nil || fastjson.ValidateBytes(text) != nil {
 		return failedMessage(errNotJSON)
 	}
 	m := &message{batch: root.Type() == fastjson.TypeArray}
 	items := []*fastjson.Value{root}
-	if m.batch && fastjson.ValidateBytes(text) != nil {
-		return failedMessage(errNotJSON)
-	}
-	m.needsValidation = !m.batch
 	if m.batch {
 		items = root.GetArray()
 	}
@@ -91,22 +83,6 @@ func parse(parser *fastjson.Parser, text []byte) *message {
 		m.calls[i].err = m.calls[i].read(item)
 	}
 	return m
-}
-
-// validateSingleCall fails the message's only call if text is not JSON. If the load shedder has refused the call, only
-// the ID must be valid, because nothing else is used. That makes a refusal cheaper; see journal/overload.md.
-func (m *message) validateSingleCall(text []byte) {
-	c := &m.calls[0]
-	if c.err == refusal.Overloaded && fastjson.ValidateBytes(c.id) == nil {
-		return
-	}
-	if fastjson.ValidateBytes(text) == nil {
-		return
-	}
-	c.id = null
-	if c.err != refusal.RateLimited {
-		c.err = errNotJSON
-	}
 }
 
 // read takes the ID, the method and the parameters from a parsed call, and returns an error if the call is malformed.

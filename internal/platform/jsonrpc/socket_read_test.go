@@ -104,9 +104,9 @@ type decoded struct {
 
 // referenceRead decodes all of a client's bytes at once, following RFC 6455. It shares no code with the socket.
 func referenceRead(data []byte) (r decoded) {
-	const protocolError, tooBig = 1002, 1009
+	const protocolError, notUTF8, tooBig = 1002, 1007, 1009
 	var message []byte
-	fragmented := false
+	fragmented, isText := false, false
 	for len(data) >= 2 {
 		isFinal := data[0]&0x80 != 0
 		reserved := data[0] & 0x70
@@ -145,6 +145,9 @@ func referenceRead(data []byte) (r decoded) {
 			payload[i] ^= data[headerBytes-4+i%4]
 		}
 		data = data[headerBytes+len(payload):]
+		if beginsMessage {
+			isText = code == 1
+		}
 		switch {
 		case code == 8:
 			r.status = referenceCloseStatus(payload)
@@ -153,6 +156,10 @@ func referenceRead(data []byte) (r decoded) {
 			r.pongs = append(r.pongs, string(payload))
 		case isData && isFinal:
 			r.messages = append(r.messages, string(message)+string(payload))
+			if isText && !utf8.ValidString(r.messages[len(r.messages)-1]) {
+				r.status = notUTF8
+				return r
+			}
 			message = nil
 			fragmented = false
 		case isData:
@@ -246,6 +253,10 @@ func FuzzSocket(f *testing.F) {
 		{textFrame(echoCall(1, strings.Repeat("c", 70_000))), textFrame(call), ping},
 		{begin, textFrame(call)},
 		{end},
+		{textFrame("\xff"), ping},
+		{clientFrame(ws.OpBinary, true, "\xff"), ping},
+		{clientFrame(ws.OpText, false, "\xc3"), clientFrame(ws.OpContinuation, true, "\xa9"), ping},
+		{begin, clientFrame(ws.OpContinuation, true, "\xc3"), ping},
 		{clientFrame(ws.OpPing, false, "")},
 		{clientFrame(ws.OpPing, true, strings.Repeat("p", 126))},
 		{clientFrame(3, true, "")},

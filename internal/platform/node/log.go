@@ -13,6 +13,9 @@ const (
 	// logQueueBytes is how many bytes of log lines may wait in the queue. As many again may be in the middle of a
 	// write.
 	logQueueBytes = 1 << 20
+	// logWriteWait is how long callers wait for the file, counted from when the queue was last empty. A line is thus
+	// written before its caller can panic, unless the file is slow.
+	logWriteWait = 5 * time.Millisecond
 	// logFlushTimeout keeps a stalled disk from delaying the end of the process.
 	logFlushTimeout = 2 * time.Second
 )
@@ -35,22 +38,31 @@ type logQueue struct {
 	dropped int
 	// drained is closed when drain ends. It is nil while drain is not running.
 	drained chan struct{}
+	// waitUntil is when callers stop waiting for the drain that is running.
+	waitUntil time.Time
 }
 
-// Write queues one line, and never waits for out.
+// Write queues one line, and waits for out for at most logWriteWait.
 func (q *logQueue) Write(line []byte) (int, error) {
+	q.flush(time.Until(q.add(line)))
+	return len(line), nil
+}
+
+// add queues or drops one line, and returns until when its caller should wait for out.
+func (q *logQueue) add(line []byte) time.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.waiting.Len() >= logQueueBytes {
 		q.dropped++
-		return len(line), nil
+		return q.waitUntil
 	}
 	q.waiting.Write(line)
 	if q.drained == nil {
 		q.drained = make(chan struct{})
+		q.waitUntil = time.Now().Add(logWriteWait)
 		go q.drain()
 	}
-	return len(line), nil
+	return q.waitUntil
 }
 
 // drain writes queued lines until there are none.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,7 @@ func (f *stalledFile) Write(p []byte) (int, error) {
 	return f.content.Write(p)
 }
 
-// A call that waited for the file would leave synctest with a deadlock, which fails the test.
+// A call that waited for the file without a limit would leave synctest with a deadlock, which fails the test.
 func TestLoggingNeverWaitsForItsFileAndCountsWhatItDrops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lineBytes, dropped = 1024, 7
@@ -52,6 +53,41 @@ func TestLoggingNeverWaitsForItsFileAndCountsWhatItDrops(t *testing.T) {
 		queue.flush(time.Second)
 		if !strings.HasSuffix(file.content.String(), "the last line\n") {
 			t.Fatal("a line was not written by the end of the flush")
+		}
+	})
+}
+
+// A slowFile takes a millisecond for each write.
+type slowFile struct{ written atomic.Int64 }
+
+func (f *slowFile) Write(p []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	f.written.Add(int64(len(p)))
+	return len(p), nil
+}
+
+func TestALineIsInAWorkingFileBeforeItsCallerCanPanic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := new(slowFile)
+		queue := &logQueue{out: file}
+		fmt.Fprintln(queue, "the last words")
+		if file.written.Load() == 0 {
+			t.Error("the line is still in the queue")
+		}
+		queue.flush(time.Second)
+	})
+}
+
+func TestAStalledFileDelaysOnlyTheFirstLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := &stalledFile{resumed: make(chan struct{})}
+		defer close(file.resumed)
+		queue, began := &logQueue{out: file}, time.Now()
+		for range 100 {
+			fmt.Fprintln(queue, "a line")
+		}
+		if took := time.Since(began); took > logWriteWait {
+			t.Errorf("100 lines took %v", took)
 		}
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/procfs"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -68,7 +67,7 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 	n.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_disk_written_bytes_total",
 		Help: "What the process has given the disk to write.",
-	}, writtenBytes)
+	}, func() float64 { return float64(disk.WrittenBytes()) })
 	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsInterval}
 	n.Mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		text, err := scrapes.get(r.Context())
@@ -104,16 +103,6 @@ func (n *Node) takeReadings() {
 	for _, take := range n.readings {
 		take()
 	}
-}
-
-// writtenBytes returns how many bytes the process has sent to storage, or NaN if the kernel does not say.
-func writtenBytes() float64 {
-	self, _ := procfs.Self()
-	io, err := self.IO()
-	if err != nil {
-		return math.NaN()
-	}
-	return float64(io.WriteBytes)
 }
 
 // freeBytes returns the space left on the data directory's file system, or NaN if that is unknown.

@@ -36,7 +36,7 @@ export async function follow(getReceipt) {
       await sleep(pollIntervalMs);
     }
   } catch (error) {
-    draw(step("bad", "No promise", error.message));
+    draw(step("bad", "No receipt to show", error.message));
   }
 }
 
@@ -53,7 +53,7 @@ export async function findReceipt(query) {
   let receipt = await callGateway("keelhaul_getReceipt", query);
   receipt ??= await callGateway("keelhaul_getReceipt", await call("rpc", "requestId", query));
   if (receipt) return receipt;
-  throw new Error("The sequencers find a request for about a minute, by its id or by the hash of its only transaction. For any other, paste the receipt.");
+  throw new Error("The sequencers find a request for about a minute, by its id or by the hash of its only transaction. A bundle's leg or an older request may have a promise all the same: paste the receipt.");
 }
 
 // wasMissed reports whether the verdict lists a leg as missed. It returns undefined until there is a verdict.

@@ -5,8 +5,8 @@ import "bytes"
 const (
 	// MaxBatch is the most calls that a server accepts in one message.
 	MaxBatch = 1000
-	// MaxAnswerBytes is the most that a client reads of one answer. It is twice the size of the results that a server
-	// holds for one client.
+	// MaxAnswerBytes is the most that a client reads of one answer. It holds a full block of the default size, with
+	// its transactions.
 	MaxAnswerBytes = 128 << 20
 
 	// maxDepth is the deepest nesting of JSON that may be parsed. A batch of receipts is 7 levels deep.

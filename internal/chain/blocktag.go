@@ -1,0 +1,110 @@
+package chain
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A blockTag is an RPC parameter that selects a block: by a name such as "latest", by number, or by hash. The last two
+// may also come in an object, as in EIP-1898.
+type blockTag struct {
+	name   string       // empty for a number or a hash
+	hash   *common.Hash // nil for a name or a number
+	number promise.BlockNumber
+}
+
+func (t *blockTag) UnmarshalJSON(encoded []byte) error {
+	var text string
+	if json.Unmarshal(encoded, &text) == nil {
+		return t.parse(text)
+	}
+	var object struct {
+		BlockNumber *string
+		BlockHash   *common.Hash
+	}
+	if json.Unmarshal(encoded, &object) != nil || (object.BlockNumber == nil) == (object.BlockHash == nil) {
+		return errors.New(`name a block by its number, by its hash, or by a tag such as "latest"`)
+	}
+	if object.BlockNumber != nil {
+		return t.parse(*object.BlockNumber)
+	}
+	t.hash = object.BlockHash
+	return nil
+}
+
+func (t *blockTag) parse(text string) error {
+	switch text {
+	case "latest", "pending", "finalized", "safe", "earliest":
+		t.name = text
+		return nil
+	}
+	if len(text) == len("0x")+2*common.HashLength {
+		t.hash = new(common.Hash)
+		return t.hash.UnmarshalText([]byte(text))
+	}
+	number, err := hexutil.DecodeUint64(text)
+	t.number = promise.BlockNumber(number)
+	return err
+}
+
+// among returns the head that the tag names, if it names one. A nil tag means "latest". So does "pending", because legs
+// are private until their block is sealed.
+func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
+	if t == nil || t.name == "latest" || t.name == "pending" {
+		return h.latest, true
+	}
+	return h.final, t.name == "finalized" || t.name == "safe"
+}
+
+// resolve returns the number of the block that a tag selects, and whether the chain shows such a block. "earliest" is
+// the oldest block that has not been pruned.
+func (a *api) resolve(t *blockTag) (number promise.BlockNumber, isShown bool, err error) {
+	h, err := a.heads()
+	head, isHead := t.among(h)
+	switch {
+	case err != nil:
+		return 0, false, err
+	case isHead:
+		return head, true, nil
+	case t.name == "earliest":
+		number, err = a.history.oldest()
+		return number, true, err
+	case t.hash == nil:
+		return t.number, t.number <= h.latest, nil
+	}
+	b, _, err := a.locate(*t.hash)
+	if err == nil && b == nil {
+		b, err = a.history.block(0) // The genesis is the only block that is in no log record.
+	}
+	if err != nil || b.hash != *t.hash {
+		return 0, false, err
+	}
+	return b.header.Number, true, nil
+}
+
+// resolveShown is resolve for a method that has no answer without the block.
+func (a *api) resolveShown(t *blockTag) (promise.BlockNumber, error) {
+	number, isShown, err := a.resolve(t)
+	switch {
+	case err != nil || isShown:
+		return number, err
+	case t.hash != nil:
+		return 0, refusal.Malformed.Because("%s holds no block with the hash %s", a.rules.Name, t.hash)
+	}
+	return 0, refusal.Malformed.Because("block %d is not sealed yet", number)
+}
+
+// shownBlock returns the block that a tag selects, or nil if the chain shows no such block.
+func (a *api) shownBlock(t *blockTag) (*storedBlock, error) {
+	number, isShown, err := a.resolve(t)
+	if err != nil || !isShown {
+		return nil, err
+	}
+	return a.history.block(number)
+}

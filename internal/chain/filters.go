@@ -1,0 +1,185 @@
+package chain
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// filtersPerGeneration bounds the filters. A filter is kept until at least that many others have been created or
+	// polled since its own last poll.
+	filtersPerGeneration = 1 << 15
+	// maxFilterChanges is the most block hashes in one answer of eth_getFilterChanges. The next call gets the rest.
+	maxFilterChanges = 1024
+)
+
+var errNoFilter = refusal.Malformed.Because("filter not found; create it again")
+
+// A filter is what a client polls with eth_getFilterChanges. Only a filter of blocks ever has changes, because the
+// chain has no logs, and its pending transactions are private.
+type filter struct {
+	isForBlocks bool
+	// reported is the last block whose hash the client has been given.
+	reported promise.BlockNumber
+}
+
+// A filterTable holds the filters that were used last, by ID. It has two generations: when newer is full, newer
+// replaces older.
+type filterTable struct {
+	mu           sync.Mutex
+	newer, older map[string]filter
+}
+
+// add keeps a new filter, and returns its ID, which nobody else can guess.
+func (t *filterTable) add(f filter) string {
+	var random [16]byte
+	rand.Read(random[:])
+	random[0] |= 0x80 // An ID is a quantity, which has no leading zero.
+	id := hexutil.Encode(random[:])
+	t.put(id, f)
+	return id
+}
+
+func (t *filterTable) put(id string, f filter) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.newer == nil || len(t.newer) == filtersPerGeneration {
+		t.older, t.newer = t.newer, map[string]filter{}
+	}
+	t.newer[id] = f
+}
+
+func (t *filterTable) get(id string) (f filter, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if f, found = t.newer[id]; !found {
+		f, found = t.older[id]
+	}
+	return f, found
+}
+
+func (t *filterTable) remove(id string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.newer, id)
+	delete(t.older, id)
+}
+
+// A logFilter is the parameter of eth_getLogs and eth_newFilter.
+type logFilter struct {
+	apitypes.LogCriteria
+	FromBlock, ToBlock *blockTag
+	BlockHash          *common.Hash
+}
+
+// checkLogFilter returns an error unless p is one valid log filter.
+func (a *api) checkLogFilter(p jsonrpc.Params) error {
+	var f logFilter
+	if err := p.Bind(&f); err != nil {
+		return err
+	}
+	if f.BlockHash != nil {
+		if f.FromBlock != nil || f.ToBlock != nil {
+			return refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
+		}
+		_, err := a.resolveShown(&blockTag{hash: f.BlockHash})
+		return err
+	}
+	from, _, err := a.resolve(f.FromBlock)
+	if err != nil {
+		return err
+	}
+	to, _, err := a.resolve(f.ToBlock)
+	// A range that ends at a name, such as "latest", may simply not have begun yet.
+	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; err == nil && endsAtNumber && from > to {
+		return refusal.Malformed.Because("fromBlock, %d, is after toBlock, %d", from, to)
+	}
+	return err
+}
+
+// logs answers eth_getLogs.
+func (a *api) logs(_ context.Context, p jsonrpc.Params) (any, error) {
+	return []types.Log{}, a.checkLogFilter(p)
+}
+
+func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+	if err := a.checkLogFilter(p); err != nil {
+		return nil, err
+	}
+	return a.filters.add(filter{}), nil
+}
+
+func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+	var full *bool
+	if err := p.Bind(&full); err != nil {
+		return nil, err
+	}
+	return a.filters.add(filter{}), nil
+}
+
+func (a *api) newBlockFilter(context.Context, jsonrpc.Params) (any, error) {
+	h, err := a.heads()
+	if err != nil {
+		return nil, err
+	}
+	return a.filters.add(filter{isForBlocks: true, reported: h.latest}), nil
+}
+
+// filterChanges answers eth_getFilterChanges.
+func (a *api) filterChanges(_ context.Context, p jsonrpc.Params) (any, error) {
+	var id string
+	if err := p.Bind(&id); err != nil {
+		return nil, err
+	}
+	f, found := a.filters.get(id)
+	if !found {
+		return nil, errNoFilter
+	}
+	h, err := a.heads()
+	if err != nil {
+		return nil, err
+	}
+	hashes := []common.Hash{}
+	for f.isForBlocks && f.reported < h.latest && len(hashes) < maxFilterChanges {
+		f.reported++
+		b, err := a.history.block(f.reported)
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, b.hash)
+	}
+	a.filters.put(id, f)
+	return hashes, nil
+}
+
+// filterLogs answers eth_getFilterLogs.
+func (a *api) filterLogs(_ context.Context, p jsonrpc.Params) (any, error) {
+	var id string
+	if err := p.Bind(&id); err != nil {
+		return nil, err
+	}
+	if f, found := a.filters.get(id); !found || f.isForBlocks {
+		return nil, errNoFilter
+	}
+	return []types.Log{}, nil
+}
+
+func (a *api) uninstallFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+	var id string
+	if err := p.Bind(&id); err != nil {
+		return nil, err
+	}
+	_, found := a.filters.get(id)
+	a.filters.remove(id)
+	return found, nil
+}

@@ -1,0 +1,25 @@
+package api
+
+import (
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// A LogCriteria is the part of an Ethereum log filter that selects logs within a block. The chains have no logs, so it
+// is decoded only to refuse a filter that is malformed.
+type LogCriteria struct {
+	Address oneOrMany[common.Address]
+	Topics  []oneOrMany[common.Hash]
+}
+
+// A oneOrMany is a JSON array, whose brackets may be left out if it has one item.
+type oneOrMany[T any] []*T
+
+func (list *oneOrMany[T]) UnmarshalJSON(encoded []byte) error {
+	if encoded[0] == '[' {
+		return json.Unmarshal(encoded, (*[]*T)(list))
+	}
+	*list = make([]*T, 1)
+	return json.Unmarshal(encoded, &(*list)[0])
+}

@@ -1,0 +1,90 @@
+package ethrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// subscribe implements eth_subscribe. Only newHeads ever has results, because the chains have no logs, and their
+// pending transactions are private.
+func (e *endpoint) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var topic string
+	if err := p[:min(len(p), 1)].Bind(&topic); err != nil {
+		return nil, err
+	}
+	stream := &jsonrpc.Stream{Notification: "eth_subscription", Next: noResults}
+	switch topic {
+	case "logs":
+		return stream, p.Bind(&topic, new(*api.LogCriteria))
+	case "newPendingTransactions":
+		return stream, p.Bind(&topic, new(*bool))
+	case "newHeads":
+		var latest hexutil.Uint64
+		err := e.read(ctx, callTimeout, &latest, "eth_blockNumber")
+		stream.Next = func(ctx context.Context) ([]json.RawMessage, error) {
+			latest++
+			header, err := e.awaitHeader(ctx, promise.BlockNumber(latest))
+			return []json.RawMessage{header}, err
+		}
+		return stream, err
+	}
+	return nil, refusal.Malformed.Because(`subscribe to "newHeads", "logs" or "newPendingTransactions"`)
+}
+
+// noResults is the Next of a stream that stays silent.
+func noResults(ctx context.Context) ([]json.RawMessage, error) {
+	fairqueue.Wait(ctx, func() { <-ctx.Done() })
+	return nil, ctx.Err()
+}
+
+// awaitHeader waits until the chain shows a block, and returns the block's header. It outlasts an outage of the chain.
+// All callers that wait for the same block share one polling loop.
+func (e *endpoint) awaitHeader(ctx context.Context, number promise.BlockNumber) (header json.RawMessage, err error) {
+	for header == nil && err == nil {
+		polled := e.headerPolls.DoChan(hexutil.Uint64(number).String(), func() (any, error) {
+			return e.pollHeader(number)
+		})
+		fairqueue.Wait(ctx, func() {
+			select {
+			case result := <-polled:
+				header, err = result.Val.(json.RawMessage), result.Err
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		})
+	}
+	return header, err
+}
+
+// pollHeader asks the chain for a block's header, from the block's seal on. It returns nil if the chain has not shown
+// the block within callTimeout, so that the polling ends once nobody waits.
+func (e *endpoint) pollHeader(number promise.BlockNumber) (json.RawMessage, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	// The first wait is bounded by a slot, in case the chain's clock is ahead of this one.
+	untilSealMs := e.genesis.SealMs(e.chain, number) - time.Now().UnixMilli()
+	rpcclient.Sleep(ctx, time.Duration(min(untilSealMs, e.genesis.SlotMs))*time.Millisecond)
+	for backoff := minPollInterval; ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
+		var header *json.RawMessage
+		err := e.read(ctx, callTimeout, &header, "eth_getHeaderByNumber", hexutil.Uint64(number))
+		if errors.Is(err, refusal.Pruned) {
+			return nil, err
+		}
+		if err == nil && header != nil {
+			return *header, nil
+		}
+		rpcclient.Sleep(ctx, backoff)
+	}
+	return nil, nil
+}
