@@ -27,7 +27,7 @@ func TestAGatewayThatStopsAnswersTheCallsThatItHasStarted(t *testing.T) {
 		return map[string]string{"blockNumber": "0x1", "transactionIndex": "0x0", "status": "0x1"}, nil
 	}})
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
-		return map[string]string{"status": "pending"}, nil
+		return map[string]string{"status": "honored"}, nil
 	}})
 	ws, _, err := websocket.Dial(t.Context(), s.url+"/chain/ferrow", nil)
 	must(0, err)

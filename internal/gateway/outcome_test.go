@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -13,12 +14,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 func TestAWalletGetsOneSuccessForOnePayment(t *testing.T) {
 	s := newTestNetwork(t)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, block: 1 << 20})
+	s.serve("ferrow", jsonrpc.Methods{
+		"eth_blockNumber": func(context.Context, jsonrpc.Params) (any, error) { return "0x0", nil },
+	})
 	params := "[" + quoted(txtest.Transfer(ferrow, 0)) + "]"
 	if first := s.post("/chain/ferrow", "eth_sendRawTransaction", params); first.Error != nil {
 		t.Fatal(first.Error)

@@ -41,6 +41,8 @@ type fakeNetwork struct {
 	promises []promise.Promise
 	salts    []common.Hash
 	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
+	// sealed is the chain's last block.
+	sealed promise.BlockNumber
 	// forgotten is how many of the promises the leader no longer remembers.
 	forgotten int
 	// landing, if not 0, makes the chain keep the promise with that number, counted from 1, once it is made.
@@ -53,11 +55,22 @@ type fakeNetwork struct {
 
 // newFakeNetwork serves Ferrow's Ethereum endpoint, backed by fakes. The genesis is an hour old.
 func newFakeNetwork(t *testing.T) *fakeNetwork {
-	g := genesis.Default(time.Now().Add(-time.Hour)) // Every promised block has therefore sealed.
+	return newFakeNetworkSince(t, time.Now().Add(-time.Hour))
+}
+
+// newFakeNetworkSince is newFakeNetwork for a genesis of that time.
+func newFakeNetworkSince(t *testing.T, genesisTime time.Time) *fakeNetwork {
+	g := genesis.Default(genesisTime)
 	w := &fakeNetwork{T: t, chainID: g.Chains[0].ChainID}
 	oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": w.verdict}))
 	t.Cleanup(oracle.Close)
-	w.chain = httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"eth_getTransactionReceipt": w.chainReceipt}))
+	w.chain = httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"eth_getTransactionReceipt": w.chainReceipt,
+		"eth_blockNumber": func(context.Context, jsonrpc.Params) (sealed any, _ error) {
+			w.change(func() { sealed = hexutil.Uint64(w.sealed) })
+			return sealed, nil
+		},
+	}))
 	t.Cleanup(w.chain.Close)
 	gateway := httptest.NewServer(Server(&config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
@@ -75,7 +88,7 @@ func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func
 	time.AfterFunc(w.roundTrip, func() { reply(receipt, err) })
 }
 
-// decide gives each promise a position of its own in block 0.
+// decide gives each promise a position of its own in the block after the last sealed one.
 func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	tx := &r.Txs[0]
 	id := promise.RequestID([]common.Hash{tx.Hash}, r.Salt) // A sequencer derives the ID in the same way.
@@ -94,7 +107,7 @@ func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	w.salts = append(w.salts, r.Salt)
 	w.promises = append(w.promises, promise.Promise{
 		Sequence: promise.Sequence(i), RequestID: id,
-		Legs: []promise.Leg{{TxHash: tx.Hash, Position: promise.Position(i)}},
+		Legs: []promise.Leg{{TxHash: tx.Hash, BlockNumber: w.sealed + 1, Position: promise.Position(i)}},
 	})
 	w.nonce++
 	return &promise.Receipt{Promise: w.promises[i]}, nil
@@ -120,7 +133,10 @@ func (w *fakeNetwork) chainReceipt(context.Context, jsonrpc.Params) (any, error)
 	if w.landing == 0 || w.landing > len(w.promises) {
 		return nil, nil
 	}
-	return map[string]hexutil.Uint64{"blockNumber": 0, "transactionIndex": hexutil.Uint64(w.landing - 1)}, nil
+	leg := w.promises[w.landing-1].Legs[0]
+	return map[string]hexutil.Uint64{
+		"blockNumber": hexutil.Uint64(leg.BlockNumber), "transactionIndex": hexutil.Uint64(leg.Position),
+	}, nil
 }
 
 // change changes the fields that w.mu guards.
@@ -164,6 +180,7 @@ func (w *fakeNetwork) breakAll() {
 	defer w.mu.Unlock()
 	w.broken = uint64(len(w.promises))
 	w.nonce = 0
+	w.sealed++
 }
 
 // sign returns a legacy transaction at a gas price of 1 gwei. Every call signs with the same key.
@@ -279,6 +296,27 @@ func TestARepeatIsAlreadyKnownEvenAfterTheLeaderHasForgottenIt(t *testing.T) {
 	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
 	if !errors.Is(err, refusal.OutcomeUnknown) {
 		t.Errorf("with no way to tell who spent the nonce, got %v", err)
+	}
+}
+
+func TestAResendGetsANewPromiseAtAGatewayWhoseClockIsSlow(t *testing.T) {
+	w := newFakeNetworkSince(t, time.Now().Add(time.Hour)) // By the gateway's clock, no block has sealed.
+	w.send(1)
+	w.breakAll()
+	w.send(1)
+}
+
+func TestAResendDoesNotTrustAnOracleThatIsBehind(t *testing.T) {
+	w := newFakeNetwork(t)
+	for range 2 {
+		w.send(1)
+		w.breakAll()
+		w.change(func() { w.broken = 0 })
+	}
+	w.chain.Close()
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+	if !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("with only that oracle to ask, got %v", err)
 	}
 }
 

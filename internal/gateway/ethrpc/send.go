@@ -26,13 +26,15 @@ const (
 	// maxSending bounds the transactions of one chain that wait for an answer. It is more than one second of full load
 	// on all chains together.
 	maxSending = 1 << 16
-	// maxResending bounds the sends that wait for an oracle's verdict. Anyone can cause such waits by resending
-	// transactions that are already in a block, so those sends get only a part of maxSending.
+	// maxResending bounds the sends that wait to hear what became of their promise. Anyone can cause such waits by
+	// resending transactions that are already in a block, so those sends get only a part of maxSending.
 	maxResending = maxSending / 16
 	// maxOracleCalls bounds the concurrent calls for a verdict.
 	maxOracleCalls = 32
 	// creditPause is the time between two requests for a transaction that waits for a credit to be final.
 	creditPause = 250 * time.Millisecond
+	// chainTimeout is how long a send waits for the chain to say what became of a promise, before it asks the oracles.
+	chainTimeout = time.Second
 )
 
 // gethMessages holds go-ethereum's error messages for some refusals. Wallets search an error's text for them.
@@ -167,11 +169,11 @@ func (s *pendingSend) finish() answer {
 			return a
 		}
 		p := &a.receipt.Promise
-		broken, err := s.isBroken(s.ctx, p)
+		missed, err := s.hasMissed(a)
 		switch {
 		case err != nil:
 			return answer{err: err}
-		case broken:
+		case missed:
 			s.salt = p.Hash()
 			s.forward()
 		case a.err != nil:
@@ -241,30 +243,58 @@ func (e *endpoint) chainReceipt(ctx context.Context, txHash common.Hash) (map[st
 	return members, err
 }
 
-// isBroken reports whether p has the verdict broken. It fails with outcome_unknown if it gets no verdict from an
-// oracle before ctx ends.
-func (e *endpoint) isBroken(ctx context.Context, p *promise.Promise) (bool, error) {
-	if time.Now().UnixMilli() < e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber) {
-		// A promise cannot have broken before its block seals. Every new promise takes this branch, so sending a new
-		// transaction does not depend on an oracle.
+// hasMissed reports whether the promise in an answer has missed its block. The chain knows that first, while an oracle
+// may be seconds behind. So an oracle is asked only if the chain does not answer, and only its final verdict counts.
+func (s *pendingSend) hasMissed(a answer) (bool, error) {
+	p := &a.receipt.Promise
+	// A promise that this call has won can be old only after an outage. Sending a new transaction therefore depends on
+	// no further node. The gateway's clock is not trusted with a repeat, because it may be slow.
+	isNew := a.err == nil && time.Now().UnixMilli() < s.genesis.SealMs(s.chain, p.Legs[0].BlockNumber)
+	if isNew {
 		return false, nil
 	}
-	unknown := refusal.OutcomeUnknown.Because("the transaction has a promise, but no oracle says whether it broke")
-	acquired := e.resending.TryAcquire(1)
-	if !acquired {
+	unknown := refusal.OutcomeUnknown.Because("the transaction has a promise, but no node says whether it broke")
+	if !s.resending.TryAcquire(1) {
 		return false, unknown
 	}
-	defer e.resending.Release(1)
+	defer s.resending.Release(1)
+	brief, cancel := context.WithTimeout(s.ctx, chainTimeout)
+	defer cancel()
+	if missed, err := s.hasMissedOnChain(brief, &p.Legs[0]); err == nil {
+		return missed, nil
+	}
+	if status := s.verdict(s.ctx, p); status == "broken" || status == "honored" {
+		return status == "broken", nil
+	}
+	missed, err := s.hasMissedOnChain(s.ctx, &p.Legs[0]) // The chain may only have been slow.
+	if err != nil {
+		return false, unknown
+	}
+	return missed, nil
+}
+
+// hasMissedOnChain reports whether the chain has sealed a leg's block, and does not have the transaction.
+func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool, error) {
+	var sealed hexutil.Uint64
+	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), &sealed, "eth_blockNumber") })
+	if err != nil || promise.BlockNumber(sealed) < leg.BlockNumber {
+		return false, err
+	}
+	landed, err := e.chainReceipt(ctx, leg.TxHash)
+	return landed == nil, err
+}
+
+// verdict returns the status in an oracle's verdict on p, or "" if no oracle answers before ctx ends.
+func (e *endpoint) verdict(ctx context.Context, p *promise.Promise) string {
 	var err error
 	fairqueue.Wait(ctx, func() { err = e.oracleCalls.Acquire(ctx, 1) })
 	if err != nil {
-		return false, unknown
+		return ""
 	}
 	defer e.oracleCalls.Release(1)
 	var verdict struct{ Status string }
-	err = e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
-	if err != nil {
-		return false, unknown
+	if e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()) != nil {
+		return ""
 	}
-	return verdict.Status == "broken", nil
+	return verdict.Status
 }

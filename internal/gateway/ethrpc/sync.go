@@ -107,10 +107,8 @@ func (e *endpoint) awaitInclusion(
 			return landed, nil
 		}
 		mayBeJudged := time.Since(seal).Milliseconds() >= e.genesis.SettlementBlockMs
-		if !mayBeJudged {
-			continue
-		}
-		if broken, _ := e.isBroken(polling, p); !broken { // Without a verdict, the wait goes on.
+		// Before the verdict, the leader would refuse a new promise, so the wait goes on.
+		if !mayBeJudged || e.verdict(polling, p) != "broken" {
 			continue
 		}
 		task.Pause()
