@@ -543,6 +543,10 @@ func TestAReceiptThatLooksTooLateToClaimIsAcceptedIfItsPromiseIsInTheRecord(t *t
 			if _, err := client.Promise(t.Context(), txs, Options{}); !errors.Is(err, c.want) {
 				t.Errorf("got %v, want %v", err, c.want)
 			}
+			request := Request{Txs: txs, Answered: time.Now()}
+			if err := client.Check(t.Context(), c.receipt, request); !errors.Is(err, c.want) {
+				t.Errorf("Check got %v, want %v", err, c.want)
+			}
 		})
 	}
 }

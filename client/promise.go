@@ -160,10 +160,21 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 // Verify checks that a receipt binds the operator, by the signers that the gateways list now. If the receipt does not,
 // the error wraps promise.ErrInvalidReceipt.
 func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
+	return c.checkAtGateways(ctx, receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+}
+
+// Check is Verify and Network.Check together. A deadline that looks too early passes if the promise is in the record.
+func (c *Client) Check(ctx context.Context, receipt *promise.Receipt, request Request) error {
+	return c.checkAtGateways(ctx, receipt, func(n *Network) error {
+		return cmp.Or(n.verifyCurrent(receipt), n.Check(receipt, request))
+	})
+}
+
+func (c *Client) checkAtGateways(ctx context.Context, receipt *promise.Receipt, check func(*Network) error) error {
 	if err := c.refreshNetworkIfStale(ctx); err != nil {
 		return err
 	}
-	err := c.receiptChecker(ctx)(receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+	err := c.receiptChecker(ctx)(receipt, check)
 	lacksHeight := errors.Is(err, errUnfairTimes) && c.Network().Settlement.Time.IsZero()
 	if err != nil && (lacksHeight || !errors.Is(err, promise.ErrInvalidReceipt)) {
 		return fmt.Errorf("%w: the gateways cannot say now whether the receipt binds: %v", ErrUnavailable, err)

@@ -58,10 +58,15 @@ func (c *verifyCmd) verify(ctx context.Context, network *client.Network, binds b
 	if err != nil {
 		return nil, err
 	}
-	if err := binds(ctx, receipt); err != nil || len(c.Tx) == 0 {
-		return receipt, err
+	if len(c.Tx) > 0 && c.Network != "" {
+		return receipt, network.Check(receipt, c.request())
 	}
-	return receipt, network.Check(receipt, client.Request{Txs: c.Tx.list(), Options: client.Options{Salt: c.Salt}})
+	return receipt, binds(ctx, receipt)
+}
+
+// request returns the request that --tx and --salt describe.
+func (c *verifyCmd) request() client.Request {
+	return client.Request{Txs: c.Tx.list(), Options: client.Options{Salt: c.Salt}}
 }
 
 // knowsHeightAtSeal reports whether the network's settlement block is recent enough for Network.Check to catch a
@@ -82,7 +87,11 @@ func (c *verifyCmd) network(ctx context.Context) (*client.Network, bindingCheck,
 		if err != nil {
 			return nil, nil, err
 		}
-		return gateways.Network(), gateways.Verify, nil
+		if len(c.Tx) == 0 {
+			return gateways.Network(), gateways.Verify, nil
+		}
+		answers := func(ctx context.Context, r *promise.Receipt) error { return gateways.Check(ctx, r, c.request()) }
+		return gateways.Network(), answers, nil
 	}
 	text, err := os.ReadFile(c.Network)
 	if err != nil {
