@@ -127,26 +127,29 @@ func (n *Network) Identity(name string) (*Identity, error) {
 
 // TLS returns the settings for mutual TLS with this identity. The gateways' authority is trusted only for the end that
 // dials. A removed gateway is refused during the handshake, so that the gateway's own log shows the failure.
+//
+// A stranger must not be able to make a handshake costly. So only the fast curves are offered, and verifyPeer checks
+// the dialler's certificate, for which package tls would try up to 100 signatures of issuers that the dialler supplies.
 func (id *Identity) TLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.certificate},
-		RootCAs:      id.nodeAuthority,
-		ClientCAs:    id.bothAuthorities,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return id.refuseRemoved(state.PeerCertificates[0].Subject.CommonName)
-		},
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519},
+		Certificates:                []tls.Certificate{id.certificate},
+		RootCAs:                     id.nodeAuthority,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		VerifyConnection:            id.verifyPeer,
 		DynamicRecordSizingDisabled: true,
 		SessionTicketsDisabled:      true,
 	}
 }
 
-func (id *Identity) refuseRemoved(name string) error {
-	if id.network.IsRemoved(name) {
-		return fmt.Errorf("the gateway %s has been removed", name)
+// verifyPeer accepts only a single certificate that one of the network's authorities has signed.
+func (id *Identity) verifyPeer(state tls.ConnectionState) error {
+	if count := len(state.PeerCertificates); count != 1 {
+		return fmt.Errorf("the peer sent %d certificates, and a node has one", count)
 	}
-	return nil
+	_, err := id.Recognize(state.PeerCertificates[0])
+	return err
 }
 
 // Recognize returns the name and the role of a certificate's owner. The operator has a name and no role. A gateway need
@@ -170,8 +173,8 @@ func (id *Identity) Recognize(certificate *x509.Certificate) (Node, error) {
 	if isNonGateway {
 		return Node{}, fmt.Errorf("%q has a gateway's certificate, and the name of another node", name)
 	}
-	if err := id.refuseRemoved(name); err != nil {
-		return Node{}, err
+	if id.network.IsRemoved(name) {
+		return Node{}, fmt.Errorf("the gateway %s has been removed", name)
 	}
 	return Node{Name: name, Role: Gateway}, nil
 }

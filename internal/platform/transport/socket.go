@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ type socket struct {
 	tcpConn
 	raw      syscall.RawConn
 	receiver systemCall
+	// reader is what Read reads while beforeWaiting is nil. It is tcpConn, with a limit during an accepted handshake.
+	reader io.Reader
 	// beforeWaiting is optional. Read calls it when everything that has arrived has been read.
 	beforeWaiting func()
 	// emptied is set if the last read did not fill its buffer, so that another read would find nothing.
@@ -69,7 +72,7 @@ func (c *systemCall) bind(call func(fd uintptr, p []byte) (int, error)) {
 }
 
 func newSocket(conn net.Conn) *socket {
-	s := &socket{tcpConn: conn.(tcpConn)}
+	s := &socket{tcpConn: conn.(tcpConn), reader: conn}
 	s.raw, _ = s.SyscallConn() // SyscallConn fails only for a nil connection.
 	s.receiver.bind(poll.Receive)
 	s.sender.bind(poll.Send)
@@ -79,7 +82,7 @@ func newSocket(conn net.Conn) *socket {
 // Read reads from the connection, and calls beforeWaiting before it blocks.
 func (s *socket) Read(p []byte) (int, error) {
 	if s.beforeWaiting == nil {
-		return s.tcpConn.Read(p)
+		return s.reader.Read(p)
 	}
 	r := &s.receiver
 	r.data = p
