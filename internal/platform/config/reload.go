@@ -24,7 +24,8 @@ type reloader struct {
 	text []byte
 	// latest is the decoded text. It is empty until the file changes for the first time.
 	latest Topology
-	// removed holds every gateway that any version of the file has removed, so that an older copy restores none.
+	// removed holds every gateway that any version of the file has removed, or that another node knows to be removed, so
+	// that an older copy of the file restores none.
 	removed []string
 }
 
@@ -60,8 +61,8 @@ func (n *Network) CurrentNodes() []Node {
 	return nodes
 }
 
-// Removed returns the names of the removed gateways, as network.toml had them at most a second ago. The caller must not
-// change the list.
+// Removed returns the names of the removed gateways, as network.toml had them at most a second ago, and those given to
+// LearnRemoved. The caller must not change the list.
 func (n *Network) Removed() []string {
 	if n.reloader == nil {
 		return n.RemovedGateways
@@ -70,6 +71,16 @@ func (n *Network) Removed() []string {
 	defer n.reloader.mu.Unlock()
 	n.reloader.reloadIfDue(n)
 	return n.reloader.removed
+}
+
+// LearnRemoved adds the gateways that a trusted node knows to be removed. This node's network.toml may be older.
+func (n *Network) LearnRemoved(names []string) {
+	if n.reloader == nil {
+		return
+	}
+	n.reloader.mu.Lock()
+	defer n.reloader.mu.Unlock()
+	n.reloader.addRemoved(names)
 }
 
 // IsRemoved reports whether the named gateway has been removed.
@@ -112,7 +123,12 @@ func (r *reloader) reloadIfDue(n *Network) {
 	}
 	r.text = text
 	r.latest = t
-	for _, name := range t.RemovedGateways {
+	r.addRemoved(t.RemovedGateways)
+}
+
+// addRemoved adds the names that r.removed lacks. The caller holds r.mu.
+func (r *reloader) addRemoved(names []string) {
+	for _, name := range names {
 		if !slices.Contains(r.removed, name) {
 			r.removed = append(r.removed, name)
 		}

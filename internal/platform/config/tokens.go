@@ -62,7 +62,7 @@ func (t *NodeTokens) For(address string) string {
 func (t *NodeTokens) Check(token string) (sender Node, ok bool) {
 	if known, ok := t.accepted.Load(token); ok {
 		sender = known.(Node)
-		if t.network.IsRemoved(sender.Name) {
+		if t.IsRevoked(sender.Name) {
 			t.accepted.Delete(token)
 			return Node{}, false
 		}
@@ -90,6 +90,9 @@ func (t *NodeTokens) Check(token string) (sender Node, ok bool) {
 	t.accepted.Store(token, sender)
 	return sender, true
 }
+
+// IsRevoked reports whether the tokens of the named node are no longer valid, because it is a removed gateway.
+func (t *NodeTokens) IsRevoked(name string) bool { return t.network.IsRemoved(name) }
 
 // tokenMessage returns the message that a token signs. Its wording is part of the protocol.
 func tokenMessage(receiver string) []byte { return fmt.Appendf(nil, "Keelhaul pass for %s", receiver) }

@@ -42,8 +42,7 @@ func TestBothPortsTogetherLeaveDescriptorsForFiles(t *testing.T) {
 }
 
 func TestANodeTokenDoesNotLiftTheBoundOnConnections(t *testing.T) {
-	UseNodeTokens(tokensOfALoneGateway(t))
-	defer UseNodeTokens(nil)
+	useTokensOfALoneGateway(t)
 	const files = 128
 	var guard *PortGuard
 	withOpenFiles(t, files, func() { guard = NewPortGuard(config.DefaultLimits(), nil) })

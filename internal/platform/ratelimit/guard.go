@@ -156,11 +156,9 @@ func Trust(accepted net.Conn, name string) {
 }
 
 // countForNode moves the connection from its address's share of the clients' connections to the named node's share of
-// the nodes' connections. A node that opens too many loses its own, and can take nothing that others need.
+// the nodes' connections. A node that opens too many loses its own, and can take nothing that others need. Call it
+// only once for a connection.
 func (c *conn) countForNode(name string) {
-	if c.nodeSlot.principal != nil {
-		return
-	}
 	c.nodeSlot.principal = c.guard.nodePrincipals.slot("node " + name)
 	evicted, ok := c.nodeSlot.take(1)
 	c.slot.end()

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -18,6 +19,9 @@ const (
 	// connectionHeader tells that client's connections apart, so that they share the client's turns fairly.
 	connectionHeader = "Keelhaul-Connection"
 )
+
+// revocationCheckInterval is how often another node's connection is checked for having a revoked token.
+const revocationCheckInterval = time.Second
 
 // nodeTokens makes and checks the tokens of the node that this process runs. It is nil in any other program.
 var nodeTokens atomic.Pointer[config.NodeTokens]
@@ -71,7 +75,10 @@ func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	if !ok {
 		return nil
 	}
-	conn.countForNode(node.Name)
+	if conn.nodeSlot.principal == nil {
+		conn.countForNode(node.Name)
+		go conn.abortAtRevocation(own, node.Name)
+	}
 	user := r.Header.Get(clientHeader)
 	principal := g.nodePrincipals.slot("node " + node.Name)
 	memory := g.nodeMemory
@@ -83,4 +90,18 @@ func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	c.viaNode = true
 	c.relayedConnection = r.Header.Get(connectionHeader)
 	return c
+}
+
+// abortAtRevocation closes the connection, with its calls in progress, once the named node's token has been revoked. It
+// returns early if the connection closes.
+func (c *conn) abortAtRevocation(tokens *config.NodeTokens, name string) {
+	for c.ctx.Err() == nil {
+		if tokens.IsRevoked(name) {
+			c.abort()
+		}
+		select {
+		case <-time.After(revocationCheckInterval):
+		case <-c.ctx.Done():
+		}
+	}
 }

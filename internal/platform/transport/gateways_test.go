@@ -1,12 +1,15 @@
 package transport
 
 import (
+	"errors"
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *testing.T) {
@@ -55,4 +58,52 @@ func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *test
 	if len(sequencer.inbound) > 0 {
 		t.Fatal("the gateway's connection is still kept")
 	}
+}
+
+// loadWithoutGateway returns the network as a node sees it whose network.toml says that "gateway" has been removed.
+func loadWithoutGateway(t *testing.T, network *config.Network) *config.Network {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(network.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := config.AddGateway(dir, "unreachable.invalid", 1)
+	if err := errors.Join(err, config.RemoveGateway(dir, "gateway")); err != nil {
+		t.Fatal(err)
+	}
+	updated, err := config.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return updated
+}
+
+func TestANodeWithAnOldFileLearnsOfARemovalFromAReplicaButNotFromAChain(t *testing.T) {
+	network, _, inbox := serveSequencer(t)
+	updated := loadWithoutGateway(t, network)
+	self, _ := network.Node("sequencer")
+	for _, name := range []string{"chain", "replica"} {
+		conn, err := newTransport(t, updated, name).dial(t.Context(), self, hello{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.close()
+		<-inbox // This message is the Disconnected, so the hello has been read.
+		if removed := network.IsRemoved("gateway"); removed != (name == "replica") {
+			t.Fatalf("after a hello from the %s, the gateway is removed: %t", name, removed)
+		}
+	}
+}
+
+func TestANodeWithAnOldFileAndNoPeerRefusesARemovedGateway(t *testing.T) {
+	network, _, inbox := serveSequencer(t)
+	loadWithoutGateway(t, network)
+	knownbug.Expect(t, 39, func() error {
+		newTransport(t, network, "gateway").Send("sequencer", &protocol.Submit{})
+		select {
+		case <-inbox:
+			return errors.New("a sequencer accepts a gateway that the operator has removed (G32)")
+		case <-time.After(time.Minute):
+			return nil
+		}
+	})
 }

@@ -127,6 +127,9 @@ type hello struct {
 	ConnID uint64
 	// Stripe is the index of this stripe in its connection.
 	Stripe uint8
+	// RemovedGateways are the removed gateways that the dialler knows of. A node is dialled as soon as it starts, so
+	// it learns them even if it starts with an old network.toml.
+	RemovedGateways []string
 }
 
 // dial opens a striped connection to a peer. It dials the first stripe alone, because a peer that is down is dialled
@@ -137,6 +140,7 @@ func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*strip
 	conn := &stripedConn{stripes: make([]stripe, t.stripesTo(peer))}
 	errs := make([]error, len(conn.stripes))
 	h.ConnID = rand.Uint64()
+	h.RemovedGateways = t.network.Removed()
 	began := time.Now()
 	conn.stripes[0], errs[0] = t.dialStripe(ctx, peer, h, connectTimeout)
 	// The first stripe has shown how near the peer is, so a lost SYN can be retried after about two such dials.
