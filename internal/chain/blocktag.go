@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 
@@ -64,7 +65,7 @@ func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
 
 // resolve returns the number of the block that a tag selects, and whether the chain shows such a block. "earliest" is
 // the oldest block that has not been pruned.
-func (a *api) resolve(t *blockTag) (number promise.BlockNumber, isShown bool, err error) {
+func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNumber, isShown bool, err error) {
 	h, err := a.heads()
 	head, isHead := t.among(h)
 	switch {
@@ -76,9 +77,9 @@ func (a *api) resolve(t *blockTag) (number promise.BlockNumber, isShown bool, er
 		number, err = a.history.oldest()
 		return number, true, err
 	case t.hash == nil:
-		return t.number, t.number <= h.latest, nil
+		return t.number, a.awaitShown(ctx, t.number), nil
 	}
-	b, _, err := a.locate(*t.hash)
+	b, _, err := a.locate(ctx, *t.hash)
 	if err == nil && b == nil {
 		b, err = a.history.block(0) // The genesis is the only block that is in no log record.
 	}
@@ -89,8 +90,8 @@ func (a *api) resolve(t *blockTag) (number promise.BlockNumber, isShown bool, er
 }
 
 // resolveShown is resolve for a method that has no answer without the block.
-func (a *api) resolveShown(t *blockTag) (promise.BlockNumber, error) {
-	number, isShown, err := a.resolve(t)
+func (a *api) resolveShown(ctx context.Context, t *blockTag) (promise.BlockNumber, error) {
+	number, isShown, err := a.resolve(ctx, t)
 	switch {
 	case err != nil || isShown:
 		return number, err
@@ -101,8 +102,8 @@ func (a *api) resolveShown(t *blockTag) (promise.BlockNumber, error) {
 }
 
 // shownBlock returns the block that a tag selects, or nil if the chain shows no such block.
-func (a *api) shownBlock(t *blockTag) (*storedBlock, error) {
-	number, isShown, err := a.resolve(t)
+func (a *api) shownBlock(ctx context.Context, t *blockTag) (*storedBlock, error) {
+	number, isShown, err := a.resolve(ctx, t)
 	if err != nil || !isShown {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func (a *api) trialMethod(render func(*trialTx) any) jsonrpc.Method {
 		if tx.To == nil {
 			return nil, ethtx.ErrCreation
 		}
-		if _, err := a.resolveShown(which); err != nil {
+		if _, err := a.resolveShown(ctx, which); err != nil {
 			return nil, err
 		}
 		if cost := tx.maxCost(); tx.From != nil && cost.Sign() > 0 {
@@ -67,7 +67,7 @@ func (a *api) trialMethod(render func(*trialTx) any) jsonrpc.Method {
 			if cost.Cmp(sender.Balance.ToBig()) > 0 {
 				// Wallets search the error's text for go-ethereum's words.
 				return nil, fmt.Errorf("insufficient funds for gas * price + value: %w",
-					refusal.InsufficientFunds.Because("the sender has %s wei, and needs %s", sender.Balance.Dec(), cost))
+					refusal.InsufficientFunds.Because("the sender has %s wei of %s", sender.Balance.Dec(), cost))
 			}
 		}
 		return render(&tx), nil
@@ -84,24 +84,24 @@ func accessListResult(tx *trialTx) any {
 }
 
 // code answers eth_getCode.
-func (a *api) code(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) code(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var address common.Address
 	var which *blockTag
 	if err := p.Bind(&address, &which); err != nil {
 		return nil, err
 	}
-	_, err := a.resolveShown(which)
+	_, err := a.resolveShown(ctx, which)
 	return hexutil.Bytes{}, err
 }
 
 // storageAt answers eth_getStorageAt.
-func (a *api) storageAt(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) storageAt(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var address common.Address
 	var slot math.HexOrDecimal256
 	var which *blockTag
 	if err := p.Bind(&address, &slot, &which); err != nil {
 		return nil, err
 	}
-	_, err := a.resolveShown(which)
+	_, err := a.resolveShown(ctx, which)
 	return common.Hash{}, err
 }

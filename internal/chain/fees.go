@@ -24,7 +24,7 @@ type feeHistory struct {
 }
 
 // feeHistory answers eth_feeHistory. The base fee is the same in every block.
-func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var count math.HexOrDecimal64
 	var newest blockTag
 	var percentiles *[]float64
@@ -34,9 +34,9 @@ func (a *api) feeHistory(_ context.Context, p jsonrpc.Params) (any, error) {
 	if percentiles != nil && len(*percentiles) > 100 {
 		return nil, refusal.Malformed.Because("ask for at most 100 percentiles")
 	}
-	last, isShown, err := a.resolve(&newest)
+	last, isShown, err := a.resolve(ctx, &newest)
 	if err == nil && !isShown {
-		last, err = a.resolveShown(nil)
+		last, err = a.resolveShown(ctx, nil)
 	}
 	if err != nil {
 		return nil, err

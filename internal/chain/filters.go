@@ -83,7 +83,7 @@ type logFilter struct {
 }
 
 // checkLogFilter returns an error unless p is one valid log filter.
-func (a *api) checkLogFilter(p jsonrpc.Params) error {
+func (a *api) checkLogFilter(ctx context.Context, p jsonrpc.Params) error {
 	var f logFilter
 	if err := p.Bind(&f); err != nil {
 		return err
@@ -92,14 +92,14 @@ func (a *api) checkLogFilter(p jsonrpc.Params) error {
 		if f.FromBlock != nil || f.ToBlock != nil {
 			return refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
 		}
-		_, err := a.resolveShown(&blockTag{hash: f.BlockHash})
+		_, err := a.resolveShown(ctx, &blockTag{hash: f.BlockHash})
 		return err
 	}
-	from, _, err := a.resolve(f.FromBlock)
+	from, _, err := a.resolve(ctx, f.FromBlock)
 	if err != nil {
 		return err
 	}
-	to, _, err := a.resolve(f.ToBlock)
+	to, _, err := a.resolve(ctx, f.ToBlock)
 	// A range that ends at a name, such as "latest", may simply not have begun yet.
 	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; err == nil && endsAtNumber && from > to {
 		return refusal.Malformed.Because("fromBlock, %d, is after toBlock, %d", from, to)
@@ -108,12 +108,12 @@ func (a *api) checkLogFilter(p jsonrpc.Params) error {
 }
 
 // logs answers eth_getLogs.
-func (a *api) logs(_ context.Context, p jsonrpc.Params) (any, error) {
-	return []types.Log{}, a.checkLogFilter(p)
+func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
+	return []types.Log{}, a.checkLogFilter(ctx, p)
 }
 
-func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
-	if err := a.checkLogFilter(p); err != nil {
+func (a *api) newLogFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if err := a.checkLogFilter(ctx, p); err != nil {
 		return nil, err
 	}
 	return a.filters.add(filter{}), nil

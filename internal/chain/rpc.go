@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -10,8 +11,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// showWait is how long a read waits for a block that is sealed, and not shown yet.
+	showWait         = 10 * statusInterval
+	showPollInterval = statusInterval / 5
 )
 
 // api answers Ethereum's JSON-RPC. Only the reads of accounts and eth_syncing run on the event loop. All other methods
@@ -22,6 +30,7 @@ type api struct {
 	chain     *Chain
 	onLoop    func(context.Context, func()) error // runs a function on the event loop, and waits for it
 	published func() *progress                    // returns the progress that the event loop last published
+	showWait  time.Duration                       // the constant showWait, except in tests
 	filters   filterTable
 }
 
@@ -102,6 +111,19 @@ func (a *api) heads() (heads, error) {
 	return heads{p.shown, p.final}, nil
 }
 
+// awaitShown reports whether a block is shown. For a block that may be on its way to settlement it waits a moment,
+// because a client can learn from an oracle that the block is final before the chain's next settlement status says so.
+func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
+	deadline := time.Now().Add(a.showWait)
+	for {
+		p := a.published()
+		if number <= p.shown || number > p.sealed || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return number <= p.shown
+		}
+		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
+	}
+}
+
 func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 	var progress any = false
 	err := a.onLoop(ctx, func() {
@@ -132,7 +154,7 @@ func (a *api) block(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&which, &full); err != nil {
 		return nil, err
 	}
-	b, err := a.shownBlock(&which)
+	b, err := a.shownBlock(ctx, &which)
 	if b == nil {
 		return nil, err
 	}
@@ -146,7 +168,7 @@ func (a *api) blockMethod(render func(context.Context, *storedBlock) (any, error
 		if err := p.Bind(&which); err != nil {
 			return nil, err
 		}
-		b, err := a.shownBlock(&which)
+		b, err := a.shownBlock(ctx, &which)
 		if b == nil {
 			return nil, err
 		}
@@ -155,13 +177,13 @@ func (a *api) blockMethod(render func(context.Context, *storedBlock) (any, error
 }
 
 // transactionAt answers with the transaction at a position of a block, or with null if the position is void or unused.
-func (a *api) transactionAt(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) transactionAt(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var which blockTag
 	var index hexutil.Uint64
 	if err := p.Bind(&which, &index); err != nil {
 		return nil, err
 	}
-	b, err := a.shownBlock(&which)
+	b, err := a.shownBlock(ctx, &which)
 	if b == nil || uint64(index) >= b.positions() {
 		return nil, err
 	}
@@ -176,19 +198,18 @@ func (a *api) transactionAt(_ context.Context, p jsonrpc.Params) (any, error) {
 
 // locate returns the shown block and the position that the index holds for a hash, or a nil block. The caller must
 // confirm the match. A hash that has been pruned looks the same as a hash that was never included.
-func (a *api) locate(hash common.Hash) (b *storedBlock, position promise.Position, err error) {
-	t, err := a.heads()
-	if err != nil {
+func (a *api) locate(ctx context.Context, hash common.Hash) (b *storedBlock, position promise.Position, err error) {
+	if _, err := a.heads(); err != nil {
 		return nil, 0, err
 	}
 	p, found, err := a.history.find(hash)
 	if err != nil || !found {
 		return nil, 0, err
 	}
-	if p.block > t.latest {
+	if !a.awaitShown(ctx, p.block) {
 		// A block that waits for settlement for a moment is simply not there yet. After a whole slot, the caller could
 		// conclude from null that the transaction has missed its block.
-		if a.published().sealed > t.latest+1 {
+		if now := a.published(); now.sealed > now.shown+1 {
 			err = refusal.Unavailable.Because("the newest blocks of %s have not reached settlement", a.rules.Name)
 		}
 		return nil, 0, err
@@ -199,12 +220,12 @@ func (a *api) locate(hash common.Hash) (b *storedBlock, position promise.Positio
 
 // transactionMethod returns an RPC method that finds a transaction by its hash and answers with the result of render.
 func (a *api) transactionMethod(render func(*includedTx) any) jsonrpc.Method {
-	return func(_ context.Context, p jsonrpc.Params) (any, error) {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var hash common.Hash
 		if err := p.Bind(&hash); err != nil {
 			return nil, err
 		}
-		b, position, err := a.locate(hash)
+		b, position, err := a.locate(ctx, hash)
 		if b == nil {
 			return nil, err
 		}
@@ -235,7 +256,7 @@ func (a *api) accountMethod(render func(accounts.Account) any) jsonrpc.Method {
 
 // account returns an account as it was after a block.
 func (a *api) account(ctx context.Context, address common.Address, which *blockTag) (accounts.Account, error) {
-	number, err := a.resolveShown(which)
+	number, err := a.resolveShown(ctx, which)
 	if err != nil {
 		return accounts.Account{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -336,7 +337,8 @@ func TestMethodsWithConstantAnswersRefuseNonsense(t *testing.T) {
 		{"eth_call"}, {"eth_call", 7}, {"eth_call", jsonObject{"to": carol}, "0x9"},
 		{"eth_getCode", "carol"}, {"eth_getCode", carol, "soon"}, {"eth_getStorageAt", carol, "first"},
 		{"eth_getLogs", 7}, {"eth_getLogs", jsonObject{"address": "carol"}},
-		{"eth_getLogs", jsonObject{"topics": []any{[]int{1}}}}, {"eth_getLogs", jsonObject{"blockHash": common.Hash{1}}},
+		{"eth_getLogs", jsonObject{"topics": []any{[]int{1}}}},
+		{"eth_getLogs", jsonObject{"blockHash": common.Hash{1}}},
 		{"eth_getLogs", jsonObject{"fromBlock": "0x1", "toBlock": "0x0"}},
 	} {
 		s.wantRefusal(refusal.Malformed, c[0].(string), c[1:]...)
@@ -371,4 +373,23 @@ func TestABlocksHashIsThatOfTheHeaderShown(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestABlockIsNotDeniedJustBeforeTheChainHearsThatSettlementHasIt(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.rig.seal()
+	before := s.progress()
+	s.settlementStatus(1, 1)
+	var looks atomic.Int64
+	s.api.showWait = time.Minute
+	s.api.published = func() *progress {
+		if looks.Add(1) <= 3 {
+			return &before
+		}
+		return new(s.progress())
+	}
+	want(t, "the block", call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false).Number, 1)
+	looks.Store(0)
+	want(t, "a receipt", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(0))) != nil, true)
 }

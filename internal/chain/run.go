@@ -34,6 +34,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		chain:     p.Chain,
 		onLoop:    n.PublicCall,
 		published: p.published.Load,
+		showWait:  showWait,
 	}
 	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
 	n.Transport.Offer(protocol.ChainAccounts, reads.sendAccounts)

@@ -172,7 +172,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 	}
 	block := receipt.Promise.Legs[0].BlockNumber
 	if _, err := e.awaitHeader(waiting, block); err != nil {
-		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, which is not shown yet", block)
+		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 	}
 	return e.relay(ctx, method, p)
 }

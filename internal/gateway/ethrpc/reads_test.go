@@ -119,7 +119,8 @@ func TestAPromisedTransactionIsNotDenied(t *testing.T) {
 		want any
 	}{{common.Hash{}, nil}, {common.Hash{1}, "included"}} {
 		var got any
-		if err := jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", c.hash); err != nil || got != c.want {
+		err := jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", c.hash)
+		if err != nil || got != c.want {
 			t.Errorf("%s: got %v, %v; want %v", c.hash, got, err, c.want)
 		}
 	}
