@@ -197,9 +197,11 @@ func (c *Chain) Tick(now time.Time) {
 	}
 }
 
-// Flush answers the Pings whose commit cursor the chain has reached. The event loop calls it after a burst of events.
+// Flush acknowledges new legs, and answers the Pings whose commit cursor the chain has reached. The event loop calls it
+// after a burst of events.
 func (c *Chain) Flush(now time.Time) {
 	if c.checked() {
+		c.acknowledgeLegs()
 		for _, r := range c.sources.replicas {
 			c.sendPong(now, r)
 		}

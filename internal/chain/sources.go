@@ -38,6 +38,7 @@ type legSources struct {
 	emptyPulls     int       // the pulls since a source last delivered, or since the chain was last up to date
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
 	replacedSlowAt time.Time // when a source was last replaced for being slow
+	hasNewLegs     bool      // legs have arrived since the last LegsAck
 }
 
 // A replica is what the chain knows about one sequencer.
@@ -198,6 +199,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		return
 	}
 	ls.behindSince = time.Time{}
+	ls.hasNewLegs = true
 	// The leader sends legs before it signs their receipts, so the leader becomes the source whenever it brings new
 	// legs.
 	if legs.Leading && r != ls.source {
@@ -285,6 +287,14 @@ func (c *Chain) pull(now time.Time, r *replica) {
 func (c *Chain) stopStream(now time.Time, r *replica) {
 	r.stoppedAt = now
 	c.net.Send(r.name, &protocol.PullLegs{Stop: true})
+}
+
+// acknowledgeLegs tells the source that new legs have arrived. A leader waits for that before it signs their receipts.
+func (c *Chain) acknowledgeLegs() {
+	if ls := &c.sources; ls.hasNewLegs && ls.source != nil {
+		ls.hasNewLegs = false
+		c.net.Send(ls.source.name, &protocol.LegsAck{Cursor: c.state.Cursor()})
+	}
 }
 
 // sendPong answers the newest of r's Pings whose commit cursor the chain has reached, if there is one.

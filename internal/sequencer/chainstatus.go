@@ -29,6 +29,7 @@ const (
 type chainLink struct {
 	name string
 	legStream
+	ack protocol.Cursor // the furthest that the chain has reported in a LegsAck
 
 	nextPing   uint64         // the ID of the next ping
 	unanswered []ping         // the pings with the IDs just before nextPing, oldest first
@@ -134,6 +135,12 @@ func (c *chainLink) handlePong(now time.Time, m *protocol.Pong) {
 	c.unanswered = c.unanswered[i+1:]
 	if c.roundTrip <= promptRoundTrip {
 		c.clock = clockReading{m.ChainMs, now}
+	}
+}
+
+func (c *chainLink) handleAck(m *protocol.LegsAck) {
+	if m.Cursor.Compare(c.ack) > 0 {
+		c.ack = m.Cursor
 	}
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 	"testing"
@@ -30,6 +31,9 @@ type cluster struct {
 	inFlight []envelope
 	stalled  bool // no disk finishes a write
 
+	loses func(envelope) bool // says which messages are lost, if it is set
+
+	padding            int // the malformed bytes that propose appends to each frame
 	resignationsToLose int
 	decisionTime       time.Duration // how long a leader takes to decide one entry
 	legsTime           time.Duration // how long a leader takes to send one message of legs
@@ -62,6 +66,7 @@ type replica struct {
 	writes  int   // the disk writes that await their fsync
 	dead    bool  // the replica neither runs nor receives messages
 	busy    bool  // the replica is inside a call, so its messages wait
+	slow    bool  // the replica's disk finishes no write
 	failure error // the reason for which the replica has stopped itself
 }
 
@@ -173,7 +178,7 @@ func (c *cluster) step() {
 		if r.dead || r.busy {
 			continue
 		}
-		if !c.stalled {
+		if !c.stalled && !r.slow {
 			writes := r.writes
 			r.writes = 0
 			r.Replica.Synced(c.now, writes)
@@ -188,6 +193,9 @@ func (c *cluster) step() {
 
 // deliver passes a message to its sequencer, or answers the message as a chain or settlement would.
 func (c *cluster) deliver(sent envelope) {
+	if c.loses != nil && c.loses(sent) {
+		return
+	}
 	g := c.network.Genesis
 	nowMs := c.now.UnixMilli()
 	answer := func(message any) { c.inFlight = append(c.inFlight, envelope{sent.to, sent.from, message}) }
@@ -255,7 +263,7 @@ func (c *cluster) propose() (open promise.BlockNumber) {
 		Session:     1,
 		Frame:       c.frames,
 		Epoch:       promise.Epoch(leader.Replica.Term()),
-		Requests:    frame,
+		Requests:    append(frame, bytes.Repeat([]byte{0xff}, c.padding)...),
 	})
 	c.frames++
 	leader.Flush(c.now)

@@ -16,14 +16,15 @@ import (
 // a disk may then stall for seconds. So a committed entry is held, and no replica decides the entry until the leader
 // has checked the time:
 //
-//   - If the entry's blocks can still be reached, the leader decides the entry at once. The followers learn of that
-//     from the leader's next entry, and from a protocol.Decided.
+//   - If the entry's blocks can still be reached, the leader asks the replicas for a permit (permits.go), checks the
+//     time again, and decides the entry. The followers learn of that from the leader's next entry, and from a
+//     protocol.Decided.
 //   - If not, the entry is late. The leader proposes an entry that places it anew: all held entries then take the
 //     windows of the new entry. The new entry may be late too, and is treated in the same way.
-//   - A new leader inherits the held entries of earlier leaders, and cannot know which of them were decided and signed.
-//     The safe choice is to decide them unchanged, which yields the same promises again. The new leader places
-//     inherited entries anew only if it has a resignation from the leader of every term among them. A resignation
-//     (protocol.Resigned) names the last entry that a former leader decided, and only later entries are placed anew.
+//   - A new leader inherits the held entries of earlier leaders. Those that may have been decided and signed it must
+//     decide unchanged, which yields the same promises again, and it places the others anew. The permits tell the two
+//     kinds apart. So do resignations, more exactly, if there is one from the leader of every term among the entries.
+//     A resignation (protocol.Resigned) names the last entry that a former leader decided.
 //
 // Before a new leader decides an inherited entry, it commits an empty entry of its own term, because deciding leaves no
 // trace in the log. Suppose that leader B decided an entry of leader A unchanged, sent out its legs and died, with no
@@ -35,9 +36,8 @@ import (
 // entry has made no promise, so there is nothing to undo.
 //
 // Each replica keeps the last entry that its own book has decided in Sequencer.decided. The leader passes that value on
-// in two ways. Each new entry carries it in Entry.Decided (leadership.declaredDecided is the highest so far). A
-// protocol.Decided message carries it too (Sequencer.announced is the last one sent, and Sequencer.leaderDecided the
-// last one received).
+// in two ways. Each new entry carries it in Entry.Decided. A protocol.Decided message carries it too
+// (Sequencer.announced is the last one sent, and Sequencer.leaderDecided the last one received).
 //
 // The book has a clock of its own, Book.ClockMs, which is the same on every replica. Each entry advances that clock by
 // Entry.ElapsedMs, the time that the leader measured since its previous entry.
@@ -55,6 +55,9 @@ const (
 	// lostBlockMargin is how long before its seal a block counts as lost, which means that the legs of an inherited
 	// entry could no longer reach the block.
 	lostBlockMargin = 50 * time.Millisecond
+	// decidedBytesPerFlush is the size of the requests after which a leader leaves further entries to the next Flush.
+	// After a stall, all that was in flight is due at once, and would hold the event loop for longer than an election.
+	decidedBytesPerFlush = fullEntryBytes
 )
 
 // A heldEntry is an entry that is committed and not yet decided.
@@ -83,11 +86,14 @@ type leadership struct {
 	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
 	accountedUntil time.Time
 
-	opened          bool           // the term's first entry has been proposed, or there was nothing to inherit
-	declaredDecided uint64         // the highest Entry.Decided that this leader has proposed
-	lastProposed    uint64         // the index of this leader's last entry
-	uncommitted     []proposalTime // one for each entry that is proposed and not yet committed, oldest first
-	placingAnew     bool           // one of the uncommitted entries places the held entries anew
+	opened       bool           // the term's first entry has been proposed, or there was nothing to inherit
+	lastProposed uint64         // the index of this leader's last entry
+	uncommitted  []proposalTime // one for each entry that is proposed and not yet committed, oldest first
+	placingAnew  bool           // one of the uncommitted entries places the held entries anew
+
+	permits permits
+	// confirmed is the last entry that this leader has resolved to decide as it stands. The book may not be there yet.
+	confirmed uint64
 
 	// waitingSince is when this leader began to wait for the resignations of earlier leaders.
 	waitingSince time.Time
@@ -138,23 +144,61 @@ func (s *Sequencer) decide() {
 	if !leader.opened {
 		s.openTerm()
 	}
-	if len(s.held) > 0 && !leader.placingAnew {
-		hasInherited := s.held[0].windowSource.at.Term < leader.term
-		firstEntryCommitted := s.held[len(s.held)-1].at.Term == leader.term
-		if hasInherited && firstEntryCommitted {
-			s.resolveInherited()
+	for budget := decidedBytesPerFlush; len(s.held) > 0; {
+		next := s.held[0]
+		if next.at.Index > leader.confirmed {
+			s.confirmNext()
 		}
-	}
-	for !leader.placingAnew && len(s.held) > 0 && s.held[0].windowSource.at.Term == leader.term {
-		source := s.held[0].windowSource
-		late := s.isLate(source)
-		leader.adjustCommitMargin(source, elapsed(source.proposal.at, s.now), late)
-		if late {
-			s.placeAnew(max(s.decided.Index, leader.declaredDecided))
+		if next.at.Index > leader.confirmed {
 			return
 		}
-		s.decideThrough(source.at.Index)
+		if budget <= 0 {
+			s.host.Wake()
+			return
+		}
+		if budget < decidedBytesPerFlush {
+			s.Replica.SendHeartbeats() // On a busy core, even a few entries may take as long as an election timeout.
+		}
+		for _, frame := range next.Frames {
+			budget -= len(frame)
+		}
+		s.decideThrough(next.at.Index)
 	}
+}
+
+// confirmNext confirms the first held entry and those that share its block windows, if they are on time and the leader
+// has a permit. Otherwise it asks for the permit, or places the held entries anew.
+func (s *Sequencer) confirmNext() {
+	leader := s.leadership
+	source := s.held[0].windowSource
+	switch {
+	case leader.placingAnew:
+	case source.at.Term < leader.term:
+		if firstEntryCommitted := s.held[len(s.held)-1].at.Term == leader.term; firstEntryCommitted {
+			s.resolveInherited()
+		}
+	case s.isLate(source):
+		leader.adjustCommitMargin(source, elapsed(source.proposal.at, s.now), true)
+		s.placeAnew()
+	default:
+		s.askForPermits(s.lastOnTime())
+		if s.hasPermit(source.at.Index) {
+			leader.adjustCommitMargin(source, elapsed(source.proposal.at, s.now), false)
+			leader.confirmed = source.at.Index
+		}
+	}
+}
+
+// lastOnTime returns the index of the last held entry before the first late one. A permit for a late entry would make a
+// successor keep that entry's blocks.
+func (s *Sequencer) lastOnTime() (index uint64) {
+	for _, held := range s.held {
+		if s.isLate(held.windowSource) {
+			break
+		}
+		index = held.at.Index
+	}
+	return index
 }
 
 // followLeaderDecisions decides up to the entry that the newest protocol.Decided names, if that very entry is held.
@@ -169,15 +213,8 @@ func (s *Sequencer) followLeaderDecisions() {
 }
 
 // decideThrough gives the book the held entries up to an index.
-//
-// Entries that were placed anew are decided together, and may be all that was in flight. On a busy core, deciding so
-// many takes longer than an election timeout, so a leader sends Raft heartbeats between the entries. See
-// journal/overload.md.
 func (s *Sequencer) decideThrough(index uint64) {
-	for count := 0; len(s.held) > 0 && s.held[0].at.Index <= index; count++ {
-		if count > 0 {
-			s.Replica.SendHeartbeats()
-		}
+	for len(s.held) > 0 && s.held[0].at.Index <= index {
 		held := s.held[0]
 		s.held[0] = nil
 		s.held = s.held[1:]
@@ -191,6 +228,7 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 	held.Windows = held.windowSource.Windows
 	held.Stale = held.windowSource.Stale
 	s.decided = held.at
+	s.partlyDecided = held.windowSource != held
 	s.countLeaderChange(promise.Epoch(held.at.Term))
 
 	serving := s.serving
@@ -203,6 +241,7 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 		reply := serving.takeReply(loggedFrame{entry: held.at.Index, frame: frame, bytes: len(held.Frames[frame])})
 		reply.Decisions = decisions
 		reply.Decided = s.now
+		reply.legsEnd = s.commitCursors()
 		s.replies = append(s.replies, reply)
 		frame++
 	})
@@ -269,13 +308,12 @@ func (leader *leadership) adjustCommitMargin(source *heldEntry, took time.Durati
 	}
 }
 
-// placeAnew proposes an entry whose block windows replace those of the held entries with an index above decided.
-func (s *Sequencer) placeAnew(decided uint64) {
+// placeAnew proposes an entry whose block windows replace those of the held entries.
+func (s *Sequencer) placeAnew() {
 	if !s.mayPropose() {
 		return // The next Flush tries again, unless this replica is deposed first.
 	}
 	entry := s.newEntry()
-	entry.Decided = decided
 	entry.PlacesAnew = true
 	s.proposeEntry(entry)
 	s.leadership.placingAnew = true
@@ -294,43 +332,62 @@ func (s *Sequencer) openTerm() {
 	s.leadership.opened = true
 }
 
-// resolveInherited decides the held entries of earlier leaders, or places them anew. This leader's first entry must be
-// committed, and is the last held entry.
+// resolveInherited confirms the held entries that an earlier leader may have decided or, if there are none, places the
+// held entries anew. This leader's first entry must be committed, and is the last held entry.
 func (s *Sequencer) resolveInherited() {
 	leader := s.leadership
 	if leader.waitingSince.IsZero() {
 		leader.waitingSince = s.now
 	}
-	inherited := s.held[:len(s.held)-1]
-	last := inherited[len(inherited)-1].at.Index
-	// A leader commits an entry of its own before it decides any entry. So the terms of the inherited entries name
-	// every leader that can have decided more than the log says.
-	decided := s.decided.Index
-	allResigned := true
-	for _, held := range inherited {
+	bound, allResigned := s.decidedByResigned()
+	if !allResigned {
+		permitted, known := s.permittedEarlier()
+		if !known {
+			return
+		}
+		bound = max(bound, permitted)
+	}
+	// An entry that was placed anew can only have been decided together with the entry that did so.
+	mayBeDecided := s.held[:len(s.held)-1]
+	if i := slices.IndexFunc(mayBeDecided, func(h *heldEntry) bool { return h.windowSource.at.Index > bound }); i >= 0 {
+		mayBeDecided = mayBeDecided[:i]
+	}
+	switch {
+	case len(mayBeDecided) == 0:
+		if s.settlement != nil { // Without a status, every block window would be closed.
+			s.placeAnew()
+		}
+	case !allResigned && s.haveLostBlocks(mayBeDecided) && s.now.Sub(leader.waitingSince) < s.network.Tuning.Election:
+		// Deciding now would give promises for lost blocks, which are sure to break. So the leader waits for up to one
+		// election timeout, in case resignations arrive that let it place the entries anew.
+	default:
+		last := mayBeDecided[len(mayBeDecided)-1].at.Index
+		s.askForPermits(last)
+		if s.hasPermit(last) {
+			leader.confirmed = last
+			// The inherited promises are only now stamped with Book.ClockMs, so the next entry's ElapsedMs starts here.
+			// Otherwise the wait for this decision would shorten the time in which a repeat gets the same promise.
+			leader.accountedUntil = s.now
+		}
+	}
+}
+
+// decidedByResigned returns how far the leaders of the inherited entries decided, of those that have resigned. A leader
+// commits an entry of its own before it decides any entry. So the terms of the inherited entries name every leader that
+// can have decided more than the log says.
+func (s *Sequencer) decidedByResigned() (decided uint64, allResigned bool) {
+	allResigned = true
+	for _, held := range s.held[:len(s.held)-1] {
 		index, resigned := s.resignations[held.at.Term]
 		decided = max(decided, index)
 		allResigned = allResigned && resigned
 	}
-	mayPlaceAnew := allResigned && s.settlement != nil
-	switch {
-	case mayPlaceAnew && decided < last:
-		s.placeAnew(decided)
-	case !mayPlaceAnew && s.holdsLostBlocks() && s.now.Sub(leader.waitingSince) < s.network.Tuning.Election:
-		// Deciding now would give promises for lost blocks, which are sure to break. So the leader waits for up to one
-		// election timeout, in case resignations arrive that let it place the entries anew.
-	default:
-		s.decideThrough(last)
-		// The inherited promises have only now been stamped with Book.ClockMs, so the next entry's ElapsedMs starts
-		// here. Otherwise the wait for this decision would shorten the time in which a repeated request gets the same
-		// promise.
-		leader.accountedUntil = s.now
-	}
+	return decided, allResigned
 }
 
-// holdsLostBlocks reports whether a held entry has requests for a block that their legs could no longer reach.
-func (s *Sequencer) holdsLostBlocks() bool {
-	for _, held := range s.held {
+// haveLostBlocks reports whether one of the entries has requests for a block that their legs could no longer reach.
+func (s *Sequencer) haveLostBlocks(entries []*heldEntry) bool {
+	for _, held := range entries {
 		for chain, window := range held.windowSource.Windows {
 			status := s.chains[chain].bestStatus(s.now)
 			lastLost := s.network.Genesis.BlockAt(chain, int64(status.ArrivalMs)+lostBlockMargin.Milliseconds())
@@ -348,7 +405,7 @@ func (s *Sequencer) updateLeadership() {
 	if leader := s.leadership; leader != nil && !s.Replica.LeadsIn(leader.term) {
 		s.leadership = nil
 		s.resigned = &resignation{
-			Resigned:     protocol.Resigned{Term: leader.term, Decided: max(s.decided.Index, leader.declaredDecided)},
+			Resigned:     protocol.Resigned{Term: leader.term, Decided: max(s.decided.Index, leader.confirmed)},
 			lastProposed: leader.lastProposed,
 		}
 		s.handleResignation(&s.resigned.Resigned)
@@ -356,7 +413,8 @@ func (s *Sequencer) updateLeadership() {
 		s.announceDecisions()
 	}
 	if s.leadership == nil && s.Replica.Leading() {
-		s.leadership = &leadership{term: s.Replica.Term(), accountedUntil: s.now}
+		s.leadership = &leadership{term: s.Replica.Term(), accountedUntil: s.now, permits: newPermits()}
+		s.sendWantPermit() // The answers say how far earlier leaders can have decided.
 		s.startStreaming()
 	}
 }
@@ -411,7 +469,7 @@ func (s *Sequencer) undecided() int { return s.Replica.Pending() + len(s.held) }
 // of its entries may have to be placed anew.
 func (s *Sequencer) PrepareToStop() bool {
 	s.stopping = true
-	mayStop := s.Replica.PrepareToStop()
+	mayStop := s.Replica.PrepareToStop() && len(s.replies) == 0
 	switch {
 	case s.leadership != nil:
 		return mayStop && s.leadership.lastProposed <= s.decided.Index

@@ -92,8 +92,9 @@ func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 
 	c.stalled = false
 	c.run(recoveryTime)
-	c.expectPromises(open + 2)
-	c.expectLegsIn(open + 2)
+	// After two late commits, the cut-off margin and the commit margin together are a slot long, and close open+2.
+	c.expectPromises(open + 3)
+	c.expectLegsIn(open + 3)
 }
 
 func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {

@@ -17,7 +17,7 @@ const (
 	fullEntryBytes = 256 << 10
 	// joinedFrameBytes bounds a frame that is made by joining others. It is about a hundred ordinary requests.
 	joinedFrameBytes = 64 << 10
-	// maxEntriesInFlight bounds the entries that are proposed and not yet committed.
+	// maxEntriesInFlight bounds the entries that are proposed and not yet decided.
 	maxEntriesInFlight = 16
 	// maxBytesInFlight keeps large requests from making commits so slow that legs would miss their chosen blocks.
 	maxBytesInFlight = 4 << 20
@@ -140,11 +140,14 @@ func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Bef
 // logHasRoom reports whether the log should take another entry of requests now.
 func (s *Sequencer) logHasRoom() bool {
 	serving := s.serving
-	// An entry that is still held has been found late. Any entry that followed now would have to wait with it.
-	if len(s.held) > 0 || serving.logPaidUntil.Sub(s.now) > logBurst || s.Replica.Backlogged() {
+	// An entry that followed late ones, or a backlog of confirmed ones, would have to wait with them. In a stall, its
+	// ElapsedMs would also use up the time in which the promises before it answer repeats, before they are even signed.
+	leader := s.leadership
+	heldUp := leader.placingAnew || leader.confirmed > s.decided.Index || s.logIsStalled()
+	if heldUp || serving.logPaidUntil.Sub(s.now) > logBurst || s.Replica.Backlogged() {
 		return false
 	}
-	inFlight := s.Replica.Pending()
+	inFlight := s.undecided()
 	if inFlight == 0 {
 		return true
 	}
@@ -162,7 +165,6 @@ func (s *Sequencer) proposeEntry(entry *admission.Entry) {
 	}
 	leader := s.leadership
 	leader.uncommitted = append(leader.uncommitted, proposalTime{at: s.now, commitMargin: leader.commitMargin})
-	leader.declaredDecided = entry.Decided
 	leader.lastProposed = s.Replica.Last().Index
 }
 
@@ -194,7 +196,7 @@ func (s *Sequencer) newEntry() *admission.Entry {
 	entry := &admission.Entry{
 		ElapsedMs: millis(passed),
 		Stale:     s.settlementIsStale(),
-		Decided:   max(s.decided.Index, leader.declaredDecided),
+		Decided:   s.decided.Index,
 	}
 	for chain := range s.chains {
 		entry.Windows = append(entry.Windows, s.blockWindow(chain, leader.commitMargin))

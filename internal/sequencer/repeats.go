@@ -4,8 +4,10 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -24,8 +26,9 @@ import (
 // The limits below therefore let such a burst through, and only a flood reaches them.
 // See journal/retries-and-lost-legs.md.
 const (
-	// maxRepeatWait is how long a repeat may wait in the queue. It is well within a gateway's timeout.
-	maxRepeatWait = 2 * time.Second
+	// maxRepeatWait is how long a repeat may wait in the queue. A gateway gives up after 5 s, and the repeat has
+	// already spent some of that time in the log.
+	maxRepeatWait = 4500 * time.Millisecond
 	// The queue's memory is bounded by its number of requests, which is ten seconds of full load, and by its number of
 	// frames.
 	maxQueuedRepeats = 400_000
@@ -56,8 +59,8 @@ func newRepeats(reply *Reply, list []repeat) *Repeats {
 	return repeats
 }
 
-// A repeatQueue gives Repeats their late answers. One goroutine signs them all, so however many old batches are asked
-// for, they take at most one core, and no new receipt waits for them.
+// A repeatQueue gives Repeats their late answers. Its goroutines are fewer than the cores, so however many old
+// batches are asked for, no new receipt waits for them.
 type repeatQueue struct {
 	signer   *Signer
 	sender   protocol.Sender
@@ -96,6 +99,9 @@ func (q *repeatQueue) add(now time.Time, repeats *Repeats) {
 	}
 }
 
+// repeatWorkers returns how many goroutines should call repeatQueue.run.
+func repeatWorkers() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
 // run answers repeats until signing fails.
 func (q *repeatQueue) run() error {
 	for {
@@ -132,7 +138,7 @@ func (q *repeatQueue) decline(repeats *Repeats) {
 
 // AnswerLate builds the late answer, which is the second answer to a frame and holds the deferred outcomes. (A late
 // answer has nothing to do with a late entry.) AnswerLate signs the batches of the repeated requests again, and may
-// read the disk. Calls must not overlap.
+// read the disk.
 func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
 	answer := newAnswer(&repeats.submit, len(repeats.list))
 	answer.Late = true
@@ -152,10 +158,8 @@ func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
 
 // signedBatchOf returns the signed batch of a promise, or nil if the archive cannot supply the batch.
 func (s *Signer) signedBatchOf(archive *admission.Archive, sequence promise.Sequence) (*signedTree, error) {
-	if s.oldBatches.archive != archive {
-		s.oldBatches = batchCache{archive: archive}
-	}
-	if signed := s.oldBatches.find(sequence); signed != nil {
+	oldBatches := s.oldBatchesOf(archive)
+	if signed := oldBatches.find(sequence); signed != nil {
 		return signed, nil
 	}
 	if recent := archive.Recent(sequence); recent != nil {
@@ -175,12 +179,14 @@ func (s *Signer) signedBatchOf(archive *admission.Archive, sequence promise.Sequ
 	if err != nil {
 		return nil, err
 	}
-	s.oldBatches.add(signed, oldBatchBytes)
+	oldBatches.add(signed, oldBatchBytes)
 	return signed, nil
 }
 
 // reportUnreadable logs why a promise could not be read, unless it has merely expired.
 func (s *Signer) reportUnreadable(sequence promise.Sequence, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if errors.Is(err, admission.ErrForgotten) || time.Since(s.reportedAt) < unreadableReportInterval {
 		return
 	}
@@ -188,11 +194,23 @@ func (s *Signer) reportUnreadable(sequence promise.Sequence, err error) {
 	slog.Error("cannot read an earlier promise, so repeats get outcome_unknown", "sequence", sequence, "error", err)
 }
 
+// oldBatchesOf returns the cache for an archive, and drops that of any other archive.
+func (s *Signer) oldBatchesOf(archive *admission.Archive) *batchCache {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.oldBatches == nil || s.oldBatches.archive != archive {
+		s.oldBatches = &batchCache{archive: archive}
+	}
+	return s.oldBatches
+}
+
 // A batchCache holds signed batches that were read from the disk, so that all repeats of one batch share one read and
 // one signature.
 type batchCache struct {
 	archive *admission.Archive // Within one archive, a sequence number always means the same promise.
-	batches []*signedTree      // by sequence number
+
+	mu      sync.Mutex
+	batches []*signedTree // by sequence number
 	bytes   int
 }
 
@@ -203,15 +221,19 @@ func (c *batchCache) countUpTo(sequence promise.Sequence) int {
 
 // find returns the batch of a promise, or nil.
 func (c *batchCache) find(sequence promise.Sequence) *signedTree {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if n := c.countUpTo(sequence); n > 0 && c.batches[n-1].source.Holds(sequence) {
 		return c.batches[n-1]
 	}
 	return nil
 }
 
-// add keeps a batch that the cache lacks. It evicts at random, because clients repeat their requests in cycles, and
+// add keeps a batch. It evicts at random, because clients repeat their requests in cycles, and
 // evicting the least recently used batch would miss every time in a cycle that is slightly too long.
 func (c *batchCache) add(signed *signedTree, maxBytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.bytes += signed.bytesWithSource()
 	for c.bytes > maxBytes && len(c.batches) > 0 {
 		i := rand.IntN(len(c.batches))

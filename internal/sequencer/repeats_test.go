@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -256,4 +257,25 @@ func TestAnUnreadableBatchIsLoggedOnce(t *testing.T) {
 	if strings.Count(logged.String(), "bad sector") != 1 {
 		t.Fatalf("the log has %q", logged.String())
 	}
+}
+
+func TestOldRepeatsAreAnsweredConcurrentlyWhileTheirGatewayWaits(t *testing.T) {
+	o := newOutage(t)
+	now := time.Now()
+	o.queue.add(now, o.repeat(0))
+	o.drain(now.Add(4 * time.Second))
+	if declined := o.queue.declined.Load(); declined > 0 {
+		t.Error("a repeat was declined a second before its gateway would give up")
+	}
+
+	repeats := o.repeat(0, 1)
+	var workers sync.WaitGroup
+	for range 4 {
+		workers.Go(func() {
+			if answer, err := o.queue.signer.AnswerLate(repeats); err != nil || answer.Outcomes[1].Sequence() != 2 {
+				t.Errorf("got %+v, %v", answer, err)
+			}
+		})
+	}
+	workers.Wait()
 }

@@ -79,7 +79,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	h.replies.answer = h.answer
 	h.repeats = newRepeatQueue(&h.signer, h)
-	go func() { h.Fail(h.repeats.run()) }()
+	for range repeatWorkers() {
+		go func() { h.Fail(h.repeats.run()) }()
+	}
 	n.Status = s.status
 	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return s.PrepareToStop() }

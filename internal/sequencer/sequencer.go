@@ -44,6 +44,8 @@ type Host interface {
 	Gateways() []string
 	// FetchAccounts fetches protocol.ChainAccounts, and later calls Sequencer.ImportAccounts with the result.
 	FetchAccounts(chain int, block promise.BlockNumber)
+	// Wake asks for another Flush soon.
+	Wake()
 	// Decided is called for each entry that the book has decided, so that a simulation can check the book.
 	Decided(at raftlog.EntryID)
 }
@@ -88,16 +90,21 @@ type Sequencer struct {
 	checkpointed  raftlog.EntryID  // the last entry in the newest checkpoint
 	announced     raftlog.EntryID  // the value of decided at the last announceDecisions
 	leaderDecided protocol.Decided // the newest that the leader has sent
+	// partlyDecided is set while the book has decided only some of the entries that were placed anew together.
+	partlyDecided bool
+	permitted     uint64 // the highest index for which this replica has given a permit since its start
 	// resignations maps a term to the last index that the term's leader decided, as sent in a protocol.Resigned.
 	resignations map[uint64]uint64
 	resigned     *resignation // this replica's own last resignation, or nil
 
 	leadership  *leadership   // nil unless this replica is the Raft leader
 	serving     *servingState // nil unless this replica is the leader and also takes requests
-	replies     []*Reply      // the replies that are decided, and wait for their legs to be sent
+	replies     []*Reply      // the replies that are decided, and wait for the chains to have their legs
 	entryBuffer []byte        // the last proposal, whose memory the next proposal reuses
 	stopping    bool          // set for good by PrepareToStop
 	resumeAt    time.Time     // the time before which a leader proposes nothing after a pause of its event loop
+	// followerBehindAt is when this replica, as the leader, last saw that a successor would have to wait for a follower.
+	followerBehindAt time.Time
 
 	appliedEpoch   promise.Epoch // the epoch of the last decided entry
 	leaderChanges  uint64        // a metric; see countLeaderChange
@@ -155,14 +162,17 @@ func (s *Sequencer) Flush(now time.Time) {
 	s.book.FinishEntry() // The book's cleanup comes last, because no request waits for it.
 }
 
-// beginFlush sets the time, and notices whether the event loop has paused. After a pause, this replica's knowledge of
-// the chains is as old as the pause, so proposals wait one heartbeat interval for the chains to answer again.
+// beginFlush sets the time, and notices a follower that is behind or an event loop that has paused. After a pause, this
+// replica's knowledge of the chains is as old as the pause, so proposals wait one heartbeat interval for new answers.
 func (s *Sequencer) beginFlush(now time.Time) {
 	if elapsed(s.lastFlush, now) > shortestPause {
 		s.resumeAt = now.Add(heartbeatInterval)
 	}
 	s.now = now
 	s.lastFlush = now
+	if s.leadership != nil && s.Replica.SuccessorWouldWait() {
+		s.followerBehindAt = now
+	}
 }
 
 // replicate lets Raft write and send entries. Raft passes each newly committed entry to Apply, which holds the entry.
@@ -182,13 +192,14 @@ func (s *Sequencer) deliver(decidedBefore uint64) {
 	}
 }
 
-// sign passes the decided replies to the host, which signs them and answers the gateways. sign must follow deliver.
+// sign passes the replies whose legs have arrived to the host, which signs them and answers the gateways.
 func (s *Sequencer) sign() {
-	for _, reply := range s.replies {
-		s.host.Reply(reply)
+	count := 0
+	for count < len(s.replies) && !s.awaitsChains(s.replies[count]) {
+		s.host.Reply(s.replies[count])
+		count++
 	}
-	clear(s.replies)
-	s.replies = s.replies[:0]
+	s.replies = slices.Delete(s.replies, 0, count)
 }
 
 // Receive handles a message from another node.
@@ -213,6 +224,14 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.compareWithLeader()
 	case *protocol.Resigned:
 		s.handleResignation(m)
+	case *protocol.WantPermit:
+		if permit := s.givePermit(m); permit != nil {
+			s.host.Send(from, permit)
+		}
+	case *protocol.Permit:
+		s.keepPermit(from, m)
+	case *protocol.LegsAck:
+		s.chains[s.network.Genesis.ChainByName(from)].handleAck(m)
 	case *protocol.ChainStatusReport:
 		s.handleReport(from, m)
 		s.reach.keepReport(slices.Index(s.peers, from), m.Gateways)
@@ -265,6 +284,7 @@ func (s *Sequencer) Tick(now time.Time) {
 func (s *Sequencer) heartbeat() {
 	slow := s.now.Sub(s.lastSlowHeartbeat) >= slowHeartbeatInterval
 	s.announceDecisions()
+	s.askAgainForPermits()
 	s.reportChainStatus(slow)
 	s.pingChains()
 	if slow || s.serving != nil {
@@ -289,10 +309,10 @@ func (s *Sequencer) countLeaderChange(epoch promise.Epoch) {
 }
 
 // Checkpoint is part of raftlog.StateMachine. A checkpoint leaves out the held entries, which a restart finds in the
-// log.
+// log. Entries that were placed anew together are never split, because Apply has moved their ElapsedMs to the first.
 func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
-	if s.decided == s.checkpointed {
-		return s.decided, nil
+	if s.decided == s.checkpointed || s.partlyDecided {
+		return s.checkpointed, nil
 	}
 	s.checkpointed = s.decided
 	return s.decided, s.book.Checkpoint()
@@ -313,6 +333,7 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 	return func() {
 		s.book = book
 		s.held = nil
+		s.partlyDecided = false
 		s.serving = nil
 		s.decided = in.At
 		s.checkpointed = in.At

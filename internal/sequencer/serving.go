@@ -42,7 +42,7 @@ func (s *Sequencer) updateServing() {
 	allDecided := s.undecided() == 0
 	if s.serving != nil {
 		epochEnded := s.serving.epoch != promise.Epoch(s.Replica.Term())
-		drained := !mayServe && allDecided
+		drained := !mayServe && allDecided && len(s.replies) == 0
 		if epochEnded || drained || s.lacksPromises() {
 			s.serving = nil
 			s.sendGatewayHeartbeats()
@@ -78,7 +78,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		for i := range s.chains {
 			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
 		}
-		s.serving.findOldestWaiting(oldestWaiting)
+		findOldestWaiting(oldestWaiting, s.replies, s.serving.proposed, s.serving.queue)
 	}
 	for _, gateway := range s.host.Gateways() {
 		heartbeat.OldestWaiting = oldestWaiting[gateway]
@@ -86,9 +86,10 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 	}
 }
 
-// findOldestWaiting stores in oldest, for each gateway, the first undecided frame of the gateway's last session.
-func (serving *servingState) findOldestWaiting(oldest map[string]protocol.FrameID) {
-	for _, replies := range [][]*Reply{serving.proposed, serving.queue} {
+// findOldestWaiting stores in oldest, for each gateway, the first unanswered frame of the gateway's last session. The
+// stages that a frame passes are given from the last to the first.
+func findOldestWaiting(oldest map[string]protocol.FrameID, stages ...[]*Reply) {
+	for _, replies := range stages {
 		for _, reply := range replies {
 			m := reply.Submit
 			known := oldest[reply.Gateway]

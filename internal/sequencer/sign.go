@@ -24,6 +24,9 @@ type Reply struct {
 	requestCount int         // how many requests Submit holds
 	isJoined     bool        // Submit is a copy, to which the requests of later frames have been added
 	logged       loggedFrame // where the frame was proposed; takeReply checks the decided frame against it
+	// legsEnd has each chain's commit cursor after the frame was decided. It also covers the earlier promises with
+	// which the frame's repeats are answered.
+	legsEnd []protocol.Cursor
 
 	// Received, Proposed and Decided are the times at which the frame was queued, proposed and decided.
 	Received, Proposed, Decided time.Time
@@ -40,8 +43,8 @@ type Signer struct {
 	newer, older map[*admission.Batch]*signedTree
 	newerBytes   int
 
-	// oldBatches and reportedAt belong to the goroutine that calls AnswerLate.
-	oldBatches batchCache
+	// mu guards these fields too.
+	oldBatches *batchCache
 	reportedAt time.Time // when an unreadable batch was last logged
 }
 

@@ -14,6 +14,12 @@ const (
 	// maxTotalMargin bounds the whole time from a block's cut-off to its seal, whatever the tuning is. An override
 	// relies on the bound to know which blocks may hold a promise, so the bound must never be lowered.
 	maxTotalMargin = 4*time.Second - time.Millisecond
+	// catchUpCutoff is the least time from a block's cut-off to its seal while a follower is catching up. If the leader
+	// were lost, its successor could deliver the last legs only once that follower had the log. G17 allows 3 s for that.
+	catchUpCutoff = 3 * time.Second
+	// catchUpEasing is how many times as long as catchUpCutoff the return to the usual cut-off takes. A sudden return
+	// would keep one block open for more than two slots, and overfill it.
+	catchUpEasing = 8
 )
 
 // blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
@@ -59,6 +65,7 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	if closedUntilMs-chainMs > maxTotalMargin.Milliseconds() {
 		return window
 	}
+	closedUntilMs = max(closedUntilMs, chainMs+s.marginForCatchUp().Milliseconds())
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	window.First = lastClosed + 1
 
@@ -70,6 +77,14 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
 	return window
+}
+
+// marginForCatchUp returns the least time from a cut-off to its seal, on account of a follower that is or was behind.
+func (s *Sequencer) marginForCatchUp() time.Duration {
+	if s.followerBehindAt.IsZero() {
+		return 0
+	}
+	return catchUpCutoff - s.now.Sub(s.followerBehindAt)/catchUpEasing
 }
 
 // backlogTime returns how long a chain may need for the legs that the chain has not acknowledged.

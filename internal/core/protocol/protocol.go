@@ -66,6 +66,9 @@ var Routes = []Route{
 	{HighestSequence{}, chain, sequencer},
 	{Testimony{}, sequencer, sequencer},
 	{HeartbeatAck{}, gateway, sequencer},
+	{WantPermit{}, sequencer, sequencer},
+	{Permit{}, sequencer, sequencer},
+	{LegsAck{}, chain, sequencer},
 }
 
 var (
@@ -128,6 +131,13 @@ type Testimony struct {
 // Resigned comes from a sequencer that led in Term and has stepped down. That sequencer decided no entry after Decided,
 // and never will as that term's leader. So the next leader may place the later entries anew.
 type Resigned struct{ Term, Decided uint64 }
+
+// WantPermit tells a sequencer that the leader of Term is about to decide the committed entries up to Index.
+type WantPermit struct{ Term, Index uint64 }
+
+// Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
+// has permitted before, in any term.
+type Permit struct{ Term, Index, Earlier uint64 }
 
 // The following messages pass between gateways and sequencers.
 
@@ -262,6 +272,9 @@ type Pong struct {
 	// about it or about earlier blocks.
 	Forgotten promise.BlockNumber
 }
+
+// LegsAck tells the sequencer that streams a chain's legs how far the chain has come, sooner than a Pong would.
+type LegsAck struct{ Cursor Cursor }
 
 // PullLegs makes a sequencer stream the legs after From, until a PullLegs with Stop arrives. The leader streams without
 // being asked and never stops, so PullLegs only moves its cursor. A chain pulls from another replica when Pings show

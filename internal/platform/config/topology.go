@@ -90,7 +90,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Election:           120 * time.Millisecond,
-		Cutoff:             320 * time.Millisecond,
+		Cutoff:             500 * time.Millisecond,
 		LagLimit:           300 * time.Millisecond,
 		SilenceLimit:       80 * time.Millisecond,
 		FinalityLimit:      2 * time.Second,

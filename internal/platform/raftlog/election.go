@@ -14,6 +14,8 @@ import (
 const (
 	// heartbeatsPerElection is the number of heartbeat intervals in Config.ElectionTimeout.
 	heartbeatsPerElection = 10
+	// quorumCheckTicks is the number of ticks between two of raft's own checks that a leader still hears a majority.
+	quorumCheckTicks = 2 * heartbeatsPerElection
 	// heartbeatsPerStatus is the number of heartbeat intervals between envelopes that carry only the replica's status,
 	// while there is a leader and neither side is suspect.
 	heartbeatsPerStatus = 4
@@ -24,6 +26,9 @@ const (
 	maxLagEntries = 256
 	// electionsUntilLost is the number of election timeouts after which a silent replica counts as out of reach.
 	electionsUntilLost = 4
+	// heartbeatsUntilDeaf is the number of heartbeat intervals after which a leader that hears no majority steps down.
+	// With the default timeout that is 300 ms, which leaves time for an election within the 500 ms of G18.
+	heartbeatsUntilDeaf = 25
 )
 
 // timers is the state of a replica's heartbeat and election timers.
@@ -108,7 +113,7 @@ func (r *Replica) electionAwaitsDisks() bool {
 			promptVoters++
 		}
 	}
-	return someVoting && (needsAll || promptVoters < r.majority())
+	return someVoting && (needsAll || promptVoters < r.Majority())
 }
 
 // isLost reports whether a replica that has been silent for so long counts as out of reach.
@@ -133,12 +138,37 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		return
 	}
 	r.raft.Tick()
+	if !r.hearsMajority() {
+		r.stepDown()
+		return
+	}
 	othersAreFaster := r.diskIsSlow() && s.GetCommit() > r.durableIndex()
 	if !othersAreFaster || s.LeadTransferee != raft.None {
 		return
 	}
 	if err := r.HandOver(""); err == nil {
 		r.Log.Warn("handing over: this disk is slow")
+	}
+}
+
+// hearsMajority reports whether a majority of the replicas, this one included, has been heard from lately.
+func (r *Replica) hearsMajority() bool {
+	heard := 0
+	for i := range r.peers {
+		if uint64(i+1) == r.id || r.peers[i].silence < heartbeatsUntilDeaf*r.ElectionTimeout/heartbeatsPerElection {
+			heard++
+		}
+	}
+	return heard >= r.Majority()
+}
+
+// stepDown ends the term of a leader that hears no majority. Followers that still hear the leader would not campaign.
+// Raft has no call for this, so raft is ticked through the two checks of the quorum that it needs to notice by itself.
+func (r *Replica) stepDown() {
+	for range 2 * quorumCheckTicks {
+		if r.raft.BasicStatus().RaftState == raft.StateLeader {
+			r.raft.Tick()
+		}
 	}
 }
 
@@ -199,6 +229,23 @@ func (r *Replica) Current() bool {
 	inTouch := !r.isLost(r.silence) && !r.unheard
 	keepsUp := nearLeader && inTouch
 	return r.CaughtUp() && !r.behind() && keepsUp
+}
+
+// SuccessorWouldWait reports whether, if this leader were lost, its successor could commit nothing until a follower has
+// caught up. Followers that are silent or suspect are left aside: no successor can count on them by waiting.
+func (r *Replica) SuccessorWouldWait() bool {
+	inReach, current := 0, 0
+	for i := range r.peers {
+		p := &r.peers[i]
+		if uint64(i+1) == r.id || p.incarnation == 0 || p.suspect || p.silence >= r.ElectionTimeout {
+			continue
+		}
+		inReach++
+		if p.durable.Index+maxLagEntries >= r.applied.Index {
+			current++
+		}
+	}
+	return inReach >= r.Majority() && current < r.Majority()
 }
 
 // canLead reports whether a leader may hand over to this replica.

@@ -147,7 +147,7 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 func raftConfig(id uint64, storage raft.Storage) *raft.Config {
 	return &raft.Config{
 		ID: id, Storage: storage,
-		HeartbeatTick: 1, ElectionTick: 2 * heartbeatsPerElection, CheckQuorum: true, PreVote: true,
+		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
 	}

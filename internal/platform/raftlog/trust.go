@@ -99,8 +99,12 @@ func (r *Replica) ownVoteCounts() bool { return r.trusted || r.forceTrusted }
 // countsAlone reports whether the peer's vote counts without waiting for a unanimous election.
 func (p *peer) countsAlone() bool { return !p.suspect || p.forceTrusted }
 
-// majority returns how many replicas form a quorum.
-func (r *Replica) majority() int { return len(r.Members)/2 + 1 }
+// Majority returns how many replicas form a quorum.
+func (r *Replica) Majority() int { return len(r.Members)/2 + 1 }
+
+// Barrier returns the index of this replica's recovery barrier, which is valid once the replica is trusted. Every entry
+// that was committed before the replica started has a lower index.
+func (r *Replica) Barrier() (index uint64, trusted bool) { return r.barrierIndex, r.trusted }
 
 // TooFewTrusted reports whether so many replicas are known to be suspect that only a unanimous election can succeed.
 func (r *Replica) TooFewTrusted() bool {
@@ -114,7 +118,7 @@ func (r *Replica) TooFewTrusted() bool {
 			suspects++
 		}
 	}
-	return suspects >= r.majority()
+	return suspects >= r.Majority()
 }
 
 // DelayedByDoubt reports whether every replica has voted for this one, so that only SetLogInDoubt keeps it from

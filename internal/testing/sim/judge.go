@@ -100,6 +100,8 @@ type judge struct {
 
 	disasterAt   millis // disasterAt is the date of the operator's decision to override.
 	overriddenAt millis // overriddenAt is the time before which a disaster may have lost a request.
+	// The promises from lostFrom until lostUntil are those that the override found missing from the log.
+	lostFrom, lostUntil promise.Sequence
 }
 
 // A logEntryKey identifies an entry of the sequencers' log or of settlement's.

@@ -109,6 +109,22 @@ func (j *judge) checkReceipt(r *request, receipt *promise.Receipt) {
 	}
 }
 
+// hasIncludedLostLeg reports whether a chain's final blocks, up to a number, include a leg of a promise that was lost in
+// the override.
+func (j *judge) hasIncludedLostLeg(chain int, upTo promise.BlockNumber) bool {
+	for at, p := range j.byPosition {
+		isLost := j.lostFrom <= p.Sequence && p.Sequence < j.lostUntil
+		isFinal := at.block <= upTo && int(at.block) < len(j.final[chain])
+		if !isLost || !isFinal || at.chainID != j.Genesis.Chains[chain].ChainID {
+			continue
+		}
+		if hashes := j.final[chain][at.block].Hashes; int(at.index) < len(hashes) && hashes[at.index] != (common.Hash{}) {
+			return true
+		}
+	}
+	return false
+}
+
 // sorted returns every promise, by sequence number.
 func (j *judge) sorted() []*trackedPromise {
 	return slices.SortedFunc(maps.Values(j.promises), func(a, b *trackedPromise) int {

@@ -20,6 +20,8 @@ type sequencerNode struct {
 	signer sequencer.Signer
 	// overriding means that the operator overrides the sequencer as soon as it starts.
 	overriding bool
+	// nextBeforeOverride is the book's next sequence number at its last entry before any override.
+	nextBeforeOverride promise.Sequence
 
 	// legsDelay lets a test plant a bug: it delays the legs on their way to the chains.
 	legsDelay millis
@@ -36,6 +38,7 @@ func newSequencerNode(n *node) *sequencerNode {
 
 func (s *sequencerNode) startCore() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
+	s.nextBeforeOverride = 0
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
 	s.open(s.Tuning.Election, s)
 	s.core.Replica = s.log
@@ -57,7 +60,14 @@ func (s *sequencerNode) ready() bool { return s.log.Current() }
 
 func (s *sequencerNode) Apply(at raftlog.EntryID, data []byte) { s.core.Apply(at, data) }
 
-func (s *sequencerNode) Decided(at raftlog.EntryID) { s.judge.compareBook(s, at) }
+func (s *sequencerNode) Decided(at raftlog.EntryID) {
+	s.judge.compareBook(s, at)
+	if book := s.core.Book(); book.Fence == 0 {
+		s.nextBeforeOverride = book.NextSequence
+	} else if s.nextBeforeOverride > 0 {
+		s.judge.lostFrom, s.judge.lostUntil = s.nextBeforeOverride, book.Fence
+	}
+}
 
 func (s *sequencerNode) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
 	at, save := s.core.Checkpoint()
@@ -72,6 +82,7 @@ func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
 	install, err := s.core.Restore(in)
 	return func() {
 		install()
+		s.nextBeforeOverride = 0
 		if len(in.Data) > 0 && !s.judge.knownBooks[s.core.Book().Fingerprint()] {
 			s.violate(SameBook, "%s restored a book at %v that differs from the one that was saved", s.Name, in.At)
 		}
@@ -120,6 +131,9 @@ func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
 		if snapshot != nil {
 			pieces = snapshot.Chunks(uint32(1 + s.random.IntN(16)))
 			s.note("accounts imported")
+			if s.judge.hasIncludedLostLeg(chain, block) {
+				s.note("lost legs imported")
+			}
 		}
 		return snapshot != nil
 	}, func(bool) { s.core.ImportAccounts(chain, block, pieces) })

@@ -103,7 +103,7 @@ func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) 
 func checkCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
 		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts imported",
-		"disaster: witnessed", "disaster: abrupt",
+		"lost legs imported", "disaster: witnessed", "disaster: abrupt",
 		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering",
 		"refused: chain_lagging", "refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high",
 		"refused: unavailable", "refused: underpriced", "late answer",

@@ -18,7 +18,8 @@ import (
 //   - Slow disks: each fsync takes 100 to 1,200 ms. No promise may break.
 //   - Stall and new leader: the leader hands over or retires before, during or just after a stall, or it is paused or
 //     cut off from its peers, and is back before the stall ends. No promise may break.
-//   - Stall and dead leader: the leader is killed during a stall. Only what was in flight and unsigned may break.
+//   - Stall and dead leader: the leader is killed during a stall. No promise may break, unless the leader dies in the
+//     stall's first moments, and then only what was in flight and unsigned.
 //   - All killed, for 0.2 to 5 s: only what was in flight and unsigned may break.
 //   - All paused, for 0.2 to 5 s: no promise may break.
 //   - Storm with stalls: a storm, under its usual rules, with stalls among its faults.
@@ -42,6 +43,10 @@ const (
 	burstBefore millis = 40
 	// burstAfter is how long the burst continues after the interruption has begun.
 	burstAfter millis = 60
+
+	// lastDecisionsWithin is the time into a stall by which the leader has decided all that was fsynced before, and has
+	// sent the legs.
+	lastDecisionsWithin millis = 10
 
 	// resumeWithin is the time after a stall's end within which G19 requires a new receipt.
 	resumeWithin millis = 1000
@@ -289,7 +294,9 @@ func (w *world) playDeadLeader(leader *replica) {
 	killAt := between(w.planRand, 0, pick(w.planRand, 40, 6, lasts-1))
 	w.runFor(killAt)
 	w.note("the leader is killed during a stall", "node", leader.Name)
-	w.judge.recordDeath(leader.log.Term())
+	if killAt < lastDecisionsWithin {
+		w.judge.recordDeath(leader.log.Term())
+	}
 	w.outage(leader.node, true, between(w.planRand, 1, 3000))
 	w.runFor(longest - killAt)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"io"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -124,6 +125,7 @@ func TestPlantedBugsOfLateEntriesAreCaught(t *testing.T) {
 		{"a follower decides by itself", stalledDisks, plantEntryEdit(followerDecidesAlone), SameBook},
 		{"legs leave after their receipts", allKilled, plantLateLegs, ReceiptsSurvive},
 		{"a resignation leaves out what was decided", stallAndNewLeader, plantIncompleteResignation, SameBook},
+		{"a replica forgets its permits", allKilled, plantLowPermits, SameBook},
 		{"a deposed leader does not resign", stallAndNewLeader, plantSilentResignation, HarmlessStall},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
@@ -203,8 +205,26 @@ func plantIncompleteResignation(s *sequencerNode) {
 	}
 }
 
-// plantLateLegs makes a leader send legs one tick after it has signed their receipts.
-func plantLateLegs(s *sequencerNode) { s.legsDelay = tickEvery }
+// plantLateLegs makes a leader assume that the chains have its legs, and send them one tick later.
+func plantLateLegs(s *sequencerNode) {
+	s.legsDelay = tickEvery
+	s.plantBug = func(*replica) {
+		for _, c := range s.chains {
+			everything := &protocol.LegsAck{Cursor: protocol.Cursor{Block: math.MaxInt32}}
+			s.after(1, func() { s.core.Receive(s.clock(), c.Name, everything) })
+		}
+	}
+}
+
+// plantLowPermits makes every replica tell a new leader that it has given no permit.
+func plantLowPermits(s *sequencerNode) {
+	s.filterMessage = func(message any) any {
+		if m, permits := message.(*protocol.Permit); permits {
+			return &protocol.Permit{Term: m.Term, Index: m.Index}
+		}
+		return message
+	}
+}
 
 // plantSilentResignation drops the resignation of a deposed leader.
 func plantSilentResignation(s *sequencerNode) {

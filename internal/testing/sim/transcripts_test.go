@@ -50,7 +50,7 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 		{"leader_dies.txt", "request", plantForgetfulFollowers},
 		{"chain_lags.txt", "verdict", func(s *sequencerNode) { s.legsDelay = 2000 }},
 		{"disks_stall.txt", "verdict", plantEntryEdit(keepOldWindows)},
-		{"leader_deposed.txt", "signed-by", func(s *sequencerNode) { s.plantBug = plantAssumedAcks }},
+		{"leader_deposed.txt", "signed-by", plantAssumedMajority},
 		{"disk_wiped.txt", "status", func(s *sequencerNode) { s.plantBug = plantFalseTrust }},
 	} {
 		t.Run(bug.file, func(t *testing.T) {
@@ -73,6 +73,19 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 				t.Errorf("the bug changed the output of no %q command", bug.command)
 			}
 		})
+	}
+}
+
+// plantAssumedMajority makes a leader assume both that its followers have its entries, and that they give it permits.
+func plantAssumedMajority(s *sequencerNode) {
+	s.plantBug = plantAssumedAcks
+	observe := s.filterMessage
+	s.filterMessage = func(message any) any {
+		if m, asks := message.(*protocol.WantPermit); asks {
+			permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: m.Index}
+			s.after(1, func() { s.core.Receive(s.clock(), "a follower", permit) })
+		}
+		return observe(message)
 	}
 }
 

@@ -1,0 +1,232 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// kill ends a replica, and loses the messages that it has in transit.
+func (c *cluster) kill(r *replica) {
+	r.dead = true
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(sent envelope) bool { return sent.from == r.name })
+}
+
+// follower returns a living replica that does not lead.
+func (c *cluster) follower() *replica {
+	return c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return !r.dead && r.leadership == nil })]
+}
+
+// killAfterDecision kills the leader when it has just decided the last request, and nobody else knows of that.
+func (c *cluster) killAfterDecision() {
+	leader := c.leader()
+	for leader.book.CommitCursor(0).Next != promise.Position(c.frames) {
+		c.step()
+	}
+	c.kill(leader)
+}
+
+// leaveBehind keeps a follower's disk from finishing its writes, and commits hundreds of entries without it.
+func (c *cluster) leaveBehind(r *replica) {
+	r.slow = true
+	leader := c.leader()
+	for range 300 {
+		leader.proposeEntry(leader.newEntry())
+		c.step()
+	}
+	c.run(20 * clusterStep)
+}
+
+func TestWhatADeadLeaderHadNoPermitForIsPlacedAnew(t *testing.T) {
+	for name, afterStall := range map[string]time.Duration{
+		"it dies in a stall":         -time.Second,
+		"it dies just after a stall": 2 * clusterStep,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.stalled = true
+			open := c.propose()
+			stallEnds := c.seal(open).Add(100 * time.Millisecond)
+			c.runUntil(stallEnds.Add(min(afterStall, 0)))
+			c.stalled = afterStall < 0
+			c.run(afterStall)
+			c.kill(c.leader())
+			c.runUntil(stallEnds)
+			c.stalled = false
+			c.run(time.Second)
+			c.leader()
+			c.expectLegsIn(open + 1)
+		})
+	}
+}
+
+func TestALeaderDecidesNothingWithoutAPermit(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool { return isA[*protocol.Permit](sent) }
+	open := c.propose()
+	c.runUntil(c.seal(open))
+	if len(c.outputs) > 0 {
+		t.Fatalf("the leader has sent %+v", c.outputs[0])
+	}
+	c.loses = nil
+	c.run(recoveryTime)
+	c.expectLegsIn(open + 1)
+}
+
+func isA[Message any](sent envelope) bool {
+	_, is := sent.message.(Message)
+	return is
+}
+
+func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
+	c := newCluster(t)
+	follower := c.follower()
+	barrier, _ := follower.Replica.Barrier()
+	term := follower.Replica.Term()
+	if permit := follower.givePermit(&protocol.WantPermit{Term: term - 1}); permit != nil {
+		t.Errorf("got %+v", permit)
+	}
+	follower.permitted = 0 // as after a restart
+	if permit := follower.givePermit(&protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
+		t.Errorf("got %+v from a replica whose barrier is entry %d", permit, barrier)
+	}
+}
+
+func TestTheLastPromiseOfALeaderOutlastsAnElectionOnSlowDisks(t *testing.T) {
+	c := newCluster(t)
+	c.runUntil(c.seal(2).Add(-330 * time.Millisecond))
+	open := c.propose()
+	c.killAfterDecision()
+	c.stalled = true
+	c.run(400 * time.Millisecond)
+	c.stalled = false
+	c.run(time.Second)
+	c.expectLegsIn(open)
+}
+
+func TestLosingTheLeaderWhileAFollowerIsBehindBreaksNoPromise(t *testing.T) {
+	c := newCluster(t)
+	behind := c.follower()
+	c.leaveBehind(behind)
+	open := c.propose()
+	c.killAfterDecision()
+	c.run(2500 * time.Millisecond)
+	behind.slow = false
+	c.run(time.Second)
+	c.expectLegsIn(open)
+}
+
+// No entry can be committed without the follower's disk (G5), and no block can wait for that for ever.
+func TestAFollowerThatStaysBehindHoldsUpAFailover(t *testing.T) {
+	c := newCluster(t)
+	c.leaveBehind(c.follower())
+	c.kill(c.leader())
+	c.run(3 * time.Second)
+	knownbug.Expect(t, 15, func() error {
+		if !slices.ContainsFunc(c.replicas, func(r *replica) bool { return !r.dead && r.Serving() }) {
+			return fmt.Errorf("no sequencer serves 3 s after the leader's death")
+		}
+		return nil
+	})
+}
+
+func TestAReceiptIsSignedOnlyOnceItsChainHasTheLegs(t *testing.T) {
+	c := newCluster(t)
+	c.loses = isA[*protocol.Legs]
+	open := c.propose()
+	c.run(100 * time.Millisecond)
+	c.expectPromises()
+
+	c.leader().Receive(c.now, "ferrow", &protocol.LegsAck{Cursor: protocol.Cursor{Block: open, Next: 1}})
+	c.step()
+	c.expectPromises(open)
+}
+
+// One signature covers the promises of many chains, so waiting for a silent chain would harm the others (G26).
+func TestASilentChainIsNotWaitedFor(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	open := c.propose()
+	c.run(c.network.Tuning.SilenceLimit + 2*heartbeatInterval)
+	c.expectPromises(open)
+	knownbug.Expect(t, 17, func() error {
+		if len(c.heldLegs) == 0 {
+			return fmt.Errorf("a receipt for block %d is signed, and only the sequencers have its leg", open)
+		}
+		return nil
+	})
+}
+
+func TestALeaderThatHearsNoFollowerIsReplacedInTime(t *testing.T) {
+	for offset := time.Duration(0); offset < 240*time.Millisecond; offset += 60 * time.Millisecond {
+		c := newCluster(t)
+		c.run(offset)
+		deaf := c.leader()
+		c.loses = func(sent envelope) bool { return sent.to == deaf.name && isA[*protocol.Raft](sent) }
+		c.run(380 * time.Millisecond)
+		if c.leader() == deaf {
+			t.Errorf("%v later: the deaf leader still serves", offset)
+		}
+	}
+}
+
+func TestManyLateEntriesAreDecidedOverSeveralFlushes(t *testing.T) {
+	const entries = 8
+	c := newCluster(t)
+	leader := c.leader()
+	c.padding = fullEntryBytes
+	c.stalled = true
+	var open promise.BlockNumber
+	for range entries {
+		open = c.propose()
+		c.step()
+	}
+	c.runUntil(c.seal(open))
+	c.stalled = false
+	for end := c.now.Add(recoveryTime); c.now.Before(end); {
+		before := leader.book.NextSequence
+		c.step()
+		made := leader.book.NextSequence - 1
+		if leader.book.NextSequence > before+1 {
+			t.Fatalf("one Flush decided %d full entries", leader.book.NextSequence-before)
+		}
+		if made > 0 && made < entries {
+			if _, save := leader.Checkpoint(); save != nil {
+				t.Fatal("a checkpoint splits entries that were placed anew together")
+			}
+		}
+	}
+	c.expectLegsIn(open + 1)
+}
+
+// If all sequencers die, the entries of a stall are decided as they stand. The time in the later ones then passes on the
+// book's clock before the first promise is signed, and is taken from the 60 s of G6.
+func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.stalled = true
+	c.propose()
+	for height := range uint64(14) {
+		c.run(time.Second)
+		status := *leader.settlement
+		status.Height = height + 2
+		leader.Receive(c.now, "settlement", &status)
+	}
+	var spanMs uint64
+	for _, data := range slices.Collect(leader.Replica.Unapplied())[1:] {
+		entry, err := admission.DecodeEntry(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		spanMs += entry.ElapsedMs
+	}
+	if spanMs > millis(maxExtraMargin) {
+		t.Errorf("the entries after the first promise span %d ms", spanMs)
+	}
+}
