@@ -276,3 +276,19 @@ func TestAChainRefusesADiskThatItDoesNotUnderstandAndLeavesItAlone(t *testing.T)
 		})
 	}
 }
+
+func TestAChainsOwnClockIsNotEnoughToPruneByAge(t *testing.T) {
+	r := newDiskRig(t)
+	r.store(r.records...)
+	d, _, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	d.history.setCheckpointBlock(finalBlocks)
+	later := r.now.Add(2 * d.node.Net.Tuning.RetainFor)
+	d.sequencerMs.Store(r.sources.latestSentMs())
+	want(t, "error", d.indexAndPrune(later), nil)
+	want(t, "the first log record", d.log.First(), 0)
+	d.sequencerMs.Store(later.UnixMilli())
+	want(t, "error", d.indexAndPrune(later), nil)
+	want(t, "pruned once both clocks agree", d.log.First() > 0, true)
+}

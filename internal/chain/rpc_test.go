@@ -393,3 +393,23 @@ func TestABlockIsNotDeniedJustBeforeTheChainHearsThatSettlementHasIt(t *testing.
 	looks.Store(0)
 	want(t, "a receipt", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(0))) != nil, true)
 }
+
+func TestAPrunedTransactionIsNeverDenied(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.seal()
+	// The void positions of block 2 fill the index's first table.
+	s.legs(2, 0, make([][]byte, minBuckets)...)
+	s.seal()
+	s.seal()
+	s.copyRecords()
+	s.api.history.setCheckpointBlock(3)
+	want(t, "error", s.api.history.indexAndPrune(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Millisecond}), nil)
+	knownbug.Expect(t, 143, func() error {
+		err := jsonrpc.Call(t.Context(), s.url, nil, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
+		if !errors.Is(err, refusal.Pruned) {
+			return fmt.Errorf("the receipt of a pruned transaction is null, with the error %v", err)
+		}
+		return nil
+	})
+}

@@ -69,6 +69,7 @@ func (c *Chain) progress() progress {
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
+	p.disk.sequencerMs.Store(p.sources.latestSentMs())
 	if s := p.State(); s != nil {
 		p.disk.checkpointIfDue(now, s)
 	}

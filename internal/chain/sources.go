@@ -119,6 +119,14 @@ func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
 	return 2*answered > len(ls.replicas)
 }
 
+// latestSentMs returns the latest time that a connected replica's last Ping gives, or 0 if there is none.
+func (ls *legSources) latestSentMs() (latest int64) {
+	for _, r := range ls.replicas {
+		latest = max(latest, int64(r.lastPing.SentMs))
+	}
+	return latest
+}
+
 // hasHeardMajority reports whether a majority of the replicas have sent a Ping on their present connections.
 func (ls *legSources) hasHeardMajority() bool {
 	heard := 0

@@ -49,7 +49,10 @@ type diskStore struct {
 	log     *disk.Log
 	history *history
 	// fetch is Transport.Fetch.
-	fetch   func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
+	fetch func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
+	// sequencerMs is the latest time that a sequencer's Ping has given, by that sequencer's clock.
+	sequencerMs atomic.Int64
+
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
 	// jobs has room for one checkpoint and one rebuild. There are never more, so a send never blocks.
@@ -138,8 +141,7 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		prune := func(now time.Time) error { return d.history.indexAndPrune(now, &d.node.Net.Tuning) }
-		d.failOnError(handleEach(ctx, ticker.C, prune))
+		d.failOnError(handleEach(ctx, ticker.C, d.indexAndPrune))
 	})
 	workers.Go(func() {
 		d.failOnError(handleEach(ctx, d.jobs, func(job func(context.Context) error) error { return job(ctx) }))
@@ -149,6 +151,13 @@ func (d *diskStore) start() (stop func() error) {
 		workers.Wait()
 		return d.log.Close()
 	}
+}
+
+// indexAndPrune indexes and prunes the history. Pruning cannot be undone, so a block counts as old only if a
+// sequencer's clock says so too.
+func (d *diskStore) indexAndPrune(now time.Time) error {
+	confirmed := time.UnixMilli(min(now.UnixMilli(), d.sequencerMs.Load()))
+	return d.history.indexAndPrune(confirmed, &d.node.Net.Tuning)
 }
 
 // handleEach calls handle for each event, until ctx ends or handle fails.

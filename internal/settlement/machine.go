@@ -276,11 +276,17 @@ func hashesMatchHeader(r *record.Rollup) bool {
 	return wellFormed && crypto.Keccak256Hash(r.Hashes) == r.Header.TxRoot
 }
 
+// maxClockSkewMs is the most by which the clocks of two leaders are taken to differ while both are right.
+const maxClockSkewMs = 60_000
+
 // endBlock passes the open block to the writer, and opens the next. Block times rise even if the leader's clock does
-// not.
+// not, unless they are so far ahead that a wrong clock would otherwise hold them there long after it was corrected.
 func (m *Machine) endBlock(timeMs uint64) {
 	m.Height++
-	m.TimeMs = max(m.TimeMs+1, timeMs)
+	if m.TimeMs <= timeMs+maxClockSkewMs {
+		timeMs = max(m.TimeMs+1, timeMs)
+	}
+	m.TimeMs = timeMs
 	block := &PendingBlock{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
 	m.origins = nil
 	size := len(m.Open.Statements)

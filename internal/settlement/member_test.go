@@ -430,3 +430,14 @@ func TestTheEndIsFoundOnlyOnceTheLogsOfAMajorityAreApplied(t *testing.T) {
 		t.Fatalf("the ends that were found are %v, want block 2", found)
 	}
 }
+
+func TestBlockTimesComeBackAfterALeadersClockWasFarAhead(t *testing.T) {
+	r := newRig()
+	nowMs := r.machine.TimeMs + 1000
+	r.machine.endBlock(nowMs + uint64((8 * 24 * time.Hour).Milliseconds()))
+	r.machine.endBlock(nowMs)
+	r.machine.endBlock(nowMs - 500)
+	if r.machine.TimeMs != nowMs+1 {
+		t.Fatalf("the time is %d, want %d", r.machine.TimeMs, nowMs+1)
+	}
+}

@@ -214,10 +214,10 @@ func (s *Store) Reset(first uint64) error {
 	return s.log.Reset(first)
 }
 
-// Prune drops old blocks while the store exceeds maxBytes, or they are more than maxAgeMs older than the newest block.
+// Prune drops old blocks while the store exceeds maxBytes, or they are more than maxAge blocks before the newest.
 // It never drops block keep or a later one. It may run concurrently with Append.
-func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
-	if err := s.log.Prune(s.firstToKeep(keep, maxBytes, maxAgeMs)); err != nil {
+func (s *Store) Prune(keep uint64, maxBytes int64, maxAge uint64) error {
+	if err := s.log.Prune(s.firstToKeep(keep, maxBytes, maxAge)); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -235,12 +235,12 @@ func (s *Store) Prune(keep uint64, maxBytes int64, maxAgeMs uint64) error {
 }
 
 // firstToKeep returns the oldest block that Prune must keep.
-func (s *Store) firstToKeep(keep uint64, maxBytes int64, maxAgeMs uint64) uint64 {
+func (s *Store) firstToKeep(keep uint64, maxBytes int64, maxAge uint64) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	first, size := s.first, s.log.Size()
-	for _, idx := range s.indexes {
-		isRecent := idx.TimeMs+maxAgeMs >= s.indexes[len(s.indexes)-1].TimeMs
+	for i := range s.indexes {
+		isRecent := uint64(len(s.indexes)-1-i) <= maxAge
 		withinLimits := size <= maxBytes && isRecent
 		if first >= keep || withinLimits {
 			break

@@ -72,8 +72,8 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 	for i, count := range counts {
 		must(t, s.Append(blockAt(t, uint64(i+1), count), &record.BlockVerdicts{Digest: common.Hash{byte(i + 1)}}))
 	}
-	must(t, s.Prune(12, 1<<30, 10_000)) // by age
-	must(t, s.Prune(3, 0, 1<<40))       // by size, but never from block 3 on
+	must(t, s.Prune(12, 1<<30, 10)) // by age
+	must(t, s.Prune(3, 0, 1<<40))   // by size, but never from block 3 on
 	check := func() {
 		for i, count := range counts {
 			checkBlock(t, s, uint64(i+1), count, i+1 < 3)

@@ -127,9 +127,20 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 	}
 	if err = cmp.Or(ctx.Err(), records.checkEnd()); err == nil && records.end+1 < next {
 		err = fmt.Errorf("the archive has blocks up to %d, and the members only up to %d; "+
-			"their disks are old, or of another network", next-1, records.end)
+			"their disks are old, or this is the archive of another network", next-1, records.end)
 	}
-	return added, err
+	return added, errors.Join(err, checkNoGap(files))
+}
+
+// checkNoGap checks that each of an archive's files starts where the one before it ends.
+func checkNoGap(files []ArchiveFile) error {
+	for i := 1; i < len(files); i++ {
+		if next := files[i-1].Last + 1; files[i].First != next {
+			return fmt.Errorf("%s should start with block %d; restore the missing file, or start another archive",
+				files[i].Path, next)
+		}
+	}
+	return nil
 }
 
 // errMissing returns the error for blocks that an archive needs next, and that no readable copy of the record has.

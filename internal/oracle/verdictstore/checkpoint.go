@@ -67,7 +67,9 @@ func (store *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
 			return err
 		}
 	}
-	return store.blocks.Prune(keep, store.tuning.RetainMiB<<20, uint64(store.tuning.RetainFor.Milliseconds()))
+	// Age is counted in blocks, which come no faster than the genesis says. Their times rest on one leader's clock.
+	maxAge := uint64(store.tuning.RetainFor.Milliseconds() / store.genesis.SettlementBlockMs)
+	return store.blocks.Prune(keep, store.tuning.RetainMiB<<20, maxAge)
 }
 
 // save writes a checkpoint, after it has made the blocks behind that checkpoint durable.

@@ -2,7 +2,10 @@ package verdictstore
 
 import (
 	"math"
+	"os"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 )
 
 func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
@@ -58,5 +61,39 @@ func TestArchiveAndReplayUseEveryMembersBlocks(t *testing.T) {
 	state, from, err := Replay{g.Config, members, "", math.MaxUint64}.Run(t.Context())
 	if err != nil || from != 0 || state.Digest != g.Digest {
 		t.Fatalf("replayed from block %d: %v", from, err)
+	}
+}
+
+func TestAnotherNetworksArchiveIsNeverUpToDate(t *testing.T) {
+	earlier, archive := t.TempDir(), t.TempDir()
+	fill(t, bulkyGame(t), earlier, 1, 20)
+	_, err := Archive(t.Context(), []string{earlier}, archive)
+	must(t, err)
+	config := rulestest.SmallGenesis()
+	config.TimeMs++
+	g, dir := rulestest.NewGame(t, config, t.TempDir()), t.TempDir()
+	for _, height := range []uint64{10, 20, 30} {
+		for g.Height < height {
+			g.EndBlock()
+		}
+		fill(t, g, dir, 1, height)
+		if added, err := Archive(t.Context(), []string{dir}, archive); err == nil || len(added) > 0 {
+			t.Errorf("at block %d, the other network added %d files: %v", height, len(added), err)
+		}
+	}
+}
+
+func TestAnArchiveThatLacksAFileIsNotUpToDate(t *testing.T) {
+	g, dir, archive := bulkyGame(t), t.TempDir(), t.TempDir()
+	var files []ArchiveFile
+	for _, height := range []uint64{5, 10, 15} {
+		fill(t, g, dir, 1, height)
+		added, err := Archive(t.Context(), []string{dir}, archive)
+		must(t, err)
+		files = append(files, added...)
+	}
+	must(t, os.Remove(files[1].Path))
+	if _, err := Archive(t.Context(), []string{dir}, archive); err == nil {
+		t.Fatal("the archive is said to be up to date")
 	}
 }

@@ -213,3 +213,19 @@ func TestQueriesAreAnsweredWhileABlockWaitsForTheDisk(t *testing.T) {
 		t.Error("a block was published before it was stored")
 	}
 }
+
+func TestABlockWithAFarLaterTimeAgesNoOtherBlock(t *testing.T) {
+	g, dir := bulkyGame(t), t.TempDir()
+	f := openStore(t, g, dir, 16)
+	for _, b := range g.Blocks {
+		timeMs := b.TimeMs
+		if b.Number > 100 {
+			timeMs += uint64((8 * 24 * time.Hour).Milliseconds())
+		}
+		retimed, err := record.BuildBlock(b.Number, timeMs, f.Head().Hash, &b.Body)
+		must(t, err)
+		must(t, f.Add(retimed))
+	}
+	must(t, f.Close())
+	wantRange(t, f, 1, g.Height)
+}

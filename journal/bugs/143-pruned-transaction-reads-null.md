@@ -1,0 +1,15 @@
+# 143. The receipt of a final transaction turns from `pruned` to null
+
+- **State:** open
+- **Found by:** an independent tester
+- **How it showed:** Past the limits of retention, `eth_getTransactionReceipt` gave the receipt, then `pruned`, and then
+  null.
+- **Cause:** A chain forgets the hashes of pruned blocks, and answers null for a hash that it does not know.
+- **Fix:** None was built, because none is possible within `retain_mib`. Telling a pruned hash from one that was never
+  included takes some bits for every transaction since the genesis, so any bounded index or filter only puts the wrong
+  answer off. Answering `pruned` for every unknown hash would fail each wallet that polls for a transaction that has not
+  landed yet. Ethereum's nodes answer null beyond their index too.
+- **Cost:** none
+- **Test:** `TestAPrunedTransactionIsNeverDenied`, which is expected to fail.
+- **Known issue:** Once a chain has pruned a block, a look-up of one of its transactions by hash may answer null, as if
+  it had never been included. Check the sender's nonce before you pay again.
