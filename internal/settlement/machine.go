@@ -250,8 +250,11 @@ func (m *Machine) takePiece(p *piece) {
 	if p.Offset == 0 {
 		m.partialOrigins[chain] = nil
 	}
-	copied := recordstore.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}
-	origins := append(m.partialOrigins[chain], origin{copied, m.last})
+	origins := m.partialOrigins[chain]
+	// Finding an origin means reading its whole entry, which can hold thousands of empty blocks.
+	if len(p.Hashes) > 0 {
+		origins = append(origins, origin{recordstore.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}, m.last})
+	}
 	if !p.Last {
 		end.Partial, m.partialOrigins[chain] = block, origins
 		return

@@ -221,7 +221,7 @@ func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
 		left := len(b.Statements) + bytesOf(b.Rollups)
 		for _, o := range block.origins {
 			left -= o.Length
-			if !bytes.Contains(r.entries[o.entry.Index-1], o.BytesIn(b)) {
+			if o.Length == 0 || !bytes.Contains(r.entries[o.entry.Index-1], o.BytesIn(b)) {
 				t.Fatalf("block %d has the wrong origin %+v", block.Number, o)
 			}
 		}

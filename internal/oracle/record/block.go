@@ -32,8 +32,8 @@ const Version = 3
 const (
 	MaxStatementBytes = 32 << 20             // seven seconds of 40,000 promises a second
 	MaxHashes         = genesis.MaxPositions // of all its rollup blocks; twenty seconds of 52,000 legs a second
-	MaxRollups        = 4096
-	MaxActions        = 4096 // each costs every oracle up to two signature recoveries
+	MaxRollups        = 1 << 16              // the empty blocks that six chains seal in six hours without settlement
+	MaxActions        = 4096                 // each costs every oracle up to two signature recoveries
 
 	// MaxSequence keeps sums of sequence numbers and counts from overflowing.
 	MaxSequence = 1 << 63
