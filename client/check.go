@@ -30,25 +30,40 @@ var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
 // window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
-	if err := n.checkTerms(r, request); err != nil {
+	if err := n.checkTerms(r, request, n.signersFor(r)); err != nil {
 		return err
 	}
 	return n.checkTimes(&r.Promise, request, false)
 }
 
+// Verify verifies offline that the operator made the promise, with a listed key or with a retired one that is
+// registered for the promise's deadline. Every error wraps promise.ErrInvalidReceipt.
+func (n *Network) Verify(r *promise.Receipt) error { return r.Verify(n.Domain, n.signersFor(r)) }
+
+// signersFor returns the keys that may have signed a receipt of any age. A new receipt needs one of Signers.
+func (n *Network) signersFor(r *promise.Receipt) []common.Address {
+	signers := slices.Clone(n.Signers)
+	for _, retired := range n.RetiredSigners {
+		if r.Promise.Deadline <= uint64(retired.LastDeadline) {
+			signers = append(signers, retired.Address)
+		}
+	}
+	return signers
+}
+
 // checkNew is Check for a receipt that has just arrived, against a network that a Client has just fetched.
 func (n *Network) checkNew(r *promise.Receipt, request Request) error {
-	if err := n.checkTerms(r, request); err != nil {
+	if err := n.checkTerms(r, request, n.Signers); err != nil {
 		return err
 	}
 	return n.checkTimes(&r.Promise, request, true)
 }
 
 // checkTerms checks all but the times of a receipt.
-func (n *Network) checkTerms(r *promise.Receipt, request Request) error {
+func (n *Network) checkTerms(r *promise.Receipt, request Request, signers []common.Address) error {
 	txs := request.Txs
 	p := &r.Promise
-	if err := cmp.Or(checkRequestID(r, request.id()), r.Verify(n.Domain, n.Signers)); err != nil {
+	if err := cmp.Or(checkRequestID(r, request.id()), r.Verify(n.Domain, signers)); err != nil {
 		return err
 	}
 	isLegOf := func(leg promise.Leg, tx *types.Transaction) bool {
@@ -148,7 +163,7 @@ func (n *Network) heightAt(t time.Time) int64 {
 
 // verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched.
 func (n *Network) verifyCurrent(r *promise.Receipt) error {
-	if err := r.Verify(n.Domain, n.Signers); err != nil {
+	if err := n.Verify(r); err != nil {
 		return err
 	}
 	return n.checkSignerLasts(&r.Promise)

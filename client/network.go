@@ -20,6 +20,8 @@ type Network struct {
 	Domain promise.Domain
 	// Signers are the keys whose signatures bind the operator.
 	Signers []common.Address
+	// RetiredSigners are the keys that were retired. Their old receipts stay valid after they have left Signers.
+	RetiredSigners []RetiredSigner
 	// GenesisTime is the time from which all block times are counted.
 	GenesisTime time.Time
 	// Slot is the time between two blocks of a chain.
@@ -45,6 +47,12 @@ type Network struct {
 	// earlierBlock is the settlement block that came with an earlier list of signers. A Client sets it if Settlement is
 	// zero.
 	earlierBlock uint64
+}
+
+// A RetiredSigner is a key whose receipts are valid if their deadline is at most LastDeadline.
+type RetiredSigner struct {
+	Address      common.Address
+	LastDeadline hexutil.Uint64
 }
 
 // A Chain is one rollup. Its block n seals at GenesisTime + Offset + n * Slot.
@@ -101,6 +109,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	var in struct {
 		Domain                                    promise.Domain
 		Signers                                   []common.Address
+		RetiredSigners                            []RetiredSigner
 		GenesisTimeMs, SlotMs, SettlementBlockMs  hexutil.Uint64
 		PenaltyMultiple, GraceBlocks, ClaimWindow hexutil.Uint64
 		MaxPenalty                                hexutil.Big
@@ -118,6 +127,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	*n = Network{
 		Domain:          in.Domain,
 		Signers:         in.Signers,
+		RetiredSigners:  in.RetiredSigners,
 		Gateways:        in.Gateways,
 		GenesisTime:     time.UnixMilli(int64(in.GenesisTimeMs)),
 		Slot:            millis(in.SlotMs),

@@ -4,13 +4,17 @@
 package client
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sort"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/promise"
@@ -84,4 +88,21 @@ func latestAcceptedPromise(t *testing.T, g *genesis.Genesis, listedAt uint64) *p
 	}
 	p.Deadline--
 	return p
+}
+
+func TestAnOldReceiptStaysValidAfterItsKeyHasLeftTheList(t *testing.T) {
+	game := rulestest.SmallGame(t)
+	game.EndBlock(game.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.SignerKey)))
+	game.EndBlocksUntil(30)
+	n := Network{Domain: game.Config.Domain(), Signers: game.SignerAddresses()}
+	for address, lastDeadline := range game.RetiredSigners {
+		n.RetiredSigners = append(n.RetiredSigners, RetiredSigner{address, hexutil.Uint64(lastDeadline)})
+	}
+	for deadline := range uint64(200) {
+		claim := game.ClaimOf(game.Promise(1, deadline, game.Leg(rulestest.Ferrow, 1, 0, 1)))
+		_, refused := game.Check(claim, game.Store)
+		if err := n.Verify(claim.Claim); (err != nil) != errors.Is(refused, refusal.InvalidReceipt) {
+			t.Fatalf("for the deadline %d the client says %v, and the rules say %v", deadline, err, refused)
+		}
+	}
 }

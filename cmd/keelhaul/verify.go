@@ -101,6 +101,6 @@ func (c *verifyCmd) network(ctx context.Context) (*client.Network, bindingCheck,
 	if err := json.Unmarshal(text, network); err != nil {
 		return nil, nil, fmt.Errorf("%s should hold the result of keelhaul_network: %w", c.Network, err)
 	}
-	binds := func(_ context.Context, r *promise.Receipt) error { return r.Verify(network.Domain, network.Signers) }
+	binds := func(_ context.Context, r *promise.Receipt) error { return network.Verify(r) }
 	return network, binds, nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type settlementHead struct {
 // A signerList holds the listed signers and the newest settlement block, as one node reported them.
 type signerList struct {
 	signers []common.Address
+	retired json.RawMessage // retired is the result of keelhaul_getRetiredSigners.
 	head    *settlementHead // head is nil if the newest settlement block is not known.
 	asOf    time.Time       // asOf is the time from which the list's age is counted.
 }
@@ -73,7 +75,7 @@ func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, er
 	}
 	if last := l.last.Load(); last != nil && now.Sub(last.asOf) < maxSignerListAge {
 		// The head is left out, because an old head could make a fair deadline look unfair.
-		return &signerList{signers: last.signers}, nil
+		return &signerList{signers: last.signers, retired: last.retired}, nil
 	}
 	return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")
 }
@@ -86,7 +88,10 @@ func (l *signerList) fetch(ctx context.Context, source relay, timeout time.Durat
 	if err := source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest"); err != nil || l.head == nil {
 		return false
 	}
-	return source.read(ctx, &l.signers, "keelhaul_getSigners", l.head.Number) == nil
+	if err := source.read(ctx, &l.signers, "keelhaul_getSigners", l.head.Number); err != nil {
+		return false
+	}
+	return source.read(ctx, &l.retired, "keelhaul_getRetiredSigners") == nil
 }
 
 // headTime returns the time of the newest settlement block.
@@ -120,8 +125,8 @@ func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
 			"gateways": gateways, "domain": domain, "signers": listed.signers, "chains": chains,
 			"genesisTimeMs": hexutil.Uint64(genesis.TimeMs), "slotMs": hexutil.Uint64(genesis.SlotMs),
 			"penaltyMultiple": hexutil.Uint64(genesis.PenaltyMultiple), "maxPenalty": genesis.MaxPenalty.Hex(),
-			"largePenalty": genesis.LargePenalty.Hex(),
-			"graceBlocks":  hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
+			"largePenalty": genesis.LargePenalty.Hex(), "retiredSigners": listed.retired,
+			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
 		}, nil
 	}

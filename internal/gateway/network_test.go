@@ -20,7 +20,8 @@ import (
 // signerSource fakes a node that lists the given signers, and whose newest settlement block has the time headTime.
 func signerSource(headTime time.Time, signers ...common.Address) jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"keelhaul_getSigners": func(context.Context, jsonrpc.Params) (any, error) { return signers, nil },
+		"keelhaul_getSigners":        func(context.Context, jsonrpc.Params) (any, error) { return signers, nil },
+		"keelhaul_getRetiredSigners": func(context.Context, jsonrpc.Params) (any, error) { return []any{}, nil },
 		"keelhaul_getSettlementBlock": func(context.Context, jsonrpc.Params) (any, error) {
 			return settlementHead{TimeMs: hexutil.Uint64(headTime.UnixMilli())}, nil
 		},

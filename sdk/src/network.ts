@@ -8,6 +8,8 @@ export type Rollup = { name: string; chainId: bigint; gasLimit: bigint; baseFee:
 export type Network = {
   domain: Domain
   signers: Address[]
+  /** The keys that were retired. A receipt of one stays valid if its deadline is at most `lastDeadline`. */
+  retiredSigners?: { address: Address; lastDeadline: bigint }[]
   genesisTimeMs: bigint
   slotMs: bigint
   settlementBlockMs: bigint
@@ -30,6 +32,7 @@ export function parseNetwork(n: Wire<Network>): Network {
   return {
     domain: { chainId: BigInt(n.domain.chainId), salt: n.domain.salt },
     signers: n.signers,
+    retiredSigners: (n.retiredSigners ?? []).map((s) => ({ address: s.address, lastDeadline: BigInt(s.lastDeadline) })),
     genesisTimeMs: BigInt(n.genesisTimeMs),
     slotMs: BigInt(n.slotMs),
     settlementBlockMs: BigInt(n.settlementBlockMs),

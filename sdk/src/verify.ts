@@ -70,7 +70,10 @@ const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f4
 const maxClockSkewMs = 30_000n
 
 /** Verifies offline that one of the network's signers made the promise, and returns that signer. */
-export async function verifyReceipt(network: Pick<Network, 'domain' | 'signers'>, receipt: Receipt): Promise<Address> {
+export async function verifyReceipt(
+  network: Pick<Network, 'domain' | 'signers' | 'retiredSigners'>,
+  receipt: Receipt,
+): Promise<Address> {
   const { promise, batch, proof, signature } = asSettlementReads(receipt)
   if (promise.legs.length === 0)
     throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)
@@ -81,7 +84,9 @@ export async function verifyReceipt(network: Pick<Network, 'domain' | 'signers'>
   if (!/1[bc]$/.test(signature) || hexToBigInt(slice(signature, 32, 64)) > halfCurveOrder)
     throw new InvalidReceiptError('proof', 'a signature needs a low s, and v 27 or 28', receipt)
   const signer = await signerOf(hashBatch(network.domain, batch), signature)
-  if (!signer || !network.signers.some((known) => isAddressEqual(known, signer)))
+  const retired = (network.retiredSigners ?? []).filter(({ lastDeadline }) => promise.deadline <= lastDeadline)
+  const signers = [...network.signers, ...retired.map(({ address }) => address)]
+  if (!signer || !signers.some((known) => isAddressEqual(known, signer)))
     throw new InvalidReceiptError('signer', 'it is not signed by a signer of this network', receipt)
   return signer
 }
@@ -139,7 +144,7 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
 
 /** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
 export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: Request, answeredMs: number) {
-  const sealMs = await checkTerms(network, receipt, request)
+  const sealMs = await checkTerms({ ...network, retiredSigners: [] }, receipt, request) // It needs a listed key.
   checkSignerLasts(network, receipt)
   checkTimes(network, receipt, request, { sealMs, answeredMs, lost: 0n })
 }

@@ -135,6 +135,18 @@ async function connect(t: TestContext, ...scripts: Parameters<typeof gateway>[1]
 const hasFlaw = (flaw: InvalidReceiptError['flaw']) => (error: Error) =>
   error.cause instanceof InvalidReceiptError && error.cause.flaw === flaw
 
+test('an old receipt stays valid after its key has left the list', async () => {
+  const { promise } = parseReceipt(vectors.receipts[0].receipt)
+  const receipt = await sign(signer, domain, promise)
+  const retiredUpTo = (lastDeadline: bigint) => ({
+    domain,
+    signers: [],
+    retiredSigners: [{ address: signer.address, lastDeadline }],
+  })
+  assert.equal(await verifyReceipt(retiredUpTo(promise.deadline), receipt), signer.address)
+  await assert.rejects(verifyReceipt(retiredUpTo(promise.deadline - 1n), receipt), hasFlaw('signer'))
+})
+
 test('a retired signer is forgotten', async (t) => {
   t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
   const [promiseClient, lookupClient] = [await connect(t, [good]), await connect(t, [good])]

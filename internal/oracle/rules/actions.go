@@ -164,6 +164,16 @@ func (s *State) SignerAddresses() []common.Address {
 	return addresses
 }
 
+// RetiredSigners yields every key that was ever retired, with the latest deadline for which it is registered. That lets
+// anyone verify an old receipt as the rules do, after its key has left the list.
+func (s *State) RetiredSigners(yield func(address common.Address, lastDeadline uint64) bool) {
+	for _, signer := range s.Signers {
+		if signer.LastDeadline != active && !yield(signer.Address, signer.LastDeadline) {
+			return
+		}
+	}
+}
+
 // applyAction is step 3 for one action. It relies on no check that settlement made, and skips an action that is
 // malformed, not valid or done already.
 func (a *blockApplier) applyAction(encoded []byte) {

@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -239,6 +241,23 @@ func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
 	g.EndBlocksUntil(20)
 	g.EndBlock(g.OperatorTxOf(record.DepositEscrow, 50, common.Address{}))
 	wantBalances(g, balances{escrow: 50, bond: 2000, alice: 300})
+}
+
+func TestAWithdrawalLeavesThePenaltyOfAPromiseThatIsRecordedLate(t *testing.T) {
+	knownbug.Expect(t, 149, func() error {
+		genesis := rulestest.SmallGenesis()
+		genesis.Bond.Clear()
+		g := rulestest.NewGame(t, genesis, t.TempDir())
+		signed := g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)) // Then the sequencers die.
+		g.EndBlock(g.OperatorTxOf(record.Withdraw, 1000, common.Address{}))
+		g.EndBlocksUntil(20)
+		g.AddStatement(signed)
+		g.EndBlock()
+		if !g.Ledger.Debt.IsZero() {
+			return fmt.Errorf("%v wei of a recorded promise's penalty are unpaid", &g.Ledger.Debt)
+		}
+		return nil
+	})
 }
 
 func TestAnOperatorTxNeedsTheOperatorsKeyAndTakesEffectOnce(t *testing.T) {

@@ -30,6 +30,7 @@ func (store *Store) Methods() jsonrpc.Methods {
 		"keelhaul_getBalance":         store.getBalance,
 		"keelhaul_collateral":         store.collateral,
 		"keelhaul_getSigners":         store.getSigners,
+		"keelhaul_getRetiredSigners":  store.getRetiredSigners,
 		"keelhaul_getSettlementBlock": store.getSettlementBlock,
 	}
 }
@@ -148,6 +149,22 @@ func (store *Store) getSigners(ctx context.Context, p jsonrpc.Params) (any, erro
 			return nil, errCatchingUp
 		}
 		return s.SignerAddresses(), nil
+	})
+}
+
+func (store *Store) getRetiredSigners(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
+	if err := store.awaitProofInMember(ctx); err != nil {
+		return nil, err
+	}
+	return store.answer(func(s *rules.State) (any, error) {
+		retired := []object{}
+		for address, lastDeadline := range s.RetiredSigners {
+			retired = append(retired, object{"address": address, "lastDeadline": quantity(lastDeadline)})
+		}
+		return retired, nil
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"strings"
@@ -20,13 +21,15 @@ import (
 const (
 	// startTimeout allows for large logs to be replayed, and for the empty blocks of a long stop to be sealed.
 	startTimeout = 5 * time.Minute
+	// longBacklog is more blocks than six chains seal within startTimeout, so it can only come from an earlier stop.
+	longBacklog = 1000
 	// requestTimeout is how long a running node has to answer.
 	requestTimeout = 2 * time.Second
 	pollInterval   = 50 * time.Millisecond
 )
 
 // A Status is a node's answer to /status. Leader, Epoch, Outstanding and Chains are set for sequencers,
-// SettlementBlock and Digest for oracles, and Sealed for chains.
+// SettlementBlock and Digest for oracles, and Sealed and Final for chains.
 type Status struct {
 	Name            string
 	PID             int
@@ -37,7 +40,7 @@ type Status struct {
 	Outstanding     uint64
 	SettlementBlock uint64
 	Digest          string
-	Sealed          uint64
+	Sealed, Final   uint64
 	Chains          []api.ChainHealth
 	StallInjected   bool // a test has stalled the node's disk
 }
@@ -89,9 +92,10 @@ func httpJSON(ctx context.Context, url string, body, result any) error {
 }
 
 // awaitService waits until every node is ready, and every gateway shows every chain accepting, except the chains that
-// wait for the operator.
+// wait for the operator. It gives up after startTimeout, unless the chains' backlog has shrunk in that time.
 func (n *Network) awaitService(ctx context.Context) error {
 	deadline := time.Now().Add(startTimeout)
+	lastBacklog := uint64(math.MaxUint64)
 	for {
 		var waiting error
 		_, leader := n.findLeader(ctx)
@@ -107,12 +111,26 @@ func (n *Network) awaitService(ctx context.Context) error {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
+			backlog := n.backlog(ctx)
+			if backlog < longBacklog || backlog >= lastBacklog {
+				return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
+			}
+			lastBacklog, deadline = backlog, time.Now().Add(startTimeout)
 		}
 		if !sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w while %w", ctx.Err(), waiting)
 		}
 	}
+}
+
+// backlog returns how many of the chains' sealed blocks are not final yet, as far as the chains answer.
+func (n *Network) backlog(ctx context.Context) (blocks uint64) {
+	for _, m := range n.of(config.ChainRole) {
+		if status, err := m.Status(ctx); err == nil {
+			blocks += status.Sealed - min(status.Final, status.Sealed)
+		}
+	}
+	return blocks
 }
 
 // checkServing returns why m does not serve yet, or nil. chains is what the leader says about the chains.
