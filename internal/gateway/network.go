@@ -30,6 +30,10 @@ type settlementHead struct {
 	TimeMs hexutil.Uint64 `json:"timeMs"`
 }
 
+// withoutLists is the page of keelhaul_getSettlementBlock for a caller that wants only a settlementHead. While a chain
+// catches up, the list of rollup blocks takes megabytes.
+var withoutLists = map[string]string{"list": "none"}
+
 // A signerList holds the listed signers and the newest settlement block, as one node reported them.
 type signerList struct {
 	signers []common.Address
@@ -85,7 +89,8 @@ func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, er
 func (l *signerList) fetch(ctx context.Context, source relay, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest"); err != nil || l.head == nil {
+	err := source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest", withoutLists)
+	if err != nil || l.head == nil {
 		return false
 	}
 	if err := source.read(ctx, &l.signers, "keelhaul_getSigners", l.head.Number); err != nil {

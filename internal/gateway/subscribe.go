@@ -107,7 +107,7 @@ func (s *eventSource) awaitBlockAfter(ctx context.Context, block hexutil.Uint64)
 		for latest.Number <= block && ctx.Err() == nil {
 			time.Sleep(blockPollInterval)
 			// An error is ignored, because an outage of the oracles only makes the wait longer.
-			_ = s.oracles.Call(ctx, latest, "keelhaul_getSettlementBlock", "latest")
+			_ = s.oracles.Call(ctx, latest, "keelhaul_getSettlementBlock", "latest", withoutLists)
 		}
 		return nil, nil
 	})

@@ -136,7 +136,7 @@ const hasFlaw = (flaw: InvalidReceiptError['flaw']) => (error: Error) =>
   error.cause instanceof InvalidReceiptError && error.cause.flaw === flaw
 
 test('an old receipt stays valid after its key has left the list', async () => {
-  const { promise } = parseReceipt(vectors.receipts[0].receipt)
+  const { promise } = parseReceipt(good)
   const receipt = await sign(signer, domain, promise)
   const retiredUpTo = (lastDeadline: bigint) => ({
     domain,
@@ -144,7 +144,7 @@ test('an old receipt stays valid after its key has left the list', async () => {
     retiredSigners: [{ address: signer.address, lastDeadline }],
   })
   assert.equal(await verifyReceipt(retiredUpTo(promise.deadline), receipt), signer.address)
-  await assert.rejects(verifyReceipt(retiredUpTo(promise.deadline - 1n), receipt), hasFlaw('signer'))
+  await assert.rejects(verifyReceipt(retiredUpTo(promise.deadline - 1n), receipt), { flaw: 'signer' })
 })
 
 test('a retired signer is forgotten', async (t) => {

@@ -55,8 +55,11 @@ func (store *Store) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (a
 		"firstSequence":  quantity(b.First),
 		"statementCount": quantity(b.Count),
 		"actionCount":    quantity(len(b.Actions)),
-		"rollupBlocks":   mapSlice(b.Rollups, describeRollup),
 	}
+	if asked != nil && asked.List == "none" {
+		return result, nil
+	}
+	result["rollupBlocks"] = mapSlice(b.Rollups, describeRollup)
 	if asked != nil {
 		result["items"], result["next"], err = asked.itemsOf(b)
 	}
@@ -80,7 +83,7 @@ func (p *page) itemsOf(b *record.Block) (items []any, next *quantity, err error)
 		item = func(i uint64) any { return r.At(promise.Position(i)) }
 	default:
 		return nil, nil, refusal.Malformed.Because(
-			`set list to "statements", "actions", or "hashes" with an index of rollupBlocks in rollup`,
+			`set list to "none", "statements", "actions", or "hashes" with an index of rollupBlocks in rollup`,
 		)
 	}
 	start := min(uint64(p.Offset), total)
