@@ -1,8 +1,11 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -75,5 +78,35 @@ func TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays(t *testing.T) {
 		if at := OverrideTime(time.Unix(0, 0), []AdminStatus{{}, status}); at <= earlier {
 			t.Errorf("after %+v, an override is dated %d", status, at)
 		}
+	}
+}
+
+// An era's promises are lost before any witness has seen them, so two overrides start from the same knowledge.
+func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
+	const now, fullLoad = 1_800_000_000, 40_000
+	for name, knownEra := range map[string]promise.Sequence{"right": now - 60, "behind": now + 86_400} {
+		firstSequence := func(at int64) promise.Sequence {
+			r := newRig(t)
+			r.highestKnown = knownEra<<eraShift + 5
+			date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown}})
+			if err := r.Override(time.Unix(int64(date), 0)); err != nil {
+				t.Fatal(err)
+			}
+			return r.planOverride(nil).NextSequence
+		}
+		if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
+			t.Errorf("with the clock %s, the lost era began at %d, and 30 s later the next begins at %d", name, lost, next)
+		}
+	}
+}
+
+func TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	follower := c.replicas[(slices.Index(c.replicas, leader)+1)%len(c.replicas)]
+	follower.SignAs(common.Address{1})
+	c.run(100 * time.Millisecond)
+	if err := leader.Replica.HandOver(follower.name); err == nil {
+		t.Fatal("the leader hands over to a replica that cannot sign")
 	}
 }

@@ -17,8 +17,12 @@ const (
 	// 2^20, about a million, in each second.
 	eraShift = 20
 	// overrideSequenceGap is the least by which an override skips past the highest sequence number that is still known.
-	// Lost promises may have gone beyond that number, but 2^32 promises are more than a day at full load.
-	overrideSequenceGap = 1 << 32
+	// Lost promises may have gone beyond that number, but promising stops within seconds if settlement takes no
+	// statements, and 2^22 promises are 100 s at full load. The gap must stay small. It is worth 4 s of the date, less
+	// than an override keeps the chains closed, so it never takes a promise's number ahead of the date.
+	overrideSequenceGap = 1 << 22
+	// wrongClockCycle, in seconds, bounds how far OverrideTime goes beyond the last era if the clock is behind that era.
+	wrongClockCycle = 1 << 24
 	// overrideRoundingBlocks is added to the blocks that an override skips. One block makes up for rounding a time down
 	// to whole slots. The other is needed because a block window starts one block after the last closed block.
 	overrideRoundingBlocks = 2
@@ -121,13 +125,19 @@ func (s *Sequencer) highestSeen() promise.Sequence {
 	return highest
 }
 
-// OverrideTime returns the time to give to an override, in Unix seconds: now, or else the earliest time whose era is
-// beyond all that the replicas have seen. So an override does not depend on the operator's clock being right. The
-// sequence numbers show the era of an earlier override even if no disk has its term any more.
+// OverrideTime returns the time to give to an override, in Unix seconds: now, or else a time whose era is beyond all
+// that the replicas have seen. So an override does not depend on the operator's clock being right. The sequence numbers
+// show the era of an earlier override even if no disk has its term any more.
 func OverrideTime(now time.Time, statuses []AdminStatus) uint64 {
-	at := uint64(max(now.Unix(), 1))
+	clock := uint64(max(now.Unix(), 1))
+	at := clock
 	for _, status := range statuses {
 		at = max(at, uint64(status.Epoch>>eraShift)+1, uint64(status.HighestSeen>>eraShift)+1)
+	}
+	if clockIsBehind := at > clock+overrideSequenceGap>>eraShift; clockIsBehind {
+		// An earlier override may have known just as much, and its era may be lost. Even a wrong clock has advanced
+		// since then, so it still takes this override past that era.
+		at += clock % wrongClockCycle
 	}
 	return at
 }

@@ -113,7 +113,7 @@ type Sequencer struct {
 	lastFlush         time.Time
 	lastHeartbeat     time.Time
 	lastSlowHeartbeat time.Time
-	lastWarning       time.Time // when the replica last warned that promises are or may be missing
+	lastWarning       time.Time // when the replica last logged why it does not serve
 	lastHandOver      time.Time // when the replica last handed over because it could not serve
 }
 
@@ -236,7 +236,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.handleReport(from, m)
 		s.reach.keepReport(slices.Index(s.peers, from), m.Gateways)
 	case *protocol.WantStatements:
-		if statements := s.book.Statements(m.From, statementBytes); statements != nil && !s.overridePending() {
+		if statements := s.book.Statements(m.From, statementBytes); statements != nil {
 			s.host.Send(from, statements)
 		}
 	case *protocol.SettlementStatus:

@@ -85,11 +85,8 @@ type awaitedStatement struct {
 	since    uint64
 }
 
-// awaitsStatement reports whether settlement has yet to accept the awaited statement. It never will accept one from
-// before an override.
-func (s *Sequencer) awaitsStatement() bool {
-	return s.awaited.sequence > s.settlement.Accepted && s.awaited.sequence >= s.book.Fence
-}
+// awaitsStatement reports whether settlement has yet to accept the awaited statement.
+func (s *Sequencer) awaitsStatement() bool { return s.awaited.sequence > s.settlement.Accepted }
 
 // settlementIsStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
 // by, or because settlement makes blocks without the statements. A promise has no reserve and no verdict until then.

@@ -28,13 +28,13 @@ func (s *Sequencer) handOverIfSignerInactive() {
 	if !s.Replica.Leading() || !s.signerInactive() || s.now.Sub(s.lastHandOver) < handOverInterval {
 		return
 	}
-	s.lastHandOver = s.now
-	s.logger.Warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
+	s.warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
 		"signer", *s.signer)
 	members := s.Replica.Members
 	self := slices.Index(members, s.Replica.Self)
 	for i := 1; i < len(members); i++ {
 		if err := s.Replica.HandOver(members[(self+i)%len(members)]); err == nil {
+			s.lastHandOver = s.now
 			return
 		}
 	}

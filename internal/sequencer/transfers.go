@@ -74,7 +74,7 @@ func (h *nodeHost) sendFinalState(requester config.Node, _ []byte, w io.Writer) 
 		var current bool
 		err := h.Call(context.Background(), func() {
 			chain := h.Net.Genesis.ChainByName(requester.Name)
-			current = h.sequencer.Replica.Current() && !h.sequencer.book.ImportingAccounts(chain)
+			current = h.sequencer.Replica.Current()
 			if current {
 				block, snapshot = h.sequencer.book.FinalAccounts(chain)
 			}

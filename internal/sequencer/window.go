@@ -67,6 +67,11 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	}
 	closedUntilMs = max(closedUntilMs, chainMs+s.marginForCatchUp().Milliseconds())
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
+	// A closed block never opens again. So after the chain's clock was set back, the first open block may be further
+	// ahead than any promise may be.
+	if max(lastClosed+1, s.book.FirstOpen(chain)) > g.BlockAt(chain, chainMs+maxTotalMargin.Milliseconds())+1 {
+		return window
+	}
 	window.First = lastClosed + 1
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs

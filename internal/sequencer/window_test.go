@@ -61,3 +61,35 @@ func TestAWindowSaysNothingOfTheBlocksThatTheChainHasForgotten(t *testing.T) {
 		t.Fatalf("the blocks after %d count as unacknowledged, though the chain reports only on those after 7", after)
 	}
 }
+
+func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
+	const step = 70 * time.Second
+	r := newRig(t)
+	sealed := r.network.Genesis.BlockAt(0, r.now.Add(step).UnixMilli())
+	answer := func() {
+		r.Receive(r.now, "ferrow", &protocol.Pong{
+			ID: r.chains[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
+		})
+	}
+	answer()
+	r.expectWindow(t, "after the chain's clock was set back", false, false)
+	r.run(step)
+	r.settlement.Chains[0].Final = sealed
+	answer()
+	r.expectWindow(t, "once the clock has reached the sealed blocks", true, true)
+}
+
+// The chain's clock is ahead for one ping. The chain seals nothing, but the book closes its blocks for good.
+func TestNoBlockIsOpenWhileTheBookHasClosedBlocksAheadOfTheChainsClock(t *testing.T) {
+	r := newRig(t)
+	r.Receive(r.now, "ferrow", &protocol.Pong{
+		ID: r.chains[0].nextPing - 1, ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
+	})
+	r.submit("a", 1, 1, 0, 1)
+	r.run(4 * heartbeatInterval)
+	r.answerPings()
+	r.expectWindow(t, "after the chain's clock was set back", false, false)
+	r.run(8 * time.Second)
+	r.answerPings()
+	r.expectWindow(t, "once the clock has reached the closed blocks", true, false) // No block is final in this rig.
+}

@@ -21,7 +21,7 @@ const (
 	// testimonyLifetime is how long a witness's answer counts. The witnesses are asked again in every heartbeat
 	// interval, and an answer from before the loss must not be taken for one from after it.
 	testimonyLifetime = time.Second
-	// warningInterval is the shortest time between two warnings that promises are or may be missing.
+	// warningInterval is the shortest time between two warnings that say why the replica does not serve.
 	warningInterval = 5 * time.Second
 	// maxCredibleSequence bounds what a witness may report, so that an override can still skip past the report.
 	maxCredibleSequence = 1 << 62

@@ -62,7 +62,7 @@ type totals struct {
 	Escrow   uint256.Int
 	// OverriddenIn is the epoch of the last override, or 0.
 	OverriddenIn promise.Epoch
-	// Fence is the first sequence number after the last override. Earlier promises are never handed out again.
+	// Fence is the first sequence number after the last override. Earlier promises are never signed again.
 	Fence promise.Sequence
 }
 

@@ -21,6 +21,9 @@ func (b *Book) Busy() bool {
 // Final returns a chain's last final block.
 func (b *Book) Final(chain int) promise.BlockNumber { return b.chains[chain].Final }
 
+// FirstOpen returns a chain's first block whose cut-off has not passed.
+func (b *Book) FirstOpen(chain int) promise.BlockNumber { return b.chains[chain].First }
+
 // Paused reports whether the operator has paused a chain.
 func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
 
@@ -141,9 +144,12 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 }
 
 // Statements returns about maxBytes of the promise log from a sequence number on, or nil if there is none.
+//
+// The log includes the promises from before an override, because clients hold receipts for them. Its very end may come
+// from a deposed leader, and never have been signed. Such a statement can cost its penalty, but harms no lost receipt:
+// that can still be claimed, and only two signed receipts make a conflict.
 func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Statements {
-	// A promise before the fence is from before the last override, and may contradict a lost receipt.
-	batches := batchesFrom(b.batches, max(from, b.Fence))
+	batches := batchesFrom(b.batches, from)
 	// A recorded promise may have been dropped from the book, and that gap must not be reported as a jump.
 	if len(batches) == 0 || from <= b.Recorded {
 		return nil
@@ -163,24 +169,21 @@ func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Stateme
 
 // LastStatement returns the last sequence number that Statements can give, or 0 if it has none.
 func (b *Book) LastStatement() promise.Sequence {
-	batches := batchesFrom(b.batches, b.Fence)
-	if len(batches) == 0 {
+	if len(b.batches) == 0 {
 		return 0
 	}
-	return batches[len(batches)-1].next() - 1
+	return b.batches[len(b.batches)-1].next() - 1
 }
 
-// FinalAccounts captures a chain's accounts as of its last final block. It returns nil during an import of accounts,
-// and for the short time in which that block's legs are being closed.
+// FinalAccounts captures a chain's accounts as of its last final block. It returns nil for the short time in which that
+// block's legs are being closed. During an import the accounts may be wrong, but they may also be the only ones left,
+// and the chain checks them against the digest in its final block.
 func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *accounts.Snapshot) {
-	if c := b.chains[chain]; !c.closing() && !c.Importing {
+	if c := b.chains[chain]; !c.closing() {
 		return c.Final, c.accounts.Snapshot()
 	}
 	return 0, nil
 }
-
-// ImportingAccounts reports whether the book waits for a chain's own accounts, because the book's copy may be wrong.
-func (b *Book) ImportingAccounts(chain int) bool { return b.chains[chain].Importing }
 
 // AccountsWanted reports whether the book is ready to import a chain's accounts. It also returns the block that must be
 // final in those accounts.

@@ -259,10 +259,7 @@ func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 	s.do("wipe quay")
 	s.restartFrom(s.sequencers[0].diskCopies[0], s.sequencers[1].diskCopies[0], s.sequencers[2].diskCopies[0])
 	s.do("restart quay")
-	s.judge.disasterAt = s.now
-	for _, sequencer := range s.sequencers {
-		sequencer.override()
-	}
+	s.overrideFirst(3)
 	s.runFor(20_000)
 	s.expect("request bob chains=(ferrow)", "promise")
 	knownbug.Expect(t, 2, func() error {
@@ -283,6 +280,77 @@ func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
 	knownbug.Expect(t, 108, func() error {
 		if gap := s.now - start; gap > 500 {
 			return errors.New("the failover left no receipt for " + gap.duration().String())
+		}
+		return nil
+	})
+}
+
+// overrideFirst gives the operator's override to the first count sequencers.
+func (s story) overrideFirst(count int) {
+	s.judge.disasterAt = s.now
+	for _, sequencer := range s.sequencers[:count] {
+		sequencer.override()
+	}
+}
+
+func TestAnOverrideRecordsThePromisesThatTheSurvivingDisksHold(t *testing.T) {
+	s := newStory(t)
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 1000)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.do("kill sequencer-3")
+	s.restartFrom(func() {}, func() {})
+	s.overrideFirst(2)
+	s.runFor(10_000)
+	s.expect("verdict alice", "oracle-1: honored\noracle-2: honored")
+}
+
+func TestAChainThatLostItsDiskReopensAfterAnOverrideIfABookHasItsAccounts(t *testing.T) {
+	s := newStory(t)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.runFor(5000)
+	s.do("kill quay")
+	s.do("wipe quay")
+	s.do("kill sequencer-3")
+	s.restartFrom(func() {}, func() {})
+	s.overrideFirst(2)
+	s.runFor(2000)
+	s.do("restart quay")
+	s.runFor(25_000)
+	s.expect("request bob chains=(quay)", "promise")
+}
+
+// The chain holds the lost promise's leg in a block that is still open, and is silent when the sequencers start.
+func TestRestoredSequencersDoNotGiveAPositionOfASilentChainAgain(t *testing.T) {
+	s := newStory(t)
+	backup := s.backUp()
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 200)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.runFor(20)
+	s.disconnect(s.nodesOf(config.Sequencer), []*node{s.chains[1].node}, 2000)
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(1500)
+	s.expect("request bob chains=(ferrow)", "refused: unavailable")
+	s.expect("request carol chains=(quay)", "refused: unavailable")
+}
+
+// The restored log ends with a request that was refused, and the candidate takes that request for the lost promise.
+func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
+	s := newStory(t)
+	s.do("kill quay")
+	s.runFor(500)
+	s.expect("request alice chains=(quay)", "refused: chain_lagging")
+	backup := s.backUp()
+	s.do("restart quay")
+	s.expect("request bob chains=(ferrow)", "promise 1,")
+	s.runFor(2000)
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(3000)
+	s.expect("request carol chains=(ferrow)", "refused: unavailable")
+	knownbug.Expect(t, 71, func() error {
+		if leader := s.leader(config.Sequencer); leader != nil {
+			return errors.New(leader.Name + " leads on a disk that lacks a promise, and now outranks the newer disks")
 		}
 		return nil
 	})

@@ -54,7 +54,7 @@ func (w *world) playDisaster() {
 	} else {
 		w.loseAbruptly(survivors, lost)
 	}
-	const overrideJump = 1 << 32 // An override skips at least this many sequence numbers.
+	const overrideJump = 1 << 32 // An override takes the sequence numbers from the date, far beyond this.
 	hasOverride := func(s *sequencerNode) bool { return s.running() && s.core.Book().NextSequence > overrideJump }
 	w.await(func() string {
 		if slices.ContainsFunc(w.sequencers, hasOverride) {
