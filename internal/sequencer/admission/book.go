@@ -157,9 +157,6 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 	epoch := promise.Epoch(at.Term)
 	b.nextTx = txRef{entry: at.Index}
 	b.ClockMs += e.ElapsedMs
-	if e.Override != nil {
-		b.override(epoch, e.Override)
-	}
 	for _, p := range e.Pauses {
 		b.chains[p.Chain].Paused = p.Paused
 	}
@@ -168,6 +165,10 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 	}
 	if e.Settlement != nil {
 		b.applySettlementStatus(e.Settlement, e.Windows)
+	}
+	// An override drops the open legs, so the final ones go first. A chain that has lost its disk needs their effects.
+	if e.Override != nil {
+		b.override(epoch, e.Override)
 	}
 	for i := range e.Windows {
 		b.chains[i].applyWindow(&e.Windows[i])

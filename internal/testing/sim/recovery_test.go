@@ -304,9 +304,11 @@ func TestAnOverrideRecordsThePromisesThatTheSurvivingDisksHold(t *testing.T) {
 	s.expect("verdict alice", "oracle-1: honored\noracle-2: honored")
 }
 
+// The sequencers have not heard that the chain's last block is final, so its leg is still open in their books.
 func TestAChainThatLostItsDiskReopensAfterAnOverrideIfABookHasItsAccounts(t *testing.T) {
 	s := newStory(t)
 	s.expect("request alice chains=(quay)", "promise 1,")
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 5000)
 	s.runFor(5000)
 	s.do("kill quay")
 	s.do("wipe quay")
