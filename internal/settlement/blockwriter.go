@@ -41,6 +41,8 @@ type blockWriter struct {
 	running  atomic.Bool        // set once run has started
 	fetching atomic.Bool        // set during a fetch from a peer
 	stopped  chan struct{}      // closed when run has returned
+
+	leadersHead atomic.Pointer[protocol.RecordHead] // nil unless a head waits for compareWithLeader
 }
 
 func newBlockWriter(n *node.Node, store *verdictstore.Store, log *raftlog.Files, peers []string) *blockWriter {
@@ -109,7 +111,8 @@ func (w *blockWriter) FetchDurable(height uint64) error {
 	return w.Sync()
 }
 
-// run writes the queued blocks, and fetches missing blocks from the peers in turn, until ctx ends or a write fails.
+// run writes the queued blocks, and fetches missing blocks from the peers in turn, until ctx ends, a write fails or
+// the record turns out to differ from the leader's.
 func (w *blockWriter) run(ctx context.Context) (err error) {
 	w.running.Store(true)
 	defer close(w.stopped)
@@ -126,6 +129,7 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 				attempt++
 				err = w.fetch(ctx, w.peers[attempt%len(w.peers)])
 			}
+			err = errors.Join(err, w.compareWithLeader())
 		}
 	}
 	return err

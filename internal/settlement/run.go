@@ -91,7 +91,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
 	offerTransfers(n, store)
-	return store.RunWithNode(ctx, n, readinessCheck{member, store}, writer.run)
+	actor := &recordComparer{Actor: readinessCheck{member, store}, log: log, writer: writer}
+	return store.RunWithNode(ctx, n, actor, writer.run)
 }
 
 // findEnd is the verdictstore.EndFinder of a member.

@@ -286,3 +286,23 @@ func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	c.start("settlement-2", "settlement-3")
 	c.agree()
 }
+
+// All members go back to empty disks and write another record. Then one gets its earlier disk back.
+func TestAMemberWhoseRecordDiffersFromTheLeadersStops(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.agree()
+	c.stop(everyone...)
+	earlier := c.data
+	c.data = filepath.Join(earlier, "again")
+	c.start(everyone...)
+	c.agree()
+	c.stop("settlement-3")
+	n, err := node.Open(c.Dir, "settlement-3", filepath.Join(earlier, "settlement-3"), config.Settlement)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := Run(ctx, n); !errors.Is(err, errOtherRecord) {
+		t.Fatalf("the member with another record ended with: %v", err)
+	}
+}

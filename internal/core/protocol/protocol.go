@@ -69,6 +69,7 @@ var Routes = []Route{
 	{WantPermit{}, sequencer, sequencer},
 	{Permit{}, sequencer, sequencer},
 	{LegsAck{}, chain, sequencer},
+	{RecordHead{}, settlement, settlement},
 }
 
 var (
@@ -456,6 +457,12 @@ type WantLogEnd struct{ ID uint64 }
 
 // LogEnd answers WantLogEnd with the index of the last entry, committed or not.
 type LogEnd struct{ ID, Index uint64 }
+
+// RecordHead gives the newest block of the leader's record, so that the other members can compare theirs.
+type RecordHead struct {
+	Height uint64
+	Hash   common.Hash
+}
 
 // End returns the cursor after these legs.
 func (l *Legs) End() Cursor {

@@ -142,6 +142,15 @@ func (store *Store) Sync() error { return store.blocks.Sync() }
 // Head returns the newest Head.
 func (store *Store) Head() *Head { return store.head.Load() }
 
+// HashOf returns the hash of a block, if that block is retained and can be read.
+func (store *Store) HashOf(number uint64) (hash common.Hash, isRetained bool) {
+	b, err := store.blocks.Block(number)
+	if err != nil {
+		return hash, false
+	}
+	return b.Hash, true
+}
+
 // Ready reports whether the Store has caught up, and so answers queries.
 func (store *Store) Ready() bool { return store.ready.Load() }
 
