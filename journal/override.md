@@ -43,9 +43,8 @@ importing the chain's accounts whole removes both problems, with less code.
   signing.
 - Each chain is closed to new promises until every block that may have been open is final, which takes about ten slots.
   Open promises whose legs had not reached their chain break, and their penalties are paid.
-- If settlement had not recorded a promise from before the override, that promise is judged only when its holder claims
-  it.
-- A chain that has lost its own disk too has no accounts to give, and stays closed.
+- A promise that neither settlement nor the surviving log holds is judged only when its holder claims it.
+- A chain that has lost its own disk too stays closed, unless the surviving log has all of its final transactions.
 - The clock of the machine that sends the override must not be behind the date of an earlier override.
 
 The override is tested by `TestLostPromisesKeepTheSequencersDownUntilAnOverride` in `e2e`, and by the book's own tests.

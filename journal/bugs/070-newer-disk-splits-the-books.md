@@ -9,8 +9,10 @@
 - **Fix:** Disks that lack a known promise now elect nobody, so they write nothing (bug 71). If nobody knows of the
   loss, a term can still be used twice. So the leader's `Decided` message now carries its book's next sequence number
   and clock, and a follower whose book differs at that entry stops, with a message that points to the runbook.
-  Settlement's members have no such comparison.
+  Settlement had the same mistake. Its leader now announces each block's hash, and a member that has another block at
+  that height stops.
 - **Cost:** The wire version is 7.
-- **Test:** `TestAFollowerWhoseBookDiffersFromTheLeadersStops` and `TestANewerDiskThatIsPutBackAfterARestoreWins`, which
-  fail without the fix. The tester's script waits for the term to be used twice, and so could not run. A copy passes
-  that leaves out this wait, and also fails if the network does not serve in the end.
+- **Test:** `TestAFollowerWhoseBookDiffersFromTheLeadersStops`, `TestAMemberWhoseRecordDiffersFromTheLeadersStops` and
+  `TestANewerDiskThatIsPutBackAfterARestoreWins`, which fail without the fix. The tester's script waits for the term to
+  be used twice, and so could not run. A copy passes that leaves out this wait, and also fails if the network does not
+  serve in the end.
