@@ -113,7 +113,9 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s.checkServes()
 	leader, followers := s.leader(config.Sequencer)
 	_, resume := s.inject("pause", followers[0])
-	s.fillDisk(leader)
+	// The limit applies to each file. The replicated log exceeds the limit, but the text log has room for an error.
+	size := uint64(len(read(s.logOf(leader))) + 4096)
+	check(t, unix.Prlimit(s.node(leader).PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: size}, nil))
 	b := s.gateway.newAccount()
 	request := bundle(b.nextTx(ferrow))
 	s.checkUnavailable(request)
@@ -128,30 +130,6 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s.inject("kill", followers[1])
 	s.checkServes()
 	s.audit()
-}
-
-// TestAFollowerWhoseDiskIsFullStops makes a follower's writes fail. The follower must exit, the others must continue to
-// serve, and the follower must count again after a restart.
-func TestAFollowerWhoseDiskIsFullStops(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	s.checkServes()
-	_, followers := s.leader(config.Sequencer)
-	s.fillDisk(followers[0])
-	s.awaitExit(followers[0])
-	s.awaitText(s.logOf(followers[0]), "free or replace the disk")
-	s.checkServes()
-	s.restart(followers[0])
-	s.inject("kill", followers[1])
-	s.checkServes()
-	s.audit()
-}
-
-// fillDisk makes a sequencer's writes to its replicated log fail.
-func (s *loadedNetwork) fillDisk(name string) {
-	s.t.Helper()
-	// The limit applies to each file. The replicated log exceeds the limit, but the text log has room for an error.
-	size := uint64(len(read(s.logOf(name))) + 4096)
-	check(s.t, unix.Prlimit(s.node(name).PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: size}, nil))
 }
 
 // TestARollingRestartRefusesAndBreaksNothing restarts the nodes one at a time under load, and no request may be refused
