@@ -95,7 +95,7 @@ func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
 			return r.planOverride(nil).NextSequence
 		}
 		if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
-			t.Errorf("with the clock %s, the lost era began at %d, and 30 s later the next begins at %d", name, lost, next)
+			t.Errorf("with the clock %s, the lost era began at %d, and the next begins at %d", name, lost, next)
 		}
 	}
 }
