@@ -59,7 +59,8 @@ promises and 39,000 verdicts a second to 62,000 and 45,000. Three more runs at 4
 core (a p99 of 0.2 to 1 s). There the readers fell 3 to 16 s behind, and all receipts were still served.
 
 **Still open:** we have not shown that two unfiltered readers of one gateway keep up with 40,000 a second. Give each
-such reader its own gateway, or a filter.
+such reader its own gateway, or a filter. Since these runs, readers at one place
+[share their fetches](bugs/029-unfiltered-subscribers-fall-behind.md).
 
 ## The client libraries
 

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// maxPageFetches is how many pages are fetched at once. It bounds what all readers together cost this gateway and
-	// the oracles. The readers take turns, one page at a time.
-	maxPageFetches = 2
 	// blockPollInterval is how often the oracles are asked whether there is a new settlement block.
 	blockPollInterval = 50 * time.Millisecond
 	// blockPollTimeout is the longest wait for a new settlement block before a page is fetched anyway.
@@ -30,69 +27,66 @@ const (
 // An eventSource reads promises and verdicts from the record, through the oracles, for subscribers. Between pages it
 // keeps only a cursor for each subscriber.
 type eventSource struct {
-	oracles *jsonrpc.HedgedCaller
-	fetches *fairqueue.Queue
+	pageReader
 	// blockPolls lets the subscribers that wait for the same settlement block share one polling loop.
 	blockPolls singleflight.Group
 }
 
 func newEventSource(net *config.Network) *eventSource {
-	return &eventSource{
+	return &eventSource{pageReader: pageReader{
 		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.URLs(config.Oracle)),
-		fetches: fairqueue.NewQueue(maxPageFetches),
-	}
+		permits: fairqueue.NewQueue(maxPageFetches),
+		fetches: map[pagePlace]*pageFetch{},
+	}}
 }
 
 // getEvents implements keelhaul_getEvents.
 func (s *eventSource) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
-	return s.fetchPage(ctx, p.Any()...)
+	_, page, err := s.firstPage(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return jsonrpc.Encoded(page.Encode()), nil
 }
 
-// fetchPage fetches one page of events from an oracle, once it is the calling client's turn.
-func (s *eventSource) fetchPage(ctx context.Context, params ...any) (page jsonrpc.Encoded, err error) {
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-	defer cancel()
-	called := false
-	err = s.fetches.Do(ctx, func() error {
-		called = true
-		return s.oracles.Call(ctx, &page, "keelhaul_getEvents", params...)
-	})
-	if !called {
-		return nil, refusal.Overloaded.Because("too many clients are reading the record")
+// firstPage reads the page that a call's parameters ask for.
+func (s *eventSource) firstPage(ctx context.Context, p jsonrpc.Params) (topic string, page api.Events, err error) {
+	var given *api.StrictCursor
+	if err := p.Bind(&topic, &given); err != nil {
+		return "", page, err
 	}
-	if jsonrpc.Inconclusive(err) {
-		return nil, refusal.Unavailable.Because("no oracle answers")
-	}
-	return page, err
+	page, err = s.read(ctx, topic, api.Cursor(*cmp.Or(given, new(api.StrictCursor))))
+	return topic, page, err
 }
 
 // subscribe implements keelhaul_subscribe. It fetches the first page before it answers, so that a bad topic or cursor
 // is reported as the error of the call itself.
 func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
-	text, err := s.fetchPage(ctx, p.Any()...)
+	topic, page, err := s.firstPage(ctx, p)
 	if err != nil {
 		return nil, err
 	}
-	topic := p[0] // The stream must not keep the other parameters, for which its client is no longer charged.
-	var page api.Events
-	next := func(ctx context.Context) (_ []json.RawMessage, err error) {
-		for text == nil && ctx.Err() == nil {
+	next := func(ctx context.Context) ([]json.RawMessage, error) {
+		for len(page.Items) == 0 && ctx.Err() == nil {
 			if !page.More {
 				fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
-			text, err = s.fetchPage(ctx, topic, page.Next)
+			following, err := s.read(ctx, topic, page.Next)
 			isTemporary := errors.Is(err, refusal.Unavailable) ||
 				errors.Is(err, refusal.Overloaded) ||
 				errors.Is(err, refusal.RateLimited)
-			if isTemporary {
+			switch {
+			case isTemporary:
 				page.More = false // The next iteration waits, and then continues from the same cursor.
-			} else if err != nil {
+			case err != nil:
 				return nil, err
+			default:
+				page = following
 			}
 		}
-		err = cmp.Or(ctx.Err(), page.Decode(text))
-		text = nil
-		return page.Items, err
+		items := page.Items
+		page.Items = nil
+		return items, ctx.Err()
 	}
 	return &jsonrpc.Stream{Notification: "keelhaul_subscription", Next: next}, nil
 }

@@ -68,9 +68,9 @@ func TestASubscriptionOutlastsAnOutageButNotPruning(t *testing.T) {
 func TestASubscriptionKeepsOnlyItsTopic(t *testing.T) {
 	s := newTestNetwork(t)
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": func(context.Context, jsonrpc.Params) (any, error) {
-		return map[string]any{}, nil
+		return map[string]any{"next": api.Cursor{}, "settlementBlock": "0x1"}, nil
 	}})
-	filter := fmt.Appendf(nil, `{"padding":%q}`, strings.Repeat("a", 1000))
+	filter := fmt.Appendf(nil, `{%s}`, strings.Repeat(" ", 1000))
 	kept := weak.Make(&filter[0])
 	stream := must(newEventSource(s.Network).subscribe(t.Context(), jsonrpc.Params{[]byte(`"promises"`), filter}))
 	runtime.GC()

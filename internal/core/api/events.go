@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,15 @@ type Cursor struct {
 	Skip hexutil.Uint64 `json:"skip,omitempty"`
 	// Beneficiary, if it is set, selects only the events of that beneficiary.
 	Beneficiary *common.Address `json:"beneficiary,omitempty"`
+}
+
+// A StrictCursor refuses unknown members, because a misspelt one would silently skip events or drop the filter.
+type StrictCursor Cursor
+
+func (c *StrictCursor) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*Cursor)(c))
 }
 
 // Events is a page of promises or verdicts: the result of keelhaul_getEvents.

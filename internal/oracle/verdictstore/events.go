@@ -1,7 +1,6 @@
 package verdictstore
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -40,28 +39,31 @@ type pager struct {
 	from    *quantity // points to the cursor's position, Next.From
 	bytes   int       // the estimated size of the page so far
 	scanned int       // how many events have been examined, whether or not they passed the filter
+	// selected, unless it is nil, holds the only beneficiaries whose events pass the filter.
+	selected map[common.Address]bool
 }
 
-// A strictCursor refuses unknown members, because a misspelt one would silently skip events or drop the filter.
-type strictCursor api.Cursor
-
-func (c *strictCursor) UnmarshalJSON(text []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode((*api.Cursor)(c))
-}
-
+// getEvents implements keelhaul_getEvents. Its third parameter selects the events of several beneficiaries, so that a
+// gateway can serve many subscribers with one page.
 func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var topic string
-	var given *strictCursor
-	if err := p.Bind(&topic, &given); err != nil {
+	var given *api.StrictCursor
+	var beneficiaries *[]common.Address
+	if err := p.Bind(&topic, &given, &beneficiaries); err != nil {
 		return nil, err
 	}
 	cursor := (*api.Cursor)(given)
 	if !store.Ready() {
 		return nil, errCatchingUp
 	}
-	page, err := store.eventsPage(ctx, topic, cursor)
+	var selected map[common.Address]bool
+	if beneficiaries != nil {
+		selected = map[common.Address]bool{}
+		for _, beneficiary := range *beneficiaries {
+			selected[beneficiary] = true
+		}
+	}
+	page, err := store.eventsPage(ctx, topic, cursor, selected)
 	saysNothingIsNew := err == nil && len(page.Items) == 0 && !page.More
 	if saysNothingIsNew {
 		// A page names the block that it reaches, and its cursor skips nothing. So a proof that is one block old will
@@ -70,19 +72,22 @@ func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error
 			return nil, err
 		}
 		if uint64(page.SettlementBlock) < store.Head().Height {
-			page, err = store.eventsPage(ctx, topic, &page.Next)
+			page, err = store.eventsPage(ctx, topic, &page.Next, selected)
 		}
 	}
 	return jsonrpc.Encoded(page.Encode()), err
 }
 
 // eventsPage returns the page that starts at a cursor, or at the Store's head if the cursor is nil.
-func (store *Store) eventsPage(ctx context.Context, topic string, cursor *api.Cursor) (*pager, error) {
+func (store *Store) eventsPage(
+	ctx context.Context, topic string, cursor *api.Cursor, selected map[common.Address]bool,
+) (*pager, error) {
 	head := store.Head()
 	page := &pager{
-		store:  store.blocks,
-		task:   fairqueue.Of(ctx),
-		Events: api.Events{SettlementBlock: quantity(head.Height)},
+		store:    store.blocks,
+		task:     fairqueue.Of(ctx),
+		selected: selected,
+		Events:   api.Events{SettlementBlock: quantity(head.Height)},
 	}
 	if cursor != nil {
 		page.Next = *cursor
@@ -120,6 +125,9 @@ func (p *pager) full() bool { return p.bytes >= jsonrpc.StreamBytes || p.scanned
 func (p *pager) admit(beneficiary common.Address, bytes int) bool {
 	p.scanned++
 	if p.Next.Beneficiary != nil && *p.Next.Beneficiary != beneficiary {
+		return false
+	}
+	if p.selected != nil && !p.selected[beneficiary] {
 		return false
 	}
 	p.bytes += bytes

@@ -163,3 +163,27 @@ func TestSignersAreNotGivenForABlockThatTheNodeLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageCanBeLimitedToSeveralBeneficiaries(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	for i := range byte(3) {
+		p := g.Promise(0, g.Height+4, g.Leg(rulestest.Ferrow, 1, promise.Position(i), i))
+		p.Beneficiary = common.Address{i}
+		g.AddStatement(p)
+	}
+	g.EndBlocksUntil(10)
+	f := readyStoreOf(t, g, 100)
+	for _, topic := range []string{"promises", "verdicts"} {
+		result, err := f.getEvents(t.Context(), jsonrpc.Params{
+			mustJSON(t, topic), []byte(`{"from":"0x1"}`), mustJSON(t, []common.Address{{0}, {2}}),
+		})
+		must(t, err)
+		var page struct {
+			Items []struct{ Beneficiary common.Address }
+		}
+		must(t, json.Unmarshal(result.(jsonrpc.Encoded), &page))
+		if len(page.Items) != 2 || page.Items[0].Beneficiary[0] != 0 || page.Items[1].Beneficiary[0] != 2 {
+			t.Errorf("the %s are those of %v", topic, page.Items)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+const (
+	// maxPageFetches is how many pages are fetched at once. It bounds what all readers together cost this gateway and
+	// the oracles. The readers take turns, one page at a time.
+	maxPageFetches = 2
+	// maxSharedFilters is the most beneficiaries that one fetch asks for.
+	maxSharedFilters = 1024
+	// keptPages is how many full pages are kept for readers that trail another. They hold about a second of events at
+	// full load, in 20 MB.
+	keptPages = 128
+)
+
+// A pageReader reads pages of events from the oracles. Readers at the same place in the record share one fetch, so
+// those that keep up with the record cost about as much as one of them, however many they are.
+type pageReader struct {
+	oracles *jsonrpc.HedgedCaller
+	permits *fairqueue.Queue
+
+	mu sync.Mutex
+	// fetches holds the fetch that a reader joins at each place. A filtered fetch can be joined until it starts. An
+	// unfiltered one can be joined until it ends, and afterwards if it is in kept.
+	fetches map[pagePlace]*pageFetch
+	// kept lists the unfiltered fetches whose page was full, oldest first. Such a page cannot change.
+	kept []*pageFetch
+}
+
+// A pagePlace says where a page begins. Only readers with a filter share a fetch with each other, because an oracle
+// skips events far faster than it sends them.
+type pagePlace struct {
+	topic             string
+	from, skip        hexutil.Uint64
+	hasFrom, filtered bool
+}
+
+// A pageFetch is one call to the oracles, which is made by the first of its readers to get a permit.
+type pageFetch struct {
+	place pagePlace
+	// readers counts the readers that have joined and not left. beneficiaries holds their filters.
+	readers       int
+	beneficiaries map[common.Address]struct{}
+	// unstarted ends when a reader starts the call, and done is closed once the fields below are set.
+	unstarted context.Context
+	start     context.CancelFunc
+	done      chan struct{}
+
+	page api.Events
+	// itemsOf divides the items of a filtered page by beneficiary.
+	itemsOf map[common.Address][]json.RawMessage
+	err     error
+}
+
+// read returns the page that begins at a cursor. The caller must not change the page's items.
+func (r *pageReader) read(ctx context.Context, topic string, cursor api.Cursor) (api.Events, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	f := r.join(topic, cursor)
+	defer r.leave(f)
+	if f.unstarted.Err() == nil {
+		r.competeToFetch(ctx, f, cursor)
+	}
+	fairqueue.Wait(ctx, func() {
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+		}
+	})
+	select {
+	case <-f.done:
+	default:
+		return api.Events{}, refusal.Overloaded.Because("too many clients are reading the record")
+	}
+	page := f.page
+	if cursor.Beneficiary != nil {
+		page.Items = f.itemsOf[*cursor.Beneficiary]
+		page.Next.Beneficiary = cursor.Beneficiary
+	}
+	return page, f.err
+}
+
+// join adds a reader to the fetch of its place, which is created if need be.
+func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
+	place := pagePlace{topic: topic, skip: cursor.Skip, filtered: cursor.Beneficiary != nil}
+	if cursor.From != nil {
+		place.from, place.hasFrom = *cursor.From, true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f := r.fetches[place]
+	if f == nil || len(f.beneficiaries) == maxSharedFilters {
+		f = &pageFetch{place: place, beneficiaries: map[common.Address]struct{}{}, done: make(chan struct{})}
+		f.unstarted, f.start = context.WithCancel(context.Background())
+		r.fetches[place] = f
+	}
+	f.readers++
+	if place.filtered {
+		f.beneficiaries[*cursor.Beneficiary] = struct{}{}
+	}
+	return f
+}
+
+// leave undoes join, and forgets a fetch that all its readers have left before it started.
+func (r *pageReader) leave(f *pageFetch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f.readers--
+	if f.readers == 0 && f.unstarted.Err() == nil {
+		r.forget(f)
+	}
+}
+
+// forget keeps further readers from joining a fetch. The caller holds r.mu.
+func (r *pageReader) forget(f *pageFetch) {
+	if r.fetches[f.place] == f {
+		delete(r.fetches, f.place)
+	}
+}
+
+// competeToFetch waits for a permit and makes the call, unless another reader starts it first. Each reader waits in its
+// own client's name, so that a heavy client cannot delay those who share a fetch with it.
+func (r *pageReader) competeToFetch(ctx context.Context, f *pageFetch, cursor api.Cursor) {
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	defer context.AfterFunc(f.unstarted, stopWaiting)()
+	// Do fails only if the wait has ended, and the caller sees why.
+	_ = r.permits.Do(waiting, func() error {
+		if r.claim(f) {
+			// The other readers still need the page if this one hangs up.
+			deadline, _ := ctx.Deadline()
+			calling, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+			defer cancel()
+			f.err = f.call(calling, r.oracles, cursor)
+			r.finish(f)
+		}
+		return nil
+	})
+}
+
+// claim reports whether the caller is the first to start the fetch.
+func (r *pageReader) claim(f *pageFetch) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	isFirst := f.unstarted.Err() == nil
+	f.start()
+	if f.place.filtered {
+		r.forget(f)
+	}
+	return isFirst
+}
+
+// finish wakes the readers of a fetch, and keeps its page if that cannot change.
+func (r *pageReader) finish(f *pageFetch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(f.done)
+	isReusable := f.err == nil && f.page.More && f.place.hasFrom && !f.place.filtered
+	if !isReusable {
+		r.forget(f)
+		return
+	}
+	r.kept = append(r.kept, f)
+	if len(r.kept) > keptPages {
+		r.forget(r.kept[0])
+		r.kept = slices.Delete(r.kept, 0, 1)
+	}
+}
+
+// call fetches the page at the cursor's place, with the events of all the fetch's beneficiaries.
+func (f *pageFetch) call(ctx context.Context, oracles *jsonrpc.HedgedCaller, cursor api.Cursor) error {
+	cursor.Beneficiary = nil
+	params := []any{f.place.topic, cursor}
+	if f.place.filtered {
+		params = append(params, slices.Collect(maps.Keys(f.beneficiaries)))
+	}
+	var text jsonrpc.Encoded
+	switch err := oracles.Call(ctx, &text, "keelhaul_getEvents", params...); {
+	case jsonrpc.Inconclusive(err):
+		return refusal.Unavailable.Because("no oracle answers")
+	case err != nil:
+		return err
+	}
+	err := f.page.Decode(text)
+	if f.place.filtered {
+		f.itemsOf = map[common.Address][]json.RawMessage{}
+		for _, item := range f.page.Items {
+			beneficiary := common.HexToAddress(fastjson.GetString(item, "beneficiary"))
+			f.itemsOf[beneficiary] = append(f.itemsOf[beneficiary], item)
+		}
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// eventsInAPage is about how many promises fit in a page.
+const eventsInAPage = jsonrpc.StreamBytes / 450
+
+// serveEvents serves an oracle whose record never ends, and which answers after a delay. A page has one event for each
+// beneficiary that is asked for. serveEvents returns a gateway's source of events, and the count of pages served.
+func serveEvents(t *testing.T, delay time.Duration) (*eventSource, *atomic.Int64) {
+	s, pages := newTestNetwork(t), new(atomic.Int64)
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var topic string
+		var beneficiaries *[]common.Address
+		page := api.Events{More: true}
+		if err := p.Bind(&topic, &page.Next, &beneficiaries); err != nil {
+			return nil, err
+		}
+		if beneficiaries != nil {
+			for _, beneficiary := range *beneficiaries {
+				page.Items = append(page.Items, eventOf(beneficiary))
+			}
+		}
+		*page.Next.From += eventsInAPage
+		pages.Add(1)
+		time.Sleep(delay)
+		return json.RawMessage(page.Encode()), nil
+	}})
+	return newEventSource(s.Network), pages
+}
+
+func eventOf(beneficiary common.Address) []byte {
+	return fmt.Appendf(nil, `{"beneficiary":"%#x"}`, beneficiary[:])
+}
+
+// readPage calls keelhaul_getEvents.
+func readPage(t *testing.T, source *eventSource, cursor api.Cursor) (page api.Events) {
+	text, err := source.getEvents(t.Context(), jsonrpc.Params{[]byte(`"promises"`), must(json.Marshal(cursor))})
+	if err == nil {
+		err = page.Decode(text.(jsonrpc.Encoded))
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	return page
+}
+
+func TestReadersWithFiltersShareAFetchAndEachGetsItsOwnEvents(t *testing.T) {
+	const readers = 100
+	source, pages := serveEvents(t, 100*time.Millisecond)
+	var reading sync.WaitGroup
+	for i := range byte(readers) {
+		reading.Go(func() {
+			own := common.Address{i}
+			page := readPage(t, source, api.Cursor{From: new(hexutil.Uint64(1)), Beneficiary: &own})
+			hasOwnEvent := len(page.Items) == 1 && string(page.Items[0]) == string(eventOf(own))
+			keepsFilter := page.Next.Beneficiary != nil && *page.Next.Beneficiary == own
+			if !hasOwnEvent || !keepsFilter {
+				t.Errorf("reader %d got %s", i, page.Encode())
+			}
+		})
+	}
+	reading.Wait()
+	if pages.Load() > readers/2 || len(source.fetches) > 0 {
+		t.Errorf("%d readers took %d fetches, and %d are still held", readers, pages.Load(), len(source.fetches))
+	}
+}
+
+func TestAReaderThatTrailsAnotherCostsNoFetch(t *testing.T) {
+	source, pages := serveEvents(t, 0)
+	readFrom := func(from hexutil.Uint64, count int) {
+		cursor := api.Cursor{From: &from}
+		for range count {
+			cursor = readPage(t, source, cursor).Next
+		}
+		if want := from + hexutil.Uint64(count)*eventsInAPage; *cursor.From != want {
+			t.Fatalf("the reader has reached %d, not %d", *cursor.From, want)
+		}
+	}
+	readFrom(1, 10)
+	readFrom(1, 10)
+	if pages.Load() != 10 {
+		t.Errorf("two readers of 10 pages took %d fetches", pages.Load())
+	}
+	readFrom(1<<30, 2*keptPages)
+	if len(source.fetches) != keptPages {
+		t.Errorf("%d pages are kept", len(source.fetches))
+	}
+}
+
+func TestAReaderKeepsUpWithFullLoadThroughADistantOracle(t *testing.T) {
+	const fullLoad = 40_000
+	source, _ := serveEvents(t, 10*time.Millisecond)
+	knownbug.Expect(t, 29, func() error {
+		cursor := api.Cursor{From: new(hexutil.Uint64(0))}
+		for began := time.Now(); *cursor.From < fullLoad; cursor = readPage(t, source, cursor).Next {
+			if time.Since(began) > time.Second {
+				return fmt.Errorf("a reader got %d of a second's %d events in a second (A13)", *cursor.From, fullLoad)
+			}
+		}
+		return nil
+	})
+}
