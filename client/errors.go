@@ -33,6 +33,7 @@ const (
 	ErrUnderpriced         Reason = "underpriced"
 	ErrBlockFull           Reason = "block_full"
 	ErrAccountBusy         Reason = "account_busy"
+	ErrAccountLimit        Reason = "account_limit"
 	ErrSenderRecovering    Reason = "sender_recovering"
 	ErrChainLagging        Reason = "chain_lagging"
 	ErrCollateralExhausted Reason = "collateral_exhausted"

@@ -81,7 +81,7 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.PenaltyTooLow:
 		return o.Refusal.Because("no fee buys a penalty above %s wei", r.genesis.MaxPenalty.Dec())
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
-		refusal.ChainLagging:
+		refusal.ChainLagging, refusal.AccountLimit:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
 	return o.Refusal

@@ -194,9 +194,10 @@ func (s *Sequencer) newEntry() *admission.Entry {
 	passed := s.now.Sub(leader.accountedUntil).Truncate(time.Millisecond)
 	leader.accountedUntil = leader.accountedUntil.Add(passed)
 	entry := &admission.Entry{
-		ElapsedMs: millis(passed),
-		Stale:     s.settlementIsStale(),
-		Decided:   s.decided.Index,
+		ElapsedMs:    millis(passed),
+		Stale:        s.settlementIsStale(),
+		AccountsFull: s.book.Accounts() >= s.network.Tuning.MaxAccounts,
+		Decided:      s.decided.Index,
 	}
 	for chain := range s.chains {
 		entry.Windows = append(entry.Windows, s.blockWindow(chain, leader.commitMargin))

@@ -400,3 +400,13 @@ func TestNothingIsSoldWhileSettlementMakesBlocksWithoutTheStatements(t *testing.
 		}
 	}
 }
+
+func TestAnEntrySaysWhenTheAccountTablesAreFull(t *testing.T) {
+	r := newRig(t)
+	for limit, want := range map[int64]bool{0: true, 1: false} { // The book has no accounts.
+		r.network.Tuning.MaxAccounts = limit
+		if full := r.newEntry().AccountsFull; full != want {
+			t.Errorf("with a limit of %d, the tables are full: %t", limit, full)
+		}
+	}
+}

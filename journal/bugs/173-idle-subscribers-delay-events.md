@@ -11,4 +11,4 @@
 - **Cost:** A gateway now decodes and encodes the pages of `keelhaul_getEvents`. A filtered page may end sooner, because
   other readers' events fill it.
 - **Test:** `TestReadersWithFiltersShareAFetchAndEachGetsItsOwnEvents`, which fails without the fix. The tester's script
-  now passes.
+  now passes, with a median of 0.6 s.

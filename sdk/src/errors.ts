@@ -25,6 +25,7 @@ export type Reason =
   | 'underpriced'
   | 'block_full'
   | 'account_busy'
+  | 'account_limit'
   | 'sender_recovering'
   | 'chain_lagging'
   | 'collateral_exhausted'

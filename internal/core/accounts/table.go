@@ -82,6 +82,12 @@ func (t *Table) Get(address common.Address) Account {
 	return Account{Balance: t.initial}
 }
 
+// Has reports whether an address counts among Rows. It takes no lock, so only the writer may call it.
+func (t *Table) Has(address common.Address) bool {
+	row, found := t.directory.find(&address)
+	return found && t.get(row).isTouched()
+}
+
 // PrefetchSlot starts to load an address's slot of the index into the processor's cache. Only the writer may call it,
 // because it takes no lock. A lock would wait for the earlier prefetches.
 func (t *Table) PrefetchSlot(address *common.Address) { t.directory.prefetchSlot(address) }

@@ -41,6 +41,7 @@ const (
 	Underpriced
 	Unsupported
 	AlreadyKnown
+	AccountLimit
 	Count // the number of reasons, None included
 )
 
@@ -78,6 +79,7 @@ var reasons = [Count]struct {
 	Underpriced:         {"underpriced", -32003, "block space is in demand; sign again at minGasPrice or more, or try again in a slot"},
 	Unsupported:         {"unsupported", -32602, "this chain runs no contracts; send a transaction that has a recipient"},
 	AlreadyKnown:        {"already_known", -32003, "an earlier call sent this transaction, and it counts once; wait for its receipt, and give a further payment the next nonce"},
+	AccountLimit:        {"account_limit", -32003, "the network has no room for new addresses; use ones that have sent or received on this chain, or ask the operator"},
 }
 
 // String returns the reason's name in the API.

@@ -69,6 +69,8 @@ type Tuning struct {
 	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
 	// LogMiB is how much of its log a sequencer keeps. A replica that is further behind fetches a peer's checkpoint.
 	LogMiB int64 `toml:"log_mib"`
+	// MaxAccounts is how many accounts all chains together may have before requests that would add one are refused.
+	MaxAccounts int64 `toml:"max_accounts"`
 	// RetainMiB and RetainFor bound the old blocks that chains, settlement members and oracles keep. A node prunes what
 	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
@@ -97,6 +99,7 @@ func DefaultTuning() Tuning {
 		ChainLegsPerSecond: 40_000,
 		ChainMiBPerSecond:  40,
 		LogMiB:             384,
+		MaxAccounts:        50_000_000,
 		RetainMiB:          2560,
 		RetainFor:          7 * 24 * time.Hour,
 		Limits:             DefaultLimits(),
@@ -199,8 +202,8 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.silence_limit and finality_limit above zero")
 	case t.ChainLegsPerSecond < 1 || t.ChainMiBPerSecond < 1:
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
-	case t.LogMiB < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
-		return errors.New("set tuning.log_mib, retain_mib and retain_for above zero")
+	case t.LogMiB < 1 || t.MaxAccounts < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
+		return errors.New("set tuning.log_mib, max_accounts, retain_mib and retain_for above zero")
 	}
 	return nil
 }

@@ -571,3 +571,30 @@ func TestTheNonceInABundlesRefusalDoesNotCountItsOwnLegs(t *testing.T) {
 		}
 	}
 }
+
+func TestFullAccountTablesRefuseOnlyWhatWouldAddAnAccount(t *testing.T) {
+	r := newRig(t)
+	wei := uint256.NewInt(1)
+	r.promised(spend{from: 1, to: 2, value: wei})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
+	for _, c := range []struct {
+		spend
+		want refusal.Reason
+	}{
+		{spend{from: 3, to: 1}, refusal.AccountLimit},
+		{spend{from: 1, nonce: 1, to: 3, value: wei}, refusal.AccountLimit},
+		{spend{chain: quay, from: 1}, refusal.AccountLimit},
+		{spend{from: 1, nonce: 1, to: 3}, refusal.None},
+		{spend{from: 2, to: 1, value: wei}, refusal.None},
+		{spend{from: 1, to: 2, value: wei}, refusal.None}, // This repeat gets its earlier promise.
+	} {
+		frame := protocol.AppendRequest(nil, r.request(c.spend))
+		if d := r.apply(Entry{AccountsFull: true, Frames: [][]byte{frame}})[0]; d.Refusal != c.want {
+			t.Errorf("%+v got %s, want %s", c.spend, d.Refusal.String(), c.want.String())
+		}
+	}
+	r.finalize(ferrow, protocol.Inclusion{Block: 6, End: 2})
+	if r.Accounts() != 2 {
+		t.Errorf("the book has %d accounts", r.Accounts())
+	}
+}

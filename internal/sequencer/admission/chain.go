@@ -107,6 +107,12 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 	return c.accounts.Get(address).Nonce
 }
 
+// addsAccount reports whether a transaction has a sender, or a recipient of value, that has no final account.
+func (c *chain) addsAccount(tx *ethtx.Tx) bool {
+	paysNewAddress := !tx.Value.IsZero() && !c.accounts.Has(tx.To)
+	return paysNewAddress || !c.accounts.Has(tx.From)
+}
+
 // tail returns the earliest block that may take another leg, and the space used in it. Once a leg has spilled into a
 // later block, the earlier ones take no more, so that positions rise with sequence numbers.
 func (c *chain) tail() (number promise.BlockNumber, used usage) {

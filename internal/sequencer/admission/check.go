@@ -55,6 +55,9 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if refused := b.checkSender(r.Txs, i); refused.Refusal != refusal.None {
 			return refused
 		}
+		if chain := b.plan.legs[i].chain; e.AccountsFull && b.chains[chain].addsAccount(&r.Txs[i]) {
+			return Decision{Refusal: refusal.AccountLimit, Chain: uint8(chain)}
+		}
 	}
 	p.Penalty.Mul(&p.Penalty, uint256.NewInt(g.PenaltyMultiple))
 	if p.Penalty.Gt(g.MaxPenalty) {

@@ -25,6 +25,8 @@ type Entry struct {
 	// Stale means that the leader's settlement status is too old to set deadlines by, or shows that statements are not
 	// being recorded, so no request is admitted.
 	Stale bool
+	// AccountsFull means that the account tables have reached the leader's limit, so no request may add an account.
+	AccountsFull bool
 	// Windows has a block window for each chain. It is empty in an entry that only carries Decided.
 	Windows BlockWindows
 

@@ -27,6 +27,14 @@ func (b *Book) FirstOpen(chain int) promise.BlockNumber { return b.chains[chain]
 // Paused reports whether the operator has paused a chain.
 func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
 
+// Accounts counts the final accounts of all chains.
+func (b *Book) Accounts() (count int64) {
+	for _, c := range b.chains {
+		count += int64(c.accounts.Rows())
+	}
+	return count
+}
+
 // Reserved returns the sum of the open penalties.
 func (b *Book) Reserved() uint256.Int { return b.collateral.reserved }
 
