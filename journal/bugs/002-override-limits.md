@@ -18,9 +18,10 @@
 - **Cost:** `cutoff` may be at most 3 s. With slots under 2 s an override may skip a few more blocks. The wire version
   is 7, and the version of the rules of admission is 5.
 - **Test:** `TestAnOverrideSkipsTheBlocksThatAnyTuningCouldHavePromised`,
-  `TestAChainThatLostItsDiskReopensAfterAnOverrideIfABookHasItsAccounts` (in the simulation only),
+  `TestAChainThatLostItsDiskReopensAfterAnOverrideIfABookHasItsAccounts`,
   `TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays` and
-  `TestALeaderThatHasMissedAnOverrideMakesNoMorePromises`, which fail without the fix. Two whole sets of sequencers were
-  not run side by side. `TestAChainThatLostItsDiskTooReopensAfterAnOverride` is expected to fail.
+  `TestALeaderThatHasMissedAnOverrideMakesNoMorePromises`, which fail without the fix. A chain that lost its disk also
+  reopened on real processes, after an override under load. Two whole sets of sequencers were not run side by side.
+  `TestAChainThatLostItsDiskTooReopensAfterAnOverride` is expected to fail.
 - **Known issue:** If a chain loses its disk, and the sequencers lose every copy of one of its final transactions, that
   chain gets no promises again, even after an override.
