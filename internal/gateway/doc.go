@@ -4,7 +4,8 @@
 //
 // # Invariants
 //
-//   - Requests reach the leader in the order in which they started, even if they are sent again after a failover.
+//   - A client's requests reach the leader in the order in which they started, even if they are sent again after a
+//     failover.
 //   - A request that was ever forwarded ends in a receipt, in a refusal that the replicated log has confirmed, or in
 //     outcome_unknown. The gateway refuses a request by its own decision only if no sequencer has seen the request.
 //   - A request is not forwarded once its client is known to have gone, or may have given up during a stall.
@@ -24,7 +25,7 @@
 //  3. Decode: gateway.promiseMethod and readPromiseRequest, on the reading goroutine. They apply every rule that
 //     needs neither state nor cryptography. The calls of one JSON-RPC batch may be decoded in parallel.
 //  4. Enqueue: the function that gateway.forward returns, on the reading goroutine. It adds the request to the backlog
-//     and to the recovery queue. This step fixes the order of the requests, and starts their time limits.
+//     and to the recovery queue. This step fixes the order of a client's requests, and starts their time limits.
 //  5. Recover the senders: recoveryQueue.processBatch and recoverSenders, on the queue's worker. The worker is the
 //     poller's goroutine if few requests wait at the end of a poll round, and otherwise a goroutine that is started
 //     for the purpose. There is at most one worker, which spreads a large recovery batch over several cores.
@@ -46,9 +47,10 @@
 //
 //   - run.go starts the gateway, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
-//   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7.
+//   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7,
+//     and lanes.go orders its queue.
 //   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
-//   - relay.go, network.go and subscribe.go serve the methods that oracles or settlement members answer.
+//   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.
 //   - metrics.go defines the Prometheus metrics.
 package gateway

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // maxRecoveryBatch is the most requests whose senders are recovered together, so that a long queue reaches the leader
@@ -35,9 +36,9 @@ const maxQueueWait = forwarder.UnavailableAfter - time.Second
 
 var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
 
-// A recoveryQueue holds requests, in order, until their senders are recovered from the signatures (ecrecover). Recovery
+// A recoveryQueue holds requests until their senders are recovered from the signatures (ecrecover). Recovery
 // is cheapest for many signatures at once, so the requests leave in groups, called recovery batches. At most one
-// goroutine, the worker, processes the queue at any time, which keeps the requests in order.
+// goroutine, the worker, processes the queue at any time, which keeps each client's requests in order.
 type recoveryQueue struct {
 	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
 	onBatch func([]*pendingRequest)
@@ -45,7 +46,7 @@ type recoveryQueue struct {
 	origin protocol.Origin
 
 	mu      sync.Mutex
-	waiting []*pendingRequest
+	waiting waitingLanes
 	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
 	hasWorker bool
 }
@@ -54,6 +55,7 @@ type recoveryQueue struct {
 type pendingRequest struct {
 	replyTarget
 	request *protocol.Request
+	client  any       // client identifies the IP address or API key that sent the request.
 	arrived time.Time // arrived is when the request's time limits began.
 	size    int       // size is an upper bound on len(data).
 	data    []byte    // data is the encoded request. It is set once the senders are recovered.
@@ -64,6 +66,7 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 	// These are more bytes than the encoding adds to a request, and to each of the request's transactions.
 	const requestOverhead, txOverhead = 104, 56
 	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind}, request: r, size: requestOverhead}
+	p.client = ratelimit.Of(ctx).Principal()
 	for i := range r.Txs {
 		p.size += txOverhead + len(r.Txs[i].Raw)
 	}
@@ -75,7 +78,7 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 func (q *recoveryQueue) enqueue(p *pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = append(q.waiting, p)
+	q.waiting.add(p)
 	if !q.hasWorker {
 		q.hasWorker = true
 		go q.processUntilEmpty()
@@ -85,7 +88,7 @@ func (q *recoveryQueue) enqueue(p *pendingRequest) {
 func (q *recoveryQueue) length() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.waiting)
+	return q.waiting.length()
 }
 
 // runPollRound runs one round of the poller. Unless the queue has a worker already, the poller's goroutine becomes the
@@ -145,7 +148,7 @@ func (q *recoveryQueue) processBatch() {
 func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.hasWorker = len(q.waiting) > 0
+	q.hasWorker = q.waiting.length() > 0
 	return !q.hasWorker
 }
 
@@ -153,18 +156,8 @@ func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	first := 0
-	for first < len(q.waiting) && now.Sub(q.waiting[first].arrived) >= maxQueueWait {
-		first++
-	}
-	end := min(len(q.waiting), first+maxRecoveryBatch)
-	overdue = q.waiting[:first:first]
-	batch = q.waiting[first:end:end]
-	q.waiting = q.waiting[end:]
-	if len(q.waiting) == 0 {
-		q.waiting = nil
-	}
-	return overdue, batch
+	overdue = q.waiting.takeOverdue(now)
+	return overdue, q.waiting.takeNext(maxRecoveryBatch)
 }
 
 // recoverSenders recovers the senders of the batch's transactions, and sets either data or err in each request. The

@@ -29,9 +29,9 @@ func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 		request := newPendingRequest(t.Context(),
 			&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
 		request.arrived = time.Now().Add(-maxQueueWait)
-		queue.waiting = append(queue.waiting, request)
+		queue.waiting.add(request)
 	}
-	queue.waiting = append(queue.waiting, nonceRequest(time.Now().Add(time.Hour)))
+	queue.waiting.add(nonceRequest(time.Now().Add(time.Hour)))
 
 	queue.processBatch()
 	if len(passed) != overdue+1 {

@@ -87,6 +87,14 @@ func Of(ctx context.Context) *Client {
 	return c
 }
 
+// Principal returns a comparable value that all clients of one address, API key or node share.
+func (c *Client) Principal() any {
+	if c == nil {
+		return nil
+	}
+	return c.principal
+}
+
 // Connection returns a context that ends when the client's connection is closed or has failed.
 func (c *Client) Connection() context.Context {
 	if c == nil {
