@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -409,4 +411,25 @@ func TestAnEntrySaysWhenTheAccountTablesAreFull(t *testing.T) {
 			t.Errorf("with a limit of %d, the tables are full: %t", limit, full)
 		}
 	}
+}
+
+func TestAFloodOfRefusedRequestsDelaysNobody(t *testing.T) {
+	r := newRig(t)
+	knownbug.Expect(t, 43, func() error {
+		for frame := range uint64(24) {
+			r.submit("a", 1, 1, frame, 2<<20)
+		}
+		honest := r.submit("b", 1, 1, 0, 1)
+		for range 100 { // The disk takes no time, so only the log's rate limit holds the frames back.
+			r.flush()
+		}
+		began := r.now
+		for !slices.Contains(r.host.answered, honest) && r.now.Sub(began) < time.Second {
+			r.run(heartbeatInterval)
+		}
+		if waited := r.now.Sub(began); waited > 0 {
+			return fmt.Errorf("a request waits %v behind a flood that pays no fee (G44)", waited)
+		}
+		return nil
+	})
 }

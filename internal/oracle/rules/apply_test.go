@@ -375,3 +375,20 @@ func BenchmarkApplyBlock(b *testing.B) {
 }
 
 var must = rulestest.Must
+
+func TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	hidden := g.Promise(100, 1, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	theft := g.Promise(3000, 1, g.Leg(rulestest.Ferrow, 1, 1, 2))
+	theft.Sequence++
+	theft.Beneficiary = rulestest.Reporter
+	knownbug.Expect(t, 38, func() error {
+		g.EndBlock(g.ClaimOf(theft))
+		g.EndBlock(g.ClaimOf(hidden))
+		taken, paid := g.Ledger.Balance(rulestest.Reporter), g.Ledger.Balance(rulestest.Alice)
+		if paid.Uint64() < 100 {
+			return fmt.Errorf("the key's holder takes %v, and a user gets %v of a penalty of 100 (B9)", &taken, &paid)
+		}
+		return nil
+	})
+}

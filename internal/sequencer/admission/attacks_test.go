@@ -1,0 +1,76 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// These tests play the attacks that docs/security.md lists as not defended.
+
+func TestTheHolderOfABundleCannotLandOneLegAlone(t *testing.T) {
+	r := newRig(t)
+	payment, counterpayment := spend{chain: ferrow, from: 1, to: 2}, spend{chain: quay, from: 2, to: 1}
+	knownbug.Expect(t, 34, func() error {
+		alone := r.ask(r.request(payment))
+		bundle := r.ask(r.request(payment, counterpayment))
+		if alone.Batch != nil && bundle.Batch == nil {
+			return fmt.Errorf("one leg is promised alone, and the bundle gets %s (B11)", bundle.Refusal.String())
+		}
+		return nil
+	})
+}
+
+func TestAGatewayCannotNameAFalseSender(t *testing.T) {
+	r := newRig(t)
+	request := r.request(spend{from: 1})
+	request.Txs[0].From = txtest.Sender // That account has signed nothing.
+	knownbug.Expect(t, 37, func() error {
+		if d := r.ask(request); d.Batch != nil && promiseOf(d).Beneficiary == txtest.Sender {
+			return errors.New("a leg that its chain must drop is promised, for a beneficiary of the gateway's choice")
+		}
+		return nil
+	})
+}
+
+func TestAWatcherGainsNothingFromAnOutageThatItSeesFirst(t *testing.T) {
+	r := newBudgetRig(t)
+	knownbug.Expect(t, 41, func() error {
+		// The chain has just frozen, and its block window does not show that yet.
+		r.buyAll(largePrice, ferrow)
+		r.windows[ferrow].Healthy = false
+		r.buyAll(ordinaryPrice, ferrow)
+		owed := r.Reserved()
+		r.finalize(ferrow, protocol.Inclusion{Block: 5})
+		if landed := r.chains[ferrow].accounts.Get(common.Address{1}).Nonce; landed == 0 && !owed.IsZero() {
+			return fmt.Errorf("the watcher pays no fee, and is owed %s wei (G14)", owed.Dec())
+		}
+		return nil
+	})
+}
+
+func TestASuggestedFeeStillAdmitsATransferAfterAnAttackerHasMoved(t *testing.T) {
+	s := &stuffer{rig: newMarket(t), shape: spend{gas: bigGas}, legs: 1, oneRecipient: true}
+	quoted := s.Slot(ferrow, &s.windows[ferrow]).SuggestedGasPrice
+	knownbug.Expect(t, 42, func() error {
+		spent := 0.0
+		for s.Slot(ferrow, &s.windows[ferrow]).SuggestedGasPrice < 100*quoted {
+			cost := s.buy(10e18 - spent)
+			if cost == 0 {
+				break
+			}
+			spent += cost
+		}
+		if d := s.ask(s.request(spend{from: 1, price: quoted})); d.Refusal == refusal.Underpriced {
+			return fmt.Errorf("for %.2f ether, a transfer at the suggested fee is refused (G15)", spent/1e18)
+		}
+		return nil
+	})
+}
