@@ -69,7 +69,8 @@ func TestALightClientDoesNotWaitBehindAFloodForTheLeader(t *testing.T) {
 		light := callers(1, nil, 50, 1)
 		model.run(time.Second, light, callers(30*servedEachMs, new(int64), 10, 1))
 		for i, call := range model.waiting {
-			if wait := time.Duration(i/servedEachMs) * time.Millisecond; call.caller == light[0] && wait > 5*targetDelay {
+			wait := time.Duration(i/servedEachMs) * time.Millisecond
+			if call.caller == light[0] && wait > 5*targetDelay {
 				return fmt.Errorf("a light client waits %v behind the first second of a flood (G16)", wait)
 			}
 		}

@@ -447,7 +447,8 @@ func (s *Sequencer) announceIfIdle() {
 // announceDecisions sends the other replicas how far this replica has decided, as the leader or as a former leader.
 func (s *Sequencer) announceDecisions() {
 	for _, peer := range s.peers {
-		if s.leadership != nil {
+		// A follower may hold a late entry without the one that places it anew, and would use the old block windows.
+		if s.leadership != nil && !s.partlyDecided {
 			s.host.Send(peer, new(s.decidedMessage()))
 		}
 		if !s.owesResignation() {
