@@ -185,7 +185,9 @@ func (c *Chain) highestSequence() promise.Sequence { return max(c.state.sequence
 
 // Tick seals the blocks that are due, and sends the messages that are due or may have been lost.
 func (c *Chain) Tick(now time.Time) {
-	if now.Sub(c.tickedAt) > pauseThreshold {
+	// Seals follow the wall clock. To them, a jump of that clock or a suspension of the machine is a pause too, although
+	// the monotonic clock shows neither.
+	if now.Round(0).Sub(c.tickedAt) > pauseThreshold {
 		c.resumedAt = now
 	}
 	c.tickedAt = now

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -235,6 +236,16 @@ func TestTheChainDoesNotSealRightAfterAPause(t *testing.T) {
 			wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
 		})
 	}
+}
+
+func TestTheChainDoesNotSealRightAfterASuspensionOrAJumpOfItsClock(t *testing.T) {
+	r := newReadyRig(t)
+	withMonotonic := time.Now()
+	r.now = withMonotonic.Add(r.now.Sub(withMonotonic))
+	r.run(tick)
+	r.now = clocktest.Suspend(t, r.now, genesisTime.Add(slot).Sub(r.now))
+	r.run(6 * tick)
+	want(t, "sealed with legs on their way", r.sealed(), 0)
 }
 
 func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
@@ -35,6 +34,7 @@ type cluster struct {
 
 	padding            int // the malformed bytes that propose appends to each frame
 	resignationsToLose int
+	writeTime          time.Duration // how long a disk takes for the writes that wait when it begins, if over clusterStep
 	decisionTime       time.Duration // how long a leader takes to decide one entry
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply
@@ -61,13 +61,15 @@ type output struct {
 type replica struct {
 	raftlog.Host
 	*Sequencer
-	cluster *cluster
-	name    string
-	writes  int   // the disk writes that await their fsync
-	dead    bool  // the replica neither runs nor receives messages
-	busy    bool  // the replica is inside a call, so its messages wait
-	slow    bool  // the replica's disk finishes no write
-	failure error // the reason for which the replica has stopped itself
+	cluster  *cluster
+	name     string
+	writes   int // the disk writes that await their fsync
+	syncing  int // the disk writes whose fsync is under way
+	syncEnds time.Time
+	dead     bool  // the replica neither runs nor receives messages
+	busy     bool  // the replica is inside a call, so its messages wait
+	slow     bool  // the replica's disk finishes no write
+	failure  error // the reason for which the replica has stopped itself
 }
 
 func (r *replica) Send(to string, message any) {
@@ -179,15 +181,27 @@ func (c *cluster) step() {
 			continue
 		}
 		if !c.stalled && !r.slow {
-			writes := r.writes
-			r.writes = 0
-			r.Replica.Synced(c.now, writes)
+			r.advanceDisk()
 		}
 		r.Tick(c.now)
 		if c.pullsAfterEachTick {
 			r.handlePull(0, &protocol.PullLegs{})
 		}
 		r.Flush(c.now)
+	}
+}
+
+// advanceDisk begins an fsync of the waiting writes if none is under way, and ends one whose time is up.
+func (r *replica) advanceDisk() {
+	now := r.cluster.now
+	if r.syncing == 0 {
+		r.syncing, r.writes = r.writes, 0
+		r.syncEnds = now.Add(r.cluster.writeTime)
+	}
+	if !now.Before(r.syncEnds) {
+		count := r.syncing
+		r.syncing = 0
+		r.Replica.Synced(now, count)
 	}
 }
 
@@ -230,22 +244,6 @@ func (c *cluster) deliver(sent envelope) {
 		} else if r.name == sent.to && !r.dead {
 			r.Receive(c.now, sent.from, sent.message)
 		}
-	}
-}
-
-// suspend moves the wall clock and leaves the monotonic clock, as the suspension of a machine does. Package time has
-// no way to make such a value, so this sets the monotonic reading by the layout of time.Time, and checks the result.
-func (c *cluster) suspend(d time.Duration) {
-	type layout struct {
-		_         uint64
-		monotonic int64
-		_         *time.Location
-	}
-	before := c.now
-	c.now = c.now.Add(d)
-	(*layout)(unsafe.Pointer(&c.now)).monotonic -= int64(d)
-	if c.now.Sub(before) != 0 || c.now.Round(0).Sub(before.Round(0)) != d {
-		c.t.Fatal("the layout of time.Time has changed")
 	}
 }
 

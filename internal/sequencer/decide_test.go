@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -100,7 +101,7 @@ func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 func TestTheTimeForWhichAMachineWasSuspendedMakesAnEntryLate(t *testing.T) {
 	c := newCluster(t)
 	open := c.propose()
-	c.suspend(c.seal(open).Sub(c.now))
+	c.now = clocktest.Suspend(t, c.now, c.seal(open).Sub(c.now))
 	c.run(recoveryTime)
 	c.expectPromises(open + 1)
 	c.expectLegsIn(open + 1)

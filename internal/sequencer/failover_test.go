@@ -230,3 +230,45 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 		t.Errorf("the entries after the first promise span %d ms", spanMs)
 	}
 }
+
+// receipts returns how many requests have got a promise.
+func (c *cluster) receipts() (count int) {
+	for _, o := range c.outputs {
+		if o.reply != nil && o.reply.Decisions.List[0].Batch != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// An entry that is placed anew needs a second commit after the stall.
+func TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall(t *testing.T) {
+	c := newCluster(t)
+	c.stalled = true
+	c.runUntil(c.seal(c.propose()))
+	c.writeTime = 600 * time.Millisecond
+	c.stalled = false
+	c.run(time.Second)
+	knownbug.Expect(t, 30, func() error {
+		if c.receipts() == 0 {
+			return fmt.Errorf("there is no receipt 1 s after the stall")
+		}
+		return nil
+	})
+}
+
+func TestALeaderThatIsShortOfCoresKeepsTheLead(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.decisionTime = c.network.Tuning.Election / 2 // The followers take no time at all.
+	for end := c.now.Add(10 * time.Second); c.now.Before(end) && leader.Serving(); {
+		leader.proposeEntry(leader.newEntry())
+		c.run(4 * clusterStep)
+	}
+	knownbug.Expect(t, 20, func() error {
+		if leader.Serving() {
+			return fmt.Errorf("%s still leads after 10 s in which its event loop was never idle", leader.name)
+		}
+		return nil
+	})
+}

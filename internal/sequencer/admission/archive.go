@@ -23,7 +23,7 @@ const (
 	// disk.
 	archiveMs = retryWindowMs + 2000
 	// runBytes is about the size of a stored run of batches, which is read whole to find one.
-	runBytes = 64 << 10
+	runBytes = 8 << 10
 )
 
 // These are the kinds of log record in the stream of statements. Each log record starts with its kind.

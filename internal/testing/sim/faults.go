@@ -218,7 +218,7 @@ func (w *world) retire(n *node, lasts millis) { w.retireWithin(3000, n, lasts) }
 
 // retireWithin ends a process once its replica is ready to stop, or after limit at the latest.
 func (w *world) retireWithin(limit millis, n *node, lasts millis) {
-	r := w.replicas(n.Role)[slices.Index(w.nodesOf(n.Role), n)]
+	r := w.replicaOn(n)
 	since := w.now
 	mayGo := func() bool {
 		if s, ok := n.program.(*sequencerNode); ok {

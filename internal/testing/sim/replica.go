@@ -25,6 +25,9 @@ type replica struct {
 	log  *raftlog.Replica
 	// queue holds the writes that are not durable yet. While there are any, an fsync is under way.
 	queue []raftlog.Write
+	// failsOnce makes the next fsync fail. full counts the faults that make every fsync fail.
+	failsOnce bool
+	full      int
 	// checkpoints is the store of checkpoints on disk.state.
 	checkpoints *checkpoint.Store
 	// fetched is a peer's checkpoint that no write has adopted yet, or nil.
@@ -132,6 +135,9 @@ func (r *replica) Write(w raftlog.Write) {
 func (r *replica) sync() {
 	count := len(r.queue)
 	r.afterDisk(r.diskDelay(), func() {
+		if r.stopIfWriteFails() {
+			return
+		}
 		r.persist(r.queue[:count], math.MaxInt)
 		r.queue = r.queue[count:]
 		if len(r.queue) > 0 {

@@ -85,6 +85,7 @@ const (
 	allKilled
 	allPaused
 	stormWithStalls
+	stormWithDiskFaults
 )
 
 // String returns the scenario's name.
@@ -93,6 +94,7 @@ func (s scenario) String() string {
 		"failovers", "storm", "disaster",
 		"stalled disks", "slow disks", "stall and new leader", "stall and dead leader",
 		"all killed", "all paused", "storm with stalls",
+		"storm with disk faults",
 	}[s]
 }
 
@@ -119,6 +121,8 @@ func (w *world) play() (result Result) {
 		w.playStorm(2000, false)
 	case stormWithStalls:
 		w.playStorm(6000, true, stallFaults...)
+	case stormWithDiskFaults:
+		w.playStorm(6000, true, diskFaults...)
 	default:
 		w.playInterruptions()
 	}

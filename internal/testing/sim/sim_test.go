@@ -68,6 +68,18 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// TestDiskFaults plays storms in which the logs' disks also fail an fsync, fill up or tear a page.
+func TestDiskFaults(t *testing.T) {
+	count, totals := playSeeds(t, func(seed uint64, logOutput io.Writer) Result {
+		return newWorldOf([]scenario{stormWithDiskFaults}, seed, logOutput).play()
+	})
+	for _, what := range []string{"fault: fail an fsync", "fault: fill a disk", "a write fails", "a page is torn"} {
+		if count >= 20 && totals[what] == 0 {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
+}
+
 // playSeeds plays the seeds that the flags ask for, reports their violations, and sums up their counts.
 func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) (count uint64, totals map[string]int) {
 	count = *seedCount
