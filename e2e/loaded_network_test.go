@@ -43,7 +43,7 @@ type loadedNetwork struct {
 // progress. The load is backgroundWorkload: 60 requests a second over all six chains, with some duplicate and invalid
 // requests.
 //
-// Unless -brisk is set, underLoad raises the cut-off from 320 ms to 3 s and the lag limit from 300 ms to 2.5 s, so that
+// Unless -brisk is set, underLoad raises the cut-off from 500 ms to 3 s and the lag limit from 300 ms to 2.5 s, so that
 // no promise breaks merely because the machine is slow. By default, its callers therefore do not show that a fault is
 // harmless at the default cut-off. The caller's own Genesis and Tuning functions run last, and can override these
 // settings.

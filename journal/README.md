@@ -29,12 +29,14 @@ A few terms recur:
   each batch.
 - [admission.md](admission.md): Requests are replicated first and decided after the commit, so a deposed leader has
   nothing to undo.
-- [cutoff.md](cutoff.md): The election timeout is 120 ms and the cut-off 320 ms. The same file first chose 250 and
-  500 ms.
+- [cutoff.md](cutoff.md): The election timeout is 120 ms. The cut-off went from 500 to 320 ms, and permits.md took it
+  back to 500 ms.
 - [late-entries.md](late-entries.md): An entry that commits too late is placed anew, so a stalled disk breaks no
   promise.
-- [legs-first.md](legs-first.md): The leader sends legs to the chains before it signs, but does not wait for
-  acknowledgements.
+- [legs-first.md](legs-first.md): The leader sends legs to the chains before it signs. permits.md later made it
+  wait for their acknowledgements.
+- [permits.md](permits.md): A leader decides only with a majority's permit, and signs only once the chains have the
+  legs. Some failures at the worst instant still break promises, and no design avoids that.
 - [lag.md](lag.md): Lag is measured by a ping that a chain answers only once it holds its legs. cutoff.md later lowered
   the limit.
 - [repeats.md](repeats.md): The signer caches recent Merkle trees for repeated requests. budgets.md later moved older

@@ -2,7 +2,7 @@
 
 The cut-off is how long before a block's seal the leader stops promising positions in that block. We first chose an
 election timeout of 250 ms and a cut-off of 500 ms. Once late entries could be placed anew, we shortened them to 120 ms
-and 320 ms, and those values still hold.
+and 320 ms. [The cut-off is now 500 ms again](permits.md).
 
 ## The problem
 

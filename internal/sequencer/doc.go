@@ -15,9 +15,9 @@
 //  1. Propose (propose.go). The leader puts queued frames into a log entry, with the settlement status (settlement.go)
 //     and a block window for each chain, which says which blocks the requests may get (window.go).
 //  2. Replicate (package raftlog). The entry is committed once a majority of the replicas has fsynced it.
-//  3. Decide (decide.go). The leader checks that the commit was not too late for the entry's block windows. Then the
-//     book of every replica turns each request into a promise or a refusal.
-//  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains.
+//  3. Decide (decide.go). The leader checks that the commit was not too late for the entry's block windows, and gets
+//     a permit from a majority (permits.go). Then every replica's book turns each request into a promise or a refusal.
+//  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains, which acknowledge them.
 //  5. Sign (replies.go, sign.go). Off the event loop, the leader signs one batch for each frame, and answers the
 //     gateway. Requests whose promises are old get a second answer, called the late answer (repeats.go).
 //
@@ -28,7 +28,7 @@
 //     all replicas keep the same book.
 //   - A leader does not decide an entry of its own that is late. The leader places the entry anew, and nothing has been
 //     promised until then (G19).
-//   - The legs of a promise are sent before the promise is signed, unless their chain is far behind or unreachable.
+//   - The legs of a promise reach their chain before the promise is signed, unless the chain is slow or unreachable.
 //   - The frames of a gateway's session enter the log in order and without gaps (G12).
 //   - A Reply gets the decisions of its own frame. The leader checks that, and crashes rather than sign a mismatch.
 //   - After most replicas have restarted, none leads until settlement and every chain have said which promises they
@@ -39,8 +39,8 @@
 // A signed promise comes from a committed entry, so every later leader has the entry in its log. A new leader cannot
 // know which of the last entries its predecessor decided and signed. The new leader therefore decides them with the
 // block windows that the log gives them, which yields the same promises again, and places an entry anew only if the
-// earlier leaders have said that they never decided the entry. The new leader serves once all of those entries are
-// decided.
+// earlier leaders had no permit for it, or have said that they never decided it. The new leader serves once all of
+// those entries are decided.
 //
 // Any replica can deliver the legs of the entries that it knows to be decided, without waiting for the election: every
 // replica measures the chains' delay (chainstatus.go), sends legs to a chain that asks for them, and sends statements

@@ -272,3 +272,17 @@ func TestALeaderThatIsShortOfCoresKeepsTheLead(t *testing.T) {
 		return nil
 	})
 }
+
+func TestDisksThatTakeSecondsServeNothingInTime(t *testing.T) {
+	c := newCluster(t)
+	c.writeTime = 1600 * time.Millisecond
+	c.runUntil(c.seal(2).Add(-time.Second))
+	c.propose()
+	c.run(4500 * time.Millisecond)
+	knownbug.Expect(t, 22, func() error {
+		if c.receipts() == 0 {
+			return fmt.Errorf("a single request has no receipt after 4.5 s, on disks that take %v", c.writeTime)
+		}
+		return nil
+	})
+}

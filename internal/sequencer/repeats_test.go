@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -278,4 +279,17 @@ func TestOldRepeatsAreAnsweredConcurrentlyWhileTheirGatewayWaits(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+func TestARepeatBehindTooManyOthersIsDeclined(t *testing.T) {
+	o := newOutage(t)
+	now := time.Now()
+	o.queue.add(now, o.repeat(0))
+	o.drain(now.Add(5 * time.Second)) // The repeats in front of it have taken this long.
+	knownbug.Expect(t, 21, func() error {
+		if reason := o.answers[0].Outcomes[0].Refusal; reason != refusal.None {
+			return errors.New("the repeat of a promise got " + reason.String())
+		}
+		return nil
+	})
 }

@@ -77,7 +77,7 @@ const (
 	storm
 	disaster
 
-	// The remaining scenarios are those of RunStalls. isInterruption depends on their order.
+	// The scenarios up to stormWithStalls are those of RunStalls. isInterruption depends on their order.
 	stalledDisks
 	slowDisks
 	stallAndNewLeader

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -80,6 +81,32 @@ func TestDiskFaults(t *testing.T) {
 	}
 }
 
+// TestStormsWithVoidPositions loses all but the first legs of some blocks, so that their senders' next legs are void.
+// Other faults do that only in about one storm in a hundred.
+func TestStormsWithVoidPositions(t *testing.T) {
+	void := 0
+	eachSeed(0, 30, func(seed uint64) Result {
+		w := newWorldOf([]scenario{storm}, seed, nil)
+		for _, s := range w.sequencers {
+			s.filterMessage = func(message any) any {
+				legs, areLegs := message.(*protocol.Legs)
+				if areLegs && legs.Block%2 == 0 && legs.Block < 10 && legs.First > 0 {
+					return nil
+				}
+				return message
+			}
+		}
+		return w.play()
+	}, func(seed uint64, r Result) bool {
+		report(t, seed, r)
+		void += r.Counts["void"]
+		return true
+	})
+	if t.Logf("%d positions were void", void); void == 0 {
+		t.Error("no position was void")
+	}
+}
+
 // playSeeds plays the seeds that the flags ask for, reports their violations, and sums up their counts.
 func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) (count uint64, totals map[string]int) {
 	count = *seedCount
@@ -114,7 +141,7 @@ func playSeeds(t *testing.T, run func(seed uint64, logOutput io.Writer) Result) 
 // checkCoverage checks that the seeds still bring the system into each situation that the simulation is meant to test.
 func checkCoverage(t *testing.T, totals map[string]int) {
 	wanted := []string{
-		"honored", "broken", "void", "claim", "checkpoint fetched", "chain rebuilt", "accounts imported",
+		"honored", "broken", "claim", "checkpoint fetched", "chain rebuilt", "accounts imported",
 		"lost legs imported", "disaster: witnessed", "disaster: abrupt",
 		"refused: block_full", "refused: account_busy", "refused: insufficient_funds", "refused: sender_recovering",
 		"refused: chain_lagging", "refused: exposure_limit", "refused: collateral_exhausted", "refused: nonce_too_high",

@@ -36,19 +36,27 @@ func playAtTheWorstInstant(t *testing.T, seed uint64, fault func(*world)) []Viol
 	return slices.DeleteFunc(violations, func(v Violation) bool { return v.Rule == Resumes })
 }
 
-// No design avoids this; see journal/permits.md.
-func TestAPauseOfAllSequencersInsideADecision(t *testing.T) {
-	violations := playAtTheWorstInstant(t, 0, func(w *world) {
+// breakByPausingSequencers stops all sequencers inside a decision until the block has sealed, and returns the promise
+// that breaks. No design avoids that; see journal/permits.md.
+func breakByPausingSequencers(t *testing.T, seed uint64) error {
+	violations := playAtTheWorstInstant(t, seed, func(w *world) {
 		for _, n := range w.nodesOf(config.Sequencer) {
 			w.pause(n, 4000)
 		}
 	})
-	knownbug.Expect(t, 18, func() error {
-		if i := slices.IndexFunc(violations, func(v Violation) bool { return v.Rule == HarmlessStall }); i >= 0 {
-			return fmt.Errorf("%s", violations[i].Detail)
-		}
-		return nil
-	})
+	if i := slices.IndexFunc(violations, func(v Violation) bool { return v.Rule == HarmlessStall }); i >= 0 {
+		return fmt.Errorf("%s", violations[i].Detail)
+	}
+	return nil
+}
+
+func TestAPauseOfAllSequencersInsideADecision(t *testing.T) {
+	knownbug.Expect(t, 18, func() error { return breakByPausingSequencers(t, 0) })
+}
+
+// A sequencer measures time by the longer of its two clocks, so to it a suspension is a pause.
+func TestASuspensionOfOnlyTheSequencersInsideADecision(t *testing.T) {
+	knownbug.Expect(t, 32, func() error { return breakByPausingSequencers(t, 1) })
 }
 
 // A chain that was paused too waits for the legs of its overdue blocks.

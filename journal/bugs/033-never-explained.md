@@ -1,0 +1,14 @@
+# 33. Four failures in long runs were never explained
+
+- **State:** partly fixed
+- **Found by:** reading the journal and the documents
+- **How it showed:** A hand-over refused 16,343 requests. 3,636 promises broke 3 s after a one-way partition had healed,
+  578 broke with no fault, and a follower was behind for 123 s.
+- **Cause:** The hand-over went to a follower whose settlement status was stale. The other three are still unexplained,
+  and an independent tester could not repeat them.
+- **Fix:** No leader hands over to a replica whose settlement status is stale. Nothing was done for the other three.
+- **Cost:** none
+- **Test:** `TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus`. The tester's script now passes. No test
+  shows the other three, because no way to cause them is known.
+- **Known issue:** In long runs on separate machines, promises twice broke without a known cause, and were paid. A
+  follower once stayed behind for two minutes.

@@ -1,0 +1,52 @@
+# Permits, acknowledged legs and a longer cut-off
+
+We had turned down three remedies for promises that break at a failover, each for its cost in speed. All three are now
+in, with a fourth for a follower that is behind. This file says what each closes, and why the rest cannot be closed.
+
+## What was built
+
+| remedy | what it closes | what it costs |
+| --- | --- | --- |
+| **A leader decides only with a permit from a majority.** A successor asks a majority how far they have permitted, and places the later entries anew. | The leader dies in a stall, or just after one (bugs 16 and 19). | One round trip between sequencers for each receipt, without an fsync, and four small messages for each entry. |
+| **A leader signs only once the chains have acknowledged the legs.** | All sequencers vanish while legs are in the leader's sockets, or while the leader cannot reach a chain (bug 17). | One round trip to the slowest chain, which lets legs gather for 5 ms. When a chain fails, all receipts wait once for about 100 ms. |
+| **The cut-off margin is 500 ms** instead of 320. | An election and a commit that take between 270 and 450 ms (bug 16). | 180 ms more until the seal. |
+| **Blocks close 3 s before their seal while a trusted follower catches up**, and the margin then eases off over 20 s. | The leader dies, and its successor waits for that follower (bug 15). | Up to 2.5 s more until the seal meanwhile. The blocks that close early stay partly empty. |
+
+Two choices in the permits matter.
+
+- **A permit is not a decision.** If followers decided on the leader's announcement, the announcement would bind, and a
+  pause of the followers in that round trip would break promises that do not break today. So the leader checks the time
+  again when it has the permit, and may still place the entry anew.
+- **A permit is not written to disk.** A second fsync could stall just as the first can, and a leader that died in that
+  stall would leave permitted entries behind again. A restarted replica answers as if it had permitted everything from
+  before its start.
+
+## What cannot be closed
+
+The chains seal by their own clocks, and each by itself. So for every entry there is a last moment at which its blocks
+can still be changed, and its legs reach the chains some time after that moment.
+
+**A pause at the worst instant (bug 18).** A leg that has left for one chain cannot be called back, so that last moment
+comes no later than the first write to a socket. Whatever the leader checks, it checks before that write. Pause all
+sequencers between the check and the last of the writes, until the seal. The leader cannot tell this run from one
+without a pause, so it has bound itself to the blocks; nobody else runs who could deliver; and the chain seals. Reading
+the clock again before signing would not help: the promise is in the book, goes into the record, and is paid whether or
+not it is signed. Only chains that wait for the sequencers would close the case, and they must seal every 2 s. The
+instant is not short, because it includes deciding the entry in the book.
+
+**A death at the worst instant (bug 19).** Take two runs. In one the leader dies just before it decides a permitted
+entry. In the other it dies just after it has sent that entry's legs to a chain. The survivors see the same in both, and
+the chain may be slow to tell them, so they must keep the entry's blocks in both. If they then cannot act until the
+seal, because all disks stall from that same instant or because all sequencers are dead, the first run breaks a promise
+that nobody has signed. Permits shrink this from all that is in flight in a stall to the entries of one round trip. When
+all sequencers die, the permits are lost, and the case covers all that was in flight. Permits on disk would shrink that
+too, but would reopen the case of the stall, so we did not build them.
+
+**A chain that is slow when all sequencers vanish (bug 17).** Waiting for every chain without a limit would close this.
+But a batch has one signature, so one halted chain would then stop the receipts of all others, against G26. The leader
+waits only for chains that some replica reaches within `silence_limit`, and for at most `lag_limit`. Holding back only
+the receipts that name the slow chain would be possible, and was not built.
+
+**A follower that is far behind (bug 15).** With three sequencers and the leader gone, nothing is durable until the
+follower that is behind has written it, and it writes its log in order. The gap is then as long as that follower needs,
+unless receipts are signed from one disk, against G5.
