@@ -394,7 +394,7 @@ func TestTheBlocksOfALongStopAreFinalWithinThreeSeconds(t *testing.T) {
 			r.advance(time.Second, nil)
 		}
 		if final := r.machine.atBlockEnd.Chains[0].Number; final < overdue {
-			return fmt.Errorf("after 3 s, %d of %d empty blocks are final, so the chain gets no promises", final, overdue)
+			return fmt.Errorf("after 3 s, %d of %d empty blocks are final, and promises must wait", final, overdue)
 		}
 		return nil
 	})
@@ -428,7 +428,7 @@ func TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower(t *testing.T)
 		exchange()
 	}
 	if sequences, headers := leader.recorded(t); len(sequences) != 9 || len(headers) != 2 || statuses == 0 {
-		t.Fatalf("%d statements and %d blocks are recorded, and %d statuses came", len(sequences), len(headers), statuses)
+		t.Fatalf("%d statements, %d blocks and %d statuses got through", len(sequences), len(headers), statuses)
 	}
 }
 
