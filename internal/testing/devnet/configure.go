@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -72,8 +72,11 @@ func (o Options) reconfigure(c *config.Network) error {
 	return cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes))
 }
 
-// isLocal reports whether a node serves plain HTTP on the loopback address, as the nodes of placeLocally do.
-func isLocal(node config.Node) bool { return strings.HasPrefix(node.URL(), "http://"+loopback+":") }
+// isLocal reports whether a node serves plain HTTP on a loopback address, as the nodes of placeLocally do.
+func isLocal(node config.Node) bool {
+	host, _, _ := net.SplitHostPort(node.HTTP)
+	return net.ParseIP(host).IsLoopback() && !node.HTTPS
+}
 
 func (o Options) apply(g *genesis.Genesis, t *config.Tuning) {
 	if o.Genesis != nil {
