@@ -12,15 +12,16 @@ nodes=$(tr -d '[]' < "$config/network.toml" |
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 units=$root/etc/systemd/system
-mkdir -p "$root/usr/local/bin" "$root/etc/keelhaul/keys" "$root/etc/sysusers.d" "$units/keelhaul.target.wants"
+mkdir -p "$root/usr/local/bin" "$root/etc/keelhaul/keys" "$root/etc/keelhaul/shipped" "$root/etc/sysusers.d" \
+	"$units/keelhaul.target.wants"
 install -m 755 "$deploy/../bin/keelhaul" "$root/usr/local/bin"
 install -m 644 "$deploy/keelhaul@.service" "$deploy/keelhaul.target" "$units"
 install -m 644 "$config/genesis.json" "$config/network.toml" "$config"/*.crt "$root/etc/keelhaul"
-# A node refuses to start on another host than its own, as it otherwise would here after it has moved away.
-echo "$host" > "$root/etc/keelhaul/host"
 echo 'u keelhaul - "Keelhaul nodes"' > "$root/etc/sysusers.d/keelhaul.conf"
 for node in $nodes; do
 	install -m 600 "$config/keys/$node".* "$root/etc/keelhaul/keys"
+	# With this file, the node refuses to start here once it has moved away.
+	echo "$host" > "$root/etc/keelhaul/shipped/$node"
 	ln -s ../keelhaul@.service "$units/keelhaul.target.wants/keelhaul@$node.service"
 done
 # Directories are left out, so that unpacking changes no directory's owner or mode.

@@ -2,6 +2,7 @@ package operators
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // TestAHostGetsItsOwnKeysAndUnitsAndNoOthers unpacks what deploy/pack.sh makes for one of three hosts. The archive must
@@ -22,10 +24,10 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	const hosts = "host1,host10,host11" // The first name is a prefix of the others.
 	run(t, harness.Binary, "init", "--dir", net, "--gateways", "host1", "--sequencers", hosts, "--chains", hosts,
 		"--settlement", hosts, "--oracles", "host10")
-	ship := func() {
-		run(t, "bash", "-o", "pipefail", "-c", `"$0"/deploy/pack.sh "$1" host1 | tar -xC "$2"`, checkout, net, root)
+	ship := func(host string) {
+		run(t, "bash", "-o", "pipefail", "-c", `"$0"/deploy/pack.sh "$1" "$3" | tar -xC "$2"`, checkout, net, root, host)
 	}
-	ship()
+	ship("host1")
 
 	var units, keys []string
 	for _, name := range []string{"ferrow", "gateway-1", "quay", "sequencer-1", "settlement-1"} {
@@ -35,7 +37,7 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	keys = append(keys, "sequencer-1.signer")
 	slices.Sort(keys)
 	for dir, want := range map[string][]string{
-		"etc/keelhaul":      {"ca.crt", "genesis.json", "host", "keys", "network.toml"},
+		"etc/keelhaul":      {"ca.crt", "genesis.json", "keys", "network.toml", "shipped"},
 		"etc/keelhaul/keys": keys,
 		"etc/systemd/system/keelhaul.target.wants": units,
 		"usr/local/bin": {"keelhaul"},
@@ -47,7 +49,7 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	}
 
 	run(t, harness.Binary, "admin", "--config", net, "replace", "quay", "--host", "host2")
-	ship()
+	ship("host1")
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	output, _ := exec.CommandContext(ctx, harness.Binary, "node", "--config", filepath.Join(root, "etc/keelhaul"),
@@ -55,4 +57,10 @@ func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
 	if !strings.Contains(string(output), "quay belongs on host2") {
 		t.Errorf("quay started on the host that it has left:\n%s", output)
 	}
+
+	// If both names are one machine's, it gets both shipments, and runs the nodes of both.
+	ship("host2")
+	shipped, err := config.Load(filepath.Join(root, "etc/keelhaul"))
+	check(t, err)
+	check(t, errors.Join(shipped.CheckHost(shipped.Locate("quay")), shipped.CheckHost(shipped.Locate("ferrow"))))
 }

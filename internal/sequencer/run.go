@@ -64,7 +64,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	s := New(n.Net, n.Name, rand.Uint64(), h, n.Logger)
 	h.sequencer = s
-	s.SignAs(crypto.PubkeyToAddress(key.PublicKey))
+	signer := crypto.PubkeyToAddress(key.PublicKey)
+	s.SignAs(signer)
+	n.StoredSigner = n.Net.FollowSigner(n.Name, signer)
 	logBytes := n.Net.Tuning.LogMiB << 20
 	raftConfig := raftlog.Config{
 		ElectionTimeout: n.Net.Tuning.Election,

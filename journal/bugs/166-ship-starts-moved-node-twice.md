@@ -8,5 +8,5 @@
   host.
 - **Fix:** `deploy/pack.sh` writes the host's name into the configuration directory, and a node refuses to start if
   network.toml puts it elsewhere. The runbook also says to disable the unit.
-- **Cost:** A packed configuration has one more file, `host`.
+- **Cost:** A packed configuration has one more file for each node (see bug 179).
 - **Test:** `TestAHostGetsItsOwnKeysAndUnitsAndNoOthers`, which fails without the fix. The tester's script now passes.

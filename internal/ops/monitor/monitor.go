@@ -47,6 +47,7 @@ type nodeStatus struct {
 	RemovedGateways int
 	Genesis         common.Hash
 	Addresses       string
+	Moved           bool
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64

@@ -76,6 +76,9 @@ func TestProblems(t *testing.T) {
 		"the node at quay's address has another genesis.json, and so belongs to another network\nquay is down": func(s []*nodeStatus) {
 			s[quay].Genesis[0]++
 		},
+		"quay still runs at its old address, where other nodes no longer look for it": func(s []*nodeStatus) {
+			s[quay].Moved = true
+		},
 		"quay is down": func(s []*nodeStatus) {
 			s[quay] = nil
 		},

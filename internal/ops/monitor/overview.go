@@ -147,6 +147,9 @@ func (o *Overview) checkTopologies(network *config.Network, statuses []*nodeStat
 		if s != nil && s.RemovedGateways < removed {
 			o.report("%s has an old %s, and so still accepts a gateway that was removed", s.Name, config.TopologyFile)
 		}
+		if s != nil && s.Moved {
+			o.report("%s still runs at its old address, where other nodes no longer look for it", s.Name)
+		}
 		if s != nil && s.Addresses != addresses {
 			o.report("%s has other addresses in its %s, and so may not reach every node", s.Name, config.TopologyFile)
 		}

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
@@ -28,6 +30,11 @@ func filesIn(dir string) map[string]string {
 		return err
 	}))
 	return files
+}
+
+// storedSigner returns the address of the key in the sequencer's file.
+func storedSigner(n *Network) common.Address {
+	return crypto.PubkeyToAddress(must(n.SigningKey("sequencer")).PublicKey)
 }
 
 func TestCreateLeavesWhatRemainsOfAConfigurationAlone(t *testing.T) {
@@ -53,7 +60,7 @@ func TestOnlyOneOfSeveralCreationsSucceeds(t *testing.T) {
 		})
 	}
 	runs.Wait()
-	if n := must(Load(dir)); created.Load() != 1 || *n.StoredSigner("sequencer") != n.Genesis.Signers[0] {
+	if n := must(Load(dir)); created.Load() != 1 || storedSigner(n) != n.Genesis.Signers[0] {
 		t.Fatalf("%d creations succeeded, or their keys are mixed", created.Load())
 	}
 }
@@ -101,7 +108,8 @@ func TestShippingAnOldConfigurationDestroysNoSigningKey(t *testing.T) {
 	n := smallNetwork(t)
 	backup := filesIn(n.Dir)
 	address := must(n.ReplaceSigningKey("sequencer"))
-	if *n.StoredSigner("sequencer") != address {
+	stored := n.FollowSigner("sequencer", address)
+	if storedSigner(n) != address {
 		t.Fatal("the new key is not the stored one")
 	}
 	active := fmt.Appendf(nil, "%x", crypto.FromECDSA(must(n.SigningKey("sequencer"))))
@@ -112,7 +120,7 @@ func TestShippingAnOldConfigurationDestroysNoSigningKey(t *testing.T) {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(filesIn(n.Dir))), holdsActive) {
 		t.Error("the active key is in no file")
 	}
-	if *n.StoredSigner("sequencer") != n.Genesis.Signers[0] {
+	if stored.Address() != n.Genesis.Signers[0] {
 		t.Error("the return of the old key does not show")
 	}
 }
@@ -136,7 +144,20 @@ func TestAKeyChangeThatFailsLeavesTheOldKey(t *testing.T) {
 	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}))
 	_, err := n.ReplaceSigningKey("sequencer")
 	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
-	if err == nil || *n.StoredSigner("sequencer") != n.Genesis.Signers[0] {
+	if err == nil || storedSigner(n) != n.Genesis.Signers[0] {
 		t.Fatalf("the old key is gone, or the error is missing: %v", err)
+	}
+}
+
+func TestAKeyWhosePasswordTheHostLacksIsNoStoredSigner(t *testing.T) {
+	n := smallNetwork(t)
+	stored := n.FollowSigner("sequencer", n.Genesis.Signers[0])
+	key := must(crypto.GenerateKey())
+	plain := &keystore.Key{Address: crypto.PubkeyToAddress(key.PublicKey), PrivateKey: key}
+	must(0, replaceFiles(n.Dir, map[string][]byte{
+		keyFile("sequencer", "signer"): must(keystore.EncryptKey(plain, "secret", 2, 1)),
+	}))
+	if address := stored.Address(); address != (common.Address{}) {
+		t.Fatalf("after a restart, the sequencer is said to sign as %s", address)
 	}
 }

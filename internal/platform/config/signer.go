@@ -106,19 +106,39 @@ func isSafeToDecrypt(c *keystore.CryptoJSON) bool {
 	return isComplete && isAffordable && inRange("dklen", 32, 32)
 }
 
-// StoredSigner returns the address of the key with which a sequencer will sign after its next start. The address is
-// zero if the key's file is missing or damaged. It is nil for a keystore that does not show its address, as some
-// wallets write them, because decrypting one takes a second.
-func (n *Network) StoredSigner(name string) *common.Address {
-	text, _ := os.ReadFile(filepath.Join(n.Dir, keyFile(name, "signer"))) // A file that cannot be read has no key.
-	if key, err := crypto.HexToECDSA(string(bytes.TrimSpace(text))); err == nil {
-		return new(crypto.PubkeyToAddress(key.PublicKey))
+// A StoredSigner follows the file of a sequencer's signing key, which the sequencer itself reads only at its start. It
+// is not safe for concurrent use.
+type StoredSigner struct {
+	network *Network
+	name    string
+	// text is the content that the file had when address was worked out. Decrypting a key takes a second.
+	text    []byte
+	address common.Address
+}
+
+// FollowSigner returns a StoredSigner for a sequencer that has just read the key with the given address.
+func (n *Network) FollowSigner(name string, address common.Address) *StoredSigner {
+	s := &StoredSigner{network: n, name: name, address: address}
+	s.text = s.read()
+	return s
+}
+
+// Address returns the address of the key with which the sequencer would sign after a restart, or zero if it could not
+// read that key.
+func (s *StoredSigner) Address() common.Address {
+	if text := s.read(); !bytes.Equal(text, s.text) {
+		s.text, s.address = text, common.Address{}
+		if key, err := s.network.SigningKey(s.name); err == nil {
+			s.address = crypto.PubkeyToAddress(key.PublicKey)
+		}
 	}
-	var file struct{ Address string }
-	if json.Unmarshal(text, &file) == nil && file.Address == "" {
-		return nil
-	}
-	return new(common.HexToAddress(file.Address))
+	return s.address
+}
+
+// read returns the content of the key's file, or nothing if the file cannot be read.
+func (s *StoredSigner) read() []byte {
+	text, _ := os.ReadFile(filepath.Join(s.network.Dir, keyFile(s.name, "signer")))
+	return text
 }
 
 // ReplaceSigningKey gives a sequencer a new signing key, which the sequencer uses from its next start. The file with

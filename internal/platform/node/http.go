@@ -131,8 +131,11 @@ func (n *Node) takeStatus() (status, error) {
 		"genesis":         n.Net.Genesis.Hash(),
 		"addresses":       n.Net.AddressDigest(),
 	}
-	if n.Role == config.Sequencer {
-		fields["storedSigner"] = n.Net.StoredSigner(n.Name)
+	if n.Net.Locate(n.Name) != n.Node {
+		fields["moved"] = true
+	}
+	if n.StoredSigner != nil {
+		fields["storedSigner"] = n.StoredSigner.Address()
 	}
 	var ready bool
 	var extra map[string]any

@@ -53,6 +53,8 @@ type Node struct {
 	// Status reports whether the node has caught up, and returns the role's own fields for /status. It runs on the
 	// event loop.
 	Status func() (ready bool, extra map[string]any)
+	// StoredSigner is set by a sequencer. It reads a file, so /status asks it off the event loop.
+	StoredSigner *config.StoredSigner
 	// Prepare is optional, and may change a peer's messages before they reach the event loop. It is for work that needs
 	// no state, such as checking signatures, and runs on the goroutine that reads from that peer.
 	Prepare func(messages []any) []any

@@ -99,12 +99,13 @@ func (n *Network) awaitService(ctx context.Context) error {
 	for {
 		var waiting error
 		_, leader := n.findLeader(ctx)
+		launched := time.Now().UnixMilli() >= n.Config.Genesis.TimeMs
 		for _, m := range n.members() {
 			if !m.process.alive() {
 				return fmt.Errorf("%s ended as the network started: %s", m.Name, logTail(LogFile(n.dir, m.Name)))
 			}
 			if waiting == nil {
-				waiting = m.checkServing(ctx, leader.Chains)
+				waiting = m.checkServing(ctx, leader.Chains, launched)
 			}
 		}
 		if waiting == nil {
@@ -134,11 +135,12 @@ func (n *Network) backlog(ctx context.Context) (blocks uint64) {
 }
 
 // checkServing returns why m does not serve yet, or nil. chains is what the leader says about the chains.
-func (m *member) checkServing(ctx context.Context, chains []api.ChainHealth) error {
+// Until the network is launched, at its genesis time, no chain accepts anything.
+func (m *member) checkServing(ctx context.Context, chains []api.ChainHealth, launched bool) error {
 	if err := m.Ready(ctx); err != nil {
 		return fmt.Errorf("%s is not ready (%w)", m.Name, err)
 	}
-	if m.Role != config.Gateway {
+	if m.Role != config.Gateway || !launched {
 		return nil
 	}
 	type slot struct{ Accepting bool }

@@ -1,4 +1,4 @@
-# A miss that becomes final exactly at its deadline is not charged to the chain's budget
+# 178. A miss that becomes final exactly at its deadline is not charged to the chain's budget
 
 - **State:** fixed
 - **Found by:** reading the code

@@ -1,4 +1,4 @@
-# A follower decides a late entry with its old block windows, and stops
+# 175. A follower decides a late entry with its old block windows, and stops
 
 - **State:** fixed
 - **Found by:** a run of the end-to-end tests on three busy cores

@@ -1,4 +1,4 @@
-# A follower with no room for a checkpoint fetches it again and again
+# 176. A follower with no room for a checkpoint fetches it again and again
 
 - **State:** fixed
 - **Found by:** an independent tester, by reading the code

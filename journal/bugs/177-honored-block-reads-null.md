@@ -1,4 +1,4 @@
-# A block whose promises are already honored reads as null at its chain
+# 177. A block whose promises are already honored reads as null at its chain
 
 - **State:** fixed
 - **Found by:** a run of the tester's script for bug 101
