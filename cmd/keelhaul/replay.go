@@ -25,13 +25,16 @@ func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(f.Data) > 0 {
-		return network.Genesis, f.Data, verdictstore.RequireRecords(f.Data)
+	if err := verdictstore.RequireRecords(f.Data); err != nil {
+		return nil, nil, err
 	}
-	for _, name := range network.Names(config.Settlement) {
-		dataDirs = append(dataDirs, devnet.DataDir(f.Dir, name))
+	dataDirs = f.Data
+	if len(f.Data) == 0 {
+		for _, name := range network.Names(config.Settlement) {
+			dataDirs = append(dataDirs, devnet.DataDir(f.Dir, name))
+		}
 	}
-	return network.Genesis, dataDirs, nil
+	return network.Genesis, dataDirs, verdictstore.RequireNetwork(network.Genesis, dataDirs)
 }
 
 type replayCmd struct {

@@ -23,7 +23,12 @@ const (
 	maxFilterChanges = 1024
 )
 
-var errNoFilter = refusal.Malformed.Because("filter not found; create it again")
+// errNoFilter has the code that Ethereum's nodes use for it. Only after that code does viem create its filter again.
+var errNoFilter = &jsonrpc.Error{
+	Code:    -32000,
+	Message: "filter not found; create it again",
+	Data:    jsonrpc.ErrorData{Reason: refusal.Malformed.String()},
+}
 
 // A filter is what a client polls with eth_getFilterChanges. Only a filter of blocks ever has changes, because the
 // chain has no logs, and its pending transactions are private.

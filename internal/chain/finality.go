@@ -41,8 +41,8 @@ type RebuildTarget struct {
 	Hash   common.Hash
 	// Known is the last of the chain's own blocks that is known to be final.
 	Known promise.BlockNumber
-	// Members supply the blocks, and Sequencers the accounts and the transactions. Each list is in the order in which
-	// to ask. Sequencers has only those that are live.
+	// Members supply the blocks, and Sequencers the accounts. Each list is in the order in which to ask.
+	// Sequencers has only those that are live.
 	Members, Sequencers []string
 	// Sequence is the highest sequence number that the chain has received. The rebuilt disk must keep it.
 	Sequence promise.Sequence

@@ -83,13 +83,22 @@ func (h *history) setCheckpointBlock(final promise.BlockNumber) {
 // indexAndPrune indexes the log to its end, and prunes the oldest blocks while the history is larger than RetainMiB or
 // older than RetainFor. It never prunes what a restart needs.
 func (h *history) indexAndPrune(now time.Time, tuning *config.Tuning) error {
+	last, err := h.forgetOldBlocks(now, tuning)
+	if last == nil {
+		return err
+	}
+	// Prune waits for the disk, so mu is not held: readers would wait too, and keep the HTTP port's turns meanwhile.
+	return h.log.Prune(last.resume)
+}
+
+// forgetOldBlocks is the part of indexAndPrune that changes the memory. It returns the last block that it forgot.
+func (h *history) forgetOldBlocks(now time.Time, tuning *config.Tuning) (last *storedBlock, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err := h.indexNewRecords(); err != nil {
-		return err
+		return nil, err
 	}
 	expired := h.genesis.BlockAt(h.chain, now.Add(-tuning.RetainFor).UnixMilli())
-	var last *storedBlock
 	for len(h.blocks) > 0 && h.blocks[0].header.Number < h.checkpointBlock {
 		tooLarge := h.bytes > tuning.RetainMiB<<20
 		tooOld := h.blocks[0].header.Number <= expired
@@ -101,11 +110,10 @@ func (h *history) indexAndPrune(now time.Time, tuning *config.Tuning) error {
 		h.blocks = h.blocks[1:]
 		h.bytes -= last.bytes
 	}
-	if last == nil {
-		return nil
+	if last != nil {
+		h.index.forgetBefore(last.header.Number + 1)
 	}
-	h.index.forgetBefore(last.header.Number + 1)
-	return h.log.Prune(last.resume)
+	return last, nil
 }
 
 // indexNewRecords indexes the log records that were appended since the last call. The caller must hold mu.

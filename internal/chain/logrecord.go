@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -70,6 +71,17 @@ type storedLeg struct {
 	hash common.Hash
 	from common.Address
 	raw  []byte
+}
+
+// gasAfter returns the gas that the block had used after the run's last leg.
+func (r *legRun) gasAfter() uint64 {
+	gas := r.gasBefore
+	for _, leg := range r.legs {
+		if tx := new(ethtx.Tx); tx.Parse(leg.raw) == nil {
+			gas += tx.Gas
+		}
+	}
+	return gas
 }
 
 // appendTo appends the run's log record to b.

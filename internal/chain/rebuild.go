@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -77,6 +76,12 @@ func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget)
 	}
 	spare := newSpareBodies()
 	if agreed < target.Number {
+		if b, err := d.history.block(agreed); err == nil {
+			spare.headers[agreed] = []protocol.Header{b.header}
+		}
+		if err := spare.addOwn(d.log, agreed+1); err != nil {
+			return err
+		}
 		setAside, err := disk.Open(d.setAsidePath(), disk.Options{ReadOnly: true})
 		if err == nil {
 			defer setAside.Close()
@@ -85,16 +90,36 @@ func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget)
 		if err != nil && !errors.Is(err, disk.ErrNoRecord) {
 			return err
 		}
-		if err := spare.addOwn(d.log, agreed+1); err != nil {
+		if err := d.fetchBodies(ctx, spare); err != nil {
 			return err
 		}
-		d.fetchBodies(ctx, target, spare)
 	}
 	if err := d.log.Append(encodeRebuild(agreed+1, target.Sequence)); err != nil {
 		return err
 	}
-	return d.fetchBlocks(ctx, target, agreed+1, target.Number, func(b *protocol.RollupBlock) error {
+	return d.appendBlocksAfter(ctx, target, agreed, spare)
+}
+
+// appendBlocksAfter appends the final blocks after last. Those that settlement has pruned come from the chain's own
+// logs, if those have all of their hashes.
+func (d *diskStore) appendBlocksAfter(
+	ctx context.Context, target RebuildTarget, last promise.BlockNumber, spare *spareBodies,
+) error {
+	add := func(b *protocol.RollupBlock) error {
+		last = b.Header.Number
 		return d.appendBlock(b, spare.legsOf(b, &d.node.Net.Genesis.Chains[d.chain]), target.Sequence)
+	}
+	return d.fetchBlocks(ctx, target, last+1, target.Number, func(b *protocol.RollupBlock) error {
+		for _, header := range spare.ancestorsOf(b.Header, last) {
+			own := protocol.RollupBlock{Header: header, Hashes: spare.hashesOf(header.Number)}
+			if protocol.TxRoot(own.Hashes) != header.TxRoot {
+				continue
+			}
+			if err := add(&own); err != nil {
+				return err
+			}
+		}
+		return add(b)
 	})
 }
 
@@ -134,11 +159,7 @@ func (d *diskStore) appendBlock(b *protocol.RollupBlock, legs []storedLeg, seque
 			return err
 		}
 		run.start.Next += promise.Position(len(run.legs))
-		for _, leg := range run.legs {
-			if tx := new(ethtx.Tx); tx.Parse(leg.raw) == nil {
-				run.gasBefore += tx.Gas
-			}
-		}
+		run.gasBefore = run.gasAfter()
 	}
 	return d.log.Append(encodeSeal(&b.Header, run.start.Next, b.Hashes[len(legs):]))
 }

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -38,6 +40,8 @@ type diskRig struct {
 	// stopsAt has, for each peer that fails, the first block that the peer cannot send.
 	stopsAt map[string]promise.BlockNumber
 	oldest  promise.BlockNumber // the first block that settlement retains
+	// beforeLog is optional. It runs before a sequencer sends its transactions, which it does only if the result is true.
+	beforeLog func(ctx context.Context, sequencer string) bool
 }
 
 func newDiskRig(t *testing.T) *diskRig {
@@ -74,6 +78,9 @@ func (r *diskRig) storeWithBadBit(distance int) {
 // open opens the data directory for the chain with the given index.
 func (r *diskRig) open(chain int) (*diskStore, *State, error) {
 	network := &config.Network{Genesis: r.genesis, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	for _, name := range []string{"a", "b", "c"} {
+		network.Nodes = append(network.Nodes, config.Node{Name: name, Role: config.Sequencer})
+	}
 	d, state, err := openStore(&node.Node{Net: network, DataDir: r.dir, Logger: slog.New(slog.DiscardHandler)}, chain)
 	if err == nil {
 		d.fetch = r.serve
@@ -81,7 +88,7 @@ func (r *diskRig) open(chain int) (*diskStore, *State, error) {
 	return d, state, err
 }
 
-func (r *diskRig) serve(_ context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+func (r *diskRig) serve(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
 	var out bytes.Buffer
 	stop, fails := r.stopsAt[from]
 	switch {
@@ -99,7 +106,7 @@ func (r *diskRig) serve(_ context.Context, from, name string, argument []byte, r
 	case name == protocol.FinalState:
 		out.Write(make([]byte, 8))
 		_ = r.state.accounts.Snapshot().Write(&out)
-	default:
+	case r.beforeLog == nil || r.beforeLog(ctx, from):
 		_ = rlp.Encode(&out, r.logged)
 	}
 	return read(bufio.NewReader(&out))
@@ -285,10 +292,88 @@ func TestAChainsOwnClockIsNotEnoughToPruneByAge(t *testing.T) {
 	defer d.log.Close()
 	d.history.setCheckpointBlock(finalBlocks)
 	later := r.now.Add(2 * d.node.Net.Tuning.RetainFor)
-	d.sequencerMs.Store(r.sources.latestSentMs())
+	d.sequencerMs.Store(r.sources.agreedMs())
 	want(t, "error", d.indexAndPrune(later), nil)
 	want(t, "the first log record", d.log.First(), 0)
 	d.sequencerMs.Store(later.UnixMilli())
 	want(t, "error", d.indexAndPrune(later), nil)
 	want(t, "pruned once both clocks agree", d.log.First() > 0, true)
+}
+
+func TestTheClockOfOneSequencerIsNotEnoughToPruneByAge(t *testing.T) {
+	r := newReadyRig(t)
+	right := r.now.UnixMilli()
+	r.now = r.now.Add(8 * 24 * time.Hour)
+	r.ping("a", protocol.Cursor{})
+	want(t, "the others' clocks hold the time back", r.sources.agreedMs() <= right, true)
+	r.deliver("b", &protocol.Disconnected{})
+	r.deliver("c", &protocol.Disconnected{})
+	want(t, "so does their absence", r.sources.agreedMs() <= right, true)
+	r.ping("b", protocol.Cursor{})
+	want(t, "the time of a majority", r.sources.agreedMs(), r.now.UnixMilli())
+}
+
+func TestARebuildKeepsTheIntactBlocksThatSettlementHasPruned(t *testing.T) {
+	for name, c := range map[string]struct {
+		damaged int // Log record 2n-2 has the legs of block n, and the next has its seal.
+		want    []promise.BlockNumber
+	}{
+		"damage in the legs of block 1": {0, []promise.BlockNumber{2, 3, 4}},
+		"damage in the seal of block 1": {1, []promise.BlockNumber{1, 2, 3, 4}},
+		"damage in the legs of block 2": {2, []promise.BlockNumber{1, 3, 4}},
+		"damage in the seal of block 2": {3, []promise.BlockNumber{1, 2, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDiskRig(t)
+			r.oldest = 4
+			want(t, "error", os.WriteFile(r.store(r.records...)[c.damaged], []byte("damage"), 0o644), nil)
+			want(t, "error", r.rebuild(), nil)
+			r.wantTransactions(c.want...)
+		})
+	}
+}
+
+func TestARebuildTakesNoBlockFromItsOwnDiskThatIsNotFinal(t *testing.T) {
+	r, other := newDiskRig(t), newReadyRig(t)
+	other.legs(1, 0, alice.pay(0), bob.pay(0))
+	for range 3 {
+		other.seal()
+	}
+	r.store(other.records...)
+	r.oldest = 4
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions()
+}
+
+func TestARebuildGetsTransactionsFromASequencerThatHasNotPingedYet(t *testing.T) {
+	r := newDiskRig(t)
+	r.logged = [][]byte{alice.pay(3)}
+	r.beforeLog = func(_ context.Context, sequencer string) bool { return sequencer == "a" }
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions(4)
+}
+
+func TestARebuildIsTriedAgainUnlessAMajoritySendTheirTransactions(t *testing.T) {
+	r := newDiskRig(t)
+	r.stopsAt = map[string]promise.BlockNumber{"a": 0, "b": 0}
+	want(t, "the rebuild failed", r.rebuild() != nil, true)
+}
+
+func TestARebuildWaitsForSlowLogsButNotForASingleStraggler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDiskRig(t)
+		r.logged = [][]byte{alice.pay(3)}
+		takes := map[string]time.Duration{"a": time.Hour, "b": time.Minute, "c": time.Minute}
+		r.beforeLog = func(ctx context.Context, sequencer string) bool {
+			select {
+			case <-time.After(takes[sequencer]):
+			case <-ctx.Done():
+			}
+			return ctx.Err() == nil
+		}
+		started := time.Now()
+		want(t, "error", r.rebuild(), nil)
+		r.wantTransactions(4)
+		want(t, "the rebuild went on without the straggler", time.Since(started) < 2*time.Minute, true)
+	})
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +21,11 @@ const (
 	// showWait is how long a read waits for a block that is sealed, and not shown yet.
 	showWait         = 10 * statusInterval
 	showPollInterval = statusInterval / 5
+	// maxPatientReads is how many reads may wait for all of showWait. Each holds one of a gateway's connections to the
+	// chain, so without a limit the wallets that poll during an outage of settlement would keep every other read out.
+	maxPatientReads = jsonrpc.MaxReads / 4
+	// briefShowWait is how long the other reads wait. It still covers the next settlement status.
+	briefShowWait = 2 * statusInterval
 )
 
 // api answers Ethereum's JSON-RPC. Only the reads of accounts and eth_syncing run on the event loop. All other methods
@@ -32,6 +38,8 @@ type api struct {
 	published func() *progress                    // returns the progress that the event loop last published
 	showWait  time.Duration                       // the constant showWait, except in tests
 	filters   filterTable
+	// patientReads counts the reads that are waiting for all of showWait.
+	patientReads atomic.Int64
 }
 
 func (a *api) methods() jsonrpc.Methods {
@@ -114,7 +122,17 @@ func (a *api) heads() (heads, error) {
 // awaitShown reports whether a block is shown. For a block that may be on its way to settlement it waits a moment,
 // because a client can learn from an oracle that the block is final before the chain's next settlement status says so.
 func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
-	deadline := time.Now().Add(a.showWait)
+	wait := a.showWait
+	if a.patientReads.Add(1) <= maxPatientReads {
+		defer a.patientReads.Add(-1)
+	} else {
+		a.patientReads.Add(-1)
+		wait = briefShowWait
+		if a.published().isHeldUp() {
+			wait = 0
+		}
+	}
+	deadline := time.Now().Add(wait)
 	for {
 		p := a.published()
 		if number <= p.shown || number > p.sealed || ctx.Err() != nil || !time.Now().Before(deadline) {
@@ -209,7 +227,7 @@ func (a *api) locate(ctx context.Context, hash common.Hash) (b *storedBlock, pos
 	if !a.awaitShown(ctx, p.block) {
 		// A block that waits for settlement for a moment is simply not there yet. After a whole slot, the caller could
 		// conclude from null that the transaction has missed its block.
-		if now := a.published(); now.sealed > now.shown+1 {
+		if a.published().isHeldUp() {
 			err = refusal.Unavailable.Because("the newest blocks of %s have not reached settlement", a.rules.Name)
 		}
 		return nil, 0, err

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -411,5 +412,62 @@ func TestAPrunedTransactionIsNeverDenied(t *testing.T) {
 			return fmt.Errorf("the receipt of a pruned transaction is null, with the error %v", err)
 		}
 		return nil
+	})
+}
+
+func TestAForgottenFilterGetsTheCodeAfterWhichViemCreatesItAgain(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	err := jsonrpc.Call(t.Context(), s.url, nil, "eth_getFilterChanges", "0x80")
+	if e, ok := errors.AsType[*jsonrpc.Error](err); !ok || e.Code != -32000 {
+		t.Fatalf("got %#v, want the code -32000", err)
+	}
+}
+
+// A hookedFS calls beforeSyncDir before it syncs a directory.
+type hookedFS struct {
+	disk.FS
+	beforeSyncDir func()
+}
+
+func (f *hookedFS) SyncDir(dir string) error {
+	f.beforeSyncDir()
+	return f.FS.SyncDir(dir)
+}
+
+func TestTheHistoryIsNotLockedWhilePruningWaitsForTheDisk(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	fsys := &hookedFS{disk.OS, func() {}}
+	log, err := disk.Open(t.TempDir(), disk.Options{FS: fsys, SegmentBytes: 1})
+	want(t, "error", err, nil)
+	defer log.Close()
+	h := newHistory(log, s.genesis, 0)
+	s.api.history = h
+	s.seal()
+	s.seal()
+	s.copyRecords()
+	h.setCheckpointBlock(2)
+	fsys.beforeSyncDir = func() {
+		want(t, "a reader can take the lock", h.mu.TryLock(), true)
+		h.mu.Unlock()
+	}
+	want(t, "error", h.indexAndPrune(s.now, &config.Tuning{}), nil)
+	want(t, "the first log record", log.First(), 1)
+}
+
+func TestFewReadsWaitWhileSettlementIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &api{showWait: showWait, published: func() *progress { return &progress{sealed: 2} }}
+		var waiting atomic.Int64
+		for range jsonrpc.MaxReads {
+			waiting.Add(1)
+			go func() {
+				a.awaitShown(t.Context(), 1)
+				waiting.Add(-1)
+			}()
+		}
+		synctest.Wait()
+		got := waiting.Load()
+		time.Sleep(2 * showWait)
+		want(t, "the reads that held a connection", got, jsonrpc.MaxReads/4)
 	})
 }

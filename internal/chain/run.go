@@ -62,6 +62,9 @@ type progress struct {
 	caughtUp bool
 }
 
+// isHeldUp reports whether a sealed block has waited for settlement for a whole slot.
+func (p *progress) isHeldUp() bool { return p.sealed > p.shown+1 }
+
 func (c *Chain) progress() progress {
 	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.shown, c.state.final, c.caughtUp}
 }
@@ -69,7 +72,7 @@ func (c *Chain) progress() progress {
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
-	p.disk.sequencerMs.Store(p.sources.latestSentMs())
+	p.disk.sequencerMs.Store(p.sources.agreedMs())
 	if s := p.State(); s != nil {
 		p.disk.checkpointIfDue(now, s)
 	}

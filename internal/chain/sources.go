@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -119,12 +120,19 @@ func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
 	return 2*answered > len(ls.replicas)
 }
 
-// latestSentMs returns the latest time that a connected replica's last Ping gives, or 0 if there is none.
-func (ls *legSources) latestSentMs() (latest int64) {
-	for _, r := range ls.replicas {
-		latest = max(latest, int64(r.lastPing.SentMs))
+// agreedMs returns a time that the clocks of all connected replicas have reached, by their last Pings. It returns 0
+// unless those are a majority, because one replica may share a host, and so a wrong clock, with the chain.
+func (ls *legSources) agreedMs() int64 {
+	if !ls.hasHeardMajority() {
+		return 0
 	}
-	return latest
+	earliest := int64(math.MaxInt64)
+	for _, r := range ls.replicas {
+		if !r.lastPingAt.IsZero() {
+			earliest = min(earliest, int64(r.lastPing.SentMs))
+		}
+	}
+	return earliest
 }
 
 // hasHeardMajority reports whether a majority of the replicas have sent a Ping on their present connections.

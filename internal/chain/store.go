@@ -50,7 +50,7 @@ type diskStore struct {
 	history *history
 	// fetch is Transport.Fetch.
 	fetch func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
-	// sequencerMs is the latest time that a sequencer's Ping has given, by that sequencer's clock.
+	// sequencerMs is a time that the sequencers' clocks have reached; see legSources.agreedMs.
 	sequencerMs atomic.Int64
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
@@ -153,8 +153,8 @@ func (d *diskStore) start() (stop func() error) {
 	}
 }
 
-// indexAndPrune indexes and prunes the history. Pruning cannot be undone, so a block counts as old only if a
-// sequencer's clock says so too.
+// indexAndPrune indexes and prunes the history. Pruning cannot be undone, so a block counts as old only if the
+// sequencers' clocks say so too.
 func (d *diskStore) indexAndPrune(now time.Time) error {
 	confirmed := time.UnixMilli(min(now.UnixMilli(), d.sequencerMs.Load()))
 	return d.history.indexAndPrune(confirmed, &d.node.Net.Tuning)

@@ -9,7 +9,7 @@
   `/metrics` waited for the loop.
 - **Fix:** A block is made readable in memory under the lock, and is written after the lock is released. It is
   published, and sent to oracles, only once it is written. On every role, those three endpoints wait 1 s for the event
-  loop, and then say that the node is not ready.
+  loop, and then say that the node is not ready. A chain had the same mistake, which is bug 186.
 - **Cost:** none
 - **Test:** `TestQueriesAreAnsweredWhileABlockWaitsForTheDisk` and `TestANodeWhoseLoopIsStuckSaysThatItIsNotReady`,
   which fail without the fix. Both testers' scripts now pass.

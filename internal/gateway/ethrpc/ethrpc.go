@@ -165,8 +165,14 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 	}
 	waiting, cancel := context.WithTimeout(ctx, e.inclusionTimeout())
 	defer cancel()
-	// If the leader does not answer, no promise is known, and the chain's answer stands.
-	receipt, _ := e.backend.LatestReceipt(waiting, hash)
+	receipt, err := e.backend.LatestReceipt(waiting, hash)
+	if err != nil {
+		// The transaction may have landed while the call waited for the leader. If not, it may still be promised.
+		if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
+			return tx, err
+		}
+		return nil, refusal.Unavailable.Because("the transaction is in no block yet, and the leader does not answer")
+	}
 	if receipt == nil || receipt.Promise.Legs[0].ChainID != e.genesis.Chains[e.chain].ChainID {
 		return nil, nil
 	}

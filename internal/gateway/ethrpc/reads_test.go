@@ -34,6 +34,8 @@ type readRig struct {
 	polls    atomic.Uint64
 	balance  atomic.Uint64
 	requests atomic.Int64
+	// whileLeaderIsSilent is optional. If it is set, LatestReceipt calls it and fails.
+	whileLeaderIsSilent atomic.Pointer[func()]
 }
 
 func newReadRig(t *testing.T) *readRig {
@@ -73,6 +75,10 @@ func (r *readRig) header(_ context.Context, p jsonrpc.Params) (any, error) {
 
 // LatestReceipt knows a promise for every hash but the zero hash.
 func (r *readRig) LatestReceipt(_ context.Context, hash common.Hash) (*promise.Receipt, error) {
+	if meanwhile := r.whileLeaderIsSilent.Load(); meanwhile != nil {
+		(*meanwhile)()
+		return nil, refusal.Unavailable
+	}
 	if hash == (common.Hash{}) {
 		return nil, nil
 	}
@@ -135,5 +141,20 @@ func TestAWalletCanSpendTheBalanceThatItSees(t *testing.T) {
 		if !errors.Is(err, want) {
 			t.Errorf("with a latest balance of %d wei: got %v, want %v", balance, err, want)
 		}
+	}
+}
+
+func TestATransactionIsNotDeniedWhileTheLeaderIsSilent(t *testing.T) {
+	r := newReadRig(t)
+	var got any
+	r.whileLeaderIsSilent.Store(new(func() {}))
+	err := jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", common.Hash{1})
+	if !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("before its block: got %v, %v; want unavailable", got, err)
+	}
+	r.whileLeaderIsSilent.Store(new(func() { r.latest.Store(promisedBlock) }))
+	err = jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", common.Hash{1})
+	if err != nil || got != "included" {
+		t.Errorf("after it has landed during the call: got %v, %v", got, err)
 	}
 }

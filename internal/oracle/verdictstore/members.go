@@ -11,9 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
 // memberRecords are the copies of the record in some members' data directories, opened read-only. Each copy may start
@@ -111,6 +114,50 @@ func RequireRecords(dataDirs []string) error {
 	for _, dir := range dataDirs {
 		if _, err := os.Stat(filepath.Join(dir, recordDir)); err != nil {
 			return fmt.Errorf("%w in %s; name a settlement member's data directory: %w", errNoRecord, dir, err)
+		}
+	}
+	return nil
+}
+
+// RequireNetwork fails if one of the data directories is of another network than g. A bare copy of a record has no mark
+// of its owner, and is known by its first block instead, unless that is pruned.
+func RequireNetwork(g *genesis.Genesis, dataDirs []string) error {
+	for _, dir := range dataDirs {
+		claimed, matches := node.OwnerOf(dir, g)
+		if !claimed {
+			matches = !startsFromAnotherGenesis(g, dir)
+		}
+		if !matches {
+			return errOtherNetwork(dir)
+		}
+	}
+	return nil
+}
+
+// startsFromAnotherGenesis reports whether the copy in dir has a readable block 1 whose parent is not g.
+func startsFromAnotherGenesis(g *genesis.Genesis, dir string) bool {
+	store, _, _ := openMemberRecord(dir) // The command reports a copy's problems when it reads that copy.
+	if store == nil {
+		return false
+	}
+	defer store.Close()
+	first, err := store.Block(1)
+	return err == nil && first.ParentHash != g.Hash()
+}
+
+func errOtherNetwork(dir string) error {
+	return fmt.Errorf("%s holds the record of another network; name the data directories of this one", dir)
+}
+
+// checkLastBlocks fails if a copy ends with another block in the place of b. A replay reads nothing else of a copy that
+// ends within its archive.
+func (m *memberRecords) checkLastBlocks(b *record.Block) error {
+	for _, c := range m.copies {
+		if c.last != b.Number {
+			continue
+		}
+		if stored, err := c.Block(c.last); err == nil && contradicts(stored, b) {
+			return errOtherNetwork(c.dir)
 		}
 	}
 	return nil

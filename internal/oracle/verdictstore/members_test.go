@@ -3,6 +3,7 @@ package verdictstore
 import (
 	"math"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
@@ -95,5 +96,30 @@ func TestAnArchiveThatLacksAFileIsNotUpToDate(t *testing.T) {
 	must(t, os.Remove(files[1].Path))
 	if _, err := Archive(t.Context(), []string{dir}, archive); err == nil {
 		t.Fatal("the archive is said to be up to date")
+	}
+}
+
+func TestAnotherNetworksRecordIsRefused(t *testing.T) {
+	g, own, archive := bulkyGame(t), t.TempDir(), t.TempDir()
+	fill(t, g, own, 1, 20)
+	_, err := Archive(t.Context(), []string{own}, archive)
+	must(t, err)
+	must(t, RequireNetwork(g.Config, []string{own, t.TempDir()}))
+
+	config := rulestest.SmallGenesis()
+	config.TimeMs++
+	other, bare, claimed := rulestest.NewGame(t, config, t.TempDir()), t.TempDir(), t.TempDir()
+	for other.Height < 10 {
+		other.EndBlock()
+	}
+	fill(t, other, bare, 1, 10)
+	must(t, os.WriteFile(filepath.Join(claimed, "settlement-0000000000000000.owner"), nil, 0o644))
+	for name, dir := range map[string]string{"a bare copy": bare, "a data directory": claimed} {
+		if RequireNetwork(g.Config, []string{own, dir}) == nil {
+			t.Errorf("%s of the other network is accepted", name)
+		}
+	}
+	if _, _, err := (Replay{g.Config, []string{bare}, archive, math.MaxUint64}).Run(t.Context()); err == nil {
+		t.Error("the replay took the other network's record for an old one")
 	}
 }

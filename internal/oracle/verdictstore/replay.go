@@ -111,6 +111,9 @@ func (r Replay) fromArchive(ctx context.Context, records *memberRecords) (*rules
 		if err != nil {
 			return err
 		}
+		if err := records.checkLastBlocks(b); err != nil {
+			return err
+		}
 		return errors.Join(recent.Append(b, verdicts), recent.Prune(state.OldestNeeded(), 0, 0), ctx.Err())
 	}
 	for i := 0; err == nil && i < len(files) && state.Height < r.To; i++ {

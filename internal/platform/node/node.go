@@ -32,6 +32,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -184,8 +185,8 @@ func (n *Node) claimDataDir() (err error) {
 	}
 	// The role and genesis are recorded in the name of an empty file, because damage to a disk changes the contents of
 	// files.
-	owner := filepath.Join(n.DataDir, fmt.Sprintf("%s-%x.owner", n.Role, n.Net.Genesis.Hash().Bytes()[:8]))
-	found, err := disk.List(n.DataDir, ".owner")
+	owner := filepath.Join(n.DataDir, fmt.Sprint(n.Role)+genesisSuffix(n.Net.Genesis))
+	found, err := disk.List(n.DataDir, ownerSuffix)
 	if err != nil {
 		return err
 	}
@@ -201,6 +202,20 @@ func (n *Node) claimDataDir() (err error) {
 			n.DataDir, strings.TrimSuffix(filepath.Base(found[0]), nameSuffix), n.Name)
 	}
 	return os.WriteFile(owner, nil, 0o644)
+}
+
+// ownerSuffix ends the name of the empty file that says which role and genesis a data directory belongs to.
+const ownerSuffix = ".owner"
+
+func genesisSuffix(g *genesis.Genesis) string {
+	return fmt.Sprintf("-%x%s", g.Hash().Bytes()[:8], ownerSuffix)
+}
+
+// OwnerOf reports whether a node has claimed the data directory, and whether that node had the genesis g.
+func OwnerOf(dataDir string, g *genesis.Genesis) (claimed, matches bool) {
+	found, _ := disk.List(dataDir, ownerSuffix) // A directory that cannot be listed shows no owner.
+	claimed = len(found) > 0
+	return claimed, claimed && strings.HasSuffix(found[0], genesisSuffix(g))
 }
 
 // nameSuffix ends the name of the empty file that says which node a data directory belongs to.

@@ -1,0 +1,12 @@
+# 184. One host's clock erases a chain's history, if a sequencer runs on that host too
+
+- **State:** fixed
+- **Found by:** an independent tester
+- **How it showed:** The host's clock was 8 days ahead for 2 s, and transactions under a minute old were pruned.
+- **Cause:** The fix of bug 142 let any one sequencer's clock confirm a block's age.
+- **Fix:** Every connected sequencer must confirm it, and they must be a majority. A network whose sequencers all run on
+  the chain's host still has only one clock.
+- **Cost:** Nothing is pruned by age while most sequencers are away, or one's clock is far behind. `retain_mib` still
+  holds.
+- **Test:** `TestTheClockOfOneSequencerIsNotEnoughToPruneByAge`, which fails without the fix. The tester's script now
+  passes.

@@ -1,0 +1,13 @@
+# 190. `replay` and `archive` take another network's disk without a warning
+
+- **State:** fixed
+- **Found by:** an independent tester
+- **How it showed:** With `--data` naming another network's member, `replay --archive` printed old totals and `archive`
+  saved the wrong record. Both exited 0.
+- **Cause:** Neither compared the directory with the genesis, and a replay read nothing of a copy that ends within its
+  archive.
+- **Fix:** Both refuse a directory that a node of another genesis has claimed. A bare copy of a record is known by its
+  block 1, and a replay also compares each copy's last block with the archive. A pruned, bare copy does not name its
+  network, so it can still start a new archive, with the warning that this cannot be replayed.
+- **Cost:** A bare copy is opened twice.
+- **Test:** `TestAnotherNetworksRecordIsRefused`, which fails without the fix. The tester's script now passes.
