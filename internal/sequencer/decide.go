@@ -403,9 +403,12 @@ func (s *Sequencer) haveLostBlocks(entries []*heldEntry) bool {
 // updateLeadership notices that this replica has begun or ceased to lead. A replica that ceases to lead resigns.
 func (s *Sequencer) updateLeadership() {
 	if leader := s.leadership; leader != nil && !s.Replica.LeadsIn(leader.term) {
+		// A successor must keep the blocks of what was confirmed, and might get to deliver it only after the seal.
+		s.decideThrough(leader.confirmed)
+		s.streamNewLegs()
 		s.leadership = nil
 		s.resigned = &resignation{
-			Resigned:     protocol.Resigned{Term: leader.term, Decided: max(s.decided.Index, leader.confirmed)},
+			Resigned:     protocol.Resigned{Term: leader.term, Decided: s.decided.Index},
 			lastProposed: leader.lastProposed,
 		}
 		s.handleResignation(&s.resigned.Resigned)

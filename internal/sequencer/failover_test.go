@@ -176,19 +176,39 @@ func TestALeaderThatHearsNoFollowerIsReplacedInTime(t *testing.T) {
 	}
 }
 
-func TestManyLateEntriesAreDecidedOverSeveralFlushes(t *testing.T) {
-	const entries = 8
-	c := newCluster(t)
-	leader := c.leader()
+// stallFullEntries proposes full entries in a stall that ends when their block seals, and returns that block.
+func (c *cluster) stallFullEntries(entries int) (open promise.BlockNumber) {
 	c.padding = fullEntryBytes
 	c.stalled = true
-	var open promise.BlockNumber
 	for range entries {
 		open = c.propose()
 		c.step()
 	}
 	c.runUntil(c.seal(open))
 	c.stalled = false
+	return open
+}
+
+func TestALeaderThatIsDeposedFinishesTheEntriesThatItHasConfirmed(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	open := c.stallFullEntries(8)
+	for end := c.now.Add(recoveryTime); !leader.partlyDecided && c.now.Before(end); {
+		c.step()
+	}
+	c.stalled = true
+	leader.Replica.Override(leader.Replica.Term() + 1) // This ends its term at once.
+	c.run(2 * clusterStep)
+	if want := []protocol.Cursor{{Block: open + 1, Next: 8}}; !slices.Equal(c.heldLegs, want) {
+		t.Errorf("the chain was sent %+v, want %+v", c.heldLegs, want)
+	}
+}
+
+func TestManyLateEntriesAreDecidedOverSeveralFlushes(t *testing.T) {
+	const entries = 8
+	c := newCluster(t)
+	leader := c.leader()
+	open := c.stallFullEntries(entries)
 	for end := c.now.Add(recoveryTime); c.now.Before(end); {
 		before := leader.book.NextSequence
 		c.step()

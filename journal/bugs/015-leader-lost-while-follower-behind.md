@@ -12,9 +12,9 @@
 - **Cost:** Up to 2.5 s more until the seal while a follower catches up, easing off over 20 s.
 - **Test:** `TestLosingTheLeaderWhileAFollowerIsBehindBreaksNoPromise`, which fails without the fix.
   `TestAFollowerThatStaysBehindHoldsUpAFailover` is expected to fail. The tester's script still fails, for its gaps of
-  1.3 to 3.1 s on an overloaded machine. Of its four failovers in two runs, three broke no promise. The fourth broke 57
-  whose blocks had closed as usual, so the leader seems not to have heard from the follower in the 50 ms before its
-  death.
+  1.2 to 3.8 s on an overloaded machine. Most of its failovers broke no promise. Two with gaps over 3 s broke 42 and 57,
+  and the blocks of the 57 had closed as usual, so the leader seems not to have heard from the follower in the 50 ms
+  before its death.
 - **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught
   up, which can take over 3 s. The last promises break, and are paid, if it takes that long or if the sequencer has only
   just come back.

@@ -10,3 +10,4 @@
   election, because it does not count that time against the leader.
 - **Cost:** none
 - **Test:** `TestManyLateEntriesAreDecidedOverSeveralFlushes`, which fails without the fix.
+  `TestALeaderThatIsDeposedFinishesTheEntriesThatItHasConfirmed` covers a term that ends in the middle of a group.
