@@ -15,6 +15,7 @@
   1.2 to 3.8 s on an overloaded machine. Most of its failovers broke no promise. Two with gaps over 3 s broke 42 and 57,
   and the blocks of the 57 had closed as usual, so the leader seems not to have heard from the follower in the 50 ms
   before its death.
+  In one run the script also counted 13 problems with nodes, such as exits, and kept no details. Ten more runs had none.
 - **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught
   up, which can take over 3 s. The last promises break, and are paid, if it takes that long or if the sequencer has only
   just come back.
