@@ -87,8 +87,8 @@ func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
 	for name, knownEra := range map[string]promise.Sequence{"right": now - 60, "behind": now + 86_400} {
 		firstSequence := func(at int64) promise.Sequence {
 			r := newRig(t)
-			r.highestKnown = knownEra<<eraShift + 5
-			date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown}})
+			r.Replica.RaiseWatermark(uint64(knownEra<<eraShift + 5))
+			date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown()}})
 			if err := r.Override(time.Unix(int64(date), 0)); err != nil {
 				t.Fatal(err)
 			}
@@ -96,6 +96,20 @@ func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
 		}
 		if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
 			t.Errorf("with the clock %s, the lost era began at %d, and the next begins at %d", name, lost, next)
+		}
+	}
+}
+
+func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.T) {
+	for shift := range 64 {
+		r := newRig(t)
+		reported := promise.Sequence(1) << shift
+		r.witnesses.askingSince = r.now
+		r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Sequence: reported})
+		r.chains[0].lastPong = &protocol.Pong{Sequence: reported}
+		term := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}}) << eraShift
+		if term >= 1<<53 || shift <= 52 && term <= uint64(reported) {
+			t.Errorf("after a report of 2^%d, an override has the term %d", shift, term)
 		}
 	}
 }

@@ -116,9 +116,9 @@ func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Ove
 
 // highestSeen returns the highest sequence number that the book has reached, or that another node has reported.
 func (s *Sequencer) highestSeen() promise.Sequence {
-	highest := max(s.highestKnown, s.book.NextSequence)
+	highest := max(s.highestKnown(), s.book.NextSequence)
 	for i := range s.chains {
-		if reported := s.chains[i].bestStatus(s.now).Sequence; reported <= maxCredibleSequence {
+		if reported := s.chains[i].bestStatus(s.now).Sequence; s.isCredible(reported) {
 			highest = max(highest, reported)
 		}
 	}

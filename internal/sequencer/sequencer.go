@@ -77,11 +77,9 @@ type Sequencer struct {
 	// directStatusAt is when settlement's leader itself last sent a status that this replica kept.
 	directStatusAt time.Time
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
-	awaited awaitedStatement
-	// highestKnown is the highest sequence number that settlement has reported, or a chain has as a witness.
-	highestKnown promise.Sequence
-	witnesses    witnesses
-	caughtUpAt   time.Time // when this replica first caught up with the log, or zero until then
+	awaited    awaitedStatement
+	witnesses  witnesses
+	caughtUpAt time.Time // when this replica first caught up with the log, or zero until then
 
 	// These fields track how far the log is decided. The comment at the top of decide.go explains how that knowledge
 	// travels between the replicas.

@@ -55,7 +55,7 @@ func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus) (isN
 		s.settlementAt = s.now
 	}
 	s.settlement = status
-	s.highestKnown = max(s.highestKnown, status.Accepted, status.Recorded)
+	s.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !s.awaitsStatement() {
 		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}
 	}

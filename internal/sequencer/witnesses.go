@@ -23,8 +23,10 @@ const (
 	testimonyLifetime = time.Second
 	// warningInterval is the shortest time between two warnings that say why the replica does not serve.
 	warningInterval = 5 * time.Second
-	// maxCredibleSequence bounds what a witness may report, so that an override can still skip past the report.
-	maxCredibleSequence = 1 << 62
+	// lastCredibleEra, in the year 2106, is the latest era that a witness may report to a replica that has not reached it.
+	lastCredibleEra = 1 << 32
+	// credibleEraLead is how much later still a report may be: as far as four overrides with a wrong clock go.
+	credibleEraLead = 4 * wrongClockCycle
 )
 
 // witnesses is the state of asking the chains and settlement for the highest sequence number that they know.
@@ -55,9 +57,9 @@ func (s *Sequencer) consultWitnesses() {
 			s.host.Send(s.chains[i].name, &protocol.WantHighestSequence{})
 		}
 	}
-	// Only the replica with the best log checks it, because the others may well lack promises. An override makes any
-	// log good enough, because it skips whatever may have been lost.
-	cleared := s.Replica.DelayedByDoubt() && (s.overridePending() || !s.awaitsWitnesses() && !s.lacksPromises())
+	// Only the replica with the best log checks it, because the others may well lack promises. The witnesses must
+	// answer even if an override seems pending, because that override may be among the undecided entries of an old disk.
+	cleared := s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.lacksPromises()
 	s.Replica.SetLogInDoubt(!cleared)
 }
 
@@ -77,11 +79,22 @@ func (s *Sequencer) handleWitnessAnswer(witness int, sequence promise.Sequence) 
 // every promise, and a faulty chain must not be able to stop them.
 func (s *Sequencer) keepTestimony(m *protocol.Testimony) {
 	w := &s.witnesses
-	if !w.askingSince.IsZero() && int(m.Witness) < len(w.answeredAt) && m.Sequence <= maxCredibleSequence {
+	if !w.askingSince.IsZero() && int(m.Witness) < len(w.answeredAt) && s.isCredible(m.Sequence) {
 		w.answeredAt[m.Witness] = s.now
-		s.highestKnown = max(s.highestKnown, m.Sequence)
+		s.Replica.RaiseWatermark(uint64(m.Sequence))
 	}
 }
+
+// isCredible reports whether a reported sequence number may be true. An override goes past every credible report, so a
+// false one must leave room for the terms, and for sequence numbers that JavaScript can count.
+func (s *Sequencer) isCredible(reported promise.Sequence) bool {
+	reached := max(s.Replica.Term(), uint64(s.book.NextSequence))
+	return uint64(reported>>eraShift) <= max(reached>>eraShift, lastCredibleEra)+credibleEraLead
+}
+
+// highestKnown returns the highest sequence number that settlement has reported to any replica, or a chain has as a
+// witness. The replicas share the number, because one that restarts while another leads asks no witness.
+func (s *Sequencer) highestKnown() promise.Sequence { return promise.Sequence(s.Replica.Watermark()) }
 
 // awaitsWitnesses reports whether a witness has not answered lately, and logs a warning if the wait is long.
 func (s *Sequencer) awaitsWitnesses() bool {
@@ -102,15 +115,15 @@ func (s *Sequencer) awaitsWitnesses() bool {
 // To serve would give the lost promise's position away again. While entries are undecided, any of their requests may
 // turn out to be that promise, so only the answer for a log that is wholly decided is exact.
 func (s *Sequencer) lacksPromises() bool {
-	if s.highestKnown < s.book.NextSequence || s.overridePending() {
+	if s.highestKnown() < s.book.NextSequence || s.overridePending() {
 		return false
 	}
 	own := s.highestPossibleSequence()
-	if s.highestKnown <= own {
+	if s.highestKnown() <= own {
 		return false
 	}
 	s.warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
-		"known", s.highestKnown, "own", own)
+		"known", s.highestKnown(), "own", own)
 	return true
 }
 

@@ -9,7 +9,7 @@
   Believing it is what keeps a position from being signed twice (bug 69). No fix of this case is possible while bug 69
   stays fixed. Signed legs would expose a false report, but a hostile chain can just as well stay silent. The sequencers
   then get the same messages as when an honest chain is down and is the only witness of a lost promise, and there they
-  must wait.
+  must wait. This fix caused bug 194, and had a part in bug 195.
 - **Cost:** none
 - **Test:** `TestAChainThatReportsAnUnknownPromiseStopsOnlyItself`, which fails without the fix.
   `TestAChainsFalseReportDoesNotKeepRestartedSequencersDown` is expected to fail.

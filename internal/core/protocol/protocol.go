@@ -101,6 +101,7 @@ type Raft struct {
 	Term, Commit              uint64 // the sender's term and commit index
 	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk
 	Installed                 uint64 // the index of the last checkpoint that the sender got from a peer
+	Watermark                 uint64 // see raftlog.Replica.Watermark
 
 	Message []byte  // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry // Message's entries, kept apart so that the sender's event loop need not copy them

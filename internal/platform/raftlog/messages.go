@@ -200,7 +200,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
 		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
 		Term: s.GetTerm(), Commit: s.GetCommit(),
-		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed,
+		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
 		Message: message, Entries: entries,
 	})
 }

@@ -41,6 +41,7 @@ type trust struct {
 	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
 	forceTrusted bool      // forceTrusted is set by an operator's override.
 	logInDoubt   bool      // logInDoubt is set by SetLogInDoubt.
+	watermark    uint64    // watermark is described at Watermark.
 	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
 	tally        voteTally // tally collects the votes of this replica's current campaign.
 }
@@ -134,6 +135,14 @@ func (r *Replica) SetLogInDoubt(inDoubt bool) {
 	}
 }
 
+// Watermark returns the highest number that any replica is known to have given to RaiseWatermark. Every envelope
+// carries the number, so a restarted replica has the leader's before it is trusted. The number is on no disk, and is
+// forgotten when all replicas are down at once.
+func (r *Replica) Watermark() uint64 { return r.watermark }
+
+// RaiseWatermark lets the state machine keep what it has learned from outside the log across restarts of a minority.
+func (r *Replica) RaiseWatermark(to uint64) { r.watermark = max(r.watermark, to) }
+
 // updatePeer records the status that an envelope gives of its sender. If the sender has restarted, updatePeer first
 // forgets everything about the earlier incarnation.
 func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
@@ -161,6 +170,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
+	r.RaiseWatermark(envelope.Watermark)
 }
 
 // filterMessage returns the messages that raft may see in place of m: none, m alone, or m with votes that were held

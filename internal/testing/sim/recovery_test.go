@@ -336,6 +336,43 @@ func TestRestoredSequencersDoNotGiveAPositionOfASilentChainAgain(t *testing.T) {
 	s.expect("request carol chains=(quay)", "refused: unavailable")
 }
 
+// The restored log ends with a refused request, so a leader is elected, and only then finds that it lacks a promise.
+func TestARollingRestartDoesNotMakeTheSequencersForgetALostPromise(t *testing.T) {
+	s := newStory(t)
+	s.do("kill quay")
+	s.runFor(500)
+	s.expect("request alice chains=(quay)", "refused: chain_lagging")
+	backup := s.backUp()
+	s.do("restart quay")
+	s.runFor(2000)
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 2000)
+	s.expect("request bob chains=(quay)", "promise 1,")
+	s.runFor(1500)
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(3000)
+	for _, sequencer := range s.sequencers {
+		s.do("kill " + sequencer.Name)
+		s.do("restart " + sequencer.Name)
+		s.runFor(3000)
+	}
+	s.expect("request carol chains=(ferrow)", "refused: unavailable")
+}
+
+// The disks have the override's term, but no checkpoint has the override, so it seems pending after the restart.
+func TestSequencersRestoredFromJustAfterAnOverrideWaitForTheChains(t *testing.T) {
+	s := newStory(t)
+	s.overrideFirst(3)
+	s.runFor(100)
+	backup := s.backUp()
+	s.do("kill quay")
+	s.restartFrom(backup...)
+	s.runFor(3000)
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Errorf("%s leads, though a chain that may know a lost promise has not answered", leader.Name)
+	}
+}
+
 // The restored log ends with a request that was refused, and the candidate takes that request for the lost promise.
 func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
 	s := newStory(t)

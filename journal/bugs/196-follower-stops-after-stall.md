@@ -1,0 +1,9 @@
+# 196. After a stall of the sequencers' disks, followers stop with "two different histories"
+
+- **State:** fixed
+- **Found by:** an independent tester
+- **How it showed:** With over 256 KiB of requests in flight, a stall of the disks made one or two followers exit.
+- **Cause:** That of bug 175, which was found at the same time.
+- **Fix:** That of bug 175.
+- **Cost:** none
+- **Test:** That of bug 175. The tester's script now passes, with large requests and with ordinary ones.
