@@ -37,6 +37,7 @@
 package chain
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -111,6 +112,8 @@ type Chain struct {
 	// caughtUp is set once the chain has been in the phase sealing since its state was checked. Before that, the state
 	// may lack legs that the chain had acknowledged, and the chain answers no read.
 	caughtUp bool
+	// dueAtStart is the last block that was due when the process started, and so the last that an earlier one has shown.
+	dueAtStart promise.BlockNumber
 
 	tickedAt  time.Time // when Tick last ran
 	resumedAt time.Time // when the process last resumed after a pause
@@ -126,6 +129,7 @@ type Chain struct {
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
 func New(topology *config.Topology, state *State, net protocol.Sender, store Store) *Chain {
 	c := &Chain{net: net, store: store, state: state, finality: finality{members: topology.Names(config.Settlement)}}
+	c.dueAtStart = math.MaxUint64 // The first Tick lowers it.
 	if state.needsRebuild {
 		c.phase = discarded
 	}
@@ -145,6 +149,10 @@ func (c *Chain) State() *State {
 
 // Ready reports whether the chain has been checked against settlement and is sealing on time.
 func (c *Chain) Ready() bool { return c.phase == sealing }
+
+// answersReads reports whether no answer can be older than one from before the start. A settlement status alone does
+// not prove that, since it may come from a leader that has been replaced and does not know it yet.
+func (c *Chain) answersReads() bool { return c.caughtUp && c.state.final >= c.dueAtStart }
 
 // checked reports whether the state agrees with the last settlement status.
 func (c *Chain) checked() bool { return c.phase >= catchingUp }
@@ -192,6 +200,7 @@ func (c *Chain) Tick(now time.Time) {
 		c.resumedAt = now
 	}
 	c.tickedAt = now
+	c.dueAtStart = min(c.dueAtStart, c.state.genesis.BlockAt(c.state.chain, now.UnixMilli()))
 	c.requestSettlementStatus(now)
 	if c.checked() {
 		c.sealDue(now)
@@ -240,10 +249,10 @@ func (c *Chain) sealDue(now time.Time) {
 
 // awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs
 // before they are durable, because the sequencers hold them durably. After a start it may therefore lack some, and only
-// a majority of the sequencers can tell.
+// a majority of sequencers that are current can tell.
 func (c *Chain) awaitsLegs(now time.Time) bool {
 	waited := now.Sub(c.catchUpStart)
-	mayHaveLostLegs := !c.caughtUp && (!c.sources.hasHeardMajority() || c.mayLackOverdueLegs(now))
+	mayHaveLostLegs := !c.caughtUp && (!c.sources.isMajority((*replica).isCurrent) || c.mayLackOverdueLegs(now))
 	if mayHaveLostLegs && c.hasTimeToWait(now) {
 		return true
 	}

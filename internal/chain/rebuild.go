@@ -93,11 +93,28 @@ func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget)
 		if err := d.fetchBodies(ctx, spare); err != nil {
 			return err
 		}
+		target.Members = d.byOldestBlock(ctx, target, agreed+1)
 	}
 	if err := d.log.Append(encodeRebuild(agreed+1, target.Sequence)); err != nil {
 		return err
 	}
 	return d.appendBlocksAfter(ctx, target, agreed, spare)
+}
+
+// byOldestBlock returns the target's members, starting with the one that retains the most blocks from first on. A member
+// with a new disk has only the recent ones.
+func (d *diskStore) byOldestBlock(ctx context.Context, target RebuildTarget, first promise.BlockNumber) []string {
+	argument, _ := rlp.EncodeToBytes([]promise.BlockNumber{first, target.Number}) // Integers always encode.
+	best, oldest := 0, target.Number+1
+	for i := 0; i < len(target.Members) && oldest > first; i++ {
+		var b protocol.RollupBlock
+		readFirst := func(in *bufio.Reader) error { return wire.ReadRLP(in, &b) }
+		err := d.fetch(ctx, target.Members[i], protocol.RollupBlocks, argument, readFirst)
+		if err == nil && b.Header.Number < oldest {
+			best, oldest = i, b.Header.Number
+		}
+	}
+	return slices.Concat(target.Members[best:], target.Members[:best])
 }
 
 // appendBlocksAfter appends the final blocks after last. Those that settlement has pruned come from the chain's own

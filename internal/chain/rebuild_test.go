@@ -40,6 +40,8 @@ type diskRig struct {
 	// stopsAt has, for each peer that fails, the first block that the peer cannot send.
 	stopsAt map[string]promise.BlockNumber
 	oldest  promise.BlockNumber // the first block that settlement retains
+	// newMember is optional, and names a member that retains only the last block.
+	newMember string
 	// beforeLog is optional. It runs before a sequencer sends its transactions, which it does only if the result is true.
 	beforeLog func(ctx context.Context, sequencer string) bool
 }
@@ -95,6 +97,9 @@ func (r *diskRig) serve(ctx context.Context, from, name string, argument []byte,
 	case name == protocol.RollupBlocks:
 		var span struct{ From, To promise.BlockNumber }
 		want(r.t, "error", rlp.DecodeBytes(argument, &span), nil)
+		if from == r.newMember {
+			span.From = finalBlocks
+		}
 		for number := max(span.From, r.oldest); number <= span.To && (!fails || number != stop); number++ {
 			_ = rlp.Encode(&out, r.state.block(number).RollupBlock)
 		}
@@ -376,4 +381,22 @@ func TestARebuildWaitsForSlowLogsButNotForASingleStraggler(t *testing.T) {
 		r.wantTransactions(4)
 		want(t, "the rebuild went on without the straggler", time.Since(started) < 2*time.Minute, true)
 	})
+}
+
+func TestARebuildTakesItsBlocksFromTheMemberThatRetainsMost(t *testing.T) {
+	r := newDiskRig(t)
+	r.logged = [][]byte{alice.pay(0), alice.pay(3)}
+	r.newMember = "l1"
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions(1, 4)
+}
+
+func TestTheHighestPromiseBeyondDamageIsRemembered(t *testing.T) {
+	r := newDiskRig(t)
+	r.storeWithBadBit(0)
+	for range 2 {
+		d, state, err := r.open(0)
+		want(t, "error", errors.Join(err, d.log.Close()), nil)
+		want(t, "the highest sequence number", state.sequence, 100*finalBlocks)
+	}
 }

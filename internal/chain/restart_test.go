@@ -93,3 +93,18 @@ func TestLegsForLaterBlocksDoNotProlongTheWaitOfARestartedChain(t *testing.T) {
 	r.run(catchUpLimit)
 	want(t, "sealed", r.sealed(), 1)
 }
+
+func TestARestartedChainDoesNotTrustSequencersThatHaveRestartedToo(t *testing.T) {
+	r := newRestartedRig(t)
+	for range 3 {
+		for _, name := range []string{"a", "b", "c"} {
+			r.deliver(name, &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Behind: true})
+		}
+		r.run(catchUpLimit)
+	}
+	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+	r.run(tick)
+	r.legs(1, 0, alice.pay(0))
+	r.run(catchUpLimit)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+}

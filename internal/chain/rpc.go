@@ -93,7 +93,7 @@ func (a *api) methods() jsonrpc.Methods {
 func (a *api) readState(ctx context.Context, f func(*State)) error {
 	caughtUp := false
 	err := a.onLoop(ctx, func() {
-		if caughtUp = a.chain.caughtUp; caughtUp {
+		if caughtUp = a.chain.answersReads(); caughtUp {
 			f(a.chain.state)
 		}
 	})
@@ -145,7 +145,7 @@ func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
 func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 	var progress any = false
 	err := a.onLoop(ctx, func() {
-		if c := a.chain; !c.Ready() {
+		if c := a.chain; !c.Ready() || !c.answersReads() {
 			head := c.state.head().Header.Number
 			progress = map[string]hexutil.Uint64{
 				"startingBlock": 0,

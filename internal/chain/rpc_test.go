@@ -471,3 +471,25 @@ func TestFewReadsWaitWhileSettlementIsDown(t *testing.T) {
 		want(t, "the reads that held a connection", got, jsonrpc.MaxReads/4)
 	})
 }
+
+func TestARestartedChainDoesNotAnswerFromADeposedLeadersStatus(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.seal()
+	s.settlementStatus(1, 1)
+	want(t, "the nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "finalized"), 1)
+
+	state, err := s.restore(nil)
+	want(t, "error", err, nil)
+	topology := &config.Topology{Nodes: []config.Node{{Name: "a", Role: config.Sequencer}}}
+	s.Chain = New(topology, state, s.rig, s.rig)
+	s.api.chain = s.Chain
+	s.settlementStatus(0, 0)
+	s.ping("a", protocol.Cursor{})
+	s.run(catchUpLimit + tick)
+	want(t, "sealing", s.Ready(), true)
+	s.wantRefusal(refusal.Unavailable, "eth_blockNumber")
+	s.wantRefusal(refusal.Unavailable, "eth_getTransactionCount", alice.address, "finalized")
+	s.settlementStatus(1, 1)
+	want(t, "the nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "finalized"), 1)
+}

@@ -59,14 +59,14 @@ type progress struct {
 	sealed   promise.BlockNumber // the last durable block
 	shown    promise.BlockNumber
 	final    promise.BlockNumber
-	caughtUp bool
+	caughtUp bool // Chain.answersReads
 }
 
 // isHeldUp reports whether a sealed block has waited for settlement for a whole slot.
 func (p *progress) isHeldUp() bool { return p.sealed > p.shown+1 }
 
 func (c *Chain) progress() progress {
-	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.shown, c.state.final, c.caughtUp}
+	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.shown, c.state.final, c.answersReads()}
 }
 
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
@@ -101,7 +101,7 @@ func (p *process) status() (bool, map[string]any) {
 	if p.sources.source != nil {
 		extra["source"] = p.sources.source.name
 	}
-	return p.Ready(), extra
+	return p.Ready() && p.answersReads(), extra
 }
 
 func (p *process) registerMetrics(n *node.Node) {

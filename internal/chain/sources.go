@@ -123,28 +123,35 @@ func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
 // agreedMs returns a time that the clocks of all connected replicas have reached, by their last Pings. It returns 0
 // unless those are a majority, because one replica may share a host, and so a wrong clock, with the chain.
 func (ls *legSources) agreedMs() int64 {
-	if !ls.hasHeardMajority() {
+	if !ls.isMajority((*replica).isHeard) {
 		return 0
 	}
 	earliest := int64(math.MaxInt64)
 	for _, r := range ls.replicas {
-		if !r.lastPingAt.IsZero() {
+		if r.isHeard() {
 			earliest = min(earliest, int64(r.lastPing.SentMs))
 		}
 	}
 	return earliest
 }
 
-// hasHeardMajority reports whether a majority of the replicas have sent a Ping on their present connections.
-func (ls *legSources) hasHeardMajority() bool {
-	heard := 0
+// isMajority reports whether more than half of the replicas meet a condition.
+func (ls *legSources) isMajority(meets func(*replica) bool) bool {
+	count := 0
 	for _, r := range ls.replicas {
-		if !r.lastPingAt.IsZero() {
-			heard++
+		if meets(r) {
+			count++
 		}
 	}
-	return 2*heard > len(ls.replicas)
+	return 2*count > len(ls.replicas)
 }
+
+// isHeard reports whether the replica has sent a Ping on its present connection.
+func (r *replica) isHeard() bool { return !r.lastPingAt.IsZero() }
+
+// isCurrent reports whether the replica's last Ping says how far the committed legs go. A replica that has restarted
+// holds its last entries, but their legs count only once a new leader has decided them again.
+func (r *replica) isCurrent() bool { return r.isHeard() && !r.lastPing.Behind }
 
 // isAhead reports whether r's last Ping shows legs that the chain lacks.
 func (c *Chain) isAhead(r *replica) bool {

@@ -68,6 +68,13 @@ type progress struct {
 	at   time.Time
 }
 
+// mayLackSignedLegs reports whether the book may lack legs whose receipts have been signed. Besides a replica that is
+// not current, that holds for one with inherited entries, which an earlier leader may have decided.
+func (s *Sequencer) mayLackSignedLegs() bool {
+	hasInherited := s.decided.Term < s.Replica.Term() && s.undecided() > 0
+	return hasInherited || !s.Replica.Current()
+}
+
 func (s *Sequencer) pingChains() {
 	for i := range s.chains {
 		c := &s.chains[i]
@@ -79,6 +86,7 @@ func (s *Sequencer) pingChains() {
 			Leading:           s.leadership != nil,
 			SuggestedGasPrice: s.openSlot(i).SuggestedGasPrice,
 			Skipped:           max(s.book.Fence, 1) - 1,
+			Behind:            s.mayLackSignedLegs(),
 		}
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{s.now, m.Final})

@@ -306,3 +306,27 @@ func TestDisksThatTakeSecondsServeNothingInTime(t *testing.T) {
 		return nil
 	})
 }
+
+func TestNoPingVouchesForACursorThatLacksADeadLeadersLastLegs(t *testing.T) {
+	c := newCluster(t)
+	open := c.propose()
+	c.killAfterDecision()
+	oldTerm := c.follower().Replica.Term()
+	var last protocol.Ping
+	for range time.Second / clusterStep {
+		c.step()
+		for _, r := range c.replicas {
+			if r.dead || r.Replica.Term() == oldTerm {
+				continue
+			}
+			r.pingChains()
+			last = *c.inFlight[len(c.inFlight)-len(r.chains)].message.(*protocol.Ping)
+			if !last.Behind && last.CommitCursor != (protocol.Cursor{Block: open, Next: 1}) {
+				t.Fatalf("%s vouches for %+v", r.name, last.CommitCursor)
+			}
+		}
+	}
+	if last.Behind {
+		t.Fatal("a replica is still behind")
+	}
+}

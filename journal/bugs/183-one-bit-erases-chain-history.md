@@ -8,8 +8,10 @@
   aside.
 - **Fix:** A rebuild follows the parent hashes back from settlement's oldest block through its own log and the records
   set aside, and keeps each block whose hashes match its header. A header whose seal record is damaged is computed from
-  the block's runs. A block with a damaged run is lost whole if settlement has pruned it too, which is part of [bug
-  52](052-rebuild-erases-receipts.md).
+  the block's runs. The rebuild also starts with the member that retains most blocks, and the highest sequence number
+  counts the records set aside. A block with a damaged run is lost whole if settlement has pruned it too, which is part
+  of [bug 52](052-rebuild-erases-receipts.md).
 - **Cost:** A rebuild holds the headers of its own unconfirmed blocks in memory.
-- **Test:** `TestARebuildKeepsTheIntactBlocksThatSettlementHasPruned`, which fails without the fix, and
-  `TestARebuildTakesNoBlockFromItsOwnDiskThatIsNotFinal`. The tester's script now passes.
+- **Test:** `TestARebuildKeepsTheIntactBlocksThatSettlementHasPruned`,
+  `TestARebuildTakesItsBlocksFromTheMemberThatRetainsMost` and `TestTheHighestPromiseBeyondDamageIsRemembered`, which
+  fail without the fix, and `TestARebuildTakesNoBlockFromItsOwnDiskThatIsNotFinal`. The tester's script now passes.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an independent tester
-- **How it showed:** With full logs and a link of 1 Gbit/s, a chain on an old disk lost the newest transactions, which
+- **How it showed:** With full logs and a link of 400 Mbit/s, a chain on an old disk lost the newest transactions, which
   all three sequencers held.
 - **Cause:** The transfers had 10 s in all, and send the oldest transactions first.
 - **Fix:** A transfer that makes progress has no time limit until a majority of the sequencers have delivered. The

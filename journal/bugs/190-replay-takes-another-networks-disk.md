@@ -6,8 +6,10 @@
   saved the wrong record. Both exited 0.
 - **Cause:** Neither compared the directory with the genesis, and a replay read nothing of a copy that ends within its
   archive.
-- **Fix:** Both refuse a directory that a node of another genesis has claimed. A bare copy of a record is known by its
-  block 1, and a replay also compares each copy's last block with the archive. A pruned, bare copy does not name its
-  network, so it can still start a new archive, with the warning that this cannot be replayed.
+- **Fix:** Both refuse an empty `record` directory, and a directory that a node of another genesis has claimed. A bare
+  copy of a record is known by its block 1, and a replay also compares each copy's last block with the archive. A
+  pruned, bare copy does not name its network, so it can still start a new archive, with the warning that this cannot be
+  replayed.
 - **Cost:** A bare copy is opened twice.
-- **Test:** `TestAnotherNetworksRecordIsRefused`, which fails without the fix. The tester's script now passes.
+- **Test:** `TestAnotherNetworksRecordIsRefused` and `TestAnEmptyRecordDirectoryIsNoRecord`, which fail without the fix.
+  The tester's script now passes.

@@ -253,6 +253,8 @@ type Ping struct {
 	// Skipped is the highest sequence number that the last override skipped, or 0. The chain reports it from then on,
 	// which keeps a sequencer that has missed the override from making promises on the chain.
 	Skipped promise.Sequence
+	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
+	Behind bool
 }
 
 // WantHighestSequence asks a chain for a HighestSequence. Sequencers that may all have lost promises send it before

@@ -112,8 +112,9 @@ var errNoRecord = errors.New("found no settlement record")
 // has named, where a missing record means a wrong path and not a new member.
 func RequireRecords(dataDirs []string) error {
 	for _, dir := range dataDirs {
-		if _, err := os.Stat(filepath.Join(dir, recordDir)); err != nil {
-			return fmt.Errorf("%w in %s; name a settlement member's data directory: %w", errNoRecord, dir, err)
+		if files, err := os.ReadDir(filepath.Join(dir, recordDir)); len(files) == 0 {
+			missing := fmt.Errorf("%w in %s; name a settlement member's data directory", errNoRecord, dir)
+			return errors.Join(missing, err)
 		}
 	}
 	return nil

@@ -123,3 +123,11 @@ func TestAnotherNetworksRecordIsRefused(t *testing.T) {
 		t.Error("the replay took the other network's record for an old one")
 	}
 }
+
+func TestAnEmptyRecordDirectoryIsNoRecord(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(dir, recordDir), 0o755))
+	if RequireRecords([]string{dir}) == nil {
+		t.Fatal("the directory is accepted")
+	}
+}
