@@ -63,21 +63,9 @@ func TestAStripedConnectionUsesOneStripeWhileThatKeepsUp(t *testing.T) {
 
 // The reader may be waiting on the stripe that ended, while the writer goes on with another stripe.
 func TestALinkIsDialledAgainIfAnyOfItsConnectionsEnds(t *testing.T) {
-	server, replica, inbox := serveReplica(t)
-	replica.Send("sequencer", new(protocol.Raft))
-	<-inbox
-	server.mu.Lock()
-	first := server.inbound["replica"]
-	server.mu.Unlock()
+	server, replica, first, inbox := connectReplica(t)
 	first.stripes[replicaStripes/2].conn.NetConn().Close()
-	for now, began := first, time.Now(); now == first; time.Sleep(redialDelay) {
-		if time.Since(began) > time.Minute {
-			t.Fatal("the link was not dialled again")
-		}
-		server.mu.Lock()
-		now = server.inbound["replica"]
-		server.mu.Unlock()
-	}
+	awaitRedial(t, server, first, time.Minute)
 	replica.Send("sequencer", new(protocol.Raft))
 	got := <-inbox
 	// Disconnected comes first, unless the new connection arrived before the old one ended.
@@ -176,8 +164,15 @@ func TestALinkIsDialledAgainIfAnIdleStripeIsDroppedSilently(t *testing.T) {
 	if err != nil || filterErr != nil {
 		t.Fatal(err, filterErr)
 	}
-	for now, began := first, time.Now(); now == first; time.Sleep(redialDelay) {
-		if time.Since(began) > 14*time.Second {
+	awaitRedial(t, server, first, 14*time.Second)
+}
+
+// awaitRedial waits until the replica has replaced its first connection. Between the two it has none, and a message
+// that is sent then is dropped.
+func awaitRedial(t *testing.T, server *Transport, first *stripedConn, limit time.Duration) {
+	t.Helper()
+	for now, began := first, time.Now(); now == first || now == nil; time.Sleep(redialDelay) {
+		if time.Since(began) > limit {
 			t.Fatal("the link was not dialled again")
 		}
 		server.mu.Lock()
