@@ -251,7 +251,11 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 		reply(nil, refusal.Overloaded)
 		return
 	}
-	p.arrived = g.stalls.earliestArrival(time.Now())
+	client := ratelimit.Of(p.ctx)
+	if p.kind != protocol.KindPromise {
+		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
+	}
+	p.arrived = g.stalls.earliestArrival(time.Now(), client.Silence)
 	p.reply = reply
 	g.recovery.enqueue(p)
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // nonceRequest returns a pending request for a nonce, which arrived at the given time.
@@ -82,6 +86,31 @@ func TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded(t *testing.T) {
 		h.forward(t.Context(), &protocol.Request{Kind: protocol.KindNonce})(nil)
 		if overdue, _ := h.recovery.takeBatch(time.Now()); len(overdue) != 1 {
 			t.Errorf("with a tick since the stall %t, the request counts as new", hasTickedSince)
+		}
+	}
+}
+
+func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
+	h := newHarness()
+	h.recovery.hasWorker = true // No worker starts, so the request stays in the queue.
+	isOverdue := make(chan bool, 1)
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if h.stalls.ended.IsZero() {
+			h.stalls.began, h.stalls.ended = time.Now().Add(-maxQueueWait), time.Now()
+			time.Sleep(2 * catchUpTime)
+		}
+		now := time.Now()
+		h.forward(r.Context(), &protocol.Request{Kind: protocol.KindPromise})(nil)
+		overdue, _ := h.recovery.takeBatch(now)
+		isOverdue <- len(overdue) == 1
+	})}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go ratelimit.NewPortGuard(config.DefaultLimits(), nil).Serve(server, listener, nil)
+	defer server.Close()
+	for _, wasWaiting := range []bool{true, false} {
+		must(http.Post("http://"+listener.Addr().String(), "application/json", nil)).Body.Close()
+		if got := <-isOverdue; got != wasWaiting {
+			t.Errorf("the request waited through the stall: %t; it is overdue: %t", wasWaiting, got)
 		}
 	}
 }

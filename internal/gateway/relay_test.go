@@ -38,3 +38,17 @@ func TestARelayedReadOutlastsTheEvictionOfItsNewConnection(t *testing.T) {
 		t.Fatal(answer.Error)
 	}
 }
+
+func TestAFilterPollWhoseAnswerIsLostIsNotRepeated(t *testing.T) {
+	s := newTestNetwork(t)
+	var polls atomic.Int32
+	chain := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		polls.Add(1)
+		panic(http.ErrAbortHandler)
+	})}
+	go chain.Serve(must(net.Listen("tcp", s.Locate("ferrow").HTTP)))
+	defer chain.Close()
+	if answer := s.post("/chain/ferrow", "eth_getFilterChanges", `["0x1"]`); answer.Error == nil || polls.Load() != 1 {
+		t.Errorf("the chain was polled %d times, and the client got %v", polls.Load(), answer.Error)
+	}
+}

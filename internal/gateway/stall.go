@@ -8,8 +8,10 @@ import (
 const (
 	// minStall is the shortest time without a tick that counts as a stall. Ticks come every few milliseconds.
 	minStall = 500 * time.Millisecond
-	// catchUpTime is how long a gateway may need after a stall to read what has waited in its sockets.
+	// catchUpTime is how long after a stall every request counts as having waited through it.
 	catchUpTime = 250 * time.Millisecond
+	// backlogTime is how long a busy gateway may need after a stall to read all that has waited in its sockets.
+	backlogTime = time.Minute
 )
 
 // A stallWatch notices that the gateway has stood still, as when its process or its machine was paused. Requests wait
@@ -33,7 +35,9 @@ func (w *stallWatch) tick(now time.Time) {
 }
 
 // earliestArrival returns the earliest time at which a request that is read now may have reached this machine.
-func (w *stallWatch) earliestArrival(now time.Time) time.Time {
+// silence is the ratelimit.Client.Silence of the request's client. It costs a system call, and so is called only after
+// a stall.
+func (w *stallWatch) earliestArrival(now time.Time, silence func() (time.Duration, error)) time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
@@ -41,6 +45,11 @@ func (w *stallWatch) earliestArrival(now time.Time) time.Time {
 		return w.lastTick
 	case now.Sub(w.ended) < catchUpTime:
 		return w.began
+	case now.Sub(w.ended) < backlogTime:
+		if silent, err := silence(); err != nil || now.Sub(w.ended)-silent < catchUpTime {
+			// The connection's own time counts too, because the backlog of one stall can cause another.
+			return now.Add(-max(silent, now.Sub(w.began)))
+		}
 	}
 	return now
 }

@@ -10,6 +10,7 @@
   and expired requests end before anything is sent. Nothing is sent, or sent again, for a client whose connection is
   closed. No gateway can recall a copy that is already on its way to the log, so after silence a refusal at another
   gateway still speaks of that attempt alone, as G10 says. It is for the client to treat that as an unknown outcome.
+  A long backlog outlasted the 250 ms: see bug 198.
 - **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
 - **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
   and `TestNothingIsSentForAClientThatHasGone`, which fail without the fix. An independent tester's script now passes.

@@ -8,6 +8,7 @@
   are not in that backlog, and the rest of a started batch was dropped.
 - **Fix:** The shutdown waits for answers. A WebSocket starts no further message, and is closed once every answer is
   written (`jsonrpc.Sockets`). HTTP requests get the same time.
+  A client that was behind in reading still lost answers: see bug 199.
 - **Cost:** A gateway may take up to 12 s to stop.
 - **Test:** `TestAGatewayThatStopsAnswersTheCallsThatItHasStarted`, which fails without the fix. Both of the testers'
   scripts now pass.

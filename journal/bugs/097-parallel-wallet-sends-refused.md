@@ -7,6 +7,7 @@
   on the refusal at once.
 - **Fix:** At `/chain/NAME`, a transaction whose nonce is too high is held for up to 3 s, and is forwarded again once
   the leader's next nonce has reached it (`ethrpc/gaps.go`). The gap may be filled at any gateway.
+  This fix had gaps of its own: see bugs 201, 204 and 205.
 - **Cost:** A real gap is refused after 3 s, and no longer at once. A wallet's transactions that are sent in the wrong
   order are admitted in the order of their nonces.
 - **Test:** `TestTransactionsThatArriveInReverseOrderAreAllPromised`, which fails without the fix. The tester's script

@@ -10,6 +10,7 @@
 - **Fix:** A node sends a call again, with a growing pause, if its connection ends before an answer begins
   (`sendPastEvictions`). That covers oracles and settlement members too. Exempting the connection earlier is not
   possible without exempting strangers at the same address.
+  Not every call was safe to repeat: see bug 203.
 - **Cost:** An evicted read takes some milliseconds longer. A node that accepts connections and resets them all is given
   up after 1.3 s.
 - **Test:** `TestARelayedReadOutlastsTheEvictionOfItsNewConnection`, which fails without the fix. The tester's script

@@ -8,6 +8,7 @@
   gateway's relayed calls came on top.
 - **Fix:** `ratelimit/descriptors.go` divides the limit once for the process, among clients, handshakes, other nodes and
   relayed calls. At least five sixteenths are left for files and the node's own calls.
+  The smaller pool of relayed calls caused bug 200.
 - **Cost:** Clients get at most a quarter of the limit on open files, and no longer half.
 - **Test:** `TestBothPortsTogetherLeaveDescriptorsForFiles`, which fails without the fix. The tester's script now
   passes.

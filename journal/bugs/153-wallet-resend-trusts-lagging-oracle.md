@@ -7,5 +7,6 @@
 - **Cause:** Any status but `broken` counted as proof that the promise held.
 - **Fix:** The chain is asked first (see bug 152). If it does not answer within 1 s, only the verdicts `honored` and
   `broken` count, and any other gives `outcome_unknown`.
+  A chain that was behind was trusted in the same way: see bug 197.
 - **Cost:** While the gateway cannot reach the chain, a repeat of a pending promise gets `outcome_unknown`.
 - **Test:** `TestAResendDoesNotTrustAnOracleThatIsBehind`, which fails without the fix. The tester's script now passes.

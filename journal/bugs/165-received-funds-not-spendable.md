@@ -7,5 +7,6 @@
   Wallets take the refusal as final.
 - **Fix:** If the sender's `latest` balance covers a refused transaction, /chain/NAME asks again every 250 ms, for up to
   3 s. `latest` shows only blocks that settlement holds, so at the default settings they are final within a second.
+  The further requests were not charged: see bug 202.
 - **Cost:** A transaction that fails only because of its sender's open legs is refused up to 3 s later.
 - **Test:** `TestAWalletCanSpendTheBalanceThatItSees`, which fails without the fix. The tester's script now passes.

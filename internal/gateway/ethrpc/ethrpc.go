@@ -15,6 +15,7 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -80,6 +81,8 @@ type endpoint struct {
 	// may wait for a gap to be filled, or for a credit to be final. Only tests change them.
 	sendTimeout, holdTimeout time.Duration
 	gaps                     gapKeeper
+	// sends counts the sends that have started.
+	sends atomic.Uint64
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
 	// These enforce maxSending, maxResending and maxOracleCalls.
@@ -92,7 +95,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 		genesis:     net.Genesis,
 		chain:       chain,
 		node:        func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) },
-		reads:       fairqueue.NewQueue(jsonrpc.MaxReads),
+		reads:       jsonrpc.NewReadQueue(),
 		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.URLs(config.Oracle)),
 		sendTimeout: forwarder.UnknownAfter,
 		holdTimeout: forwarder.UnavailableAfter,
@@ -101,6 +104,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 				return backend.Nonce(context.Background(), chain, sender)
 			},
 			senders: map[common.Address]*heldSender{},
+			clients: map[any]int{},
 		},
 		sending:     semaphore.NewWeighted(maxSending),
 		resending:   semaphore.NewWeighted(maxResending),
@@ -134,6 +138,9 @@ func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (
 	wantsTransactions := strings.HasPrefix(method, "eth_getBlockBy") && len(p) == 2 && string(p[1]) == "true"
 	if wantsTransactions || method == "eth_getBlockReceipts" {
 		timeout = wholeBlockTimeout
+	}
+	if method == "eth_getFilterChanges" || method == "eth_uninstallFilter" {
+		ctx = jsonrpc.WithoutRepeats(ctx) // A second copy would find that the first has left it nothing to report.
 	}
 	var result jsonrpc.Encoded
 	err := e.read(ctx, timeout, &result, method, p.Any()...)
@@ -177,6 +184,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 		return nil, nil
 	}
 	block := receipt.Promise.Legs[0].BlockNumber
+	jsonrpc.StandAside(ctx)
 	if _, err := e.awaitHeader(waiting, block); err != nil {
 		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 	}

@@ -222,7 +222,7 @@ func (w *fakeNetwork) send(count uint64) {
 }
 
 func TestABrokenPromiseSaltsTheNext(t *testing.T) {
-	w := newFakeNetwork(t)
+	w := newFakeNetworkSince(t, time.Now().Add(time.Hour)) // No promise is due, so one can be pending.
 	for range 3 {
 		w.send(1)
 		w.expectAlreadyKnown("eth_sendRawTransaction") // The repeat finds the promise that has not broken.
@@ -281,7 +281,7 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 }
 
 func TestARepeatIsAlreadyKnownEvenAfterTheLeaderHasForgottenIt(t *testing.T) {
-	w := newFakeNetwork(t)
+	w := newFakeNetworkSince(t, time.Now().Add(time.Hour)) // No promise is due, so one can be pending.
 	w.send(1)
 	w.expectAlreadyKnown("eth_sendRawTransaction")
 	w.expectAlreadyKnown("eth_sendRawTransactionSync")
@@ -317,6 +317,19 @@ func TestAResendDoesNotTrustAnOracleThatIsBehind(t *testing.T) {
 	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
 	if !errors.Is(err, refusal.OutcomeUnknown) {
 		t.Errorf("with only that oracle to ask, got %v", err)
+	}
+}
+
+func TestAResendDoesNotTrustAChainThatIsBehind(t *testing.T) {
+	t.Parallel()
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.breakAll()
+	w.change(func() { w.sealed = 0 })
+	w.send(1) // The oracle knows that the promise broke.
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+	if !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("with neither a verdict nor the block that is due, got %v", err)
 	}
 }
 

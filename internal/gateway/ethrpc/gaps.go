@@ -6,16 +6,21 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 const (
-	// maxHeld bounds the transactions of one chain that wait for a gap in their sender's nonces to be filled.
-	maxHeld = 4096
-	// firstGapPause is the first pause between two checks of a gap. Each further pause is twice as long.
-	firstGapPause = 10 * time.Millisecond
+	// maxHeld bounds the transactions of one chain that wait for a gap in their sender's nonces to be filled. A client
+	// must leave as many places free as it holds, so it gets at most half, and leaves room for every lighter client.
+	maxHeld = 8192
+	// minGapPause and maxGapPause bound the pause between two checks of a gap. It doubles while the sender's next nonce
+	// stands still.
+	minGapPause, maxGapPause = 2 * time.Millisecond, 256 * time.Millisecond
 )
 
 // A gapKeeper holds transactions whose nonce is too high, until the nonces before them are promised. An Ethereum node
@@ -31,11 +36,15 @@ type gapKeeper struct {
 	senders map[common.Address]*heldSender
 	// count is the number of held transactions.
 	count int
+	// clients has the number of held transactions of each principal that has any.
+	clients map[any]int
 }
 
 // A heldSender has the held transactions of one sender.
 type heldSender struct {
 	txs map[*heldTx]struct{}
+	// payer is the client of the newest transaction. It pays for the checks that follow a pause.
+	payer atomic.Pointer[ratelimit.Client]
 	// changed wakes the sender's goroutine, when a gap may have been filled.
 	changed chan struct{}
 }
@@ -43,6 +52,9 @@ type heldSender struct {
 // A heldTx is one transaction that waits in a gapKeeper.
 type heldTx struct {
 	nonce uint64
+	// number orders the transactions that have one nonce.
+	number uint64
+	client *ratelimit.Client
 	// forward requests the promise again, and does not wait for the answer.
 	forward func()
 	// forwarded is closed after the call of forward.
@@ -51,8 +63,8 @@ type heldTx struct {
 
 // hold waits until the sender's nonces before the given one are promised, and then calls forward. It reports false,
 // and has not called forward, if ctx ends first or too many transactions are held.
-func (k *gapKeeper) hold(ctx context.Context, from common.Address, nonce uint64, forward func()) bool {
-	tx := &heldTx{nonce: nonce, forward: forward, forwarded: make(chan struct{})}
+func (k *gapKeeper) hold(ctx context.Context, from common.Address, nonce, number uint64, forward func()) bool {
+	tx := &heldTx{nonce: nonce, number: number, client: ratelimit.Of(ctx), forward: forward, forwarded: make(chan struct{})}
 	sender := k.add(from, tx)
 	if sender == nil {
 		return false
@@ -71,11 +83,11 @@ func (k *gapKeeper) hold(ctx context.Context, from common.Address, nonce uint64,
 	return !isHeld
 }
 
-// add holds a transaction and returns its sender, or returns nil if maxHeld transactions are held.
+// add holds a transaction and returns its sender, or returns nil if the client has its share of maxHeld.
 func (k *gapKeeper) add(from common.Address, tx *heldTx) *heldSender {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.count == maxHeld {
+	if k.clients[tx.client.Principal()] >= maxHeld-k.count {
 		return nil
 	}
 	sender := k.senders[from]
@@ -85,7 +97,9 @@ func (k *gapKeeper) add(from common.Address, tx *heldTx) *heldSender {
 		go k.watch(from, sender)
 	}
 	sender.txs[tx] = struct{}{}
+	sender.payer.Store(tx.client)
 	k.count++
+	k.clients[tx.client.Principal()]++
 	sender.wake() // The gap may have been filled since the transaction was refused.
 	return sender
 }
@@ -95,6 +109,10 @@ func (k *gapKeeper) remove(from common.Address, tx *heldTx) {
 	sender := k.senders[from]
 	delete(sender.txs, tx)
 	k.count--
+	principal := tx.client.Principal()
+	if k.clients[principal]--; k.clients[principal] == 0 {
+		delete(k.clients, principal)
+	}
 	if len(sender.txs) == 0 {
 		delete(k.senders, from)
 		close(sender.changed)
@@ -120,18 +138,27 @@ func (s *heldSender) wake() {
 
 // watch is a sender's goroutine. It also checks after pauses, because another gateway may fill the gap.
 func (k *gapKeeper) watch(from common.Address, sender *heldSender) {
-	for pause := firstGapPause; ; {
+	var lastNext uint64
+	for pause := minGapPause; ; {
 		select {
 		case _, hasTxs := <-sender.changed:
 			if !hasTxs {
 				return
 			}
 		case <-time.After(pause):
-			pause *= 2
+			pause = min(2*pause, maxGapPause)
+			if !sender.payer.Load().Charge(1) {
+				continue
+			}
 		}
-		if next, err := k.nextNonce(from); err == nil {
-			k.forwardFrom(from, sender, next)
+		next, err := k.nextNonce(from)
+		if err != nil {
+			continue
 		}
+		if next > lastNext {
+			lastNext, pause = next, minGapPause
+		}
+		k.forwardFrom(from, sender, next)
 	}
 }
 
@@ -139,7 +166,9 @@ func (k *gapKeeper) watch(from common.Address, sender *heldSender) {
 func (k *gapKeeper) forwardFrom(from common.Address, sender *heldSender, next uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	byNonce := func(a, b *heldTx) int { return cmp.Compare(a.nonce, b.nonce) }
+	byNonce := func(a, b *heldTx) int {
+		return cmp.Or(cmp.Compare(a.nonce, b.nonce), cmp.Compare(a.number, b.number))
+	}
 	for _, tx := range slices.SortedFunc(maps.Keys(sender.txs), byNonce) {
 		if tx.nonce > next {
 			return

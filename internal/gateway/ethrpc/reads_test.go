@@ -28,6 +28,7 @@ const promisedBlock = 2
 // header, and shows the block at the second.
 type readRig struct {
 	Backend
+	network  *config.Network
 	url      string
 	chainID  uint64
 	latest   atomic.Uint64
@@ -56,9 +57,10 @@ func newReadRig(t *testing.T) *readRig {
 		}),
 	}))
 	t.Cleanup(chain.Close)
-	gateway := httptest.NewServer(Server(&config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
+	r.network = &config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Name: "ferrow", Role: config.ChainRole, HTTP: chain.Listener.Addr().String()},
-	}}}, 0, r))
+	}}}
+	gateway := httptest.NewServer(Server(r.network, 0, r))
 	t.Cleanup(gateway.Close)
 	r.url = gateway.URL
 	return r

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -36,6 +37,9 @@ const (
 	// chainTimeout is how long a send waits for the chain to say what became of a promise, before it asks the oracles.
 	chainTimeout = time.Second
 )
+
+// errNotShown says that a chain has not shown a block. It may have sealed the block, and be cut off from settlement.
+var errNotShown = errors.New("the chain has not shown the block")
 
 // gethMessages holds go-ethereum's error messages for some refusals. Wallets search an error's text for them.
 var gethMessages = map[refusal.Reason]string{
@@ -118,6 +122,8 @@ type answer struct {
 type pendingSend struct {
 	*endpoint
 	tx ethtx.Tx
+	// number counts the endpoint's sends, in the order in which they started.
+	number uint64
 	// ctx ends when the client has gone, or the send's time is up. No request is forwarded after that.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -132,6 +138,7 @@ type pendingSend struct {
 func (e *endpoint) startSend(ctx context.Context, tx ethtx.Tx, timeout time.Duration) *pendingSend {
 	now := time.Now()
 	s := &pendingSend{endpoint: e, tx: tx, started: now, deadline: now.Add(timeout), answers: make(chan answer, 1)}
+	s.number = e.sends.Add(1)
 	s.ctx, s.cancel = context.WithDeadline(ctx, s.deadline)
 	s.forward()
 	return s
@@ -204,12 +211,16 @@ func (s *pendingSend) awaitAnswer() answer {
 func (s *pendingSend) holdForGap() (forwarded bool) {
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
 	defer cancel()
-	return ctx.Err() == nil && s.gaps.hold(ctx, s.tx.From, s.tx.Nonce, s.forward)
+	return ctx.Err() == nil && s.gaps.hold(ctx, s.tx.From, s.tx.Nonce, s.number, s.forward)
 }
 
 // awaitCredit pauses and reports true if the sender's latest balance covers the transaction. The book counts a credit
 // only once it is final, which is a moment after the wallet has seen it, so the request is then worth making again.
+// The client pays for the read and the request as if it had made them itself.
 func (s *pendingSend) awaitCredit() bool {
+	if !ratelimit.Of(s.ctx).Charge(2 + 2*len(s.tx.Raw)/ratelimit.UnitBytes) {
+		return false
+	}
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
 	defer cancel()
 	var balance hexutil.U256
@@ -244,13 +255,14 @@ func (e *endpoint) chainReceipt(ctx context.Context, txHash common.Hash) (map[st
 }
 
 // hasMissed reports whether the promise in an answer has missed its block. The chain knows that first, while an oracle
-// may be seconds behind. So an oracle is asked only if the chain does not answer, and only its final verdict counts.
+// may be seconds behind. So an oracle is asked only if the chain cannot tell, and only its final verdict counts.
 func (s *pendingSend) hasMissed(a answer) (bool, error) {
 	p := &a.receipt.Promise
 	// A promise that this call has won can be old only after an outage. Sending a new transaction therefore depends on
 	// no further node. The gateway's clock is not trusted with a repeat, because it may be slow.
-	isNew := a.err == nil && time.Now().UnixMilli() < s.genesis.SealMs(s.chain, p.Legs[0].BlockNumber)
-	if isNew {
+	leg := &p.Legs[0]
+	isRepeat, isDue := a.err != nil, time.Now().UnixMilli() >= s.genesis.SealMs(s.chain, leg.BlockNumber)
+	if !isRepeat && !isDue {
 		return false, nil
 	}
 	unknown := refusal.OutcomeUnknown.Because("the transaction has a promise, but no node says whether it broke")
@@ -260,25 +272,43 @@ func (s *pendingSend) hasMissed(a answer) (bool, error) {
 	defer s.resending.Release(1)
 	brief, cancel := context.WithTimeout(s.ctx, chainTimeout)
 	defer cancel()
-	if missed, err := s.hasMissedOnChain(brief, &p.Legs[0]); err == nil {
+	missed, err := s.hasMissedOnChain(brief, leg)
+	if err == nil {
 		return missed, nil
 	}
-	if status := s.verdict(s.ctx, p); status == "broken" || status == "honored" {
+	asking := s.ctx
+	if err == errNotShown {
+		asking = brief // Most likely the block is still open, which must not take long to say.
+	}
+	if status := s.verdict(asking, p); status == "broken" || status == "honored" {
 		return status == "broken", nil
 	}
-	missed, err := s.hasMissedOnChain(s.ctx, &p.Legs[0]) // The chain may only have been slow.
-	if err != nil {
+	if err == errNotShown {
+		if !isRepeat || !isDue {
+			return false, nil
+		}
+		// "Already known" would end the wallet's resends, so it needs proof once the block is due.
+		if _, err := s.awaitHeader(s.ctx, leg.BlockNumber); err != nil {
+			return false, unknown
+		}
+	}
+	missed, err = s.hasMissedOnChain(s.ctx, leg) // The chain may only have been slow.
+	if err != nil && (err != errNotShown || isRepeat && isDue) {
 		return false, unknown
 	}
 	return missed, nil
 }
 
-// hasMissedOnChain reports whether the chain has sealed a leg's block, and does not have the transaction.
+// hasMissedOnChain reports whether a leg's transaction is missing from the chain. It fails with errNotShown until the
+// chain shows the leg's block.
 func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool, error) {
 	var sealed hexutil.Uint64
 	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), &sealed, "eth_blockNumber") })
-	if err != nil || promise.BlockNumber(sealed) < leg.BlockNumber {
+	if err != nil {
 		return false, err
+	}
+	if promise.BlockNumber(sealed) < leg.BlockNumber {
+		return false, errNotShown
 	}
 	landed, err := e.chainReceipt(ctx, leg.TxHash)
 	return landed == nil, err

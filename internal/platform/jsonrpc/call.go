@@ -19,6 +19,15 @@ import (
 // next read. The limit is twice maxRunning, so that one HTTP request or WebSocket cannot take all the connections.
 const MaxReads = rpcclient.MaxIdleConnections
 
+// readQueues is how many queues of reads a gateway has: one for each of six chains, the oracles and settlement.
+const readQueues = 8
+
+// NewReadQueue returns the queue for a gateway's reads at one node. It lets fewer than MaxReads through if the process
+// has few file descriptors, because a relayed call beyond ratelimit.MaxRelays would cost some client its connection.
+func NewReadQueue() *fairqueue.Queue {
+	return fairqueue.NewQueue(min(MaxReads, max(1, int(ratelimit.MaxRelays())/readQueues)))
+}
+
 // errRelayOverClientLimit refuses a call that this node makes for a client who has too much under way. It is an *Error,
 // as a refusal from the other node would be.
 var errRelayOverClientLimit = new(errorObject(errOverClientLimit))
@@ -38,11 +47,18 @@ func Call(ctx context.Context, url string, result any, method string, params ...
 	return nodeTransport.Call(ctx, url, result, method, params...)
 }
 
+type withoutRepeatsKey struct{}
+
+// WithoutRepeats returns a context for a call that is not safe to repeat. Such a call fails if its connection ends.
+func WithoutRepeats(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutRepeatsKey{}, true)
+}
+
 // sendAsNode sends a request within the limits of the client that caused it. The client's task gives up its turn on
 // the processor while it waits for the other node.
 func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	send := rpcclient.HTTPClient.Do
-	if ratelimit.AddNodeToken(request) {
+	if ratelimit.AddNodeToken(request) && request.Context().Value(withoutRepeatsKey{}) == nil {
 		send = sendPastEvictions
 	}
 	client := ratelimit.Of(request.Context())
@@ -72,8 +88,8 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 
 // sendPastEvictions sends a request that has a node token, and sends it again if its connection ends before an answer
 // begins. The receiver learns that a connection is a node's only from the connection's first request. Until then the
-// connection counts against its address, so many new connections at once evict each other. Every call between nodes is
-// safe to repeat.
+// connection counts against its address, so many new connections at once evict each other. A call that is not safe to
+// repeat must use WithoutRepeats.
 func sendPastEvictions(request *http.Request) (*http.Response, error) {
 	for pause := firstRedialPause; ; pause *= 2 {
 		response, err := rpcclient.HTTPClient.Do(request)

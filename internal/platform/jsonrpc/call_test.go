@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // The server's accept queue holds one connection and is never read, so the kernel ignores further attempts to connect.
@@ -55,4 +58,33 @@ func TestARelayedParameterKeepsItsSize(t *testing.T) {
 	if body, err := rpcclient.EncodeCall("any", []any{param}); err != nil || len(body) > 2*len(param) {
 		t.Errorf("%d bytes became %d: %v", len(param), len(body), err)
 	}
+}
+
+func TestWithFewDescriptorsReadsWaitInTheirQueues(t *testing.T) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		t.Fatal(err)
+	}
+	fewer := syscall.Rlimit{Cur: min(4096, files.Cur), Max: files.Max}
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &fewer); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)
+	synctest.Test(t, func(t *testing.T) {
+		var underWay atomic.Int64
+		for range 8 {
+			queue := jsonrpc.NewReadQueue()
+			for range jsonrpc.MaxReads {
+				go queue.Do(t.Context(), func() error {
+					underWay.Add(1)
+					<-t.Context().Done()
+					return nil
+				})
+			}
+		}
+		synctest.Wait()
+		if underWay.Load() > ratelimit.MaxRelays() {
+			t.Errorf("%d reads are under way, and those beyond %d evict", underWay.Load(), ratelimit.MaxRelays())
+		}
+	})
 }

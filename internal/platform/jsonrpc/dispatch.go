@@ -26,6 +26,8 @@ const (
 	maxUnwritten = 16 * MaxBatch
 	// maxRunning is the most Methods that may run at once.
 	maxRunning = 128
+	// maxStandingAside is the most further Methods that may have called StandAside.
+	maxStandingAside = 2 * maxRunning
 	// maxResultBytes is the most bytes of results of Methods that may wait to be written. One result alone may be
 	// larger, up to maxLoneResultBytes, which leaves room for the rest of its answer.
 	maxResultBytes     = 64 << 20
@@ -65,6 +67,8 @@ type dispatcher struct {
 	capacityFreed chan struct{}
 	// running is a semaphore with one item for each running Method.
 	running chan struct{}
+	// standingAside counts the Methods that have given up their item in running.
+	standingAside atomic.Int64
 	// resultBytes is the sum of resultBytes over the messages whose answers are not written yet.
 	resultBytes atomic.Int64
 	// unread counts the calls of a WebSocket that have their reply and are queued for writing.
@@ -242,14 +246,46 @@ func (d *dispatcher) prepare(c *call) {
 			d.task.Wait(func() { d.running <- struct{}{} })
 		}
 		go func() {
-			reply(d.run(c.message, method, params))
-			<-d.running
+			place := &runningPlace{dispatcher: d}
+			reply(d.run(context.WithValue(d.callCtx, runningPlaceKey{}, place), c.message, method, params))
+			place.leave()
 		}()
 	}
 }
 
+// A runningPlace says where a Method counts: in its dispatcher's running, or in standingAside.
+type runningPlace struct {
+	*dispatcher
+	isAside bool
+}
+
+type runningPlaceKey struct{}
+
+// StandAside keeps a Method that is about to wait long from holding up its client's later calls. Only the Method's own
+// goroutine may call it.
+func StandAside(ctx context.Context) {
+	p, _ := ctx.Value(runningPlaceKey{}).(*runningPlace)
+	if p == nil || p.isAside {
+		return
+	}
+	if p.standingAside.Add(1) > maxStandingAside {
+		p.standingAside.Add(-1)
+		return
+	}
+	p.isAside = true
+	<-p.running
+}
+
+func (p *runningPlace) leave() {
+	if p.isAside {
+		p.standingAside.Add(-1)
+	} else {
+		<-p.running
+	}
+}
+
 // run calls a Method, and encodes its result at once to learn its size.
-func (d *dispatcher) run(m *message, method Method, params Params) (result any, err error) {
+func (d *dispatcher) run(ctx context.Context, m *message, method Method, params Params) (result any, err error) {
 	// No input from a client may crash the node, so a panic is recovered, as net/http would do.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -269,10 +305,10 @@ func (d *dispatcher) run(m *message, method Method, params Params) (result any, 
 	task := d.client.NewTask()
 	task.Resume()
 	defer task.End()
-	if d.callCtx.Err() != nil { // The client left while the call waited for its turn.
+	if ctx.Err() != nil { // The client left while the call waited for its turn.
 		return nil, refusal.Unavailable
 	}
-	ctx := fairqueue.With(d.callCtx, task)
+	ctx = fairqueue.With(ctx, task)
 	result, err = method(ctx, params)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -18,9 +20,8 @@ const (
 
 	// finishPollInterval is how often a connection that is about to end checks whether its answers are written.
 	finishPollInterval = 5 * time.Millisecond
-	// finalWriteDelay gives the last answers time to leave the kernel. Closing a socket that has unread input drops
-	// them.
-	finalWriteDelay = 100 * time.Millisecond
+	// closeTimeout is how long a client has to read its last answers, and to reply to the close frame behind them.
+	closeTimeout = 10 * time.Second
 )
 
 // hangUp is called when the client has closed its sending side. It starts hangUpGrace and hangUpTimeout.
@@ -40,6 +41,19 @@ func (k *socket) awaitAnswers() {
 		if k.ctx.Err() != nil {
 			return
 		}
+	}
+}
+
+// goAway sends a close frame, and ends the socket when the client has replied. Only the reply shows that the client has
+// read its answers: if the socket were closed earlier, the client's next message would reset it, which drops them.
+func (k *socket) goAway() {
+	defer k.disconnect()
+	k.writing.Lock()
+	err := k.writeAndWait(ws.MustCompileFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusGoingAway, ""))))
+	k.hasSentClose = true
+	k.writing.Unlock()
+	if err == nil {
+		rpcclient.Sleep(k.ctx, closeTimeout)
 	}
 }
 
@@ -78,8 +92,7 @@ func (s *Sockets) add(k *socket) (remove func()) {
 	s.open.Add(1)
 	stop := context.AfterFunc(s.finishing, func() {
 		k.awaitAnswers()
-		rpcclient.Sleep(k.ctx, finalWriteDelay)
-		k.disconnect()
+		k.goAway()
 	})
 	return func() {
 		stop()

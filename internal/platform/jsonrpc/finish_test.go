@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -39,5 +40,22 @@ func TestAClientThatClosesItsSendingSideIsAnswered(t *testing.T) {
 		if response, err := io.ReadAll(conn); !strings.Contains(string(response), `"result":"late"`) {
 			t.Errorf("over HTTP, got %q, %v", response, err)
 		}
+	})
+}
+
+func TestAFinishingWebSocketWaitsForItsClientToRead(t *testing.T) {
+	onEveryPort(t, func(t *testing.T, p *port) {
+		p.sockets = NewSockets()
+		p.serve(t, config.DefaultLimits(), echo)
+		c := p.dial(t)
+		c.ask()
+		p.sockets.beginFinishing()
+		c.next(ws.OpClose)
+		for range 3 { // A client that is behind in reading has not seen the close frame, and goes on sending.
+			time.Sleep(100 * time.Millisecond)
+			c.send(textFrame(echoCall(1, "ignored")))
+		}
+		c.send(clientFrame(ws.OpClose, true, ""))
+		c.expectEnd()
 	})
 }

@@ -41,6 +41,8 @@ type socket struct {
 
 	// writing keeps WebSocket frames from being interleaved. It stays locked while a slow client accepts a write.
 	writing sync.Mutex
+	// hasSentClose, which writing guards, is set by goAway. All further frames are dropped.
+	hasSentClose bool
 
 	mu sync.Mutex
 	// answered is the queue of writeAnswers. Its length is bounded by maxUnwritten.

@@ -40,6 +40,9 @@ type port struct {
 	hasPoller, hasTLS, hasTurns bool
 
 	address string
+	// sockets and methods are optional parts of the server.
+	sockets *Sockets
+	methods Methods
 }
 
 // onEveryPort runs a test for each kind of port that a node can have.
@@ -63,7 +66,7 @@ func (p *port) serve(t *testing.T, limits config.Limits, method Ordered) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	p.address = listener.Addr().String()
-	server := &Server{Ordered: map[string]Ordered{"echo": method}}
+	server := &Server{Ordered: map[string]Ordered{"echo": method}, Methods: p.methods, Sockets: p.sockets}
 	if p.hasPoller {
 		onWake := func(handleSockets func()) { handleSockets() }
 		server.Poller, err = poll.Start(t.Context(), 100*time.Microsecond, onWake)
@@ -362,5 +365,21 @@ func TestACallWithoutAReplyDoesNotKeepTheBufferOfASocketThatHasEnded(t *testing.
 			t.Error("the unfinished message is still in memory")
 		}
 		runtime.KeepAlive(k)
+	})
+}
+
+func TestMethodsThatStandAsideHoldUpNoLaterCall(t *testing.T) {
+	onEveryPort(t, func(t *testing.T, p *port) {
+		p.methods = Methods{"wait": func(ctx context.Context, _ Params) (any, error) {
+			StandAside(ctx)
+			fairqueue.Wait(ctx, func() { <-ctx.Done() })
+			return nil, nil
+		}}
+		p.serve(t, config.LoadTestLimits(), echo)
+		c := p.dial(t)
+		for range maxRunning + 1 {
+			c.send(textFrame(`{"jsonrpc":"2.0","id":1,"method":"wait"}`))
+		}
+		c.ask()
 	})
 }

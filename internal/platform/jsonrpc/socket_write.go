@@ -160,7 +160,7 @@ func (k *socket) writeControl(frame ws.Frame) error {
 // writeAndWait returns when the kernel has accepted the connection's backlog and then frames. The caller must hold
 // k.writing.
 func (k *socket) writeAndWait(frames []byte) error {
-	if k.ctx.Err() != nil {
+	if k.ctx.Err() != nil || k.hasSentClose {
 		return k.ctx.Err()
 	}
 	for {

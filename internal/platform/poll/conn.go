@@ -171,6 +171,27 @@ func (c *Conn) Backlog() int {
 	return len(c.backlog)
 }
 
+// Silence returns how long ago the kernel last received data on the connection, to within a few milliseconds.
+func (c *Conn) Silence() (silence time.Duration, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ask := func(fd uintptr) {
+		var info *unix.TCPInfo
+		if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			silence = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	}
+	if c.poller != nil && !c.closed {
+		ask(uintptr(c.fd))
+		return silence, err
+	}
+	raw, rawErr := c.SyscallConn()
+	if rawErr == nil {
+		rawErr = raw.Control(ask)
+	}
+	return silence, cmp.Or(rawErr, err)
+}
+
 // Drain waits until the kernel has taken the backlog. It fails if the kernel takes nothing for the time silence. One
 // goroutine may call it at a time.
 func (c *Conn) Drain(ctx context.Context, silence time.Duration) error {

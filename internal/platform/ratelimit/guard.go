@@ -22,6 +22,9 @@ import (
 // maxRelays bounds the calls that a gateway has under way at other nodes for its clients. Each takes a connection.
 const maxRelays = 2048
 
+// MaxRelays returns maxRelays, or less if the process has few file descriptors.
+func MaxRelays() int64 { return min(maxRelays, descriptors(relayShare)) }
+
 // maxNodeConnections bounds the memory for the connections of other nodes, where the limit on open files does not.
 const maxNodeConnections = 8 * maxRelays
 
@@ -68,7 +71,7 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
 	maxConnections := min(limits.Connections, descriptors(clientShare))
 	nodeConnections := min(maxNodeConnections, descriptors(nodeShare))
-	relays := min(maxRelays, descriptors(relayShare))
+	relays := MaxRelays()
 	g := &PortGuard{
 		limits:          limits,
 		addresses:       newTable[[16]byte, principal](1 << 16),

@@ -1,0 +1,138 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// newClient returns the context of a client with a principal of its own, whose rate is one unit a second.
+func newClient(t *testing.T) context.Context {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	contexts := make(chan context.Context)
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		contexts <- r.Context()
+		<-t.Context().Done()
+	})}
+	t.Cleanup(func() { server.Close() })
+	limits := config.DefaultLimits()
+	limits.AddressRate = 1
+	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
+	go jsonrpc.Call(t.Context(), "http://"+listener.Addr().String(), nil, "any")
+	return <-contexts
+}
+
+// newGapKeeper returns a keeper whose leader gives the value of next as every sender's next nonce.
+func newGapKeeper(next *atomic.Uint64) *gapKeeper {
+	return &gapKeeper{
+		nextNonce: func(common.Address) (uint64, error) { return next.Load(), nil },
+		senders:   map[common.Address]*heldSender{},
+		clients:   map[any]int{},
+	}
+}
+
+func TestTwoGatewaysFillEachOthersGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 200
+		var next atomic.Uint64
+		gateways := []*gapKeeper{newGapKeeper(&next), newGapKeeper(&next)}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		for nonce := range uint64(count) {
+			go gateways[nonce%2].hold(ctx, common.Address{}, nonce, 0, func() {
+				time.AfterFunc(5*time.Millisecond, func() { next.Add(1) })
+			})
+		}
+		<-ctx.Done()
+		if next.Load() != count {
+			t.Errorf("%d of %d transactions were forwarded", next.Load(), count)
+		}
+	})
+}
+
+func TestAFewClientsCannotTakeAllPlacesOfHeldTransactions(t *testing.T) {
+	k := newGapKeeper(new(atomic.Uint64))
+	holdMany := func() (held int) {
+		client := ratelimit.Of(newClient(t))
+		for ; ; held++ {
+			tx := &heldTx{nonce: 1, client: client}
+			if k.add(common.Address{}, tx) == nil {
+				return held
+			}
+			t.Cleanup(func() {
+				k.mu.Lock()
+				defer k.mu.Unlock()
+				k.remove(common.Address{}, tx)
+			})
+		}
+	}
+	for range 4 {
+		holdMany()
+	}
+	if held := holdMany(); held < 100 {
+		t.Errorf("a fifth client has only %d places", held)
+	}
+}
+
+func TestHeldTransactionsWithOneNonceKeepTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var next atomic.Uint64
+		var forwarded []uint64
+		k := newGapKeeper(&next)
+		for number := range uint64(50) {
+			go k.hold(t.Context(), common.Address{}, 1, number, func() { forwarded = append(forwarded, number) })
+		}
+		synctest.Wait()
+		next.Store(1)
+		k.notePromise(common.Address{})
+		synctest.Wait()
+		if len(forwarded) != 50 || !slices.IsSorted(forwarded) {
+			t.Errorf("they were forwarded in the order %v", forwarded)
+		}
+	})
+}
+
+func TestAWalletsTransactionsAreAdmittedInTheOrderSent(t *testing.T) {
+	w := newFakeNetwork(t)
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(time.Hour))}, 0, w)
+	knownbug.Expect(t, 205, func() error {
+		first := e.startSend(t.Context(), ethtx.Tx{Nonce: 1, Hash: common.Hash{1}}, e.sendTimeout)
+		second := e.startSend(t.Context(), ethtx.Tx{Nonce: 0, Hash: common.Hash{2}}, e.sendTimeout).finish()
+		if a := first.finish(); a.err == nil && a.receipt.Promise.Sequence > second.receipt.Promise.Sequence {
+			return errors.New("the transaction that was sent first is admitted second")
+		}
+		return nil
+	})
+}
+
+func TestAWaitForACreditIsChargedToItsClient(t *testing.T) {
+	r := newReadRig(t)
+	r.balance.Store(1)
+	e := newEndpoint(r.network, 0, r)
+	client := newClient(t)
+	for ratelimit.Of(client).Charge(1) {
+	}
+	a := e.startSend(client, ethtx.Tx{}, e.sendTimeout).finish()
+	if !errors.Is(a.err, refusal.InsufficientFunds) {
+		t.Errorf("a client that has spent its rate caused %d requests, and got %v", r.requests.Load(), a.err)
+	}
+}
