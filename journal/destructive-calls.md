@@ -61,6 +61,19 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 A rebuild has no such call: it only appends. Gateways store nothing. Every node writes two empty files, whose names say
 who owns the data directory, and only after it has checked the names that are there.
 
+### The operator's commands (`internal/platform/config`, `deploy`)
+
+Every write below holds the configuration directory's lock, and replaces its file atomically and durably.
+
+| call | what goes | why that is safe |
+| --- | --- | --- |
+| `Create` | nothing | It refuses a directory that holds any part of a configuration. |
+| `EditTopology` | the old network.toml | The new one is the old one, read under the same lock, with the edit. |
+| `AddGateway`, `RemoveGateway` | the old gateways.crt | Only the certificate of the named gateway changes. A new gateway's name has never been used, so its key replaces none. |
+| `MoveNode` | a generated certificate for the old host | The key stays. A certificate from an authority is never replaced. |
+| `ReplaceSigningKey` | the key's file | The old key and the new one each have a durable copy first. |
+| unpacking what `pack.sh` made | the host's configuration and keys | They are copies of the operator's. A signing key that the operator's directory lacks keeps its copy on the host. |
+
 ### Limits
 
 - A member that restarts on a damaged block drops its later blocks too, and relies on the others for them. If all

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -85,8 +86,9 @@ func (c *initCmd) Run(context.Context) error {
 // notAHost reports whether host is anything but a plain host name or IP address, such as a URL or an address with a
 // port.
 func notAHost(host string) bool {
+	isStray := func(r rune) bool { return r > unicode.MaxASCII || strings.ContainsRune(":/ ", r) }
 	isIP := net.ParseIP(host) != nil // An IPv6 address contains colons.
-	hasStrayCharacters := !isIP && strings.ContainsAny(host, ":/ ")
+	hasStrayCharacters := !isIP && strings.ContainsFunc(host, isStray)
 	return host == "" || hasStrayCharacters
 }
 

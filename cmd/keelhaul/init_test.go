@@ -1,0 +1,11 @@
+package main
+
+import "testing"
+
+func TestAHostIsANameThatACertificateCanHoldOrAnAddress(t *testing.T) {
+	for host, want := range map[string]bool{"a.example": true, "::1": true, "a:1": false, "é.example": false, "": false} {
+		if isHost := !notAHost(host); isHost != want {
+			t.Errorf("%q is taken for a host: %t", host, isHost)
+		}
+	}
+}
