@@ -1,12 +1,14 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -46,6 +48,25 @@ func TestACopyOfARefusedRequestIsNotAdmittedBehindALaterRequest(t *testing.T) {
 	if d := r.ask(first); d.Batch == nil {
 		t.Errorf("the client's next attempt got %+v", d)
 	}
+}
+
+// TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere has the first gateway's copy reach the log last.
+func TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere(t *testing.T) {
+	r := newRig(t)
+	delayed := r.request(spend{chain: quay, from: 1})
+	retry := *delayed
+	delayed.Origin, retry.Origin = protocol.Origin{Run: 7, Number: 1}, protocol.Origin{Run: 8, Number: 1}
+	r.apply(Entry{Pauses: []Pause{{Chain: quay, Paused: true}}})
+	if d := r.ask(&retry); d.Refusal != refusal.ChainLagging {
+		t.Fatalf("with Quay paused, got %+v", d)
+	}
+	r.apply(Entry{Pauses: []Pause{{Chain: quay}}})
+	knownbug.Expect(t, 6, func() error {
+		if d := r.ask(delayed); d.Batch != nil {
+			return errors.New("the request is promised, though the last answer to its client was a refusal")
+		}
+		return nil
+	})
 }
 
 func TestAPlainTransactionLeadsToItsNewestPromiseWhateverTheSalt(t *testing.T) {
