@@ -3,6 +3,7 @@
 //
 // Every receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway fails,
 // stays silent or cannot tell the outcome, the Client sends the same call to the next gateway, for up to ten seconds.
+// An attempt that is under way then is not cut off unless its gateway is silent.
 package client
 
 import (

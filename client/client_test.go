@@ -288,6 +288,11 @@ func TestRetries(t *testing.T) {
 		panic(http.ErrAbortHandler)
 	}))
 	t.Cleanup(crashing.Close)
+	lacksKey := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		io.WriteString(w, `{"id":null,"error":{"message":"unknown API key","data":{"reason":"malformed"}}}`)
+	}))
+	t.Cleanup(lacksKey.Close)
 	spoiled := receipt()
 	spoiled.Promise.Deadline++
 	for name, c := range map[string]struct {
@@ -327,6 +332,15 @@ func TestRetries(t *testing.T) {
 		},
 		"a wrong request resolves an unknown outcome": {
 			[]string{crashing.URL, answering(refusal.GasTooLow)}, ErrGasTooLow,
+		},
+		"an unknown key does not resolve an unknown outcome": {
+			[]string{crashing.URL, lacksKey.URL}, ErrOutcomeUnknown,
+		},
+		"a gateway that does not know the key is left": {
+			[]string{lacksKey.URL, answering(receipt())}, nil,
+		},
+		"a key that no gateway knows is final": {
+			[]string{lacksKey.URL}, ErrMalformed,
 		},
 		"a bad answer is retried": {
 			[]string{
@@ -500,6 +514,9 @@ func TestASlowLinkIsNotTakenForSilence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodGet {
+					return // A probe is too small to be slow.
+				}
 				io.Copy(io.Discard, r.Body)
 				for range steps {
 					time.Sleep(pause)
@@ -514,6 +531,24 @@ func TestASlowLinkIsNotTakenForSilence(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestTheRetryOfALargeCallLeavesAPausedGateway(t *testing.T) {
+	t.Parallel()
+	resumed := make(chan struct{})
+	paused := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-resumed }))
+	defer paused.Close()
+	defer close(resumed)
+	// The allowance for this upload is over two minutes.
+	request, err := http.NewRequest(http.MethodPost, paused.URL, bytes.NewReader(make([]byte, 4<<20)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*callTimeout)
+	defer cancel()
+	if _, _, err := untilSilence(true)(request.WithContext(ctx)); err == nil || ctx.Err() != nil {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	// slowUploadRate is the speed, in bytes a second, of the slowest link that a retry allows for. A node is silent
 	// until it has the whole call, and a client cannot see how much of the call is still in buffers on the way.
 	slowUploadRate = 32 << 10
+	// probeTimeout is how long a node may take to answer an empty request while an upload fills the link.
+	probeTimeout = 5 * time.Second
 	// roundBackoff is the pause each time that every node has failed once more.
 	roundBackoff = 100 * time.Millisecond
 )
@@ -98,9 +100,13 @@ type rpcCall struct {
 	err    error
 	// mayHaveRun is set once an attempt has ended without telling whether the call took effect.
 	mayHaveRun bool
+	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says nothing
+	// about the call.
+	isTurnedAway bool
 	// invalidReceipt is why the latest receipt that a node sent was rejected.
 	invalidReceipt error
-	// ruledOut holds the nodes that would only answer the same again: with ErrPruned, or with an invalid receipt.
+	// ruledOut holds the nodes that would only answer the same again: with ErrPruned, with an invalid receipt, or by
+	// turning the message away.
 	ruledOut []string
 }
 
@@ -161,7 +167,7 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 		switch {
 		case c.err == nil:
 			continue
-		case neverSent(c.err), errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
+		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
 			// This attempt has certainly had no effect, and another node may do better.
 		case !answered, refusal.Reason == "", errors.Is(c.err, ErrOutcomeUnknown):
 			// An error without a reason comes from a failing node, or from a proxy.
@@ -185,12 +191,15 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest []*rpcCall) {
 	for _, c := range calls {
 		pruned := errors.Is(c.err, ErrPruned)
-		if (pruned || errors.Is(c.err, promise.ErrInvalidReceipt)) && !slices.Contains(c.ruledOut, node) {
+		wouldRepeat := pruned || c.isTurnedAway || errors.Is(c.err, promise.ErrInvalidReceipt)
+		if wouldRepeat && !slices.Contains(c.ruledOut, node) {
 			c.ruledOut = append(c.ruledOut, node)
 		}
+		mayHaveWritten := c.mayHaveRun && m.ifUnanswered == ErrOutcomeUnknown
+		keepsError := pruned || (c.isTurnedAway && !mayHaveWritten)
 		if slices.ContainsFunc(e.urls(), func(url string) bool { return !slices.Contains(c.ruledOut, url) }) {
 			rest = append(rest, c)
-		} else if !pruned {
+		} else if !keepsError {
 			m.giveUp(c, errors.New("every node was asked"))
 		}
 	}
@@ -233,6 +242,7 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRe
 		default:
 			c.err = c.accept(answers[i].Result)
 		}
+		c.isTurnedAway = err != nil && isWrongRequest(c.err)
 		if errors.Is(c.err, promise.ErrInvalidReceipt) {
 			c.invalidReceipt = c.err
 		}
@@ -240,18 +250,38 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRe
 }
 
 // untilSilence returns a transport that gives up once the node has been silent for attemptTimeout. Only a retry allows
-// for a slow link as well, so that a large call leaves a dead node as soon as a small one does.
+// for a slow link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be
+// minutes, so it lasts only while the node answers probes.
 func untilSilence(isRetry bool) rpcclient.Transport {
 	return func(request *http.Request) ([]byte, string, error) {
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
-		timeout := attemptTimeout
+		leave := func() { cancel(errors.New("the node is silent")) }
+		var allowance time.Duration
 		if isRetry {
-			timeout += time.Duration(request.ContentLength) * time.Second / slowUploadRate
+			allowance = time.Duration(request.ContentLength) * time.Second / slowUploadRate
 		}
-		silence := time.AfterFunc(timeout, func() { cancel(errors.New("the node is silent")) })
+		uploading, uploaded := context.WithCancel(ctx)
+		defer uploaded()
+		if allowance > probeTimeout {
+			go probe(uploading, request.URL.String(), leave)
+		}
+		silence := time.AfterFunc(attemptTimeout+allowance, leave)
 		defer silence.Stop()
-		return rpcclient.Watched(func() { silence.Reset(attemptTimeout) })(request.WithContext(ctx))
+		return rpcclient.Watched(func() {
+			uploaded()
+			silence.Reset(attemptTimeout)
+		})(request.WithContext(ctx))
+	}
+}
+
+// probe sends a node empty requests until ctx ends, and calls onSilence if one takes longer than probeTimeout.
+func probe(ctx context.Context, node string, onSilence func()) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node, nil)
+	for ; err == nil && ctx.Err() == nil; rpcclient.Sleep(ctx, attemptTimeout) {
+		silence := time.AfterFunc(probeTimeout, onSilence)
+		_, _, _ = rpcclient.Direct(request) // Any answer will do, and the upload notices a failure by itself.
+		silence.Stop()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -88,6 +89,8 @@ type Future struct {
 	receipt *promise.Receipt
 	err     error
 	done    chan struct{}
+	// firstSent is when the request's transactions were first sent. It is zero unless a Pipeline has signed them.
+	firstSent time.Time
 }
 
 // Wait waits for the request to end, and returns its receipt, which has been checked as by Client.Promise.

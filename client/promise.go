@@ -48,7 +48,7 @@ func (r *Request) id() common.Hash {
 
 // Promise asks for one promise that covers 1 to 16 signed transactions, and checks the receipt with Network.Check. The
 // same transactions and salt get the same promise for at least a minute. Later, they get ErrAlreadyIncluded if they are
-// in a block.
+// in a block, and ErrOutcomeUnknown if a nonce is used and the chain may have pruned their block.
 //
 // A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
 // Client reports every refusal of the request as ErrOutcomeUnknown, in later calls too, until no copy can be admitted.
@@ -67,7 +67,11 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	var sent []*Future // sent[i] is the request of calls[i].
 	for _, f := range requests {
 		param, err := f.request.param()
-		isUnresolved := c.unresolved.has(f.request.id())
+		var isUnresolved bool
+		f.firstSent, isUnresolved = c.unresolved.find(f.request.id())
+		if f.calls != nil && !isUnresolved {
+			f.firstSent = time.Now()
+		}
 		f.err = cmp.Or(err, outage)
 		if f.err == nil {
 			call := &rpcCall{params: []any{param}, accept: f.acceptReceipt(check), mayHaveRun: isUnresolved}
@@ -88,10 +92,10 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		// A Pipeline's transactions are new, so they cannot be in a block unless one of these attempts put them there.
 		mayBeIncluded := calls[i].mayHaveRun || f.calls == nil
 		if errors.Is(f.err, ErrNonceTooLow) && mayBeIncluded {
-			f.err = c.explainSpentNonce(lookups, f.request.Txs, calls[i])
+			f.err = c.explainSpentNonce(lookups, f, calls[i])
 		}
 		if errors.Is(f.err, ErrOutcomeUnknown) {
-			c.unresolved.add(f.request.id())
+			c.unresolved.add(f.request.id(), f.firstSent)
 		}
 	}
 }

@@ -48,15 +48,16 @@ func TestARefusedClaimIsNotFinalWhileTheVerdictCannotBeRead(t *testing.T) {
 
 func TestAStreamStartsWhereItWasOpened(t *testing.T) {
 	t.Parallel()
-	// The stream opens after block 10. No node answers until blocks 11 and 12 have followed, 400 ms apart.
+	// The stream opens after block 10. No node answers until blocks 11 and 12 have followed, and the clock has
+	// stepped ahead between those two.
 	const blockMs = 400
 	var firstCall atomic.Pointer[time.Time]
 	record := NewRecord(serve(t, jsonrpc.Methods{
 		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			number := hexutil.Uint64(12)
 			_ = p.Bind(&number) // The tag "latest" is not a number.
-			// However slow this machine is, block 10 is older than the stream.
-			timeMs := map[hexutil.Uint64]hexutil.Uint64{10: 0, 11: 1e6, 12: 1e6 + blockMs}
+			// However slow this machine is, the long gaps before block 10 end the search, at block 8.
+			timeMs := map[hexutil.Uint64]hexutil.Uint64{8: 0, 9: 1e6, 10: 2e6, 11: 2e6 + blockMs, 12: 3e6}
 			return object{"number": number, "timeMs": timeMs[number]}, nil
 		},
 		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -73,7 +74,7 @@ func TestAStreamStartsWhereItWasOpened(t *testing.T) {
 		},
 	}))
 	for judged, err := range record.Verdicts(t.Context(), Filter{}) {
-		if err != nil || judged.SettlementBlock != 11 {
+		if err != nil || judged.SettlementBlock != 9 {
 			t.Errorf("the first verdict is from block %d: %v", judged.SettlementBlock, err)
 		}
 		break

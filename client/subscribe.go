@@ -16,7 +16,7 @@ import (
 )
 
 // A Filter restricts a subscription. The zero value asks for all events from the call of Promises or Verdicts on. If
-// no node answers at once, a few events from just before that call may come too.
+// no node answers at once, some events from before that call may come too.
 type Filter struct {
 	// From is where to start: a sequence number for promises, and a settlement block for verdicts. Both are counted
 	// from 1.
@@ -148,19 +148,25 @@ func (p *eventPage[T]) accept(text json.RawMessage) error {
 }
 
 // positionAt returns a position in a topic that misses no event since a moment in the past. It compares the times of
-// settlement blocks only with each other, so this machine's clock may be wrong.
+// settlement blocks only with each other, so this machine's clock may be wrong. A step of settlement's clock
+// makes one gap between blocks look longer than it was, so a gap counts for no more than the gap after it.
 func (r *Record) positionAt(ctx context.Context, topic string, moment time.Time) (from uint64, err error) {
 	var block struct{ Number, TimeMs, FirstSequence, StatementCount hexutil.Uint64 }
 	if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", "latest"); err != nil {
 		return 0, err
 	}
-	// The latest block is no later than the present, so this is no later than the moment.
-	momentMs := int64(block.TimeMs) - time.Since(moment).Milliseconds()
-	for number := block.Number; number > 0 && int64(block.TimeMs) > momentMs; {
+	// The latest block is no later than the present, so going back this far from it passes the moment.
+	leftMs := time.Since(moment).Milliseconds()
+	var laterGapMs int64
+	for number := block.Number; number > 0 && leftMs >= 0; {
 		number--
+		laterMs := int64(block.TimeMs)
 		if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", number); err != nil {
 			return 0, err
 		}
+		gapMs := laterMs - int64(block.TimeMs)
+		leftMs -= min(gapMs, laterGapMs)
+		laterGapMs = gapMs
 	}
 	if topic == "promises" {
 		return uint64(block.FirstSequence + block.StatementCount), nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -19,38 +20,51 @@ import (
 // maxUnresolved is how many such requests a Client is sure to remember: those of four full pipelines.
 const maxUnresolved = 4 * maxQueued
 
-// A requestSet holds at least the latest maxUnresolved request IDs that were added. Its zero value is empty.
+// clockMargin is how far this machine's clock may be ahead of the sequencers'. A receipt's check allows half.
+const clockMargin = time.Minute
+
+// errMayBePruned means that the chain cannot tell whether a transaction was included, now or later.
+var errMayBePruned = errors.New("a nonce is used, and the chain has pruned blocks that may have held these very " +
+	"transactions; do not repeat the payment unless your own records show that it was not made")
+
+// A requestSet holds at least the latest maxUnresolved request IDs that were added. With each it holds the time at
+// which the request's transactions were first sent, or zero if that is not known. Its zero value is empty.
 type requestSet struct {
 	mu           sync.Mutex
-	newer, older map[common.Hash]bool
+	newer, older map[common.Hash]time.Time
 }
 
-func (s *requestSet) add(id common.Hash) {
+func (s *requestSet) add(id common.Hash, firstSent time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.newer == nil || len(s.newer) == maxUnresolved {
-		s.newer, s.older = map[common.Hash]bool{}, s.newer
+		s.newer, s.older = map[common.Hash]time.Time{}, s.newer
 	}
-	s.newer[id] = true
+	s.newer[id] = firstSent
 }
 
-func (s *requestSet) has(id common.Hash) bool {
+func (s *requestSet) find(id common.Hash) (firstSent time.Time, found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.newer[id] || s.older[id]
+	if firstSent, found = s.newer[id]; !found {
+		firstSent, found = s.older[id]
+	}
+	return firstSent, found
 }
 
 // explainSpentNonce returns the error of a request whose call ended in ErrNonceTooLow. That refusal does not say whose
 // transaction has the nonce, and it may be the request's own. If another transaction has only been promised the nonce,
 // that promise may break and free the nonce for a copy of the request. So if a gateway may hold a copy,
 // explainSpentNonce waits until the other transaction is final.
-func (c *Client) explainSpentNonce(ctx context.Context, txs []*types.Transaction, call *rpcCall) error {
+func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall) error {
 	refusal, _ := errors.AsType[*Error](call.err)
 	for {
-		replaced, err := c.isReplaced(ctx, txs)
+		replaced, err := c.isReplaced(ctx, f.request.Txs, f.firstSent)
 		switch {
 		case errors.Is(err, ErrAlreadyIncluded):
 			return err
+		case errors.Is(err, errMayBePruned):
+			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		case err != nil:
 			return fmt.Errorf("%w: a nonce is taken, and the chain has not shown by which transaction (%v); send the "+
 				"same request again", ErrOutcomeUnknown, err)
@@ -66,8 +80,9 @@ func (c *Client) explainSpentNonce(ctx context.Context, txs []*types.Transaction
 }
 
 // isReplaced reports whether another transaction has used the nonce of one of txs in a final block. It returns
-// ErrAlreadyIncluded if one of txs is in a block.
-func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction) (replaced bool, err error) {
+// ErrAlreadyIncluded if one of txs is in a block, and errMayBePruned if one may have been.
+func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction, firstSent time.Time) (bool, error) {
+	var spentOn []string // the names of the chains on which a nonce is used
 	for i, tx := range txs {
 		chain, known := c.Network().ChainByID(tx.ChainId().Uint64())
 		if !known {
@@ -93,7 +108,27 @@ func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction) (repl
 			return false, fmt.Errorf("%w: transaction %d of the request, %s, is in block %d of %s; do not repeat it",
 				ErrAlreadyIncluded, i, tx.Hash(), included.BlockNumber, chain.Name)
 		}
-		replaced = replaced || uint64(finalNonce) > tx.Nonce()
+		if uint64(finalNonce) > tx.Nonce() {
+			spentOn = append(spentOn, chain.Name)
+		}
 	}
-	return replaced, nil
+	for _, chain := range spentOn {
+		if err := c.checkHistorySince(ctx, chain, firstSent); err != nil {
+			return false, err
+		}
+	}
+	return len(spentOn) > 0, nil
+}
+
+// checkHistorySince returns errMayBePruned unless a chain still holds every block since a moment. A chain answers a
+// look-up of a pruned transaction as if the transaction had never been included.
+func (c *Client) checkHistorySince(ctx context.Context, chain string, moment time.Time) error {
+	var earliest struct{ Number, Timestamp hexutil.Uint64 }
+	if err := c.gateways.call(ctx, chainRead(chain, "eth_getBlockByNumber"), &earliest, "earliest", false); err != nil {
+		return err
+	}
+	if earliest.Number > 1 && time.Unix(int64(earliest.Timestamp), 0).Add(clockMargin).After(moment) {
+		return errMayBePruned
+	}
+	return nil
 }

@@ -8,6 +8,9 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -38,6 +41,7 @@ func TestANonceThatIsTooLowIsLookedUpOnItsChain(t *testing.T) {
 				"keelhaul_promise":          scripted(c.answers...),
 				"eth_getTransactionCount":   scripted(c.finalNonce),
 				"eth_getTransactionReceipt": c.receipt,
+				"eth_getBlockByNumber":      scripted(object{"number": "0x0"}),
 			}))
 			_, err := client.Promise(t.Context(), txs, Options{})
 			if !errors.Is(err, c.want) || c.want != ErrNonceTooLow && strings.Contains(err.Error(), "sign again") {
@@ -56,6 +60,34 @@ func TestARefusalOfALaterCallDoesNotResolveAnUnknownOutcome(t *testing.T) {
 		cancel()
 		if !errors.Is(err, ErrOutcomeUnknown) {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestANullReceiptProvesNothingIfTheChainMayHavePrunedTheTransaction(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		isSignedHere bool
+		held         time.Duration
+		want         error
+	}{
+		"signed at an unknown time":    {false, time.Hour, ErrOutcomeUnknown},
+		"sent near the earliest block": {true, 0, ErrOutcomeUnknown},
+		"sent long after it":           {true, time.Hour, ErrNonceTooLow},
+	} {
+		earliest := object{"number": "0x9", "timestamp": hexutil.Uint64(time.Now().Add(-c.held).Unix())}
+		client := clientOf(serve(t, jsonrpc.Methods{
+			"keelhaul_promise":          scripted(refusal.OutcomeUnknown, refusal.NonceTooLow),
+			"eth_getTransactionCount":   scripted("0x1"),
+			"eth_getTransactionReceipt": answeringNull,
+			"eth_getBlockByNumber":      scripted(earliest),
+		}))
+		f := &Future{request: Request{Txs: txs}}
+		if c.isSignedHere {
+			f.calls = []Call{{}}
+		}
+		if client.promiseAll(t.Context(), []*Future{f}); !errors.Is(f.err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, f.err, c.want)
 		}
 	}
 }

@@ -56,22 +56,36 @@ type receiptArg struct {
 	Receipt *os.File `arg:"" optional:"" default:"-" help:"A file with the receipt as JSON (default: standard input)."`
 }
 
-// read returns the receipt. A read from a terminal or a pipe cannot be interrupted, so it is abandoned if ctx ends.
+// fileGrace is how long the use of a file may go on after a signal, so that a receipt that is being saved is saved.
+const fileGrace = 500 * time.Millisecond
+
+// interruptibly runs use, which opens, reads or writes a file. With a terminal or a pipe that can wait for ever and
+// cannot be interrupted, so use is abandoned soon after ctx ends.
+func interruptibly(ctx context.Context, use func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- use() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(fileGrace):
+		return context.Cause(ctx)
+	}
+}
+
+// read returns the receipt.
 func (a receiptArg) read(ctx context.Context) (*promise.Receipt, error) {
 	var text []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
+	err := interruptibly(ctx, func() (err error) {
 		text, err = io.ReadAll(io.LimitReader(a.Receipt, 1<<20))
-		done <- err
-	}()
-	select {
-	case <-ctx.Done():
-		return nil, fmt.Errorf("no receipt came from %s: %w", a.Receipt.Name(), context.Cause(ctx))
-	case err := <-done:
-		if err != nil {
-			return nil, err
-		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("no receipt came from %s: %w", a.Receipt.Name(), err)
 	}
 	receipt := new(promise.Receipt)
 	if err := json.Unmarshal(text, receipt); err != nil {

@@ -90,7 +90,8 @@ func (c *sendCmd) checkOut() error {
 // ends the process.
 func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *promise.Receipt) (err error) {
 	if c.Out != "" {
-		err = os.WriteFile(c.Out, append(receipt.AppendJSON(nil), '\n'), 0o644)
+		text := append(receipt.AppendJSON(nil), '\n')
+		err = interruptibly(ctx, func() error { return os.WriteFile(c.Out, text, 0o644) })
 	}
 	if c.JSON {
 		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(receipt))
@@ -155,6 +156,12 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
 		}
 		if c.Salt != (common.Hash{}) {
 			err = fmt.Errorf("%w --salt %s", err, c.Salt)
+		}
+		if !c.MinPenalty.wei.IsZero() {
+			err = fmt.Errorf("%w --min-penalty %s", err, inEther(c.MinPenalty.wei.ToBig()))
+		}
+		if c.MaxBlocksAhead != 0 {
+			err = fmt.Errorf("%w --max-blocks-ahead %d", err, c.MaxBlocksAhead)
 		}
 	case len(c.Tx) > 0 && !isSettled:
 		// This process cannot know of an earlier one's attempts.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -51,6 +52,31 @@ func TestTheAdviceAfterAnUnknownOutcomeHasTheSalt(t *testing.T) {
 	send := sendCmd{Salt: common.Hash{1}}
 	if advice := send.advise(client.ErrOutcomeUnknown, nil).Error(); !strings.Contains(advice, "--salt 0x01") {
 		t.Error(advice)
+	}
+}
+
+func TestTheAdviceAfterAnUnknownOutcomeHasTheLimits(t *testing.T) {
+	send := sendCmd{MaxBlocksAhead: 1}
+	send.MinPenalty.wei.SetUint64(5e17)
+	advice := send.advise(client.ErrOutcomeUnknown, nil).Error()
+	if !strings.HasSuffix(advice, "--min-penalty 0.5 --max-blocks-ahead 1") {
+		t.Error(advice)
+	}
+}
+
+func TestACommandThatWaitsForANamedPipeCanBeInterrupted(t *testing.T) {
+	out, network := filepath.Join(t.TempDir(), "out"), filepath.Join(t.TempDir(), "network")
+	if err := errors.Join(syscall.Mkfifo(out, 0o600), syscall.Mkfifo(network, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	err := (&sendCmd{Out: out}).report(ctx, new(client.Client), new(promise.Receipt))
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("send got %v", err)
+	}
+	if err := (&verifyCmd{Network: network}).Run(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("verify got %v", err)
 	}
 }
 

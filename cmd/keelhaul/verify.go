@@ -93,7 +93,11 @@ func (c *verifyCmd) network(ctx context.Context) (*client.Network, bindingCheck,
 		answers := func(ctx context.Context, r *promise.Receipt) error { return gateways.Check(ctx, r, c.request()) }
 		return gateways.Network(), answers, nil
 	}
-	text, err := os.ReadFile(c.Network)
+	var text []byte
+	err := interruptibly(ctx, func() (err error) {
+		text, err = os.ReadFile(c.Network)
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}

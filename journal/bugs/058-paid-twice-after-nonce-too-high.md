@@ -11,6 +11,7 @@
   such requests, so a later call for one is treated alike. A pipeline's next request still takes the nonce that the
   network expects: only one transaction can have it, they always differ (bug 59), and nothing else can end the doubt
   about a request that keeps being refused.
+  A node's objection to a whole message still counted as final: see bug 209.
 - **Cost:** After an unclear attempt, a lasting refusal takes 10 s and holds up its pipeline, and an underpriced request
   is not repriced.
 - **Test:** `TestRetries`, `TestARefusalOfALaterCallDoesNotResolveAnUnknownOutcome` and their counterparts in the SDK,

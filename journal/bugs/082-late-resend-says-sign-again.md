@@ -8,6 +8,7 @@
 - **Fix:** On `nonce_too_low`, both clients look the transactions up on their chains. They report the new reason
   `already_included` if one is in a block, and `outcome_unknown` if the chain cannot say. The gateway's message no
   longer advises signing again, and the hint has the salt.
+  The fix was wrong for pruned transactions (bug 210), and the hint lacked two options (bug 211).
 - **Cost:** A new reason in both clients, and two more calls for each transaction of such a request.
 - **Test:** `TestANonceThatIsTooLowIsLookedUpOnItsChain` and its counterparts in the SDK, which fail without the fix.
   The tester's script now passes.

@@ -6,6 +6,7 @@
 - **Cause:** The signals were caught, and the read did not watch for them.
 - **Fix:** The read of `verify`, `verdict` and `claim` is abandoned at a signal, and signals are not caught while the
   arguments' files are opened.
+  Two other uses of a file were missed: see bug 207.
 - **Cost:** none
 - **Test:** `TestACommandThatWaitsForItsInputCanBeInterrupted`, which hangs without the fix. The tester's script now
   passes.

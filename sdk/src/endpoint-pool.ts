@@ -14,6 +14,8 @@ const progressBytes = 1024
  * cannot see how much of the call is still on the way.
  */
 const slowUploadBytesPerMs = 32
+/** How long a node may take to answer an empty request while an upload fills the link. */
+const probeTimeoutMs = 5_000
 /** The pause each time that every node has failed once more. */
 const roundBackoffMs = 100
 
@@ -39,7 +41,9 @@ export class RpcCall<T> {
   outcome: Outcome<T> = { error: new Error('no attempt') }
   /** Why the latest receipt that a node sent was rejected. */
   invalidReceipt?: InvalidReceiptError
-  /** The nodes that would only answer the same again: with `pruned`, or with an invalid receipt. */
+  /** The error is one node's objection to the whole message, such as to its API key. That says nothing of the call. */
+  isTurnedAway = false
+  /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
   readonly ruledOut = new Set<string>()
   readonly params: string
 
@@ -120,8 +124,9 @@ export class EndpointPool {
   private dropHopeless<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
     const rest: RpcCall<T>[] = []
     for (const call of calls) {
+      const keepsError = isReason(call.outcome.error, 'pruned') || (call.isTurnedAway && !call.mayHaveRun)
       if (this.urls.some((url) => !call.ruledOut.has(url))) rest.push(call)
-      else if (!isReason(call.outcome.error, 'pruned')) giveUp(method, call)
+      else if (!keepsError) giveUp(method, call)
     }
     return rest
   }
@@ -144,7 +149,7 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal || isReason(error, 'outcome_unknown')
     call.mayHaveRun ||= unanswered && method.writes === true
-    const nodeFailed = unanswered || isReason(error, 'unavailable', 'pruned')
+    const nodeFailed = unanswered || call.isTurnedAway || isReason(error, 'unavailable', 'pruned')
     // The cause of a refusal may pass before an earlier attempt arrives. Whether a nonce that is too low stays so is
     // for `explainSpentNonce` to find out.
     const mayPass = method.mayRunLate && !isWrongRequest(error) && !isReason(error, 'nonce_too_low')
@@ -165,10 +170,13 @@ async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetr
     ({ params }, id) => `{"jsonrpc":"2.0","id":${id},"method":"${method.name}","params":${params}}`,
   )
   let answers: Answer[]
+  let isWholeRefusal: boolean
+  for (const call of calls) call.isTurnedAway = false
   try {
     const answered = JSON.parse(await post(url, `[${body}]`, isRetry))
     // A node that refuses a whole batch sends a single error object.
-    answers = Array.isArray(answered) ? answered : calls.map((_, id) => ({ id, error: answered.error }))
+    isWholeRefusal = !Array.isArray(answered)
+    answers = isWholeRefusal ? calls.map((_, id) => ({ id, error: answered.error })) : answered
   } catch (cause) {
     for (const call of calls) call.outcome = { error: new Error(`${url.origin} does not answer`, { cause }) }
     return
@@ -181,7 +189,9 @@ async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetr
     } catch (error) {
       call.outcome = { error: error as Error }
       if (error instanceof InvalidReceiptError) call.invalidReceipt = error
-      if (error instanceof InvalidReceiptError || isReason(error, 'pruned')) call.ruledOut.add(node)
+      call.isTurnedAway = isWholeRefusal && isWrongRequest(error)
+      const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isReason(error, 'pruned')
+      if (wouldRepeat) call.ruledOut.add(node)
     }
     await pace()
   }
@@ -189,12 +199,16 @@ async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetr
 
 /**
  * Posts a body and returns the answer, unless the node is silent for `attemptTimeoutMs`. Only a retry allows for a slow
- * link as well, so that a large call leaves a dead node as soon as a small one does.
+ * link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be minutes, so
+ * it lasts only while the node answers probes.
  */
 async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
   const attempt = new AbortController()
   const abortIn = (ms: number) => setTimeout(() => attempt.abort(new Error('the node is silent')), ms)
-  let silence = abortIn(attemptTimeoutMs + (isRetry ? body.length / slowUploadBytesPerMs : 0))
+  const allowanceMs = isRetry ? body.length / slowUploadBytesPerMs : 0
+  const upload = new AbortController()
+  if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, () => abortIn(probeTimeoutMs))
+  let silence = abortIn(attemptTimeoutMs + allowanceMs)
   try {
     const headers = { 'Content-Type': 'application/json' }
     const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
@@ -207,11 +221,25 @@ async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
       text += decoder.decode(chunk.value, { stream: true })
       if (text.length - lengthAtProgress < progressBytes) continue
       lengthAtProgress = text.length
+      upload.abort()
       clearTimeout(silence)
       silence = abortIn(attemptTimeoutMs)
     }
     return text
   } finally {
+    upload.abort()
+    clearTimeout(silence)
+  }
+}
+
+/** Sends a node empty requests until `signal` aborts. A timer from `startTimer` runs while each is unanswered. */
+async function probe(url: URL, signal: AbortSignal, startTimer: () => ReturnType<typeof setTimeout>) {
+  for (; !signal.aborted; await sleep(attemptTimeoutMs)) {
+    const silence = startTimer()
+    // Any answer will do, and the upload notices a failure by itself.
+    await fetch(url, { signal })
+      .then((response) => response.text())
+      .catch(() => {})
     clearTimeout(silence)
   }
 }

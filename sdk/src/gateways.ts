@@ -62,14 +62,17 @@ export class Gateways {
         return { error: Object.assign(error, { cause, txs: requests[i]?.txs }) }
       })
     }
+    const sentMs = Date.now()
     await this.pool.batch({ name: 'keelhaul_promise', writes: true, mayRunLate: true }, calls)
     const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
     for (const [i, call] of calls.entries()) {
       const request = requests[i] as Request
       const { error } = call.outcome
+      if (!error) continue
+      const firstSentMs = this.unresolved.firstSentMs(request) ?? (areNew ? sentMs : 0)
       if (isReason(error, 'nonce_too_low') && (call.mayHaveRun || !areNew))
-        call.outcome = { error: await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun) }
-      if (isReason(call.outcome.error, 'outcome_unknown')) this.unresolved.add(request)
+        call.outcome = { error: await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, firstSentMs) }
+      if (isReason(call.outcome.error, 'outcome_unknown')) this.unresolved.add(request, firstSentMs)
       if (call.outcome.error) Object.assign(call.outcome.error, { txs: request.txs })
     }
     return calls.map((call) => call.outcome)

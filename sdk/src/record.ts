@@ -33,7 +33,7 @@ export type Filter = {
   /**
    * Where to start: a sequence number for promises, a settlement block for verdicts.
    *
-   * @default the moment of the call. If no node answers at once, a few events from just before it may come too.
+   * @default the moment of the call. If no node answers at once, some events from before it may come too.
    */
   from?: bigint
   beneficiary?: Address
@@ -100,7 +100,7 @@ export class SettlementRecord {
   }
 
   promises(filter: Filter): AsyncGenerator<Recorded> {
-    return this.subscribe('promises', { ...filter }, Date.now(), (item: Wire<Recorded>) => ({
+    return this.subscribe('promises', { ...filter }, performance.now(), (item: Wire<Recorded>) => ({
       ...parseStatement(item),
       promiseHash: item.promiseHash,
       settlementBlock: BigInt(item.settlementBlock),
@@ -108,7 +108,7 @@ export class SettlementRecord {
   }
 
   verdicts(filter: Filter): AsyncGenerator<Judged> {
-    return this.subscribe('verdicts', { ...filter }, Date.now(), (item: Wire<Judged>) => ({
+    return this.subscribe('verdicts', { ...filter }, performance.now(), (item: Wire<Judged>) => ({
       ...item,
       ...parseVerdict(item),
       sequence: BigInt(item.sequence),
@@ -125,7 +125,7 @@ export class SettlementRecord {
     let hasPosition = start.from !== undefined
     const nextPage = async () => {
       const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, topic, cursor)
-      if (hasPosition || Date.now() - openedMs <= pollIntervalMs) return page
+      if (hasPosition || performance.now() - openedMs <= pollIntervalMs) return page
       // The node has started the stream at its own present, which is too late.
       return { items: [], next: { ...start, from: await this.positionAt(topic, openedMs) }, more: true }
     }
@@ -141,7 +141,8 @@ export class SettlementRecord {
 
   /**
    * Returns a position in a topic that misses no event since a moment in the past. It compares the times of settlement
-   * blocks only with each other, so this machine's clock may be wrong.
+   * blocks only with each other, so this machine's clock may be wrong. A step of settlement's clock makes one gap
+   * between blocks look longer than it was, so a gap counts for no more than the gap after it.
    */
   private async positionAt(topic: Topic, momentMs: number): Promise<bigint> {
     const accept = (block: Record<'number' | 'timeMs' | 'firstSequence' | 'statementCount', Hex>) => ({
@@ -151,9 +152,16 @@ export class SettlementRecord {
     })
     const read = (tag: bigint | 'latest') => this.pool.call({ name: 'keelhaul_getSettlementBlock' }, accept, tag)
     let block = await read('latest')
-    // The latest block is no later than the present, so this is no later than the moment.
-    const sinceMs = block.timeMs - (Date.now() - momentMs)
-    for (let { number } = block; number > 0n && block.timeMs > sinceMs; ) block = await read(--number)
+    // The latest block is no later than the present, so going back this far from it passes the moment.
+    let leftMs = performance.now() - momentMs
+    let laterGapMs = 0
+    for (let { number } = block; number > 0n && leftMs >= 0; ) {
+      const laterMs = block.timeMs
+      block = await read(--number)
+      const gapMs = laterMs - block.timeMs
+      leftMs -= Math.min(gapMs, laterGapMs)
+      laterGapMs = gapMs
+    }
     return topic === 'promises' ? block.nextSequence : block.number + 1n
   }
 }

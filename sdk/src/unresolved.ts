@@ -11,19 +11,37 @@ import type { Request } from './verify.js'
 /** How many such requests the client remembers: those of four full pipelines. */
 const maxUnresolved = 65_536
 const pollIntervalMs = 200
+/** How far this machine's clock may be ahead of the sequencers'. It is twice what a receipt's check allows. */
+const clockMarginMs = 60_000
+
+/** Reports that the chain cannot tell whether a transaction was included, now or later. */
+class MayBePrunedError extends KeelhaulError {
+  constructor() {
+    super(
+      'outcome_unknown',
+      'outcome_unknown: a nonce is used, and the chain has pruned blocks that may have held these very transactions; ' +
+        'do not repeat the payment unless your own records show that it was not made',
+    )
+  }
+}
 
 /** The latest requests that have ended in `outcome_unknown`. */
 export class UnresolvedRequests {
-  private readonly ids = new Set<Hash>()
+  /** Maps each request ID to the time at which its transactions were first sent, or to 0 if that is not known. */
+  private readonly ids = new Map<Hash, number>()
 
-  add(request: Request) {
-    this.ids.add(idOf(request))
-    const [oldest] = this.ids
+  add(request: Request, firstSentMs: number) {
+    this.ids.set(idOf(request), firstSentMs)
+    const [oldest] = this.ids.keys()
     if (oldest && this.ids.size > maxUnresolved) this.ids.delete(oldest)
   }
 
   has(request: Request): boolean {
     return this.ids.size > 0 && this.ids.has(idOf(request))
+  }
+
+  firstSentMs(request: Request): number | undefined {
+    return this.ids.get(idOf(request))
   }
 }
 
@@ -46,12 +64,13 @@ export async function explainSpentNonce(
   txs: readonly Hex[],
   refusal: KeelhaulError,
   mayHaveRun: boolean,
+  firstSentMs: number,
 ): Promise<KeelhaulError> {
   const unknown =
     'outcome_unknown: a nonce is taken, and the chain has not shown by which transaction; send the same request again'
   try {
     for (; Date.now() < lookups.endMs; await sleep(pollIntervalMs)) {
-      if (await isReplaced(lookups, txs)) return refusal
+      if (await isReplaced(lookups, txs, firstSentMs)) return refusal
       if (mayHaveRun) continue
       refusal.message =
         'nonce_too_low: that nonce is promised already; if you sent these transactions before, with another salt, ' +
@@ -60,16 +79,17 @@ export async function explainSpentNonce(
     }
     return new KeelhaulError('outcome_unknown', unknown)
   } catch (cause) {
+    if (cause instanceof MayBePrunedError) return cause
     return isReason(cause, 'already_included') ? cause : new KeelhaulError('outcome_unknown', unknown, { cause })
   }
 }
 
 /**
  * Reports whether another transaction has used the nonce of one of `txs` in a final block. It throws `already_included`
- * if one of `txs` is in a block.
+ * if one of `txs` is in a block, and `MayBePrunedError` if one may have been.
  */
-async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[]): Promise<boolean> {
-  let replaced = false
+async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], firstSentMs: number): Promise<boolean> {
+  const spentOn = new Set<string>() // the paths of the chains on which a nonce is used
   for (const [i, tx] of txs.entries()) {
     const { chainId = 0, nonce = 0 } = parseTransaction(tx)
     const chain = network.chains.find((chain) => chain.chainId === BigInt(chainId))?.name
@@ -84,7 +104,15 @@ async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[]): Prom
       const place = `transaction ${i} of the request, ${keccak256(tx)}, is in block ${block} of ${chain}`
       throw new KeelhaulError('already_included', `already_included: ${place}; do not repeat it`)
     }
-    replaced ||= finalNonce > nonce
+    if (finalNonce > nonce) spentOn.add(path)
   }
-  return replaced
+  // A chain answers a look-up of a pruned transaction as if the transaction had never been included.
+  const holdsHistory = (earliest: { number: Hex; timestamp: Hex }) =>
+    parseQuantity(earliest.number) <= 1n ||
+    Number(parseQuantity(earliest.timestamp)) * 1000 + clockMarginMs <= firstSentMs
+  for (const path of spentOn) {
+    const isHeld = await pool.call({ name: 'eth_getBlockByNumber', path }, holdsHistory, 'earliest', false)
+    if (!isHeld) throw new MayBePrunedError()
+  }
+  return spentOn.size > 0
 }

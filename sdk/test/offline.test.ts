@@ -212,9 +212,44 @@ describe('unknown outcomes', { concurrency: true }, () => {
         keelhaul_promise: scripted(...answers),
         eth_getTransactionCount: scripted(finalNonce),
         eth_getTransactionReceipt: scripted(included),
+        eth_getBlockByNumber: scripted({ number: 0n }),
       })
       await assert.rejects(keelhaul.promise({ txs }), { reason })
     })
+
+  test('a null receipt proves nothing if the chain may have pruned the transaction', async (t) => {
+    const keelhaul = await clientOf(t, {
+      keelhaul_promise: scripted(...mayBeHeld),
+      eth_getTransactionCount: (_: Hex, tag: string) => (tag === 'pending' ? '0x0' : '0x1'),
+      eth_getTransactionReceipt: scripted(null),
+      eth_getBlockByNumber: scripted({ number: 9n, timestamp: 1n }),
+    })
+    // The transaction that `send` signs is newer than the earliest block. The age of any other is not known.
+    const account = privateKeyToAccount(generatePrivateKey())
+    const calls = [{ chain: '1', to: zeroAddress }]
+    await assert.rejects(keelhaul.send({ account, calls }), { reason: 'nonce_too_low' })
+    await assert.rejects(keelhaul.promise({ txs }), { reason: 'outcome_unknown', message: /pruned/ })
+  })
+
+  test('the retry of a large call leaves a paused gateway', { timeout: 60_000 }, async (t) => {
+    const paused = await serve(t, () => {})
+    const healthy = await serveMethods(t, { keelhaul_network: () => network, keelhaul_promise: () => 'unavailable' })
+    const { keelhaul } = createClient({ transport: http(healthy) }).extend(
+      keelhaulActions({ gateways: [healthy, paused] }),
+    )
+    // The allowance for this upload is over two minutes.
+    await assert.rejects(keelhaul.promise({ txs: [`0x${'00'.repeat(2 << 20)}`] }), { reason: 'outcome_unknown' })
+  })
+
+  test('a gateway that does not know the key says nothing of the request', async (t) => {
+    const error = { message: 'unknown API key', data: { reason: 'malformed' } }
+    const lacksKey = await serve(t, (_, response) => response.end(JSON.stringify({ id: null, error })))
+    const methods = { keelhaul_network: () => network, keelhaul_promise: scripted('outcome_unknown', good) }
+    const ask = (...gateways: string[]) =>
+      createClient({ transport: http(lacksKey) }).extend(keelhaulActions({ gateways })).keelhaul.promise({ txs })
+    assert.deepEqual(await ask(await serveMethods(t, methods), lacksKey), parseReceipt(good))
+    await assert.rejects(ask(lacksKey), { reason: 'malformed' })
+  })
 
   test('a refusal of a later call does not resolve an unknown outcome', async (t) => {
     const keelhaul = await clientOf(t, { keelhaul_promise: scripted({}, 'nonce_too_high') })
@@ -273,11 +308,14 @@ describe('the record', { concurrency: true }, () => {
   })
 
   test('a stream starts where it was opened', async (t) => {
-    // The stream opens after block 10. No node answers until blocks 11 and 12 have followed, 400 ms apart.
+    // The stream opens after block 10. No node answers until blocks 11 and 12 have followed, and the clock has
+    // stepped ahead between those two. However slow this machine is, the long gaps end the search at block 8.
     const timesMs = new Map([
-      [10n, 0n],
-      [11n, 1_000_000n],
-      [12n, 1_000_400n],
+      [8n, 0n],
+      [9n, 1_000_000n],
+      [10n, 2_000_000n],
+      [11n, 2_000_400n],
+      [12n, 3_000_000n],
     ])
     let firstCallMs: number
     const keelhaul = await clientOf(t, {
@@ -287,11 +325,11 @@ describe('the record', { concurrency: true }, () => {
       },
       keelhaul_getEvents(_: string, { from = '0xd' }) {
         firstCallMs ??= Date.now()
-        if (Date.now() - firstCallMs < 800) return 'unavailable'
+        if (Date.now() - firstCallMs < 850) return 'unavailable'
         return { items: [{ ...honored, sequence: 1n, settlementBlock: from }], next: { from: BigInt(from) + 1n } }
       },
     })
-    assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 11n)
+    assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 9n)
   })
 })
 

@@ -25,6 +25,7 @@ export type Methods = Record<string, (...params: never[]) => unknown>
 /** Serves JSON-RPC batches until the test ends, and returns the URL. */
 export function serveMethods(t: TestContext, methods: Methods): Promise<string> {
   return serve(t, async (request, response) => {
+    if (request.method === 'GET') return void response.end() // A probe has no calls.
     const calls = (await json(request)) as { id: number; method: string; params: never[] }[]
     const answers = calls.map(({ id, method, params }) => {
       const result = methods[method]?.(...params)
