@@ -23,7 +23,7 @@ const (
 	testimonyLifetime = time.Second
 	// warningInterval is the shortest time between two warnings that say why the replica does not serve.
 	warningInterval = 5 * time.Second
-	// lastCredibleEra, in the year 2106, is the latest era that a witness may report to a replica that has not reached it.
+	// lastCredibleEra, in the year 2106, is the latest era that is believed by a replica that has not reached it.
 	lastCredibleEra = 1 << 32
 	// credibleEraLead is how much later still a report may be: as far as four overrides with a wrong clock go.
 	credibleEraLead = 4 * wrongClockCycle
