@@ -264,6 +264,7 @@ func (s *Sequencer) decidedMessage() protocol.Decided {
 func (s *Sequencer) compareWithLeader() {
 	own, leaders := s.decidedMessage(), s.leaderDecided
 	if own.Index > 0 && own.Index == leaders.Index && own.Term == leaders.Term && own != leaders {
+		s.diverged = true
 		s.Replica.Abort(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
 	}
 }

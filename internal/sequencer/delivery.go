@@ -113,7 +113,7 @@ func (s *Sequencer) streamBacklogs() {
 func (s *Sequencer) streamLegs(chain, maxMessages int) {
 	c := &s.chains[chain]
 	// Until the book has decided an override, the book's legs may contradict receipts that were lost with other disks.
-	mayStream := c.streaming && s.Replica.CaughtUp() && !s.overridePending()
+	mayStream := c.streaming && s.Replica.CaughtUp() && !s.overridePending() && !s.diverged
 	if !mayStream || s.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
 		c.behind = false
 		return

@@ -27,6 +27,9 @@ func TestAFollowerWhoseBookDiffersFromTheLeadersStops(t *testing.T) {
 			t.Errorf("%s has stopped: %t", r.name, stopped)
 		}
 	}
+	if _, save := follower.Checkpoint(); save != nil {
+		t.Error("the follower would write its wrong book to a checkpoint while it stops")
+	}
 }
 
 func TestImpossibleVoidPositionsDoNotReachTheBook(t *testing.T) {

@@ -88,6 +88,9 @@ type Sequencer struct {
 	checkpointed  raftlog.EntryID  // the last entry in the newest checkpoint
 	announced     raftlog.EntryID  // the value of decided at the last announceDecisions
 	leaderDecided protocol.Decided // the newest that the leader has sent
+	// diverged is set once the book differs from the leader's. Until the node has stopped, that book is neither saved
+	// nor streamed to the chains.
+	diverged bool
 	// partlyDecided is set while the book has decided only some of the entries that were placed anew together.
 	partlyDecided bool
 	permitted     uint64 // the highest index for which this replica has given a permit since its start
@@ -309,7 +312,7 @@ func (s *Sequencer) countLeaderChange(epoch promise.Epoch) {
 // Checkpoint is part of raftlog.StateMachine. A checkpoint leaves out the held entries, which a restart finds in the
 // log. Entries that were placed anew together are never split, because Apply has moved their ElapsedMs to the first.
 func (s *Sequencer) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
-	if s.decided == s.checkpointed || s.partlyDecided {
+	if s.decided == s.checkpointed || s.partlyDecided || s.diverged {
 		return s.checkpointed, nil
 	}
 	s.checkpointed = s.decided

@@ -15,4 +15,4 @@
 - **Test:** `TestAFollowerWhoseBookDiffersFromTheLeadersStops`, `TestAMemberWhoseRecordDiffersFromTheLeadersStops` and
   `TestANewerDiskThatIsPutBackAfterARestoreWins`, which fail without the fix. The tester's script waits for the term to
   be used twice, and so could not run. A copy passes that leaves out this wait, and also fails if the network does not
-  serve in the end.
+  serve in the end. The copy does not reach the comparison of books, which only the first test shows.

@@ -4,6 +4,8 @@
 - **Found by:** an independent tester
 - **How it showed:** With over 256 KiB of requests in flight, a stall of the disks made one or two followers exit.
 - **Cause:** That of bug 175, which was found at the same time.
-- **Fix:** That of bug 175.
+- **Fix:** That of bug 175. Also, a follower that has found its book wrong no longer saves or streams it in the moment
+  before it stops. That was found by reading, and never seen.
 - **Cost:** none
-- **Test:** That of bug 175. The tester's script now passes, with large requests and with ordinary ones.
+- **Test:** That of bug 175, and for the checkpoint `TestAFollowerWhoseBookDiffersFromTheLeadersStops`, which fails
+  without the fix. The tester's script now passes, with large requests and with ordinary ones.
