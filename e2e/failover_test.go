@@ -28,8 +28,7 @@ func shortSlots(g *genesis.Genesis) {
 
 // TestTheLossOfOneNodeHarmsNobody kills, pauses, isolates and cuts off the leader under load, and then kills a gateway,
 // an oracle and a settlement member. Each fault lasts until a promise made during the fault has been judged, and no
-// promise may break (G18, G28). Unless -brisk is set, the cut-off is 3 s (see underLoad). That is six of the short
-// slots, which is valid: a request then gets a block whose seal is at least 3 s away.
+// promise may break (G18, G28).
 func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for _, do := range []string{"kill", "pause", "isolate", "cut"} {
@@ -48,8 +47,7 @@ func TestTheLossOfOneNodeHarmsNobody(t *testing.T) {
 }
 
 // TestALeaderThatCannotReachSettlementServesOn blocks the leader's connections to settlement (G20). Promising stops
-// once the settlement status is half a grace period old, so the fault lasts longer than that. Unless -brisk is set, the
-// cut-off is 3 s (see underLoad).
+// once the settlement status is half a grace period old, so the fault lasts longer than that.
 func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 	const grace = 24 * time.Second
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
@@ -68,7 +66,7 @@ func TestALeaderThatCannotReachSettlementServesOn(t *testing.T) {
 }
 
 // TestFiveSequencersSurviveTheLossOfTwo twice takes away the leader and a follower under load. Service continues, and
-// no promise breaks (G21). Unless -brisk is set, the cut-off is 3 s (see underLoad).
+// no promise breaks (G21).
 func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Sequencers: 5})
 	leader, followers := s.leader(config.Sequencer)
@@ -85,7 +83,7 @@ func TestFiveSequencersSurviveTheLossOfTwo(t *testing.T) {
 }
 
 // TestALaggingAndAHaltedChainHarmNoOther delays Quay and pauses Tallis under load. Their open promises break and are
-// paid, and no leg misses on another chain (G26). Unless -brisk is set, the cut-off is 3 s (see underLoad).
+// paid, and no leg misses on another chain (G26).
 func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
 	halted := s.gateway.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(tallis)))
@@ -106,8 +104,7 @@ func TestALaggingAndAHaltedChainHarmNoOther(t *testing.T) {
 }
 
 // TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging pauses a follower, so that a majority needs the leader's own
-// disk, and then makes the leader's writes fail. The leader must exit without giving a receipt (G5, G25). Unless -brisk
-// is set, the cut-off is 3 s (see underLoad).
+// disk, and then makes the leader's writes fail. The leader must exit without giving a receipt (G5, G25).
 func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	s.checkServes()
@@ -133,8 +130,7 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 }
 
 // TestARollingRestartRefusesAndBreaksNothing restarts the nodes one at a time under load, and no request may be refused
-// (G30). The chains are left out, because a chain is one process and its restart cannot go unnoticed. Unless -brisk is
-// set, the cut-off is 3 s (see underLoad).
+// (G30). The chains are left out, because a chain is one process and its restart cannot go unnoticed.
 func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	terminate := func(name string) (finalLog string) {
@@ -162,15 +158,11 @@ func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 	testGatewayDrains(t, s)
 }
 
-// refusedNothing checks that the load met no refusal. Without -brisk, it allows for a machine so slow that a gateway
-// sheds load, which also leaves gaps in nonces.
+// refusedNothing checks that the load met no refusal.
 func refusedNothing(t *testing.T, r report.Report) {
 	t.Helper()
 	for reason, count := range r.Refused {
-		causedByOverload := reason == "nonce_too_high" && r.Refused["overloaded"] > 0
-		shed := reason == "overloaded" || causedByOverload
-		excused := shed && !*brisk
-		check(t, expect(count == 0 || excused, "%d requests were refused as %s", count, reason))
+		check(t, expect(count == 0, "%d requests were refused as %s", count, reason))
 	}
 }
 

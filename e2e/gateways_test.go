@@ -21,7 +21,7 @@ import (
 )
 
 // TestGatewaysComeAndGoAndNothingIsRefused adds and removes gateways under load. No request is refused, and the key of
-// a removed gateway is not accepted again (G32). Unless -brisk is set, the cut-off is 3 s (see underLoad).
+// a removed gateway is not accepted again (G32).
 func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	before := nodesOf(t, s.Dir)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -22,11 +20,6 @@ import (
 
 // backgroundWorkload is the load of underLoad. It lasts 25 minutes, unless the test ends it sooner.
 const backgroundWorkload = "testdata/background.json"
-
-// brisk makes the tests under load stricter: they keep the default cut-off and allow no load shedding. It is off
-// because a busy machine then breaks promises by itself. Turn it on where the machine is fast and idle.
-var brisk = flag.Bool("brisk", false,
-	"keep the default cut-off in the tests under load, which needs a fast, idle machine")
 
 // loadedNetwork is a network under the load of keelhaul bench, with one more client that the test controls. The load
 // lasts as long as the test needs, so faults follow events and never a schedule.
@@ -41,29 +34,16 @@ type loadedNetwork struct {
 
 // underLoad marks the test as parallel, and starts a network and its load. It returns once the bench reports its
 // progress. The load is backgroundWorkload: 60 requests a second over all six chains, with some duplicate and invalid
-// requests.
-//
-// Unless -brisk is set, underLoad raises the cut-off from 500 ms to 3 s and the lag limit from 300 ms to 2.5 s, so that
-// no promise breaks merely because the machine is slow. By default, its callers therefore do not show that a fault is
-// harmless at the default cut-off. The caller's own Genesis and Tuning functions run last, and can override these
-// settings.
+// requests. The network has the shipped cut-off, lag limit and election timeout.
 func underLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 	t.Parallel()
 	w, err := workload.Load(backgroundWorkload)
 	check(t, err)
-	rules, tuning := o.Genesis, o.Tuning
+	rules := o.Genesis
 	o.Genesis = func(g *genesis.Genesis) {
 		w.Shape(g)
 		if rules != nil {
 			rules(g)
-		}
-	}
-	o.Tuning = func(u *config.Tuning) {
-		if !*brisk {
-			u.Cutoff, u.LagLimit = 3*time.Second, 2500*time.Millisecond
-		}
-		if tuning != nil {
-			tuning(u)
 		}
 	}
 	s := &loadedNetwork{Network: harness.Start(t, o), t: t, output: t.TempDir()}

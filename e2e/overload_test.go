@@ -99,8 +99,7 @@ func (d *largeFlood) end() {
 
 // TestInOverloadTheFloodIsRefusedAndOthersAreServed floods a gateway during a light load, and only the flood may be
 // refused (G16). The flood waits for its answers, so it overloads a network of any speed. It never has enough in flight
-// to be refused while the gateway's load shedder allows its full capacity. Unless -brisk is set, the cut-off is 3 s
-// (see underLoad).
+// to be refused while the gateway's load shedder allows its full capacity.
 func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	flood := startLargeFlood(t, []*gateway{s.gateway}, 2, 16, 4)

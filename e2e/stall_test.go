@@ -12,14 +12,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// TestAStallOfAllDisksBreaksNoPromise stalls all sequencers' disks three times under load, and no promise may break
-// (G19). The lengths follow from the cut-off, so the later stalls outlast every block that was open when they began.
-// Unless -brisk is set, the cut-off is 3 s (see underLoad).
+// TestAStallOfAllDisksBreaksNoPromise stalls all sequencers' disks several times under load, and no promise may break
+// (G19). The first stall ends within the cut-off, and the later ones outlast every block that was open when they began.
 func TestAStallOfAllDisksBreaksNoPromise(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	cutoff := s.Config.Tuning.Cutoff
-	slot := time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond
-	for _, lasts := range []time.Duration{cutoff / 2, cutoff + 2*slot, 2*cutoff + 3*slot} {
+	stalls := []time.Duration{s.Config.Tuning.Cutoff / 2, 1500 * time.Millisecond, 4 * time.Second, 7500 * time.Millisecond}
+	for _, lasts := range stalls {
 		s.leader(config.Sequencer)
 		before := s.gateway.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(quay)))
 		during := bundle(s.account.nextTx(ferrow), s.account.nextTx(quay))
@@ -55,7 +53,7 @@ func (g *gateway) tryOnce(r request) *promise.Receipt {
 // TestTheDeathOfAllSequencersBreaksNoReceipt kills all sequencers while clients are getting receipts, and each of those
 // receipts must be honored (G22). The sequencers stay dead until the promised blocks have sealed, so only legs that
 // left before the kill can be included. A promise that was in flight and unsigned may break, and the audit checks that
-// it is paid. Unless -brisk is set, the cut-off is 3 s (see underLoad).
+// it is paid.
 func TestTheDeathOfAllSequencersBreaksNoReceipt(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	for range 2 {

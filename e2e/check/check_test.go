@@ -36,10 +36,6 @@ func recordFaults(t *testing.T) *Recording {
 			g.SettlementBlockMs = 200
 			g.GraceBlocks = 40
 		},
-		Tuning: func(u *config.Tuning) {
-			u.Cutoff = 3 * time.Second
-			u.LagLimit = 2500 * time.Millisecond
-		},
 	})
 	urls := func(role config.Role) (all []string) {
 		for _, node := range network.Config.Of(role) {

@@ -21,17 +21,19 @@ const (
 	singleLossGapMs = 500
 	// failoverGapMs is the longest gap between receipts in any failover (G17).
 	failoverGapMs = 3000
-	// outageGapMs is the longest gap around an outage: the nodes are down for 1 s, and then have 16 s to serve (G22).
-	outageGapMs = 1000 + 16000
+	// afterOutageSeconds is how long a gap may go on once the last sequencer or settlement member is back (G22).
+	afterOutageSeconds = 3
+	// outageGapMs bounds the bench's longest gap, whose start is not known. The longest outage lasts 5 s.
+	outageGapMs = (5 + afterOutageSeconds) * 1000
 	// lagPaymentMs is the longest wait from a lagging chain's seal to the payment for a missed leg (G26).
 	lagPaymentMs = 5000
 	// catchUpSeconds is the longest time from a sequencer's loading its log to its being trusted (G23).
-	catchUpSeconds = 20
-	// secondsBeforeFault is how far ahead a promise's block can be. A fault on a chain can therefore break a promise
-	// that was requested so long before the fault (G26).
-	secondsBeforeFault = 8
-	// secondsAfterFault is how long after the end of its fault a chain may still get promises that break (G26).
-	secondsAfterFault = 10
+	catchUpSeconds = 6
+	// secondsBeforeFault is how far ahead a promise's block can be: three slots, and a second for the cut-off. A fault on
+	// a chain can therefore break a promise that was requested so long before the fault (G26).
+	secondsBeforeFault = 7
+	// secondsAfterFault is allows for the time that it takes to undo a fault. No later promise may break (G26).
+	secondsAfterFault = 1
 	// calmP99Ms bounds the p99 latency in the 10 s before the faults (G41). In that phase, calmServedShare of the
 	// offered requests must get receipts, and that share must exceed calmReceipts of the nominal 400,000.
 	calmP99Ms       = 15
@@ -100,9 +102,9 @@ var scheduleRules = []scheduleRule{
 	{text: "G18, G28 one loss breaks nothing, within 500 ms", only: []string{"single"}, check: oneLossIsHarmless},
 	{text: "G26 a chain's fault harms no other chain", only: []string{"combined"}, check: otherChainsAreUnharmed},
 	{text: "G26 a lag is paid within 5 s", only: []string{"combined"}, check: lagIsPaidSoon},
-	{text: "G23 replicas catch up, sequencers within 20 s", check: replicasCatchUp},
+	{text: "G23 replicas catch up, sequencers within 6 s", check: replicasCatchUp},
 	{text: "G23 no node dies unless it is killed", check: noNodeDies},
-	{text: "G22 service is back within 16 s of an outage", only: []string{"outages", "restarts"}, check: outagesEnd},
+	{text: "G22 service is back within 3 s of an outage", only: []string{"outages", "restarts"}, check: outagesEnd},
 	{
 		text:  "G18, G26 a loss after a restart breaks nothing else, within 500 ms",
 		only:  []string{"restarts"},
@@ -312,22 +314,31 @@ func noNodeDies(e *evidence) (bool, string) {
 	return len(crashed) == 0 && !strings.Contains(e.benchOutput, nodeEndedText), fmt.Sprint(crashed)
 }
 
-// outagesEnd requires that no gap exceeded outageGapMs.
+// outagesEnd requires that each of the recorder's gaps ended within afterOutageSeconds of its own start, or of the end
+// of a fault on a replica during that gap. No gap may exceed outageGapMs.
 func outagesEnd(e *evidence) (bool, string) {
+	var slowest float64
+	for _, g := range e.findings.gaps {
+		start, end := e.secondOf(g.start), e.secondOf(g.start.Add(g.length))
+		owedFrom := start
+		for _, f := range e.allFaults() {
+			if hasAnyPrefix(f.Target, "leader", "follower", "sequencer", "settlement") && f.At <= end {
+				owedFrom = max(owedFrom, f.At+f.For)
+			}
+		}
+		slowest = max(slowest, math.Round((end-owedFrom)*1000)/1000)
+	}
 	gap := e.longestGapMs()
-	return gap <= outageGapMs, fmt.Sprintf("gap %.0f ms, of which 1 s down", gap)
+	held := slowest <= afterOutageSeconds && gap <= outageGapMs
+	return held, fmt.Sprintf("gap %.0f ms, and %.1f s after the replicas were back", gap, slowest)
 }
 
 // lossesAfterRestartsAreHarmless covers the first part of the schedule "restarts". In that part, no sequencer is lost
 // while another is not ready, and ferrow and quay are the only chains with faults.
 func lossesAfterRestartsAreHarmless(e *evidence) (bool, string) {
 	const firstPartEnds, outageBegins = 78, 82.3
-	faults := slices.Clone(e.workload.Faults)
-	for _, aimed := range e.facts.Aimed {
-		faults = append(faults, aimed.fault)
-	}
 	early := slices.DeleteFunc(e.allMisses(), func(m miss) bool { return m.From >= outageBegins-secondsBeforeFault })
-	unexcused := unexcusedMisses(early, faults)
+	unexcused := unexcusedMisses(early, e.allFaults())
 	gap := e.longestGapMsBetween(0, firstPartEnds)
 	held := gap <= singleLossGapMs && len(unexcused) == 0
 	return held, fmt.Sprintf("gap %.0f ms; unexcused misses: %v", gap, unexcused)
@@ -392,6 +403,15 @@ func runIsComplete(e *evidence) (bool, string) {
 
 // brokenPromises counts the broken promises of all clients.
 func (e *evidence) brokenPromises() int { return e.report.Broken + e.report.Others.Broken }
+
+// allFaults returns a new list of the timed and the aimed faults.
+func (e *evidence) allFaults() []fault {
+	faults := slices.Clone(e.workload.Faults)
+	for _, aimed := range e.facts.Aimed {
+		faults = append(faults, aimed.fault)
+	}
+	return faults
+}
 
 // allMisses returns a new list of the bench's and the recorder's misses.
 func (e *evidence) allMisses() []miss { return slices.Concat(e.report.Misses, e.recorderMisses) }

@@ -58,7 +58,7 @@ func passingEvidence(t *testing.T, name string) *evidence {
 		recording: &Recording{Verdicts: map[string][]BlockVerdicts{"a": lastBlock, "b": slices.Clone(lastBlock)}},
 		findings:  &f,
 		logs: map[string]string{
-			"sequencer-1":  startLine(0, 0) + trustLine(1) + startLine(30, 7) + trustLine(50) + trustLine(90),
+			"sequencer-1":  startLine(0, 0) + trustLine(1) + startLine(30, 7) + trustLine(36) + trustLine(90),
 			"settlement-1": startLine(0, 0) + trustLine(1) + startLine(30, 7) + trustLine(90),
 			"quay":         "level=WARN msg=\"no panic: only a warning\"\n",
 		},
@@ -73,14 +73,14 @@ func passingEvidence(t *testing.T, name string) *evidence {
 	}
 	switch name {
 	case "combined": // quay lags from 16.3 s to 24.3 s, and ferrow is down from 48 s to 51 s.
-		e.report.Misses = []miss{{"quay", 17, 18, 5000}, {"ferrow", 40, 41, 9000}, {"quay", 25, 26, 9000}}
-		e.recorderMisses = []miss{{"ferrow", 60, 61, 0}}
+		e.report.Misses = []miss{{"quay", 17, 18, 5000}, {"ferrow", 41, 42, 9000}, {"quay", 24.5, 25, 9000}}
+		e.recorderMisses = []miss{{"ferrow", 51, 52, 0}}
 	case "outages":
-		e.report.LongestGapMs = 17_000
-		f.gaps = append(f.gaps, gapAt(106, 17_000))
+		e.report.LongestGapMs = 8000
+		f.gaps = append(f.gaps, gapAt(106.3, 4000))
 	case "restarts": // Only the aimed fault excuses the first miss, and only the outage excuses the second.
-		e.report.Misses = []miss{{"ferrow", 58, 59, 0}, {"tallis", 75, 76, 0}}
-		f.gaps = append(f.gaps, gapAt(78, 17_000), gapAt(132, 3000))
+		e.report.Misses = []miss{{"ferrow", 49, 50, 0}, {"tallis", 76, 77, 0}}
+		f.gaps = append(f.gaps, gapAt(82.3, 4000), gapAt(132, 3000))
 	}
 	return e
 }
@@ -164,15 +164,15 @@ var failingEdits = []ruleEdits{
 	}},
 	{"G26 a chain's fault", "combined", []evidenceEdit{
 		addMiss(miss{"otterby", 17, 18, 0}),
-		addMiss(miss{"ferrow", 39, 40, 0}),
-		addRecorderMiss(miss{"ferrow", 61, 62, 0}),
+		addMiss(miss{"ferrow", 40, 41, 0}),
+		addRecorderMiss(miss{"ferrow", 52, 53, 0}),
 	}},
 	{"G26 a lag", "combined", []evidenceEdit{
 		addMiss(miss{"quay", 24, 25, 5001}),
 		{"the lag breaks nothing", func(e *evidence) { e.report.Misses = e.report.Misses[1:] }},
 	}},
 	{"G23 replicas catch up", "single", []evidenceEdit{
-		addToLog("sequencer-1", startLine(100, 7)+trustLine(120.1)),
+		addToLog("sequencer-1", startLine(100, 7)+trustLine(106.1)),
 		addToLog("sequencer-1", startLine(100, 7)+startLine(101, 7)+trustLine(102)),
 		addToLog("settlement-1", startLine(100, 7)),
 		{"no sequencer has a log", func(e *evidence) { delete(e.logs, "sequencer-1") }},
@@ -184,14 +184,15 @@ var failingEdits = []ruleEdits{
 		{"the bench sees a node end", func(e *evidence) { e.benchOutput = `msg="a node has ended; its argv"` }},
 	}},
 	{"G22 ", "outages", []evidenceEdit{
-		{"the bench sees a long gap", func(e *evidence) { e.report.LongestGapMs = 17_001 }},
+		{"the bench sees a long gap", func(e *evidence) { e.report.LongestGapMs = 8001 }},
+		addGap(50, 3001),
 	}},
-	{"G22 ", "restarts", []evidenceEdit{addGap(82, 17_001)}},
+	{"G22 ", "restarts", []evidenceEdit{addGap(82.3, 4001)}},
 	{"G18, G26 ", "restarts", []evidenceEdit{
 		addGap(77.9, 501),
 		{"the bench sees a long gap", func(e *evidence) { e.report.Faults[0].GapMs = 501 }},
-		addMiss(miss{"tallis", 74, 75, 0}),
-		addRecorderMiss(miss{"ferrow", 59, 60, 0}),
+		addMiss(miss{"tallis", 75, 76, 0}),
+		addRecorderMiss(miss{"ferrow", 50, 51, 0}),
 	}},
 	{"G17 a majority", "restarts", []evidenceEdit{
 		addGap(127, 3001),

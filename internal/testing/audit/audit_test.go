@@ -289,12 +289,23 @@ func outage(w *world, from, to history.Time) {
 	}
 }
 
+// diskStall is like outage, but reports that the sequencers' disks were stalled.
+func diskStall(w *world, from, to history.Time) {
+	before := len(w.observations)
+	outage(w, from, to)
+	for _, observation := range w.observations[before:] {
+		observation.Subject = history.Stall
+	}
+}
+
 var servicePlants = []plantedFault{
 	{name: "a short gap", history: func(w *world) { w.stall(700, 29*second/10) }},
 	{name: "a long gap", rule: FailoverGap, history: func(w *world) { w.stall(700, 31*second/10) }},
 	{name: "a long gap without a majority", history: func(w *world) { outage(w, 71, 76) }},
 	{name: "a long gap once the majority is back", rule: FailoverGap, history: func(w *world) { outage(w, 71, 74) }},
 	{name: "a long gap before the majority is lost", rule: FailoverGap, history: func(w *world) { outage(w, 74, 77) }},
+	{name: "a second's gap after a stall", history: func(w *world) { diskStall(w, 71, 77) }},
+	{name: "a longer gap after a stall", rule: FailoverGap, history: func(w *world) { diskStall(w, 71, 76) }},
 	{name: "service that never resumes", rule: FailoverGap, history: func(w *world) {
 		for i := 1450; i < promised; i++ {
 			w.hidden[i] = true

@@ -56,8 +56,8 @@ const (
 	Finality Rule = "what is final never changes (G35)"
 	// OraclesAgree checks G34: all oracles, and both ways of asking one, give the same verdicts.
 	OraclesAgree Rule = "oracles agree (G34)"
-	// FailoverGap checks G17: a failover delays or refuses requests for at most 3 s.
-	FailoverGap Rule = "receipts resume within 3 s while a majority is up (G17)"
+	// FailoverGap checks G17: a failover delays or refuses requests for at most 3 s. After a stall, G19 allows 1 s.
+	FailoverGap Rule = "receipts resume within 3 s while a majority is up, and within 1 s of a stall (G17, G19)"
 	// Evidence is no guarantee of its own. It is violated if the history lacks a block, a balance or a sample of the
 	// collateral, without which G1 or G36 cannot be checked.
 	Evidence Rule = "the history is complete (needed for G1, G36)"

@@ -8,24 +8,30 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
 
-// maxGap is the longest time without service that G17 allows.
-const maxGap = history.Time(3 * time.Second / time.Microsecond)
+const (
+	// maxGap is the longest time without service that G17 allows.
+	maxGap = history.Time(3 * time.Second / time.Microsecond)
+	// maxGapAfterStall is the second that G19 allows. The bench looks for stalls every 250 ms, so a stall may have lasted
+	// that much longer than its last observation.
+	maxGapAfterStall = history.Time((time.Second + 250*time.Millisecond) / time.Microsecond)
+)
 
-// service checks G17. It looks for gaps: periods in which valid requests were waiting or being refused, and none was
-// served.
+// service checks G17, and G19's limit on time. It looks for gaps: periods in which valid requests were waiting or being
+// refused, and none was served.
 type service struct {
 	*auditor
-	outages []history.Time // the observed outages that the audit has not reached yet
-	served  history.Time   // the last time at which a request was served, or no service was owed
-	wanted  history.Time   // the earliest scheduled time of the requests that have ended since the last service
-	latest  history.Time   // the latest time at which a valid request ended
+	outages []*history.Observation // the observed outages that the audit has not reached yet
+	stalled bool                   // the current gap follows a stall of the sequencers' disks
+	served  history.Time           // the last time at which a request was served, or no service was owed
+	wanted  history.Time           // the earliest scheduled time of the requests that have ended since the last service
+	latest  history.Time           // the latest time at which a valid request ended
 }
 
 func newService(a *auditor, observations []*history.Observation) service {
 	s := service{auditor: a, wanted: ^history.Time(0)}
 	for _, observation := range observations {
-		if observation.Subject == history.Outage {
-			s.outages = append(s.outages, observation.At)
+		if observation.Subject == history.Outage || observation.Subject == history.Stall {
+			s.outages = append(s.outages, observation)
 		}
 	}
 	return s
@@ -38,14 +44,16 @@ func (s *service) note(r *history.Request) {
 		return
 	}
 	s.wanted = min(s.wanted, r.Scheduled)
-	for len(s.outages) > 0 && s.outages[0] <= r.Done() {
-		s.endGap(s.outages[0])
+	for len(s.outages) > 0 && s.outages[0].At <= r.Done() {
+		s.endGap(s.outages[0].At)
+		s.stalled = s.outages[0].Subject == history.Stall
 		s.outages = s.outages[1:]
 	}
 	s.latest = max(s.latest, r.Done())
 	refusedAsFull := r.Outcome == history.Refused && isFull(r.Refusal)
 	if r.Outcome == history.Promised || refusedAsFull {
 		s.endGap(s.latest)
+		s.stalled = false
 		s.wanted = ^history.Time(0)
 	}
 }
@@ -53,7 +61,11 @@ func (s *service) note(r *history.Request) {
 // endGap ends the current gap at the given time, and reports a violation if the gap was too long.
 func (s *service) endGap(at history.Time) {
 	from := max(s.served, s.wanted)
-	if gap := at.Since(from); gap > maxGap {
+	limit := maxGap
+	if s.stalled {
+		limit = maxGapAfterStall
+	}
+	if gap := at.Since(from); gap > limit {
 		s.violate(FailoverGap, "there was no receipt for %s, from %s on", gap.Duration(), from.Duration())
 	}
 	s.served = max(s.served, at)

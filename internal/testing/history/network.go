@@ -66,6 +66,7 @@ const (
 	FinalBlock                  // block Number of Chain had Hash when it was read again later
 	Leader                      // Node leads epoch Number
 	Outage                      // so many nodes were down that nobody is owed a promise
+	Stall                       // like Outage, but stalls of the sequencers' disks were the only faults
 )
 
 // An Observation is one fact that polling the nodes revealed. Subject says which fields are set.

@@ -24,6 +24,8 @@ type health struct {
 	stalled bool // the node's disk is stalled by a fault, whoever injected it
 }
 
+func (h health) isHealthy() bool { return h.up && h.faults == 0 && !h.stalled }
+
 // Poll samples every node's status and resources, and records outages, until ctx ends.
 func (w *Watcher) Poll(ctx context.Context) {
 	var pollers sync.WaitGroup
@@ -34,7 +36,7 @@ func (w *Watcher) Poll(ctx context.Context) {
 	}
 	every(ctx, statusInterval, func() {
 		if now := w.now(); w.outage(now) {
-			w.out.Observations.Add(&history.Observation{At: now, Subject: history.Outage})
+			w.out.Observations.Add(&history.Observation{At: now, Subject: w.kindOfOutage()})
 		}
 	})
 	pollers.Wait()
@@ -90,15 +92,28 @@ func (w *Watcher) outage(now history.Time) bool {
 	for _, node := range w.nodes {
 		all[node.Role]++
 		idle := node.Role == config.ChainRole && w.run.Workload.Weight(phase, node.Name) == 0
-		h := w.health[node.Name]
-		healthy := h.up && h.faults == 0 && !h.stalled
-		if healthy && !idle {
+		if w.health[node.Name].isHealthy() && !idle {
 			up[node.Role]++
 		}
 	}
 	minority := func(role config.Role) bool { return 2*up[role] <= all[role] }
 	lacksMajority := minority(config.Sequencer) || minority(config.Settlement)
 	return lacksMajority || up[config.Gateway] == 0 || up[config.ChainRole] == 0
+}
+
+// kindOfOutage returns history.Stall if every node that is not healthy is a sequencer whose disk is stalled, and
+// history.Outage otherwise.
+func (w *Watcher) kindOfOutage() history.Subject {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, node := range w.nodes {
+		h := w.health[node.Name]
+		onlyStalled := h.up && h.stalled && h.faults <= 1 && node.Role == config.Sequencer
+		if !h.isHealthy() && !onlyStalled {
+			return history.Outage
+		}
+	}
+	return history.Stall
 }
 
 // every calls do once in each period, until ctx ends.

@@ -57,3 +57,17 @@ func TestAStallIsAnOutageOnlyIfItHitsMostSequencers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStalledSequencersMakeAStall(t *testing.T) {
+	w := &Watcher{nodes: []devnet.Node{{Name: "sequencer", Role: config.Sequencer}, {Name: "quay", Role: config.ChainRole}}}
+	up, stalled := health{up: true}, health{up: true, faults: 1, stalled: true}
+	for _, c := range []struct {
+		sequencer, quay health
+		want            history.Subject
+	}{{stalled, up, history.Stall}, {health{}, up, history.Outage}, {stalled, stalled, history.Outage}} {
+		w.health = map[string]health{"sequencer": c.sequencer, "quay": c.quay}
+		if got := w.kindOfOutage(); got != c.want {
+			t.Errorf("%+v gives subject %d", c, got)
+		}
+	}
+}
