@@ -91,8 +91,7 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		if paused == "follower" {
 			full, others[0] = others[0], leader
 		}
-		// All three sequencers may stop before the last request reaches its chain. That request therefore has a sender
-		// of its own, so that no later nonce depends on it.
+		// All three sequencers stop just after the last request's receipt, which must be honored all the same.
 		a, b := s.gateway.newAccount(), s.gateway.newAccount()
 		request, lastRequest := bundle(a.nextTx(ferrow)), bundle(b.nextTx(ferrow))
 		before := s.gateway.promise(t, request)
@@ -117,8 +116,7 @@ func TestOnlyAFullCopyBringsServiceBack(t *testing.T) {
 		t.Logf("service resumed %s after the paused %s", time.Since(resumed), paused)
 		samePromise(t, s.gateway, request, before)
 		samePromise(t, s.gateway, lastRequest, last)
-		s.gateway.checkHonored(t, after)
-		s.checkHonoredOrPaid(last, b)
+		s.gateway.checkHonored(t, after, last)
 	}
 
 	awaitReady(t, s.Nodes())

@@ -120,8 +120,8 @@ func TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging(t *testing.T) {
 	s.awaitText(s.logOf(leader), "free or replace the disk")
 
 	resume()
-	// The other follower may hold the request's entry, and commit the entry only now, too late for its block.
-	s.checkHonoredOrPaid(s.gateway.promise(t, request), b)
+	// The other follower may hold the request's entry, and commit the entry only now. It must then get a later block.
+	s.gateway.checkHonored(t, s.gateway.promise(t, request))
 	s.checkServes()
 	s.restart(leader)
 	s.inject("kill", followers[1])

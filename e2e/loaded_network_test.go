@@ -15,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // backgroundWorkload is the load of underLoad. It lasts 25 minutes, unless the test ends it sooner.
@@ -109,19 +108,6 @@ func (s *loadedNetwork) inject(do, target string) (name string, undo func()) {
 func (s *loadedNetwork) checkServes() {
 	s.t.Helper()
 	s.gateway.checkHonored(s.t, s.gateway.promise(s.t, bundle(s.account.nextTx(ferrow), s.account.nextTx(almsgate))))
-}
-
-// checkHonoredOrPaid checks that a promise was honored if its leg was included, and paid otherwise. The promise must
-// have one leg, and must be the account's only promise.
-func (s *loadedNetwork) checkHonoredOrPaid(r *promise.Receipt, a *account) {
-	s.t.Helper()
-	if s.gateway.isIncluded(s.t, r.Promise.Legs[0]) {
-		s.gateway.checkHonored(s.t, r)
-		return
-	}
-	s.t.Logf("promise %d missed its block", r.Promise.Sequence)
-	equal(s.t, "the verdict on a leg that missed", s.gateway.awaitVerdict(s.t, r).Status, "broken")
-	equal(s.t, "the payment", s.gateway.paidTo(s.t, a), r.Promise.Penalty.Dec())
 }
 
 // checkUnavailable checks that a request is neither promised nor refused on its merits, for as long as the gateway
