@@ -23,15 +23,16 @@ import (
 type trialTx struct {
 	From, To                      *common.Address
 	Value, GasPrice, MaxFeePerGas *hexutil.Big
-	Data, Input                   hexutil.Bytes
+	Data, Input                   *hexutil.Bytes
 	AccessList                    types.AccessList
 }
 
 // minGas returns the lowest valid gas limit, which is all that the transaction needs.
 func (tx *trialTx) minGas() uint64 {
-	data := tx.Input
+	none := new(hexutil.Bytes)
+	data := *cmp.Or(tx.Input, none)
 	if len(data) == 0 {
-		data = tx.Data
+		data = *cmp.Or(tx.Data, none)
 	}
 	return ethtx.MinGas(data, false, len(tx.AccessList), tx.AccessList.StorageKeys())
 }

@@ -331,6 +331,14 @@ func TestATrialNeedsTheFunds(t *testing.T) {
 	}
 }
 
+func TestATrialTakesANullFieldAsMissing(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	tx := jsonObject{"to": carol, "from": nil, "value": nil, "data": nil, "input": nil, "accessList": nil}
+	want(t, "gas", call[hexutil.Uint64](s, "eth_estimateGas", tx), 21_000)
+	tx["data"] = "0x01"
+	want(t, "gas with data", call[hexutil.Uint64](s, "eth_estimateGas", tx), 21_040)
+}
+
 func TestMethodsWithConstantAnswersRefuseNonsense(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	s.seal()

@@ -50,7 +50,8 @@ func TestARefusalSaysWhatCanBeChanged(t *testing.T) {
 	r := outcomeReader{genesis: genesis.Default(time.Now())}
 	for hint, outcome := range map[string]protocol.Outcome{
 		"no fee buys a penalty above " + r.genesis.MaxPenalty.Dec(): {Refusal: refusal.PenaltyTooLow},
-		"the sender of txs[2]": {Refusal: refusal.NonceTooHigh, Leg: 2},
+		"the sender of txs[2]":          {Refusal: refusal.NonceTooHigh, Leg: 2},
+		"an earlier leg of the request": {Refusal: refusal.NonceTooLow, Leg: 1},
 	} {
 		if err := r.refusal(&outcome); !strings.Contains(err.Error(), hint) {
 			t.Errorf("%q does not say %q", err, hint)

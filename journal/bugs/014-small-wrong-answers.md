@@ -11,10 +11,10 @@
   runs with power cuts were not repeated.
 - **Fix:** (a) The refusal names the largest penalty. (b) The page says that it has no receipt to show, and that there
   may be a promise all the same. (c) Every message is validated. (d) Such a message closes the socket with status 1007.
-  (e) Package disk counts what it writes. (f) It is logged, at most once in 10 s. (g) Logging waits up to 5 ms for the
-  line to be written, and not at all once the file is behind. So only a stalled file can still lose lines.
+  (e) Package disk counts what it writes. (f) It is logged, at most once in 10 s. (g) A panic on the event loop first writes
+  the queue. A first fix made logging wait, which was bug 219; see there for what other panics can still lose.
 - **Cost:** A refusal in overload validates the whole call again, as it did before journal/overload.md's "Cheaper
-  refusals"; that was not measured. A log line takes its caller one write, and at most 5 ms.
+  refusals"; that was not measured.
 - **Test:** `TestARefusalSaysWhatCanBeChanged`, `TestInvalidJSONIsMalformedEvenInOverload`, `FuzzSocket`,
-  `TestAnUnreadableBatchIsLoggedOnce`, `TestALineIsInAWorkingFileBeforeItsCallerCanPanic` and
+  `TestAnUnreadableBatchIsLoggedOnce`, `TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop` and
   `TestWrittenBytesCountsWhatWasWritten`, which fail without the fix. `TestDashboardInABrowser` checks the new words.

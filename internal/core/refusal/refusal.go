@@ -61,7 +61,7 @@ var reasons = [Count]struct {
 	InvalidReceipt:      {"invalid_receipt", -32602, "send the receipt exactly as this network's gateway returned it"},
 	ClaimExpired:        {"claim_expired", -32602, "a receipt must be claimed by its deadline plus the claim window"},
 	NoConflict:          {"no_conflict", -32602, "send two receipts that give one position or sequence number to different promises"},
-	NonceTooLow:         {"nonce_too_low", -32003, "that nonce is spent or promised; if you sent this transaction before, look it up on its chain, since it may have the nonce itself; a new transaction needs expectedNonce"},
+	NonceTooLow:         {"nonce_too_low", -32003, "that nonce is spent or promised, or an earlier leg of the request has it; if you sent this transaction before, look it up on its chain, since it may have the nonce itself; a new transaction needs expectedNonce"},
 	NonceTooHigh:        {"nonce_too_high", -32003, "send the transaction with expectedNonce first"},
 	InsufficientFunds:   {"insufficient_funds", -32003, "the sender's final balance, less its open promises, does not cover gas * maxFeePerGas + value; send less or wait for credits to be final"},
 	BlockFull:           {"block_full", -32003, "there is no room within maxBlocksAhead; raise it, or try again in a slot"},

@@ -41,8 +41,6 @@ type input struct {
 
 	// fragmented is set if a message has begun and its last WebSocket frame has not arrived.
 	fragmented bool
-	// isText is set if the message began with a text frame, and so must be UTF-8.
-	isText bool
 	// message is the payload of the current message so far. It may point into buffer.
 	message []byte
 	// complete is set if message is whole and waits to be dispatched.
@@ -188,9 +186,6 @@ func (k *socket) step(onPoller bool) error {
 // whole message.
 func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 	in := &k.input
-	if header.OpCode == ws.OpText || header.OpCode == ws.OpBinary {
-		in.isText = header.OpCode == ws.OpText
-	}
 	switch {
 	case header.OpCode == ws.OpClose:
 		return k.close(statusInReply(payload))
@@ -229,7 +224,8 @@ func statusInReply(payload []byte) ws.StatusCode {
 // dispatchMessage dispatches the complete message, and prepares the input for the next message.
 func (k *socket) dispatchMessage(onPoller bool) (err error) {
 	in := &k.input
-	if in.isText && !utf8.Valid(in.message) {
+	// A binary message must be UTF-8 too, because parts of it come back in the answer, which is a text message.
+	if !utf8.Valid(in.message) {
 		if onPoller {
 			return errNeedsGoroutine
 		}

@@ -102,11 +102,12 @@ type decoded struct {
 	status          uint16 // It is the status of the server's close frame, or 0 if there is none.
 }
 
-// referenceRead decodes all of a client's bytes at once, following RFC 6455. It shares no code with the socket.
+// referenceRead decodes all of a client's bytes at once, following RFC 6455, except that a binary message must be UTF-8
+// too. It shares no code with the socket.
 func referenceRead(data []byte) (r decoded) {
 	const protocolError, notUTF8, tooBig = 1002, 1007, 1009
 	var message []byte
-	fragmented, isText := false, false
+	fragmented := false
 	for len(data) >= 2 {
 		isFinal := data[0]&0x80 != 0
 		reserved := data[0] & 0x70
@@ -145,9 +146,6 @@ func referenceRead(data []byte) (r decoded) {
 			payload[i] ^= data[headerBytes-4+i%4]
 		}
 		data = data[headerBytes+len(payload):]
-		if beginsMessage {
-			isText = code == 1
-		}
 		switch {
 		case code == 8:
 			r.status = referenceCloseStatus(payload)
@@ -156,7 +154,7 @@ func referenceRead(data []byte) (r decoded) {
 			r.pongs = append(r.pongs, string(payload))
 		case isData && isFinal:
 			r.messages = append(r.messages, string(message)+string(payload))
-			if isText && !utf8.ValidString(r.messages[len(r.messages)-1]) {
+			if !utf8.ValidString(r.messages[len(r.messages)-1]) {
 				r.status = notUTF8
 				return r
 			}

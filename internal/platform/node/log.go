@@ -13,9 +13,6 @@ const (
 	// logQueueBytes is how many bytes of log lines may wait in the queue. As many again may be in the middle of a
 	// write.
 	logQueueBytes = 1 << 20
-	// logWriteWait is how long callers wait for the file, counted from when the queue was last empty. A line is thus
-	// written before its caller can panic, unless the file is slow.
-	logWriteWait = 5 * time.Millisecond
 	// logFlushTimeout keeps a stalled disk from delaying the end of the process.
 	logFlushTimeout = 2 * time.Second
 )
@@ -26,6 +23,14 @@ var stderr = sync.OnceValue(func() *logQueue { return &logQueue{out: os.Stderr} 
 
 // FlushLog waits until all logged lines are written, for at most logFlushTimeout. Call it before the process ends.
 func FlushLog() { stderr().flush(logFlushTimeout) }
+
+// flushLogOnPanic, when deferred, writes the lines that may explain a panic before the panic ends the process.
+func flushLogOnPanic() {
+	if cause := recover(); cause != nil {
+		FlushLog()
+		panic(cause)
+	}
+}
 
 // A logQueue writes lines to out in the background, because out may be a file on a stalled disk. When the queue is full
 // it drops lines, and later logs how many it dropped.
@@ -38,31 +43,22 @@ type logQueue struct {
 	dropped int
 	// drained is closed when drain ends. It is nil while drain is not running.
 	drained chan struct{}
-	// waitUntil is when callers stop waiting for the drain that is running.
-	waitUntil time.Time
 }
 
-// Write queues one line, and waits for out for at most logWriteWait.
+// Write queues or drops one line. It never waits for out.
 func (q *logQueue) Write(line []byte) (int, error) {
-	q.flush(time.Until(q.add(line)))
-	return len(line), nil
-}
-
-// add queues or drops one line, and returns until when its caller should wait for out.
-func (q *logQueue) add(line []byte) time.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.waiting.Len() >= logQueueBytes {
 		q.dropped++
-		return q.waitUntil
+		return len(line), nil
 	}
 	q.waiting.Write(line)
 	if q.drained == nil {
 		q.drained = make(chan struct{})
-		q.waitUntil = time.Now().Add(logWriteWait)
 		go q.drain()
 	}
-	return q.waitUntil
+	return len(line), nil
 }
 
 // drain writes queued lines until there are none.

@@ -66,28 +66,36 @@ func (f *slowFile) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func TestALineIsInAWorkingFileBeforeItsCallerCanPanic(t *testing.T) {
+func TestASlowFileDelaysNoCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := new(slowFile)
-		queue := &logQueue{out: file}
-		fmt.Fprintln(queue, "the last words")
-		if file.written.Load() == 0 {
-			t.Error("the line is still in the queue")
+		queue, began := &logQueue{out: new(slowFile)}, time.Now()
+		for range 100 {
+			fmt.Fprintln(queue, "a line")
+		}
+		if took := time.Since(began); took > 0 {
+			t.Errorf("100 lines took %v", took)
 		}
 		queue.flush(time.Second)
 	})
 }
 
-func TestAStalledFileDelaysOnlyTheFirstLine(t *testing.T) {
+func TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := &stalledFile{resumed: make(chan struct{})}
-		defer close(file.resumed)
-		queue, began := &logQueue{out: file}, time.Now()
-		for range 100 {
-			fmt.Fprintln(queue, "a line")
-		}
-		if took := time.Since(began); took > logWriteWait {
-			t.Errorf("100 lines took %v", took)
-		}
+		file := new(slowFile)
+		queue := &logQueue{out: file}
+		original := stderr
+		stderr = func() *logQueue { return queue }
+		defer func() { stderr = original }()
+		n := &Node{eventLoop: eventLoop{events: make(chan event, 1), actor: new(countingActor)}}
+		defer func() {
+			if cause := recover(); cause != "the end" || file.written.Load() == 0 {
+				t.Errorf("the panic was %v, after %d bytes of the log", cause, file.written.Load())
+			}
+			queue.flush(time.Second)
+		}()
+		n.Do(func(time.Time) {
+			fmt.Fprintln(queue, "the last words")
+			panic("the end")
+		})
 	})
 }

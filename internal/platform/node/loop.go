@@ -168,6 +168,7 @@ func (n *Node) runEvents() {
 
 // runBurst gives the actor the events that are waiting, and a tick if one is due. The caller holds n.running.
 func (n *Node) runBurst() {
+	defer flushLogOnPanic()
 	actor := n.actor
 	if actor == nil || n.hasFailed.Load() {
 		return

@@ -292,6 +292,10 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 		)
 		ref := txRef{b.nextTx.entry, b.nextTx.number + uint32(i)}
 		c.place(block, s, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
+		if planned.isResold {
+			block.ResoldGas += tx.Gas
+			block.ResoldBytes += uint64(len(tx.Raw))
+		}
 		if exposed&(1<<planned.chain) == 0 {
 			exposed |= 1 << planned.chain
 			c.expose(block, &b.plan.exposure, p.Deadline)

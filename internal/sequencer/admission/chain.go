@@ -79,8 +79,8 @@ type blockTotals struct {
 	Deadline uint64
 	// Unconfirmed counts the legs at the end of the block whose senders have been marked as recovering.
 	Unconfirmed uint32
-	// OpeningGas and OpeningBytes are the space of the block's first request.
-	OpeningGas, OpeningBytes uint64
+	// ResoldGas and ResoldBytes are the space of the legs that were sold as room left behind in the block before.
+	ResoldGas, ResoldBytes uint64
 
 	// The remaining fields are set once the block is final. The legs before IncludedEnd were included, except Voids.
 	IncludedEnd promise.Position
@@ -153,9 +153,6 @@ func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.I
 	l.offset = b.used.bytes
 	b.legs.add(l)
 	b.used = b.used.plus(usageOf(tx))
-	if l.sequence == b.legs.at(0).sequence {
-		b.OpeningGas, b.OpeningBytes = b.used.gas, b.used.bytes
-	}
 	recipientGas := c.recipientGas.Open(&tx.To)
 	*recipientGas += tx.Gas
 	c.maxRecipientGas = max(c.maxRecipientGas, *recipientGas)

@@ -30,6 +30,7 @@ type plannedLeg struct {
 	debit    uint256.Int      // the fee plus the value
 	account  accounts.Account // the sender's account, without the effects of its open legs
 	minPrice uint64           // the lowest gas price that buys the leg's space
+	isResold bool             // whether the leg takes room that a spill left behind
 }
 
 // check applies every rule of admission to a request, and returns the first refusal. If there is none, b.plan describes
@@ -163,6 +164,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	}
 	block, used := c.blockFor(space)
 	planned.block = block
+	planned.isResold = c.fitsRoomLeftBehind(space)
 	// recipientUsed is the gas that earlier promises to this recipient take in the block. c.recipientGas describes only
 	// the last block that has legs, so it does not apply to a block that is still empty.
 	var recipientUsed uint64

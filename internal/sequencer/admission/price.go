@@ -68,8 +68,8 @@ func (c *chain) fitsRoomLeftBehind(space usage) bool {
 		return false
 	}
 	first, next := c.blocks[n-2], c.blocks[n-1]
-	sinceSpill := usage{gas: next.used.gas - next.OpeningGas, bytes: next.used.bytes - next.OpeningBytes}
-	return c.holds(first.used.plus(sinceSpill).plus(space)) && c.holds(next.used.plus(space))
+	resold := usage{gas: next.ResoldGas, bytes: next.ResoldBytes}
+	return c.holds(first.used.plus(resold).plus(space)) && c.holds(next.used.plus(space))
 }
 
 // recipientShare returns how much of a block's gas one recipient may take.

@@ -147,6 +147,21 @@ func TestTheRoomThatASpillLeavesBehindCostsTheBaseFee(t *testing.T) {
 	r.refused(refusal.Underpriced, r.request(spend{from: 5, to: 5, price: base}))
 }
 
+func TestRequestsThatPaidTheSurchargeUseNoneOfTheRoomLeftBehind(t *testing.T) {
+	r := newMarket(t)
+	base := r.genesis.Chains[ferrow].BaseFee
+	const tenth = 2e9 / 10
+	r.promised(spend{from: 1, to: 1, gas: 4 * tenth, price: base})
+	r.promised(spend{from: 2, to: 2, gas: 4 * tenth, price: base})
+	r.at(r.promised(spend{from: 3, to: 3, gas: 3 * tenth, price: 3 * base}).Legs[0], 6, 0)
+	r.at(r.promised(spend{from: 4, to: 4, gas: 3 * tenth, price: 12 * base}).Legs[0], 6, 1)
+	r.at(r.promised(spend{from: 5, to: 5, gas: tenth, price: base}).Legs[0], 6, 2)
+	r.save(0)
+	r.restart()
+	r.at(r.promised(spend{from: 6, to: 6, gas: tenth, price: base}).Legs[0], 6, 3)
+	r.refused(refusal.Underpriced, r.request(spend{from: 7, to: 7, price: base}))
+}
+
 func TestThePriceInABundlesRefusalAdmitsTheBundle(t *testing.T) {
 	r := newMarket(t)
 	const percentOfAShare = 1e9 / 100

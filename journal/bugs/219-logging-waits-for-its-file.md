@@ -1,0 +1,13 @@
+# 219. A node waits up to 5 ms for each line of its log
+
+- **State:** fixed
+- **Found by:** an independent tester, by reading
+- **How it showed:** In a test with a file that takes 1 ms for a write, 100 lines held their caller for 100 ms. O8 says
+  that a node never blocks on logging.
+- **Cause:** The fix of bug 14 made every caller wait, so that its line was written before it could panic.
+- **Fix:** No caller waits. A panic on the event loop writes the queue before it ends the process, as one on the main
+  goroutine already did.
+- **Cost:** A panic on any other goroutine loses the lines that are queued at that instant. The panic's own text is
+  never lost.
+- **Test:** `TestASlowFileDelaysNoCaller`, which fails without the fix, and
+  `TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop`.
