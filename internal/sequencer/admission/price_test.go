@@ -131,13 +131,21 @@ func TestTheBaseFeeBuysTheFirstBlockAndHalfAShare(t *testing.T) {
 	r.promised(spend{from: 7, price: base})
 }
 
-func TestTheRoomThatASpillLeavesBehindCostsTheBaseFee(t *testing.T) {
+// tenth is a tenth of a block's gas.
+const tenth = 2e9 / 10
+
+// newSpilledMarket returns a market in which a spill has left a fifth of the first block unused, and its base fee.
+func newSpilledMarket(t *testing.T) (*rig, uint64) {
 	r := newMarket(t)
 	base := r.genesis.Chains[ferrow].BaseFee
-	const tenth = 2e9 / 10
 	r.promised(spend{from: 1, to: 1, gas: 4 * tenth, price: base})
 	r.promised(spend{from: 2, to: 2, gas: 4 * tenth, price: base})
 	r.at(r.promised(spend{from: 3, to: 3, gas: 3 * tenth, price: 3 * base}).Legs[0], 6, 0)
+	return r, base
+}
+
+func TestTheRoomThatASpillLeavesBehindCostsTheBaseFee(t *testing.T) {
+	r, base := newSpilledMarket(t)
 	r.save(0)
 	r.restart()
 	if quoted := r.Slot(ferrow, &r.windows[ferrow]).MinGasPrice; quoted != base {
@@ -148,12 +156,7 @@ func TestTheRoomThatASpillLeavesBehindCostsTheBaseFee(t *testing.T) {
 }
 
 func TestRequestsThatPaidTheSurchargeUseNoneOfTheRoomLeftBehind(t *testing.T) {
-	r := newMarket(t)
-	base := r.genesis.Chains[ferrow].BaseFee
-	const tenth = 2e9 / 10
-	r.promised(spend{from: 1, to: 1, gas: 4 * tenth, price: base})
-	r.promised(spend{from: 2, to: 2, gas: 4 * tenth, price: base})
-	r.at(r.promised(spend{from: 3, to: 3, gas: 3 * tenth, price: 3 * base}).Legs[0], 6, 0)
+	r, base := newSpilledMarket(t)
 	r.at(r.promised(spend{from: 4, to: 4, gas: 3 * tenth, price: 12 * base}).Legs[0], 6, 1)
 	r.at(r.promised(spend{from: 5, to: 5, gas: tenth, price: base}).Legs[0], 6, 2)
 	r.save(0)
