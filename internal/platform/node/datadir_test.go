@@ -1,6 +1,9 @@
 package node
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -25,5 +28,25 @@ func TestADataDirectoryBelongsToTheNodeThatFirstRanOnIt(t *testing.T) {
 	}
 	if claim("quay", false) == nil {
 		t.Fatal("quay was given ferrow's directory")
+	}
+}
+
+func TestOnlyARecordThatWasAcceptedIsClosedToEarlyVersions(t *testing.T) {
+	dir, network := t.TempDir(), &config.Network{Genesis: genesis.Default(time.Now())}
+	// An early version refuses a directory whose owner's file has another name than this.
+	early := filepath.Join(dir, fmt.Sprintf("settlement-%x.owner", network.Genesis.Hash().Bytes()[:8]))
+	for _, accepted := range []bool{false, true, true} {
+		n := &Node{Node: config.Node{Name: "settlement-1", Role: config.Settlement}, Net: network, DataDir: dir}
+		err := n.claimDataDir()
+		if err == nil && accepted {
+			err = n.nameDataDir()
+		}
+		n.release()
+		if _, matches := OwnerOf(dir, network.Genesis); err != nil || !matches {
+			t.Fatalf("the directory is not this network's: %v", err)
+		}
+		if _, err := os.Stat(early); (err != nil) != accepted {
+			t.Fatalf("accepted is %v, and the early version's file gives %v", accepted, err)
+		}
 	}
 }

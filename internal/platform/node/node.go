@@ -185,12 +185,12 @@ func (n *Node) claimDataDir() (err error) {
 	}
 	// The role and genesis are recorded in the name of an empty file, because damage to a disk changes the contents of
 	// files.
-	owner := filepath.Join(n.DataDir, fmt.Sprint(n.Role)+genesisSuffix(n.Net.Genesis))
 	found, err := disk.List(n.DataDir, ownerSuffix)
 	if err != nil {
 		return err
 	}
-	if len(found) > 0 && found[0] != owner {
+	isClaimed := len(found) > 0
+	if isClaimed && found[0] != n.ownerPath("") && found[0] != n.ownerPath(guardedPrefix) {
 		return fmt.Errorf("%s holds the data of another role or another genesis; restore genesis.json, or use an empty directory",
 			n.DataDir)
 	}
@@ -201,7 +201,18 @@ func (n *Node) claimDataDir() (err error) {
 		return fmt.Errorf("%s holds the data of %s; give %s its own directory",
 			n.DataDir, strings.TrimSuffix(filepath.Base(found[0]), nameSuffix), n.Name)
 	}
-	return os.WriteFile(owner, nil, 0o644)
+	if isClaimed {
+		return nil
+	}
+	return os.WriteFile(n.ownerPath(""), nil, 0o644)
+}
+
+// guardedPrefix starts the name of the owner's file in a directory with a copy of the record. Early versions erase a
+// record that they do not understand. With the prefix they take the directory for another role's, and refuse it.
+const guardedPrefix = "v2-"
+
+func (n *Node) ownerPath(prefix string) string {
+	return filepath.Join(n.DataDir, fmt.Sprintf("%s%s%s", prefix, n.Role, genesisSuffix(n.Net.Genesis)))
 }
 
 // ownerSuffix ends the name of the empty file that says which role and genesis a data directory belongs to.
@@ -231,6 +242,12 @@ func (n *Node) nameDataDir() error {
 	}
 	if err := os.WriteFile(n.namePath(), nil, 0o644); err != nil {
 		return err
+	}
+	if holdsRecord := n.Role == config.Settlement || n.Role == config.Oracle; holdsRecord {
+		err := os.Rename(n.ownerPath(""), n.ownerPath(guardedPrefix))
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // An earlier start may have renamed it.
+			return err
+		}
 	}
 	return disk.OS.SyncDir(n.DataDir)
 }
