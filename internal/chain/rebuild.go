@@ -101,8 +101,8 @@ func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget)
 	return d.appendBlocksAfter(ctx, target, agreed, spare)
 }
 
-// byOldestBlock returns the target's members, starting with the one that retains the most blocks from first on. A member
-// with a new disk has only the recent ones.
+// byOldestBlock returns the target's members, starting with the one that retains the most blocks from first on.
+// A member with a new disk has only the recent ones.
 func (d *diskStore) byOldestBlock(ctx context.Context, target RebuildTarget, first promise.BlockNumber) []string {
 	argument, _ := rlp.EncodeToBytes([]promise.BlockNumber{first, target.Number}) // Integers always encode.
 	best, oldest := 0, target.Number+1

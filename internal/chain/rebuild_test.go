@@ -42,7 +42,7 @@ type diskRig struct {
 	oldest  promise.BlockNumber // the first block that settlement retains
 	// newMember is optional, and names a member that retains only the last block.
 	newMember string
-	// beforeLog is optional. It runs before a sequencer sends its transactions, which it does only if the result is true.
+	// beforeLog is optional. It runs before a sequencer sends its transactions, and may keep it from doing so.
 	beforeLog func(ctx context.Context, sequencer string) bool
 }
 
