@@ -18,6 +18,9 @@ import (
 // keys counts on this value: see retiredKeyLead in internal/oracle/rules.
 const maxClockSkew = 30 * time.Second
 
+// maxBlocks bounds block numbers, so that the arithmetic on times cannot overflow.
+const maxBlocks = 1 << 31
+
 // errUnfairTimes marks a receipt whose blocks or deadline do not match the client's estimate of the time.
 var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidReceipt)
 
@@ -30,7 +33,7 @@ var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
 // window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
-	if err := n.checkTerms(r, request, n.signersFor(r)); err != nil {
+	if err := n.checkTerms(r, request, n.Verify); err != nil {
 		return err
 	}
 	return n.checkTimes(&r.Promise, request, false)
@@ -38,11 +41,28 @@ func (n *Network) Check(r *promise.Receipt, request Request) error {
 
 // Verify verifies offline that the operator made the promise, with a listed key or with a retired one that is
 // registered for the promise's deadline. Every error wraps promise.ErrInvalidReceipt.
-func (n *Network) Verify(r *promise.Receipt) error { return r.Verify(n.Domain, n.signersFor(r)) }
+func (n *Network) Verify(r *promise.Receipt) error {
+	if n.verifyListed(r) == nil {
+		return nil
+	}
+	if err := r.Verify(n.Domain, n.retiredSignersFor(r)); err != nil {
+		return err
+	}
+	// Whoever has a retired key can sign an old deadline for ever. So that such a receipt cannot pass for a promise of
+	// a coming block, its blocks must seal before its deadline, as those of every honest promise do.
+	for _, leg := range r.Promise.Legs {
+		if leg.BlockNumber > maxBlocks || n.heightAt(n.Seal(leg)) > int64(r.Promise.Deadline) {
+			return fmt.Errorf("%w: its key is retired, and its block seals after its deadline", errUnfairTimes)
+		}
+	}
+	return nil
+}
 
-// signersFor returns the keys that may have signed a receipt of any age. A new receipt needs one of Signers.
-func (n *Network) signersFor(r *promise.Receipt) []common.Address {
-	signers := slices.Clone(n.Signers)
+// verifyListed verifies that a listed key signed the receipt, which a new receipt needs.
+func (n *Network) verifyListed(r *promise.Receipt) error { return r.Verify(n.Domain, n.Signers) }
+
+// retiredSignersFor returns the retired keys that are registered for a receipt's deadline.
+func (n *Network) retiredSignersFor(r *promise.Receipt) (signers []common.Address) {
 	for _, retired := range n.RetiredSigners {
 		if r.Promise.Deadline <= uint64(retired.LastDeadline) {
 			signers = append(signers, retired.Address)
@@ -53,17 +73,17 @@ func (n *Network) signersFor(r *promise.Receipt) []common.Address {
 
 // checkNew is Check for a receipt that has just arrived, against a network that a Client has just fetched.
 func (n *Network) checkNew(r *promise.Receipt, request Request) error {
-	if err := n.checkTerms(r, request, n.Signers); err != nil {
+	if err := n.checkTerms(r, request, n.verifyListed); err != nil {
 		return err
 	}
 	return n.checkTimes(&r.Promise, request, true)
 }
 
-// checkTerms checks all but the times of a receipt.
-func (n *Network) checkTerms(r *promise.Receipt, request Request, signers []common.Address) error {
+// checkTerms checks all but the times of a receipt. It leaves the signature to verify.
+func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*promise.Receipt) error) error {
 	txs := request.Txs
 	p := &r.Promise
-	if err := cmp.Or(checkRequestID(r, request.id()), r.Verify(n.Domain, signers)); err != nil {
+	if err := cmp.Or(checkRequestID(r, request.id()), verify(r)); err != nil {
 		return err
 	}
 	isLegOf := func(leg promise.Leg, tx *types.Transaction) bool {
@@ -90,8 +110,6 @@ func (n *Network) checkTerms(r *promise.Receipt, request Request, signers []comm
 // claimed. It also rejects blocks that are further ahead than the request allowed. If isCurrent is false,
 // n may have been saved long ago.
 func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool) error {
-	// maxBlocks bounds block numbers, so that the arithmetic on times cannot overflow.
-	const maxBlocks = 1 << 31
 	// seal is the time at which the last of the promise's blocks seals.
 	var seal time.Time
 	for _, leg := range p.Legs {

@@ -90,14 +90,35 @@ func latestAcceptedPromise(t *testing.T, g *genesis.Genesis, listedAt uint64) *p
 	return p
 }
 
-func TestAnOldReceiptStaysValidAfterItsKeyHasLeftTheList(t *testing.T) {
+// networkAfterRetirement returns a game whose signer has left the list, and the network at the game's last block.
+func networkAfterRetirement(t *testing.T) (*rulestest.Game, *Network) {
 	game := rulestest.SmallGame(t)
 	game.EndBlock(game.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.SignerKey)))
 	game.EndBlocksUntil(30)
-	n := Network{Domain: game.Config.Domain(), Signers: game.SignerAddresses()}
+	n := &Network{
+		Domain: game.Config.Domain(), Signers: game.SignerAddresses(),
+		GenesisTime: time.UnixMilli(game.Config.TimeMs), Slot: 100 * time.Millisecond, SettlementBlock: time.Second,
+	}
+	n.Settlement.Number, n.Settlement.Time = 30, n.GenesisTime.Add(30*time.Second)
 	for address, lastDeadline := range game.RetiredSigners {
 		n.RetiredSigners = append(n.RetiredSigners, RetiredSigner{address, hexutil.Uint64(lastDeadline)})
 	}
+	return game, n
+}
+
+func TestARetiredKeyCannotPromiseAComingBlockWithAnOldDeadline(t *testing.T) {
+	game, n := networkAfterRetirement(t)
+	for _, block := range []promise.BlockNumber{310, math.MaxInt64} {
+		forged := game.ClaimOf(game.Promise(1, 1, game.Leg(rulestest.Ferrow, block, 0, 1))).Claim
+		if err := n.Verify(forged); !errors.Is(err, promise.ErrInvalidReceipt) {
+			t.Errorf("for block %d the client says %v", block, err)
+		}
+	}
+}
+
+func TestAnOldReceiptStaysValidAfterItsKeyHasLeftTheList(t *testing.T) {
+	game, n := networkAfterRetirement(t)
+	n.Settlement.Time = n.Settlement.Time.Add(time.Minute) // Settlement has been down since the promise.
 	for deadline := range uint64(200) {
 		claim := game.ClaimOf(game.Promise(1, deadline, game.Leg(rulestest.Ferrow, 1, 0, 1)))
 		_, refused := game.Check(claim, game.Store)

@@ -81,10 +81,14 @@ type settlementFlags struct {
 type operatorTxFlags struct {
 	settlementFlags
 	Nonce *uint64 `placeholder:"N" help:"Repeat the operator transaction that had this nonce. The transaction takes effect at most once."`
+	Tag   uint64  `placeholder:"N" help:"With --nonce, the tag of the transaction to repeat. Without it, an equal transaction of another command counts as this one."`
 }
 
 // send signs an operator transaction with the operator's key, and waits until the transaction is in the record.
 func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error {
+	if f.Tag != 0 && f.Nonce == nil {
+		return errors.New("--tag needs --nonce; give both as the failed command printed them")
+	}
 	s, err := f.connect()
 	if err != nil {
 		return err
@@ -98,7 +102,7 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 		return err
 	}
 	if f.Nonce != nil {
-		tx.Nonce = *f.Nonce
+		tx.Nonce, tx.Tag = *f.Nonce, f.Tag
 	} else {
 		// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
 		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), rand.Uint64()|1
@@ -108,7 +112,8 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 	}
 	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 	if err != nil && jsonrpc.Inconclusive(err) {
-		return fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, repeat this command with --nonce %d", err, tx.Nonce)
+		return fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, "+
+			"repeat this command with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)
 	}
 	if err != nil {
 		return err

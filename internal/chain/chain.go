@@ -166,6 +166,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.onSettlementStatus(now, from, m)
 		return
 	case *protocol.RelayedSettlementStatus:
+		c.finality.relay, c.finality.relayedAt = from, now
 		c.onSettlementStatus(now, from, m.Status)
 		return
 	}

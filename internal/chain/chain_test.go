@@ -438,6 +438,8 @@ func TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers(t *testing.
 	r := newReadyRig(t)
 	r.finality.members = []string{"l1", "l2"}
 	r.seal()
+	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: &protocol.SettlementStatus{Chains: noneFinal}})
 	r.run(repostTimeout + tick)
 	var asked, posted bool
 	for _, s := range r.outbox {
@@ -451,6 +453,19 @@ func TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers(t *testing.
 	chains := []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}
 	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: &protocol.SettlementStatus{Chains: chains}})
 	want(t, "final", r.state.final, 1)
+}
+
+func TestAChainPostsThroughNoFollowerThatPassesOnNoStatus(t *testing.T) {
+	r := newReadyRig(t)
+	r.finality.members = []string{"l1", "l2"}
+	r.seal()
+	for range 5 { // The leader answers, but its commits are slow.
+		r.settlementStatus(0, 0)
+		r.run(repostTimeout)
+	}
+	r.run(5 * repostTimeout) // Then nobody answers, as when the members' links are full.
+	receivers, _ := drain[protocol.PostBlocks](r)
+	want(t, "receivers", fmt.Sprint(slices.Compact(receivers)), "[l1]")
 }
 
 func TestAPongSaysWhichBlocksItLeavesOut(t *testing.T) {

@@ -33,6 +33,9 @@ type finality struct {
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
+
+	relay     string    // the follower that last passed on a status
+	relayedAt time.Time // when it did
 }
 
 // A RebuildTarget names the final block that a rebuild must reach, and the nodes to fetch it from.
@@ -63,6 +66,16 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 // hearsLeader reports whether the chain's own link to settlement's leader works.
 func (f *finality) hearsLeader(now time.Time) bool {
 	return now.Sub(f.heardAt).Abs() < protocol.RelayAfter
+}
+
+// receiver returns the member to post to: the leader, unless only a follower's way to it is known to work. A post
+// through a follower shares a link with settlement's Raft messages. The relayed statuses come over that link too, so
+// such posts stop as soon as they hold it up.
+func (f *finality) receiver(now time.Time) string {
+	if !f.hearsLeader(now) && now.Sub(f.relayedAt).Abs() < protocol.RelayAfter {
+		return f.relay
+	}
+	return f.leader
 }
 
 // noteLeader notes a status that came from settlement's leader itself, unless a newer one has overtaken it.
@@ -162,16 +175,12 @@ func (c *Chain) rebuild(target RebuildTarget) {
 }
 
 // postBlocks sends settlement's leader the durable blocks that the leader lacks. One message is in flight at a time.
-// If the link to the leader is in doubt, the message goes to every member, and the followers pass it on.
 func (c *Chain) postBlocks(now time.Time) {
 	f, s := &c.finality, c.state
 	inFlight := f.posted > f.accepted && now.Sub(f.postedAt) < repostTimeout
-	if f.accepted >= s.durable || inFlight {
+	receiver := f.receiver(now)
+	if f.accepted >= s.durable || inFlight || receiver == "" {
 		return
-	}
-	receivers := []string{f.leader}
-	if timedOut := f.posted > f.accepted; timedOut || !f.hearsLeader(now) {
-		receivers = f.members
 	}
 	post := new(protocol.PostBlocks)
 	hashes := 0
@@ -183,7 +192,5 @@ func (c *Chain) postBlocks(now time.Time) {
 		post.Blocks = append(post.Blocks, b.RollupBlock)
 		hashes += len(b.Hashes)
 	}
-	for _, member := range receivers {
-		c.net.Send(member, post)
-	}
+	c.net.Send(receiver, post)
 }

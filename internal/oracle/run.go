@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
@@ -32,7 +34,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	finder := &endFinder{members: jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.URLs(config.Settlement))}
+	members := jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.URLs(config.Settlement))
+	finder := &endFinder{members: members, store: store, log: n.Logger}
 	store.ProveWith(finder.find)
 	n.Status = func() (bool, map[string]any) { return store.Ready() && !store.Stale(), store.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(store.Methods()))
@@ -45,21 +48,41 @@ func Run(ctx context.Context, n *node.Node) error {
 	)
 }
 
+var errOtherRecord = errors.New(
+	"this disk and settlement hold two different records; keep a copy of each, and see Disaster in docs/operating.md",
+)
+
 // An endFinder learns from the members where the record ends.
 type endFinder struct {
 	members *jsonrpc.HedgedCaller
+	store   *verdictstore.Store
+	log     *slog.Logger
 	end     atomic.Uint64 // the height that was found last
+	logOnce sync.Once     // for errOtherRecord
 }
 
 // find is the oracle's verdictstore.EndFinder. A member answers keelhaul_collateral only once it has proved that it is
-// current, and the answer names its height.
+// current, and the answer names its block.
+//
+// That block cannot come before one that the oracle had when it asked. If it does, or differs from it, settlement was
+// restored from a backup, and the oracle holds the lost history. Not even its final verdicts are true then.
 func (f *endFinder) find(ctx context.Context) (uint64, error) {
-	var answer struct{ SettlementBlock hexutil.Uint64 }
+	own := f.store.Head()
+	var answer struct {
+		SettlementBlock hexutil.Uint64
+		SettlementHash  common.Hash
+	}
 	if err := f.members.Call(ctx, &answer, "keelhaul_collateral"); err != nil {
 		return 0, err
 	}
-	f.end.Store(uint64(answer.SettlementBlock))
-	return uint64(answer.SettlementBlock), nil
+	end := uint64(answer.SettlementBlock)
+	if end < own.Height || (end == own.Height && answer.SettlementHash != own.Hash) {
+		f.store.SetReady(false)
+		f.logOnce.Do(func() { f.log.Error("not serving", "error", errOtherRecord) })
+		return 0, errOtherRecord
+	}
+	f.end.Store(end)
+	return end, nil
 }
 
 // follow pulls the record into the store until ctx ends or the disk fails. It stays with one member for as long as that

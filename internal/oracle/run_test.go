@@ -8,9 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
@@ -57,5 +61,41 @@ func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
 	rulestest.Must(t, follow(ctx, oracle, knownEnd, network, quiet))
 	if got := lagging.Head().Height; oracle.Head().Height != height || got == height {
 		t.Fatalf("the oracle has block %d, and asked the lagging member %d times", oracle.Head().Height, got)
+	}
+}
+
+func TestAnOracleThatHoldsALostHistoryIsNotReady(t *testing.T) {
+	lost, restored := rulestest.SmallGame(t), rulestest.SmallGame(t)
+	lost.EndBlock(lost.OperatorTxOf(record.DepositBond, 7, common.Address{}))
+	lost.EndBlocksUntil(2)
+	restored.EndBlocksUntil(2)
+	quiet := slog.New(slog.DiscardHandler)
+	storeOf := func(blocks []*record.Block) *verdictstore.Store {
+		network := &config.Network{Genesis: lost.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+		store, err := verdictstore.Open(t.Context(), network, "", t.TempDir(), quiet)
+		rulestest.Must(t, err)
+		t.Cleanup(func() { store.Close() })
+		for _, b := range blocks {
+			rulestest.Must(t, store.Add(b))
+		}
+		store.SetReady(true)
+		return store
+	}
+	for name, c := range map[string]struct {
+		oracle, member []*record.Block
+		isLost         bool
+	}{
+		"behind":             {restored.Blocks[:1], restored.Blocks, false},
+		"at the end":         {restored.Blocks, restored.Blocks, false},
+		"beyond the end":     {lost.Blocks, restored.Blocks[:1], true},
+		"with another block": {lost.Blocks, restored.Blocks, true},
+	} {
+		member := httptest.NewServer(jsonrpc.Handler(storeOf(c.member).Methods()))
+		defer member.Close()
+		members := jsonrpc.NewHedgedCaller(hedgeDelay, func() []string { return []string{member.URL} })
+		finder := &endFinder{members: members, store: storeOf(c.oracle), log: quiet}
+		if _, err := finder.find(t.Context()); (err != nil) != c.isLost || finder.store.Ready() == c.isLost {
+			t.Errorf("%s, the oracle is ready: %t, and its proof ends with %v", name, finder.store.Ready(), err)
+		}
 	}
 }

@@ -69,9 +69,12 @@ const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f4
 /** How far this machine's clock may differ from the clocks of the chains. */
 const maxClockSkewMs = 30_000n
 
-/** Verifies offline that one of the network's signers made the promise, and returns that signer. */
+/**
+ * Verifies offline that one of the network's signers made the promise, and returns that signer. Only a whole `Network`
+ * is enough for the old receipt of a retired key.
+ */
 export async function verifyReceipt(
-  network: Pick<Network, 'domain' | 'signers' | 'retiredSigners'>,
+  network: Pick<Network, 'domain' | 'signers'> | Network,
   receipt: Receipt,
 ): Promise<Address> {
   const { promise, batch, proof, signature } = asSettlementReads(receipt)
@@ -84,11 +87,28 @@ export async function verifyReceipt(
   if (!/1[bc]$/.test(signature) || hexToBigInt(slice(signature, 32, 64)) > halfCurveOrder)
     throw new InvalidReceiptError('proof', 'a signature needs a low s, and v 27 or 28', receipt)
   const signer = await signerOf(hashBatch(network.domain, batch), signature)
-  const retired = (network.retiredSigners ?? []).filter(({ lastDeadline }) => promise.deadline <= lastDeadline)
-  const signers = [...network.signers, ...retired.map(({ address }) => address)]
+  const signers = [...network.signers, ...('chains' in network ? retiredSignersFor(network, promise) : [])]
   if (!signer || !signers.some((known) => isAddressEqual(known, signer)))
     throw new InvalidReceiptError('signer', 'it is not signed by a signer of this network', receipt)
   return signer
+}
+
+/**
+ * Returns the retired keys that may have made a promise. Whoever has such a key can sign an old deadline for ever. So
+ * that this cannot pass for a promise of a coming block, the blocks must seal before the deadline, as honest ones do.
+ */
+function retiredSignersFor(network: Network, { legs, deadline }: Receipt['promise']): Address[] {
+  const sealsInTime = legs.every((leg) => {
+    const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
+    return chain && heightAt(network, sealOf(network, chain, leg.blockNumber)) <= deadline
+  })
+  const registered = (network.retiredSigners ?? []).filter(({ lastDeadline }) => deadline <= lastDeadline)
+  return sealsInTime ? registered.map(({ address }) => address) : []
+}
+
+/** Returns the time at which a chain's block seals. */
+function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
+  return network.genesisTimeMs + chain.offsetMs + blockNumber * network.slotMs
 }
 
 /** Returns a receipt as settlement would read it in a claim. The caller may have built it without `parseReceipt`. */
@@ -164,7 +184,7 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request):
     if (!chain || leg.txHash !== hashes[i] || leg.chainId !== BigInt(tx.chainId ?? 0))
       throw new InvalidReceiptError('request', "its legs are not the request's transactions", receipt)
     fees += feeOf(tx, chain)
-    sealMs = max(sealMs, network.genesisTimeMs + chain.offsetMs + leg.blockNumber * network.slotMs)
+    sealMs = max(sealMs, sealOf(network, chain, leg.blockNumber))
   }
   const sender = await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
   if (!isAddressEqual(sender, promise.beneficiary))

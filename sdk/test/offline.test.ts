@@ -139,12 +139,15 @@ test('an old receipt stays valid after its key has left the list', async () => {
   const { promise } = parseReceipt(good)
   const receipt = await sign(signer, domain, promise)
   const retiredUpTo = (lastDeadline: bigint) => ({
-    domain,
+    ...network,
     signers: [],
     retiredSigners: [{ address: signer.address, lastDeadline }],
   })
   assert.equal(await verifyReceipt(retiredUpTo(promise.deadline), receipt), signer.address)
   await assert.rejects(verifyReceipt(retiredUpTo(promise.deadline - 1n), receipt), { flaw: 'signer' })
+  const legs = promise.legs.map((leg) => ({ ...leg, blockNumber: leg.blockNumber + 1000n }))
+  const forged = await sign(signer, domain, { ...promise, legs })
+  await assert.rejects(verifyReceipt(retiredUpTo(promise.deadline), forged), { flaw: 'signer' })
 })
 
 test('a retired signer is forgotten', async (t) => {

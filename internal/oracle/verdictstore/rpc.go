@@ -132,6 +132,7 @@ func (store *Store) collateral(ctx context.Context, p jsonrpc.Params) (any, erro
 			"withdrawing":     wei(l.Announced),
 			"operatorNonce":   quantity(s.Nonce()),
 			"settlementBlock": quantity(s.Height),
+			"settlementHash":  s.Hash,
 		}, nil
 	})
 }
