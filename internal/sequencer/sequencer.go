@@ -237,9 +237,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.handleReport(from, m)
 		s.reach.keepReport(slices.Index(s.peers, from), m.Gateways)
 	case *protocol.WantStatements:
-		if statements := s.book.Statements(m.From, statementBytes); statements != nil {
-			s.host.Send(from, statements)
-		}
+		s.sendStatements(from, m)
 	case *protocol.SettlementStatus:
 		s.handleSettlementStatus(m)
 	case *protocol.RelayedSettlementStatus:

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -15,6 +16,18 @@ func (s *Sequencer) askForSettlementStatus() {
 	}
 	for _, member := range s.settlementMembers {
 		s.host.Send(member, want)
+	}
+}
+
+// sendStatements answers a settlement member's request for the promise log, if there is anything to say.
+func (s *Sequencer) sendStatements(member string, want *protocol.WantStatements) {
+	answer := s.book.Statements(want.From, statementBytes)
+	if want.WithEnd {
+		answer = cmp.Or(answer, new(protocol.Statements))
+		answer.End = &protocol.PromiseLogEnd{Last: s.book.LastStatement(), Height: s.book.Height}
+	}
+	if answer != nil {
+		s.host.Send(member, answer)
 	}
 }
 

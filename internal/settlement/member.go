@@ -75,6 +75,8 @@ type Member struct {
 
 	searches []*endSearch // see FindEnd
 
+	completeness completeness
+
 	// These fields hold what the leader has yet to propose.
 	statements *statements
 	posted     [][]record.Rollup // each chain's posted blocks, checked and consecutive
@@ -180,7 +182,8 @@ func (m *Member) poll(now time.Time) {
 	m.pollAt = now.Add(pollInterval)
 	m.polls++
 	// An answer's Jump is relative to the number that was asked for, so that number must be committed.
-	m.askForStatements(now, m.sequencers[m.polls%len(m.sequencers)], &protocol.WantStatements{From: m.machine.next()})
+	want := &protocol.WantStatements{From: m.machine.next(), WithEnd: m.machine.writer.SettlementStatus().Withdrawing}
+	m.askForStatements(now, m.sequencers[m.polls%len(m.sequencers)], want)
 }
 
 func (m *Member) blockTime() time.Duration {
@@ -202,11 +205,15 @@ func (m *Member) propose(now time.Time, applied uint64) {
 			m.pollAt = now
 		}
 	}
+	if endsBlock && m.mustHoldWithdrawals() {
+		e.Actions = [][]byte{[]byte(record.Hold)}
+	}
 	// Actions cost the writer signature checks, and a slow writer holds up blocks. So they wait until it has been
 	// idle. It need not be idle now: with slow commits, each entry follows one that has just given it a block.
 	if m.writerWasIdle {
-		taken := min(len(m.actions), record.MaxActions-len(m.machine.Open.Actions), actionsPerEntry)
-		e.Actions, m.actions = m.actions[:taken], m.actions[taken:]
+		room := max(0, record.MaxActions-1-len(m.machine.Open.Actions)) // The last place is kept for a Hold.
+		taken := min(len(m.actions), room, actionsPerEntry)
+		e.Actions, m.actions = append(e.Actions, m.actions[:taken]...), m.actions[taken:]
 	}
 	if endsBlock {
 		e.EndBlockMs = uint64(now.UnixMilli())
@@ -227,6 +234,9 @@ func (m *Member) propose(now time.Time, applied uint64) {
 
 // takeStatements keeps a sequencer's answer for the next entry, unless another answer is waiting.
 func (m *Member) takeStatements(answer *protocol.Statements) {
+	if answer.End != nil {
+		m.completeness.note(answer.End, m.machine.next())
+	}
 	if m.statements == nil && len(answer.Runs) > 0 {
 		m.statements = &statements{First: answer.First, Jump: answer.Jump, Data: slices.Concat(answer.Runs...)}
 	}

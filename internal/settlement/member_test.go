@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -430,6 +431,36 @@ func TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower(t *testing.T)
 	if sequences, headers := leader.recorded(t); len(sequences) != 9 || len(headers) != 2 || statuses == 0 {
 		t.Fatalf("%d statements, %d blocks and %d statuses got through", len(sequences), len(headers), statuses)
 	}
+}
+
+func TestWithdrawalsAreHeldUntilTheEarlierPromisesAreRecorded(t *testing.T) {
+	r := newRig()
+	lookback := rules.LookbackBlocks(r.genesis)
+	wantHeld := func(when string, want bool, sequencer func(*protocol.WantStatements) *protocol.Statements) {
+		t.Helper()
+		r.advance(2*time.Second, func(message any) {
+			if asked, ok := message.(*protocol.WantStatements); ok && asked.WithEnd && sequencer != nil {
+				r.Receive(r.now, "sequencer-1", sequencer(asked))
+			}
+		})
+		if held := r.blocks[len(r.blocks)-1].Body.HoldsWithdrawals(); held != want {
+			t.Fatalf("%s, withdrawals are held: %t", when, held)
+		}
+	}
+	answer := func(height uint64, sent, last promise.Sequence) func(*protocol.WantStatements) *protocol.Statements {
+		return func(asked *protocol.WantStatements) *protocol.Statements {
+			statements := statementsFrom(r.genesis, asked.From, sent+1)
+			statements.End = &protocol.PromiseLogEnd{Last: last, Height: height}
+			return statements
+		}
+	}
+	r.advance(time.Duration(lookback)*time.Second, nil)
+	wantHeld("with none announced", false, nil)
+	r.status.Withdrawing = true
+	wantHeld("with the sequencers down", true, nil)
+	wantHeld("with a sequencer that has not seen the announcement", true, answer(1, 3, 3))
+	wantHeld("with a statement missing", true, answer(lookback, 4, 5))
+	wantHeld("with those statements, and newer ones to come", false, answer(lookback, 5, 9))
 }
 
 func TestTheEndIsFoundOnlyOnceTheLogsOfAMajorityAreApplied(t *testing.T) {

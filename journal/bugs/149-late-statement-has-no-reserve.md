@@ -1,16 +1,15 @@
 # 149. A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve
 
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** The sequencers died with a promise that was neither delivered nor recorded. The operator withdrew
   the whole escrow, and the sequencers returned after the look-back. With no bond, the penalty became a debt.
-- **Cause:** A withdrawal falls due by height alone. Nothing in the record says that the promise log is complete.
-- **Fix:** None yet, and no code was tried. Making withdrawals wait for blocks that await statements (bug 64) misses
-  exactly the promises that break, because their legs never landed. A fix needs the record to say that the sequencers
-  had seen the announcement and had no more statements. Withdrawals would then wait for as long as the sequencers are
-  down, which changes the record's format and the documented due date.
-- **Cost:** none
-- **Test:** `TestAWithdrawalLeavesThePenaltyOfAPromiseThatIsRecordedLate` is expected to fail.
-- **Known issue:** If all sequencers stay down for 390 settlement blocks while the operator withdraws the escrow, their
-  last unrecorded promises have no reserve. The bond pays them, and what it cannot pay becomes a debt. A holder who
-  claims in time is paid before the withdrawal.
+- **Cause:** A withdrawal fell due by height alone. Nothing in the record said whether the promise log was complete.
+- **Fix:** While a withdrawal is announced, the sequencers tell settlement's leader their last promise and the
+  settlement height of their book. Unless the leader has every promise from before the sequencers saw the announcement,
+  it puts a hold in the block, and the rules skip the withdrawals there.
+- **Cost:** A withdrawal waits for as long as the sequencers are down, and may wait a block under a new leader. A new
+  action within version 3 of the record, and new fields on the wire. A block takes 4,095 actions of clients, not 4,096.
+- **Test:** `TestWithdrawalsAreHeldUntilTheEarlierPromisesAreRecorded` and
+  `TestAWithdrawalLeavesThePenaltyOfAPromiseThatIsRecordedLate`, which fail without the fix. The tester's script now
+  passes.

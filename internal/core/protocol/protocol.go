@@ -340,6 +340,8 @@ const ChainAccounts = "chain-accounts"
 // turn. Sequence numbers start at 1.
 type WantStatements struct {
 	From promise.Sequence
+	// WithEnd asks for Statements.End, even if there is no statement to send.
+	WithEnd bool
 }
 
 // Statements holds consecutive committed promises, of at most about a megabyte. First is the sequence number that was
@@ -350,6 +352,14 @@ type Statements struct {
 	// Runs are byte slices that each hold some whole statements, as wire.AppendStatement encodes them. The slices are
 	// in order, and are kept apart so that the sender's event loop need not copy them.
 	Runs [][]byte
+	End  *PromiseLogEnd `rlp:"nil"`
+}
+
+// A PromiseLogEnd says that every promise beyond Last is made with a settlement status of at least Height, and so
+// counts on no escrow whose withdrawal had been announced by then. Last is 0 if every promise is recorded.
+type PromiseLogEnd struct {
+	Last   promise.Sequence
+	Height uint64
 }
 
 // A Header describes a sealed rollup block.
@@ -412,6 +422,8 @@ type SettlementStatus struct {
 	Accepted promise.Sequence // the highest sequence number that settlement holds, recorded or not
 	Chains   []ChainFinality
 	Signers  []common.Address `rlp:"optional"` // the active signers: added and not retired
+	// Withdrawing is whether an announced withdrawal has yet to be carried out.
+	Withdrawing bool `rlp:"optional"`
 }
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to

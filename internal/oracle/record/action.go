@@ -3,6 +3,7 @@ package record
 import (
 	"crypto/ecdsa"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -15,6 +16,15 @@ import (
 
 // MaxActionBytes limits an encoded action. It is enough for two receipts with the most legs and the longest proofs.
 const MaxActionBytes = 8 << 10
+
+// Hold is an action that only settlement itself puts in a block, which then carries out no withdrawal. It says that the
+// record may lack promises that count on the escrow. No client can send it, because it does not decode as an Action.
+const Hold = "hold"
+
+// HoldsWithdrawals reports whether a block has a Hold.
+func (b *Body) HoldsWithdrawals() bool {
+	return slices.ContainsFunc(b.Actions, func(action []byte) bool { return string(action) == Hold })
+}
 
 // An Action is what anyone may put in the record. Exactly one field is set.
 type Action struct {

@@ -57,11 +57,13 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
 	}
-	a.judgeOpen()               // step 4, the untracked promises
-	a.judgeTracked()            // step 4, the tracked promises
-	a.dropStatedRollups()       // step 4, the blocks that await statements no longer
-	a.carryOutSlashes()         // step 5
-	s.Ledger.Withdraw(s.Height) // step 6
+	a.judgeOpen()         // step 4, the untracked promises
+	a.judgeTracked()      // step 4, the tracked promises
+	a.dropStatedRollups() // step 4, the blocks that await statements no longer
+	a.carryOutSlashes()   // step 5
+	if !b.HoldsWithdrawals() {
+		s.Ledger.Withdraw(s.Height) // step 6
+	}
 	if a.err != nil {
 		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
 	}

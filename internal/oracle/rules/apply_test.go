@@ -244,20 +244,21 @@ func TestAWithdrawalCannotOutrunAClaimOrAnOpenPromise(t *testing.T) {
 }
 
 func TestAWithdrawalLeavesThePenaltyOfAPromiseThatIsRecordedLate(t *testing.T) {
-	knownbug.Expect(t, 149, func() error {
-		genesis := rulestest.SmallGenesis()
-		genesis.Bond.Clear()
-		g := rulestest.NewGame(t, genesis, t.TempDir())
-		signed := g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)) // Then the sequencers die.
-		g.EndBlock(g.OperatorTxOf(record.Withdraw, 1000, common.Address{}))
-		g.EndBlocksUntil(20)
-		g.AddStatement(signed)
-		g.EndBlock()
-		if !g.Ledger.Debt.IsZero() {
-			return fmt.Errorf("%v wei of a recorded promise's penalty are unpaid", &g.Ledger.Debt)
+	genesis := rulestest.SmallGenesis()
+	genesis.Bond.Clear()
+	g := rulestest.NewGame(t, genesis, t.TempDir())
+	signed := g.Promise(10, 5, g.Leg(rulestest.Ferrow, 1, 0, 1)) // Then the sequencers die.
+	g.EndBlock(g.OperatorTxOf(record.Withdraw, 1000, common.Address{}))
+	for g.Height < 20 {
+		if !g.SettlementStatus().Withdrawing {
+			t.Fatalf("at block %d settlement is not told of the withdrawal", g.Height)
 		}
-		return nil
-	})
+		g.Body.Actions = [][]byte{[]byte(record.Hold)}
+		g.EndBlock()
+	}
+	g.AddStatement(signed)
+	g.EndBlock()
+	wantBalances(g, balances{alice: 10})
 }
 
 func TestAnOperatorTxNeedsTheOperatorsKeyAndTakesEffectOnce(t *testing.T) {

@@ -240,6 +240,7 @@ func HeightOf(encoded []byte) uint64 {
 func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
 	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
+	status.Withdrawing = len(s.Ledger.Withdrawals) > 0
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header
 		status.Chains = append(
