@@ -7,6 +7,7 @@
   passed it on over the link that Raft uses. That slowed the commits, so more posts were repeated.
 - **Fix:** A chain posts to one member. That is a follower only while the leader is silent and that follower passes on
   its statuses. Those share the link with the relayed posts, so the posts stop when they hold it up.
+  An entry of empty blocks can still take megabytes, so on such links the lead changes a few times during a catch-up.
 - **Cost:** A chain that is cut off from the leader posts through a follower one exchange of statuses later than before.
 - **Test:** `TestAChainPostsThroughNoFollowerThatPassesOnNoStatus`, which fails without the fix. The tester's script now
   passes, and that of bug 65 still does.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -41,13 +42,34 @@ func (store *Store) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (a
 	if !found {
 		return nil, err
 	}
-	b := record.Genesis(store.genesis)
-	if number > 0 {
-		if b, err = store.blocks.Block(number); err != nil {
+	if asked != nil && asked.List == "none" {
+		b, err := store.blockOrGenesis(number)
+		if err != nil {
 			return nil, err
 		}
+		return describeBlock(b), nil
 	}
-	result := object{
+	var text jsonrpc.Encoded
+	err = fairqueue.Long(ctx, func() error {
+		b, err := store.blockOrGenesis(number)
+		if err == nil {
+			text, err = renderBlock(ctx, b, asked)
+		}
+		return err
+	})
+	return text, err
+}
+
+func (store *Store) blockOrGenesis(number uint64) (*record.Block, error) {
+	if number == 0 {
+		return record.Genesis(store.genesis), nil
+	}
+	return store.blocks.Block(number)
+}
+
+// describeBlock returns the fields of a block, without its lists.
+func describeBlock(b *record.Block) object {
+	return object{
 		"number":         quantity(b.Number),
 		"hash":           b.Hash,
 		"parentHash":     b.ParentHash,
@@ -56,14 +78,30 @@ func (store *Store) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (a
 		"statementCount": quantity(b.Count),
 		"actionCount":    quantity(len(b.Actions)),
 	}
-	if asked != nil && asked.List == "none" {
-		return result, nil
-	}
-	result["rollupBlocks"] = mapSlice(b.Rollups, describeRollup)
+}
+
+// renderBlock encodes a block with its rollup blocks, and with a page if one is asked for. After a long stop the rollup
+// blocks take a second or more, so it lets other calls run between them.
+func renderBlock(ctx context.Context, b *record.Block, asked *page) (text jsonrpc.Encoded, err error) {
+	fields := describeBlock(b)
 	if asked != nil {
-		result["items"], result["next"], err = asked.itemsOf(b)
+		if fields["items"], fields["next"], err = asked.itemsOf(b); err != nil {
+			return nil, err
+		}
 	}
-	return result, err
+	if text, err = json.Marshal(fields); err != nil {
+		return nil, err
+	}
+	text = append(text[:len(text)-len("}")], `,"rollupBlocks":[`...)
+	for i := range b.Rollups {
+		fairqueue.Of(ctx).Yield()
+		if i > 0 {
+			text = append(text, ',')
+		}
+		rollup, _ := json.Marshal(describeRollup(&b.Rollups[i])) // No field can fail to encode.
+		text = append(text, rollup...)
+	}
+	return append(text, "]}"...), nil
 }
 
 // itemsOf returns the page's items in block b, and the offset of the next page or nil.

@@ -2,6 +2,7 @@ package verdictstore
 
 import (
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -39,5 +43,37 @@ func TestPagesHoldEachStatementAsAReceiptDoes(t *testing.T) {
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("the pages have %d statements that are not the block's %d", len(got), len(want))
+	}
+}
+
+func TestOtherCallsRunWhileTheRollupBlocksOfALongStopAreRead(t *testing.T) {
+	const rollups = record.MaxRollups / 4
+	g := rulestest.SmallGame(t)
+	store := readyStoreOf(t, g, 1)
+	for range rollups {
+		g.Seal(rulestest.Ferrow)
+	}
+	g.EndBlock()
+	must(t, store.Add(g.Blocks[0]))
+
+	scheduler := fairqueue.NewScheduler(1)
+	reader := scheduler.NewTask(fairqueue.Flow{})
+	reader.Resume()
+	var turns atomic.Int64
+	go func() {
+		other := scheduler.NewTask(fairqueue.Flow{})
+		other.Resume()
+		turns.Add(1)
+		other.End()
+	}()
+	result, err := store.getSettlementBlock(fairqueue.With(t.Context(), reader), jsonrpc.Params{[]byte(`"0x1"`)})
+	turnsMeanwhile := turns.Load()
+	reader.End()
+	must(t, err)
+	if turnsMeanwhile == 0 {
+		t.Fatal("the other call had no turn")
+	}
+	if got := len(fastjson.MustParseBytes(result.(jsonrpc.Encoded)).GetArray("rollupBlocks")); got != rollups {
+		t.Fatalf("the answer has %d rollup blocks", got)
 	}
 }
