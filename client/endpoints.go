@@ -100,8 +100,8 @@ type rpcCall struct {
 	err    error
 	// mayHaveRun is set once an attempt has ended without telling whether the call took effect.
 	mayHaveRun bool
-	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says nothing
-	// about the call.
+	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says
+	// nothing about the call.
 	isTurnedAway bool
 	// invalidReceipt is why the latest receipt that a node sent was rejected.
 	invalidReceipt error

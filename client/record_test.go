@@ -6,6 +6,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestOneMembersFailureIsNotFinal(t *testing.T) {
@@ -79,4 +81,27 @@ func TestAStreamStartsWhereItWasOpened(t *testing.T) {
 		}
 		break
 	}
+}
+
+func TestAStreamSkipsNothingAfterTwoStepsOfSettlementsClock(t *testing.T) {
+	t.Parallel()
+	// The stream opens after block 9. The clock steps ahead before block 11, and again before block 12.
+	const blockMs, stepMs = 1000, 3_600_000
+	record := NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			number := hexutil.Uint64(12)
+			_ = p.Bind(&number) // The tag "latest" is not a number.
+			return object{"number": number, "timeMs": number*blockMs + (max(number, 10)-10)*stepMs}, nil
+		},
+	}))
+	from, err := record.positionAt(t.Context(), "verdicts", time.Now().Add(-3*blockMs*time.Millisecond))
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, 212, func() error {
+		if from > 10 {
+			return fmt.Errorf("the stream skips block 10, and starts at block %d", from)
+		}
+		return nil
+	})
 }

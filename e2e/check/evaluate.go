@@ -29,10 +29,10 @@ const (
 	lagPaymentMs = 5000
 	// catchUpSeconds is the longest time from a sequencer's loading its log to its being trusted (G23).
 	catchUpSeconds = 6
-	// secondsBeforeFault is how far ahead a promise's block can be: three slots, and a second for the cut-off. A fault on
-	// a chain can therefore break a promise that was requested so long before the fault (G26).
+	// secondsBeforeFault is how far ahead a promise's block can be: three slots, and a second for the cut-off. A fault
+	// on a chain can therefore break a promise that was requested so long before the fault (G26).
 	secondsBeforeFault = 7
-	// secondsAfterFault is allows for the time that it takes to undo a fault. No later promise may break (G26).
+	// secondsAfterFault allows for the time that it takes to undo a fault. No later promise may break (G26).
 	secondsAfterFault = 1
 	// calmP99Ms bounds the p99 latency in the 10 s before the faults (G41). In that phase, calmServedShare of the
 	// offered requests must get receipts, and that share must exceed calmReceipts of the nominal 400,000.

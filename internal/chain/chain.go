@@ -112,7 +112,8 @@ type Chain struct {
 	// caughtUp is set once the chain has been in the phase sealing since its state was checked. Before that, the state
 	// may lack legs that the chain had acknowledged, and the chain answers no read.
 	caughtUp bool
-	// dueAtStart is the last block that was due when the process started, and so the last that an earlier one has shown.
+	// dueAtStart is the last block that was due when the process started, and so the last that an earlier one has
+	// shown.
 	dueAtStart promise.BlockNumber
 
 	tickedAt  time.Time // when Tick last ran
@@ -195,8 +196,8 @@ func (c *Chain) highestSequence() promise.Sequence { return max(c.state.sequence
 
 // Tick seals the blocks that are due, and sends the messages that are due or may have been lost.
 func (c *Chain) Tick(now time.Time) {
-	// Seals follow the wall clock. To them, a jump of that clock or a suspension of the machine is a pause too, although
-	// the monotonic clock shows neither.
+	// Seals follow the wall clock. To them, a jump of that clock or a suspension of the machine is a pause too,
+	// although the monotonic clock shows neither.
 	if now.Round(0).Sub(c.tickedAt) > pauseThreshold {
 		c.resumedAt = now
 	}

@@ -318,6 +318,28 @@ func TestTheClockOfOneSequencerIsNotEnoughToPruneByAge(t *testing.T) {
 	want(t, "the time of a majority", r.sources.agreedMs(), r.now.UnixMilli())
 }
 
+func TestAClockThatAChainSharesWithAllSequencersPrunesNothingYoung(t *testing.T) {
+	r := newDiskRig(t)
+	r.store(r.records...)
+	d, _, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	d.history.setCheckpointBlock(finalBlocks)
+	host := newReadyRig(t)
+	host.now = r.now.Add(2 * d.node.Net.Tuning.RetainFor)
+	for _, sequencer := range []string{"a", "b", "c"} {
+		host.ping(sequencer, protocol.Cursor{})
+	}
+	d.sequencerMs.Store(host.sources.agreedMs())
+	want(t, "error", d.indexAndPrune(host.now), nil)
+	knownbug.Expect(t, 184, func() error {
+		if first := d.log.First(); first > 0 {
+			return fmt.Errorf("one step of the host's clock has pruned %d young log records", first)
+		}
+		return nil
+	})
+}
+
 func TestARebuildKeepsTheIntactBlocksThatSettlementHasPruned(t *testing.T) {
 	for name, c := range map[string]struct {
 		damaged int // Log record 2n-2 has the legs of block n, and the next has its seal.

@@ -225,8 +225,8 @@ func TestManyLateEntriesAreDecidedOverSeveralFlushes(t *testing.T) {
 	c.expectLegsIn(open + 1)
 }
 
-// If all sequencers die, the entries of a stall are decided as they stand. The time in the later ones then passes on the
-// book's clock before the first promise is signed, and is taken from the 60 s of G6.
+// If all sequencers die, the entries of a stall are decided as they stand. The time in the later ones then passes on
+// the book's clock before the first promise is signed, and is taken from the 60 s of G6.
 func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()

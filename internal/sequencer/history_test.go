@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -103,6 +105,24 @@ func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
 	}
 }
 
+func TestAnOverrideSkipsALostEraAlthoughTheClockWasSetBack(t *testing.T) {
+	firstSequence := func(clock int64) promise.Sequence {
+		r := newRig(t)
+		date := OverrideTime(time.Unix(clock, 0), []AdminStatus{{HighestSeen: r.highestSeen()}})
+		if err := r.Override(time.Unix(int64(date), 0)); err != nil {
+			t.Fatal(err)
+		}
+		return r.planOverride(nil).NextSequence
+	}
+	const now = 1_800_000_000
+	knownbug.Expect(t, 146, func() error {
+		if lost, next := firstSequence(now), firstSequence(now-1); next <= lost {
+			return fmt.Errorf("the next era begins at %d, and so runs into the lost one at %d", next, lost)
+		}
+		return nil
+	})
+}
+
 func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.T) {
 	for shift := range 64 {
 		r := newRig(t)
@@ -115,6 +135,26 @@ func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.
 			t.Errorf("after a report of 2^%d, an override has the term %d", shift, term)
 		}
 	}
+}
+
+// Before each override, the chain reports the highest sequence number that the replica believes.
+func TestRepeatedFalseReportsKeepOverridesWithinTheNumbersOfJavaScript(t *testing.T) {
+	r := newRig(t)
+	knownbug.Expect(t, 195, func() error {
+		for count := 1; count <= 100; count++ {
+			era := max(r.Replica.Term()>>eraShift, lastCredibleEra) + credibleEraLead
+			r.witnesses.askingSince = r.now
+			r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Sequence: promise.Sequence(era << eraShift)})
+			date := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}})
+			if err := r.Override(time.Unix(int64(date), 0)); err != nil {
+				t.Fatal(err)
+			}
+			if next := r.planOverride(nil).NextSequence; next >= 1<<53 {
+				return fmt.Errorf("override %d goes on from the sequence number %d, which is beyond 2^53", count, next)
+			}
+		}
+		return nil
+	})
 }
 
 func TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive(t *testing.T) {

@@ -21,7 +21,8 @@ const (
 	// statements, and 2^22 promises are 100 s at full load. The gap must stay small. It is worth 4 s of the date, less
 	// than an override keeps the chains closed, so it never takes a promise's number ahead of the date.
 	overrideSequenceGap = 1 << 22
-	// wrongClockCycle, in seconds, bounds how far OverrideTime goes beyond the last era if the clock is behind that era.
+	// wrongClockCycle, in seconds, bounds how far OverrideTime goes beyond the last era if the clock is behind that
+	// era.
 	wrongClockCycle = 1 << 24
 	// overrideRoundingBlocks is added to the blocks that an override skips. One block makes up for rounding a time down
 	// to whole slots. The other is needed because a block window starts one block after the last closed block.

@@ -104,7 +104,8 @@ type Sequencer struct {
 	entryBuffer []byte        // the last proposal, whose memory the next proposal reuses
 	stopping    bool          // set for good by PrepareToStop
 	resumeAt    time.Time     // the time before which a leader proposes nothing after a pause of its event loop
-	// followerBehindAt is when this replica, as the leader, last saw that a successor would have to wait for a follower.
+	// followerBehindAt is when this replica, as the leader, last saw that a successor would have to wait for a
+	// follower.
 	followerBehindAt time.Time
 
 	appliedEpoch   promise.Epoch // the epoch of the last decided entry

@@ -15,7 +15,8 @@ const (
 	// relies on the bound to know which blocks may hold a promise, so the bound must never be lowered.
 	maxTotalMargin = 4*time.Second - time.Millisecond
 	// catchUpCutoff is the least time from a block's cut-off to its seal while a follower is catching up. If the leader
-	// were lost, its successor could deliver the last legs only once that follower had the log. G17 allows 3 s for that.
+	// were lost, its successor could deliver the last legs only once that follower had the log. G17 allows 3 s for
+	// that.
 	catchUpCutoff = 3 * time.Second
 	// catchUpEasing is how many times as long as catchUpCutoff the return to the usual cut-off takes. A sudden return
 	// would keep one block open for more than two slots, and overfill it.

@@ -58,7 +58,8 @@ func (s *Sequencer) consultWitnesses() {
 		}
 	}
 	// Only the replica with the best log checks it, because the others may well lack promises. The witnesses must
-	// answer even if an override seems pending, because that override may be among the undecided entries of an old disk.
+	// answer even if an override seems pending, because that override may be among the undecided entries of an old
+	// disk.
 	cleared := s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.lacksPromises()
 	s.Replica.SetLogInDoubt(!cleared)
 }

@@ -8,7 +8,8 @@
 - **Fix:** None is possible with these transactions. The same bytes are a valid request by themselves, which wallets
   rely on (G43), and the leg may arrive before anyone has seen the bundle. A signature over the bundle would not help,
   because the holder leaves it out. The remedy is a new kind of transaction that commits to its bundle, which is a new
-  feature. No receipt is broken: the bundle never gets one, and S16 names this limit.
+  feature. No receipt is broken: the bundle never gets one, and [security.md](../../docs/security.md#not-defended) names
+  this limit.
 - **Cost:** none
 - **Test:** `TestTheHolderOfABundleCannotLandOneLegAlone` is expected to fail.
 - **Known issue:** Whoever holds a bundle's transactions can get one of them included alone, or add a first leg and

@@ -1,6 +1,6 @@
 # 103. On a damaged record, `archive` says "up to date" and `replay` judges only a part
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** After one bit had flipped in an old block, both commands exited 0.
 - **Cause:** A log that is opened to be read ended silently at its first bad record. `archive` accepted any record that
@@ -12,3 +12,6 @@
 - **Cost:** If every given member has a last block that a crash tore, the commands fail until one has been restarted.
 - **Test:** `TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart` and
   `TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt`, which fail without the fix. The tester's script now passes.
+  `TestAReplayFailsOnARecordWhoseEndHasBeenWipedOut` is expected to fail.
+- **Known issue:** If a member's disk has lost its last blocks without a trace, `keelhaul replay` and `archive` take the
+  rest for the whole record. Give them the directories of several members, and check the last block that they report.

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** 2,000 subscriptions whose filters never matched delayed another subscriber's events by a median of
-  3.8 and 13.5 s, against the 1 s of A13.
+  3.8 and 13.5 s, against the 1 s of docs/api.md.
 - **Cause:** The gateway fetched a page for each subscriber after each block, two at a time. Polls of
   `keelhaul_getEvents` waited in the same queue.
 - **Fix:** Subscribers and polls at the same place in the record share one fetch. It names up to 1,024 beneficiaries, in

@@ -1,6 +1,6 @@
 # 184. One host's clock erases a chain's history, if a sequencer runs on that host too
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** The host's clock was 8 days ahead for 2 s, and transactions under a minute old were pruned.
 - **Cause:** The fix of bug 142 let any one sequencer's clock confirm a block's age.
@@ -10,3 +10,7 @@
   holds.
 - **Test:** `TestTheClockOfOneSequencerIsNotEnoughToPruneByAge`, which fails without the fix. The tester's script now
   passes.
+  `TestAClockThatAChainSharesWithAllSequencersPrunesNothingYoung` is expected to fail.
+- **Known issue:** If a chain and all the sequencers share one clock, as under `keelhaul up`, and it jumps ahead by more
+  than `retain_for` (a week), the chain prunes its transactions and their Ethereum receipts early. Balances and verdicts
+  are not affected.

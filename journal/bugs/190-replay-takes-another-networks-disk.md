@@ -1,6 +1,6 @@
 # 190. `replay` and `archive` take another network's disk without a warning
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** With `--data` naming another network's member, `replay --archive` printed old totals and `archive`
   saved the wrong record. Both exited 0.
@@ -13,3 +13,6 @@
 - **Cost:** A bare copy is opened twice.
 - **Test:** `TestAnotherNetworksRecordIsRefused` and `TestAnEmptyRecordDirectoryIsNoRecord`, which fail without the fix.
   The tester's script now passes.
+  `TestAPrunedBareCopyOfAnotherNetworksRecordIsRefused` is expected to fail.
+- **Known issue:** A pruned copy of only a `record` directory does not name its network, so `keelhaul archive` can start
+  a new archive from another network's copy. Copy the member's whole data directory.

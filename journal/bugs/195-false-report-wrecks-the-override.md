@@ -1,6 +1,6 @@
 # 195. After a chain's false report, an override leaves the sequencers unable to elect, for good
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** A faulty chain reported the sequence number 2^62 to restarted sequencers. After the override, no
   restart and no further override brought a leader.
@@ -13,3 +13,6 @@
 - **Test:** `TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript`, which fails without the fix. The tester's
   script waited for the report to be believed, so it was adapted to accept the warning of a silent chain too. It passes
   with 2^62, and with the highest report that is believed.
+  `TestRepeatedFalseReportsKeepOverridesWithinTheNumbersOfJavaScript` is expected to fail.
+- **Known issue:** A hostile chain that lies anew before each of dozens of overrides can push the sequence numbers
+  beyond 2^53, which JavaScript's numbers cannot hold exactly. Replace such a chain's node before you override again.

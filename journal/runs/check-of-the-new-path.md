@@ -40,7 +40,7 @@ and ran once. R and S were added after N, to isolate failure 1. Times are second
 
 ## What is promised
 
-These are the guarantees of the brief, of the README and of [the page on guarantees](../../docs/guarantees.md). *Both*
+These are the guarantees of the requirements, of the README and of [the page on guarantees](../../docs/guarantees.md). *Both*
 means the load's audit and the recorder.
 
 | guarantee | test | result |
@@ -190,7 +190,7 @@ prove that the fix was needed in it.
 
 ### What is promised, and what held
 
-The numbers are those of [the page on guarantees](../../docs/guarantees.md). The brief's five promises are G1, G2, G3
+The numbers are those of [the page on guarantees](../../docs/guarantees.md). The five required promises are G1, G2, G3
 with G4, G5 with G17, and G34. Its target for speed is G41.
 
 | guarantee | result |

@@ -1,12 +1,15 @@
 package verdictstore
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
@@ -34,6 +37,25 @@ func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReplayFailsOnARecordWhoseEndHasBeenWipedOut(t *testing.T) {
+	g, dir := bulkyGame(t), t.TempDir()
+	const height = 20
+	fill(t, g, dir, 16, height-1)
+	earlier := filesIn(t, dir)
+	fill(t, g, dir, 16, height)
+	// The disk loses the writes of the last block, and keeps no trace of them.
+	for path, content := range earlier {
+		must(t, os.WriteFile(path, []byte(content), 0o644))
+	}
+	knownbug.Expect(t, 103, func() error {
+		state, _, err := Replay{g.Config, []string{dir}, "", math.MaxUint64}.Run(t.Context())
+		if err == nil && state.Height < height {
+			return fmt.Errorf("the replay is said to be complete at block %d of %d", state.Height, height)
+		}
+		return nil
+	})
 }
 
 func TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt(t *testing.T) {
@@ -122,6 +144,19 @@ func TestAnotherNetworksRecordIsRefused(t *testing.T) {
 	if _, _, err := (Replay{g.Config, []string{bare}, archive, math.MaxUint64}).Run(t.Context()); err == nil {
 		t.Error("the replay took the other network's record for an old one")
 	}
+}
+
+func TestAPrunedBareCopyOfAnotherNetworksRecordIsRefused(t *testing.T) {
+	g, bare := bulkyGame(t), t.TempDir()
+	fill(t, g, bare, 1, g.Height)
+	config := rulestest.SmallGenesis()
+	config.TimeMs++
+	knownbug.Expect(t, 190, func() error {
+		if RequireNetwork(config, []string{bare}) == nil {
+			return errors.New("the other network's record is accepted")
+		}
+		return nil
+	})
 }
 
 func TestAnEmptyRecordDirectoryIsNoRecord(t *testing.T) {

@@ -24,8 +24,8 @@ type reloader struct {
 	text []byte
 	// latest is the decoded text. It is empty until the file changes for the first time.
 	latest Topology
-	// removed holds every gateway that any version of the file has removed, or that another node knows to be removed, so
-	// that an older copy of the file restores none.
+	// removed holds every gateway that any version of the file has removed, or that another node knows to be removed,
+	// so that an older copy of the file restores none.
 	removed []string
 }
 

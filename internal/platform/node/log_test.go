@@ -2,12 +2,17 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A stalledFile blocks every write until resumed is closed.
@@ -97,5 +102,38 @@ func TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop(t *testing.T) {
 			fmt.Fprintln(queue, "the last words")
 			panic("the end")
 		})
+	})
+}
+
+// A lateStdout writes to the standard output after a delay that FlushLog would wait for.
+type lateStdout struct{}
+
+func (lateStdout) Write(p []byte) (int, error) {
+	time.Sleep(logFlushTimeout * 3 / 4)
+	return os.Stdout.Write(p)
+}
+
+// The test runs itself in a second process, which the panic ends.
+func TestQueuedLinesOutliveAPanicOnAnyGoroutine(t *testing.T) {
+	const inChild, line = "KEELHAUL_TEST_PANIC", "the last words"
+	if os.Getenv(inChild) != "" {
+		stderr().out = lateStdout{}
+		go func() {
+			fmt.Fprintln(stderr(), line)
+			panic("the end")
+		}()
+		select {}
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), inChild+"=1")
+	output, err := child.CombinedOutput()
+	if !bytes.Contains(output, []byte("panic: the end")) {
+		t.Fatalf("the process ended with %v:\n%s", err, output)
+	}
+	knownbug.Expect(t, 14, func() error {
+		if !bytes.Contains(output, []byte(line)) {
+			return errors.New("the line that was logged before the panic is lost")
+		}
+		return nil
 	})
 }

@@ -60,7 +60,8 @@ func TestANodeTokenEarnsAWebSocketNoAllowance(t *testing.T) {
 	}
 }
 
-// serveGuarded serves a guarded port that answers 200 to other nodes, and 403 to everybody else. It returns the address.
+// serveGuarded serves a guarded port that answers 200 to other nodes, and 403 to everybody else. It returns the
+// address.
 func serveGuarded(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -11,8 +11,8 @@ import (
 const (
 	// maxGap is the longest time without service that G17 allows.
 	maxGap = history.Time(3 * time.Second / time.Microsecond)
-	// maxGapAfterStall is the second that G19 allows. The bench looks for stalls every 250 ms, so a stall may have lasted
-	// that much longer than its last observation.
+	// maxGapAfterStall is the second that G19 allows. The bench looks for stalls every 250 ms, so a stall may have
+	// lasted that much longer than its last observation.
 	maxGapAfterStall = history.Time((time.Second + 250*time.Millisecond) / time.Microsecond)
 )
 

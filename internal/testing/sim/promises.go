@@ -109,8 +109,8 @@ func (j *judge) checkReceipt(r *request, receipt *promise.Receipt) {
 	}
 }
 
-// hasIncludedLostLeg reports whether a chain's final blocks, up to a number, include a leg of a promise that was lost in
-// the override.
+// hasIncludedLostLeg reports whether a chain's final blocks, up to a number, include a leg of a promise that was lost
+// in the override.
 func (j *judge) hasIncludedLostLeg(chain int, upTo promise.BlockNumber) bool {
 	for at, p := range j.byPosition {
 		isLost := j.lostFrom <= p.Sequence && p.Sequence < j.lostUntil
