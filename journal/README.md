@@ -50,6 +50,8 @@ A few terms recur:
 - [replication.md](replication.md): The sequencers embed etcd's Raft library, with our own storage and timers.
 - [suspect-disks.md](suspect-disks.md): A restarted replica is suspect, and does not count until the others have brought
   it up to date.
+- [destructive-calls.md](destructive-calls.md): Every call that removes or overwrites data was read. A node drops only
+  what fails its checksum, is due for pruning, or has a replacement.
 - [override.md](override.md): After the loss of a majority of disks, an override is encoded in the Raft term, and
   accounts are imported from the chains.
 - [catching-up.md](catching-up.md): A replica is ready only near the leader's commit index. state-by-lifetime.md
@@ -126,11 +128,13 @@ A few terms recur:
   scripts used to do.
 - [bugs.md](bugs.md): This is the list of the bugs that tests, reviews and checks found in the first version, with their
   fixes.
+- [bugs/README.md](bugs/README.md): This is the index of the bugs that were found later, with the state of each. Each
+  has a file that says how it showed, what caused it, and what its fix cost.
 
 ## Runs and checks
 
 These files decide nothing. Later figures replace earlier ones, and [the page on performance](../docs/performance.md)
-has the current figures.
+has the latest figures.
 
 - [runs/baseline.md](runs/baseline.md): The baseline, `17f9d05`, carried the load, but missed 15 ms by a factor of 20 to
   100.

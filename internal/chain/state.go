@@ -235,7 +235,8 @@ func (s *State) countRepeats(b *block, legs *protocol.Legs) (repeats int, ok boo
 		return repeats, true
 	}
 	positions := uint64(legs.First) + uint64(len(legs.Txs))
-	maxPositions := min(s.rules().GasLimit/params.TxGas, genesis.MaxPositions) // Every transaction needs at least TxGas.
+	// Every transaction needs at least TxGas.
+	maxPositions := min(s.rules().GasLimit/params.TxGas, genesis.MaxPositions)
 	return repeats, legs.Block >= s.Cursor().Block && positions <= maxPositions
 }
 

@@ -34,7 +34,7 @@ type cluster struct {
 
 	padding            int // the malformed bytes that propose appends to each frame
 	resignationsToLose int
-	writeTime          time.Duration // how long a disk takes for the writes that wait when it begins, if over clusterStep
+	writeTime          time.Duration // how long a disk takes for the writes that are waiting, if over clusterStep
 	decisionTime       time.Duration // how long a leader takes to decide one entry
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply

@@ -22,3 +22,4 @@
   WebSocket. `TestABlocksHashIsThatOfTheHeaderShown` is expected to fail.
 - **Known issue:** A block's `hash` is that of its header in the record. A client that computes the hash from Ethereum's
   header fields, as go-ethereum's `Header.Hash` does, gets another value, by which the block is not found.
+  `eth_getTransactionByHash` is null for a leg of a bundle until its block is shown.
