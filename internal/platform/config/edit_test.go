@@ -157,7 +157,13 @@ func TestAKeyWhosePasswordTheHostLacksIsNoStoredSigner(t *testing.T) {
 	must(0, replaceFiles(n.Dir, map[string][]byte{
 		keyFile("sequencer", "signer"): must(keystore.EncryptKey(plain, "secret", 2, 1)),
 	}))
-	if address := stored.Address(); address != (common.Address{}) {
-		t.Fatalf("after a restart, the sequencer is said to sign as %s", address)
+	for _, c := range []struct {
+		password string
+		want     common.Address
+	}{{"", common.Address{}}, {"secret", plain.Address}, {"changed", common.Address{}}} {
+		t.Setenv(PasswordVariable, c.password)
+		if address := stored.Address(); address != c.want {
+			t.Errorf("with the password %q, the sequencer is said to sign as %s after a restart", c.password, address)
+		}
 	}
 }

@@ -111,23 +111,26 @@ func isSafeToDecrypt(c *keystore.CryptoJSON) bool {
 type StoredSigner struct {
 	network *Network
 	name    string
-	// text is the content that the file had when address was worked out. Decrypting a key takes a second.
-	text    []byte
+	// source is what address was worked out from. Decrypting a key takes a second, so it is not done again.
+	source  signerSource
 	address common.Address
 }
+
+// A signerSource is the content of a key's file, and the password for it. Either is empty if it cannot be read.
+type signerSource struct{ text, password string }
 
 // FollowSigner returns a StoredSigner for a sequencer that has just read the key with the given address.
 func (n *Network) FollowSigner(name string, address common.Address) *StoredSigner {
 	s := &StoredSigner{network: n, name: name, address: address}
-	s.text = s.read()
+	s.source = s.read()
 	return s
 }
 
 // Address returns the address of the key with which the sequencer would sign after a restart, or zero if it could not
 // read that key.
 func (s *StoredSigner) Address() common.Address {
-	if text := s.read(); !bytes.Equal(text, s.text) {
-		s.text, s.address = text, common.Address{}
+	if source := s.read(); source != s.source {
+		s.source, s.address = source, common.Address{}
 		if key, err := s.network.SigningKey(s.name); err == nil {
 			s.address = crypto.PubkeyToAddress(key.PublicKey)
 		}
@@ -135,10 +138,10 @@ func (s *StoredSigner) Address() common.Address {
 	return s.address
 }
 
-// read returns the content of the key's file, or nothing if the file cannot be read.
-func (s *StoredSigner) read() []byte {
+func (s *StoredSigner) read() signerSource {
 	text, _ := os.ReadFile(filepath.Join(s.network.Dir, keyFile(s.name, "signer")))
-	return text
+	password, _ := readPassword()
+	return signerSource{string(text), password}
 }
 
 // ReplaceSigningKey gives a sequencer a new signing key, which the sequencer uses from its next start. The file with
