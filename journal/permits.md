@@ -39,13 +39,14 @@ entry. In the other it dies just after it has sent that entry's legs to a chain.
 the chain may be slow to tell them, so they must keep the entry's blocks in both. If they then cannot act until the
 seal, because all disks stall from that same instant or because all sequencers are dead, the first run breaks a promise
 that nobody has signed. Permits shrink this from all that is in flight in a stall to the entries of one round trip. When
-all sequencers die, the permits are lost, and the case covers all that was in flight. Permits on disk would shrink that
-too, but would reopen the case of the stall, so we did not build them.
+a majority of the sequencers dies, the permits are lost, and the case covers all that was in flight (bug 225). Permits
+on disk would shrink that too, but would reopen the case of the stall, so we did not build them.
 
 **A chain that is slow when all sequencers vanish (bug 17).** Waiting for every chain without a limit would close this.
 But a batch has one signature, so one halted chain would then stop the receipts of all others, against G26. The leader
 waits only for chains that some replica reaches within `silence_limit`, and for at most `lag_limit`. Holding back only
-the receipts that name the slow chain would be possible, and was not built.
+the receipts that name the slow chain would be possible, and was not built. So a chain that is slow by less than
+`silence_limit` delays all receipts (bug 226).
 
 **A follower that is far behind (bug 15).** With three sequencers and the leader gone, nothing is durable until the
 follower that is behind has written it, and it writes its log in order. The gap is then as long as that follower needs,

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -39,9 +41,10 @@ type cluster struct {
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply
 
-	heldLegs []protocol.Cursor // the legs that the first chain holds; no other chain gets legs
+	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
 	outputs  []output
 	frames   uint64 // how many frames propose has submitted
+	starts   uint64 // how many processes have started
 }
 
 // An envelope is a message in transit.
@@ -70,6 +73,9 @@ type replica struct {
 	busy     bool  // the replica is inside a call, so its messages wait
 	slow     bool  // the replica's disk finishes no write
 	failure  error // the reason for which the replica has stopped itself
+
+	hardState raftlog.HardState // as last written
+	log       []*pb.Entry       // as last written, from index 1 on
 }
 
 func (r *replica) Send(to string, message any) {
@@ -87,9 +93,18 @@ func (r *replica) Reply(reply *Reply) {
 	r.work(r.cluster.replyTime)
 }
 
-func (r *replica) Fail(err error)      { r.failure = err }
-func (r *replica) Write(raftlog.Write) { r.writes++ }
-func (*replica) Gateways() []string    { return []string{"gateway"} }
+func (r *replica) Write(w raftlog.Write) {
+	r.writes++
+	if w.HardState != nil {
+		r.hardState = *w.HardState
+	}
+	if len(w.Entries) > 0 {
+		r.log = append(r.log[:w.Entries[0].GetIndex()-1], w.Entries...)
+	}
+}
+
+func (r *replica) Fail(err error)   { r.failure = err }
+func (*replica) Gateways() []string { return []string{"gateway"} }
 
 func (*replica) FetchAccounts(int, promise.BlockNumber) {}
 func (*replica) Wake()                                  {}
@@ -121,23 +136,39 @@ func newCluster(t *testing.T) *cluster {
 	for _, name := range names {
 		c.network.Nodes = append(c.network.Nodes, config.Node{Name: name, Role: config.Sequencer})
 	}
-	quiet := slog.New(slog.DiscardHandler)
-	for i, name := range names {
-		r := &replica{cluster: c, name: name}
-		r.Sequencer = New(c.network, name, uint64(i), r, quiet)
-		settings := raftlog.Config{
-			Members: names, Self: name, ElectionTimeout: c.network.Tuning.Election, Seed: uint64(i), Log: quiet,
-			CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
-		}
-		var err error
-		r.Replica, err = raftlog.New(c.now, settings, raftlog.Stored{}, r, r.Sequencer)
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.replicas = append(c.replicas, r)
+	for _, name := range names {
+		c.replicas = append(c.replicas, &replica{cluster: c, name: name})
+	}
+	for _, r := range c.replicas {
+		c.start(r)
 	}
 	c.runUntil(c.seal(1).Add(100 * time.Millisecond))
 	return c
+}
+
+// start runs a new process for a replica, on all that the replica has written so far.
+func (c *cluster) start(r *replica) {
+	*r = replica{cluster: c, name: r.name, hardState: r.hardState, log: r.log}
+	seed := c.starts
+	c.starts++
+	quiet := slog.New(slog.DiscardHandler)
+	r.Sequencer = New(c.network, r.name, seed, r, quiet)
+	settings := raftlog.Config{
+		Self: r.name, ElectionTimeout: c.network.Tuning.Election, Seed: seed, Log: quiet,
+		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
+	}
+	for _, member := range c.replicas {
+		settings.Members = append(settings.Members, member.name)
+	}
+	stored := raftlog.Stored{HardState: r.hardState}
+	if len(r.log) > 0 {
+		stored.First, stored.Next = 1, uint64(len(r.log))+1
+		stored.Read = func(index uint64) (*pb.Entry, error) { return r.log[index-1], nil }
+	}
+	var err error
+	if r.Replica, err = raftlog.New(c.now, settings, stored, r, r.Sequencer); err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 // seal returns when a block of the first chain seals.
@@ -215,6 +246,9 @@ func (c *cluster) deliver(sent envelope) {
 	answer := func(message any) { c.inFlight = append(c.inFlight, envelope{sent.to, sent.from, message}) }
 	switch m := sent.message.(type) {
 	case *protocol.Legs:
+		if g.ChainByName(sent.to) != 0 {
+			return
+		}
 		c.heldLegs = slices.DeleteFunc(c.heldLegs, func(held protocol.Cursor) bool { return held.Block == m.Block })
 		c.heldLegs = append(c.heldLegs, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
 	case *protocol.Ping:
@@ -250,7 +284,13 @@ func (c *cluster) deliver(sent envelope) {
 // propose has the leader put a transfer on the first chain in the log, and returns the block that is open.
 func (c *cluster) propose() (open promise.BlockNumber) {
 	c.t.Helper()
-	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, c.frames)))
+	return c.proposeOn(0, c.frames)
+}
+
+// proposeOn is like propose, for any chain and nonce.
+func (c *cluster) proposeOn(chain int, nonce uint64) (open promise.BlockNumber) {
+	c.t.Helper()
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[chain].ChainID, nonce)))
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -268,7 +308,7 @@ func (c *cluster) propose() (open promise.BlockNumber) {
 	if len(leader.serving.queue) > 0 {
 		c.t.Fatal("the leader has not proposed the frame")
 	}
-	return leader.blockWindow(0, 0).First
+	return leader.blockWindow(chain, 0).First
 }
 
 // promisedBlocks returns the block of each promise that a leader has passed on to be signed.

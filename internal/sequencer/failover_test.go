@@ -66,6 +66,31 @@ func TestWhatADeadLeaderHadNoPermitForIsPlacedAnew(t *testing.T) {
 	}
 }
 
+// The two that restart have forgotten their permits. For all that the third knows, they decided the entry without it.
+func TestTheDeathOfTheLeaderAndAFollowerBreaksPromisesInFlight(t *testing.T) {
+	c := newCluster(t)
+	leader, follower := c.leader(), c.follower()
+	c.kill(follower)
+	leader.slow = true
+	open := c.propose()
+	c.run(20 * clusterStep)
+	c.kill(leader)
+	c.runUntil(c.seal(open).Add(100 * time.Millisecond))
+	c.start(leader)
+	c.start(follower)
+	c.run(recoveryTime)
+	placed := c.leader().book.CommitCursor(0)
+	if placed.Next != 1 {
+		t.Fatalf("the book ends at %+v, without the request", placed)
+	}
+	knownbug.Expect(t, 225, func() error {
+		if placed.Block == open {
+			return fmt.Errorf("the request got a promise for block %d, which had sealed", open)
+		}
+		return nil
+	})
+}
+
 func TestALeaderDecidesNothingWithoutAPermit(t *testing.T) {
 	c := newCluster(t)
 	c.loses = func(sent envelope) bool { return isA[*protocol.Permit](sent) }
@@ -158,6 +183,33 @@ func TestASilentChainIsNotWaitedFor(t *testing.T) {
 	knownbug.Expect(t, 17, func() error {
 		if len(c.heldLegs) == 0 {
 			return fmt.Errorf("a receipt for block %d is signed, and only the sequencers have its leg", open)
+		}
+		return nil
+	})
+}
+
+// Replies leave in order, and each waits for all earlier legs, whichever chains its own requests name.
+func TestASlightlySlowChainDelaysTheReceiptsOfOthers(t *testing.T) {
+	const delay = 60 * time.Millisecond // less than Tuning.SilenceLimit
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	open := c.propose()
+	c.run(5 * clusterStep)
+	other := c.proposeOn(1, 0)
+	leader := c.leader()
+	acknowledge := func(chain int) {
+		leader.Receive(c.now, leader.chains[chain].name, &protocol.LegsAck{Cursor: leader.book.CommitCursor(chain)})
+	}
+	c.run(10 * clusterStep)
+	acknowledge(1)
+	c.run(delay - 10*clusterStep)
+	early := c.receipts()
+	acknowledge(0)
+	c.step()
+	c.expectPromises(open, other)
+	knownbug.Expect(t, 226, func() error {
+		if early == 0 {
+			return fmt.Errorf("a request that names only another chain has no receipt after %v", delay)
 		}
 		return nil
 	})

@@ -9,7 +9,8 @@
   whichever replica. It does not wait for a chain that no replica reaches within `silence_limit`, because one signature
   covers all chains and G26 would break; see [permits.md](../permits.md).
 - **Cost:** A round trip to the slowest healthy chain for each receipt, with the 5 ms for which a chain lets legs
-  gather. When a chain fails, all receipts wait once for about 100 ms. The wire has a new message.
+  gather. When a chain fails, all receipts wait once for about 100 ms. The wire has a new message. A slightly slow
+  chain delays the receipts of all others (bug 226).
 - **Test:** `TestAReceiptIsSignedOnlyOnceItsChainHasTheLegs`, which fails without the fix.
   `TestASilentChainIsNotWaitedFor` is expected to fail. The tester's script now passes.
 - **Known issue:** If all sequencers vanish while a chain is more than 80 ms behind in receiving legs, receipts for that

@@ -6,7 +6,7 @@
   sealed blocks.
 - **Cause:** A successor had to assume that a dead leader had signed every entry that it left.
 - **Fix:** Permits prove which entries a dead leader cannot have decided, and the successor places those anew. That
-  closes a death in a stall, except in its first moments. Permits are lost when all sequencers die;
+  closes a death in a stall, except in its first moments. Permits are lost when a majority dies (bug 225);
   [permits.md](../permits.md) says why that case cannot be closed.
 - **Cost:** That of bug 16.
 - **Test:** `TestWhatADeadLeaderHadNoPermitForIsPlacedAnew`, which fails without the fix. `TestStalls` now allows no
