@@ -101,19 +101,22 @@ func (w *Watcher) outage(now history.Time) bool {
 	return lacksMajority || up[config.Gateway] == 0 || up[config.ChainRole] == 0
 }
 
-// kindOfOutage returns history.Stall if every node that is not healthy is a sequencer whose disk is stalled, and
+// kindOfOutage returns history.Stall if the only nodes that are not healthy are sequencers whose disks are stalled, and
 // history.Outage otherwise.
 func (w *Watcher) kindOfOutage() history.Subject {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	kind := history.Outage
 	for _, node := range w.nodes {
-		h := w.health[node.Name]
-		onlyStalled := h.up && h.stalled && h.faults <= 1 && node.Role == config.Sequencer
-		if !h.isHealthy() && !onlyStalled {
+		switch h := w.health[node.Name]; {
+		case h.isHealthy():
+		case h.up && h.stalled && h.faults <= 1 && node.Role == config.Sequencer:
+			kind = history.Stall
+		default:
 			return history.Outage
 		}
 	}
-	return history.Stall
+	return kind
 }
 
 // every calls do once in each period, until ctx ends.

@@ -64,7 +64,10 @@ func TestOnlyStalledSequencersMakeAStall(t *testing.T) {
 	for _, c := range []struct {
 		sequencer, quay health
 		want            history.Subject
-	}{{stalled, up, history.Stall}, {health{}, up, history.Outage}, {stalled, stalled, history.Outage}} {
+	}{
+		{stalled, up, history.Stall}, {health{}, up, history.Outage}, {stalled, stalled, history.Outage},
+		{up, up, history.Outage}, // The outage has ended a moment ago.
+	} {
 		w.health = map[string]health{"sequencer": c.sequencer, "quay": c.quay}
 		if got := w.kindOfOutage(); got != c.want {
 			t.Errorf("%+v gives subject %d", c, got)
