@@ -289,13 +289,19 @@ func TestAChainRefusesADiskThatItDoesNotUnderstandAndLeavesItAlone(t *testing.T)
 	}
 }
 
-func TestAChainsOwnClockIsNotEnoughToPruneByAge(t *testing.T) {
+// newPrunableStore returns an open store whose checkpoint needs none of its final blocks.
+func newPrunableStore(t *testing.T) (*diskRig, *diskStore) {
 	r := newDiskRig(t)
 	r.store(r.records...)
 	d, _, err := r.open(0)
 	want(t, "error", err, nil)
-	defer d.log.Close()
 	d.history.setCheckpointBlock(finalBlocks)
+	return r, d
+}
+
+func TestAChainsOwnClockIsNotEnoughToPruneByAge(t *testing.T) {
+	r, d := newPrunableStore(t)
+	defer d.log.Close()
 	later := r.now.Add(2 * d.node.Net.Tuning.RetainFor)
 	d.sequencerMs.Store(r.sources.agreedMs())
 	want(t, "error", d.indexAndPrune(later), nil)
@@ -319,12 +325,8 @@ func TestTheClockOfOneSequencerIsNotEnoughToPruneByAge(t *testing.T) {
 }
 
 func TestAClockThatAChainSharesWithAllSequencersPrunesNothingYoung(t *testing.T) {
-	r := newDiskRig(t)
-	r.store(r.records...)
-	d, _, err := r.open(0)
-	want(t, "error", err, nil)
+	r, d := newPrunableStore(t)
 	defer d.log.Close()
-	d.history.setCheckpointBlock(finalBlocks)
 	host := newReadyRig(t)
 	host.now = r.now.Add(2 * d.node.Net.Tuning.RetainFor)
 	for _, sequencer := range []string{"a", "b", "c"} {
