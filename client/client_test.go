@@ -552,6 +552,29 @@ func TestTheRetryOfALargeCallLeavesAPausedGateway(t *testing.T) {
 	}
 }
 
+func TestAProbeThatQueuesBehindTheUploadDoesNotEndIt(t *testing.T) {
+	t.Parallel()
+	var probes atomic.Int32
+	link := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && probes.Add(1) == 1 {
+			return // The link's queue is still empty.
+		}
+		io.Copy(io.Discard, r.Body)
+		select {
+		case <-time.After(2*attemptTimeout + probeTimeout):
+		case <-r.Context().Done():
+		}
+	}))
+	defer link.Close()
+	request, err := http.NewRequest(http.MethodPost, link.URL, bytes.NewReader(make([]byte, 1<<20)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := untilSilence(true)(request); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAReceiptThatLooksTooLateToClaimIsAcceptedIfItsPromiseIsInTheRecord(t *testing.T) {
 	t.Parallel()
 	slowClock := object{"number": "0x320", "timeMs": hexutil.Uint64(network.Settlement.Time.UnixMilli() - 35_000)}

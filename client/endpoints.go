@@ -25,8 +25,11 @@ const (
 	// slowUploadRate is the speed, in bytes a second, of the slowest link that a retry allows for. A node is silent
 	// until it has the whole call, and a client cannot see how much of the call is still in buffers on the way.
 	slowUploadRate = 32 << 10
-	// probeTimeout is how long a node may take to answer an empty request while an upload fills the link.
+	// probeTimeout is how long a node may take to answer an empty request when an upload begins.
 	probeTimeout = 5 * time.Second
+	// queuedProbeTimeout replaces probeTimeout after the first probe. By then the upload has filled the queue of a slow
+	// link, and a probe may have to pass through it several times in order to connect.
+	queuedProbeTimeout = 30 * time.Second
 	// roundBackoff is the pause each time that every node has failed once more.
 	roundBackoff = 100 * time.Millisecond
 )
@@ -275,13 +278,14 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 	}
 }
 
-// probe sends a node empty requests until ctx ends, and calls onSilence if one takes longer than probeTimeout.
+// probe sends a node empty requests until ctx ends, and calls onSilence if one takes too long.
 func probe(ctx context.Context, node string, onSilence func()) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node, nil)
-	for ; err == nil && ctx.Err() == nil; rpcclient.Sleep(ctx, attemptTimeout) {
-		silence := time.AfterFunc(probeTimeout, onSilence)
+	for timeout := probeTimeout; err == nil && ctx.Err() == nil; timeout = queuedProbeTimeout {
+		silence := time.AfterFunc(timeout, onSilence)
 		_, _, _ = rpcclient.Direct(request) // Any answer will do, and the upload notices a failure by itself.
 		silence.Stop()
+		rpcclient.Sleep(ctx, attemptTimeout)
 	}
 }
 

@@ -34,10 +34,10 @@ func (w *waitingLanes) add(p *pendingRequest) {
 	w.counts[p.client] = counts
 }
 
-// takeOverdue removes the requests that have waited for maxQueueWait or longer.
+// takeOverdue removes the overdue requests at the front of each lane.
 func (w *waitingLanes) takeOverdue(now time.Time) []*pendingRequest {
 	countOverdue := func(lane []*pendingRequest) (count int) {
-		for count < len(lane) && now.Sub(lane[count].arrived) >= maxQueueWait {
+		for count < len(lane) && lane[count].isOverdue(now) {
 			count++
 		}
 		return count

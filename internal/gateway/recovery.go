@@ -74,6 +74,9 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 	return p
 }
 
+// isOverdue reports whether the request has waited too long to be forwarded.
+func (p *pendingRequest) isOverdue(now time.Time) bool { return now.Sub(p.arrived) >= maxQueueWait }
+
 // enqueue appends a request to the queue, and starts a worker if there is none.
 func (q *recoveryQueue) enqueue(p *pendingRequest) {
 	q.mu.Lock()
@@ -152,12 +155,22 @@ func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 	return !q.hasWorker
 }
 
-// takeBatch removes all requests that have waited for maxQueueWait or longer, and the next recovery batch behind them.
+// takeBatch removes the overdue requests at the front of the queue, and the next recovery batch behind them. A request
+// that waited through a stall can be older than those before it, so the batch is searched for overdue ones too.
 func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	overdue = q.waiting.takeOverdue(now)
-	return overdue, q.waiting.takeNext(maxRecoveryBatch)
+	next := q.waiting.takeNext(maxRecoveryBatch)
+	batch = next[:0]
+	for _, p := range next {
+		if p.isOverdue(now) {
+			overdue = append(overdue, p)
+		} else {
+			batch = append(batch, p)
+		}
+	}
+	return overdue, batch
 }
 
 // recoverSenders recovers the senders of the batch's transactions, and sets either data or err in each request. The

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"testing"
@@ -14,7 +15,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // nonceRequest returns a pending request for a nonce, which arrived at the given time.
@@ -111,6 +114,52 @@ func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
 		must(http.Post("http://"+listener.Addr().String(), "application/json", nil)).Body.Close()
 		if got := <-isOverdue; got != wasWaiting {
 			t.Errorf("the request waited through the stall: %t; it is overdue: %t", wasWaiting, got)
+		}
+	}
+}
+
+func TestRequestsThatWaitedOnTheClientsMachineAreDatedBack(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	client := must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	server := poll.NewConn(must(listener.Accept()).(*net.TCPConn))
+	defer server.Close()
+	// The requests fit into the two buffers together, and not into the gateway's alone. Linux doubles both sizes.
+	const readBuffer, writeBuffer, requestBytes = 64 << 10, 200 << 10, 256 << 10
+	err := errors.Join(server.SetReadBuffer(readBuffer), client.SetWriteBuffer(writeBuffer),
+		client.SetDeadline(time.Now().Add(time.Minute)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	must(client.Write(make([]byte, requestBytes)))
+	client.Close()
+
+	stalls := stallWatch{began: time.Now().Add(-maxQueueWait), ended: time.Now()}
+	time.Sleep(2 * catchUpTime)
+	must(io.Copy(io.Discard, server))
+	knownbug.Expect(t, 228, func() error {
+		if stalls.earliestArrival(time.Now(), server.Silence).After(stalls.ended) {
+			return errors.New("the requests of a client that left during a stall count as new (G10)")
+		}
+		return nil
+	})
+}
+
+func TestAnOldRequestIsOverdueBehindANewOne(t *testing.T) {
+	now := time.Now()
+	queue := recoveryQueue{hasWorker: true} // No worker starts, so the requests stay in the queue.
+	const pairs = 2 * lightRequests         // That fills both lanes.
+	for range pairs {
+		queue.enqueue(nonceRequest(now))
+		queue.enqueue(nonceRequest(now.Add(-maxQueueWait)))
+	}
+	overdue, batch := queue.takeBatch(now)
+	if len(overdue) != pairs || len(batch) != pairs {
+		t.Errorf("%d requests are overdue and %d go on, want %d of each", len(overdue), len(batch), pairs)
+	}
+	for _, request := range batch {
+		if !request.arrived.Equal(now) {
+			t.Fatal("an old request goes on")
 		}
 	}
 }

@@ -8,4 +8,5 @@
 - **Fix:** The pause returns to 2 ms whenever the sender's next nonce advances, and is at most 256 ms. The 60 transfers
   take 0.4 s. The wait is still 3 s, in which some hundreds of changes between gateways fit.
 - **Cost:** More queries for a held sender. Those that follow a pause count against the client's rate.
+  That refused the client's own calls, until the fix of bug 230.
 - **Test:** `TestTwoGatewaysFillEachOthersGaps`, which fails without the fix. The tester's script now passes.

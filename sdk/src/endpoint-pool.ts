@@ -14,8 +14,13 @@ const progressBytes = 1024
  * cannot see how much of the call is still on the way.
  */
 const slowUploadBytesPerMs = 32
-/** How long a node may take to answer an empty request while an upload fills the link. */
+/** How long a node may take to answer an empty request when an upload begins. */
 const probeTimeoutMs = 5_000
+/**
+ * Replaces `probeTimeoutMs` after the first probe. By then the upload has filled the queue of a slow link, and a probe
+ * may have to pass through it several times in order to connect.
+ */
+const queuedProbeTimeoutMs = 30_000
 /** The pause each time that every node has failed once more. */
 const roundBackoffMs = 100
 
@@ -207,7 +212,7 @@ async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
   const abortIn = (ms: number) => setTimeout(() => attempt.abort(new Error('the node is silent')), ms)
   const allowanceMs = isRetry ? body.length / slowUploadBytesPerMs : 0
   const upload = new AbortController()
-  if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, () => abortIn(probeTimeoutMs))
+  if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, abortIn)
   let silence = abortIn(attemptTimeoutMs + allowanceMs)
   try {
     const headers = { 'Content-Type': 'application/json' }
@@ -233,14 +238,15 @@ async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
 }
 
 /** Sends a node empty requests until `signal` aborts. A timer from `startTimer` runs while each is unanswered. */
-async function probe(url: URL, signal: AbortSignal, startTimer: () => ReturnType<typeof setTimeout>) {
-  for (; !signal.aborted; await sleep(attemptTimeoutMs)) {
-    const silence = startTimer()
+async function probe(url: URL, signal: AbortSignal, startTimer: (ms: number) => ReturnType<typeof setTimeout>) {
+  for (let timeoutMs = probeTimeoutMs; !signal.aborted; timeoutMs = queuedProbeTimeoutMs) {
+    const silence = startTimer(timeoutMs)
     // Any answer will do, and the upload notices a failure by itself.
     await fetch(url, { signal })
       .then((response) => response.text())
       .catch(() => {})
     clearTimeout(silence)
+    await sleep(attemptTimeoutMs)
   }
 }
 

@@ -17,6 +17,7 @@ import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
 import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { EndpointPool } from '../src/endpoint-pool.js'
 import { type Methods, scripted, serve, serveMethods, sign } from './support.js'
 
 const vectors = JSON.parse(readFileSync(new URL('../../../promise/testdata/receipts.json', import.meta.url), 'utf8'))
@@ -242,6 +243,19 @@ describe('unknown outcomes', { concurrency: true }, () => {
     )
     // The allowance for this upload is over two minutes.
     await assert.rejects(keelhaul.promise({ txs: [`0x${'00'.repeat(2 << 20)}`] }), { reason: 'outcome_unknown' })
+  })
+
+  test('a probe that queues behind the upload does not end it', { timeout: 60_000 }, async (t) => {
+    let probes = 0
+    const slow = await serve(t, (request, response) => {
+      request.resume()
+      // Only the first probe finds the link's queue empty.
+      if (request.method === 'GET') return void (probes++ === 0 && response.end())
+      setTimeout(() => response.end(JSON.stringify([{ id: 0, result: 'arrived' }])), 9_000)
+    })
+    const down = await serveMethods(t, { upload: () => 'unavailable' })
+    const pool = new EndpointPool([down, slow])
+    assert.equal(await pool.call({ name: 'upload' }, String, '0'.repeat(1 << 20)), 'arrived')
   })
 
   test('a gateway that does not know the key says nothing of the request', async (t) => {

@@ -147,7 +147,7 @@ func (k *gapKeeper) watch(from common.Address, sender *heldSender) {
 			}
 		case <-time.After(pause):
 			pause = min(2*pause, maxGapPause)
-			if !sender.payer.Load().Charge(1) {
+			if !sender.payer.Load().ChargeSpare(1) {
 				continue
 			}
 		}

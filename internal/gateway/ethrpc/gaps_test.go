@@ -23,7 +23,9 @@ import (
 )
 
 // newClient returns the context of a client with a principal of its own, whose rate is one unit a second.
-func newClient(t *testing.T) context.Context {
+func newClient(t *testing.T) context.Context { return newClientWithRate(t, 1) }
+
+func newClientWithRate(t *testing.T, rate int64) context.Context {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -35,7 +37,7 @@ func newClient(t *testing.T) context.Context {
 	})}
 	t.Cleanup(func() { server.Close() })
 	limits := config.DefaultLimits()
-	limits.AddressRate = 1
+	limits.AddressRate = rate
 	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
 	go jsonrpc.Call(t.Context(), "http://"+listener.Addr().String(), nil, "any")
 	return <-contexts
@@ -67,6 +69,17 @@ func TestTwoGatewaysFillEachOthersGaps(t *testing.T) {
 			t.Errorf("%d of %d transactions were forwarded", next.Load(), count)
 		}
 	})
+}
+
+func TestTheChecksOfAGapLeaveTheClientSomeOfItsRate(t *testing.T) {
+	const rate = 4
+	client := newClientWithRate(t, rate)
+	ctx, cancel := context.WithTimeout(client, 100*minGapPause)
+	defer cancel()
+	newGapKeeper(new(atomic.Uint64)).hold(ctx, common.Address{}, 1, 0, nil)
+	if !ratelimit.Of(client).Charge(1) {
+		t.Error("the client's next call is refused")
+	}
 }
 
 func TestAFewClientsCannotTakeAllPlacesOfHeldTransactions(t *testing.T) {

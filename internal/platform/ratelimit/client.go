@@ -143,6 +143,15 @@ func (c *Client) Charge(units int) bool {
 	return c.principal.calls.take(now, int64(units), c.rate)
 }
 
+// ChargeSpare is like Charge, for work that the client has not asked for and that can wait. It fails once half of the
+// burst is spent, so that the other half remains for the client's own calls.
+func (c *Client) ChargeSpare(units int) bool {
+	if c == nil || c.viaNode {
+		return true
+	}
+	return c.principal.calls.debt(time.Now()) < burst/2 && c.Charge(units)
+}
+
 // ChargeMistake charges for something that a careful client seldom sends, such as a malformed request. Only the
 // connection pays, so that honest clients at the same address do not.
 func (c *Client) ChargeMistake() {
