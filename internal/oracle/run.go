@@ -48,17 +48,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	)
 }
 
-var errOtherRecord = errors.New(
-	"this disk and settlement hold two different records; keep a copy of each, and see Disaster in docs/operating.md",
-)
-
 // An endFinder learns from the members where the record ends.
 type endFinder struct {
 	members *jsonrpc.HedgedCaller
 	store   *verdictstore.Store
 	log     *slog.Logger
 	end     atomic.Uint64 // the height that was found last
-	logOnce sync.Once     // for errOtherRecord
+	logOnce sync.Once     // for verdictstore.ErrOtherRecord
 }
 
 // find is the oracle's verdictstore.EndFinder. A member answers keelhaul_collateral only once it has proved that it is
@@ -78,8 +74,9 @@ func (f *endFinder) find(ctx context.Context) (uint64, error) {
 	end := uint64(answer.SettlementBlock)
 	if end < own.Height || (end == own.Height && answer.SettlementHash != own.Hash) {
 		f.store.SetReady(false)
-		f.logOnce.Do(func() { f.log.Error("not serving", "error", errOtherRecord) })
-		return 0, errOtherRecord
+		f.store.MarkContradicted(own)
+		f.logOnce.Do(func() { f.log.Error("not serving", "error", verdictstore.ErrOtherRecord) })
+		return 0, verdictstore.ErrOtherRecord
 	}
 	f.end.Store(end)
 	return end, nil

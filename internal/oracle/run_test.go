@@ -1,7 +1,10 @@
 package oracle
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -97,5 +100,19 @@ func TestAnOracleThatHoldsALostHistoryIsNotReady(t *testing.T) {
 		if _, err := finder.find(t.Context()); (err != nil) != c.isLost || finder.store.Ready() == c.isLost {
 			t.Errorf("%s, the oracle is ready: %t, and its proof ends with %v", name, finder.store.Ready(), err)
 		}
+		_, err := finder.store.Pull(t.Context(), offerCheckpoint, time.Minute)
+		if errors.Is(err, verdictstore.ErrOtherRecord) != c.isLost {
+			t.Errorf("%s, the offer of a checkpoint ends with %v", name, err)
+		}
 	}
+}
+
+// offerCheckpoint is a verdictstore.Source that has pruned the block that is asked for. It sends only the header.
+func offerCheckpoint(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
+	var stream bytes.Buffer
+	header := verdictstore.StreamHeader{Height: from + 1, Rebuild: from + 1}
+	if err := record.WriteChunk(&stream, record.Encode(&header)); err != nil {
+		return err
+	}
+	return read(bufio.NewReader(&stream))
 }

@@ -157,6 +157,27 @@ func TestRepeatedFalseReportsKeepOverridesWithinTheNumbersOfJavaScript(t *testin
 	})
 }
 
+func TestTheBooksSeeAWithdrawalThatIsAnnouncedAfterEveryKeyIsRetired(t *testing.T) {
+	c := newCluster(t)
+	for _, r := range c.replicas {
+		r.SignAs(common.Address{1})
+	}
+	c.run(100 * time.Millisecond)
+	announced := *c.replicas[0].settlement
+	announced.Height, announced.Withdrawing = 2, true
+	for _, r := range c.replicas {
+		r.Receive(c.now, "settlement", &announced)
+	}
+	c.run(time.Second)
+	for _, r := range c.replicas {
+		c.inFlight = nil
+		r.Receive(c.now, "settlement", &protocol.WantStatements{From: 1, WithEnd: true})
+		if end := c.inFlight[0].message.(*protocol.Statements).End; end.Height != 2 || r.Serving() {
+			t.Errorf("%s has seen settlement block %d, and serves: %t", r.name, end.Height, r.Serving())
+		}
+	}
+}
+
 func TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()

@@ -160,6 +160,7 @@ func (s *Sequencer) Flush(now time.Time) {
 
 	s.updateServing()
 	s.propose()
+	s.proposeStatusForWithdrawal()
 	s.announceIfIdle()
 	s.book.FinishEntry() // The book's cleanup comes last, because no request waits for it.
 }

@@ -39,3 +39,23 @@ func (s *Sequencer) handOverIfSignerInactive() {
 		}
 	}
 }
+
+// proposeStatusForWithdrawal lets a leader without an active key put each new settlement status in the log while a
+// withdrawal is announced. Settlement holds the withdrawal until a book has seen the announcement, and an operator who
+// has retired every key has no leader that serves. The entry has no requests, so it makes no promise.
+func (s *Sequencer) proposeStatusForWithdrawal() {
+	if !s.signerInactive() || !s.settlement.Withdrawing || s.settlement.Height <= s.book.Height {
+		return
+	}
+	isIdleLeader := s.leadership != nil && s.serving == nil && s.undecided() == 0 && !s.stopping
+	if !isIdleLeader || !s.mayPropose() {
+		return
+	}
+	mayLackPromises := !s.hasFirstStatuses() || s.overridePending() || s.lacksPromises()
+	if mayLackPromises {
+		return
+	}
+	entry := s.newEntry()
+	entry.Settlement = s.settlement
+	s.proposeEntry(entry)
+}

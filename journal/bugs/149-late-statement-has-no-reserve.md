@@ -10,6 +10,7 @@
   it puts a hold in the block, and the rules skip the withdrawals there.
 - **Cost:** A withdrawal waits for as long as the sequencers are down, and may wait a block under a new leader. A new
   action within version 3 of the record, and new fields on the wire. A block takes 4,095 actions of clients, not 4,096.
+  At first the fix also held a withdrawal for ever once every key was retired; see bug 232.
 - **Test:** `TestWithdrawalsAreHeldUntilTheEarlierPromisesAreRecorded` and
   `TestAWithdrawalLeavesThePenaltyOfAPromiseThatIsRecordedLate`, which fail without the fix. The tester's script passes
   after one change: it also restarts the chain that it killed, since restarted sequencers now wait for every chain.

@@ -17,12 +17,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // filesIn returns the content of each regular file under dir, by its path.
@@ -143,6 +146,46 @@ func TestOwnBlocksAreNotGivenUpWhileAnotherSourceContinuesThem(t *testing.T) {
 	_, err := f.Pull(t.Context(), whole, time.Minute, short)
 	must(t, err)
 	wantRange(t, f, 1, g.Height)
+}
+
+// lostStore returns a Store that holds two blocks of another history than the game's.
+func lostStore(t *testing.T, g *rulestest.Game) *Store {
+	lost := rulestest.NewGame(t, g.Config, t.TempDir())
+	lost.EndBlock(lost.OperatorTxOf(record.DepositBond, 7, common.Address{}))
+	lost.EndBlock()
+	return filledStore(t, lost, 99, lost.Height)
+}
+
+func TestALostHistoryIsNotGivenUpForACheckpoint(t *testing.T) {
+	g := longGame(t)
+	short, whole := sourceOf(filledStore(t, g, 1, g.Height), intact), sourceOf(filledStore(t, g, 99, g.Height), intact)
+	f := lostStore(t, g)
+	for _, source := range []Source{whole, short} {
+		if _, err := f.Pull(t.Context(), source, time.Minute); !errors.Is(err, ErrOtherRecord) {
+			t.Errorf("Pull ends with %v", err)
+		}
+		wantRange(t, f, 1, 2)
+	}
+
+	// A Store that was marked by mistake takes checkpoints again, once a source has continued its blocks.
+	f = filledStore(t, g, 99, 1)
+	f.MarkContradicted(f.Head())
+	for _, source := range []Source{sourceOf(filledStore(t, g, 99, 2), intact), short} {
+		_, err := f.Pull(t.Context(), source, time.Minute)
+		must(t, err)
+	}
+}
+
+func TestALostHistoryIsKeptByANodeThatStartsAfterTheOthersHavePruned(t *testing.T) {
+	knownbug.Expect(t, 231, func() error {
+		g := longGame(t)
+		f := lostStore(t, g)
+		_, _ = f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, g.Height), intact), time.Minute)
+		if _, isRetained := f.HashOf(2); !isRetained {
+			return errors.New("the only copy of the lost blocks is erased")
+		}
+		return nil
+	})
 }
 
 func TestBlocksOutliveTheirCheckpoint(t *testing.T) {

@@ -55,6 +55,11 @@ const MaxLag = 8
 // ErrDisk is wrapped by every error after which a Store cannot go on. A restart recovers or rebuilds the Store.
 var ErrDisk = errors.New("the record cannot be kept on this disk")
 
+// ErrOtherRecord says that settlement went back to older disks, and that a Store holds the history that was lost.
+var ErrOtherRecord = errors.New(
+	"this disk and settlement hold two different records; keep a copy of each, and see Disaster in docs/operating.md",
+)
+
 // A Store holds the record's blocks, and the rules.State that follows from them. Each oracle and each settlement member
 // has one. Only one goroutine may call Add and Pull, and any goroutine may call the other methods.
 type Store struct {
@@ -73,6 +78,8 @@ type Store struct {
 	ready atomic.Bool
 	// unreadable is the last block that a record stream found damaged, or 0.
 	unreadable atomic.Uint64
+	// contradicted is the last Head that was found to be of another history than settlement's; see MarkContradicted.
+	contradicted atomic.Pointer[Head]
 	// prover is set by ProveWith.
 	prover   *prover
 	isOracle bool
@@ -156,6 +163,10 @@ func (store *Store) Ready() bool { return store.ready.Load() }
 
 // SetReady sets what Ready reports. A member calls it as its log says. An oracle becomes ready with a proof.
 func (store *Store) SetReady(ready bool) { store.ready.Store(ready) }
+
+// MarkContradicted notes that settlement's record does not have the block of head. The disk may then hold the only copy
+// of a lost history, so Pull takes no checkpoint, which would erase it. The mark ends if a source continues that block.
+func (store *Store) MarkContradicted(head *Head) { store.contradicted.Store(head) }
 
 // publishHead replaces the Head with one of the current state, and wakes the goroutines that wait for a new Head.
 func (store *Store) publishHead() {

@@ -89,6 +89,9 @@ func (store *Store) Pull(
 			store.SetReady(false)
 		}
 		if header.Rebuild > 0 {
+			if store.contradicted.Load() == store.Head() {
+				return ErrOtherRecord
+			}
 			for _, other := range others {
 				if store.startsBefore(ctx, other, timeout, header.Rebuild) {
 					return fmt.Errorf("its record starts at block %d, and another's earlier", header.Rebuild)
@@ -99,7 +102,7 @@ func (store *Store) Pull(
 		for store.state.Height < header.Height {
 			b, err := in.block()
 			if err == nil {
-				err = store.Add(b)
+				err = store.addPulled(b)
 			}
 			if err != nil {
 				return err
@@ -108,6 +111,16 @@ func (store *Store) Pull(
 		return nil
 	})
 	return header, err
+}
+
+// addPulled is Add for a block from a source, which may be of another history.
+func (store *Store) addPulled(b *record.Block) error {
+	head := store.Head()
+	if head.Height > 0 && b.Number == head.Height+1 && b.ParentHash != head.Hash {
+		store.MarkContradicted(head)
+		return fmt.Errorf("%w: %w", record.ErrDamaged, ErrOtherRecord)
+	}
+	return store.Add(b)
 }
 
 // openStream asks a source for the blocks beyond the Store's head, decodes the header, and passes the rest to read.
