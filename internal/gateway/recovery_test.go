@@ -118,6 +118,24 @@ func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
 	}
 }
 
+func TestAShortStallDoesNotHideTheLongOneBeforeIt(t *testing.T) {
+	for _, hasTickedSince := range []bool{false, true} {
+		var stalls stallWatch
+		sent := time.Now()
+		woke := sent.Add(2 * maxQueueWait)
+		now := woke.Add(minStall)
+		stalls.tick(sent)
+		stalls.tick(woke)
+		if hasTickedSince {
+			stalls.tick(now)
+		}
+		silence := func() (time.Duration, error) { return now.Sub(sent), nil }
+		if arrived := stalls.earliestArrival(now, silence); arrived.After(sent) {
+			t.Errorf("with a tick since the second stall %t, the request is %v old", hasTickedSince, now.Sub(arrived))
+		}
+	}
+}
+
 func TestRequestsThatWaitedOnTheClientsMachineAreDatedBack(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

@@ -40,15 +40,14 @@ func (w *stallWatch) tick(now time.Time) {
 func (w *stallWatch) earliestArrival(now time.Time, silence func() (time.Duration, error)) time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case w.isStalled(now):
-		return w.lastTick
-	case now.Sub(w.ended) < catchUpTime:
-		return w.began
-	case now.Sub(w.ended) < backlogTime:
-		if silent, err := silence(); err != nil || now.Sub(w.ended)-silent < catchUpTime {
+	began, ended := w.began, w.ended
+	if w.isStalled(now) {
+		began, ended = w.lastTick, now
+	}
+	if now.Sub(ended) < backlogTime {
+		if silent, err := silence(); err != nil || now.Sub(ended)-silent < catchUpTime {
 			// The connection's own time counts too, because the backlog of one stall can cause another.
-			return now.Add(-max(silent, now.Sub(w.began)))
+			return now.Add(-max(silent, now.Sub(began)))
 		}
 	}
 	return now
