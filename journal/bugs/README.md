@@ -1,0 +1,238 @@
+# Bugs
+
+Each file says who found a bug, how it showed, what caused it, how it was fixed and at what cost, and which test shows
+it. Bugs 1 to 48 were collected from the journal and the documents, and independent testers found nearly all the others.
+Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
+[list](../bugs.md).
+
+Of 226 bugs, 182 are fixed, 28 are partly fixed and 16 are open. The README's [known
+issues](../../README.md#known-issues) say what remains.
+
+| number | bug | state |
+| --- | --- | --- |
+| 1 | [A chain that crashes during a rebuild forgets its highest promise](001-rebuild-forgets-highest-promise.md) | fixed |
+| 2 | [An override can give a position twice, and cannot reopen a chain that lost its disk](002-override-limits.md) | partly fixed |
+| 3 | [With five settlement members, a queued truncation can remove bytes that the record points at](003-queued-truncation-removes-record.md) | fixed |
+| 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | partly fixed |
+| 5 | [Clients can accept a retired key's receipt that nobody can claim](005-retired-key-unclaimable.md) | fixed |
+| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | partly fixed |
+| 7 | [`eth_sendBundle` promises a later block than `blockNumber` or `maxTimestamp` allows](007-bundle-gets-later-block.md) | fixed |
+| 8 | [A settlement member reports ready while far behind](008-member-ready-while-behind.md) | fixed |
+| 9 | [A node whose disk corrupts data still reports ready](009-corrupt-node-reports-ready.md) | fixed |
+| 10 | [Impossible void positions, or impossible Raft messages, crash the sequencers](010-unchecked-peer-messages.md) | fixed |
+| 11 | [The TypeScript client's two ways of sending do not share nonces](011-typescript-nonces-not-shared.md) | fixed |
+| 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | partly fixed |
+| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | partly fixed |
+| 14 | [Small wrong answers](014-small-wrong-answers.md) | partly fixed |
+| 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
+| 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
+| 17 | [Receipts that clients hold break when all sequencers vanish](017-held-receipts-break-when-all-die.md) | partly fixed |
+| 18 | [A paused leader signs receipts for blocks that have sealed](018-paused-leader-signs-for-sealed-blocks.md) | open |
+| 19 | [Promises are born broken after a leader dies in a stall, or all die](019-born-broken-after-a-death.md) | partly fixed |
+| 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | open |
+| 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
+| 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | open |
+| 23 | [Deciding many late entries at once holds the event loop](023-late-entries-hold-the-event-loop.md) | fixed |
+| 24 | [Service waits although a majority of the sequencers is up](024-majority-waits.md) | open |
+| 25 | [`outcome_unknown` comes later than G16's 5 s](025-outcome-unknown-after-5s.md) | fixed |
+| 26 | [Overload refuses light clients, and slowly](026-overload-refuses-light-clients.md) | partly fixed |
+| 27 | [A slow reader of a checkpoint can fill the sender's disk](027-no-pruning-during-transfer.md) | fixed |
+| 28 | [A replica that reads slowly is dialled again and again](028-slow-replica-redialled.md) | fixed |
+| 29 | [Unfiltered subscribers can fall behind for good at full load](029-unfiltered-subscribers-fall-behind.md) | partly fixed |
+| 30 | [The limits on restarts and on resuming after a stall are missed](030-limits-on-restarts.md) | open |
+| 31 | [A relayed call waits for its whole deadline if one server errs and the next is paused](031-relayed-call-waits-for-paused-node.md) | fixed |
+| 32 | [Suspending the machine, or a jump of a chain's clock, breaks promises](032-suspension-or-clock-jump.md) | partly fixed |
+| 33 | [Four failures in long runs were never explained](033-never-explained.md) | partly fixed |
+| 34 | [Whoever holds a bundle can land one leg alone, or make itself the beneficiary](034-one-leg-alone.md) | open |
+| 35 | [Account tables grow without bound, until the sequencers run out of memory](035-account-tables-without-bound.md) | fixed |
+| 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | partly fixed |
+| 37 | [A compromised gateway can name false senders, and collect the penalties](037-gateway-names-false-senders.md) | open |
+| 38 | [A dishonest operator, or a stolen signing key, takes all unreserved collateral at once](038-operator-takes-unreserved-collateral.md) | open |
+| 39 | [A removed gateway keeps its HTTP connections, and a node with an old `network.toml` accepts it again](039-removed-gateway-accepted-again.md) | partly fixed |
+| 40 | [Node tokens travel over plain HTTP and can be reused, and certificates never expire](040-node-tokens-can-be-reused.md) | open |
+| 41 | [A watcher gains up to 192 ether of large penalties, and 1,500 of ordinary ones, from an outage that it can see](041-watcher-gains-from-outage.md) | open |
+| 42 | [Anyone can raise the suggested fee cheaply, or get wallets refused that pay it](042-suggested-fee-can-be-raised.md) | open |
+| 43 | [Some floods cost their sender little, and slow others](043-cheap-floods.md) | open |
+| 44 | [The fault tests under load used a cut-off of 3 s, and excused `overloaded`](044-fault-tests-with-a-long-cutoff.md) | fixed |
+| 45 | [The judges allowed more than the documents promise](045-judges-allow-too-much.md) | fixed |
+| 46 | [Tests were relaxed after they had failed](046-tests-relaxed-after-failing.md) | fixed |
+| 47 | [Some checks have never been run on this version](047-never-run.md) | partly fixed |
+| 48 | [The p99 of 15 ms is not met](048-p99-over-15-ms.md) | open |
+| 49 | [A settlement member or oracle that meets a record of another version erases it](049-upgrade-erases-record.md) | fixed |
+| 50 | [`keelhaul init` overwrites the operator's only keys if genesis.json is missing](050-init-overwrites-keys.md) | fixed |
+| 51 | [Replacing disks one at a time erases up to a week of the record](051-new-disks-erase-history.md) | fixed |
+| 52 | [A chain that restarts on an old disk erases every transaction and Ethereum receipt](052-rebuild-erases-receipts.md) | partly fixed |
+| 53 | [A chain that is started with another chain's `--data` erases that chain's history](053-chain-erases-another-chains-data.md) | fixed |
+| 54 | [A signing key that was rotated on its host is destroyed by the next `ship`](054-ship-overwrites-rotated-key.md) | fixed |
+| 55 | [Two `keelhaul archive` runs that overlap damage a finished archive file](055-archive-twice-at-once.md) | fixed |
+| 56 | [`admin replace` silently undoes another edit that runs at the same time](056-replace-loses-concurrent-edits.md) | fixed |
+| 57 | [`keelhaul send --out` pays, then fails on a bad path, and the receipt is lost](057-send-out-loses-receipt.md) | fixed |
+| 58 | [A caller who resends after `nonce_too_high` pays twice if a gateway was paused](058-paid-twice-after-nonce-too-high.md) | fixed |
+| 59 | [A new `Send` of an equal payment returns the receipt of an earlier one](059-same-call-gets-old-receipt.md) | fixed |
+| 60 | [Twenty awaited ethers payments all succeed, and only eight are made](060-ethers-payments-collapse.md) | fixed |
+| 61 | [Both pipelines read the caller's call after `Send` has returned](061-send-keeps-callers-call.md) | fixed |
+| 62 | [With one settlement member cut off, `collateral deposit` confirms deposits that never happen](062-deposit-confirmed-but-lost.md) | fixed |
+| 63 | [The TypeScript SDK accepts a forged receipt that can never be claimed](063-typescript-accepts-unclaimable-receipt.md) | fixed |
+| 64 | [Kept promises are judged broken if the sequencers are down for over 390 blocks](064-late-statement-judged-broken.md) | fixed |
+| 65 | [If settlement's leader loses its links to the chains, kept promises are paid as broken](065-settlement-leader-cut-from-chains.md) | fixed |
+| 66 | [With slow commits, settlement makes blocks but records no statement](066-slow-settlement-records-nothing.md) | fixed |
+| 67 | [A chain with a long backlog keeps other chains' blocks out of the record](067-backlog-starves-other-chains.md) | fixed |
+| 68 | [With a gas limit above 22 billion, the book promises a block that settlement can never accept](068-block-too-long-for-settlement.md) | fixed |
+| 69 | [Restored sequencers sign a sequence number again if the chain that knows it starts late](069-sequence-signed-twice.md) | fixed |
+| 70 | [Putting a newer disk back after a restore leaves the sequencers with different books](070-newer-disk-splits-the-books.md) | fixed |
+| 71 | [A newer disk cannot be put back after a restore](071-newer-disk-cannot-be-put-back.md) | partly fixed |
+| 72 | [A sequencer with a stale genesis.json joins unnoticed](072-other-genesis-joins.md) | fixed |
+| 73 | [One settlement member that is cut off makes both clients hang, and call honored promises `unknown`](073-cut-off-member-hangs-clients.md) | fixed |
+| 74 | [While one settlement member is paused, gateways call recorded promises `unknown`, and take verdicts back](074-paused-member-takes-verdicts-back.md) | fixed |
+| 75 | [An oracle that follows a lagging member stays behind and ready for good](075-oracle-stays-with-lagging-member.md) | fixed |
+| 76 | [An oracle that restarts while one member is cut off reports ready too early](076-oracle-ready-before-caught-up.md) | fixed |
+| 77 | [A follower that the leader cannot hear stays ready](077-unheard-follower-ready.md) | fixed |
+| 78 | [A chain on an empty disk answers reads before it has caught up](078-stale-reads-while-catching-up.md) | fixed |
+| 79 | [A chain on an empty or old disk seals a different block under a number that it has already shown](079-shown-block-rewritten.md) | fixed |
+| 80 | [One bad answer from one gateway is final](080-bad-answer-is-final.md) | fixed |
+| 81 | [The TypeScript SDK reports `invalid_receipt` for a valid promise if it cannot refetch the signers](081-invalid-receipt-for-made-payment.md) | fixed |
+| 82 | [After `outcome_unknown`, a resend tells the user to sign again once 70 s have passed](082-late-resend-says-sign-again.md) | fixed |
+| 83 | [A wallet that repeats a transaction whose promise was replaced gets "nonce too low" early](083-wallet-repeat-refused-early.md) | fixed |
+| 84 | [After a wallet resends a transaction whose promise broke, `getReceipt` still gives the old promise](084-wallet-receipt-says-broken.md) | fixed |
+| 85 | [`eth_sendRawTransactionSync` reports success with a `keelhaulReceipt` for a broken promise](085-sync-returns-the-broken-receipt.md) | fixed |
+| 86 | [A stream of all future events skips those that happen while its first call fails over](086-stream-skips-at-start.md) | fixed |
+| 87 | [A burst makes the TypeScript SDK time out its own calls](087-typescript-starves-its-calls.md) | fixed |
+| 88 | [On a slow but working link, no payment gets its receipt, and a stream hangs](088-slow-link-gets-no-receipts.md) | fixed |
+| 89 | [On SIGTERM a gateway exits without answering calls that it has forwarded](089-sigterm-drops-forwarded-calls.md) | fixed |
+| 90 | [An HTTP client that closes its sending side gets its transaction executed, but no answer](090-half-closed-client-unanswered.md) | fixed |
+| 91 | [`WaitVerdict` fails with `claim_expired` in an outage, for a promise that was honored](091-wait-verdict-fails-in-outage.md) | fixed |
+| 92 | [`keelhaul verify --network F --tx` calls honest receipts invalid after an outage of settlement](092-offline-verify-rejects-honest-receipt.md) | fixed |
+| 93 | [One settlement member's corrupt disk ends the Go client's calls](093-no-failover-from-corrupt-member.md) | fixed |
+| 94 | [A claim in the last block of its window is paid, but the call answers `claim_expired`](094-last-block-claim-refused-but-paid.md) | fixed |
+| 95 | [Before `genesisTimeMs`, the network gives receipts that the clients reject](095-receipts-before-the-genesis-time.md) | fixed |
+| 96 | [A nearly idle gateway refuses almost half of a client's requests as `overloaded`](096-light-load-overloaded.md) | fixed |
+| 97 | [Concurrent transfers from one viem account are refused as "nonce too high"](097-parallel-wallet-sends-refused.md) | fixed |
+| 98 | [A chain resets its own gateway's connections, so ordinary reads fail](098-relayed-reads-evicted.md) | fixed |
+| 99 | [After the sequencers were away for 30 s, the book counts honored promises as lost](099-losses-that-were-never-paid.md) | fixed |
+| 100 | [If a settlement block covers more than eight slots, healthy senders get `sender_recovering`](100-short-slots-stop-senders.md) | fixed |
+| 101 | [A nearly full block can never be read with its transactions](101-full-block-unreadable.md) | fixed |
+| 102 | [The refusal of a bundle names a nonce or a price with which the next request is refused again](102-bundle-refusals-mislead.md) | fixed |
+| 103 | [On a damaged record, `archive` says "up to date" and `replay` judges only a part](103-damaged-record-archived-as-up-to-date.md) | partly fixed |
+| 104 | [`keelhaul archive` says that blocks were pruned, though two members hold them](104-archive-says-pruned-falsely.md) | fixed |
+| 105 | [After a `replace`, `status` reports health although one host has the old addresses](105-status-misses-stale-addresses.md) | fixed |
+| 106 | [`status` reports health while every request is refused for lack of collateral](106-status-healthy-without-collateral.md) | fixed |
+| 107 | [`status` reports a stopped network as healthy if another runs on the same ports](107-status-reports-another-network.md) | fixed |
+| 108 | [If one follower's fsync is slow, no leader is elected](108-slow-fsync-no-leader.md) | partly fixed |
+| 109 | [A leader that is cut off from the gateways keeps the lead](109-leader-cut-from-gateways.md) | fixed |
+| 110 | [A silent source of a checkpoint stops service for over 5 s](110-silent-checkpoint-source.md) | fixed |
+| 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
+| 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | partly fixed |
+| 113 | [`keelhaul up` cannot resume a network in which a chain is paused](113-up-never-resumes-with-paused-chain.md) | fixed |
+| 114 | [A small `tuning.silence_limit` stops every promise](114-silence-limit-stops-service.md) | fixed |
+| 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |
+| 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
+| 117 | [A chain on an empty or old disk stays down for as long as one follower is cut off](117-rebuild-stuck-on-follower.md) | fixed |
+| 118 | [A chain on an empty disk never comes back if one old block is damaged on settlement's leader](118-chain-rebuild-asks-only-the-leader.md) | fixed |
+| 119 | [Once a network has been stopped for hours, a chain that later loses its disk can never rebuild](119-rebuild-after-long-stop.md) | fixed |
+| 120 | [With a small `log_mib`, a follower fetches checkpoint after checkpoint](120-small-log-catch-up.md) | fixed |
+| 121 | [While one chain is down, the sequencers' `copies` log grows without bound](121-dead-chain-fills-disks.md) | fixed |
+| 122 | [A follower whose disk stalls grows without bound](122-stalled-follower-memory.md) | fixed |
+| 123 | [Lowering `log_mib` does not bring back sequencers whose disks are full](123-full-disk-does-not-recover.md) | fixed |
+| 124 | [After `log_mib` is lowered, the log stays at about 200 MiB](124-lowering-log-mib-frees-little.md) | fixed |
+| 125 | [A stranger's idle connections to a node's two ports crash it](125-two-ports-take-all-descriptors.md) | fixed |
+| 126 | [Whoever runs an oracle can crash all three sequencers with its node token](126-oracle-token-kills-nodes.md) | fixed |
+| 127 | [Reads of the pending nonce bypass the load shedder, and drive its capacity below zero](127-nonce-flood-wedges-gateway.md) | fixed |
+| 128 | [A subscription keeps up to 1 MiB of its parameters, uncharged](128-subscriptions-keep-uncharged-memory.md) | fixed |
+| 129 | [A stranger's 40 TLS handshakes a second keep a restarted follower or gateway out for 17 s or more](129-costly-handshakes-lock-out-peers.md) | fixed |
+| 130 | [Anyone can use up a sender's rate at a quiet gateway, by repeating its requests](130-repeats-use-up-senders-rate.md) | fixed |
+| 131 | [In the TypeScript SDK, one call with `data: null` ends the process](131-typescript-bad-call-kills-process.md) | fixed |
+| 132 | [One wrong field in `keelhaul_network` crashes the program that uses the Go client](132-go-panics-on-lying-gateway.md) | fixed |
+| 133 | [`keelhaul verdict` and `claim` ignore Ctrl-C and SIGTERM while they wait for standard input](133-commands-ignore-signals.md) | fixed |
+| 134 | [A leader that can send but no longer hears its followers leaves a gap of up to 0.7 s](134-deaf-leader-gap.md) | fixed |
+| 135 | [A wallet's repeat can wait 8 s for `outcome_unknown`](135-wallet-answer-after-5s.md) | fixed |
+| 136 | [When a gateway sends a frame again, a sender's earlier request can be admitted after its later one](136-resend-admits-out-of-order.md) | fixed |
+| 137 | [A subscriber that reads steadily is disconnected as if it had read nothing for 10 s](137-steady-subscriber-disconnected.md) | fixed |
+| 138 | [`admin replace` moves a TLS gateway without a certificate for its new host](138-replace-breaks-https-gateway.md) | fixed |
+| 139 | [Standard Ethereum reads that need no EVM do not exist at /chain/NAME](139-ethereum-methods-missing.md) | fixed |
+| 140 | [An oracle or member that once cannot open `fold.checkpoint` erases its record](140-unreadable-file-erases-record.md) | fixed |
+| 141 | [A chain that once cannot open `accounts.v1` erases all its transactions](141-unreadable-file-erases-chain.md) | fixed |
+| 142 | [If one settlement member's clock is a week ahead for a moment, every node erases the record's history](142-one-members-clock-erases-record.md) | fixed |
+| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | open |
+| 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
+| 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
+| 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | partly fixed |
+| 147 | [`admin hand-over --to` deposes the leader for a sequencer whose key is not active](147-hand-over-to-inactive-key.md) | fixed |
+| 148 | [After a chain's fast clock is corrected, the sequencers promise a block that is over a minute away](148-far-promises-after-chain-clock-step.md) | fixed |
+| 149 | [A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve](149-late-statement-has-no-reserve.md) | fixed |
+| 150 | [After a key rotation, a settlement member that is cut off refuses a valid claim](150-cut-off-member-refuses-valid-claim.md) | fixed |
+| 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
+| 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
+| 153 | [While one oracle is behind, a wallet's resend of a broken promise is confirmed](153-wallet-resend-trusts-lagging-oracle.md) | fixed |
+| 154 | [A gateway whose clock is slow executes a bundle whose last block has sealed](154-slow-gateway-executes-expired-bundle.md) | fixed |
+| 155 | [While one oracle restarts, the gateway passes on the other's `pruned`](155-pruned-final-while-oracle-restarts.md) | fixed |
+| 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
+| 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
+| 158 | [With `salt: null` or `maxBlocksAhead: 3n`, the TypeScript SDK pays, and then throws a TypeError](158-typescript-pays-then-throws.md) | fixed |
+| 159 | [`keelhaul send --out FILE \| head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
+| 160 | [One bad request in a pipeline fails the valid payments of its batch](160-one-bad-call-fails-its-batch.md) | fixed |
+| 161 | [A bundle in which one leg has a sufficient tip is never repriced](161-bundle-with-tip-never-repriced.md) | fixed |
+| 162 | [When a gateway is down, the Go client and the commands print the user's API key](162-errors-quote-api-key.md) | fixed |
+| 163 | [After a long disk stall and the leader's death, a request gets a second promise before 60 s are over](163-stall-shortens-repeat-window.md) | fixed |
+| 164 | [After a large bundle has spilled into the next block, the base fee is refused although the first block has room](164-spill-closes-block-with-room.md) | fixed |
+| 165 | [A wallet sees a payment in its balance, and cannot spend it](165-received-funds-not-spendable.md) | fixed |
+| 166 | [After a node is moved off a host that stays in use, `ship` starts it there again](166-ship-starts-moved-node-twice.md) | fixed |
+| 167 | [A `key signer` that fails on a full disk leaves an empty signing key](167-failed-key-signer-leaves-empty-key.md) | fixed |
+| 168 | [`replay --archive` prints old totals if `--data` names no record](168-replay-ignores-unreadable-record.md) | fixed |
+| 169 | [BondSlashed and PromisesBroken fire for an old incident](169-alerts-fire-for-old-losses.md) | fixed |
+| 170 | [While the sequencers' disks stall, no alert says that no promise is made](170-stall-raises-no-alert.md) | fixed |
+| 171 | [The runbook's Prometheus never scrapes gateways that serve TLS](171-tls-gateways-never-scraped.md) | fixed |
+| 172 | [A sender that is over its rate cannot get its existing promise again](172-sender-rate-refuses-repeats.md) | fixed |
+| 173 | [With the oracles 4 ms away, 2,000 idle subscribers delay everyone's events by 4 to 20 s](173-idle-subscribers-delay-events.md) | fixed |
+| 174 | [An override drops promises that the surviving disks hold](174-override-drops-surviving-promises.md) | fixed |
+| 175 | [A follower decides a late entry with its old block windows, and stops](175-follower-decides-with-old-windows.md) | fixed |
+| 176 | [A follower with no room for a checkpoint fetches it again and again](176-full-follower-retries-its-fetch.md) | fixed |
+| 177 | [A block whose promises are already honored reads as null at its chain](177-honored-block-reads-null.md) | fixed |
+| 178 | [A miss that becomes final exactly at its deadline is not charged to the chain's budget](178-miss-at-deadline-uncounted.md) | fixed |
+| 179 | [A machine that is shipped to under two names refuses most of its nodes after a reboot](179-machine-with-two-names.md) | fixed |
+| 180 | [`status` reports health for a node that still listens at its old peer port](180-status-misses-new-peer-port.md) | fixed |
+| 181 | [`status` reports health although a sequencer cannot decrypt its new key](181-status-misses-unopenable-key.md) | fixed |
+| 182 | [`keelhaul up` stops a network whose launch is over five minutes ahead](182-up-stops-before-launch-time.md) | fixed |
+| 183 | [One bad bit erases a chain's later transactions, if settlement has pruned their blocks](183-one-bit-erases-chain-history.md) | fixed |
+| 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | partly fixed |
+| 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
+| 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
+| 187 | [`eth_getTransactionByHash` denies a landed transaction while the sequencers do not answer](187-landed-transaction-reads-null.md) | fixed |
+| 188 | [viem's `watchEvent` fails for ever after its chain restarts](188-viem-watcher-dead-after-chain-restart.md) | fixed |
+| 189 | [A rebuild gives up on the sequencers' logs before it has their newest transactions](189-rebuild-times-out-before-newest.md) | fixed |
+| 190 | [`replay` and `archive` take another network's disk without a warning](190-replay-takes-another-networks-disk.md) | partly fixed |
+| 191 | [While settlement is down, polls for receipts keep every other read of a chain waiting](191-receipt-polls-starve-reads.md) | fixed |
+| 192 | [After a power cut of a chain and the sequencers, the chain seals without the last receipt's leg](192-chain-trusts-restarted-sequencers.md) | fixed |
+| 193 | [A restarted chain takes back blocks that it has shown, if it hears only a deposed settlement leader](193-restarted-chain-believes-deposed-leader.md) | fixed |
+| 194 | [Restored sequencers that have noticed a lost promise sign its number again after a rolling restart](194-restart-forgets-the-witness.md) | fixed |
+| 195 | [After a chain's false report, an override leaves the sequencers unable to elect, for good](195-false-report-wrecks-the-override.md) | partly fixed |
+| 196 | [After a stall of the sequencers' disks, followers stop with "two different histories"](196-follower-stops-after-stall.md) | fixed |
+| 197 | [While a chain is cut off from settlement, the resend of a broken promise is "already known"](197-already-known-for-broken-promise.md) | fixed |
+| 198 | [A busy gateway that was paused executes requests whose clients have left](198-paused-gateway-forwards-old-requests.md) | fixed |
+| 199 | [On SIGTERM a gateway drops the receipts of a client that is behind in reading](199-sigterm-resets-unread-answers.md) | fixed |
+| 200 | [With 4,096 open files, a burst of reads makes a gateway reset its clients](200-read-burst-resets-clients.md) | fixed |
+| 201 | [Behind a load balancer, a wallet's concurrent transfers are refused as "nonce too high"](201-gap-filled-at-other-gateway.md) | fixed |
+| 202 | [Refused wallet transactions get past the rate limit several times over](202-credit-wait-multiplies-requests.md) | fixed |
+| 203 | [After a lost connection to a chain, a block filter skips blocks and no call fails](203-resent-filter-poll-skips-blocks.md) | fixed |
+| 204 | [Four addresses switch off the wait for nonce gaps for every wallet](204-held-slots-taken.md) | fixed |
+| 205 | [Held transactions lose the order in which they were sent](205-held-transactions-lose-their-order.md) | partly fixed |
+| 206 | [Lookups of promised transactions hold up a WebSocket's sends until the next block](206-lookups-hold-up-websocket.md) | fixed |
+| 207 | [`keelhaul send --out PIPE` and `verify --network PIPE` ignore SIGTERM](207-named-pipe-ignores-signals.md) | fixed |
+| 208 | [One paused gateway holds a pipeline for two minutes](208-large-batch-waits-for-paused-gateway.md) | fixed |
+| 209 | [A payment ends in `malformed`, and is made all the same](209-paid-but-malformed-after-401.md) | fixed |
+| 210 | [After pruning, a resend says that a payment that was made was never included](210-pruned-payment-called-not-included.md) | fixed |
+| 211 | [The advice of `keelhaul send` makes a payment that `--min-penalty` forbade](211-resend-hint-drops-limits.md) | fixed |
+| 212 | [A new stream skips events if settlement's clock steps ahead before its first page](212-stream-skips-after-clock-step.md) | partly fixed |
+| 213 | [A host name outside ASCII makes the operator's commands panic](213-host-outside-ascii.md) | fixed |
+| 214 | [After a restore, an oracle that holds the lost history stays ready](214-oracle-of-lost-history-stays-ready.md) | fixed |
+| 215 | [Posts that followers relay fill the links between members, and settlement stops](215-relayed-posts-choke-settlement.md) | fixed |
+| 216 | [A deposit that is repeated as advised is confirmed, though another took its nonce](216-repeated-deposit-confirmed-but-lost.md) | fixed |
+| 217 | [A retired key can sign a promise of a coming block, and `keelhaul verify` accepts it](217-retired-key-forges-for-ever.md) | fixed |
+| 218 | [After two large bundles have spilled, the base fee is refused although the first block has room](218-second-spill-refuses-base-fee.md) | fixed |
+| 219 | [A node waits up to 5 ms for each line of its log](219-logging-waits-for-its-file.md) | fixed |
+| 220 | [A bundle that uses one nonce twice is told that the nonce is spent](220-duplicate-nonce-called-spent.md) | fixed |
+| 221 | [`eth_call` and `eth_estimateGas` refuse a transaction whose `data` is null](221-null-data-refused.md) | fixed |
+| 222 | [Invalid UTF-8 in a binary WebSocket message comes back in a text message](222-binary-frame-echoed-as-text.md) | fixed |
+| 223 | [After a long stop, a few readers of one settlement block make the oracles' answers wait or fail](223-catch-up-block-reads-stop-proofs.md) | fixed |
+| 224 | [`status` reports health although a changed password no longer opens a sequencer's key](224-status-misses-changed-password.md) | fixed |
+| 225 | [Promises are born broken when a majority of the sequencers restarts](225-two-restarts-break-promises.md) | open |
+| 226 | [One slightly slow chain delays the receipts of all chains](226-slightly-slow-chain-delays-all.md) | open |
