@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 226 bugs, 182 are fixed, 28 are partly fixed and 16 are open. The README's [known
+Of 233 bugs, 187 are fixed, 29 are partly fixed and 17 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -236,3 +236,10 @@ issues](../../README.md#known-issues) say what remains.
 | 224 | [`status` reports health although a changed password no longer opens a sequencer's key](224-status-misses-changed-password.md) | fixed |
 | 225 | [Promises are born broken when a majority of the sequencers restarts](225-two-restarts-break-promises.md) | open |
 | 226 | [One slightly slow chain delays the receipts of all chains](226-slightly-slow-chain-delays-all.md) | open |
+| 227 | [After a pause, a gateway executes old requests that queue behind new ones](227-old-requests-pass-behind-new-ones.md) | fixed |
+| 228 | [After a pause, a gateway executes old requests that did not fit into its sockets](228-large-backlog-counts-as-new.md) | open |
+| 229 | [On a slow uplink with a deep queue, a large request always ends in `outcome_unknown`](229-probe-aborts-slow-upload.md) | fixed |
+| 230 | [A client at 40% of its rate gets `rate_limited` if its transfers arrive out of order](230-gap-checks-spend-the-rate.md) | fixed |
+| 231 | [After a restore, an oracle that holds the only copy of the lost blocks erases them once the members prune](231-oracle-erases-lost-history.md) | partly fixed |
+| 232 | [An operator who has retired every key can never withdraw its escrow](232-withdrawal-never-leaves-after-retirement.md) | fixed |
+| 233 | [On a busy machine, a gateway that was paused executes requests whose clients have left](233-second-stall-hides-the-first.md) | fixed |

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -136,16 +137,21 @@ func TestAHostsDirectoryGetsNoNewSigningKey(t *testing.T) {
 	}
 }
 
+// The change runs in a child process that may write no byte to a file, as on a full disk. In this process, that limit
+// would also hit the files of the go command.
 func TestAKeyChangeThatFailsLeavesTheOldKey(t *testing.T) {
+	const dirVariable = "KEELHAUL_TEST_FULL_DIR"
+	if dir := os.Getenv(dirVariable); dir != "" {
+		must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{}))
+		_, err := must(Load(dir)).ReplaceSigningKey("sequencer")
+		fmt.Println(err)
+		return
+	}
 	n := smallNetwork(t)
-	// A file of no bytes is the most that may be written, as on a full disk. Go ignores the signal that goes with it.
-	var limit syscall.Rlimit
-	must(0, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
-	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: limit.Max}))
-	_, err := n.ReplaceSigningKey("sequencer")
-	must(0, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
-	if err == nil || storedSigner(n) != n.Genesis.Signers[0] {
-		t.Fatalf("the old key is gone, or the error is missing: %v", err)
+	t.Setenv(dirVariable, n.Dir)
+	output, _ := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput() // The output says how it ended.
+	if !strings.Contains(string(output), syscall.EFBIG.Error()) || storedSigner(n) != n.Genesis.Signers[0] {
+		t.Fatalf("the old key is gone, or the change did not fail: %s", output)
 	}
 }
 
