@@ -49,7 +49,8 @@ func includeFullBundle(t *testing.T, g *gateway, chain int) {
 }
 
 // TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly runs a network with and without use_libsecp256k1. The
-// metrics of a gateway and a chain must show that the setting decides which code recovers senders.
+// metrics of a gateway and a chain must show that the setting decides which code recovers senders. Those of the
+// sequencers must show that they recover the senders too.
 func TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly(t *testing.T) {
 	t.Parallel()
 	processorHasSIMD := secp256k1.BackendBatchSizes().Pass > 1
@@ -61,6 +62,13 @@ func TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly(t *testing.T) {
 			}})
 			g := connect(t, network.Gateway(0))
 			includeFullBundle(t, g, quay)
+			bySequencers := 0.0
+			for _, sequencer := range network.Config.Of(config.Sequencer) {
+				url := sequencer.URL()
+				bySequencers += metricValue(t, url, `keelhaul_signatures_recovered_total{by="assembly"}`)
+				bySequencers += metricValue(t, url, `keelhaul_signatures_recovered_total{by="libsecp256k1"}`)
+			}
+			equal(t, "whether a sequencer checked the gateway's senders", bySequencers >= promise.MaxLegs, true)
 			for _, url := range []string{g.url, network.Config.Locate("quay").URL()} {
 				byAssembly := metricValue(t, url, `keelhaul_signatures_recovered_total{by="assembly"}`)
 				byLibrary := metricValue(t, url, `keelhaul_signatures_recovered_total{by="libsecp256k1"}`)

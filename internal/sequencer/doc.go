@@ -8,9 +8,9 @@
 //
 // # The path of a request
 //
-// A gateway sends its requests in frames. The leader queues each frame, with a Reply that follows the frame to the end
-// (sessions.go, propose.go). docs/architecture.md follows a request through all the nodes. The steps below are only the
-// part inside the sequencers, through which Sequencer.Flush takes the frame:
+// A gateway sends its requests in frames. The leader checks each frame (frames.go) and queues it, with a Reply that
+// follows the frame to the end (sessions.go, propose.go). docs/architecture.md follows a request through all the nodes.
+// The steps below are only the part inside the sequencers, through which Sequencer.Flush takes the frame:
 //
 //  1. Propose (propose.go). The leader puts queued frames into a log entry, with the settlement status (settlement.go)
 //     and a block window for each chain, which says which blocks the requests may get (window.go).

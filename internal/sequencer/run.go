@@ -85,6 +85,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		go func() { h.Fail(h.repeats.run()) }()
 	}
 	n.Status = s.status
+	n.Prepare = h.dropFalseFrames
 	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return s.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))

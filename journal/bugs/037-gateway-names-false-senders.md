@@ -1,15 +1,16 @@
 # 37. A compromised gateway can name false senders, and collect the penalties
 
-- **State:** open
+- **State:** fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** The documents listed it. The chain drops a leg whose sender is false, and the escrow pays.
 - **Cause:** Only gateways check a transaction's signature before the promise is made.
-- **Fix:** Not attempted. The leader could recover every sender again before it proposes, as a new stage of its
-  pipeline. That is the most expensive step of a request, and it would move from gateways, which can be added, to the
-  one leader. No user's promise is broken: a gateway is the operator's own node,
-  [security.md](../../docs/security.md#not-defended) names this limit, the loss is bounded by each chain's budget (G14),
-  and the gateway can be removed.
-- **Cost:** none
-- **Test:** `TestAGatewayCannotNameAFalseSender` is expected to fail.
-- **Known issue:** Whoever controls a gateway can buy promises that are sure to break, and collect their penalties from
-  the operator, up to each chain's budget.
+- **Fix:** A sequencer checks every frame before its event loop sees it, on the goroutine that reads from the gateway.
+  It recovers each sender and hash, and applies `Tx.Check`, because a chain also voids a leg with too little gas or too
+  low a fee. The frame must end with a whole request, or joining it to the next frame could complete one that nobody has
+  checked. A frame that fails is dropped and logged, which stops its session.
+- **Cost:** The leader spent 10 µs on each transaction in `BenchmarkCheckFrame`, on a busy machine with AVX-512 IFMA.
+  That is about half a core at full load, and 0.15 ms for a frame of 16. It will be several cores without that
+  instruction set, or with `use_libsecp256k1`. The latency at full load was not measured.
+- **Test:** `TestAGatewayCannotNameAFalseSender` tries seven kinds of false frame.
+  `TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly` shows that a real sequencer checks the senders. Both
+  fail without the fix.

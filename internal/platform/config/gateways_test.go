@@ -48,15 +48,15 @@ func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
 	running := smallNetwork(t)
 	checker := must(running.NodeTokens("gateway"))
 	added := must(AddGateway(running.Dir, "elsewhere", 0))
-	token := must(must(Load(running.Dir)).NodeTokens(added.Name)).For("host:1")
-	if sender, ok := checker.Check(token); !ok || sender.Role != Gateway {
+	issuer := must(must(Load(running.Dir)).NodeTokens(added.Name))
+	if sender, ok := checker.Check(issuer.For("host:1")); !ok || sender.Role != Gateway {
 		t.Fatalf("the new gateway is taken for %+v", sender)
 	}
 
 	must(0, RemoveGateway(running.Dir, added.Name))
 	isAccepted := func(checker *NodeTokens) bool {
 		forceReload(running)
-		_, ok := checker.Check(token)
+		_, ok := checker.Check(issuer.For("host:1"))
 		return ok
 	}
 	if isAccepted(checker) || isAccepted(must(must(Load(running.Dir)).NodeTokens("gateway"))) {

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -44,9 +43,7 @@ func TestANodeTokenIsValidOnlyFromACallerInTheNetworkToItsReceiver(t *testing.T)
 			t.Errorf("%s takes the token of %s for that of %q: %t", c.checker, c.sender, sender.Name, ok)
 		}
 	}
-	oracle := must(ours.Identity("oracle")).certificate
-	signature := ed25519.Sign(oracle.PrivateKey.(ed25519.PrivateKey), tokenMessage("settlement"))
-	token := tokenEncoding.EncodeToString(append(signature, oracle.Certificate[0]...))
+	token := must(ours.NodeTokens("oracle")).issue("settlement")
 	if _, ok := must(ours.NodeTokens("settlement")).Check(token); !ok {
 		t.Error("a settlement member refuses an oracle's token")
 	}

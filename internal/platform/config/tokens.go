@@ -4,31 +4,57 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 var tokenEncoding = base64.StdEncoding.Strict()
 
+const (
+	// serialBytes is the size of a token's serial: the sender's run, and the token's number in that run.
+	serialBytes = 16
+	// tokenWindow is how many later tokens may overtake a token on its way. It is twice the calls that a gateway can
+	// have in progress.
+	tokenWindow = 4096
+	// maxTokenRuns is how many runs of one sender a receiver remembers. It forgets the run that began first.
+	maxTokenRuns = 8
+)
+
 // NodeTokens issues and checks node tokens. A token lets a node distinguish the HTTP requests of gateways and oracles
 // from those of unauthenticated clients, even when both come from the same IP address.
 //
-// A token is the sending node's signature over the receiving node's name, followed by the sending node's certificate.
-// The signature covers that name, so no other receiver accepts the token. A token travels unencrypted. An eavesdropper
-// could replay it. So it may raise the sending node's limits, but must never authorize anything else.
+// A token is a serial, the sending node's signature over that serial and the receiving node's name, and the sending
+// node's certificate. No other receiver accepts the token, and its own receiver accepts it only once, so a copy is
+// worth nothing. But a token travels unencrypted, and a receiver that restarts forgets which ones it has seen. So a
+// token may raise the sending node's limits, but must never authorize anything else.
 type NodeTokens struct {
 	network  *Network
 	self     string
 	identity *Identity
+	// run is the time at which this process began to issue tokens. Receivers never compare it with their own clocks.
+	run uint64
 
-	// issued maps each receiver's host:port to an issuedToken.
-	issued sync.Map
-	// accepted maps each valid token to the Node that sent it. The map stays small, because each node has only one
-	// token for this receiver.
-	accepted sync.Map
+	// issued holds the number of the last token for each receiver, by name.
+	issued map[string]*atomic.Uint64
+	// senders maps the signed part of each recognized certificate to its *tokenSender. Anyone could vary the rest of a
+	// certificate, and so make a used token look like the first of a new sender.
+	senders sync.Map
 }
 
-type issuedToken struct{ receiver, text string }
+// A tokenSender is a node that may send tokens, with those that it has used.
+type tokenSender struct {
+	Node
+	key ed25519.PublicKey
+
+	mu sync.Mutex
+	// used holds, for each run, the highest number that has been accepted with each remainder modulo tokenWindow.
+	used map[uint64]*[tokenWindow]uint64
+}
 
 // NodeTokens returns the NodeTokens of the named node.
 func (n *Network) NodeTokens(name string) (*NodeTokens, error) {
@@ -36,63 +62,111 @@ func (n *Network) NodeTokens(name string) (*NodeTokens, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &NodeTokens{network: n, self: name, identity: identity}, nil
+	t := &NodeTokens{
+		network: n, self: name, identity: identity,
+		run: uint64(time.Now().UnixNano()), issued: map[string]*atomic.Uint64{},
+	}
+	for _, node := range n.Nodes {
+		t.issued[node.Name] = new(atomic.Uint64)
+	}
+	return t, nil
 }
 
-// For returns the token to send to the node that serves HTTP at host:port, or "" if no node does.
+// For returns a new token for one request to the node that serves HTTP at host:port, or "" if no node does.
 func (t *NodeTokens) For(address string) string {
-	cached, _ := t.issued.Load(address)
-	if token, ok := cached.(issuedToken); ok && t.network.Locate(token.receiver).HTTP == address {
-		return token.text
-	}
-	certificate := t.identity.certificate
-	key, isEd25519 := certificate.PrivateKey.(ed25519.PrivateKey)
 	for _, node := range t.network.Nodes {
-		if isEd25519 && t.network.Locate(node.Name).HTTP == address {
-			signature := ed25519.Sign(key, tokenMessage(node.Name))
-			token := tokenEncoding.EncodeToString(append(signature, certificate.Certificate[0]...))
-			t.issued.Store(address, issuedToken{node.Name, token})
-			return token
+		if t.network.Locate(node.Name).HTTP == address {
+			return t.issue(node.Name)
 		}
 	}
 	return ""
 }
 
-// Check returns the gateway or oracle that issued the token. It returns false unless the token is valid for this node.
-func (t *NodeTokens) Check(token string) (sender Node, ok bool) {
-	if known, ok := t.accepted.Load(token); ok {
-		sender = known.(Node)
-		if t.IsRevoked(sender.Name) {
-			t.accepted.Delete(token)
-			return Node{}, false
-		}
-		return sender, true
+func (t *NodeTokens) issue(receiver string) string {
+	certificate := t.identity.certificate
+	key, isEd25519 := certificate.PrivateKey.(ed25519.PrivateKey)
+	if !isEd25519 {
+		return ""
 	}
+	serial := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, t.run), t.issued[receiver].Add(1))
+	signature := ed25519.Sign(key, tokenMessage(receiver, serial))
+	return tokenEncoding.EncodeToString(slices.Concat(serial, signature, certificate.Certificate[0]))
+}
+
+// Check returns the gateway or oracle that issued the token. It returns false unless the token is valid for this node,
+// and has not been used before.
+func (t *NodeTokens) Check(token string) (Node, bool) {
+	const certificateStart = serialBytes + ed25519.SignatureSize
 	raw, err := tokenEncoding.DecodeString(token)
-	if err != nil || len(raw) < ed25519.SignatureSize {
+	if err != nil || len(raw) < certificateStart {
 		return Node{}, false
 	}
-	signature := raw[:ed25519.SignatureSize]
-	certificate, err := x509.ParseCertificate(raw[ed25519.SignatureSize:])
+	serial, signature := raw[:serialBytes], raw[serialBytes:certificateStart]
+	sender := t.senderOf(raw[certificateStart:])
+	if sender == nil || t.IsRevoked(sender.Name) {
+		return Node{}, false
+	}
+	if !ed25519.Verify(sender.key, tokenMessage(t.self, serial), signature) {
+		return Node{}, false
+	}
+	if !sender.use(binary.BigEndian.Uint64(serial), binary.BigEndian.Uint64(serial[8:])) {
+		return Node{}, false
+	}
+	return sender.Node, true
+}
+
+// senderOf returns the owner of a certificate, or nil unless that is a node which may send tokens to this one.
+func (t *NodeTokens) senderOf(der []byte) *tokenSender {
+	certificate, err := x509.ParseCertificate(der)
 	if err != nil {
-		return Node{}, false
+		return nil
 	}
-	if certificate.CheckSignature(x509.PureEd25519, tokenMessage(t.self), signature) != nil {
-		return Node{}, false
+	signedPart := string(certificate.RawTBSCertificate)
+	if known, ok := t.senders.Load(signedPart); ok {
+		return known.(*tokenSender)
 	}
-	sender, err = t.identity.Recognize(certificate)
+	key, isEd25519 := certificate.PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return nil
+	}
+	node, err := t.identity.Recognize(certificate)
 	// An oracle calls only settlement members, and no other node has a reason to trust it.
 	receiver, _ := t.network.Node(t.self)
-	maySendTokens := sender.Role == Gateway || (sender.Role == Oracle && receiver.Role == Settlement)
+	maySendTokens := node.Role == Gateway || (node.Role == Oracle && receiver.Role == Settlement)
 	if err != nil || !maySendTokens {
-		return Node{}, false
+		return nil
 	}
-	t.accepted.Store(token, sender)
-	return sender, true
+	sender := &tokenSender{Node: node, key: key, used: map[uint64]*[tokenWindow]uint64{}}
+	known, _ := t.senders.LoadOrStore(signedPart, sender)
+	return known.(*tokenSender)
+}
+
+// use records a token as used. It reports false if the token may have been used before.
+func (s *tokenSender) use(run, number uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.used[run] == nil {
+		if len(s.used) == maxTokenRuns {
+			first := slices.Min(slices.Collect(maps.Keys(s.used)))
+			if run < first {
+				return false
+			}
+			delete(s.used, first)
+		}
+		s.used[run] = new([tokenWindow]uint64)
+	}
+	highest := &s.used[run][number%tokenWindow]
+	if number <= *highest {
+		return false
+	}
+	*highest = number
+	return true
 }
 
 // IsRevoked reports whether the tokens of the named node are no longer valid, because it is a removed gateway.
 func (t *NodeTokens) IsRevoked(name string) bool { return t.network.IsRemoved(name) }
 
 // tokenMessage returns the message that a token signs. Its wording is part of the protocol.
-func tokenMessage(receiver string) []byte { return fmt.Appendf(nil, "Keelhaul pass for %s", receiver) }
+func tokenMessage(receiver string, serial []byte) []byte {
+	return fmt.Appendf(nil, "Keelhaul pass %x for %s", serial, receiver)
+}

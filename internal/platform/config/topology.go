@@ -75,7 +75,7 @@ type Tuning struct {
 	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
-	// UseLibsecp256k1 makes gateways and chains recover every transaction's sender with libsecp256k1, in place of
+	// UseLibsecp256k1 makes every node recover the senders of transactions with libsecp256k1, in place of
 	// Keelhaul's own assembly, which cryptographers have not audited. It is off by default because a signature recovery
 	// then takes up to ten times as long. Turn it on if audited code matters more than the extra cores. See
 	// journal/lanes.md.

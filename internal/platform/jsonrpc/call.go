@@ -98,6 +98,7 @@ func sendPastEvictions(request *http.Request) (*http.Response, error) {
 		}
 		rpcclient.Sleep(request.Context(), pause)
 		request = request.Clone(request.Context())
+		ratelimit.AddNodeToken(request) // The receiver may have seen the first token.
 		if request.Body, err = request.GetBody(); err != nil {
 			return nil, err
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // useTokensOfALoneGateway makes this process a gateway whose address is gateway:1, and returns its network.
@@ -116,13 +115,12 @@ func TestAnOverheardNodeTokenIsWorthNothing(t *testing.T) {
 	address := serveGuarded(t)
 	own := httptest.NewRequest(http.MethodPost, "http://gateway:1/", nil)
 	AddNodeToken(own)
-	sendOnNewConnection(t, address, own)
-	knownbug.Expect(t, 40, func() error {
-		strangers := httptest.NewRequest(http.MethodPost, "http://gateway:1/", strings.NewReader("another call"))
-		strangers.Header.Set(tokenHeader, own.Header.Get(tokenHeader))
-		if _, status := sendOnNewConnection(t, address, strangers); status == http.StatusOK {
-			return errors.New("a stranger who copies a node token has no limit on its rate (G44)")
-		}
-		return nil
-	})
+	if _, status := sendOnNewConnection(t, address, own); status != http.StatusOK {
+		t.Fatalf("the token is refused with %d", status)
+	}
+	strangers := httptest.NewRequest(http.MethodPost, "http://gateway:1/", strings.NewReader("another call"))
+	strangers.Header.Set(tokenHeader, own.Header.Get(tokenHeader))
+	if _, status := sendOnNewConnection(t, address, strangers); status == http.StatusOK {
+		t.Error("a stranger who copies a node token has no limit on its rate")
+	}
 }

@@ -1,13 +1,11 @@
 package admission
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
@@ -23,18 +21,6 @@ func TestTheHolderOfABundleCannotLandOneLegAlone(t *testing.T) {
 		bundle := r.ask(r.request(payment, counterpayment))
 		if alone.Batch != nil && bundle.Batch == nil {
 			return fmt.Errorf("one leg is promised alone, and the bundle gets %s (B11)", bundle.Refusal.String())
-		}
-		return nil
-	})
-}
-
-func TestAGatewayCannotNameAFalseSender(t *testing.T) {
-	r := newRig(t)
-	request := r.request(spend{from: 1})
-	request.Txs[0].From = txtest.Sender // That account has signed nothing.
-	knownbug.Expect(t, 37, func() error {
-		if d := r.ask(request); d.Batch != nil && promiseOf(d).Beneficiary == txtest.Sender {
-			return errors.New("a leg that its chain must drop is promised, for a beneficiary of the gateway's choice")
 		}
 		return nil
 	})

@@ -1,0 +1,72 @@
+package sequencer
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+)
+
+func decodedTransfer(t testing.TB, chainID uint64, changes ...func(*types.DynamicFeeTx)) ethtx.Tx {
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(chainID, 0, changes...)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tx
+}
+
+func encodedRequest(txs ...ethtx.Tx) []byte {
+	return protocol.AppendRequest(nil, &protocol.Request{Txs: txs, MaxBlocksAhead: 1})
+}
+
+func TestAGatewayCannotNameAFalseSender(t *testing.T) {
+	g := genesis.Default(time.Now())
+	h := &nodeHost{Node: &node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)}}
+	valid := decodedTransfer(t, g.Chains[0].ChainID)
+	falseSender, falseHash, unsigned := valid, valid, valid
+	falseSender.From = common.Address{1}
+	falseHash.Hash = common.Hash{1}
+	unsigned.Raw = slices.Clone(valid.Raw)
+	unsigned.Raw[len(unsigned.Raw)-common.HashLength] = 0xff // This makes s too large.
+	tooLittleGas := decodedTransfer(t, valid.ChainID, func(tx *types.DynamicFeeTx) { tx.Gas-- })
+	request := encodedRequest(valid)
+	query := protocol.AppendRequest(nil, &protocol.Request{Kind: protocol.KindNonce})
+
+	for name, frame := range map[string][]byte{
+		"a false sender":               slices.Concat(request, query, encodedRequest(valid, falseSender)),
+		"a false hash":                 encodedRequest(falseHash),
+		"no valid signature":           encodedRequest(unsigned),
+		"a leg that its chain refuses": encodedRequest(tooLittleGas),
+		"an unknown chain":             encodedRequest(decodedTransfer(t, 1)),
+		"a request that is cut short":  request[:len(request)-1],
+		"too many requests":            slices.Repeat(request, protocol.MaxFrameRequests+1),
+	} {
+		honest := &protocol.Submit{Requests: slices.Repeat(slices.Concat(request, query), protocol.MaxFrameRequests/2)}
+		ack := &protocol.HeartbeatAck{}
+		kept := h.dropFalseFrames([]any{honest, &protocol.Submit{Requests: frame}, ack})
+		if !slices.Equal(kept, []any{honest, ack}) {
+			t.Errorf("of an honest frame, a frame with %s and another message, %d are kept", name, len(kept))
+		}
+	}
+}
+
+func BenchmarkCheckFrame(b *testing.B) {
+	const requests = 16
+	g := genesis.Default(time.Now())
+	frame := slices.Repeat(encodedRequest(decodedTransfer(b, g.Chains[0].ChainID)), requests)
+	for b.Loop() {
+		if err := checkFrame(g, frame); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
