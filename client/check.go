@@ -52,10 +52,20 @@ func (n *Network) Verify(r *promise.Receipt) error {
 	// a coming block, its blocks must seal before its deadline, as those of every honest promise do.
 	for _, leg := range r.Promise.Legs {
 		if leg.BlockNumber > maxBlocks || n.heightAt(n.Seal(leg)) > int64(r.Promise.Deadline) {
-			return fmt.Errorf("%w: its key is retired, and its block seals after its deadline", errUnfairTimes)
+			return n.errSealsTooLate()
 		}
 	}
 	return nil
+}
+
+// errSealsTooLate returns the error for a retired key's receipt whose block seems to seal after its deadline. Without a
+// settlement block, every genuine receipt seems so once settlement has lost enough time in outages.
+func (n *Network) errSealsTooLate() error {
+	if n.Settlement.Time.IsZero() {
+		return fmt.Errorf("%w, or cannot be checked: its key is retired, and the network names no settlement block; "+
+			"fetch the network again", errUnfairTimes)
+	}
+	return fmt.Errorf("%w: its key is retired, and its block seals after its deadline", errUnfairTimes)
 }
 
 // verifyListed verifies that a listed key signed the receipt, which a new receipt needs.

@@ -6,7 +6,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestOneMembersFailureIsNotFinal(t *testing.T) {
@@ -50,17 +48,15 @@ func TestARefusedClaimIsNotFinalWhileTheVerdictCannotBeRead(t *testing.T) {
 
 func TestAStreamStartsWhereItWasOpened(t *testing.T) {
 	t.Parallel()
-	// The stream opens after block 10. No node answers until blocks 11 and 12 have followed, and the clock has
-	// stepped ahead between those two.
+	// The stream opens after block 10. No node answers until blocks 11 and 12 have followed. The stated interval is so
+	// long that the speed of this machine does not matter.
 	const blockMs = 400
 	var firstCall atomic.Pointer[time.Time]
 	record := NewRecord(serve(t, jsonrpc.Methods{
 		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			number := hexutil.Uint64(12)
 			_ = p.Bind(&number) // The tag "latest" is not a number.
-			// However slow this machine is, the long gaps before block 10 end the search, at block 8.
-			timeMs := map[hexutil.Uint64]hexutil.Uint64{8: 0, 9: 1e6, 10: 2e6, 11: 2e6 + blockMs, 12: 3e6}
-			return object{"number": number, "timeMs": timeMs[number]}, nil
+			return object{"number": number, "settlementBlockMs": hexutil.Uint64(1e6)}, nil
 		},
 		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			firstCall.CompareAndSwap(nil, new(time.Now()))
@@ -76,7 +72,7 @@ func TestAStreamStartsWhereItWasOpened(t *testing.T) {
 		},
 	}))
 	for judged, err := range record.Verdicts(t.Context(), Filter{}) {
-		if err != nil || judged.SettlementBlock != 9 {
+		if err != nil || judged.SettlementBlock != 11 {
 			t.Errorf("the first verdict is from block %d: %v", judged.SettlementBlock, err)
 		}
 		break
@@ -91,17 +87,33 @@ func TestAStreamSkipsNothingAfterTwoStepsOfSettlementsClock(t *testing.T) {
 		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			number := hexutil.Uint64(12)
 			_ = p.Bind(&number) // The tag "latest" is not a number.
-			return object{"number": number, "timeMs": number*blockMs + (max(number, 10)-10)*stepMs}, nil
+			timeMs := number*blockMs + (max(number, 10)-10)*stepMs
+			return object{"number": number, "timeMs": timeMs, "settlementBlockMs": hexutil.Uint64(blockMs)}, nil
 		},
 	}))
 	from, err := record.positionAt(t.Context(), "verdicts", time.Now().Add(-3*blockMs*time.Millisecond))
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, 212, func() error {
-		if from > 10 {
-			return fmt.Errorf("the stream skips block 10, and starts at block %d", from)
-		}
-		return nil
-	})
+	if from > 10 {
+		t.Errorf("the stream skips block 10, and starts at block %d", from)
+	}
+}
+
+func TestAStreamFindsItsStartWithinARateLimit(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	record := NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			if reads.Add(1) > 500 {
+				return nil, refusal.RateLimited
+			}
+			number := hexutil.Uint64(10_000)
+			_ = p.Bind(&number) // The tag "latest" is not a number.
+			return object{"number": number, "timeMs": number * defaultBlockMs}, nil
+		},
+	}))
+	if _, err := record.positionAt(t.Context(), "verdicts", time.Now().Add(-time.Hour)); err != nil {
+		t.Errorf("after an outage of an hour: %v", err)
+	}
 }

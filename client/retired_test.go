@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,5 +126,15 @@ func TestAnOldReceiptStaysValidAfterItsKeyHasLeftTheList(t *testing.T) {
 		if err := n.Verify(claim.Claim); (err != nil) != errors.Is(refused, refusal.InvalidReceipt) {
 			t.Fatalf("for the deadline %d the client says %v, and the rules say %v", deadline, err, refused)
 		}
+	}
+}
+
+func TestARetiredKeysReceiptIsNotCalledForgedWithoutASettlementBlock(t *testing.T) {
+	game, n := networkAfterRetirement(t)
+	n.Settlement = SettlementHead{}
+	// The receipt is genuine if settlement has lost half a minute in outages, which the network does not say.
+	receipt := game.ClaimOf(game.Promise(1, 5, game.Leg(rulestest.Ferrow, 310, 0, 1))).Claim
+	if err := n.Verify(receipt); err == nil || !strings.Contains(err.Error(), "fetch the network again") {
+		t.Errorf("the client says %v", err)
 	}
 }

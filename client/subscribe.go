@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,14 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// defaultBlockMs is the interval of settlement blocks at a node that is too old to state it.
+	defaultBlockMs = 1000
+	// spareBlocks is how many more blocks than whole intervals a span of time can hold: one for the rest of the span,
+	// and one because a late block is followed by an early one.
+	spareBlocks = 2
 )
 
 // A Filter restricts a subscription. The zero value asks for all events from the call of Promises or Verdicts on. If
@@ -147,26 +156,17 @@ func (p *eventPage[T]) accept(text json.RawMessage) error {
 	return nil
 }
 
-// positionAt returns a position in a topic that misses no event since a moment in the past. It compares the times of
-// settlement blocks only with each other, so this machine's clock may be wrong. A step of settlement's clock
-// makes one gap between blocks look longer than it was, so a gap counts for no more than the gap after it.
+// positionAt returns a position in a topic that misses no event since a moment in the past. It counts blocks, because
+// settlement never makes them faster than its interval. So no clock needs to be right, or free of steps.
 func (r *Record) positionAt(ctx context.Context, topic string, moment time.Time) (from uint64, err error) {
-	var block struct{ Number, TimeMs, FirstSequence, StatementCount hexutil.Uint64 }
+	var block struct{ Number, FirstSequence, StatementCount, SettlementBlockMs hexutil.Uint64 }
 	if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", "latest"); err != nil {
 		return 0, err
 	}
-	// The latest block is no later than the present, so going back this far from it passes the moment.
-	leftMs := time.Since(moment).Milliseconds()
-	var laterGapMs int64
-	for number := block.Number; number > 0 && leftMs >= 0; {
-		number--
-		laterMs := int64(block.TimeMs)
-		if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", number); err != nil {
-			return 0, err
-		}
-		gapMs := laterMs - int64(block.TimeMs)
-		leftMs -= min(gapMs, laterGapMs)
-		laterGapMs = gapMs
+	intervals := hexutil.Uint64(time.Since(moment).Milliseconds()) / cmp.Or(block.SettlementBlockMs, defaultBlockMs)
+	number := block.Number - min(block.Number, intervals+spareBlocks)
+	if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", number); err != nil {
+		return 0, err
 	}
 	if topic == "promises" {
 		return uint64(block.FirstSequence + block.StatementCount), nil

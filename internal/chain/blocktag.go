@@ -60,12 +60,17 @@ func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
 	if t == nil || t.name == "latest" || t.name == "pending" {
 		return h.latest, true
 	}
-	return h.final, t.name == "finalized" || t.name == "safe"
+	return h.final, t.isFinalHead()
 }
+
+func (t *blockTag) isFinalHead() bool { return t != nil && (t.name == "finalized" || t.name == "safe") }
 
 // resolve returns the number of the block that a tag selects, and whether the chain shows such a block. "earliest" is
 // the oldest block that has not been pruned.
 func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNumber, isShown bool, err error) {
+	if t.isFinalHead() {
+		a.awaitFreshStatus(ctx)
+	}
 	h, err := a.heads()
 	head, isHead := t.among(h)
 	switch {
@@ -83,7 +88,7 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 	if err == nil && b == nil {
 		b, err = a.history.block(0) // The genesis is the only block that is in no log record.
 	}
-	if err != nil || b.hash != *t.hash {
+	if err != nil || (b.hash != *t.hash && a.history.ethereumHeader(b).Hash() != *t.hash) {
 		return 0, false, err
 	}
 	return b.header.Number, true, nil

@@ -30,6 +30,7 @@ type finality struct {
 	leader   string              // the member that last answered as settlement's leader
 	heardAt  time.Time           // when it did
 	height   uint64              // the settlement height in the last status, which a follower may have passed on
+	statuses uint64              // how many statuses have come, stale ones aside
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
@@ -104,6 +105,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		return
 	}
 	f.height = status.Height
+	f.statuses++
 	f.accepted = max(reported.Accepted, reported.Final)
 
 	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)

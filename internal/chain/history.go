@@ -49,6 +49,8 @@ type storedBlock struct {
 	parts  []blockPart // in the order of the log
 	bytes  int64       // the total size of the block's log records
 	resume uint64      // the first log record that later blocks need
+	// openLegs holds the keys of the block's transactions until the block is sealed and enters the index.
+	openLegs map[uint64]struct{}
 }
 
 // size returns the block's size as the RPC reports it, which is the size of its transaction hashes. The number of
@@ -140,14 +142,16 @@ func (h *history) indexRecord(record uint64) error {
 	at := slices.IndexFunc(h.unsealed, func(b *storedBlock) bool { return b.header.Number == p.start.Block })
 	if at < 0 {
 		at = len(h.unsealed)
-		h.unsealed = append(h.unsealed, &storedBlock{header: protocol.Header{Number: p.start.Block}})
+		header := protocol.Header{Number: p.start.Block}
+		h.unsealed = append(h.unsealed, &storedBlock{header: header, openLegs: map[uint64]struct{}{}})
 	}
 	b := h.unsealed[at]
 	b.parts = append(b.parts, p)
 	b.bytes += int64(h.log.Len(record))
 	if p.kind != sealRecord {
-		return nil
+		return h.noteOpenLegs(b, p)
 	}
+	b.openLegs = nil
 	h.unsealed = slices.Delete(h.unsealed, at, at+1)
 	b.resume = record + 1
 	if len(h.unsealed) > 0 {
@@ -170,10 +174,22 @@ func (h *history) indexRecord(record uint64) error {
 		return err
 	}
 	b.hash = b.header.Hash()
+	h.index.add(h.ethereumHeader(b).Hash(), location{b.header.Number, wholeBlock})
 	h.index.addBlock(b.header.Number, b.hash, hashes)
 	h.blocks = append(h.blocks, b)
 	h.bytes += b.bytes
 	return nil
+}
+
+// noteOpenLegs adds the transactions of one part of an unsealed block to the block's openLegs.
+func (h *history) noteOpenLegs(b *storedBlock, p blockPart) error {
+	hashes, err := h.hashes(&storedBlock{header: b.header, parts: []blockPart{p}})
+	for _, hash := range hashes {
+		if hash != (common.Hash{}) {
+			b.openLegs[keyOf(hash)] = struct{}{}
+		}
+	}
+	return err
 }
 
 // withdraw forgets the blocks from first on. Their hashes stay in the index, whose matches are confirmed anyway.
@@ -245,6 +261,20 @@ func (h *history) find(hash common.Hash) (p location, found bool, err error) {
 	err = h.indexNewRecords()
 	p, found = h.index.find(hash)
 	return p, found, err
+}
+
+// legBlock returns the block, sealed or not, that has a transaction. As with find, the result may be a false match.
+func (h *history) legBlock(hash common.Hash) (number promise.BlockNumber, found bool, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	err = h.indexNewRecords()
+	for _, b := range h.unsealed {
+		if _, found := b.openLegs[keyOf(hash)]; found {
+			return b.header.Number, true, err
+		}
+	}
+	p, found := h.index.find(hash)
+	return p.block, found && p.position != wholeBlock, err
 }
 
 // hashes returns a block's transaction hashes by position. A void position has the zero hash.

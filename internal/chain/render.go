@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"iter"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -97,35 +98,63 @@ func countPositions(_ context.Context, b *storedBlock) (any, error) {
 	return hexutil.Uint64(b.positions()), nil
 }
 
+// countUncles returns 0, because these chains have no forks.
+func countUncles(context.Context, *storedBlock) (any, error) { return hexutil.Uint64(0), nil }
+
+// uncleAt answers a call for an uncle with null.
+func uncleAt(_ context.Context, p jsonrpc.Params) (any, error) {
+	return nil, p.Bind(new(blockTag), new(hexutil.Uint64))
+}
+
 func (a *api) renderTransaction(tx *includedTx) any { return tx.toRPC(a.rules) }
 
 func (a *api) renderReceipt(tx *includedTx) any { return tx.ethReceipt(a.rules) }
 
+// ethereumHeader returns a block's header as Ethereum's clients see it. The block's hash is that of its header in the
+// record. But go-ethereum ignores the hash that it is shown, and computes that of this header, so both find the block.
+func (h *history) ethereumHeader(b *storedBlock) *types.Header {
+	rules := &h.genesis.Chains[h.chain]
+	return &types.Header{
+		Number:     new(big.Int).SetUint64(uint64(b.header.Number)),
+		ParentHash: b.header.ParentHash,
+		TxHash:     transactionsRoot(&b.header),
+		Root:       b.header.StateDigest,
+		GasLimit:   rules.GasLimit,
+		GasUsed:    b.header.GasUsed,
+		BaseFee:    new(big.Int).SetUint64(rules.BaseFee),
+		Time:       uint64(h.genesis.SealMs(h.chain, b.header.Number) / 1000),
+
+		Difficulty:  new(big.Int),
+		ReceiptHash: types.EmptyReceiptsHash,
+		UncleHash:   types.EmptyUncleHash,
+	}
+}
+
 // blockFields returns all of a block's fields except its transactions.
 func (a *api) blockFields(b *storedBlock) jsonObject {
-	h := &b.header
+	h := a.history.ethereumHeader(b)
 	return jsonObject{
-		"number":           hexutil.Uint64(h.Number),
+		"number":           (*hexutil.Big)(h.Number),
 		"hash":             b.hash,
 		"parentHash":       h.ParentHash,
-		"transactionsRoot": transactionsRoot(h),
-		"stateRoot":        h.StateDigest,
+		"transactionsRoot": h.TxHash,
+		"stateRoot":        h.Root,
 		"size":             hexutil.Uint64(b.size()),
-		"gasLimit":         hexutil.Uint64(a.rules.GasLimit),
+		"gasLimit":         hexutil.Uint64(h.GasLimit),
 		"gasUsed":          hexutil.Uint64(h.GasUsed),
-		"baseFeePerGas":    hexutil.Uint64(a.rules.BaseFee),
-		"timestamp":        hexutil.Uint64(a.history.genesis.SealMs(a.history.chain, h.Number) / 1000),
+		"baseFeePerGas":    (*hexutil.Big)(h.BaseFee),
+		"timestamp":        hexutil.Uint64(h.Time),
 
 		// The remaining fields are the same in every block.
-		"miner":           common.Address{},
-		"nonce":           types.BlockNonce{},
-		"mixHash":         common.Hash{},
+		"miner":           h.Coinbase,
+		"nonce":           h.Nonce,
+		"mixHash":         h.MixDigest,
 		"difficulty":      "0x0",
 		"totalDifficulty": "0x0",
 		"extraData":       "0x",
-		"logsBloom":       types.Bloom{},
-		"receiptsRoot":    types.EmptyReceiptsHash,
-		"sha3Uncles":      types.EmptyUncleHash,
+		"logsBloom":       h.Bloom,
+		"receiptsRoot":    h.ReceiptHash,
+		"sha3Uncles":      h.UncleHash,
 		"uncles":          []common.Hash{},
 	}
 }

@@ -26,6 +26,8 @@ const (
 	maxPatientReads = jsonrpc.MaxReads / 4
 	// briefShowWait is how long the other reads wait. It still covers the next settlement status.
 	briefShowWait = 2 * statusInterval
+	// freshStatusWait is how long a read waits for a settlement status that was asked for after the read began.
+	freshStatusWait = 3 * statusInterval
 )
 
 // api answers Ethereum's JSON-RPC. Only the reads of accounts and eth_syncing run on the event loop. All other methods
@@ -67,11 +69,16 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getBlockTransactionCountByHash":      a.blockMethod(countPositions),
 		"eth_getTransactionByBlockNumberAndIndex": a.transactionAt,
 		"eth_getTransactionByBlockHashAndIndex":   a.transactionAt,
+		"eth_getUncleCountByBlockNumber":          a.blockMethod(countUncles),
+		"eth_getUncleCountByBlockHash":            a.blockMethod(countUncles),
+		"eth_getUncleByBlockNumberAndIndex":       uncleAt,
+		"eth_getUncleByBlockHashAndIndex":         uncleAt,
 
 		"eth_getBalance":            a.accountMethod(balance),
 		"eth_getTransactionCount":   a.accountMethod(nonce),
 		"eth_getTransactionByHash":  a.transactionMethod(a.renderTransaction),
 		"eth_getTransactionReceipt": a.transactionMethod(a.renderReceipt),
+		"keelhaul_getLegBlock":      a.legBlock,
 
 		"eth_call":             a.trialMethod(callResult),
 		"eth_estimateGas":      a.trialMethod(gasEstimate),
@@ -137,6 +144,22 @@ func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
 		p := a.published()
 		if number <= p.shown || number > p.sealed || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return number <= p.shown
+		}
+		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
+	}
+}
+
+// awaitFreshStatus waits a moment for a new settlement status, if a sealed block is not known to be final. A client may
+// have learned from an oracle that it is. The first status to come may have been on its way already.
+func (a *api) awaitFreshStatus(ctx context.Context) {
+	defer a.patientReads.Add(-1)
+	if a.patientReads.Add(1) > maxPatientReads {
+		return
+	}
+	before, deadline := a.published(), time.Now().Add(min(a.showWait, freshStatusWait))
+	for p := before; ctx.Err() == nil && time.Now().Before(deadline); p = a.published() {
+		if p.final >= before.sealed || p.statuses >= before.statuses+2 {
+			return
 		}
 		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
 	}
@@ -257,6 +280,23 @@ func (a *api) transactionMethod(render func(*includedTx) any) jsonrpc.Method {
 		}
 		return nil, nil
 	}
+}
+
+// legBlock answers keelhaul_getLegBlock, with the number of the block that holds a transaction, or null. The block need
+// not be sealed. That reveals no more than the promise's statement in the record does.
+func (a *api) legBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+	var hash common.Hash
+	if err := p.Bind(&hash); err != nil {
+		return nil, err
+	}
+	if _, err := a.heads(); err != nil {
+		return nil, err
+	}
+	number, found, err := a.history.legBlock(hash)
+	if !found {
+		return nil, err
+	}
+	return hexutil.Uint64(number), err
 }
 
 // accountMethod returns an RPC method that reads an account as of a block and answers with the result of render.

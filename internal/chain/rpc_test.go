@@ -384,6 +384,55 @@ func TestABlocksHashIsThatOfTheHeaderShown(t *testing.T) {
 	})
 }
 
+func TestABlockIsFoundByTheHashThatGoEthereumComputes(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.seal()
+	s.seal()
+	for number := range hexutil.Uint64(3) {
+		computed := call[*types.Header](s, "eth_getBlockByNumber", number, false).Hash()
+		found := call[*hashedBlock](s, "eth_getBlockByHash", computed, false)
+		want(t, "the block is found", found != nil && found.Number == number, true)
+	}
+}
+
+func TestALegsBlockIsKnownBeforeItIsShown(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	blockOf := func(tx []byte) string { return string(call[json.RawMessage](s, "keelhaul_getLegBlock", hashOf(tx))) }
+	s.legs(1, 0, alice.pay(0))
+	want(t, "an open leg's block", blockOf(alice.pay(0)), `"0x1"`)
+	s.rig.seal()
+	want(t, "a sealed leg's block", blockOf(alice.pay(0)), `"0x1"`)
+	want(t, "another transaction's block", blockOf(alice.pay(1)), "null")
+}
+
+func TestABlockHasNoUncles(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	for by, block := range map[string]any{"Hash": s.seal().hash, "Number": "latest"} {
+		want(t, "the count", call[string](s, "eth_getUncleCountByBlock"+by, block), "0x0")
+		want(t, "an uncle", call[any](s, "eth_getUncleByBlock"+by+"AndIndex", block, "0x0"), nil)
+	}
+}
+
+func TestFinalizedIsNotBehindWhatAnOracleHasSaid(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.seal()
+	before := s.progress()
+	s.settlementStatus(1, 1)
+	s.api.showWait = showWait
+	synctest.Test(t, func(t *testing.T) {
+		statusComes := time.Now().Add(statusInterval)
+		s.api.published = func() *progress {
+			if time.Now().Before(statusComes) {
+				return &before
+			}
+			return new(s.progress())
+		}
+		number, _, _ := s.api.resolve(t.Context(), &blockTag{name: "finalized"})
+		want(t, "the finalized block", number, 1)
+	})
+}
+
 func TestABlockIsNotDeniedJustBeforeTheChainHearsThatSettlementHasIt(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	s.legs(1, 0, alice.pay(0))

@@ -59,14 +59,16 @@ type progress struct {
 	sealed   promise.BlockNumber // the last durable block
 	shown    promise.BlockNumber
 	final    promise.BlockNumber
-	caughtUp bool // Chain.answersReads
+	statuses uint64 // how many settlement statuses have come
+	caughtUp bool   // Chain.answersReads
 }
 
 // isHeldUp reports whether a sealed block has waited for settlement for a whole slot.
 func (p *progress) isHeldUp() bool { return p.sealed > p.shown+1 }
 
 func (c *Chain) progress() progress {
-	return progress{c.Counts, c.state.Cursor(), c.state.durable, c.state.shown, c.state.final, c.answersReads()}
+	s := c.state
+	return progress{c.Counts, s.Cursor(), s.durable, s.shown, s.final, c.finality.statuses, c.answersReads()}
 }
 
 // Tick runs the chain's timers, and starts a checkpoint if one is due.

@@ -268,7 +268,7 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 	if p.kind != protocol.KindPromise {
 		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
 	}
-	p.arrived = g.stalls.earliestArrival(time.Now(), client.Silence)
+	p.arrived = g.stalls.earliestArrival(time.Now(), client.InputAge)
 	p.reply = reply
 	g.recovery.enqueue(p)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // nonceRequest returns a pending request for a nonce, which arrived at the given time.
@@ -136,31 +135,52 @@ func TestAShortStallDoesNotHideTheLongOneBeforeIt(t *testing.T) {
 	}
 }
 
-func TestRequestsThatWaitedOnTheClientsMachineAreDatedBack(t *testing.T) {
+// backlogBytes fits into the two buffers of pausedConnection together, and not into the gateway's alone.
+const backlogBytes = 256 << 10
+
+// pausedConnection returns both ends of a connection on which the client has sent backlogBytes.
+func pausedConnection(t *testing.T) (client *net.TCPConn, server *poll.Conn) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	client := must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
-	server := poll.NewConn(must(listener.Accept()).(*net.TCPConn))
-	defer server.Close()
-	// The requests fit into the two buffers together, and not into the gateway's alone. Linux doubles both sizes.
-	const readBuffer, writeBuffer, requestBytes = 64 << 10, 200 << 10, 256 << 10
+	client = must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	server = poll.NewConn(must(listener.Accept()).(*net.TCPConn))
+	t.Cleanup(func() { client.Close(); server.Close() })
+	const readBuffer, writeBuffer = 64 << 10, 200 << 10 // Linux doubles both sizes.
 	err := errors.Join(server.SetReadBuffer(readBuffer), client.SetWriteBuffer(writeBuffer),
 		client.SetDeadline(time.Now().Add(time.Minute)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	must(client.Write(make([]byte, requestBytes)))
-	client.Close()
+	must(client.Write(make([]byte, backlogBytes)))
+	return client, server
+}
 
+func TestRequestsThatWaitedOnTheClientsMachineAreDatedBack(t *testing.T) {
+	client, server := pausedConnection(t)
+	client.Close()
 	stalls := stallWatch{began: time.Now().Add(-maxQueueWait), ended: time.Now()}
-	time.Sleep(2 * catchUpTime)
-	must(io.Copy(io.Discard, server))
-	knownbug.Expect(t, 228, func() error {
-		if stalls.earliestArrival(time.Now(), server.Silence).After(stalls.ended) {
-			return errors.New("the requests of a client that left during a stall count as new (G10)")
-		}
-		return nil
-	})
+	time.Sleep(4 * catchUpTime)
+	must(io.ReadAll(server))
+	if stalls.earliestArrival(time.Now(), server.InputAge).After(stalls.ended) {
+		t.Error("the requests of a client that left during a stall count as new")
+	}
+}
+
+func TestAClientThatHasStayedIsServedBehindItsBacklog(t *testing.T) {
+	client, server := pausedConnection(t)
+	stalls := stallWatch{began: time.Now().Add(-maxQueueWait), ended: time.Now()}
+	time.Sleep(4 * catchUpTime)
+	must(io.CopyN(io.Discard, struct{ io.Reader }{server}, backlogBytes))
+	buffer := make([]byte, 100)
+	for range 2 { // The first read may be the one that finds the socket empty.
+		must(server.Write([]byte("refusal")))
+		must(client.Read(buffer))
+		must(client.Write([]byte("request")))
+		must(server.Read(buffer))
+	}
+	if now := time.Now(); stalls.earliestArrival(now, server.InputAge).Before(now) {
+		t.Error("a request that was sent after an answer counts as old")
+	}
 }
 
 func TestAnOldRequestIsOverdueBehindANewOne(t *testing.T) {

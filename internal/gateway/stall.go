@@ -34,10 +34,9 @@ func (w *stallWatch) tick(now time.Time) {
 	w.lastTick = now
 }
 
-// earliestArrival returns the earliest time at which a request that is read now may have reached this machine.
-// silence is the ratelimit.Client.Silence of the request's client. It costs a system call, and so is called only after
-// a stall.
-func (w *stallWatch) earliestArrival(now time.Time, silence func() (time.Duration, error)) time.Time {
+// earliestArrival returns the earliest time at which a request that is read now may have been sent. inputAge is the
+// ratelimit.Client.InputAge of the request's client. It costs a system call, and so is called only after a stall.
+func (w *stallWatch) earliestArrival(now time.Time, inputAge func() (time.Duration, error)) time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	began, ended := w.began, w.ended
@@ -45,9 +44,9 @@ func (w *stallWatch) earliestArrival(now time.Time, silence func() (time.Duratio
 		began, ended = w.lastTick, now
 	}
 	if now.Sub(ended) < backlogTime {
-		if silent, err := silence(); err != nil || now.Sub(ended)-silent < catchUpTime {
+		if age, err := inputAge(); err != nil || now.Sub(ended)-age < catchUpTime {
 			// The connection's own time counts too, because the backlog of one stall can cause another.
-			return now.Add(-max(silent, now.Sub(began)))
+			return now.Add(-max(age, now.Sub(began)))
 		}
 	}
 	return now

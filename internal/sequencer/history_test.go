@@ -32,6 +32,14 @@ func TestAFollowerWhoseBookDiffersFromTheLeadersStops(t *testing.T) {
 	if _, save := follower.Checkpoint(); save != nil {
 		t.Error("the follower would write its wrong book to a checkpoint while it stops")
 	}
+	for _, r := range c.replicas {
+		c.outputs = nil
+		r.chains[0].streaming, r.chains[0].streamed = true, protocol.Cursor{}
+		r.streamLegs(0, 1)
+		if streams := len(c.outputs) > 0; streams == (r == follower) {
+			t.Errorf("%s streams its legs: %t", r.name, streams)
+		}
+	}
 }
 
 func TestImpossibleVoidPositionsDoNotReachTheBook(t *testing.T) {

@@ -8,7 +8,8 @@
   that is refused. For a wallet that polls `eth_getTransactionReceipt`, three remedies were turned down. An error in
   place of null was tried against ethers, where it ended the whole process with an unhandled rejection. A receipt with
   status 0 would be false, since the nonce is not spent. A gateway that sent the transaction again unasked would make a
-  payment that the user has been told is broken, and may have made in another way.
+  payment that the user has been told is broken, and may have made in another way. Those are all the choices: the method
+  can answer with null, a receipt or an error, and a receipt is true only if the transaction lands.
 - **Cost:** None.
 - **Test:** `TestSyncReturnsThePromiseThatWasKept`, which fails without the fix.
   `TestAWalletThatPollsLearnsThatItsPromiseBroke` is expected to fail.

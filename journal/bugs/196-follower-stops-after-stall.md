@@ -7,5 +7,5 @@
 - **Fix:** That of bug 175. Also, a follower that has found its book wrong no longer saves or streams it in the moment
   before it stops. That was found by reading, and never seen.
 - **Cost:** none
-- **Test:** That of bug 175, and for the checkpoint `TestAFollowerWhoseBookDiffersFromTheLeadersStops`, which fails
-  without the fix. The tester's script now passes, with large requests and with ordinary ones.
+- **Test:** That of bug 175, and for the checkpoint and the stream `TestAFollowerWhoseBookDiffersFromTheLeadersStops`,
+  which fails without the fix. The tester's script now passes, with large requests and with ordinary ones.

@@ -8,9 +8,9 @@
   to read.
 - **Fix:** For a minute after a stall, the gateway asks the kernel when a request's connection last received data. If
   nothing has come since the stall, the request is dated back however late it is read. A client that goes on sending on
-  the same connection has not left, and its requests count as new, as G10 allows after silence.
-  This missed old requests that queue behind new ones (bug 227, fixed), and misses those that did not fit into the
-  gateway's socket (bug 228, open). A second stall also hid the first (bug 233, fixed).
+  the same connection has not left, and its requests count as new, as G10 allows after silence. This missed old requests
+  that queue behind new ones (bug 227, fixed), and those that did not fit into the gateway's socket (bug 228, fixed). A
+  second stall also hid the first (bug 233, fixed).
 - **Cost:** One system call for each request in that minute. A wallet call that began before the stall may be refused as
   `overloaded` when it asks again.
 - **Test:** `TestARequestThatIsReadLongAfterAStallIsNotForwarded`, which fails without the fix. The tester's script now

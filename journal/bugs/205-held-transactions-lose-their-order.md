@@ -6,8 +6,11 @@
   five.
 - **Cause:** The fix of bug 97 sorted held transactions by nonce alone.
 - **Fix:** Those with one nonce are forwarded in the order of their arrival. But the hold still admits nonce 0 before a
-  nonce 1 that was sent earlier. Refusing that nonce 1 would keep G12, and bring bug 97 back for WebSockets and batches,
-  which is worse.
+  nonce 1 that was sent earlier. Nonce 1 cannot be admitted first, so the only way to keep G12 is to refuse it. That was
+  tried on the real system, by turning the hold off: viem's `nonceManager` on one WebSocket then had 78 of 100 valid
+  transfers refused, against G43. So on a WebSocket the two guarantees exclude each other, and the order of nonces,
+  which Ethereum's nodes follow too, does less harm. The batches of viem and ethers were in order, and lost nothing. A
+  batch that is out of order is still held, since an Ethereum node accepts it too.
 - **Cost:** none
 - **Test:** `TestHeldTransactionsWithOneNonceKeepTheirOrder`, which fails without the fix. The tester's script now
   passes. `TestAWalletsTransactionsAreAdmittedInTheOrderSent` is expected to fail.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 233 bugs, 188 are fixed, 30 are partly fixed and 15 are open. The README's [known
+Of 241 bugs, 198 are fixed, 29 are partly fixed and 14 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -221,7 +221,7 @@ issues](../../README.md#known-issues) say what remains.
 | 209 | [A payment ends in `malformed`, and is made all the same](209-paid-but-malformed-after-401.md) | fixed |
 | 210 | [After pruning, a resend says that a payment that was made was never included](210-pruned-payment-called-not-included.md) | fixed |
 | 211 | [The advice of `keelhaul send` makes a payment that `--min-penalty` forbade](211-resend-hint-drops-limits.md) | fixed |
-| 212 | [A new stream skips events if settlement's clock steps ahead before its first page](212-stream-skips-after-clock-step.md) | partly fixed |
+| 212 | [A new stream skips events if settlement's clock steps ahead before its first page](212-stream-skips-after-clock-step.md) | fixed |
 | 213 | [A host name outside ASCII makes the operator's commands panic](213-host-outside-ascii.md) | fixed |
 | 214 | [After a restore, an oracle that holds the lost history stays ready](214-oracle-of-lost-history-stays-ready.md) | fixed |
 | 215 | [Posts that followers relay fill the links between members, and settlement stops](215-relayed-posts-choke-settlement.md) | fixed |
@@ -237,9 +237,17 @@ issues](../../README.md#known-issues) say what remains.
 | 225 | [Promises are born broken when a majority of the sequencers restarts](225-two-restarts-break-promises.md) | open |
 | 226 | [One slightly slow chain delays the receipts of all chains](226-slightly-slow-chain-delays-all.md) | open |
 | 227 | [After a pause, a gateway executes old requests that queue behind new ones](227-old-requests-pass-behind-new-ones.md) | fixed |
-| 228 | [After a pause, a gateway executes old requests that did not fit into its sockets](228-large-backlog-counts-as-new.md) | open |
+| 228 | [After a pause, a gateway executes old requests that did not fit into its sockets](228-large-backlog-counts-as-new.md) | fixed |
 | 229 | [On a slow uplink with a deep queue, a large request always ends in `outcome_unknown`](229-probe-aborts-slow-upload.md) | fixed |
 | 230 | [A client at 40% of its rate gets `rate_limited` if its transfers arrive out of order](230-gap-checks-spend-the-rate.md) | fixed |
 | 231 | [After a restore, an oracle that holds the only copy of the lost blocks erases them once the members prune](231-oracle-erases-lost-history.md) | partly fixed |
 | 232 | [An operator who has retired every key can never withdraw its escrow](232-withdrawal-never-leaves-after-retirement.md) | fixed |
 | 233 | [On a busy machine, a gateway that was paused executes requests whose clients have left](233-second-stall-hides-the-first.md) | fixed |
+| 236 | [A request that waits behind a younger one outlives its time limits](236-old-request-expires-late.md) | fixed |
+| 237 | [The wait for a credit uses up the client's rate](237-credit-wait-spends-the-rate.md) | fixed |
+| 238 | [`eth_sendRawTransactionSync` times out early for a client that has closed its sending side](238-half-closed-sync-times-out.md) | fixed |
+| 239 | [When settlement stops, reads that wait for a proof keep out all other reads](239-proof-waits-fill-read-slots.md) | fixed |
+| 240 | [`finalized` is behind a block that an oracle has already judged](240-finalized-lags-a-verdict.md) | fixed |
+| 241 | [Ethereum's methods for uncles are missing](241-uncle-methods-missing.md) | fixed |
+| 242 | [After a long outage, a new stream may never find its start](242-stream-start-hits-rate-limit.md) | fixed |
+| 243 | [An offline check calls a retired key's genuine receipt forged, if the network names no settlement block](243-retired-key-without-settlement-block.md) | fixed |

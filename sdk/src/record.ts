@@ -5,6 +5,13 @@ import type { EndpointPool } from './endpoint-pool.js'
 import { sleep } from './pacing.js'
 
 const pollIntervalMs = 200
+/** The interval of settlement blocks at a node that is too old to state it. */
+const defaultBlockMs = 1000n
+/**
+ * How many more blocks than whole intervals a span of time can hold: one for the rest of the span, and one because a
+ * late block is followed by an early one.
+ */
+const spareBlocks = 2n
 /**
  * How long a promise may stay out of the record before the client claims it. An honest operator publishes a promise
  * within a settlement block or two, and claiming a published promise does no harm.
@@ -140,28 +147,20 @@ export class SettlementRecord {
   }
 
   /**
-   * Returns a position in a topic that misses no event since a moment in the past. It compares the times of settlement
-   * blocks only with each other, so this machine's clock may be wrong. A step of settlement's clock makes one gap
-   * between blocks look longer than it was, so a gap counts for no more than the gap after it.
+   * Returns a position in a topic that misses no event since a moment in the past. It counts blocks, because settlement
+   * never makes them faster than its interval. So no clock needs to be right, or free of steps.
    */
   private async positionAt(topic: Topic, momentMs: number): Promise<bigint> {
-    const accept = (block: Record<'number' | 'timeMs' | 'firstSequence' | 'statementCount', Hex>) => ({
+    type Block = { number: Hex; firstSequence: Hex; statementCount: Hex; settlementBlockMs?: Hex }
+    const accept = (block: Block) => ({
       number: parseQuantity(block.number),
-      timeMs: Number(parseQuantity(block.timeMs)),
       nextSequence: parseQuantity(block.firstSequence) + parseQuantity(block.statementCount),
+      intervalMs: block.settlementBlockMs ? parseQuantity(block.settlementBlockMs) : defaultBlockMs,
     })
     const read = (tag: bigint | 'latest') => this.pool.call({ name: 'keelhaul_getSettlementBlock' }, accept, tag)
-    let block = await read('latest')
-    // The latest block is no later than the present, so going back this far from it passes the moment.
-    let leftMs = performance.now() - momentMs
-    let laterGapMs = 0
-    for (let { number } = block; number > 0n && leftMs >= 0; ) {
-      const laterMs = block.timeMs
-      block = await read(--number)
-      const gapMs = laterMs - block.timeMs
-      leftMs -= Math.min(gapMs, laterGapMs)
-      laterGapMs = gapMs
-    }
+    const latest = await read('latest')
+    const back = BigInt(Math.floor(performance.now() - momentMs)) / latest.intervalMs + spareBlocks
+    const block = await read(latest.number > back ? latest.number - back : 0n)
     return topic === 'promises' ? block.nextSequence : block.number + 1n
   }
 }

@@ -88,9 +88,13 @@ export async function verifyReceipt(
     throw new InvalidReceiptError('proof', 'a signature needs a low s, and v 27 or 28', receipt)
   const signer = await signerOf(hashBatch(network.domain, batch), signature)
   const signers = [...network.signers, ...('chains' in network ? retiredSignersFor(network, promise) : [])]
-  if (!signer || !signers.some((known) => isAddressEqual(known, signer)))
-    throw new InvalidReceiptError('signer', 'it is not signed by a signer of this network', receipt)
-  return signer
+  if (signer && signers.some((known) => isAddressEqual(known, signer))) return signer
+  // Without a settlement block, a retired key's genuine receipt fails once settlement has lost enough time in outages.
+  const undecidable = 'chains' in network && !network.settlement ? (network.retiredSigners ?? []) : []
+  const message = undecidable.some(({ address }) => signer && isAddressEqual(address, signer))
+    ? 'its key is retired, and it cannot be checked without a settlement block; fetch the network again'
+    : 'it is not signed by a signer of this network'
+  throw new InvalidReceiptError('signer', message, receipt)
 }
 
 /**

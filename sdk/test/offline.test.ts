@@ -326,19 +326,13 @@ describe('the record', { concurrency: true }, () => {
 
   test('a stream starts where it was opened', async (t) => {
     // The stream opens after block 10. No node answers until blocks 11 and 12 have followed, and the clock has
-    // stepped ahead between those two. However slow this machine is, the long gaps end the search at block 8.
-    const timesMs = new Map([
-      [8n, 0n],
-      [9n, 1_000_000n],
-      [10n, 2_000_000n],
-      [11n, 2_000_400n],
-      [12n, 3_000_000n],
-    ])
+    // stepped ahead before both. The stated interval is so long that the speed of this machine does not matter.
     let firstCallMs: number
     const keelhaul = await clientOf(t, {
       keelhaul_getSettlementBlock(tag: string) {
         const number = tag === 'latest' ? 12n : BigInt(tag)
-        return { number, timeMs: timesMs.get(number), firstSequence: 1n, statementCount: 0n }
+        const timeMs = number * 1_000_000n + (number > 10n ? (number - 10n) * 9_000_000n : 0n)
+        return { number, timeMs, settlementBlockMs: 1_000_000n, firstSequence: 1n, statementCount: 0n }
       },
       keelhaul_getEvents(_: string, { from = '0xd' }) {
         firstCallMs ??= Date.now()
@@ -346,7 +340,7 @@ describe('the record', { concurrency: true }, () => {
         return { items: [{ ...honored, sequence: 1n, settlementBlock: from }], next: { from: BigInt(from) + 1n } }
       },
     })
-    assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 9n)
+    assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 11n)
   })
 })
 

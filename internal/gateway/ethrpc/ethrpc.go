@@ -49,6 +49,8 @@ var relayedMethods = []string{
 	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
 	"eth_getFilterChanges", "eth_getFilterLogs", "eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
 	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex", "eth_getTransactionReceipt",
+	"eth_getUncleByBlockHashAndIndex", "eth_getUncleByBlockNumberAndIndex", "eth_getUncleCountByBlockHash",
+	"eth_getUncleCountByBlockNumber",
 	"eth_maxPriorityFeePerGas", "eth_newBlockFilter", "eth_newFilter", "eth_newPendingTransactionFilter", "eth_syncing",
 	"eth_uninstallFilter", "net_listening", "net_version", "web3_clientVersion",
 }
@@ -172,7 +174,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 	}
 	waiting, cancel := context.WithTimeout(ctx, e.inclusionTimeout())
 	defer cancel()
-	receipt, err := e.backend.LatestReceipt(waiting, hash)
+	block, err := e.promisedBlock(waiting, hash)
 	if err != nil {
 		// The transaction may have landed while the call waited for the leader. If not, it may still be promised.
 		if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
@@ -180,15 +182,28 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 		}
 		return nil, refusal.Unavailable.Because("the transaction is in no block yet, and the leader does not answer")
 	}
-	if receipt == nil || receipt.Promise.Legs[0].ChainID != e.genesis.Chains[e.chain].ChainID {
+	if block == 0 {
 		return nil, nil
 	}
-	block := receipt.Promise.Legs[0].BlockNumber
 	jsonrpc.StandAside(ctx)
 	if _, err := e.awaitHeader(waiting, block); err != nil {
 		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 	}
 	return e.relay(ctx, method, p)
+}
+
+// promisedBlock returns the block for which a transaction is promised, or 0. The leader finds a promise by a hash only
+// if the transaction is its one leg. The chain knows the legs of bundles too, but only those that have reached it.
+func (e *endpoint) promisedBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
+	var block *hexutil.Uint64
+	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", hash); err == nil && block != nil {
+		return promise.BlockNumber(*block), nil
+	}
+	receipt, err := e.backend.LatestReceipt(ctx, hash)
+	if err != nil || receipt == nil || receipt.Promise.Legs[0].ChainID != e.genesis.Chains[e.chain].ChainID {
+		return 0, err
+	}
+	return receipt.Promise.Legs[0].BlockNumber, nil
 }
 
 // transactionCount implements eth_getTransactionCount. The leader answers for the tag "pending", because only the

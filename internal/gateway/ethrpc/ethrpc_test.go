@@ -5,7 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"math/big"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -417,6 +420,26 @@ func TestSyncReturnsThePromiseThatWasKept(t *testing.T) {
 		if got := landed.KeelhaulReceipt.Promise.Sequence; err != nil || got != 1 {
 			t.Errorf("with a rebroadcast %t, got promise %d and %v", isRebroadcast, got, err)
 		}
+	}
+}
+
+func TestSyncReturnsTheReceiptToAClientThatClosedItsSendingSide(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.change(func() {
+		w.landing = 1
+		w.onPoll = func() { time.Sleep(time.Second) }
+	})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(w.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	call := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_sendRawTransactionSync","params":["%s"]}`,
+		sign(w.chainID, 0, 21_000))
+	fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(call), call)
+	conn.(*net.TCPConn).CloseWrite()
+	if response, err := io.ReadAll(conn); !bytes.Contains(response, []byte("keelhaulReceipt")) {
+		t.Errorf("got %s, %v", response, err)
 	}
 }
 

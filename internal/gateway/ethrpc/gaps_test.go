@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -147,5 +148,17 @@ func TestAWaitForACreditIsChargedToItsClient(t *testing.T) {
 	a := e.startSend(client, ethtx.Tx{}, e.sendTimeout).finish()
 	if !errors.Is(a.err, refusal.InsufficientFunds) {
 		t.Errorf("a client that has spent its rate caused %d requests, and got %v", r.requests.Load(), a.err)
+	}
+}
+
+func TestAWaitForACreditLeavesTheClientSomeOfItsRate(t *testing.T) {
+	r := newReadRig(t)
+	e, client := newEndpoint(r.network, 0, r), newClientWithRate(t, 8)
+	for range 10 {
+		r.requests.Store(0) // So the request is refused for lack of funds.
+		e.startSend(client, ethtx.Tx{Value: *uint256.NewInt(1)}, time.Minute).finish()
+	}
+	if !ratelimit.Of(client).Charge(1) {
+		t.Error("the client's next call is refused")
 	}
 }

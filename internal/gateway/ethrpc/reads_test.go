@@ -24,6 +24,9 @@ import (
 // promisedBlock is the block of every promise of a readRig.
 const promisedBlock = 2
 
+// bundleLeg is the hash of a promised transaction that only the chain can find.
+var bundleLeg = common.Hash{2}
+
 // A readRig is Ferrow's endpoint in front of a fake chain and a fake leader. The chain fails the first call for each
 // header, and shows the block at the second.
 type readRig struct {
@@ -49,6 +52,13 @@ func newReadRig(t *testing.T) *readRig {
 		"eth_blockNumber":       answer(func() any { return hexutil.Uint64(r.latest.Load()) }),
 		"eth_getBalance":        answer(func() any { return hexutil.Uint64(r.balance.Load()) }),
 		"eth_getHeaderByNumber": r.header,
+		"keelhaul_getLegBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var hash common.Hash
+			if err := p.Bind(&hash); err != nil || hash != bundleLeg {
+				return nil, err
+			}
+			return hexutil.Uint64(promisedBlock), nil
+		},
 		"eth_getTransactionByHash": answer(func() any {
 			if r.latest.Load() < promisedBlock {
 				return nil
@@ -75,13 +85,13 @@ func (r *readRig) header(_ context.Context, p jsonrpc.Params) (any, error) {
 	return map[string]any{"number": number}, nil
 }
 
-// LatestReceipt knows a promise for every hash but the zero hash.
+// LatestReceipt knows a promise for every hash but the zero hash and bundleLeg.
 func (r *readRig) LatestReceipt(_ context.Context, hash common.Hash) (*promise.Receipt, error) {
 	if meanwhile := r.whileLeaderIsSilent.Load(); meanwhile != nil {
 		(*meanwhile)()
 		return nil, refusal.Unavailable
 	}
-	if hash == (common.Hash{}) {
+	if hash == (common.Hash{}) || hash == bundleLeg {
 		return nil, nil
 	}
 	legs := []promise.Leg{{ChainID: r.chainID, BlockNumber: promisedBlock}}
@@ -131,6 +141,14 @@ func TestAPromisedTransactionIsNotDenied(t *testing.T) {
 		if err != nil || got != c.want {
 			t.Errorf("%s: got %v, %v; want %v", c.hash, got, err, c.want)
 		}
+	}
+}
+
+func TestAPromisedLegOfABundleIsNotDenied(t *testing.T) {
+	var got any
+	err := jsonrpc.Call(t.Context(), newReadRig(t).url, &got, "eth_getTransactionByHash", bundleLeg)
+	if err != nil || got != "included" {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
 

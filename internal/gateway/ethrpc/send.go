@@ -216,9 +216,9 @@ func (s *pendingSend) holdForGap() (forwarded bool) {
 
 // awaitCredit pauses and reports true if the sender's latest balance covers the transaction. The book counts a credit
 // only once it is final, which is a moment after the wallet has seen it, so the request is then worth making again.
-// The client pays for the read and the request as if it had made them itself.
+// The client pays for the read and the request, from the part of its rate that it can spare.
 func (s *pendingSend) awaitCredit() bool {
-	if !ratelimit.Of(s.ctx).Charge(2 + 2*len(s.tx.Raw)/ratelimit.UnitBytes) {
+	if !ratelimit.Of(s.ctx).ChargeSpare(2 + 2*len(s.tx.Raw)/ratelimit.UnitBytes) {
 		return false
 	}
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))

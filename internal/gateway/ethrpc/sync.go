@@ -84,19 +84,23 @@ func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
 func (e *endpoint) awaitInclusion(
 	ctx context.Context, tx ethtx.Tx, receipt *promise.Receipt, deadline time.Time,
 ) (any, error) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	// A client that has closed only its sending side still waits for the receipt, so the polls outlast ctx. Only the
+	// request for a new promise does not.
+	client := ratelimit.Of(ctx)
+	waiting, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 	defer cancel()
+	defer context.AfterFunc(client.Connection(), cancel)()
 	// The task makes the polls count as reads of this client.
-	task := ratelimit.Of(ctx).NewTask()
+	task := client.NewTask()
 	defer task.End()
-	polling := fairqueue.With(ctx, task)
+	polling := fairqueue.With(waiting, task)
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minPollInterval), maxPollInterval) {
 		p := &receipt.Promise
 		seal := time.UnixMilli(e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber))
 		task.Pause()
 		select {
 		case <-time.After(max(time.Until(seal), backoff)):
-		case <-ctx.Done():
+		case <-waiting.Done():
 			return nil, timeoutError(p)
 		}
 		landed, err := e.chainReceipt(polling, tx.Hash)

@@ -59,6 +59,8 @@ const (
 	UnavailableAfter = 3 * time.Second
 	// UnknownAfter is the age at which a request that was sent, and has no answer, ends with outcome_unknown.
 	UnknownAfter = 5 * time.Second
+	// sweepInterval is how often the queues are searched for expired requests that wait behind younger ones.
+	sweepInterval = 100 * time.Millisecond
 )
 
 // A Forwarder takes requests to the leader, in order and through failovers. It is a pure state machine, and is not safe
@@ -66,7 +68,8 @@ const (
 //
 // Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
 // toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, so requests
-// expire from their fronts. A fourth list, deferred, holds requests that are decided and wait for a late answer.
+// mostly expire from their fronts; see sweep. A fourth list, deferred, holds requests that are decided and wait for a
+// late answer.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
@@ -107,6 +110,8 @@ type Forwarder[T any] struct {
 	toResend []request[T]
 	// unsent holds the requests that were never sent.
 	unsent []request[T]
+	// sweptAt is when toResend and unsent were last searched for expired requests.
+	sweptAt time.Time
 	// backlog is the number of requests in the four lists above.
 	backlog int
 	// submitted counts the calls to Submit.
@@ -376,6 +381,22 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	f.deferred = slices.DeleteFunc(f.deferred, func(frame sentFrame[T]) bool { return len(frame.requests) == 0 })
 	f.expire(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 	f.expire(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
+	if now.Sub(f.sweptAt) >= sweepInterval {
+		f.sweptAt = now
+		f.sweep(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
+		f.sweep(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
+	}
+}
+
+// sweep is expire for all of a queue. A request that was slow to reach the Forwarder is older than those before it.
+func (f *Forwarder[T]) sweep(queue *[]request[T], arrivedBy time.Time, reason refusal.Reason) {
+	*queue = slices.DeleteFunc(*queue, func(r request[T]) bool {
+		isExpired := !r.arrived.After(arrivedBy)
+		if isExpired {
+			f.finish(r, protocol.Outcome{Refusal: reason}, nil)
+		}
+		return isExpired
+	})
 }
 
 // expire ends the requests at the front of queue that arrived no later than arrivedBy, with the given refusal.

@@ -292,6 +292,25 @@ func TestALeaderWithAVerySlowDiskStillServes(t *testing.T) {
 	}
 }
 
+func TestAnOldRequestExpiresBehindANewOne(t *testing.T) {
+	for reason, limit := range map[refusal.Reason]time.Duration{
+		refusal.Unavailable: UnavailableAfter, refusal.OutcomeUnknown: UnknownAfter,
+	} {
+		const age, old = 1900 * time.Millisecond, 1
+		h := newHarness()
+		h.submit(1, 0)
+		h.Submit(h.now.Add(-age), []byte{0}, old)
+		if reason == refusal.OutcomeUnknown {
+			h.receive("a", forwardertest.LeaderHeartbeat(1))
+			h.receive("a", &protocol.Disconnected{})
+		}
+		h.wait(limit - age + sweepInterval)
+		if len(h.results) != 1 || h.results[old].Refusal != reason {
+			t.Errorf("after %v the results are %v, want %s for the old request", limit, h.results, reason.String())
+		}
+	}
+}
+
 func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
 	h := newHarness()
 	h.receive("a", forwardertest.LeaderHeartbeat(1))

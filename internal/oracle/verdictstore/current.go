@@ -3,9 +3,11 @@ package verdictstore
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
 const (
@@ -15,6 +17,11 @@ const (
 	proofGap = 5 * time.Millisecond
 	// proofRetry is how long an attempt that has not succeeded holds up the next one.
 	proofRetry = 200 * time.Millisecond
+	// maxPatientQueries is how many queries may wait for all of ProofTimeout. Each holds one of a gateway's connections,
+	// so without a limit they would keep out the queries that need no proof, just when settlement has stopped.
+	maxPatientQueries = jsonrpc.MaxReads / 4
+	// proofPatience is how long the other queries wait for a proof that is overdue.
+	proofPatience = 500 * time.Millisecond
 )
 
 // An EndFinder returns a height that is at least that of every block that any node had when the call began. It must
@@ -26,6 +33,7 @@ type EndFinder func(context.Context) (height uint64, err error)
 type prover struct {
 	findEnd EndFinder
 	wanted  chan struct{} // asks for another attempt
+	patient atomic.Int64  // counts the queries that may wait for all of ProofTimeout
 
 	mu       sync.Mutex
 	provenAt time.Time     // the time of the newest proof
@@ -118,7 +126,15 @@ func (store *Store) awaitProof(ctx context.Context, since time.Time) error {
 	if store.prover == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ProofTimeout)
+	timeout := ProofTimeout
+	if store.prover.patient.Add(1) <= maxPatientQueries {
+		defer store.prover.patient.Add(-1)
+	} else {
+		store.prover.patient.Add(-1)
+		provenAt, _ := store.prover.newest()
+		timeout = min(timeout, time.Until(provenAt)+store.blockTime()/2+proofPatience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ctx.Err() == nil && !store.Stale() {
 		provenAt, proven := store.prover.newest()

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -59,4 +62,26 @@ func TestAnOracleIsReadyOnlyOnceItHasReachedTheEnd(t *testing.T) {
 	if !store.Ready() {
 		t.Fatal("at the end, the oracle is not ready")
 	}
+}
+
+func TestFewQueriesWaitForAProofWhileSettlementIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &Store{genesis: genesis.Default(time.Now())}
+		store.ProveWith(nil)
+		store.prover.note(time.Now())
+		time.Sleep(store.blockTime())
+		var waiting atomic.Int64
+		for range jsonrpc.MaxReads {
+			waiting.Add(1)
+			go func() {
+				store.awaitProof(t.Context(), time.Now())
+				waiting.Add(-1)
+			}()
+		}
+		synctest.Wait()
+		if got := waiting.Load(); got > jsonrpc.MaxReads/4 {
+			t.Errorf("%d queries hold a connection", got)
+		}
+		time.Sleep(ProofTimeout)
+	})
 }

@@ -47,13 +47,13 @@ func (store *Store) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (a
 		if err != nil {
 			return nil, err
 		}
-		return describeBlock(b), nil
+		return store.describeBlock(b), nil
 	}
 	var text jsonrpc.Encoded
 	err = fairqueue.Long(ctx, func() error {
 		b, err := store.blockOrGenesis(number)
 		if err == nil {
-			text, err = renderBlock(ctx, b, asked)
+			text, err = store.renderBlock(ctx, b, asked)
 		}
 		return err
 	})
@@ -68,7 +68,7 @@ func (store *Store) blockOrGenesis(number uint64) (*record.Block, error) {
 }
 
 // describeBlock returns the fields of a block, without its lists.
-func describeBlock(b *record.Block) object {
+func (store *Store) describeBlock(b *record.Block) object {
 	return object{
 		"number":         quantity(b.Number),
 		"hash":           b.Hash,
@@ -77,13 +77,15 @@ func describeBlock(b *record.Block) object {
 		"firstSequence":  quantity(b.First),
 		"statementCount": quantity(b.Count),
 		"actionCount":    quantity(len(b.Actions)),
+
+		"settlementBlockMs": quantity(store.genesis.SettlementBlockMs),
 	}
 }
 
 // renderBlock encodes a block with its rollup blocks, and with a page if one is asked for. After a long stop the rollup
 // blocks take a second or more, so it lets other calls run between them.
-func renderBlock(ctx context.Context, b *record.Block, asked *page) (text jsonrpc.Encoded, err error) {
-	fields := describeBlock(b)
+func (store *Store) renderBlock(ctx context.Context, b *record.Block, asked *page) (text jsonrpc.Encoded, err error) {
+	fields := store.describeBlock(b)
 	if asked != nil {
 		if fields["items"], fields["next"], err = asked.itemsOf(b); err != nil {
 			return nil, err

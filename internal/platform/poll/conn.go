@@ -45,6 +45,9 @@ type Conn struct {
 	backlog []byte
 	// writable wakes Drain when the socket has room or is closed.
 	writable chan struct{}
+	// lookedAt is the time of the last call of lookForLateInput, and late is what the calls have found.
+	lookedAt time.Time
+	late     lateInput
 }
 
 // NewConn wraps a TCP connection, which stays with Go's poller until MoveTo.
@@ -122,12 +125,11 @@ func (c *Conn) wakeDrain() {
 // Read reads what has arrived. After MoveTo it returns ErrWouldBlock instead of blocking.
 func (c *Conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
-	if c.poller == nil {
-		c.mu.Unlock()
-		return c.TCPConn.Read(p)
-	}
 	defer c.mu.Unlock()
+	c.lookForLateInput()
 	switch {
+	case c.poller == nil:
+		return c.readBlocking(p)
 	case c.closed:
 		return 0, net.ErrClosed
 	case c.emptied:
@@ -135,6 +137,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	n, err := Receive(uintptr(c.fd), p)
 	c.emptied = err == nil && n < len(p)
+	c.noteRead(n, len(p))
+	return n, err
+}
+
+// readBlocking is Read before MoveTo. The caller holds c.mu, which is released while the read waits.
+func (c *Conn) readBlocking(p []byte) (int, error) {
+	c.mu.Unlock()
+	n, err := c.TCPConn.Read(p)
+	c.mu.Lock()
+	c.noteRead(n, len(p))
+	c.lookForLateInput() // The process may have been paused while it waited.
 	return n, err
 }
 
@@ -169,27 +182,6 @@ func (c *Conn) Backlog() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.backlog)
-}
-
-// Silence returns how long ago the kernel last received data on the connection, to within a few milliseconds.
-func (c *Conn) Silence() (silence time.Duration, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	ask := func(fd uintptr) {
-		var info *unix.TCPInfo
-		if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			silence = time.Duration(info.Last_data_recv) * time.Millisecond
-		}
-	}
-	if c.poller != nil && !c.closed {
-		ask(uintptr(c.fd))
-		return silence, err
-	}
-	raw, rawErr := c.SyscallConn()
-	if rawErr == nil {
-		rawErr = raw.Control(ask)
-	}
-	return silence, cmp.Or(rawErr, err)
 }
 
 // Drain waits until the kernel has taken the backlog. It fails if the kernel takes nothing for the time silence. One

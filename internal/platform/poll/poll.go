@@ -12,6 +12,7 @@
 //   - A closed connection never uses its file descriptor again, since another socket may have that number by then.
 //
 // poll.go has the Poller and its rounds, conn.go has the connection, and syscall.go has the non-blocking system calls.
+// age.go tells how old a connection's input is.
 package poll
 
 import (

@@ -103,13 +103,13 @@ func (c *Client) Connection() context.Context {
 	return c.conn.ctx
 }
 
-// Silence returns for how long no data has reached this machine on the client's connection. Whatever is read from the
-// connection is at least that old. It fails if the connection is closed.
-func (c *Client) Silence() (time.Duration, error) {
+// InputAge returns how long ago the client may have sent what was last read from its connection. It fails if the
+// connection is closed.
+func (c *Client) InputAge() (time.Duration, error) {
 	if c == nil {
 		return 0, nil
 	}
-	return c.conn.Silence()
+	return c.conn.InputAge()
 }
 
 // Wait slows a connection that has exceeded its rate. It returns when the connection may be read again, or when ctx has

@@ -1,0 +1,102 @@
+package poll
+
+import (
+	"cmp"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// minLateness is how long input must have lain unread to count as late.
+	minLateness = 250 * time.Millisecond
+	// maxLateBytes is more than the sockets at both ends of a connection hold together, with Linux's default limits.
+	maxLateBytes = 16 << 20
+)
+
+// A lateInput follows input that has lain unread in a socket. What did not fit into the socket waits on the peer's
+// machine, even after the peer has closed the connection, and arrives like new data once there is room. So input stays
+// late until the socket has been emptied, and the peer has acknowledged more data, which a closed socket never does.
+type lateInput struct {
+	// since is when the late input had arrived. It is zero if no input is late.
+	since time.Time
+	// acked is how many bytes the peer had acknowledged when the input was found.
+	acked uint64
+	// bytesRead counts the bytes that were read since then. It ends the lateness of a socket that is never empty.
+	bytesRead int
+	// wasEmptied is set if the last read did not fill its buffer.
+	wasEmptied bool
+}
+
+// InputAge returns how long ago the peer may have sent what was read last, to within a few milliseconds. That is when
+// the kernel last received data, or earlier if the input is late.
+func (c *Conn) InputAge() (time.Duration, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	info, err := askKernel(c, tcpInfo)
+	if err != nil {
+		return 0, err
+	}
+	if !c.late.since.IsZero() {
+		return max(silence(info), time.Since(c.late.since)), nil
+	}
+	return silence(info), nil
+}
+
+// lookForLateInput asks the kernel for late input, if the connection has not been read for long enough to have any.
+// The caller holds c.mu.
+func (c *Conn) lookForLateInput() {
+	now := time.Now()
+	wasUnread := now.Sub(c.lookedAt) >= minLateness
+	c.lookedAt = now
+	if !wasUnread {
+		return
+	}
+	info, err := askKernel(c, tcpInfo)
+	if err != nil || silence(info) < minLateness {
+		return
+	}
+	if unread, err := askKernel(c, unreadBytes); err == nil && unread > 0 {
+		c.late = lateInput{since: cmp.Or(c.late.since, now.Add(-silence(info))), acked: info.Bytes_acked}
+	}
+}
+
+// noteRead records a read of n bytes into a buffer of that size, and ends the lateness if those bytes are new. The
+// caller holds c.mu.
+func (c *Conn) noteRead(n, size int) {
+	late := &c.late
+	if late.since.IsZero() {
+		return
+	}
+	late.bytesRead += n
+	if n > 0 && (late.wasEmptied || late.bytesRead > maxLateBytes) {
+		if info, err := askKernel(c, tcpInfo); err == nil && info.Bytes_acked > late.acked {
+			c.late = lateInput{}
+			return
+		}
+	}
+	late.wasEmptied = n < size
+}
+
+// silence returns how long ago the kernel last received data.
+func silence(info *unix.TCPInfo) time.Duration {
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
+func tcpInfo(fd int) (*unix.TCPInfo, error) {
+	return unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+}
+
+func unreadBytes(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) }
+
+// askKernel calls ask with the connection's file descriptor. The caller holds c.mu.
+func askKernel[T any](c *Conn, ask func(fd int) (T, error)) (answer T, err error) {
+	if c.poller != nil && !c.closed {
+		return ask(c.fd)
+	}
+	raw, rawErr := c.SyscallConn()
+	if rawErr == nil {
+		rawErr = raw.Control(func(fd uintptr) { answer, err = ask(int(fd)) })
+	}
+	return answer, cmp.Or(rawErr, err)
+}

@@ -1,0 +1,12 @@
+# 236. A request that waits behind a younger one outlives its time limits
+
+- **State:** fixed
+- **Found by:** an independent tester, as a lead
+- **How it showed:** By reading, and in a test. A request that had taken up to 2 s to reach the Forwarder could be sent,
+  or be answered, that much later than its limits of 3 s and 5 s allow.
+- **Cause:** The Forwarder expired requests only from the front of its queues, though they are not in the order of their
+  ages.
+- **Fix:** Every 100 ms, all requests that wait to be sent, or sent again, are searched. One that is in a frame in
+  flight still ends with those before it in the frame, or when the frame is sent again.
+- **Cost:** Ten passes a second over the requests that wait.
+- **Test:** `TestAnOldRequestExpiresBehindANewOne`, which fails without the fix.
