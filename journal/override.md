@@ -45,6 +45,5 @@ importing the chain's accounts whole removes both problems, with less code.
   Open promises whose legs had not reached their chain break, and their penalties are paid.
 - A promise that neither settlement nor the surviving log holds is judged only when its holder claims it.
 - A chain that has lost its own disk too stays closed, unless the surviving log has all of its final transactions.
-- The clock of the machine that sends the override must not be behind the date of an earlier override.
 
 The override is tested by `TestLostPromisesKeepTheSequencersDownUntilAnOverride` in `e2e`, and by the book's own tests.

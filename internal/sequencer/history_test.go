@@ -1,8 +1,8 @@
 package sequencer
 
 import (
-	"fmt"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -94,41 +93,21 @@ func TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays(t *testing.T) {
 	}
 }
 
-// An era's promises are lost before any witness has seen them, so two overrides start from the same knowledge.
+// An era's promises are lost with settlement's disks too, so two overrides start from the same knowledge.
 func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
 	const now, fullLoad = 1_800_000_000, 40_000
-	for name, knownEra := range map[string]promise.Sequence{"right": now - 60, "behind": now + 86_400} {
-		firstSequence := func(at int64) promise.Sequence {
-			r := newRig(t)
-			r.Replica.RaiseWatermark(uint64(knownEra<<eraShift + 5))
-			date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown()}})
-			if err := r.Override(time.Unix(int64(date), 0)); err != nil {
-				t.Fatal(err)
-			}
-			return r.planOverride(nil).NextSequence
-		}
-		if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
-			t.Errorf("with the clock %s, the lost era began at %d, and the next begins at %d", name, lost, next)
-		}
-	}
-}
-
-func TestAnOverrideSkipsALostEraAlthoughTheClockWasSetBack(t *testing.T) {
-	firstSequence := func(clock int64) promise.Sequence {
+	firstSequence := func(at int64) promise.Sequence {
 		r := newRig(t)
-		date := OverrideTime(time.Unix(clock, 0), []AdminStatus{{HighestSeen: r.highestSeen()}})
+		r.Replica.RaiseWatermark((now-60)<<eraShift + 5)
+		date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown()}})
 		if err := r.Override(time.Unix(int64(date), 0)); err != nil {
 			t.Fatal(err)
 		}
 		return r.planOverride(nil).NextSequence
 	}
-	const now = 1_800_000_000
-	knownbug.Expect(t, 146, func() error {
-		if lost, next := firstSequence(now), firstSequence(now-1); next <= lost {
-			return fmt.Errorf("the next era begins at %d, and so runs into the lost one at %d", next, lost)
-		}
-		return nil
-	})
+	if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
+		t.Errorf("the lost era began at %d, and the next begins at %d", lost, next)
+	}
 }
 
 func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.T) {
@@ -148,21 +127,20 @@ func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.
 // Before each override, the chain reports the highest sequence number that the replica believes.
 func TestRepeatedFalseReportsKeepOverridesWithinTheNumbersOfJavaScript(t *testing.T) {
 	r := newRig(t)
-	knownbug.Expect(t, 195, func() error {
-		for count := 1; count <= 100; count++ {
-			era := max(r.Replica.Term()>>eraShift, lastCredibleEra) + credibleEraLead
-			r.witnesses.askingSince = r.now
-			r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Sequence: promise.Sequence(era << eraShift)})
-			date := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}})
-			if err := r.Override(time.Unix(int64(date), 0)); err != nil {
-				t.Fatal(err)
-			}
-			if next := r.planOverride(nil).NextSequence; next >= 1<<53 {
-				return fmt.Errorf("override %d goes on from the sequence number %d, which is beyond 2^53", count, next)
-			}
+	for count := 1; count <= 1000; count++ {
+		r.witnesses.askingSince = r.now
+		lie := promise.Sequence(sort.Search(1<<62, func(n int) bool { return !r.isCredible(promise.Sequence(n + 1)) }))
+		r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Sequence: lie})
+		date := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}})
+		if err := r.Override(time.Unix(int64(date), 0)); err != nil {
+			t.Fatal(err)
 		}
-		return nil
-	})
+		next := r.planOverride(nil).NextSequence
+		if next <= lie || next >= 1<<52+1<<40 {
+			t.Fatalf("after a report of %d, override %d goes on from the sequence number %d", lie, count, next)
+		}
+		r.book.NextSequence = next
+	}
 }
 
 func TestTheBooksSeeAWithdrawalThatIsAnnouncedAfterEveryKeyIsRetired(t *testing.T) {

@@ -21,9 +21,6 @@ const (
 	// statements, and 2^22 promises are 100 s at full load. The gap must stay small. It is worth 4 s of the date, less
 	// than an override keeps the chains closed, so it never takes a promise's number ahead of the date.
 	overrideSequenceGap = 1 << 22
-	// wrongClockCycle, in seconds, bounds how far OverrideTime goes beyond the last era if the clock is behind that
-	// era.
-	wrongClockCycle = 1 << 24
 	// overrideRoundingBlocks is added to the blocks that an override skips. One block makes up for rounding a time down
 	// to whole slots. The other is needed because a block window starts one block after the last closed block.
 	overrideRoundingBlocks = 2
@@ -130,21 +127,21 @@ func (s *Sequencer) highestSeen() promise.Sequence {
 // that the replicas have seen. So an override does not depend on the operator's clock being right. The sequence numbers
 // show the era of an earlier override even if no disk has its term any more.
 func OverrideTime(now time.Time, statuses []AdminStatus) uint64 {
-	clock := uint64(max(now.Unix(), 1))
-	at := clock
+	at := uint64(min(max(now.Unix(), 1), lastCredibleEra))
 	for _, status := range statuses {
 		at = max(at, uint64(status.Epoch>>eraShift)+1, uint64(status.HighestSeen>>eraShift)+1)
-	}
-	if clockIsBehind := at > clock+overrideSequenceGap>>eraShift; clockIsBehind {
-		// An earlier override may have known just as much, and its era may be lost. Even a wrong clock has advanced
-		// since then, so it still takes this override past that era.
-		at += clock % wrongClockCycle
 	}
 	return at
 }
 
 // fetchAccounts requests the accounts of each chain whose accounts the book must import after an override.
+//
+// No chain gets a promise before its import, and the imports wait until settlement holds the override's jump. So the
+// next override knows where this one's numbers began, even if they are lost on every other disk.
 func (s *Sequencer) fetchAccounts() {
+	if s.settlement.Accepted+1 < s.book.Fence {
+		return
+	}
 	for chain := range s.chains {
 		if block, wanted := s.book.AccountsWanted(chain); wanted && s.serving.accountsRequested[chain] != block {
 			s.serving.accountsRequested[chain] = block

@@ -49,7 +49,9 @@ func (s *Sequencer) updateServing() {
 		}
 		return
 	}
-	ready := mayServe && allDecided && s.hasFirstStatuses()
+	// An override must start from what settlement knows now. An old status may be from before a lost override.
+	mayOverride := !s.overridePending() || s.hasRecentStatus()
+	ready := mayServe && allDecided && s.hasFirstStatuses() && mayOverride
 	if ready && !s.lacksPromises() {
 		s.serving = &servingState{epoch: promise.Epoch(s.Replica.Term())}
 		s.sessions.restart(s.serving.epoch)

@@ -22,6 +22,10 @@ func (s *Sequencer) askForSettlementStatus() {
 // sendStatements answers a settlement member's request for the promise log, if there is anything to say.
 func (s *Sequencer) sendStatements(member string, want *protocol.WantStatements) {
 	answer := s.book.Statements(want.From, statementBytes)
+	// A replica that is not current may hold an override that a later one has given up.
+	if answer == nil && s.book.AwaitsJump(want.From) && s.Replica.Current() {
+		answer = &protocol.Statements{First: s.book.Fence, Jump: true}
+	}
 	if want.WithEnd {
 		answer = cmp.Or(answer, new(protocol.Statements))
 		answer.End = &protocol.PromiseLogEnd{Last: s.book.LastStatement(), Height: s.book.Height}
@@ -108,6 +112,12 @@ func (s *Sequencer) settlementIsStale() bool {
 		return true
 	}
 	return s.awaitsStatement() && s.settlement.Height > s.awaited.since+s.network.Genesis.GraceBlocks/2
+}
+
+// hasRecentStatus reports whether the settlement status is that of the newest block, or of the one before.
+func (s *Sequencer) hasRecentStatus() bool {
+	blockTime := time.Duration(s.network.Genesis.SettlementBlockMs) * time.Millisecond
+	return s.settlement != nil && elapsed(s.settlementAt, s.now) < 2*blockTime
 }
 
 // halfGrace returns half of the time from a block's seal to the deadline of its promises. New promises stop once a

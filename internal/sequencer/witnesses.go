@@ -25,8 +25,6 @@ const (
 	warningInterval = 5 * time.Second
 	// lastCredibleEra, in the year 2106, is the latest era that is believed by a replica that has not reached it.
 	lastCredibleEra = 1 << 32
-	// credibleEraLead is how much later still a report may be: as far as four overrides with a wrong clock go.
-	credibleEraLead = 4 * wrongClockCycle
 )
 
 // witnesses is the state of asking the chains and settlement for the highest sequence number that they know.
@@ -87,10 +85,14 @@ func (s *Sequencer) keepTestimony(m *protocol.Testimony) {
 }
 
 // isCredible reports whether a reported sequence number may be true. An override goes past every credible report, so a
-// false one must leave room for the terms, and for sequence numbers that JavaScript can count.
+// false one must leave room for the terms, and for sequence numbers that JavaScript can count. No promise is further
+// ahead of settlement than overrideSequenceGap, so beyond lastCredibleEra a lie costs an override no more than that.
 func (s *Sequencer) isCredible(reported promise.Sequence) bool {
-	reached := max(s.Replica.Term(), uint64(s.book.NextSequence))
-	return uint64(reported>>eraShift) <= max(reached>>eraShift, lastCredibleEra)+credibleEraLead
+	reached := max(s.book.NextSequence, lastCredibleEra<<eraShift)
+	if s.settlement != nil {
+		reached = max(reached, s.settlement.Accepted)
+	}
+	return reported <= reached+overrideSequenceGap
 }
 
 // highestKnown returns the highest sequence number that settlement has reported to any replica, or a chain has as a

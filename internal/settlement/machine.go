@@ -38,8 +38,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// formatVersion is the first field of entries and checkpoints.
-const formatVersion = 2
+const (
+	// formatVersion is the first field of checkpoints, and of the oldest entries that can be read.
+	formatVersion = 2
+	// entryVersion is the first field of new entries. Since version 3, a jump may come without statements.
+	entryVersion = 3
+)
 
 // An entry is all that the leader gathered for one fsync. Its fields apply in order.
 type entry struct {
@@ -156,13 +160,15 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 // sequencers again for statements, the chains post their blocks again, and members forward their actions again.
 func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	var e entry
-	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version != formatVersion {
+	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version < formatVersion || e.Version > entryVersion {
 		// To skip an entry that other members understand would fork the record.
 		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
 	}
 	m.last = at
-	if first, count, encoded := m.acceptableStatements(&e.Statements); count > 0 {
-		m.Open.First = first - promise.Sequence(m.Open.Count)
+	if m.mayJump(&e.Statements) {
+		m.Open.First = e.Statements.First
+	}
+	if _, count, encoded := m.acceptableStatements(&e.Statements); count > 0 {
 		m.Open.Count += count
 		// OfStatements in place of a rollup block's index marks the copied bytes as statements.
 		copied := recordstore.Copy{
@@ -188,15 +194,19 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 // next returns the sequence number that the promise log needs next.
 func (m *Machine) next() promise.Sequence { return m.Open.First + promise.Sequence(m.Open.Count) }
 
-// acceptableStatements returns the part of s that is new and fits in the open block: its first sequence number, its
-// number of statements, and their encoding. A block's statements are consecutive, so a jump waits for a block that has
-// no statements yet.
-func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, count uint64, encoded []byte) {
+// mayJump reports whether s skips sequence numbers, and may do so now. A block's statements are consecutive, so a jump
+// waits for a block that has no statements yet.
+func (m *Machine) mayJump(s *statements) bool {
 	// A block whose first sequence number exceeds MaxSequence cannot be decoded. After a jump the numbers rise by one
 	// for each promise, so a jump must leave room. Half of the range leaves 2^62 numbers, which last for millions of
 	// years at full load.
-	mayJump := s.Jump && m.Open.Count == 0 && s.First <= record.MaxSequence/2
-	if s.First > m.next() && !mayJump {
+	return s.Jump && s.First > m.next() && m.Open.Count == 0 && s.First <= record.MaxSequence/2
+}
+
+// acceptableStatements returns the part of s that is new and fits in the open block: its first sequence number, its
+// number of statements, and their encoding.
+func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, count uint64, encoded []byte) {
+	if s.First > m.next() && !m.mayJump(s) {
 		return 0, 0, nil
 	}
 	in := wire.Reader{Rest: s.Data}

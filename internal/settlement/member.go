@@ -195,9 +195,9 @@ func (m *Member) blockTime() time.Duration {
 func (m *Member) propose(now time.Time, applied uint64) {
 	mayEndBlock := m.height < applied+maxUnappliedBlocks
 	endsBlock := mayEndBlock && !now.Before(m.nextBlockAt)
-	e := entry{Version: formatVersion, Pieces: m.nextPieces(endsBlock)}
+	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock)}
 	if s := m.statements; s != nil {
-		if first, count, run := m.machine.acceptableStatements(s); count > 0 {
+		if first, count, run := m.machine.acceptableStatements(s); count > 0 || m.machine.mayJump(s) {
 			e.Statements = statements{First: first, Jump: s.Jump, Data: run}
 		}
 		m.statements = nil
@@ -223,10 +223,11 @@ func (m *Member) propose(now time.Time, applied uint64) {
 		}
 		m.nextBlockAt = m.nextBlockAt.Add(m.blockTime())
 	}
-	hasContent := len(e.Statements.Data) > 0 || len(e.Pieces) > 0 || len(e.Actions) > 0
+	hasStatements := len(e.Statements.Data) > 0 || e.Statements.Jump
+	hasContent := hasStatements || len(e.Pieces) > 0 || len(e.Actions) > 0
 	if hasContent || e.EndBlockMs > 0 {
 		m.proposedAt = now
-		m.proposedStatements = len(e.Statements.Data) > 0
+		m.proposedStatements = hasStatements
 		m.writerWasIdle = false
 		m.log.Propose(record.Encode(&e))
 	}
@@ -237,7 +238,7 @@ func (m *Member) takeStatements(answer *protocol.Statements) {
 	if answer.End != nil {
 		m.completeness.note(answer.End, m.machine.next())
 	}
-	if m.statements == nil && len(answer.Runs) > 0 {
+	if m.statements == nil && (len(answer.Runs) > 0 || answer.Jump) {
 		m.statements = &statements{First: answer.First, Jump: answer.Jump, Data: slices.Concat(answer.Runs...)}
 	}
 }

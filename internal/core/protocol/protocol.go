@@ -346,6 +346,7 @@ type WantStatements struct {
 
 // Statements holds consecutive committed promises, of at most about a megabyte. First is the sequence number that was
 // asked for, except across an override. In that case First is higher, and Jump says that no promise lies between.
+// A jump comes before the first promise after it, and so without statements.
 type Statements struct {
 	First promise.Sequence
 	Jump  bool

@@ -175,6 +175,12 @@ func (b *Book) Statements(from promise.Sequence, maxBytes int) *protocol.Stateme
 	return m
 }
 
+// AwaitsJump reports whether a promise log that needs the given number next has every statement from before the last
+// override, and has yet to skip to the first number after it.
+func (b *Book) AwaitsJump(next promise.Sequence) bool {
+	return b.Recorded < next && b.LastStatement() < next && next < b.Fence
+}
+
 // LastStatement returns the last sequence number that Statements can give, or 0 if it has none.
 func (b *Book) LastStatement() promise.Sequence {
 	if len(b.batches) == 0 {

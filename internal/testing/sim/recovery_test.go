@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -393,4 +394,59 @@ func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// sequenceIn returns the sequence number in the output of a request that got a promise.
+func (s story) sequenceIn(answer string) (sequence uint64) {
+	s.t.Helper()
+	if _, err := fmt.Sscanf(answer, "promise %d,", &sequence); err != nil {
+		s.t.Fatalf("a request gave %q", answer)
+	}
+	return sequence
+}
+
+// The first override's only promise reaches neither settlement nor a chain that survives. The second override has the
+// same date, or an earlier one.
+func TestAnOverrideSkipsALostEraAlthoughTheClockWasSetBack(t *testing.T) {
+	for _, setBack := range []millis{0, 1000} {
+		s := newStory(t)
+		s.runFor(1000)
+		backup := s.backUp()
+		s.overrideFirst(3)
+		s.runFor(30_000)
+		s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 500)
+		lost := s.sequenceIn(s.do("request alice chains=(quay)"))
+		for _, chain := range s.chains {
+			chain.kill(true)
+		}
+		s.restartFrom(backup...)
+		s.judge.forgetLog()
+		s.do("restart ferrow")
+		s.judge.disasterAt -= setBack
+		for _, sequencer := range s.sequencers {
+			sequencer.override()
+		}
+		s.runFor(30_000)
+		if next := s.sequenceIn(s.do("request bob chains=(ferrow)")); next <= lost {
+			t.Errorf("the next era begins at %d, and so runs into the lost one at %d", next, lost)
+		}
+	}
+}
+
+func TestNoPromiseFollowsAnOverrideUntilSettlementHoldsItsJump(t *testing.T) {
+	s := newStory(t)
+	for _, sequencer := range s.sequencers {
+		sequencer.filterMessage = func(message any) any {
+			if _, isStatements := message.(*protocol.Statements); isStatements {
+				return nil
+			}
+			return message
+		}
+	}
+	s.overrideFirst(3)
+	s.runFor(30_000)
+	s.expect("request alice chains=(quay)", "refused")
+	s.sequencers[1].filterMessage = nil
+	s.runFor(1000)
+	s.expect("request bob chains=(quay)", "promise")
 }
