@@ -291,7 +291,11 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 		leader.Receive(c.now, "settlement", &status)
 	}
 	var spanMs uint64
-	for _, data := range slices.Collect(leader.Replica.Unapplied())[1:] {
+	first := leader.Replica.Applied().Index + 1
+	for at, data := range leader.Replica.Unapplied() {
+		if at.Index == first {
+			continue
+		}
 		entry, err := admission.DecodeEntry(data)
 		if err != nil {
 			t.Fatal(err)

@@ -91,8 +91,11 @@ func (s *Sequencer) Override(decided time.Time) error {
 }
 
 // overridePending reports whether the term belongs to an override that the book has yet to decide.
-func (s *Sequencer) overridePending() bool {
-	return s.Replica.Term()>>eraShift > uint64(s.book.OverriddenIn>>eraShift)
+func (s *Sequencer) overridePending() bool { return s.isInEraAfter(s.book.OverriddenIn) }
+
+// isInEraAfter reports whether the term belongs to a later override than the epoch does.
+func (s *Sequencer) isInEraAfter(epoch promise.Epoch) bool {
+	return s.Replica.Term()>>eraShift > uint64(epoch>>eraShift)
 }
 
 // planOverride returns an override that skips every sequence number and block that a lost promise could have (G33).

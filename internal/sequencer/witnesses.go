@@ -1,18 +1,21 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // When most sequencers have restarted, even the best of their logs may lack promises, and no sequencer can tell that
 // from its disk. The chains and settlement are the witnesses: each knows the highest sequence number that reached it.
-// The sequencers elect no leader until every witness has answered, and the candidate's log is long enough for the
-// highest answer. Any one witness may be the only one that has seen the last promise, so none can be left out.
+// The sequencers elect no leader until every witness has answered, and the candidate's log holds the promise of the
+// highest answer. Any one witness may be the only one that has seen the last promise, so only a chain that cannot have
+// had a promise since the log's end is left out.
 //
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
@@ -33,10 +36,22 @@ type witnesses struct {
 	askedAt     time.Time
 	// answeredAt has the time of each witness's last answer. It is indexed as protocol.Testimony describes.
 	answeredAt []time.Time
+
+	// logEnd is where the book would stand after the log that ends with the entry triedUpTo.
+	logEnd    bookEnd
+	triedUpTo raftlog.EntryID
 }
 
+// A bookEnd is what shows how far a book has come.
+type bookEnd struct {
+	next         promise.Sequence
+	overriddenIn promise.Epoch
+}
+
+func endOf(book *admission.Book) bookEnd { return bookEnd{book.NextSequence, book.OverriddenIn} }
+
 // consultWitnesses asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning
-// such an election unless its log may hold every promise that they know.
+// such an election unless its log holds every promise that they know.
 func (s *Sequencer) consultWitnesses() {
 	w := &s.witnesses
 	if s.Replica.Leader() != "" || !s.Replica.TooFewTrusted() {
@@ -58,7 +73,7 @@ func (s *Sequencer) consultWitnesses() {
 	// Only the replica with the best log checks it, because the others may well lack promises. The witnesses must
 	// answer even if an override seems pending, because that override may be among the undecided entries of an old
 	// disk.
-	cleared := s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.lacksPromises()
+	cleared := s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.logLacksPromises()
 	s.Replica.SetLogInDoubt(!cleared)
 }
 
@@ -102,7 +117,12 @@ func (s *Sequencer) highestKnown() promise.Sequence { return promise.Sequence(s.
 // awaitsWitnesses reports whether a witness has not answered lately, and logs a warning if the wait is long.
 func (s *Sequencer) awaitsWitnesses() bool {
 	w := &s.witnesses
-	silent := slices.IndexFunc(w.answeredAt, func(at time.Time) bool { return s.now.Sub(at) > testimonyLifetime })
+	silent := -1
+	for witness, at := range slices.Backward(w.answeredAt) {
+		if s.now.Sub(at) > testimonyLifetime && !s.isClosedSinceBook(witness) {
+			silent = witness
+		}
+	}
 	if silent >= 0 && s.now.Sub(w.askingSince) > warningInterval {
 		name := "settlement"
 		if silent < len(s.chains) {
@@ -114,44 +134,67 @@ func (s *Sequencer) awaitsWitnesses() bool {
 	return silent >= 0
 }
 
-// lacksPromises reports whether a witness knows of a promise that this replica's log lacks, and logs a warning if so.
-// To serve would give the lost promise's position away again. While entries are undecided, any of their requests may
-// turn out to be that promise, so only the answer for a log that is wholly decided is exact.
-func (s *Sequencer) lacksPromises() bool {
-	if s.highestKnown() < s.book.NextSequence || s.overridePending() {
+// isClosedSinceBook reports whether a witness is a chain on which no later state of this book can have made a promise.
+// blockWindow opens a chain only within halfGrace of the seal of its first block that is not final, and only if the
+// book's first open block is then at most maxTotalMargin away. That block never goes back. So once it is beyond both,
+// the chain stays closed until more of its blocks are final.
+func (s *Sequencer) isClosedSinceBook(witness int) bool {
+	if witness >= len(s.chains) || !s.hasRecentStatus() {
 		return false
 	}
-	own := s.highestPossibleSequence()
-	if s.highestKnown() <= own {
+	g := s.network.Genesis
+	lastOpenMs := g.SealMs(witness, s.settlement.Chains[witness].Final+1) + s.halfGrace().Milliseconds()
+	return s.book.FirstOpen(witness) > g.BlockAt(witness, lastOpenMs+maxTotalMargin.Milliseconds())+1
+}
+
+// lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.
+func (s *Sequencer) lacksPromises() bool { return s.fallsShort(endOf(s.book)) }
+
+// logLacksPromises is fallsShort for the whole log, as the winner of an election would decide it.
+func (s *Sequencer) logLacksPromises() bool {
+	if s.highestKnown() < s.book.NextSequence {
+		return false
+	}
+	w := &s.witnesses
+	if last := s.Replica.Last(); w.logEnd.next == 0 || w.triedUpTo != last {
+		w.logEnd, w.triedUpTo = s.tryUndecided(), last
+	}
+	return s.fallsShort(w.logEnd)
+}
+
+// fallsShort reports whether a witness knows of a promise beyond a book's end, and logs a warning if so. To serve would
+// give the lost promise's position away again, unless an override is still to come.
+func (s *Sequencer) fallsShort(end bookEnd) bool {
+	if s.highestKnown() < end.next || s.isInEraAfter(end.overriddenIn) {
 		return false
 	}
 	s.warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
-		"known", s.highestKnown(), "own", own)
+		"known", s.highestKnown(), "own", end.next-1)
 	return true
 }
 
-// highestPossibleSequence returns the sequence number that the book would reach if it gave a promise to every undecided
-// request in the log.
-func (s *Sequencer) highestPossibleSequence() promise.Sequence {
-	next := s.book.NextSequence
-	count := func(entry *admission.Entry) {
-		if entry.Override != nil {
-			next = max(next, entry.Override.NextSequence)
-		}
-		for _, frame := range entry.Frames {
-			next += promise.Sequence(protocol.CountPromiseRequests(frame))
-		}
-	}
+// tryUndecided decides the rest of the log on a draft of the book. The book itself must stay as it is, because those
+// entries may not be committed, and a better log may replace them.
+func (s *Sequencer) tryUndecided() bookEnd {
+	trial := &Sequencer{book: s.book.Draft(), host: trialHost{}}
 	for _, held := range s.held {
-		count(held.Entry)
+		entry := *held.Entry
+		entry.Windows, entry.Stale = held.windowSource.Windows, held.windowSource.Stale
+		copied := &heldEntry{at: held.at, Entry: &entry}
+		copied.windowSource = copied
+		trial.held = append(trial.held, copied)
 	}
-	for data := range s.Replica.Unapplied() {
-		if entry, err := admission.DecodeEntry(data); err == nil { // Apply reports an entry that cannot be decoded.
-			count(entry)
-		}
+	for at, data := range s.Replica.Unapplied() {
+		trial.Apply(at, data)
 	}
-	return next - 1
+	trial.decideThrough(math.MaxUint64)
+	return endOf(trial.book)
 }
+
+// A trialHost is the Host of a sequencer that only decides entries.
+type trialHost struct{ Host }
+
+func (trialHost) Decided(raftlog.EntryID) {}
 
 // warn logs why the replica does not serve, at most once in each warningInterval.
 func (s *Sequencer) warn(message string, args ...any) {

@@ -4,12 +4,14 @@
 - **Found by:** reading the journal and the documents
 - **How it showed:** The documents listed it, against G26.
 - **Cause:** Any chain's report, at any time, stopped the leader.
-- **Fix:** While most sequencers are trusted they hold every promise, so such a report now closes only that chain. After
-  most have restarted, a false report cannot be told from a true one, because legs carry no signature of the sequencers.
-  Believing it is what keeps a position from being signed twice (bug 69). No fix of this case is possible while bug 69
-  stays fixed. Signed legs would expose a false report, but a hostile chain can just as well stay silent. The sequencers
-  then get the same messages as when an honest chain is down and is the only witness of a lost promise, and there they
-  must wait. This fix caused bug 194, and had a part in bug 195.
+- **Fix:** While most sequencers are trusted they hold every promise, so such a report now closes only that chain. A
+  chain that had halted about 25 s before they restart is not waited for either (bug 24). The rest cannot be fixed while
+  bug 69 stays fixed. Take a chain that was open when most sequencers went down. In one history it is hostile, and
+  reports one promise too many, or stays silent. In another it is honest, the sequencers' disks are older copies, and it
+  is the only witness of a lost promise, or is down. The sequencers hold the same bytes and get the same messages in
+  both. If they go on with the next number, they sign it twice in the second history. If they skip numbers by
+  themselves, they give up a promise that a newer disk may hold, which only the operator may decide (bug 71). Signed
+  legs would expose the false report, but not the silence. This fix caused bug 194, and had a part in bug 195.
 - **Cost:** none
 - **Test:** `TestAChainThatReportsAnUnknownPromiseStopsOnlyItself`, which fails without the fix.
   `TestAChainsFalseReportDoesNotKeepRestartedSequencersDown` is expected to fail.

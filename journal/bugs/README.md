@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 241 bugs, 200 are fixed, 27 are partly fixed and 14 are open. The README's [known
+Of 241 bugs, 201 are fixed, 27 are partly fixed and 13 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -33,7 +33,7 @@ issues](../../README.md#known-issues) say what remains.
 | 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
 | 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | open |
 | 23 | [Deciding many late entries at once holds the event loop](023-late-entries-hold-the-event-loop.md) | fixed |
-| 24 | [Service waits although a majority of the sequencers is up](024-majority-waits.md) | open |
+| 24 | [Service waits although a majority of the sequencers is up](024-majority-waits.md) | partly fixed |
 | 25 | [`outcome_unknown` comes later than G16's 5 s](025-outcome-unknown-after-5s.md) | fixed |
 | 26 | [Overload refuses light clients, and slowly](026-overload-refuses-light-clients.md) | partly fixed |
 | 27 | [A slow reader of a checkpoint can fill the sender's disk](027-no-pruning-during-transfer.md) | fixed |
@@ -80,7 +80,7 @@ issues](../../README.md#known-issues) say what remains.
 | 68 | [With a gas limit above 22 billion, the book promises a block that settlement can never accept](068-block-too-long-for-settlement.md) | fixed |
 | 69 | [Restored sequencers sign a sequence number again if the chain that knows it starts late](069-sequence-signed-twice.md) | fixed |
 | 70 | [Putting a newer disk back after a restore leaves the sequencers with different books](070-newer-disk-splits-the-books.md) | fixed |
-| 71 | [A newer disk cannot be put back after a restore](071-newer-disk-cannot-be-put-back.md) | partly fixed |
+| 71 | [A newer disk cannot be put back after a restore](071-newer-disk-cannot-be-put-back.md) | fixed |
 | 72 | [A sequencer with a stale genesis.json joins unnoticed](072-other-genesis-joins.md) | fixed |
 | 73 | [One settlement member that is cut off makes both clients hang, and call honored promises `unknown`](073-cut-off-member-hangs-clients.md) | fixed |
 | 74 | [While one settlement member is paused, gateways call recorded promises `unknown`, and take verdicts back](074-paused-member-takes-verdicts-back.md) | fixed |

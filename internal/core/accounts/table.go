@@ -59,10 +59,17 @@ type Table struct {
 	digest    *uint256.Int      // nil until the first call of Digest
 	snapshots []*Snapshot       // the snapshots that have not been released
 	unsaved   *changes          // nil unless the table belongs to a Set
+	base      *Table            // nil unless the table is an Overlay; it has the addresses that the directory lacks
 }
 
 // New returns a table in which every address has that balance.
 func New(initial *uint256.Int) *Table { return &Table{initial: *initial, directory: new(directory)} }
+
+// Overlay returns a table that starts with t's accounts, and keeps its changes to itself. It copies nothing, and is
+// valid only until t changes. Its Rows, Digest and Snapshot cover only the accounts that it has changed.
+func (t *Table) Overlay() *Table {
+	return &Table{initial: t.initial, directory: new(directory), base: t}
+}
 
 func (t *Table) lock()   { t.directory.mu.Lock() }
 func (t *Table) unlock() { t.directory.mu.Unlock() }
@@ -76,16 +83,30 @@ func (t *Table) Rows() int {
 
 // Get returns the state of an address. It takes no lock, so only the writer may call it.
 func (t *Table) Get(address common.Address) Account {
-	if row, found := t.directory.find(&address); found {
-		return t.account(t.get(row))
-	}
-	return Account{Balance: t.initial}
+	return t.account(t.stateOf(&address))
 }
 
 // Has reports whether an address counts among Rows. It takes no lock, so only the writer may call it.
-func (t *Table) Has(address common.Address) bool {
-	row, found := t.directory.find(&address)
-	return found && t.get(row).isTouched()
+func (t *Table) Has(address common.Address) bool { return t.stateOf(&address).isTouched() }
+
+func (t *Table) stateOf(address *common.Address) state {
+	if row, found := t.directory.find(address); found {
+		return t.get(row)
+	}
+	if t.base != nil {
+		return t.base.stateOf(address)
+	}
+	return state{}
+}
+
+// open returns the row and the state of an address that is about to change.
+func (t *Table) open(address *common.Address) (row uint32, s state) {
+	row = t.directory.open(address)
+	s = t.get(row)
+	if t.base != nil && !s.isTouched() {
+		s = t.base.stateOf(address)
+	}
+	return row, s
 }
 
 // PrefetchSlot starts to load an address's slot of the index into the processor's cache. Only the writer may call it,
@@ -111,8 +132,7 @@ func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
 	t.lock()
 	defer t.unlock()
 	var carry uint64
-	row := t.directory.open(&from)
-	sender := t.get(row)
+	row, sender := t.open(&from)
 	sender.nonce++
 	sender.gainLow, carry = bits.Sub64(sender.gainLow, debit[0], 0)
 	sender.gainHigh -= debit[1] + carry
@@ -120,8 +140,7 @@ func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
 	if value.IsZero() {
 		return
 	}
-	row = t.directory.open(&to)
-	recipient := t.get(row)
+	row, recipient := t.open(&to)
 	recipient.gainLow, carry = bits.Add64(recipient.gainLow, value[0], 0)
 	recipient.gainHigh += value[1] + carry
 	t.change(row, recipient)
@@ -142,6 +161,7 @@ func (t *Table) Clear() {
 	t.touched = 0
 	t.digest = nil
 	t.snapshots = nil
+	t.base = nil
 	if t.unsaved != nil {
 		t.unsaved.cleared = true
 		t.unsaved.list = t.unsaved.list[:0]

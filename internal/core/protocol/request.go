@@ -161,21 +161,9 @@ func CountRequests(frame []byte) (count int) {
 	return count
 }
 
-// CountPromiseRequests is like CountRequests, but leaves out the queries.
-func CountPromiseRequests(frame []byte) (count int) {
-	in := wire.Reader{Rest: frame}
-	for in.More() {
-		if kind := skipRequest(&in); kind == KindPromise && in.Err == nil {
-			count++
-		}
-	}
-	return count
-}
-
-// skipRequest passes over the bytes that ReadRequest would read, and returns the request's kind.
-func skipRequest(in *wire.Reader) RequestKind {
-	kind := RequestKind(in.UpTo(uint64(KindNonce)))
-	switch kind {
+// skipRequest passes over the bytes that ReadRequest would read.
+func skipRequest(in *wire.Reader) {
+	switch RequestKind(in.UpTo(uint64(KindNonce))) {
 	case KindReceipt:
 		in.Take(common.HashLength)
 		readFlag(in)
@@ -199,5 +187,4 @@ func skipRequest(in *wire.Reader) RequestKind {
 			in.Bytes()
 		}
 	}
-	return kind
 }

@@ -200,11 +200,12 @@ func (r *Replica) Last() EntryID { return r.store.entryID(r.store.last()) }
 func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
 
 // Unapplied yields the proposals in the log that the state machine has not seen, whether or not they are committed.
-func (r *Replica) Unapplied() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+func (r *Replica) Unapplied() iter.Seq2[EntryID, []byte] {
+	return func(yield func(EntryID, []byte) bool) {
 		for _, entry := range r.store.entries[r.applied.Index+1-r.store.first:] {
 			_, isBarrier := decodeBarrier(entry)
-			if !isBarrier && len(entry.Data) > 0 && !yield(ProposalOf(entry.Data)) {
+			at := EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
+			if !isBarrier && len(entry.Data) > 0 && !yield(at, ProposalOf(entry.Data)) {
 				return
 			}
 		}

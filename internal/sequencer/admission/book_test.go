@@ -459,7 +459,25 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			r.status.Recorded = r.NextSequence - 1
 			both(Entry{Settlement: &r.status, ElapsedMs: 9000})
 		}
+		behind, behindAt := New(r.genesis), uint64(0)
+		catchUp := func(b *Book) {
+			for index := behindAt + 1; index <= r.last().Index; index++ {
+				b.Apply(checkpoint.EntryID{Index: index, Term: 1}, r.decode(index), func(*Decisions) {})
+			}
+		}
 		t.Repeat(map[string]func(*rapid.T){
+			"draft": func(t *rapid.T) {
+				before, draft := behind.Fingerprint(), behind.Draft()
+				catchUp(draft)
+				if draft.totals != r.totals || draft.Reserved() != r.Reserved() || behind.Fingerprint() != before {
+					t.Fatal("a draft has decided otherwise than a book, or has changed its original")
+				}
+				catchUp(behind)
+				behindAt = r.last().Index
+				if behind.Fingerprint() != r.Fingerprint() {
+					t.Fatal("a book decides otherwise after it has had a draft")
+				}
+			},
 			"request": func(t *rapid.T) {
 				var spends []spend
 				for range rapid.IntRange(1, 3).Draw(t, "legs") {

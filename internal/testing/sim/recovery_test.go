@@ -337,7 +337,7 @@ func TestRestoredSequencersDoNotGiveAPositionOfASilentChainAgain(t *testing.T) {
 	s.expect("request carol chains=(quay)", "refused: unavailable")
 }
 
-// The restored log ends with a refused request, so a leader is elected, and only then finds that it lacks a promise.
+// The restored log ends with a refused request, and lacks a promise that only a chain has seen.
 func TestARollingRestartDoesNotMakeTheSequencersForgetALostPromise(t *testing.T) {
 	s := newStory(t)
 	s.do("kill quay")
@@ -374,7 +374,7 @@ func TestSequencersRestoredFromJustAfterAnOverrideWaitForTheChains(t *testing.T)
 	}
 }
 
-// The restored log ends with a request that was refused, and the candidate takes that request for the lost promise.
+// The restored log ends with a request that was refused, which the candidate must not take for the lost promise.
 func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
 	s := newStory(t)
 	s.do("kill quay")
@@ -384,16 +384,63 @@ func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
 	s.do("restart quay")
 	s.expect("request bob chains=(ferrow)", "promise 1,")
 	s.runFor(2000)
+	newest := s.backUp()[0]
 	s.restartFrom(backup...)
 	s.judge.forgetLog()
 	s.runFor(3000)
 	s.expect("request carol chains=(ferrow)", "refused: unavailable")
-	knownbug.Expect(t, 71, func() error {
-		if leader := s.leader(config.Sequencer); leader != nil {
-			return errors.New(leader.Name + " leads on a disk that lacks a promise, and now outranks the newer disks")
-		}
-		return nil
-	})
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Fatalf("%s leads on a disk that lacks a promise, and now outranks the newer disks", leader.Name)
+	}
+	s.restartFrom(newest)
+	s.runFor(3000)
+	s.expect("request bob", "promise 1,")
+	s.expect("request carol", "promise 2,")
+}
+
+// The disks have the override in their logs, but in no checkpoint, so it seems pending after the restart.
+func TestDisksFromJustAfterAnOverrideElectNoLeaderIfTheyLackAPromise(t *testing.T) {
+	s := newStory(t)
+	s.overrideFirst(3)
+	for s.sequencers[0].core.Book().Fence == 0 {
+		s.step()
+	}
+	backup := s.backUp()
+	s.runFor(30_000)
+	s.expect("request alice chains=(ferrow)", "promise")
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(3000)
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Errorf("%s leads on a disk that lacks a promise", leader.Name)
+	}
+}
+
+// The log shows that the chain was closed for good before the log's end, so the chain can know no lost promise.
+func TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore(t *testing.T) {
+	s := newStory(t)
+	s.do("kill quay")
+	s.runFor(25_000)
+	s.restartFrom(s.backUp()...)
+	s.runFor(3000)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+}
+
+// The restored log shows a halted chain, but the chain has come back since, and is the only witness of a promise.
+func TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince(t *testing.T) {
+	s := newStory(t)
+	s.do("kill quay")
+	s.runFor(25_000)
+	backup := s.backUp()
+	s.do("restart quay")
+	s.runFor(5000)
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 500)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.do("kill quay")
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(30_000)
+	s.expect("request bob chains=(ferrow)", "refused: unavailable")
 }
 
 // sequenceIn returns the sequence number in the output of a request that got a promise.
