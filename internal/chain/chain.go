@@ -6,8 +6,8 @@
 //
 //   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
-//   - A block is sealed on time whether or not its legs have arrived. The one exception is a bounded wait for legs
-//     after a start or a pause. A block is posted to settlement only once it is durable.
+//   - A block is sealed on time whether or not its legs have arrived. The one exception is a wait for legs after a
+//     start or a pause. A block is posted to settlement only once it is durable.
 //   - A block is shown to clients only once settlement has accepted it. Until then only this disk has it, and a chain
 //     that lost the disk could seal another.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
@@ -234,19 +234,40 @@ func (c *Chain) sealDue(now time.Time) {
 		c.phase = catchingUp
 		c.catchUpStart = now
 		return
+	case !c.caughtUp && !c.sources.hearsCurrent(now):
+		c.sealAlone(now)
+		return
 	case c.phase == catchingUp && c.awaitsLegs(now):
 		return
 	}
 	c.phase = sealing
 	c.caughtUp = true
-	if overdue < 0 {
+	c.sealThrough(s.genesis.BlockAt(s.chain, now.UnixMilli()))
+}
+
+// sealAlone seals for a chain that has started, and has no sequencer to give it the legs that it may have lost. Sealing
+// an empty block would drop such legs, and waiting breaks nothing else. So the chain seals only as far as it holds
+// legs, and only once those can wait no longer.
+func (c *Chain) sealAlone(now time.Time) {
+	s := c.state
+	switch {
+	case len(s.unsealed) == 0:
+		c.catchUpStart = now // The time for fetching legs has yet to begin.
+	case !c.hasTimeToWait(now):
+		c.sealThrough(min(s.Cursor().Block, s.genesis.BlockAt(s.chain, now.UnixMilli())))
+	}
+}
+
+// sealThrough seals the blocks up to last, if there are any.
+func (c *Chain) sealThrough(last promise.BlockNumber) {
+	s := c.state
+	if s.head().Header.Number >= last {
 		return
 	}
-	due := s.genesis.BlockAt(s.chain, now.UnixMilli())
-	for s.head().Header.Number < due {
+	for s.head().Header.Number < last {
 		s.seal(c.store.Append)
 	}
-	c.store.Sync(func() { s.durable = max(s.durable, due) })
+	c.store.Sync(func() { s.durable = max(s.durable, last) })
 }
 
 // awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs

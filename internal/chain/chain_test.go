@@ -275,14 +275,15 @@ func TestJoiningLegsKeepsTheirOrderAndTheirGaps(t *testing.T) {
 	}
 }
 
-func TestAfterALongStopEveryBlockIsSealedAndPostedWithNoSequencer(t *testing.T) {
+func TestAfterALongStopEveryBlockIsSealedAndPosted(t *testing.T) {
 	const overdue = 10_000
 	r := newRig(t)
 	r.now = r.now.Add(overdue * slot)
 	r.run(2 * catchUpLimit)
 	want(t, "sealed before any settlement status", r.sealed(), 0)
 	r.settlementStatus(0, 0)
-	r.run(restartWait + tick)
+	r.pingAll(protocol.Cursor{})
+	r.run(catchUpLimit + tick)
 	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts before the sync", len(posts), 0)
 	r.synced()
@@ -331,6 +332,7 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 	r.settlementStatusWithHash(2, second.hash, 2)
 	wantTarget := RebuildTarget{
 		Number: 2, Hash: second.hash, Members: []string{"l1"}, Sequencers: []string{"b", "c", "a"},
+		own: r.state,
 	}
 	want(t, "target", fmt.Sprint(*r.target), fmt.Sprint(wantTarget))
 

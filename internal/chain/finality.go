@@ -50,6 +50,19 @@ type RebuildTarget struct {
 	Members, Sequencers []string
 	// Sequence is the highest sequence number that the chain has received. The rebuilt disk must keep it.
 	Sequence promise.Sequence
+
+	own *State // the state that the rebuild replaces, which nothing changes any more
+}
+
+// OwnState returns the state at the final block if the chain's own accounts are still those of that block, and
+// otherwise nil. A copy of the disk that has missed only empty blocks may have the last such accounts anywhere.
+func (t RebuildTarget) OwnState(final protocol.Header) *State {
+	if t.own == nil || t.own.accounts.Digest() != final.StateDigest {
+		return nil
+	}
+	s := stateAt(t.own.genesis, t.own.chain, final, t.own.accounts, 0)
+	s.sequence = t.Sequence
+	return s
 }
 
 // requestSettlementStatus asks every member for the settlement status, at most once in each statusInterval.
@@ -163,6 +176,7 @@ func (c *Chain) rebuild(target RebuildTarget) {
 	target.Members = slices.Concat(c.finality.members[leader:], c.finality.members[:leader])
 	target.Known = c.state.final
 	target.Sequence = c.state.sequence
+	target.own = c.state
 	c.phase = rebuilding
 	c.store.Rebuild(target, func(rebuilt *State) {
 		if rebuilt == nil {

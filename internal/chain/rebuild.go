@@ -194,14 +194,17 @@ func askInTurn(names []string, ask func(name string) error) error {
 	return errors.Join(problems...)
 }
 
-// fetchState returns the state at the final block. It fetches the accounts from a sequencer, unless the header's zero
-// digest shows that no account has changed since the genesis.
+// fetchState returns the state at the final block. It fetches the accounts from a sequencer, unless the header's digest
+// shows that no account has changed since the genesis, or since the chain's own state.
 func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget, final protocol.Header) (*State, error) {
 	g := d.node.Net.Genesis
 	if final.StateDigest == (common.Hash{}) {
 		return ImportState(g, d.chain, final, target.Sequence, nil)
 	}
-	var state *State
+	state := target.OwnState(final)
+	if state != nil {
+		return state, nil
+	}
 	err := askInTurn(target.Sequencers, func(sequencer string) error {
 		return d.fetch(ctx, sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
 			state, err = ImportState(g, d.chain, final, target.Sequence, in)

@@ -70,8 +70,51 @@ func TestARestartedChainWaitsForSilentSequencersBeforeItSeals(t *testing.T) {
 }
 
 func TestALostLegIsSealedHoweverLongTheSequencersAreAway(t *testing.T) {
+	for _, silence := range []time.Duration{restartWait + time.Second, 25 * time.Second, 5 * time.Minute} {
+		want(t, "the leg is in its block", sealsLostLeg(t, silence), true)
+	}
+}
+
+// newRigThatHoldsALeg returns a chain that has started with one leg of block 1, and whose sequencers are away.
+func newRigThatHoldsALeg(t *testing.T, overdue time.Duration) *rig {
+	r := newRig(t)
+	r.state.acceptLegs(&VerifiedLegs{Legs: &protocol.Legs{Block: 1, Txs: [][]byte{alice.pay(0)}}}, r, new(Counts))
+	r.now = r.now.Add(slot + overdue)
+	r.settlementStatus(0, 0)
+	return r
+}
+
+func TestARestartedChainWithoutSequencersSealsOnlyAsFarAsItHoldsLegs(t *testing.T) {
+	r := newRigThatHoldsALeg(t, tick)
+	r.run(time.Minute)
+	want(t, "sealed", r.sealed(), 1)
+	r.pingAll(protocol.Cursor{Block: 2, Next: 1})
+	r.run(tick)
+	r.legs(2, 0, alice.pay(1))
+	r.run(catchUpLimit)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+	wantHashes(t, r.state.block(2).Hashes, alice.pay(1))
+}
+
+func TestARestartedChainThatReachesOneSequencerGoesOnSealing(t *testing.T) {
+	r := newRestartedRig(t)
+	for range restartWait/time.Second + 1 {
+		r.ping("a", protocol.Cursor{})
+		r.run(time.Second)
+	}
+	want(t, "ready", r.Ready(), true)
+}
+
+// The chain cannot know that the block had a second leg, and seals it in time for the first.
+func TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers(t *testing.T) {
+	r := newRigThatHoldsALeg(t, tick)
+	r.run(restartWait + time.Second)
+	r.pingAll(protocol.Cursor{Block: 1, Next: 2})
+	r.run(tick)
+	r.legs(1, 1, alice.pay(1))
+	r.run(catchUpLimit)
 	knownbug.Expect(t, 4, func() error {
-		if !sealsLostLeg(t, restartWait+time.Second) {
+		if len(r.state.block(1).Hashes) < 2 {
 			return errors.New("the chain sealed without a leg that it had lost in a power cut")
 		}
 		return nil
@@ -79,11 +122,9 @@ func TestALostLegIsSealedHoweverLongTheSequencersAreAway(t *testing.T) {
 }
 
 func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T) {
-	r := newRig(t)
-	r.now = r.now.Add(slot + 18*time.Second)
-	r.settlementStatus(0, 0)
+	r := newRigThatHoldsALeg(t, 18*time.Second)
 	r.run(2*time.Second + tick)
-	want(t, "ready", r.Ready(), true)
+	want(t, "sealed", r.sealed(), 1)
 }
 
 func TestLegsForLaterBlocksDoNotProlongTheWaitOfARestartedChain(t *testing.T) {

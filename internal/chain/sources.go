@@ -146,6 +146,13 @@ func (ls *legSources) isMajority(meets func(*replica) bool) bool {
 	return 2*count > len(ls.replicas)
 }
 
+// hearsCurrent reports whether some replica is current, and has pinged lately.
+func (ls *legSources) hearsCurrent(now time.Time) bool {
+	return slices.ContainsFunc(ls.replicas, func(r *replica) bool {
+		return r.isCurrent() && now.Sub(r.lastPingAt) <= refetchLimit
+	})
+}
+
 // isHeard reports whether the replica has sent a Ping on its present connection.
 func (r *replica) isHeard() bool { return !r.lastPingAt.IsZero() }
 

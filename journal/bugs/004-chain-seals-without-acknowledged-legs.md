@@ -6,14 +6,19 @@
   promises broke.
 - **Cause:** A restarted chain waited 1 s for any sequencer and 5 s for legs, and then sealed what it had.
 - **Fix:** A restarted chain seals nothing until a majority of the sequencers have caught up (bug 192) and pinged it,
-  and it has the legs of its overdue blocks. The wait ends after half the grace period, or sooner if the legs that it
-  does hold near their deadline. An endless wait was turned down: a chain that is merely killed during a long outage of
-  the sequencers would then break all its open promises. An fsync before each acknowledgement would not save those
-  receipts either, since they are signed before the chain acknowledges, and it would not help a disk that is put back.
-- **Cost:** A chain that starts while most sequencers are down is not ready, and seals nothing, for up to 15 s instead
-  of 1 s.
-- **Test:** `TestARestartedChainWaitsForSilentSequencersBeforeItSeals`, which fails without the fix. The tester's script
-  now passes. `TestALostLegIsSealedHoweverLongTheSequencersAreAway` shows what is left. Two older tests now expect the
-  longer wait after a start; the 5 s after a pause are tested as well.
-- **Known issue:** If a chain loses power, and cannot fetch its latest legs from the sequencers within 15 s of its
-  restart, it seals without them. Those promises break, and are paid.
+  and it has the legs of its overdue blocks. While no sequencer is current, it seals no block beyond the last leg that
+  it holds, however long that takes. Legs arrive in order, so that leaves one block in doubt: the one with that leg. The
+  chain seals it after 15 s, or sooner if its deadline is near. No rule is right for that block. A chain that was merely
+  killed holds all of its legs, and breaks their promises by waiting. A chain on an older copy of its disk holds some,
+  and drops the others by sealing. Both have the same bytes, and hear the same silence. An fsync before each
+  acknowledgement would spare a power cut this case, though not an older copy. It was not built: it would put six more
+  disks in the way of every receipt.
+- **Cost:** A chain that starts while the sequencers are down is not ready, and answers no reads, until they are back.
+  If it reaches only a minority of them, it waits for 15 s.
+- **Test:** `TestARestartedChainWaitsForSilentSequencersBeforeItSeals`,
+  `TestALostLegIsSealedHoweverLongTheSequencersAreAway` and
+  `TestARestartedChainWithoutSequencersSealsOnlyAsFarAsItHoldsLegs`, which fail without the fix. The tester's script
+  passes. `TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers` is expected to fail. Older tests now expect the longer
+  wait after a start; the 5 s after a pause are tested as well.
+- **Known issue:** If a chain loses some legs of a block in a power cut, and cannot fetch them from the sequencers within
+  15 s of its restart, it seals that block with the legs that it has. The other promises break, and are paid.

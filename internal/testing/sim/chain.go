@@ -96,7 +96,9 @@ func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State))
 	member := c.byName[target.Members[0]].program.(*memberNode)
 	c.fetch(member.node, member.ready, func(ok bool) {
 		final := c.judge.final[c.chain][target.Number].Header
-		switch {
+		switch own := target.OwnState(final); {
+		case ok && own != nil:
+			done(c.replaceDisk(own, final))
 		case ok && final.StateDigest == (common.Hash{}):
 			done(c.adopt(final, target.Sequence, nil))
 		case ok && len(target.Sequencers) > 0:
@@ -139,6 +141,11 @@ func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, acco
 	if err != nil {
 		return nil
 	}
+	return c.replaceDisk(state, final)
+}
+
+// replaceDisk replaces the disk's contents with the state at a final block, and returns that state.
+func (c *chainNode) replaceDisk(state *chain.State, final protocol.Header) *chain.State {
 	c.note("chain rebuilt", "node", c.Name, "block", final.Number)
 	c.disk.erase()
 	c.disk.checkpoint = written(state.Checkpoint(c.disk.Next()).Write)

@@ -271,6 +271,23 @@ func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 	})
 }
 
+// The chain's backup has the last final transaction, and lacks only empty blocks. The sequencers' backups are older.
+func TestAChainThatIsRestoredFromABackupReopensAfterAnOverride(t *testing.T) {
+	s := newStory(t)
+	backup := s.backUp()
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.runFor(3000)
+	restoreQuay := s.chains[1].copyDisk()
+	s.runFor(5000)
+	s.do("kill quay")
+	restoreQuay()
+	s.restartFrom(backup...)
+	s.do("restart quay")
+	s.overrideFirst(3)
+	s.runFor(30_000)
+	s.expect("request carol chains=(quay)", "promise")
+}
+
 // The vote, the new term's first entries and the request each wait for the slow disk, one after the other.
 func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
 	s := newStory(t)
