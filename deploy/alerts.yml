@@ -2,6 +2,14 @@
 groups:
   - name: keelhaul
     rules:
+      # Only ready nodes count, because a node that is catching up passes through the totals of the past. So these two
+      # totals have a gap in an outage, and their alerts also compare with the last value from before the gap. They
+      # look back for as long as Prometheus keeps its data by default.
+      - record: keelhaul:burned_ether
+        expr: max(keelhaul_burned_ether and on (node) keelhaul_ready == 1)
+      - record: keelhaul:promises_broken
+        expr: max(keelhaul_promises_broken and on (node) keelhaul_ready == 1)
+
       - alert: KeelhaulNoLeader
         expr: absent(keelhaul_sequencer_leader == 1)
         for: 10s
@@ -36,10 +44,9 @@ groups:
           runbook: docs/operating.md#debt
 
       - alert: KeelhaulBondSlashed
-        # Only ready nodes count, because a node that is catching up passes through the totals of the past.
         expr: |
-          max(keelhaul_burned_ether and on (node) keelhaul_ready == 1)
-          > min_over_time(max(keelhaul_burned_ether and on (node) keelhaul_ready == 1)[1h:5s])
+          keelhaul:burned_ether > min_over_time(keelhaul:burned_ether[1h])
+          or keelhaul:burned_ether > last_over_time(keelhaul:burned_ether[15d] offset 1h)
         labels: {severity: critical}
         annotations:
           summary: "Two receipts contradict each other, and the bond has been slashed."
@@ -57,8 +64,8 @@ groups:
 
       - alert: KeelhaulPromisesBroken
         expr: |
-          max(keelhaul_promises_broken and on (node) keelhaul_ready == 1)
-          - min_over_time(max(keelhaul_promises_broken and on (node) keelhaul_ready == 1)[5m:5s]) > 0
+          keelhaul:promises_broken - last_over_time(keelhaul:promises_broken[15d] offset 5m) > 0
+          or keelhaul:promises_broken - min_over_time(keelhaul:promises_broken[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} promises were broken in five minutes."

@@ -34,3 +34,27 @@ tests:
             exp_annotations:
               summary: 2 promises were broken in five minutes.
               runbook: docs/operating.md#promisesbroken
+
+  - name: a loss is reported even if no node was ready for longer than the alerts look back
+    interval: 1m
+    input_series:
+      - {series: 'keelhaul_ready{node="oracle-1"}', values: 1 1 0x99 1x99}
+      - {series: 'keelhaul_burned_ether{node="oracle-1"}', values: 0 0 0x99 950x99}
+      - {series: 'keelhaul_promises_broken{node="oracle-1"}', values: 7 7 7x99 9x99}
+    alert_rule_test:
+      - eval_time: 104m
+        alertname: KeelhaulBondSlashed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Two receipts contradict each other, and the bond has been slashed.
+              runbook: docs/operating.md#bondslashed
+      - eval_time: 104m
+        alertname: KeelhaulPromisesBroken
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 2 promises were broken in five minutes.
+              runbook: docs/operating.md#promisesbroken
+      - {eval_time: 110m, alertname: KeelhaulPromisesBroken}
+      - {eval_time: 170m, alertname: KeelhaulBondSlashed}
