@@ -97,6 +97,7 @@ func (g *gateway) Flush(now time.Time) {
 			go g.sendReplies(now, group)
 		}
 	}
+	g.recovery.holdHeavy(now, g.IsLeaderBehind(now))
 	g.shedder.review(now, g.deferredUnits)
 	g.metrics.backlog.Set(float64(g.Backlog()))
 }

@@ -5,12 +5,18 @@ import "time"
 // lightRequests is how many requests of one client may wait for recovery before its further ones count as heavy.
 const lightRequests = 16
 
+// lightLoad is how many units of one client may be unanswered, while the leader is behind, before its further requests
+// count as heavy. A steady flood may never have many requests waiting for recovery.
+const lightLoad = 128
+
 // waitingLanes holds the requests that wait for recovery. Those of light clients leave first, so that the backlog of a
 // flood's first second neither delays them nor makes them overdue. Each client's requests keep their order.
 type waitingLanes struct {
 	light, heavy []*pendingRequest
 	// counts has an entry for each client that has requests waiting.
 	counts map[any]laneCounts
+	// holdsHeavy keeps the heavy lane's requests from leaving, unless they are overdue.
+	holdsHeavy bool
 }
 
 // laneCounts counts one client's requests in each lane.
@@ -18,13 +24,22 @@ type laneCounts struct{ light, heavy int }
 
 func (w *waitingLanes) length() int { return len(w.light) + len(w.heavy) }
 
+// hasWork reports whether takeOverdue or takeNext would return a request.
+func (w *waitingLanes) hasWork(now time.Time) bool {
+	if len(w.light) > 0 {
+		return true
+	}
+	return len(w.heavy) > 0 && (!w.holdsHeavy || w.heavy[0].isOverdue(now))
+}
+
 // add puts a request behind all others of its client.
 func (w *waitingLanes) add(p *pendingRequest) {
 	if w.counts == nil {
 		w.counts = map[any]laneCounts{}
 	}
 	counts := w.counts[p.client]
-	if counts.heavy == 0 && counts.light < lightRequests {
+	burdensLeader := w.holdsHeavy && p.clientLoad > lightLoad
+	if counts.heavy == 0 && counts.light < lightRequests && !burdensLeader {
 		counts.light++
 		w.light = append(w.light, p)
 	} else {
@@ -53,6 +68,9 @@ func (w *waitingLanes) takeNext(most int) []*pendingRequest {
 		if len(w.heavy) > 0 && w.heavy[0].arrived.Before(p.arrived) {
 			p.arrived = w.heavy[0].arrived
 		}
+	}
+	if w.holdsHeavy {
+		return w.remove(light, 0)
 	}
 	return w.remove(light, min(len(w.heavy), most-light))
 }

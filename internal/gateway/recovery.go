@@ -60,6 +60,9 @@ type pendingRequest struct {
 	size    int       // size is an upper bound on len(data).
 	data    []byte    // data is the encoded request. It is set once the senders are recovered.
 	err     error     // err is the reason for refusing the request, if there is one.
+
+	// clientLoad is how many units the client had unanswered when the request was accepted.
+	clientLoad int64
 }
 
 func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
@@ -82,7 +85,22 @@ func (q *recoveryQueue) enqueue(p *pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting.add(p)
-	if !q.hasWorker {
+	q.wakeWorker(time.Now())
+}
+
+// holdHeavy says whether the requests of heavy clients must stay in the queue. They stay while the leader is behind,
+// because no request can overtake them once they are numbered and in the Forwarder. The caller must call holdHeavy
+// every few milliseconds, so that requests which become overdue meanwhile are refused.
+func (q *recoveryQueue) holdHeavy(now time.Time, holds bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting.holdsHeavy = holds
+	q.wakeWorker(now)
+}
+
+// wakeWorker starts a worker if there is work and no worker. The caller holds q.mu.
+func (q *recoveryQueue) wakeWorker(now time.Time) {
+	if !q.hasWorker && q.waiting.hasWork(now) {
 		q.hasWorker = true
 		go q.processUntilEmpty()
 	}
@@ -147,11 +165,12 @@ func (q *recoveryQueue) processBatch() {
 	}
 }
 
-// stopWorkingIfEmpty reports whether the queue is empty. If so, the caller is no longer the worker.
+// stopWorkingIfEmpty reports whether the queue is empty, except for requests that it holds. If so, the caller is no
+// longer the worker.
 func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.hasWorker = q.waiting.length() > 0
+	q.hasWorker = q.waiting.hasWork(time.Now())
 	return !q.hasWorker
 }
 
@@ -265,6 +284,7 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 		return
 	}
 	client := ratelimit.Of(p.ctx)
+	p.clientLoad = client.Load().AllConnections
 	if p.kind != protocol.KindPromise {
 		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
 	}

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 241 bugs, 201 are fixed, 27 are partly fixed and 13 are open. The README's [known
+Of 242 bugs, 202 are fixed, 27 are partly fixed and 13 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -251,3 +251,4 @@ issues](../../README.md#known-issues) say what remains.
 | 241 | [Ethereum's methods for uncles are missing](241-uncle-methods-missing.md) | fixed |
 | 242 | [After a long outage, a new stream may never find its start](242-stream-start-hits-rate-limit.md) | fixed |
 | 243 | [An offline check calls a retired key's genuine receipt forged, if the network names no settlement block](243-retired-key-without-settlement-block.md) | fixed |
+| 245 | [Promises that break in a long outage raise no alert](245-losses-in-an-outage-raise-no-alert.md) | fixed |

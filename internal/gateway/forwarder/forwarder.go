@@ -100,6 +100,8 @@ type Forwarder[T any] struct {
 	// sendWindow is how many frames may be in flight, and windowResizedAt is when that number was last decided.
 	sendWindow      int
 	windowResizedAt time.Time
+	// answeredAt is when the leader last answered a frame.
+	answeredAt time.Time
 
 	// inFlight holds the frames that were sent in this session and have no answer, oldest first.
 	inFlight []sentFrame[T]
@@ -167,6 +169,15 @@ func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
 // Backlog returns how many requests have no Result yet.
 func (f *Forwarder[T]) Backlog() int { return f.backlog }
+
+// IsLeaderBehind reports whether the leader answers, but so slowly that a full frame waits for room in the send window.
+func (f *Forwarder[T]) IsLeaderBehind(now time.Time) bool {
+	if len(f.inFlight) < f.sendWindow || now.Sub(f.answeredAt) >= leaderTimeout {
+		return false
+	}
+	_, full := f.measureFrame()
+	return full
+}
 
 // SumDeferred adds up the weights of the requests that wait for a late answer.
 func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
@@ -259,6 +270,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 		f.resendTimeout = min(max(minResendTimeout, resendTimeoutFactor*roundTrip), maxResendTimeout)
 	}
 	f.resizeWindow(now, roundTrip)
+	f.answeredAt = now
 	f.inFlight = slices.Delete(f.inFlight, i, i+1)
 }
 

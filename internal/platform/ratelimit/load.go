@@ -30,6 +30,9 @@ func (c *Client) Begin(units int64) Load {
 	}
 }
 
+// Load returns the client's present load.
+func (c *Client) Load() Load { return c.Begin(0) }
+
 // End takes back what Begin added.
 func (c *Client) End(units int64) {
 	if c != nil {
