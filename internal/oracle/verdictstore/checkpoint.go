@@ -72,9 +72,10 @@ func (store *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
 	return store.blocks.Prune(keep, store.tuning.RetainMiB<<20, maxAge)
 }
 
-// save writes a checkpoint, after it has made the blocks behind that checkpoint durable.
+// save writes a checkpoint, after it has made the blocks behind that checkpoint durable. A checkpoint allows
+// block 1 to be pruned, so the record must name its network from then on.
 func (store *Store) save(checkpoint []byte) error {
-	if err := store.blocks.Sync(); err != nil {
+	if err := errors.Join(store.blocks.Sync(), store.markNetwork()); err != nil {
 		return err
 	}
 	return disk.WriteFile(filepath.Join(store.dir, checkpointFile), func(w io.Writer) error {
@@ -83,10 +84,13 @@ func (store *Store) save(checkpoint []byte) error {
 	})
 }
 
-// reset deletes the checkpoint and all blocks, and makes first the next block. The checkpoint is deleted first, so that
-// a crash never leaves it together with blocks that it does not belong to.
+// reset sets the checkpoint and all blocks aside, and makes first the next block. The checkpoint goes first, so that a
+// crash never leaves it together with blocks that it does not belong to.
 func (store *Store) reset(first uint64) error {
 	if err := store.awaitSave(); err != nil {
+		return err
+	}
+	if err := store.setAside(); err != nil {
 		return err
 	}
 	store.unsaved, store.unsavedAt, store.savedAt = nil, 0, 0

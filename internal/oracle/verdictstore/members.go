@@ -74,6 +74,7 @@ func openMemberRecord(dir string) (store *recordstore.Store, end uint64, err err
 		end = rules.HeightOf(encoded)
 		return err
 	})
+	end = max(end, markedEnd(dir))
 	store, err = recordstore.Open(filepath.Join(dir, recordDir), disk.Options{ReadOnly: true})
 	if errors.Is(err, disk.ErrNoRecord) && end == 0 {
 		return nil, 0, nil
@@ -120,30 +121,40 @@ func RequireRecords(dataDirs []string) error {
 	return nil
 }
 
-// RequireNetwork fails if one of the data directories is of another network than g. A bare copy of a record has no mark
-// of its owner, and is known by its first block instead, unless that is pruned.
+// RequireNetwork fails unless the records in the data directories are known to be of the network g.
 func RequireNetwork(g *genesis.Genesis, dataDirs []string) error {
 	for _, dir := range dataDirs {
+		isMarked, err := checkNetworkMark(g, dir)
 		claimed, matches := node.OwnerOf(dir, g)
-		if !claimed {
-			matches = !startsFromAnotherGenesis(g, dir)
+		if claimed && !matches {
+			err = errOtherNetwork(dir)
 		}
-		if !matches {
-			return errOtherNetwork(dir)
+		if err == nil && !isMarked && !claimed {
+			err = checkFirstBlock(g, dir)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// startsFromAnotherGenesis reports whether the copy in dir has a readable block 1 whose parent is not g.
-func startsFromAnotherGenesis(g *genesis.Genesis, dir string) bool {
+// checkFirstBlock fails unless the copy in dir, if there is one, starts from the genesis g. It is for a bare copy that
+// has no mark of its network, because it is young or from an earlier version.
+func checkFirstBlock(g *genesis.Genesis, dir string) error {
 	store, _, _ := openMemberRecord(dir) // The command reports a copy's problems when it reads that copy.
 	if store == nil {
-		return false
+		return nil
 	}
 	defer store.Close()
-	first, err := store.Block(1)
-	return err == nil && first.ParentHash != g.Hash()
+	if oldest, _ := store.Range(); oldest > 1 {
+		return fmt.Errorf("the record in %s does not name its network; if it is of this one, create the empty file %s",
+			dir, networkMark(g, dir))
+	}
+	if first, err := store.Block(1); err == nil && first.ParentHash != g.Hash() {
+		return errOtherNetwork(dir)
+	}
+	return nil
 }
 
 func errOtherNetwork(dir string) error {

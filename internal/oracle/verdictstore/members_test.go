@@ -1,14 +1,15 @@
 package verdictstore
 
 import (
-	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -36,6 +37,25 @@ func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestArchiveAndReplayFailOnALogThatHasLostItsEnd(t *testing.T) {
+	g, dir := bulkyGame(t), t.TempDir()
+	fill(t, g, dir, 16, 19)
+	earlier := filesIn(t, filepath.Join(dir, recordDir))
+	fill(t, g, dir, 16, 20)
+	for path, content := range earlier {
+		must(t, os.WriteFile(path, []byte(content), 0o644))
+	}
+	for range 2 {
+		if _, _, err := (Replay{g.Config, []string{dir}, "", math.MaxUint64}).Run(t.Context()); err == nil {
+			t.Error("the replay is said to be complete")
+		}
+		if _, err := Archive(t.Context(), []string{dir}, t.TempDir()); err == nil {
+			t.Error("the archive is said to be complete")
+		}
+		fill(t, g, dir, 16, 19) // A start without peers does not bring the block back.
 	}
 }
 
@@ -147,16 +167,23 @@ func TestAnotherNetworksRecordIsRefused(t *testing.T) {
 }
 
 func TestAPrunedBareCopyOfAnotherNetworksRecordIsRefused(t *testing.T) {
-	g, bare := bulkyGame(t), t.TempDir()
-	fill(t, g, bare, 1, g.Height)
-	config := rulestest.SmallGenesis()
-	config.TimeMs++
-	knownbug.Expect(t, 190, func() error {
-		if RequireNetwork(config, []string{bare}) == nil {
-			return errors.New("the other network's record is accepted")
-		}
-		return nil
-	})
+	g, whole, bare := bulkyGame(t), t.TempDir(), t.TempDir()
+	fill(t, g, whole, 1, g.Height)
+	must(t, os.Rename(filepath.Join(whole, recordDir), filepath.Join(bare, recordDir)))
+	must(t, RequireNetwork(g.Config, []string{bare}))
+	other := rulestest.SmallGenesis()
+	other.TimeMs++
+	if RequireNetwork(other, []string{bare}) == nil {
+		t.Error("the other network's record is accepted")
+	}
+	network := &config.Network{Genesis: other, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	if _, err := Open(t.Context(), network, "oracle-1", bare, slog.New(slog.DiscardHandler)); err == nil {
+		t.Error("a node takes the other network's record")
+	}
+	must(t, os.Remove(networkMark(g.Config, bare)))
+	if RequireNetwork(other, []string{bare}) == nil {
+		t.Error("the other network's record is accepted, if an earlier version wrote it")
+	}
 }
 
 func TestAnEmptyRecordDirectoryIsNoRecord(t *testing.T) {

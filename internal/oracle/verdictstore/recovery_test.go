@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -25,7 +26,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // filesIn returns the content of each regular file under dir, by its path.
@@ -177,15 +177,45 @@ func TestALostHistoryIsNotGivenUpForACheckpoint(t *testing.T) {
 }
 
 func TestALostHistoryIsKeptByANodeThatStartsAfterTheOthersHavePruned(t *testing.T) {
-	knownbug.Expect(t, 231, func() error {
-		g := longGame(t)
-		f := lostStore(t, g)
-		_, _ = f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, g.Height), intact), time.Minute)
-		if _, isRetained := f.HashOf(2); !isRetained {
-			return errors.New("the only copy of the lost blocks is erased")
-		}
-		return nil
-	})
+	g := longGame(t)
+	f := lostStore(t, g)
+	lost := f.Head()
+	_, err := f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, g.Height), intact), time.Minute)
+	must(t, err)
+	wantSetAside(t, f, lost.Digest)
+}
+
+// The second history is the one that the Store took from a source that claimed to have pruned the first.
+func TestEveryRecordThatIsGivenUpIsSetAsideWithItsCheckpoint(t *testing.T) {
+	g := longGame(t)
+	for g.Height < 400 {
+		g.Seal(rulestest.Ferrow, bytes.Repeat([]byte{1}, 1000)...)
+		g.EndBlock()
+	}
+	f := lostStore(t, g)
+	var digests []common.Hash
+	for _, height := range []uint64{200, 400} {
+		digests = append(digests, f.Head().Digest)
+		_, err := f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, height), intact), time.Minute)
+		must(t, err)
+	}
+	wantSetAside(t, f, digests...)
+}
+
+// wantSetAside checks that the records which a Store has set aside can be replayed, and give these digests.
+func wantSetAside(t *testing.T, f *Store, digests ...common.Hash) {
+	t.Helper()
+	dirs, err := disk.ListDirs(disk.OS, filepath.Join(f.dir, setAsideDir))
+	must(t, errors.Join(err, RequireNetwork(f.genesis, dirs)))
+	var got []common.Hash
+	for _, dir := range dirs {
+		state, _, err := Replay{f.genesis, []string{dir}, "", math.MaxUint64}.Run(t.Context())
+		must(t, err)
+		got = append(got, state.Digest)
+	}
+	if !slices.Equal(got, digests) {
+		t.Fatalf("the records that were set aside have the digests %v, want %v", got, digests)
+	}
 }
 
 func TestBlocksOutliveTheirCheckpoint(t *testing.T) {

@@ -3,6 +3,8 @@
 //
 // The files are:
 //   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
+//   - aside.go and marks.go: the blocks that a Store has given up, and the marks that say whose record a disk holds and
+//     where it ends.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - current.go: the proof that a Store has every block that any node has.
 //   - rpc.go, pages.go, events.go and status.go: the methods of "Reading the record" in docs/record.md, and the
@@ -12,7 +14,8 @@
 //
 // Invariants:
 //   - The stored blocks reach back a whole look-back from the saved checkpoint, or to block 1.
-//   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest.
+//   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest, and
+//     are then set aside.
 //   - A query sees the state and the stored blocks at the same height.
 //   - A Store that has not caught up answers no query. An answer that can still change needs proof that the Store is
 //     current.
@@ -67,6 +70,7 @@ type Store struct {
 	tuning  config.Tuning
 	dir     string
 	blocks  *recordstore.Store
+	log     *slog.Logger
 
 	// mu guards state. It is held from the moment a block is applied until that block can be read, and never
 	// during a write to the disk.
@@ -108,6 +112,9 @@ type Head struct {
 // keeps them, and is at the genesis until Pull brings a checkpoint. Whatever else it cannot read or does not understand
 // makes Open fail, and is kept too.
 func Open(ctx context.Context, network *config.Network, name, dir string, log *slog.Logger) (*Store, error) {
+	if _, err := checkNetworkMark(network.Genesis, dir); err != nil {
+		return nil, err
+	}
 	saved, err := readCheckpoint(network.Genesis, dir)
 	if err != nil {
 		return nil, err
@@ -121,7 +128,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, blocks: blocks}
+	store := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, blocks: blocks, log: log}
 	store.isOracle = slices.Contains(network.Names(config.Oracle), name)
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {
@@ -140,7 +147,11 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 
 // Close syncs and releases the store.
 func (store *Store) Close() error {
-	return errors.Join(store.awaitSave(), store.blocks.Sync(), store.blocks.Close())
+	err := errors.Join(store.awaitSave(), store.blocks.Sync())
+	if err == nil {
+		err = store.markEnd()
+	}
+	return errors.Join(err, store.blocks.Close())
 }
 
 // Sync makes every block up to the current Head durable.
@@ -165,7 +176,7 @@ func (store *Store) Ready() bool { return store.ready.Load() }
 func (store *Store) SetReady(ready bool) { store.ready.Store(ready) }
 
 // MarkContradicted notes that settlement's record does not have the block of head. The disk may then hold the only copy
-// of a lost history, so Pull takes no checkpoint, which would erase it. The mark ends if a source continues that block.
+// of a lost history, so Pull takes no checkpoint, and waits for the operator. The mark ends if a source continues it.
 func (store *Store) MarkContradicted(head *Head) { store.contradicted.Store(head) }
 
 // publishHead replaces the Head with one of the current state, and wakes the goroutines that wait for a new Head.
