@@ -45,8 +45,8 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 | `recordstore.Open`: `Reset(1)` | nothing | The log is new. |
 | `Store.save` | the old checkpoint | It is replaced atomically, after its blocks are durable. |
 | `saveAndPrune`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
-| `refill`: `reset` | the checkpoint and all blocks | The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
-| `applyAndAppend`: `reset` | blocks that have lost their checkpoint | Block 1 has arrived, so its source has the whole record. |
+| `refill`: `reset` | the checkpoint and all blocks | They are set aside first. The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
+| `applyAndAppend`: `reset` | blocks that have lost their checkpoint | They are set aside first. Block 1 has arrived, so its source has the whole record. |
 | `writeArchiveFile` | the file `unfinished` | It is the rest of a run that failed. A finished file gets a name that starts after the archive's end. |
 | `Replay.fromArchive`: `Prune`, `RemoveAll` | a temporary store | The call made it. |
 
@@ -78,7 +78,7 @@ Every write below holds the configuration directory's lock, and replaces its fil
 
 - A member that restarts on a damaged block drops its later blocks too, and relies on the others for them. If all
   members restart on damage before any has been repaired, only an archive has the blocks after the latest damage.
-- A node whose own blocks are older than those of every member that answers gives them up, even if a member that is
+- A node whose own blocks are older than those of every member that answers sets them aside, even if a member that is
   down could have bridged the gap. The members that answer have pruned those blocks under the same limits.
-- A chain's log record with a damaged length hides the rest of its file; see
+- Damage to both the length and the content of a chain's log record hides the rest of its file; see
   [bug 52](bugs/052-rebuild-erases-receipts.md).

@@ -31,7 +31,7 @@
 //   - run.go connects the parts, and prepare.go joins and verifies legs before they reach the event loop.
 //   - store.go and rebuild.go implement Store on a real disk, and bodies.go finds transactions for a rebuild.
 //   - ancestors.go finds, for a rebuild, the final blocks that settlement has pruned.
-//   - history.go and index.go find old blocks and transactions in the log.
+//   - history.go and index.go find old blocks and transactions in the log, and age.go tells which may be pruned.
 //   - rpc.go, blocktag.go, render.go, fees.go, calls.go and filters.go serve Ethereum's JSON-RPC.
 //   - usage.go describes blocks for /status, and accounts.go sends the accounts to a sequencer after an override.
 package chain

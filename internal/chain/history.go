@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -16,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -82,10 +80,10 @@ func (h *history) setCheckpointBlock(final promise.BlockNumber) {
 	h.checkpointBlock = final
 }
 
-// indexAndPrune indexes the log to its end, and prunes the oldest blocks while the history is larger than RetainMiB or
-// older than RetainFor. It never prunes what a restart needs.
-func (h *history) indexAndPrune(now time.Time, tuning *config.Tuning) error {
-	last, err := h.forgetOldBlocks(now, tuning)
+// indexAndPrune indexes the log to its end, and prunes the blocks up to expired, and more while the history is larger
+// than maxBytes. It never prunes what a restart needs.
+func (h *history) indexAndPrune(expired promise.BlockNumber, maxBytes int64) error {
+	last, err := h.forgetOldBlocks(expired, maxBytes)
 	if last == nil {
 		return err
 	}
@@ -94,15 +92,14 @@ func (h *history) indexAndPrune(now time.Time, tuning *config.Tuning) error {
 }
 
 // forgetOldBlocks is the part of indexAndPrune that changes the memory. It returns the last block that it forgot.
-func (h *history) forgetOldBlocks(now time.Time, tuning *config.Tuning) (last *storedBlock, err error) {
+func (h *history) forgetOldBlocks(expired promise.BlockNumber, maxBytes int64) (last *storedBlock, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err := h.indexNewRecords(); err != nil {
 		return nil, err
 	}
-	expired := h.genesis.BlockAt(h.chain, now.Add(-tuning.RetainFor).UnixMilli())
 	for len(h.blocks) > 0 && h.blocks[0].header.Number < h.checkpointBlock {
-		tooLarge := h.bytes > tuning.RetainMiB<<20
+		tooLarge := h.bytes > maxBytes
 		tooOld := h.blocks[0].header.Number <= expired
 		if !tooLarge && !tooOld {
 			break

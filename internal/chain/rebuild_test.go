@@ -201,21 +201,23 @@ func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
 }
 
 func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
-	for name, harm := range map[string]func(*diskRig){
-		"an empty disk":                      func(*diskRig) {},
-		"a bad bit in a log record's length": func(r *diskRig) { r.storeWithBadBit(-8) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newDiskRig(t)
-			harm(r)
-			want(t, "error", r.rebuild(), nil)
-			knownbug.Expect(t, 52, func() error {
-				if got := r.blocksWithTransactions(); !slices.Contains(got, 3) {
-					return fmt.Errorf("only blocks %v still have their transactions", got)
-				}
-				return nil
-			})
-		})
+	r := newDiskRig(t)
+	want(t, "error", r.rebuild(), nil)
+	knownbug.Expect(t, 52, func() error {
+		if got := r.blocksWithTransactions(); !slices.Contains(got, 3) {
+			return fmt.Errorf("only blocks %v still have their transactions", got)
+		}
+		return nil
+	})
+}
+
+func TestADamagedLengthInTheLogLosesNoTransaction(t *testing.T) {
+	const lengthAt = -8
+	for i := range 3 {
+		r := newDiskRig(t)
+		r.storeWithBadBit(lengthAt + i)
+		want(t, "error", r.rebuild(), nil)
+		r.wantTransactions(1, 2, 3, 4)
 	}
 }
 
@@ -299,47 +301,40 @@ func newPrunableStore(t *testing.T) (*diskRig, *diskStore) {
 	return r, d
 }
 
-func TestAChainsOwnClockIsNotEnoughToPruneByAge(t *testing.T) {
+func TestBlocksAgeByTheSettlementHeightAlsoAcrossRestarts(t *testing.T) {
 	r, d := newPrunableStore(t)
-	defer d.log.Close()
-	later := r.now.Add(2 * d.node.Net.Tuning.RetainFor)
-	d.sequencerMs.Store(r.sources.agreedMs())
-	want(t, "error", d.indexAndPrune(later), nil)
-	want(t, "the first log record", d.log.First(), 0)
-	d.sequencerMs.Store(later.UnixMilli())
-	want(t, "error", d.indexAndPrune(later), nil)
-	want(t, "pruned once both clocks agree", d.log.First() > 0, true)
-}
-
-func TestTheClockOfOneSequencerIsNotEnoughToPruneByAge(t *testing.T) {
-	r := newReadyRig(t)
-	right := r.now.UnixMilli()
-	r.now = r.now.Add(8 * 24 * time.Hour)
-	r.ping("a", protocol.Cursor{})
-	want(t, "the others' clocks hold the time back", r.sources.agreedMs() <= right, true)
-	r.deliver("b", &protocol.Disconnected{})
-	r.deliver("c", &protocol.Disconnected{})
-	want(t, "so does their absence", r.sources.agreedMs() <= right, true)
-	r.ping("b", protocol.Cursor{})
-	want(t, "the time of a majority", r.sources.agreedMs(), r.now.UnixMilli())
+	const finalAt = 1 << 30
+	maxAge := uint64(d.node.Net.Tuning.RetainFor.Milliseconds() / r.genesis.SettlementBlockMs)
+	for _, age := range []uint64{0, maxAge / 2, maxAge, maxAge + 1} {
+		d.noteFinal(finalAt+age, finalBlocks)
+		want(t, "error", d.indexAndPrune(), nil)
+		want(t, fmt.Sprint("pruned at the age of ", age), d.log.First() > 0, age > maxAge)
+		want(t, "error", d.log.Close(), nil)
+		if age <= maxAge {
+			var err error
+			d, _, err = r.open(0)
+			want(t, "error", err, nil)
+			d.history.setCheckpointBlock(finalBlocks)
+		}
+	}
 }
 
 func TestAClockThatAChainSharesWithAllSequencersPrunesNothingYoung(t *testing.T) {
 	r, d := newPrunableStore(t)
 	defer d.log.Close()
-	host := newReadyRig(t)
-	host.now = r.now.Add(2 * d.node.Net.Tuning.RetainFor)
-	for _, sequencer := range []string{"a", "b", "c"} {
-		host.ping(sequencer, protocol.Cursor{})
-	}
-	d.sequencerMs.Store(host.sources.agreedMs())
-	want(t, "error", d.indexAndPrune(host.now), nil)
-	knownbug.Expect(t, 184, func() error {
-		if first := d.log.First(); first > 0 {
-			return fmt.Errorf("one step of the host's clock has pruned %d young log records", first)
+	d.node.Net.Tuning.RetainFor = time.Hour
+	r.state.finalize(finalBlocks)
+	p := &process{Chain: r.Chain, disk: d}
+	for _, step := range []time.Duration{0, 2 * time.Hour, time.Second} {
+		r.now = r.now.Add(step)
+		for _, sequencer := range []string{"a", "b", "c"} {
+			r.ping(sequencer, protocol.Cursor{})
 		}
-		return nil
-	})
+		r.finality.height++
+		p.Tick(r.now)
+		want(t, "error", d.indexAndPrune(), nil)
+		want(t, "the first log record", d.log.First(), 0)
+	}
 }
 
 func TestARebuildKeepsTheIntactBlocksThatSettlementHasPruned(t *testing.T) {

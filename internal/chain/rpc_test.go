@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"net/http/httptest"
 	"os"
@@ -247,9 +248,9 @@ func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	s.copyRecords()
 	h := s.api.history
 	h.setCheckpointBlock(3)
-	want(t, "error", h.indexAndPrune(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Hour}), nil)
+	want(t, "error", h.indexAndPrune(0, 1<<20), nil)
 	want(t, "within both bounds, the first record", h.log.First(), 0)
-	want(t, "error", h.indexAndPrune(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Millisecond}), nil)
+	want(t, "error", h.indexAndPrune(math.MaxUint64, 1<<20), nil)
 	want(t, "the first record", h.log.First(), 2)
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x2", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Transactions, alice.pay(2))
@@ -315,7 +316,7 @@ func TestEarliestIsOneBlockForEveryMethod(t *testing.T) {
 	}
 	s.copyRecords()
 	s.api.history.setCheckpointBlock(2)
-	want(t, "error", s.api.history.indexAndPrune(s.now, &config.Tuning{RetainFor: time.Millisecond}), nil)
+	want(t, "error", s.api.history.indexAndPrune(math.MaxUint64, 0), nil)
 	want(t, "the block", call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Number, 2)
 	want(t, "a nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "earliest"), 1)
 	want(t, "the fees", call[feeHistory](s, "eth_feeHistory", 1, "earliest").Oldest, 2)
@@ -462,7 +463,7 @@ func TestAPrunedTransactionIsNeverDenied(t *testing.T) {
 	s.seal()
 	s.copyRecords()
 	s.api.history.setCheckpointBlock(3)
-	want(t, "error", s.api.history.indexAndPrune(s.now, &config.Tuning{RetainMiB: 1, RetainFor: time.Millisecond}), nil)
+	want(t, "error", s.api.history.indexAndPrune(math.MaxUint64, 1<<20), nil)
 	knownbug.Expect(t, 143, func() error {
 		err := jsonrpc.Call(t.Context(), s.url, nil, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
 		if !errors.Is(err, refusal.Pruned) {
@@ -507,7 +508,7 @@ func TestTheHistoryIsNotLockedWhilePruningWaitsForTheDisk(t *testing.T) {
 		want(t, "a reader can take the lock", h.mu.TryLock(), true)
 		h.mu.Unlock()
 	}
-	want(t, "error", h.indexAndPrune(s.now, &config.Tuning{}), nil)
+	want(t, "error", h.indexAndPrune(math.MaxUint64, 0), nil)
 	want(t, "the first log record", log.First(), 1)
 }
 

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -118,21 +117,6 @@ func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
 		}
 	}
 	return 2*answered > len(ls.replicas)
-}
-
-// agreedMs returns a time that the clocks of all connected replicas have reached, by their last Pings. It returns 0
-// unless those are a majority, because one replica may share a host, and so a wrong clock, with the chain.
-func (ls *legSources) agreedMs() int64 {
-	if !ls.isMajority((*replica).isHeard) {
-		return 0
-	}
-	earliest := int64(math.MaxInt64)
-	for _, r := range ls.replicas {
-		if r.isHeard() {
-			earliest = min(earliest, int64(r.lastPing.SentMs))
-		}
-	}
-	return earliest
 }
 
 // isMajority reports whether more than half of the replicas meet a condition.

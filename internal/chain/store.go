@@ -33,6 +33,7 @@ const (
 	logDir = "blocks"
 	// setAsideDir has the intact part of the log that lay beyond damage, until a rebuild has copied its transactions.
 	setAsideDir = "blocks-beyond-damage"
+	agesFile    = "ages"
 	// The checkpoint's name ends with the version of the disk's format.
 	checkpointPrefix = "accounts.v"
 	checkpointFile   = checkpointPrefix + "1"
@@ -50,8 +51,9 @@ type diskStore struct {
 	history *history
 	// fetch is Transport.Fetch.
 	fetch func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
-	// sequencerMs is a time that the sequencers' clocks have reached; see legSources.agreedMs.
-	sequencerMs atomic.Int64
+	// newestMark is nil until the chain has been checked against settlement.
+	newestMark atomic.Pointer[ageMark]
+	ages       *blockAges // Only the goroutine that prunes uses it.
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -73,6 +75,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		node:  n,
 		chain: chain,
 		fetch: n.Transport.Fetch,
+		ages:  loadBlockAges(filepath.Join(n.DataDir, agesFile)),
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
@@ -164,7 +167,7 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		d.failOnError(handleEach(ctx, ticker.C, d.indexAndPrune))
+		d.failOnError(handleEach(ctx, ticker.C, func(time.Time) error { return d.indexAndPrune() }))
 	})
 	workers.Go(func() {
 		d.failOnError(handleEach(ctx, d.jobs, func(job func(context.Context) error) error { return job(ctx) }))
@@ -176,11 +179,22 @@ func (d *diskStore) start() (stop func() error) {
 	}
 }
 
-// indexAndPrune indexes and prunes the history. Pruning cannot be undone, so a block counts as old only if the
-// sequencers' clocks say so too.
-func (d *diskStore) indexAndPrune(now time.Time) error {
-	confirmed := time.UnixMilli(min(now.UnixMilli(), d.sequencerMs.Load()))
-	return d.history.indexAndPrune(confirmed, &d.node.Net.Tuning)
+// noteFinal notes that the blocks up to final were final at a settlement height.
+func (d *diskStore) noteFinal(height uint64, final promise.BlockNumber) {
+	if last := d.newestMark.Load(); last == nil || last.Height != height {
+		d.newestMark.Store(&ageMark{height, final})
+	}
+}
+
+// indexAndPrune indexes the history, and prunes what is beyond RetainMiB or RetainFor.
+func (d *diskStore) indexAndPrune() (err error) {
+	network := d.node.Net
+	var expired promise.BlockNumber
+	if mark := d.newestMark.Load(); mark != nil {
+		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)
+		expired, err = d.ages.advance(*mark, maxAge)
+	}
+	return errors.Join(err, d.history.indexAndPrune(expired, network.Tuning.RetainMiB<<20))
 }
 
 // handleEach calls handle for each event, until ctx ends or handle fails.

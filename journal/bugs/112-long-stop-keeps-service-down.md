@@ -10,8 +10,9 @@
   run of empty blocks as one item, which changes what every reader of the record gets; that was not attempted.
 - **Cost:** During a catch-up, settlement blocks take up to 8 MB. Gateways therefore read the newest block with the new
   page `{list: "none"}`.
-- **Test:** `TestTheBlocksOfALongStopAreFinalWithinThreeSeconds` is expected to fail. No test covers the longer wait of
-  `up`. The tester's script was adapted to leave out `--port`, which `up` now refuses for its configuration. It still
-  fails: on four busy cores, 40% of seven days' blocks were final after its 60 s.
+- **Test:** `TestUpWaitsForAsLongAsALongBacklogShrinks`, which fails without the longer wait.
+  `TestTheBlocksOfALongStopAreFinalWithinThreeSeconds` is expected to fail. The tester's script was adapted to leave out
+  `--port`, which `up` now refuses for its configuration. It still fails: on four busy cores, 40% of seven days' blocks
+  were final after its 60 s.
 - **Known issue:** After a long stop, every missed slot is sealed and recorded as an empty block before promises resume.
   That takes at least 4 s for each day of the stop, and about 20 s on four busy cores.

@@ -7,8 +7,9 @@
 - **Cause:** A block's age was measured by the newest block's time, which is one leader's clock, and which could never
   fall again. A chain pruned by its own clock alone.
 - **Fix:** The record's age is counted in blocks, with no clock. Block times go back to the leader's clock if they are
-  over a minute ahead of it. A chain prunes by age only what is old by the sequencers' clocks too (see bug 184).
+  over a minute ahead of it. A chain counts settlement blocks too (see bug 184).
 - **Cost:** Time in which settlement was stopped does not count toward `retain_for`. Block times can fall after a clock
   was wrong.
 - **Test:** `TestABlockWithAFarLaterTimeAgesNoOtherBlock`, `TestBlockTimesComeBackAfterALeadersClockWasFarAhead` and
-  `TestAChainsOwnClockIsNotEnoughToPruneByAge`, which fail without the fix. The tester's script now passes.
+  `TestAClockThatAChainSharesWithAllSequencersPrunesNothingYoung`, which fail without the fix.
+  The tester's script now passes.

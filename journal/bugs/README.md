@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 242 bugs, 202 are fixed, 27 are partly fixed and 13 are open. The README's [known
+Of 245 bugs, 208 are fixed, 24 are partly fixed and 13 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -193,13 +193,13 @@ issues](../../README.md#known-issues) say what remains.
 | 181 | [`status` reports health although a sequencer cannot decrypt its new key](181-status-misses-unopenable-key.md) | fixed |
 | 182 | [`keelhaul up` stops a network whose launch is over five minutes ahead](182-up-stops-before-launch-time.md) | fixed |
 | 183 | [One bad bit erases a chain's later transactions, if settlement has pruned their blocks](183-one-bit-erases-chain-history.md) | fixed |
-| 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | partly fixed |
+| 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | fixed |
 | 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
 | 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
 | 187 | [`eth_getTransactionByHash` denies a landed transaction while the sequencers do not answer](187-landed-transaction-reads-null.md) | fixed |
 | 188 | [viem's `watchEvent` fails for ever after its chain restarts](188-viem-watcher-dead-after-chain-restart.md) | fixed |
 | 189 | [A rebuild gives up on the sequencers' logs before it has their newest transactions](189-rebuild-times-out-before-newest.md) | fixed |
-| 190 | [`replay` and `archive` take another network's disk without a warning](190-replay-takes-another-networks-disk.md) | partly fixed |
+| 190 | [`replay` and `archive` take another network's disk without a warning](190-replay-takes-another-networks-disk.md) | fixed |
 | 191 | [While settlement is down, polls for receipts keep every other read of a chain waiting](191-receipt-polls-starve-reads.md) | fixed |
 | 192 | [After a power cut of a chain and the sequencers, the chain seals without the last receipt's leg](192-chain-trusts-restarted-sequencers.md) | fixed |
 | 193 | [A restarted chain takes back blocks that it has shown, if it hears only a deposed settlement leader](193-restarted-chain-believes-deposed-leader.md) | fixed |
@@ -240,9 +240,11 @@ issues](../../README.md#known-issues) say what remains.
 | 228 | [After a pause, a gateway executes old requests that did not fit into its sockets](228-large-backlog-counts-as-new.md) | fixed |
 | 229 | [On a slow uplink with a deep queue, a large request always ends in `outcome_unknown`](229-probe-aborts-slow-upload.md) | fixed |
 | 230 | [A client at 40% of its rate gets `rate_limited` if its transfers arrive out of order](230-gap-checks-spend-the-rate.md) | fixed |
-| 231 | [After a restore, an oracle that holds the only copy of the lost blocks erases them once the members prune](231-oracle-erases-lost-history.md) | partly fixed |
+| 231 | [After a restore, an oracle that holds the only copy of the lost blocks erases them once the members prune](231-oracle-erases-lost-history.md) | fixed |
 | 232 | [An operator who has retired every key can never withdraw its escrow](232-withdrawal-never-leaves-after-retirement.md) | fixed |
 | 233 | [On a busy machine, a gateway that was paused executes requests whose clients have left](233-second-stall-hides-the-first.md) | fixed |
+| 234 | [An early version erases the disk of a chain that was stopped during a rebuild](234-early-version-erases-chain.md) | fixed |
+| 235 | [A chain that starts on a damaged and nearly full disk fills it](235-set-aside-fills-disk.md) | fixed |
 | 236 | [A request that waits behind a younger one outlives its time limits](236-old-request-expires-late.md) | fixed |
 | 237 | [The wait for a credit uses up the client's rate](237-credit-wait-spends-the-rate.md) | fixed |
 | 238 | [`eth_sendRawTransactionSync` times out early for a client that has closed its sending side](238-half-closed-sync-times-out.md) | fixed |
@@ -252,3 +254,4 @@ issues](../../README.md#known-issues) say what remains.
 | 242 | [After a long outage, a new stream may never find its start](242-stream-start-hits-rate-limit.md) | fixed |
 | 243 | [An offline check calls a retired key's genuine receipt forged, if the network names no settlement block](243-retired-key-without-settlement-block.md) | fixed |
 | 245 | [Promises that break in a long outage raise no alert](245-losses-in-an-outage-raise-no-alert.md) | fixed |
+| 246 | [Anyone who asks for a pruned block can hold up a member's next block](246-record-reader-holds-up-blocks.md) | fixed |

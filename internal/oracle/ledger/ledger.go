@@ -11,7 +11,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -217,11 +216,11 @@ type Account struct {
 	Balance uint256.Int
 }
 
-// Accounts returns every balance above zero, by address.
+// Accounts returns every balance above zero, in no order.
 func (l *Ledger) Accounts() []Account {
 	accounts := make([]Account, 0, len(l.balances))
-	for _, address := range slices.SortedFunc(maps.Keys(l.balances), common.Address.Cmp) {
-		accounts = append(accounts, Account{address, l.balances[address]})
+	for address, balance := range l.balances {
+		accounts = append(accounts, Account{address, balance})
 	}
 	return accounts
 }

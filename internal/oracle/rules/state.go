@@ -204,9 +204,19 @@ type checkpoint struct {
 }
 
 // Checkpoint encodes the state. Equal states give equal bytes.
-func (s *State) Checkpoint() []byte {
-	c := checkpoint{s.savedState, s.Ledger.Accounts(), slices.SortedFunc(maps.Keys(s.slashed), common.Hash.Cmp)}
-	return append([]byte{checkpointVersion}, record.Encode(&c)...)
+func (s *State) Checkpoint() []byte { return s.Snapshot()() }
+
+// Snapshot is Checkpoint in two steps, for a caller that holds a lock. The state may change as soon as Snapshot has
+// returned. The second step sorts the accounts, which takes seconds if there are millions.
+func (s *State) Snapshot() (encode func() []byte) {
+	saved := rlp.RawValue(record.Encode(&s.savedState))
+	accounts, slashed := s.Ledger.Accounts(), slices.Collect(maps.Keys(s.slashed))
+	return func() []byte {
+		slices.SortFunc(accounts, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
+		slices.SortFunc(slashed, common.Hash.Cmp)
+		asCheckpoint := []any{saved, accounts, slashed}
+		return append([]byte{checkpointVersion}, record.Encode(asCheckpoint)...)
+	}
 }
 
 // Restore decodes a checkpoint of the network g.

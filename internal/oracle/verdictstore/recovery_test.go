@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"math/big"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
@@ -284,6 +286,34 @@ func TestQueriesAreAnsweredWhileABlockWaitsForTheDisk(t *testing.T) {
 	}
 	if f.Head().Height != 10 {
 		t.Error("a block was published before it was stored")
+	}
+}
+
+func TestAReaderOfAPrunedRecordHoldsUpNoBlockWhileTheAccountsAreSorted(t *testing.T) {
+	g := bulkyGame(t)
+	f := filledStore(t, g, 1, g.Height)
+	accounts := make([]ledger.Account, 20_000)
+	for i := range accounts {
+		accounts[i].Address = common.BigToAddress(big.NewInt(int64(i)))
+	}
+	f.state.Ledger.Restore(accounts)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	timeout, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	reader.Go(func() {
+		for timeout.Err() == nil {
+			_ = f.WriteStream(io.Discard, 1)
+		}
+	})
+	stacks := make([]byte, 1<<20)
+	for isSorting := false; !isSorting; time.Sleep(time.Millisecond) {
+		f.mu.Lock() // as for a new block
+		isSorting = bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("slices.SortFunc"))
+		f.mu.Unlock()
+		if timeout.Err() != nil {
+			t.Fatal("the lock is never free during the sort")
+		}
 	}
 }
 

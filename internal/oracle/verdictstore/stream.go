@@ -31,7 +31,7 @@ type Source func(ctx context.Context, from uint64, read func(*bufio.Reader) erro
 // final.
 func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	header := StreamHeader{Ready: store.Ready() && !store.Stale()}
-	var checkpoint []byte
+	var checkpoint func() []byte
 	from = max(from, 1)
 	err := store.withState(func(s *rules.State) error {
 		header.Height = min(s.Height, store.Head().Height) // The state's last block may not be on the disk yet.
@@ -42,7 +42,7 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 		if from < first && first <= s.Height {
 			from = first
 			header.Height, header.Rebuild = s.Height, first
-			checkpoint = s.Checkpoint()
+			checkpoint = s.Snapshot()
 		}
 		return nil
 	})
@@ -50,7 +50,7 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 		err = record.WriteChunk(w, record.Encode(&header))
 	}
 	if err == nil && checkpoint != nil {
-		err = record.WriteChunk(w, checkpoint)
+		err = record.WriteChunk(w, checkpoint())
 	}
 	for number := from; err == nil && number <= header.Height; number++ {
 		err = store.writeBlock(w, number, checkpoint != nil)

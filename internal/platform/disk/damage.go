@@ -58,7 +58,7 @@ func (s *segment) goesOn() (bool, error) {
 }
 
 // beyondBadRecord returns the valid records that follow the segment's first bad one, as a segment of the same file. It
-// returns nil if there is none, or if the bad record's length is damaged too.
+// returns nil if there is none, or if more than the bad record's length or more than its content is damaged.
 func (s *segment) beyondBadRecord() (*segment, error) {
 	in := &scanBuffer{file: s.file, fileSize: s.allocated}
 	rest := &segment{file: s.file, first: s.next() + 1, salt: s.salt, links: s.links}
@@ -75,6 +75,35 @@ func (s *segment) beyondBadRecord() (*segment, error) {
 			} else if found {
 				return rest, rest.scan()
 			}
+		}
+		if rest, err := s.fromBadLength(in, badStart); rest != nil || err != nil {
+			return rest, err
+		}
+	}
+	return nil, nil
+}
+
+// maxRepairedLength bounds the search of fromBadLength, which may run over old bytes whenever a log is opened.
+const maxRepairedLength = 8 << 20
+
+// fromBadLength is beyondBadRecord for a record at start of which only the length is damaged, and includes that record.
+// The record ends where its checksum fits. Among so many places one may fit by chance, so a valid record must follow.
+func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
+	stored, err := in.at(start, min(headerBytes+maxRepairedLength, s.allocated-start))
+	if err != nil || binary.LittleEndian.Uint64(stored) == 0 {
+		return nil, err
+	}
+	want, sum := binary.LittleEndian.Uint32(stored[4:]), s.checksum(s.next())
+	for end := int64(headerBytes); end < int64(len(stored)); end++ {
+		// This is crc32.Update for one byte, without the cost of a call.
+		sum = ^(castagnoli[byte(^sum)^stored[end]] ^ ^sum>>8)
+		if sum != want {
+			continue
+		}
+		rest := &segment{file: s.file, first: s.next(), salt: s.salt, links: s.links}
+		rest.add(record{start: start, end: start + end + 1})
+		if err := rest.scan(); err != nil || len(rest.records) > 1 {
+			return rest, err
 		}
 	}
 	return nil, nil
@@ -105,7 +134,12 @@ func (l *Log) setAside(segments []*segment) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(aside.appendFrom(dropped), aside.Sync(), aside.Close())
+	before := aside.Next()
+	if err = errors.Join(aside.appendFrom(dropped), aside.Sync()); err != nil {
+		// The log still has these records. If the disk is full, part of a copy would only keep it so.
+		err = errors.Join(fmt.Errorf("set the records beyond damage aside: %w", err), aside.TruncateFrom(before))
+	}
+	return errors.Join(err, aside.Close())
 }
 
 // appendFrom appends the records of another log's segments.

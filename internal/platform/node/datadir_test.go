@@ -32,11 +32,19 @@ func TestADataDirectoryBelongsToTheNodeThatFirstRanOnIt(t *testing.T) {
 }
 
 func TestOnlyARecordThatWasAcceptedIsClosedToEarlyVersions(t *testing.T) {
+	checkClosedToEarlyVersions(t, config.Settlement)
+}
+
+func TestAChainsDiskIsClosedToEarlyVersions(t *testing.T) {
+	checkClosedToEarlyVersions(t, config.ChainRole)
+}
+
+func checkClosedToEarlyVersions(t *testing.T, role config.Role) {
 	dir, network := t.TempDir(), &config.Network{Genesis: genesis.Default(time.Now())}
 	// An early version refuses a directory whose owner's file has another name than this.
-	early := filepath.Join(dir, fmt.Sprintf("settlement-%x.owner", network.Genesis.Hash().Bytes()[:8]))
+	early := filepath.Join(dir, fmt.Sprintf("%s-%x.owner", role, network.Genesis.Hash().Bytes()[:8]))
 	for _, accepted := range []bool{false, true, true} {
-		n := &Node{Node: config.Node{Name: "settlement-1", Role: config.Settlement}, Net: network, DataDir: dir}
+		n := &Node{Node: config.Node{Name: "a", Role: role}, Net: network, DataDir: dir}
 		err := n.claimDataDir()
 		if err == nil && accepted {
 			err = n.nameDataDir()

@@ -24,6 +24,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -207,8 +208,8 @@ func (n *Node) claimDataDir() (err error) {
 	return os.WriteFile(n.ownerPath(""), nil, 0o644)
 }
 
-// guardedPrefix starts the name of the owner's file in a directory with a copy of the record. Early versions erase a
-// record that they do not understand. With the prefix they take the directory for another role's, and refuse it.
+// guardedPrefix starts the name of the owner's file in a directory with blocks. Early versions erase the blocks that
+// they do not understand. With the prefix they take the directory for another role's, and refuse it.
 const guardedPrefix = "v2-"
 
 func (n *Node) ownerPath(prefix string) string {
@@ -243,7 +244,7 @@ func (n *Node) nameDataDir() error {
 	if err := os.WriteFile(n.namePath(), nil, 0o644); err != nil {
 		return err
 	}
-	if holdsRecord := n.Role == config.Settlement || n.Role == config.Oracle; holdsRecord {
+	if slices.Contains([]config.Role{config.Settlement, config.Oracle, config.ChainRole}, n.Role) {
 		err := os.Rename(n.ownerPath(""), n.ownerPath(guardedPrefix))
 		if err != nil && !errors.Is(err, os.ErrNotExist) { // An earlier start may have renamed it.
 			return err

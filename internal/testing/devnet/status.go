@@ -94,8 +94,7 @@ func httpJSON(ctx context.Context, url string, body, result any) error {
 // awaitService waits until every node is ready, and every gateway shows every chain accepting, except the chains that
 // wait for the operator. It gives up after startTimeout, unless the chains' backlog has shrunk in that time.
 func (n *Network) awaitService(ctx context.Context) error {
-	deadline := time.Now().Add(startTimeout)
-	lastBacklog := uint64(math.MaxUint64)
+	limit := newStartLimit(time.Now())
 	for {
 		var waiting error
 		_, leader := n.findLeader(ctx)
@@ -111,17 +110,36 @@ func (n *Network) awaitService(ctx context.Context) error {
 		if waiting == nil {
 			return nil
 		}
-		if time.Now().After(deadline) {
-			backlog := n.backlog(ctx)
-			if backlog < longBacklog || backlog >= lastBacklog {
-				return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
-			}
-			lastBacklog, deadline = backlog, time.Now().Add(startTimeout)
+		if limit.isOver(time.Now(), func() uint64 { return n.backlog(ctx) }) {
+			return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
 		}
 		if !sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w while %w", ctx.Err(), waiting)
 		}
 	}
+}
+
+// A startLimit is the time for which awaitService waits.
+type startLimit struct {
+	deadline    time.Time
+	lastBacklog uint64 // the backlog when the deadline was last put off
+}
+
+func newStartLimit(now time.Time) *startLimit {
+	return &startLimit{deadline: now.Add(startTimeout), lastBacklog: math.MaxUint64}
+}
+
+// isOver reports whether to give up. At the deadline it reads the backlog, and waits on if that is long and has shrunk.
+func (l *startLimit) isOver(now time.Time, readBacklog func() uint64) bool {
+	if !now.After(l.deadline) {
+		return false
+	}
+	backlog := readBacklog()
+	if backlog < longBacklog || backlog >= l.lastBacklog {
+		return true
+	}
+	l.lastBacklog, l.deadline = backlog, now.Add(startTimeout)
+	return false
 }
 
 // backlog returns how many of the chains' sealed blocks are not final yet, as far as the chains answer.
