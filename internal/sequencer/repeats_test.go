@@ -293,3 +293,20 @@ func TestARepeatBehindTooManyOthersIsDeclined(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAFloodOfOldRepeatsLeavesRoomForAnotherClientsRepeat(t *testing.T) {
+	o := newOutage(t)
+	now, flood, honest := time.Now(), o.repeat(0), o.repeat(oldBatchSize)
+	flood.Gateway, honest.Gateway = "a", "b"
+	for range maxQueuedFrames {
+		o.queue.add(now, flood)
+	}
+	o.answers = nil
+	knownbug.Expect(t, 43, func() error {
+		o.queue.add(now, honest)
+		if len(o.answers) > 0 && o.answers[0].Outcomes[0].Refusal == refusal.OutcomeUnknown {
+			return errors.New("copies of one request, which pay no fee, get another's repeat declined (G44)")
+		}
+		return nil
+	})
+}

@@ -5,13 +5,25 @@
 - **How it showed:** The documents listed it. The key's holder promises itself a huge penalty and claims it. It can also
   fill settlement, or record promises that never fall due, and one member can give an oracle a false record.
 - **Cause:** A signature is all that makes a promise. The rules cannot tell the operator's own address from a user's.
-- **Fix:** None is possible for the theft with a single promiser. Every signed promise must bind (G37), and a cap
-  on each penalty is met by signing many. Paying all claims in proportion after a delay only divides the collateral, and
-  the thief signs as many claims as it needs. Recorded promises keep their reserves. Fees at settlement, and a
-  record whose blocks a quorum signs, would be new features, and were not attempted. G37, G42 and
-  [security.md](../../docs/security.md#not-defended) name these limits.
+- **Fix:** Each of the four parts needs a dishonest operator, a stolen key or a hostile member, and is a stated limit of
+  G34, G37 or G42. No stranger can cause any.
+  - *The theft.* None is possible with a single promiser. Every signed promise must bind (G37), and the thief's receipt
+    is the same as a user's in every way that the rules can see. A cap on each penalty is met by signing many. Paying
+    all claims in proportion after a delay only divides the collateral, and the thief signs as many claims as it needs.
+    Only a second signer could tell them apart, which is the committee that the design rules out. Recorded promises keep
+    their reserves.
+  - *Filling settlement.* For the same reason, settlement cannot tell the operator's claims from users', and any limit
+    for each beneficiary is met with new addresses. The remedy is fees at settlement, a new feature.
+  - *Promises that never fall due.* A signed promise binds whatever its deadline, so an oracle that forgot one could
+    miss a penalty, and oracles would disagree. Rejecting far deadlines would let the operator sign receipts that do not
+    bind, for any holder who does not check the deadline. The remedy is again a fee, for the space.
+  - *A false record.* Settlement is trusted, and its blocks carry no signatures. Asking a majority of the members over
+    plain HTTP would prove little, and Raft does not survive a hostile replica anyway: a hostile leader can put the
+    false block into every copy. The remedy is a record whose blocks the chains or a quorum sign, a new feature.
 - **Cost:** none
-- **Test:** `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise` is expected to fail. It shows only the theft.
+- **Test:** Expected to fail, in that order, are `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise`,
+  `TestTheOperatorsClaimsCannotCrowdOutAUsersClaim`, `TestAnOracleNeedNotKeepAPromiseThatNeverFallsDue` and
+  `TestOneMemberCannotGiveAnOracleAFalseRecord`.
 - **Known issue:** A dishonest operator, or the thief of a signing key, can take all collateral that is not reserved, so
   only a recorded promise is sure of full payment. It can also overload settlement and the oracles, and an oracle
   believes the member that it reads from.

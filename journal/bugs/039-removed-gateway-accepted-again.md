@@ -8,8 +8,12 @@
 - **Fix:** A connection that has shown a gateway's token is closed within a second of the node learning of the removal.
   Sequencers and members send the removed gateways in the hello of each connection, so a node that starts with an old
   file learns them as soon as one of those dials it, and closes whatever the gateway has opened meanwhile. Chains and
-  gateways are not believed. A node that nobody tells cannot know; that would need the list in the record, which is a
-  new kind of action, and was not attempted.
+  gateways are not believed. A node that nobody tells cannot know: its file and its disk are the same as before the
+  removal. It could only refuse all gateways until every replica has spoken, which one dead replica would turn into an
+  outage. What is left is no serious hole. A sequencer serves only with a majority, whose members dial it, so the
+  removed gateway gets promises only if none of them knows either, and since bug 37 it cannot take collateral. At an
+  oracle it gains only freedom from the limit on its rate, for public data. Telling oracles would need the list in the
+  record, which is a new kind of action.
 - **Cost:** The hello has a new field. A goroutine for each HTTP connection of another node.
 - **Test:** `TestARemovedGatewayLosesItsHTTPConnections` and
   `TestANodeWithAnOldFileLearnsOfARemovalFromAReplicaButNotFromAChain`, which fail without the fix.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 245 bugs, 208 are fixed, 24 are partly fixed and 13 are open. The README's [known
+Of 245 bugs, 208 are fixed, 25 are partly fixed and 12 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -52,7 +52,7 @@ issues](../../README.md#known-issues) say what remains.
 | 40 | [Node tokens travel over plain HTTP and can be reused, and certificates never expire](040-node-tokens-can-be-reused.md) | partly fixed |
 | 41 | [A watcher gains up to 192 ether of large penalties, and 1,500 of ordinary ones, from an outage that it can see](041-watcher-gains-from-outage.md) | open |
 | 42 | [Anyone can raise the suggested fee cheaply, or get wallets refused that pay it](042-suggested-fee-can-be-raised.md) | open |
-| 43 | [Some floods cost their sender little, and slow others](043-cheap-floods.md) | open |
+| 43 | [Some floods cost their sender little, and slow others](043-cheap-floods.md) | partly fixed |
 | 44 | [The fault tests under load used a cut-off of 3 s, and excused `overloaded`](044-fault-tests-with-a-long-cutoff.md) | fixed |
 | 45 | [The judges allowed more than the documents promise](045-judges-allow-too-much.md) | fixed |
 | 46 | [Tests were relaxed after they had failed](046-tests-relaxed-after-failing.md) | fixed |

@@ -38,6 +38,9 @@ const (
 	callTimeout = 5 * time.Second
 	// wholeBlockTimeout replaces callTimeout for a call that reads all of a block's transactions, which can be 100 MB.
 	wholeBlockTimeout = 30 * time.Second
+	// maxWholeBlockReads is how many such calls may be under way. The chain renders only a few blocks at once, and the
+	// calls that wait there would otherwise take all places for reads, each for seconds.
+	maxWholeBlockReads = jsonrpc.MaxReads / 8
 	// oracleHedgeDelay is how long a call waits for one oracle before the next oracle is asked too.
 	oracleHedgeDelay = 250 * time.Millisecond
 )
@@ -77,8 +80,10 @@ type endpoint struct {
 	// node returns the chain's node, whose address can change while the gateway runs.
 	node func() config.Node
 	// reads limits the concurrent reads from the chain's node, and shares them fairly among clients.
-	reads   *fairqueue.Queue
-	oracles *jsonrpc.HedgedCaller
+	reads *fairqueue.Queue
+	// wholeBlockReads enforces maxWholeBlockReads. A call that has its permit then takes one of reads too.
+	wholeBlockReads *fairqueue.Queue
+	oracles         *jsonrpc.HedgedCaller
 	// sendTimeout limits all the steps of a send together, and holdTimeout the part of that time in which a transaction
 	// may wait for a gap to be filled, or for a credit to be final. Only tests change them.
 	sendTimeout, holdTimeout time.Duration
@@ -111,6 +116,8 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 		sending:     semaphore.NewWeighted(maxSending),
 		resending:   semaphore.NewWeighted(maxResending),
 		oracleCalls: semaphore.NewWeighted(maxOracleCalls),
+
+		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
 	}
 }
 
@@ -136,16 +143,29 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 
 // relay passes a call on to the chain's node, and returns that node's result or JSON-RPC error.
 func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
-	timeout := callTimeout
 	wantsTransactions := strings.HasPrefix(method, "eth_getBlockBy") && len(p) == 2 && string(p[1]) == "true"
 	if wantsTransactions || method == "eth_getBlockReceipts" {
-		timeout = wholeBlockTimeout
+		return e.relayWholeBlock(ctx, method, p)
 	}
 	if method == "eth_getFilterChanges" || method == "eth_uninstallFilter" {
 		ctx = jsonrpc.WithoutRepeats(ctx) // A second copy would find that the first has left it nothing to report.
 	}
 	var result jsonrpc.Encoded
-	err := e.read(ctx, timeout, &result, method, p.Any()...)
+	err := e.read(ctx, callTimeout, &result, method, p.Any()...)
+	return result, err
+}
+
+// relayWholeBlock is relay for a call that reads all of a block's transactions.
+func (e *endpoint) relayWholeBlock(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, wholeBlockTimeout)
+	defer cancel()
+	var result jsonrpc.Encoded
+	err := e.wholeBlockReads.Do(ctx, func() error {
+		return e.read(ctx, wholeBlockTimeout, &result, method, p.Any()...)
+	})
+	if err != nil && err == ctx.Err() {
+		return nil, refusal.Unavailable.Because("the node of %s is busy with other whole blocks", e.node().Name)
+	}
 	return result, err
 }
 

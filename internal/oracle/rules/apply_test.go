@@ -393,3 +393,16 @@ func TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAnOracleNeedNotKeepAPromiseThatNeverFallsDue(t *testing.T) {
+	const never = 1 << 60
+	g := rulestest.SmallGame(t)
+	g.AddStatement(g.Promise(0, never, g.Leg(rulestest.Ferrow, never, 0, 1)))
+	g.EndBlocksUntil(10 * rules.LookbackBlocks(g.Config))
+	knownbug.Expect(t, 38, func() error {
+		if len(g.Open)+len(g.Tracked) > 0 {
+			return fmt.Errorf("a promise that reserves nothing is still in memory at block %d (G42)", g.Height)
+		}
+		return nil
+	})
+}

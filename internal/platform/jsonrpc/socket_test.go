@@ -43,6 +43,8 @@ type port struct {
 	// sockets and methods are optional parts of the server.
 	sockets *Sockets
 	methods Methods
+	// keyLog is optional, and gets the TLS secrets of the clients.
+	keyLog io.Writer
 }
 
 // onEveryPort runs a test for each kind of port that a node can have.
@@ -118,7 +120,7 @@ func (p *port) dial(t *testing.T, early ...byte) *client {
 	c := &client{t: t, tcp: &cork{Conn: raw}}
 	c.conn = c.tcp
 	if p.hasTLS {
-		c.conn = tls.Client(c.tcp, &tls.Config{InsecureSkipVerify: true})
+		c.conn = tls.Client(c.tcp, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: p.keyLog})
 	}
 	c.in = bufio.NewReader(c.conn)
 	c.send(append([]byte(handshake), early...))

@@ -60,3 +60,17 @@ func TestASuggestedFeeStillAdmitsATransferAfterAnAttackerHasMoved(t *testing.T) 
 		return nil
 	})
 }
+
+func TestRaisingTheSuggestedFeeCostsMoreThanItCostsWallets(t *testing.T) {
+	r := newMarket(t)
+	base := r.genesis.Chains[ferrow].BaseFee
+	const halfAShare = 1e9 / 2
+	r.promised(spend{from: 1, to: 9, gas: halfAShare, price: base})
+	knownbug.Expect(t, 42, func() error {
+		if suggested := r.Slot(ferrow, &r.windows[ferrow]).SuggestedGasPrice; suggested > 10*base {
+			return fmt.Errorf("for %.2f ether, wallets are told to pay %d base fees (G15)",
+				halfAShare*float64(base)/1e18, suggested/base)
+		}
+		return nil
+	})
+}
