@@ -8,9 +8,10 @@
   the log's capacity like any other. Readers of whole blocks could take all 256 of a gateway's places for reads at a
   chain, and hold each while the chain rendered other blocks.
 - **Fix:** One of the six was a serious hole, and is fixed. The others cost time or a repeat, never a wrong answer or a
-  broken promise, and G44 names them as its limit. None was measured again on a running network.
+  broken promise, and G44 names them as its limit. They were not measured again on a running network.
   - *Whole blocks: fixed.* One address could hold up every wallet's reads. Such reads now have a queue of their own, and
-    take at most an eighth of the places.
+    take at most an eighth of the places. Beside five readers of a block of 1 MB, on a network that shared three cores,
+    the median of `eth_gasPrice` fell from 47 and 70 ms to 22 and 23 ms. The case that took 2.8 s was not rebuilt.
   - *Refused large requests.* Other clients were not refused, and waited about 70 ms. At the public 500 units a second,
     filling the log takes over a hundred addresses. Keeping refusals out of the log would need the leader to decide
     before it replicates, and charging for them would need accounts for clients. Both are new designs.
