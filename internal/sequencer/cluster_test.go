@@ -42,9 +42,10 @@ type cluster struct {
 	replyTime          time.Duration // how long a leader takes to pass on one reply
 
 	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
-	outputs  []output
-	frames   uint64 // how many frames propose has submitted
-	starts   uint64 // how many processes have started
+	outputs  []output          // has only the last part of a reply that leaves in parts
+	parts    []*Reply          // all parts of all replies
+	frames   uint64            // how many frames propose has submitted
+	starts   uint64            // how many processes have started
 }
 
 // An envelope is a message in transit.
@@ -89,8 +90,13 @@ func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 }
 
 func (r *replica) Reply(reply *Reply) {
-	r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
-	r.work(r.cluster.replyTime)
+	r.cluster.parts = append(r.cluster.parts, reply)
+	if len(reply.awaited) == 0 {
+		r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
+	}
+	if !reply.isFollowUp {
+		r.work(r.cluster.replyTime)
+	}
 }
 
 func (r *replica) Write(w raftlog.Write) {

@@ -241,7 +241,7 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 		reply := serving.takeReply(loggedFrame{entry: held.at.Index, frame: frame, bytes: len(held.Frames[frame])})
 		reply.Decisions = decisions
 		reply.Decided = s.now
-		reply.legsEnd = s.commitCursors()
+		reply.awaited = s.legsToAwait()
 		s.replies = append(s.replies, reply)
 		frame++
 	})
@@ -474,7 +474,7 @@ func (s *Sequencer) undecided() int { return s.Replica.Pending() + len(s.held) }
 // of its entries may have to be placed anew.
 func (s *Sequencer) PrepareToStop() bool {
 	s.stopping = true
-	mayStop := s.Replica.PrepareToStop() && len(s.replies) == 0
+	mayStop := s.Replica.PrepareToStop() && s.allAnswered()
 	switch {
 	case s.leadership != nil:
 		return mayStop && s.leadership.lastProposed <= s.decided.Index

@@ -63,37 +63,6 @@ func (s *Sequencer) streamNewLegs() {
 	}
 }
 
-// commitCursors returns the end of each chain's legs in the book.
-func (s *Sequencer) commitCursors() []protocol.Cursor {
-	cursors := make([]protocol.Cursor, len(s.chains))
-	for chain := range cursors {
-		cursors[chain] = s.book.CommitCursor(chain)
-	}
-	return cursors
-}
-
-// awaitsChains reports whether a reply must wait, because a chain has not acknowledged its legs. A receipt whose legs
-// the chains hold is honored even if all sequencers vanish (G22). But one signature covers the promises of many chains,
-// and a failing chain must not hold up the others (G26). So a chain that no replica reaches promptly is not waited for.
-func (s *Sequencer) awaitsChains(reply *Reply) bool {
-	tuning := &s.network.Tuning
-	if elapsed(reply.Decided, s.now) > tuning.LagLimit {
-		return false
-	}
-	for chain, end := range reply.legsEnd {
-		link := &s.chains[chain]
-		if link.ack.Compare(end) >= 0 {
-			continue
-		}
-		status := link.bestStatus(s.now)
-		isPrompt := status.Known && status.DelayMs <= millis(tuning.SilenceLimit) && !link.disconnected()
-		if isPrompt && acknowledged(&status).Compare(end) < 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // hasSmallBacklog reports whether a chain's unsent legs are so few that they can still leave before the receipts.
 func (s *Sequencer) hasSmallBacklog(chain int) bool {
 	_, bytes := s.book.Backlog(chain, s.chains[chain].streamed)

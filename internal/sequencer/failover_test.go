@@ -173,48 +173,6 @@ func TestAReceiptIsSignedOnlyOnceItsChainHasTheLegs(t *testing.T) {
 	c.expectPromises(open)
 }
 
-// One signature covers the promises of many chains, so waiting for a silent chain would harm the others (G26).
-func TestASilentChainIsNotWaitedFor(t *testing.T) {
-	c := newCluster(t)
-	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
-	open := c.propose()
-	c.run(c.network.Tuning.SilenceLimit + 2*heartbeatInterval)
-	c.expectPromises(open)
-	knownbug.Expect(t, 17, func() error {
-		if len(c.heldLegs) == 0 {
-			return fmt.Errorf("a receipt for block %d is signed, and only the sequencers have its leg", open)
-		}
-		return nil
-	})
-}
-
-// Replies leave in order, and each waits for all earlier legs, whichever chains its own requests name.
-func TestASlightlySlowChainDelaysTheReceiptsOfOthers(t *testing.T) {
-	const delay = 60 * time.Millisecond // less than Tuning.SilenceLimit
-	c := newCluster(t)
-	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
-	open := c.propose()
-	c.run(5 * clusterStep)
-	other := c.proposeOn(1, 0)
-	leader := c.leader()
-	acknowledge := func(chain int) {
-		leader.Receive(c.now, leader.chains[chain].name, &protocol.LegsAck{Cursor: leader.book.CommitCursor(chain)})
-	}
-	c.run(10 * clusterStep)
-	acknowledge(1)
-	c.run(delay - 10*clusterStep)
-	early := c.receipts()
-	acknowledge(0)
-	c.step()
-	c.expectPromises(open, other)
-	knownbug.Expect(t, 226, func() error {
-		if early == 0 {
-			return fmt.Errorf("a request that names only another chain has no receipt after %v", delay)
-		}
-		return nil
-	})
-}
-
 func TestALeaderThatHearsNoFollowerIsReplacedInTime(t *testing.T) {
 	for offset := time.Duration(0); offset < 240*time.Millisecond; offset += 60 * time.Millisecond {
 		c := newCluster(t)

@@ -2,9 +2,14 @@ package sequencer
 
 import "sync"
 
-// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
-// Replies beyond the bound are dropped, and the gateway sends their requests again.
-const maxQueuedReplies = 256
+const (
+	// maxQueuedReplies bounds the waiting replies of one gateway, which has at most some dozens of frames in flight.
+	// Replies beyond the bound are dropped, and the gateway sends their requests again.
+	maxQueuedReplies = 256
+	// maxQueuedParts is the bound if the later parts of replies are counted too. When a slow chain catches up, it
+	// releases a part of every frame of the last Tuning.LagLimit at once.
+	maxQueuedParts = 8192
+)
 
 // replyQueues answers each gateway's replies in order, and those of different gateways concurrently. A gateway has a
 // queue and a goroutine only while its replies are being answered, so a removed gateway leaves nothing behind.
@@ -28,9 +33,26 @@ func (q *replyQueues) add(reply decidedReply) {
 		}
 		q.waiting[reply.Gateway] = nil
 		go q.run(reply)
-	case len(waiting) < maxQueuedReplies:
+	case hasRoom(waiting, reply):
 		q.waiting[reply.Gateway] = append(waiting, reply)
 	}
+}
+
+// hasRoom reports whether a queue may take another reply.
+func hasRoom(waiting []decidedReply, reply decidedReply) bool {
+	if len(waiting) >= maxQueuedParts {
+		return false
+	}
+	if reply.isFollowUp || len(waiting) < maxQueuedReplies {
+		return true
+	}
+	frames := 0
+	for _, earlier := range waiting {
+		if !earlier.isFollowUp {
+			frames++
+		}
+	}
+	return frames < maxQueuedReplies
 }
 
 // run answers a reply, and then the gateway's other replies until the queue is empty.

@@ -114,9 +114,14 @@ func (h *nodeHost) answer(reply decidedReply) {
 		h.Fail(err)
 		return
 	}
-	h.Transport.Send(reply.Gateway, answer)
+	if answer != nil {
+		h.Transport.Send(reply.Gateway, answer)
+	}
 	if repeats != nil {
 		h.repeats.add(time.Now(), repeats)
+	}
+	if reply.isFollowUp {
+		return
 	}
 	h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
 	h.replication.Observe(reply.Decided.Sub(reply.Proposed).Seconds())

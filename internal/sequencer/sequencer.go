@@ -38,7 +38,7 @@ type Host interface {
 	// SendLegs sends legs to a chain. SendLegs drops the legs rather than wait for the chain.
 	SendLegs(chain string, legs *protocol.Legs)
 	// Reply signs the reply with a Signer, and sends the answer to the reply's gateway. The legs of all earlier calls
-	// of SendLegs leave this process first.
+	// of SendLegs leave this process first. A frame's reply may come in parts, which must be answered in order.
 	Reply(*Reply)
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
@@ -101,6 +101,7 @@ type Sequencer struct {
 	leadership  *leadership   // nil unless this replica is the Raft leader
 	serving     *servingState // nil unless this replica is the leader and also takes requests
 	replies     []*Reply      // the replies that are decided, and wait for the chains to have their legs
+	partlySent  []*Reply      // the replies whose receipts have left, except for those that name a slow chain
 	entryBuffer []byte        // the last proposal, whose memory the next proposal reuses
 	stopping    bool          // set for good by PrepareToStop
 	resumeAt    time.Time     // the time before which a leader proposes nothing after a pause of its event loop
@@ -193,16 +194,6 @@ func (s *Sequencer) deliver(decidedBefore uint64) {
 		// Sending so many legs takes about as long as deciding them, and could cost the leadership; see decideThrough.
 		s.Replica.SendHeartbeats()
 	}
-}
-
-// sign passes the replies whose legs have arrived to the host, which signs them and answers the gateways.
-func (s *Sequencer) sign() {
-	count := 0
-	for count < len(s.replies) && !s.awaitsChains(s.replies[count]) {
-		s.host.Reply(s.replies[count])
-		count++
-	}
-	s.replies = slices.Delete(s.replies, 0, count)
 }
 
 // Receive handles a message from another node.

@@ -42,7 +42,7 @@ func (s *Sequencer) updateServing() {
 	allDecided := s.undecided() == 0
 	if s.serving != nil {
 		epochEnded := s.serving.epoch != promise.Epoch(s.Replica.Term())
-		drained := !mayServe && allDecided && len(s.replies) == 0
+		drained := !mayServe && allDecided && s.allAnswered()
 		if epochEnded || drained || s.lacksPromises() {
 			s.serving = nil
 			s.sendGatewayHeartbeats()

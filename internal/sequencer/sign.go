@@ -24,9 +24,13 @@ type Reply struct {
 	requestCount int         // how many requests Submit holds
 	isJoined     bool        // Submit is a copy, to which the requests of later frames have been added
 	logged       loggedFrame // where the frame was proposed; takeReply checks the decided frame against it
-	// legsEnd has each chain's commit cursor after the frame was decided. It also covers the earlier promises with
-	// which the frame's repeats are answered.
-	legsEnd []protocol.Cursor
+	// awaited lists the chains that still lack legs which were decided up to this frame. Those legs include the earlier
+	// promises with which the frame's repeats are answered. A receipt that names such a chain is held back.
+	awaited []awaitedLegs
+	// rest is shared by the parts of a reply that leaves in parts, and is nil for any other. Only the Signer uses it.
+	rest *restOfAnswer
+	// isFollowUp is set in each part but the first.
+	isFollowUp bool
 
 	// Received, Proposed and Decided are the times at which the frame was queued, proposed and decided.
 	Received, Proposed, Decided time.Time
@@ -62,7 +66,28 @@ type signedTree struct {
 // refusal. Answer signs at most one batch, the frame's own. If a repeated request needs an old batch to be signed
 // again, its outcome is deferred: it is left to a second answer, the late answer. Answer then also returns those
 // requests as Repeats, whose late answer must be sent after this answer.
+//
+// For a part of a reply, the receipts that name an awaited chain are deferred too, and the Repeats come with the last
+// part. The answer is nil if the part has nothing new.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
+	rest := reply.rest
+	if rest == nil {
+		return s.wholeAnswer(reply)
+	}
+	if rest.answer == nil {
+		var err error
+		if rest.answer, rest.repeats, err = s.wholeAnswer(reply); err != nil {
+			return nil, nil, err
+		}
+	}
+	part := rest.takePart(reply.awaited)
+	if len(reply.awaited) > 0 {
+		return part, nil, nil
+	}
+	return part, rest.repeats, nil
+}
+
+func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))
 	var deferred []repeat

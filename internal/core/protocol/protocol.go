@@ -187,7 +187,8 @@ type Submit struct {
 //
 // A request that already has an old promise needs that promise's batch to be signed again, which is costly. Such a
 // request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
-// Late here has nothing to do with a late entry.
+// A receipt whose chain is slow to acknowledge its legs is Deferred too. A Late answer may defer some of its outcomes
+// again, and the next has only those. Late here has nothing to do with a late entry.
 type Answer struct {
 	Incarnation, Session, Frame uint64
 	Late                        bool

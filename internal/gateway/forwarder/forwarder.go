@@ -7,7 +7,7 @@
 // because a request that was already admitted gets the same promise.
 //
 // The leader may defer the outcome of a request that repeats an old promise, because that promise's batch must be
-// signed again. Such an outcome follows in a late answer (see protocol.Answer).
+// signed again, or a receipt that names a slow chain. Such an outcome follows in a late answer (see protocol.Answer).
 package forwarder
 
 import (

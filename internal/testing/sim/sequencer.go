@@ -111,7 +111,9 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.judge.durable(s.replica, "signs")
 	s.after(1, func() {
 		answer, repeats, err := s.signer.Answer(reply)
-		s.Send(reply.Gateway, must(answer, err))
+		if must(answer, err) != nil {
+			s.Send(reply.Gateway, answer)
+		}
 		if repeats != nil {
 			s.counts["late answer"]++
 			s.after(between(s.random, 1, 20), func() { s.Send(reply.Gateway, must(s.signer.AnswerLate(repeats))) })

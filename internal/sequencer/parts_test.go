@@ -1,0 +1,144 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A testGateway takes requests to a cluster's leader through a real forwarder, and signs the leader's replies.
+type testGateway struct {
+	*cluster
+	forwarder *forwarder.Forwarder[string]
+	signer    Signer
+}
+
+func newTestGateway(c *cluster) *testGateway {
+	key, err := crypto.GenerateKey()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	g := &testGateway{cluster: c, signer: Signer{Domain: c.network.Genesis.Domain(), Key: key}}
+	g.forwarder = forwarder.New[string](g, 1)
+	heartbeat := &protocol.Heartbeat{Epoch: promise.Epoch(c.leader().Replica.Term()), Leading: true}
+	g.forwarder.Receive(c.now, c.leader().name, heartbeat)
+	return g
+}
+
+func (g *testGateway) Send(to string, message any) {
+	g.inFlight = append(g.inFlight, envelope{"gateway", to, message})
+}
+
+// submit queues a request with one leg on each of the chains.
+func (g *testGateway) submit(name string, nonce uint64, chains ...int) {
+	request := &protocol.Request{MaxBlocksAhead: 1}
+	copy(request.ID[:], name)
+	for _, chain := range chains {
+		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(g.network.Genesis.Chains[chain].ChainID, nonce)))
+		if err != nil {
+			g.t.Fatal(err)
+		}
+		request.Txs = append(request.Txs, tx)
+	}
+	g.forwarder.Submit(g.now, protocol.AppendRequest(nil, request), name)
+}
+
+// expectReceipts sends the queued requests as one frame, runs the cluster, and checks which requests get receipts.
+func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
+	g.t.Helper()
+	g.forwarder.Flush(g.now)
+	g.run(within)
+	for _, part := range g.parts {
+		answer, _, err := g.signer.Answer(part)
+		if err != nil {
+			g.t.Fatal(err)
+		}
+		if answer != nil {
+			g.forwarder.Receive(g.now, g.leader().name, answer)
+		}
+	}
+	g.parts = nil
+	var got []string
+	for _, result := range g.forwarder.Flush(g.now) {
+		if len(result.Outcome.Statement) == 0 || len(result.Batches) == 0 {
+			g.t.Fatalf("%s got %+v", result.Tag, result.Outcome)
+		}
+		got = append(got, result.Tag)
+	}
+	if !slices.Equal(got, want) {
+		g.t.Fatalf("these got receipts: %q, want %q", got, want)
+	}
+}
+
+// acknowledge tells the leader that a chain has all its legs.
+func (c *cluster) acknowledge(chain int) {
+	leader := c.leader()
+	leader.Receive(c.now, leader.chains[chain].name, &protocol.LegsAck{Cursor: leader.book.CommitCursor(chain)})
+}
+
+func TestASlowChainDelaysOnlyTheReceiptsThatNameIt(t *testing.T) {
+	c := newCluster(t)
+	g := newTestGateway(c)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" || sent.to == "brindle" }
+	c.run(2 * heartbeatInterval)
+	g.submit("slowest", 0, 0)
+	g.submit("quick", 0, 1)
+	g.submit("slow", 0, 2)
+	g.submit("bundle", 1, 1, 0)
+	g.submit("slowest", 0, 0) // a repeat
+	g.expectReceipts(8 * clusterStep)
+
+	c.acknowledge(1)
+	g.expectReceipts(clusterStep, "quick")
+	g.expectReceipts(50 * time.Millisecond)
+	c.acknowledge(2)
+	g.expectReceipts(clusterStep, "slow")
+	g.expectReceipts(100 * time.Millisecond) // far beyond Tuning.SilenceLimit
+	c.acknowledge(0)
+	g.expectReceipts(clusterStep, "slowest", "bundle", "slowest")
+}
+
+func TestALeaderThatIsCutFromAChainDelaysNoReceiptOfAnother(t *testing.T) {
+	c := newCluster(t)
+	g := newTestGateway(c)
+	leader := c.leader()
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" && sent.from == leader.name }
+	c.run(4 * heartbeatInterval)
+	g.submit("cut off", 0, 0)
+	g.submit("other", 0, 1)
+	g.expectReceipts(8 * clusterStep)
+	c.acknowledge(1)
+	g.expectReceipts(clusterStep, "other")
+}
+
+func TestAChainThatLagsTooMuchForPromisesIsNotWaitedFor(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	open := c.propose()
+	c.run(c.network.Tuning.LagLimit + 2*heartbeatInterval)
+	c.expectPromises(open)
+	knownbug.Expect(t, 17, func() error {
+		if len(c.heldLegs) == 0 {
+			return fmt.Errorf("a receipt for block %d is signed, and only the sequencers have its leg", open)
+		}
+		return nil
+	})
+}
+
+func TestABurstOfLaterPartsCrowdsOutNoReply(t *testing.T) {
+	followUp, first := decidedReply{Reply: &Reply{isFollowUp: true}}, decidedReply{Reply: &Reply{}}
+	burst := slices.Repeat([]decidedReply{followUp}, 4*maxQueuedReplies)
+	if !hasRoom(burst, followUp) || !hasRoom(burst, first) {
+		t.Error("a reply is dropped")
+	}
+}
