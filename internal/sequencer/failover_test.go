@@ -147,6 +147,33 @@ func TestLosingTheLeaderWhileAFollowerIsBehindBreaksNoPromise(t *testing.T) {
 	c.expectLegsIn(open)
 }
 
+func TestLosingTheLeaderBeforeItHearsFromAPausedFollowerBreaksNoPromise(t *testing.T) {
+	c := newCluster(t)
+	paused := c.follower()
+	paused.dead = true // Its connections stay open.
+	c.leaveBehind(paused)
+	c.run(3 * time.Second)
+	open := c.propose()
+	c.killAfterDecision()
+	paused.dead = false
+	c.run(2 * time.Second)
+	paused.slow = false
+	c.run(time.Second)
+	c.expectLegsIn(open)
+}
+
+func TestAFollowerThatHasDiedClosesNoBlockEarly(t *testing.T) {
+	c := newCluster(t)
+	leader, dead := c.leader(), c.follower()
+	c.kill(dead)
+	leader.Receive(c.now, dead.name, &protocol.Disconnected{})
+	c.leaveBehind(dead)
+	c.run(3 * time.Second)
+	if margin := leader.marginForCatchUp(); margin > 0 {
+		t.Errorf("blocks close %v before their seal", margin)
+	}
+}
+
 // No entry can be committed without the follower's disk (G5), and no block can wait for that for ever.
 func TestAFollowerThatStaysBehindHoldsUpAFailover(t *testing.T) {
 	c := newCluster(t)

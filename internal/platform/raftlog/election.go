@@ -24,6 +24,9 @@ const (
 	slowDiskThreshold = time.Second
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
+	// longSilence is the silence after which a follower that comes back may need longer to catch up than a failover
+	// may take. A follower receives old entries about seven times as fast as the log grows at full load.
+	longSilence = 2 * time.Second
 	// electionsUntilLost is the number of election timeouts after which a silent replica counts as out of reach.
 	electionsUntilLost = 4
 	// heartbeatsUntilDeaf is the number of heartbeat intervals after which a leader that hears no majority steps down.
@@ -232,16 +235,18 @@ func (r *Replica) Current() bool {
 }
 
 // SuccessorWouldWait reports whether, if this leader were lost, its successor could commit nothing until a follower has
-// caught up. Followers that are silent or suspect are left aside: no successor can count on them by waiting.
+// caught up. Followers that are suspect or have died are left aside: no successor can count on them by waiting. One
+// that has long been silent on an open connection counts, because it may come back at any moment, far behind.
 func (r *Replica) SuccessorWouldWait() bool {
 	inReach, current := 0, 0
 	for i := range r.peers {
 		p := &r.peers[i]
-		if uint64(i+1) == r.id || p.incarnation == 0 || p.suspect || p.silence >= r.ElectionTimeout {
+		if uint64(i+1) == r.id || p.incarnation == 0 || p.suspect || p.disconnected {
 			continue
 		}
 		inReach++
-		if p.durable.Index+maxLagEntries >= r.applied.Index {
+		isBrieflySilent := p.silence >= r.ElectionTimeout && p.silence < longSilence
+		if isBrieflySilent || p.durable.Index+maxLagEntries >= r.applied.Index {
 			current++
 		}
 	}

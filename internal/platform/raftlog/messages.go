@@ -24,6 +24,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	r.now = now
 	switch message := message.(type) {
 	case *protocol.Disconnected:
+		r.peer(id).disconnected = true
 		r.peer(id).canLead = false
 		r.peer(id).voting = false
 		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout

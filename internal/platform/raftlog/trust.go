@@ -60,7 +60,8 @@ type peer struct {
 	durable      EntryID // durable is the last entry on the peer's disk.
 	installed    uint64  // installed is the index of the last fetched checkpoint that the peer installed.
 
-	silence time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
+	silence      time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
+	disconnected bool          // disconnected says that the peer's connection has closed since its latest envelope.
 
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
@@ -166,6 +167,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.canLead = envelope.CanLead
 	p.voting = envelope.Voting
 	p.silence = 0
+	p.disconnected = false
 	p.term = envelope.Term
 	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
