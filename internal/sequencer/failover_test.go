@@ -174,6 +174,26 @@ func TestAFollowerThatHasDiedClosesNoBlockEarly(t *testing.T) {
 	}
 }
 
+// A bundle that names the open block would be refused if that block closed early (G30).
+func TestTheRestartOfAFollowerClosesNoBlockEarly(t *testing.T) {
+	c := newCluster(t)
+	leader, restarted := c.leader(), c.follower()
+	c.start(restarted)
+	// Under load, the log has moved on by the time that the leader hears that the follower is trusted.
+	c.loses = func(sent envelope) bool { return sent.from == restarted.name && restarted.Replica.CaughtUp() }
+	c.run(100 * time.Millisecond)
+	c.leaveBehind(restarted)
+	c.loses = nil
+	c.run(time.Second)
+	if margin := leader.marginForCatchUp(); margin > 0 {
+		t.Errorf("blocks close %v before their seal", margin)
+	}
+	c.run(5 * time.Second)
+	if leader.marginForCatchUp() != catchUpCutoff {
+		t.Error("blocks close as usual, although the follower stays behind")
+	}
+}
+
 // No entry can be committed without the follower's disk (G5), and no block can wait for that for ever.
 func TestAFollowerThatStaysBehindHoldsUpAFailover(t *testing.T) {
 	c := newCluster(t)

@@ -27,6 +27,9 @@ const (
 	// longSilence is the silence after which a follower that comes back may need longer to catch up than a failover
 	// may take. A follower receives old entries about seven times as fast as the log grows at full load.
 	longSilence = 2 * time.Second
+	// restartAllowance is how long a follower that has just become trusted may need for the entries that were
+	// committed while it caught up with its barrier.
+	restartAllowance = 5 * time.Second
 	// electionsUntilLost is the number of election timeouts after which a silent replica counts as out of reach.
 	electionsUntilLost = 4
 	// heartbeatsUntilDeaf is the number of heartbeat intervals after which a leader that hears no majority steps down.
@@ -236,22 +239,27 @@ func (r *Replica) Current() bool {
 
 // SuccessorWouldWait reports whether, if this leader were lost, its successor could commit nothing until a follower has
 // caught up. Followers that are suspect or have died are left aside: no successor can count on them by waiting. One
-// that has long been silent on an open connection counts, because it may come back at any moment, far behind.
+// that has long been silent on an open connection counts, because it may come back at any moment, far behind. The last
+// of the catch-up after a restart does not count, because a rolling restart must not disturb service (G30).
 func (r *Replica) SuccessorWouldWait() bool {
 	inReach, current := 0, 0
 	for i := range r.peers {
 		p := &r.peers[i]
-		if uint64(i+1) == r.id || p.incarnation == 0 || p.suspect || p.disconnected {
+		isRestarting := p.suspect || r.now.Before(p.restartEnds)
+		if uint64(i+1) == r.id || p.incarnation == 0 || isRestarting || p.disconnected {
 			continue
 		}
 		inReach++
 		isBrieflySilent := p.silence >= r.ElectionTimeout && p.silence < longSilence
-		if isBrieflySilent || p.durable.Index+maxLagEntries >= r.applied.Index {
+		if isBrieflySilent || r.isNear(p) {
 			current++
 		}
 	}
 	return inReach >= r.Majority() && current < r.Majority()
 }
+
+// isNear reports whether a peer's disk lacks only a few of the entries that this replica has applied.
+func (r *Replica) isNear(p *peer) bool { return p.durable.Index+maxLagEntries >= r.applied.Index }
 
 // canLead reports whether a leader may hand over to this replica.
 func (r *Replica) canLead() bool { return r.CaughtUp() && !r.behind() && !r.stopping && !r.unfit }

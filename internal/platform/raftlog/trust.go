@@ -63,6 +63,9 @@ type peer struct {
 	silence      time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
 	disconnected bool          // disconnected says that the peer's connection has closed since its latest envelope.
 
+	// restartEnds is the time until which the peer counts as restarting, unless it keeps up with the log before then.
+	restartEnds time.Time
+
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
 	needsOld      bool      // needsOld is set once the peer needs entries that have left memory, until it has them.
@@ -172,6 +175,11 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
+	if p.suspect {
+		p.restartEnds = r.now.Add(restartAllowance)
+	} else if r.isNear(p) {
+		p.restartEnds = time.Time{}
+	}
 	r.RaiseWatermark(envelope.Watermark)
 }
 
