@@ -8,9 +8,9 @@ in, with a fourth for a follower that is behind. This file says what each closes
 | remedy | what it closes | what it costs |
 | --- | --- | --- |
 | **A leader decides only with a permit from a majority.** A successor asks a majority how far they have permitted, and places the later entries anew. | The leader dies in a stall, or just after one (bugs 16 and 19). | One round trip between sequencers for each receipt, without an fsync, and four small messages for each entry. |
-| **A leader signs only once the chains have acknowledged the legs.** | All sequencers vanish while legs are in the leader's sockets, or while the leader cannot reach a chain (bug 17). | One round trip to the slowest chain, which lets legs gather for 5 ms. When a chain fails, all receipts wait once for about 100 ms. |
+| **A leader signs only once the chains have acknowledged the legs.** | All sequencers vanish while legs are in the leader's sockets, or while the leader cannot reach a chain (bug 17). | One round trip to the slowest chain, which lets legs gather for 5 ms. When a chain falls silent, its last receipts wait for 300 ms. |
 | **The cut-off margin is 500 ms** instead of 320. | An election and a commit that take between 270 and 450 ms (bug 16). | 180 ms more until the seal. |
-| **Blocks close 3 s before their seal while a trusted follower catches up**, and the margin then eases off over 20 s. | The leader dies, and its successor waits for that follower (bug 15). | Up to 2.5 s more until the seal meanwhile. The blocks that close early stay partly empty. |
+| **Blocks close 3 s before their seal while a trusted follower is paused or catches up**, and the margin then eases off over 20 s. | The leader dies, and its successor waits for that follower (bug 15). | Up to 2.5 s more until the seal meanwhile. The blocks that close early stay partly empty. |
 
 Two choices in the permits matter.
 
@@ -42,11 +42,19 @@ that nobody has signed. Permits shrink this from all that is in flight in a stal
 a majority of the sequencers dies, the permits are lost, and the case covers all that was in flight (bug 225). Permits
 on disk would shrink that too, but would reopen the case of the stall, so we did not build them.
 
-**A chain that is slow when all sequencers vanish (bug 17).** Waiting for every chain without a limit would close this.
-But a batch has one signature, so one halted chain would then stop the receipts of all others, against G26. The leader
-waits only for chains that some replica reaches within `silence_limit`, and for at most `lag_limit`. Holding back only
-the receipts that name the slow chain would be possible, and was not built. So a chain that is slow by less than
-`silence_limit` delays all receipts (bug 226).
+**A majority that restarts (bugs 19 and 225).** Sequencer C runs throughout, holds an entry, and has given no permit for
+it. A and B come back after the seal, and B's log lacks the entry. In one run B was dead all along, and A never decided
+the entry. In the other, A and B committed it, permitted it and signed it while C's messages were late, and B came back
+on an old disk, which it must be allowed to do. C and the disks look the same in both, whatever is written to disk,
+permits included. Placing the entry anew in the second run gives one sequence number to two promises, so its blocks must
+be kept in both. The chains cannot settle it: that they lack the legs proves nothing, because a failing chain is not
+waited for, a chain may lose its disk, and a decided promise goes to settlement whether or not its legs have arrived.
+
+**A chain that is failing when all sequencers vanish (bug 17).** A receipt waits for its own chains alone (bug 226), for
+up to `lag_limit`. Beyond that the chain gets no new promises. Its last receipts could be withheld for good, and their
+clients told `outcome_unknown`. But those promises are in the book, and would break and be paid just the same. Their
+clients would only lose the receipt, after every failure of a chain, and even if no sequencer ever failed. We chose to
+give the receipt.
 
 **A follower that is far behind (bug 15).** With three sequencers and the leader gone, nothing is durable until the
 follower that is behind has written it, and it writes its log in order. The gap is then as long as that follower needs,

@@ -102,7 +102,9 @@ func (s *Sequencer) reportChainStatus(toAll bool) {
 	if !s.Replica.Current() {
 		return
 	}
-	report := &protocol.ChainStatusReport{Next: s.book.NextSequence, Gateways: s.reach.count()}
+	report := &protocol.ChainStatusReport{
+		Next: s.book.NextSequence, Gateways: s.reach.count(), StolenPercent: s.starvation.stolenPercent,
+	}
 	for i := range s.chains {
 		report.Chains = append(report.Chains, s.chains[i].ownStatus(s.now))
 	}

@@ -19,7 +19,8 @@
 //     a permit from a majority (permits.go). Then every replica's book turns each request into a promise or a refusal.
 //  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains, which acknowledge them.
 //  5. Sign (replies.go, sign.go). Off the event loop, the leader signs one batch for each frame, and answers the
-//     gateway. Requests whose promises are old get a second answer, called the late answer (repeats.go).
+//     gateway. Requests whose promises are old (repeats.go), or name a slow chain (parts.go), get a later answer,
+//     called a late answer.
 //
 // # Invariants
 //
@@ -28,7 +29,7 @@
 //     all replicas keep the same book.
 //   - A leader does not decide an entry of its own that is late. The leader places the entry anew, and nothing has been
 //     promised until then (G19).
-//   - The legs of a promise reach their chain before the promise is signed, unless the chain is slow or unreachable.
+//   - The legs of a promise reach their chain before its receipt leaves, unless the chain is down or far behind.
 //   - The frames of a gateway's session enter the log in order and without gaps (G12).
 //   - A Reply gets the decisions of its own frame. The leader checks that, and crashes rather than sign a mismatch.
 //   - After most replicas have restarted, none leads until settlement and every chain have said which promises they
@@ -51,6 +52,7 @@
 // # Other files
 //
 // The operator's requests arrive in admin.go, and are carried out in operator.go. signerkey.go keeps a replica from
-// leading with a key that is not an active signer, and reach.go from leading without the gateways. transfers.go
-// exchanges accounts with the chains, and health.go provides the status page and the metrics.
+// leading with a key that is not an active signer, reach.go from leading without the gateways, and starvation.go from
+// leading on a starved machine. transfers.go exchanges accounts with the chains, and health.go provides the status page
+// and the metrics.
 package sequencer

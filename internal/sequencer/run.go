@@ -84,6 +84,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	for range repeatWorkers() {
 		go func() { h.Fail(h.repeats.run()) }()
 	}
+	go h.watchProcessors(ctx)
 	n.Status = s.status
 	n.Prepare = h.dropFalseFrames
 	h.registerMetrics()

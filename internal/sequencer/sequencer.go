@@ -68,6 +68,7 @@ type Sequencer struct {
 	sessions       sessions
 	heartbeatsSent uint64 // numbers the heartbeats to the gateways
 	reach          gatewayReach
+	starvation     starvation
 
 	chains   []chainLink
 	progress []progress // where the book stood at each recent heartbeat, oldest first
@@ -135,6 +136,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 	}
 	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
 	s.reach = gatewayReach{heardAt: map[string]uint64{}, ofPeers: make([]reachReport, len(s.peers))}
+	s.starvation.ofPeers = map[string]uint64{}
 	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
 	for _, c := range network.Genesis.Chains {
 		s.chains = append(s.chains, chainLink{name: c.Name, nextPing: firstPing, reports: make([]report, len(s.peers))})
@@ -229,6 +231,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.ChainStatusReport:
 		s.handleReport(from, m)
 		s.reach.keepReport(slices.Index(s.peers, from), m.Gateways)
+		s.starvation.ofPeers[from] = m.StolenPercent
 	case *protocol.WantStatements:
 		s.sendStatements(from, m)
 	case *protocol.SettlementStatus:

@@ -10,8 +10,9 @@
   paused follower keeps its permits, but then nobody can deliver the last permitted entries before the seal.
 - **Fix:** None. We tried letting a restarted replica answer with only the permits that it remembers. That passes this
   bug's test, but `TestStalls` then gives one sequence number to two promises, which is worse. The survivor cannot tell
-  whether the other two decided an entry without it. Permits on disk would shrink the case, but would break promises
-  when a leader dies in a stall; see [permits.md](../permits.md).
+  whether the other two decided an entry without it, and neither their disks nor the chains can tell it safely;
+  [permits.md](../permits.md) has the argument. Blocks now close early while a follower is paused (bug 15), which covers
+  a pause that ends within about 3 s of the leader's death.
 - **Cost:** none
 - **Test:** `TestTheDeathOfTheLeaderAndAFollowerBreaksPromisesInFlight` is expected to fail. The tester's script still
   fails: 147 promises were born broken in three episodes.

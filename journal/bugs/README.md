@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 245 bugs, 208 are fixed, 25 are partly fixed and 12 are open. The README's [known
+Of 246 bugs, 210 are fixed, 26 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -29,7 +29,7 @@ issues](../../README.md#known-issues) say what remains.
 | 17 | [Receipts that clients hold break when all sequencers vanish](017-held-receipts-break-when-all-die.md) | partly fixed |
 | 18 | [A paused leader signs receipts for blocks that have sealed](018-paused-leader-signs-for-sealed-blocks.md) | open |
 | 19 | [Promises are born broken after a leader dies in a stall, or all die](019-born-broken-after-a-death.md) | partly fixed |
-| 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | open |
+| 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | partly fixed |
 | 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
 | 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | open |
 | 23 | [Deciding many late entries at once holds the event loop](023-late-entries-hold-the-event-loop.md) | fixed |
@@ -235,7 +235,7 @@ issues](../../README.md#known-issues) say what remains.
 | 223 | [After a long stop, a few readers of one settlement block make the oracles' answers wait or fail](223-catch-up-block-reads-stop-proofs.md) | fixed |
 | 224 | [`status` reports health although a changed password no longer opens a sequencer's key](224-status-misses-changed-password.md) | fixed |
 | 225 | [Promises are born broken when a majority of the sequencers restarts](225-two-restarts-break-promises.md) | open |
-| 226 | [One slightly slow chain delays the receipts of all chains](226-slightly-slow-chain-delays-all.md) | open |
+| 226 | [One slightly slow chain delays the receipts of all chains](226-slightly-slow-chain-delays-all.md) | fixed |
 | 227 | [After a pause, a gateway executes old requests that queue behind new ones](227-old-requests-pass-behind-new-ones.md) | fixed |
 | 228 | [After a pause, a gateway executes old requests that did not fit into its sockets](228-large-backlog-counts-as-new.md) | fixed |
 | 229 | [On a slow uplink with a deep queue, a large request always ends in `outcome_unknown`](229-probe-aborts-slow-upload.md) | fixed |
@@ -253,5 +253,6 @@ issues](../../README.md#known-issues) say what remains.
 | 241 | [Ethereum's methods for uncles are missing](241-uncle-methods-missing.md) | fixed |
 | 242 | [After a long outage, a new stream may never find its start](242-stream-start-hits-rate-limit.md) | fixed |
 | 243 | [An offline check calls a retired key's genuine receipt forged, if the network names no settlement block](243-retired-key-without-settlement-block.md) | fixed |
+| 244 | [Restarting a follower under load closes blocks early, which refuses bundles](244-restart-closes-blocks-early.md) | fixed |
 | 245 | [Promises that break in a long outage raise no alert](245-losses-in-an-outage-raise-no-alert.md) | fixed |
 | 246 | [Anyone who asks for a pruned block can hold up a member's next block](246-record-reader-holds-up-blocks.md) | fixed |

@@ -308,6 +308,8 @@ type ChainStatusReport struct {
 	Chains []ChainStatus
 	// Gateways is the number of gateways that answer the sender's heartbeats.
 	Gateways uint64
+	// StolenPercent is how much of the processor time that the sender's machine wanted was withheld by its host.
+	StolenPercent uint64
 }
 
 // A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.
