@@ -12,7 +12,11 @@
 - **Fix:** (a) The refusal names the largest penalty. (b) The page says that it has no receipt to show, and that there
   may be a promise all the same. (c) Every message is validated. (d) Such a message closes the socket with status 1007.
   (e) Package disk counts what it writes. (f) It is logged, at most once in 10 s. (g) A panic on the event loop first
-  writes the queue. A first fix made logging wait, which was bug 219; see there for what other panics can still lose.
+  writes the queue. A first fix made logging wait, which was bug 219; see there for what other panics can still lose. Go
+  has no hook for those. Holding the crash open with a full pipe as `debug.SetCrashOutput` was tried: no other goroutine
+  runs by then, so the process only hangs. A line thus survives only if it has left the process before its caller goes
+  on, and a write to a stalled file cannot do that without waiting. A second process for each node could take the lines,
+  but systemd and Docker end it with the node.
 - **Cost:** A refusal in overload validates the whole call again, as it did before journal/overload.md's "Cheaper
   refusals"; that was not measured.
 - **Test:** `TestARefusalSaysWhatCanBeChanged`, `TestInvalidJSONIsMalformedEvenInOverload`, `FuzzSocket`,

@@ -6,8 +6,12 @@
 - **Cause:** Every missed slot becomes a block, a settlement block took 4,096 of them, and a chain gets no promises
   until all are final.
 - **Fix:** A settlement block takes 65,536, and members no longer read a log entry for each (bug 67). `up` goes on
-  waiting while a long backlog shrinks. The wait still grows with the stop. To end that, the record would have to hold a
-  run of empty blocks as one item, which changes what every reader of the record gets; that was not attempted.
+  waiting while a long backlog shrinks. The wait still grows with the stop. Holding a run of empty blocks as one item of
+  the record would shorten it, but changes what every reader of the record gets, and was not built. It could not end the
+  growth either. Each slot has a block whose hash covers its parent's, so the chain and then settlement must compute
+  every hash in turn before a new block is final. We measured 1.5 s for one such pass over 30 days of one chain, so the
+  two passes alone reach 3 s after a month. Only skipping block numbers avoids that, and the record promises that none
+  is skipped.
 - **Cost:** During a catch-up, settlement blocks take up to 8 MB. Gateways therefore read the newest block with the new
   page `{list: "none"}`.
 - **Test:** `TestUpWaitsForAsLongAsALongBacklogShrinks`, which fails without the longer wait.
