@@ -20,8 +20,8 @@ type ageMark struct {
 	Final  promise.BlockNumber
 }
 
-// blockAges tells which blocks are old. Pruning cannot be undone, and any clock may jump, even one that all nodes share.
-// So a block's age is the number of settlement blocks since it became final: settlement never makes up lost time.
+// blockAges tells which blocks are old. Pruning cannot be undone, and any clock may jump, even one that all nodes
+// share. So a block's age is the number of settlement blocks since it became final: settlement makes up no lost time.
 type blockAges struct {
 	path  string
 	marks []ageMark // oldest first
