@@ -12,3 +12,4 @@
   one block earlier for each second that it waited. The method's result has one more field.
 - **Test:** `TestAStreamSkipsNothingAfterTwoStepsOfSettlementsClock`, which fails without the fix, and
   `TestAStreamStartsWhereItWasOpened` with its counterpart in the SDK.
+  The tester's script still passes.
