@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 246 bugs, 210 are fixed, 26 are partly fixed and 10 are open. The README's [known
+Of 247 bugs, 211 are fixed, 26 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -256,3 +256,4 @@ issues](../../README.md#known-issues) say what remains.
 | 244 | [Restarting a follower under load closes blocks early, which refuses bundles](244-restart-closes-blocks-early.md) | fixed |
 | 245 | [Promises that break in a long outage raise no alert](245-losses-in-an-outage-raise-no-alert.md) | fixed |
 | 246 | [Anyone who asks for a pruned block can hold up a member's next block](246-record-reader-holds-up-blocks.md) | fixed |
+| 247 | [A disk of a lost history can be elected, and then stops the healthy replicas](247-foreign-disk-stops-the-majority.md) | fixed |

@@ -126,6 +126,19 @@ func (r *Replica) TooFewTrusted() bool {
 	return suspects >= r.Majority()
 }
 
+// hearsTrustedMajority reports whether this replica is trusted, and forms a majority with the trusted peers that it
+// has heard from lately.
+func (r *Replica) hearsTrustedMajority() bool {
+	heard := 1
+	for i := range r.peers {
+		p := &r.peers[i]
+		if uint64(i+1) != r.id && p.incarnation != 0 && !p.suspect && p.silence < r.ElectionTimeout {
+			heard++
+		}
+	}
+	return r.trusted && heard >= r.Majority()
+}
+
 // DelayedByDoubt reports whether every replica has voted for this one, so that only SetLogInDoubt keeps it from
 // winning. This replica then has the best log.
 func (r *Replica) DelayedByDoubt() bool { return r.tally.delayed }
@@ -197,6 +210,10 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 		// The candidate may have won this very term and then forgotten. The refusal makes it try a later term.
 		refusal := &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: &term, Reject: new(true)}
 		r.send(r.address(refusal))
+		return nil
+	case requestsVote && suspect && r.hearsTrustedMajority():
+		// Those replicas hold every committed entry, and can elect one of themselves. The candidate's log may only look
+		// better, because it is from a history that they gave up.
 		return nil
 	case kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp:
 		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).mayReplicate(term) {

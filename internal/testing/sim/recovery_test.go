@@ -514,3 +514,31 @@ func TestNoPromiseFollowsAnOverrideUntilSettlementHoldsItsJump(t *testing.T) {
 	s.runFor(1000)
 	s.expect("request bob chains=(quay)", "promise")
 }
+
+// The disk is from a history that was given up, in which the terms had gone further. Its term deposes the leader, and
+// the time at which it joins decides whether it then campaigns first.
+func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
+	for cutOff := millis(10); cutOff <= 130; cutOff += 40 {
+		s := newStory(t)
+		s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+		backup := s.backUp()
+		for range 4 {
+			s.restartFrom(s.backUp()...)
+			s.runFor(2000)
+		}
+		restoreLost := s.backUp()[0]
+		s.restartFrom(backup...)
+		s.runFor(3000)
+		s.expect("request alice chains=(ferrow)", "promise 1,")
+		s.runFor(10_000)
+		s.sequencers[0].kill(true)
+		restoreLost()
+		s.runFor(1000)
+		s.isolate(s.sequencers[0].node, cutOff)
+		s.sequencers[0].revive()
+		s.runFor(5000)
+		if answer := s.do("request bob chains=(quay)"); !strings.HasPrefix(answer, "promise 2,") {
+			t.Errorf("when the disk joins after %v, a request gets: %s", cutOff.duration(), answer)
+		}
+	}
+}
