@@ -20,5 +20,5 @@
   `TestARestartedChainWithoutSequencersSealsOnlyAsFarAsItHoldsLegs`, which fail without the fix. The tester's script
   passes. `TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers` is expected to fail. Older tests now expect the longer
   wait after a start; the 5 s after a pause are tested as well.
-- **Known issue:** If a chain loses some legs of a block in a power cut, and cannot fetch them from the sequencers within
-  15 s of its restart, it seals that block with the legs that it has. The other promises break, and are paid.
+- **Known issue:** If a chain loses some legs of a block in a power cut, and cannot fetch them from the sequencers
+  within 15 s of its restart, it seals that block with the legs that it has. The other promises break, and are paid.

@@ -5,22 +5,19 @@
 - **How it showed:** Nothing is served if a second sequencer fails before a restarted one is trusted, or if a majority
   restarts and one stays away. Since the fix of bug 69, a restarted majority also waits for every chain.
 - **Cause:** A restarted replica cannot tell its own disk from an older copy of it.
-- **Fix:** The sequencers no longer wait for a chain that had halted about 25 s or more before their logs end. Their book
-  and settlement's status then prove that no lost entry can have opened that chain (`isClosedSinceBook`), unless the
-  chain's clock went back by seconds between two entries that were in flight together. The other waits cannot go without
-  giving up safety. Take sequencers A, B and C.
-  In one history, A and B commit and
-  sign a promise that C never gets; then A fails, and B restarts on a copy of its disk from before the promise. In
-  another, the promise is never made, A fails, and B restarts on its own disk. B and C hold the same bytes and get the
-  same messages in both, provided that the leg has not reached its chain. If they serve in the second history, they
-  serve in the first, and sign the number again. Only A can tell the two apart. Likewise, if all three go back to a
-  copy, only the chain that got the leg can tell, so no other silent chain can be left out. The override is the operator's
-  way to go on.
+- **Fix:** The sequencers no longer wait for a chain that had halted about 25 s or more before their logs end. Their
+  book and settlement's status then prove that no lost entry can have opened that chain (`isClosedSinceBook`), unless
+  the chain's clock went back by seconds between two entries that were in flight together. The other waits cannot go
+  without giving up safety. Take sequencers A, B and C. In one history, A and B commit and sign a promise that C never
+  gets; then A fails, and B restarts on a copy of its disk from before the promise. In another, the promise is never
+  made, A fails, and B restarts on its own disk. B and C hold the same bytes and get the same messages in both, provided
+  that the leg has not reached its chain. If they serve in the second history, they serve in the first, and sign the
+  number again. Only A can tell the two apart. Likewise, if all three go back to a copy, only the chain that got the leg
+  can tell, so no other silent chain can be left out. The override is the operator's way to go on.
 - **Cost:** Availability, as described.
 - **Test:** `TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore`, which fails without the fix, and
-  `TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince`.
-  `TestAMajorityServesAfterItRestartsWithoutTheThird` is expected to fail. The transcript `disk_wiped.txt`
-  plays the first history.
+  `TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince`. `TestAMajorityServesAfterItRestartsWithoutTheThird`
+  is expected to fail. The transcript `disk_wiped.txt` plays the first history.
 - **Known issue:** After most sequencers have restarted, nothing is served until every sequencer, settlement and every
   chain that had not halted earlier are up, or the operator overrides. Service also waits if a second sequencer fails
   before a restarted one is ready.
