@@ -17,3 +17,4 @@
 - **Test:** `TestALostHistoryIsNotGivenUpForACheckpoint`, `TestAnOracleThatHoldsALostHistoryIsNotReady`,
   `TestALostHistoryIsKeptByANodeThatStartsAfterTheOthersHavePruned` and
   `TestEveryRecordThatIsGivenUpIsSetAsideWithItsCheckpoint`, which fail without the fix. The tester's script now passes.
+  So does a copy of it in which the oracles are down until the members have pruned.
