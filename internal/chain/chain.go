@@ -180,7 +180,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.skipped = max(c.skipped, m.Skipped)
 		c.onPing(now, sender, m)
 	case *protocol.WantHighestSequence:
-		c.net.Send(from, &protocol.HighestSequence{Sequence: c.highestSequence()})
+		c.net.Send(from, &protocol.HighestSequence{Sequence: c.highestSequence(), Basis: c.state.basis})
 	case *protocol.Legs:
 		c.onLegs(now, sender, &VerifiedLegs{Legs: m})
 	case *VerifiedLegs:

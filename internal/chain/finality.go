@@ -50,6 +50,8 @@ type RebuildTarget struct {
 	Members, Sequencers []string
 	// Sequence is the highest sequence number that the chain has received. The rebuilt disk must keep it.
 	Sequence promise.Sequence
+	// Basis is the latest that came with legs. The rebuilt disk must keep it too.
+	Basis protocol.Basis
 
 	own *State // the state that the rebuild replaces, which nothing changes any more
 }
@@ -175,7 +177,7 @@ func (c *Chain) rebuild(target RebuildTarget) {
 	leader := max(0, slices.Index(c.finality.members, c.finality.leader))
 	target.Members = slices.Concat(c.finality.members[leader:], c.finality.members[:leader])
 	target.Known = c.state.final
-	target.Sequence = c.state.sequence
+	target.Sequence, target.Basis = c.state.sequence, c.state.basis
 	target.own = c.state
 	c.phase = rebuilding
 	c.store.Rebuild(target, func(rebuilt *State) {

@@ -64,6 +64,8 @@ type legRun struct {
 	sequence  promise.Sequence // the highest sequence number that the chain had received
 	digest    common.Hash      // the digest of the accounts after the last leg
 	legs      []storedLeg
+	// basis is the latest that had come with legs. The log records of earlier versions end before it.
+	basis protocol.Basis
 }
 
 // A storedLeg is a leg as the log holds it. The zero storedLeg stands for a void position.
@@ -97,7 +99,7 @@ func (r *legRun) appendTo(b []byte) []byte {
 		b = append(b, r.legs[i].from[:]...)
 		b = wire.AppendBytes(b, r.legs[i].raw)
 	}
-	return b
+	return wire.AppendUint(wire.AppendUint(b, r.basis.Index), r.basis.Term)
 }
 
 // decodeRun decodes a run record. The transaction bodies of the result point into record.
@@ -109,6 +111,9 @@ func decodeRun(record []byte) (*legRun, error) {
 	r.legs = make([]storedLeg, 0, len(hashes.Rest)/common.HashLength)
 	for hashes.More() {
 		r.legs = append(r.legs, storedLeg{hashes.Hash(), in.Address(), in.Bytes()})
+	}
+	if in.More() {
+		r.basis = protocol.Basis{Index: in.Uint(), Term: in.Uint()}
 	}
 	if h.kind != runRecord || len(r.legs) == 0 || in.More() {
 		in.Fail()

@@ -35,6 +35,7 @@ func joinLegs(messages []any) (joined []any) {
 		if isLegs && hasRoom && continues(legs, last) {
 			last.Txs = append(last.Txs, legs.Txs...)
 			last.Sequence = legs.Sequence
+			last.Basis = legs.Basis
 		} else {
 			joined = append(joined, message)
 			last = legs // A message of another type sets last to nil.

@@ -64,6 +64,7 @@ func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, 
 	if err := d.appendFinalBlocks(ctx, target); err != nil {
 		return nil, err
 	}
+	state.basis = target.Basis
 	state.head().resume = d.log.Next()
 	return state, d.writeCheckpoint(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
 }

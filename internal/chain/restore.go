@@ -37,6 +37,8 @@ type Checkpoint struct {
 	Applied uint64
 	// Sequence is the highest sequence number that the chain had received.
 	Sequence promise.Sequence
+	// Basis is the latest that had come with legs.
+	Basis protocol.Basis `rlp:"optional"`
 
 	accounts *accounts.Snapshot
 }
@@ -50,6 +52,7 @@ func (s *State) Checkpoint(next uint64) *Checkpoint {
 		Resume:   final.resume,
 		Applied:  next,
 		Sequence: s.sequence,
+		Basis:    s.basis,
 		accounts: s.accounts.Snapshot(),
 	}
 }
@@ -85,7 +88,7 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 		}
 	}
 	s := stateAt(g, chain, c.Final, table, c.Resume)
-	s.sequence = c.Sequence
+	s.sequence, s.basis = c.Sequence, c.Basis
 	if err := s.checkOwner(&c.Final); err != nil {
 		return nil, err
 	}
@@ -108,7 +111,7 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 				return nil, err
 			}
 		}
-		s.sequence = max(s.sequence, record.sequence)
+		s.notePromisesOf(&record)
 		if misfit == nil {
 			misfit = s.replay(number, &record, number >= c.Applied)
 		}
@@ -126,6 +129,14 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 		return s, fmt.Errorf("%w: %w", ErrNeedsRebuild, misfit)
 	}
 	return s, nil
+}
+
+// notePromisesOf keeps what a log record says of the promises that the chain had received.
+func (s *State) notePromisesOf(record *decodedRecord) {
+	s.sequence = max(s.sequence, record.sequence)
+	if record.run != nil {
+		s.basis = s.basis.Max(record.run.basis)
+	}
 }
 
 // checkOwner checks that a header from the disk is this chain's.

@@ -34,7 +34,8 @@ type State struct {
 	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be posted
 	shown    promise.BlockNumber // the last block that settlement has accepted, and that clients may therefore see
 	sequence promise.Sequence    // the highest sequence number that the chain has received
-	// needsRebuild marks a state that could not be restored. Only its final and sequence are valid.
+	basis    protocol.Basis      // the latest that came with legs
+	// needsRebuild marks a state that could not be restored. Only its final, sequence and basis are valid.
 	needsRebuild bool
 
 	// legBuffer and recordBuffer are the scratch space in which acceptLegs builds a log record.
@@ -148,6 +149,7 @@ func (s *State) heldAfter(after promise.BlockNumber) (heldAfter []protocol.Curso
 // have reached legs.After.
 func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	s.sequence = max(s.sequence, legs.Sequence)
+	s.basis = s.basis.Max(legs.Basis)
 	total := uint64(len(legs.Txs))
 	if legs.Block <= s.head().Header.Number {
 		counts.Late += total
@@ -164,7 +166,8 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 		return
 	}
 	txs := legs.txsFrom(repeats, s.rules())
-	r := legRun{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, legs: s.legBuffer[:0]}
+	r := legRun{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, basis: s.basis}
+	r.legs = s.legBuffer[:0]
 	for group := range slices.Chunk(txs, prefetchGroup) {
 		s.prefetchAccounts(group)
 		for i := range group {

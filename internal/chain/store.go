@@ -97,11 +97,9 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	setAside, err := d.highestSequenceSetAside()
-	if err != nil {
+	if err := d.notePromisesSetAside(state); err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
-	state.sequence = max(state.sequence, setAside)
 	d.log = log
 	d.history = newHistory(log, n.Net.Genesis, chain)
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
@@ -139,22 +137,22 @@ func (d *diskStore) restore(log Log) (state *State, err error) {
 	return state, err
 }
 
-// highestSequenceSetAside returns the highest sequence number in the log records that lay beyond damage.
-func (d *diskStore) highestSequenceSetAside() (highest promise.Sequence, err error) {
+// notePromisesSetAside tells the state how far the promises go in the log records that lay beyond damage.
+func (d *diskStore) notePromisesSetAside(state *State) error {
 	log, err := disk.Open(d.setAsidePath(), disk.Options{ReadOnly: true})
 	if errors.Is(err, disk.ErrNoRecord) {
-		return 0, nil
+		return nil
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer log.Close()
 	for number := log.First(); number < log.Next(); number++ {
 		if record, err := decodeRecord(ownRecord{log, number}.read()); err == nil {
-			highest = max(highest, record.sequence)
+			state.notePromisesOf(&record)
 		}
 	}
-	return highest, nil
+	return nil
 }
 
 func (d *diskStore) checkpointPath() string { return filepath.Join(d.node.DataDir, checkpointFile) }

@@ -234,6 +234,7 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 	serving := s.serving
 	isOwn := serving != nil && uint64(serving.epoch) == held.at.Term
 	frame := 0
+	firstSequence := s.book.NextSequence
 	s.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
 		if !isOwn {
 			return
@@ -245,6 +246,9 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 		s.replies = append(s.replies, reply)
 		frame++
 	})
+	if s.book.NextSequence > firstSequence {
+		s.basis = protocol.Basis(held.windowSource.at)
+	}
 	if isOwn {
 		serving.confirmPauses(len(held.Pauses))
 	}

@@ -93,6 +93,7 @@ func (s *Sequencer) streamLegs(chain, maxMessages int) {
 			c.behind = false
 			return
 		}
+		legs.Basis = s.basis
 		legs.Leading = s.leadership != nil
 		c.streamed = legs.End()
 		s.host.SendLegs(c.name, legs)

@@ -122,7 +122,7 @@ func (s *Sequencer) proposeNext() bool {
 	entry := s.newEntry()
 	s.addOperatorWork(entry, needsOverride)
 	if needsSettlement {
-		entry.Settlement = s.settlement
+		entry.Settlement = s.settlement.ForBook()
 		serving.nextSettlementHeight = s.settlement.Height + 1
 	}
 	entry.Frames = serving.dequeue(s.now, s.Replica.Last().Index+1)

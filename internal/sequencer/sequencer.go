@@ -89,6 +89,8 @@ type Sequencer struct {
 	checkpointed  raftlog.EntryID  // the last entry in the newest checkpoint
 	announced     raftlog.EntryID  // the value of decided at the last announceDecisions
 	leaderDecided protocol.Decided // the newest that the leader has sent
+	// basis is the entry whose block windows the book's last promise got, or else that of the restored checkpoint.
+	basis protocol.Basis
 	// diverged is set once the book differs from the leader's. Until the node has stopped, that book is neither saved
 	// nor streamed to the chains.
 	diverged bool
@@ -210,7 +212,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].handlePong(now, m)
 	case *protocol.HighestSequence:
-		s.handleWitnessAnswer(s.network.Genesis.ChainByName(from), m.Sequence)
+		s.handleWitnessAnswer(s.network.Genesis.ChainByName(from), *m)
 	case *protocol.Testimony:
 		s.keepTestimony(m)
 	case *protocol.PullLegs:
@@ -331,6 +333,7 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 		s.partlyDecided = false
 		s.serving = nil
 		s.decided = in.At
+		s.basis = protocol.Basis(in.At)
 		s.checkpointed = in.At
 	}, err
 }

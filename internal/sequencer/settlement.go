@@ -31,6 +31,7 @@ func (s *Sequencer) sendStatements(member string, want *protocol.WantStatements)
 		answer.End = &protocol.PromiseLogEnd{Last: s.book.LastStatement(), Height: s.book.Height}
 	}
 	if answer != nil {
+		answer.Basis = s.basis
 		s.host.Send(member, answer)
 	}
 }
@@ -46,7 +47,8 @@ func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
 // shareSettlementStatus keeps a settlement member's answer. A status of a new height is relayed to the other replicas,
 // so the leader needs no connection to settlement (G20).
 func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
-	s.handleWitnessAnswer(len(s.chains), max(status.Accepted, status.Recorded))
+	highest := protocol.HighestSequence{Sequence: max(status.Accepted, status.Recorded), Basis: status.Basis}
+	s.handleWitnessAnswer(len(s.chains), highest)
 	isNewHeight := s.keepSettlementStatus(status)
 	if !isNewHeight {
 		return

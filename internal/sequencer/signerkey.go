@@ -56,6 +56,6 @@ func (s *Sequencer) proposeStatusForWithdrawal() {
 		return
 	}
 	entry := s.newEntry()
-	entry.Settlement = s.settlement
+	entry.Settlement = s.settlement.ForBook()
 	s.proposeEntry(entry)
 }

@@ -17,6 +17,9 @@ import (
 // highest answer. Any one witness may be the only one that has seen the last promise, so only a chain that cannot have
 // had a promise since the log's end is left out.
 //
+// To reach the same number is not enough, because a log that lacks an entry which placed requests anew gives them other
+// promises. So each witness also knows the protocol.Basis of its promises, and the log must go that far too.
+//
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
 
@@ -36,6 +39,7 @@ type witnesses struct {
 	askedAt     time.Time
 	// answeredAt has the time of each witness's last answer. It is indexed as protocol.Testimony describes.
 	answeredAt []time.Time
+	basis      protocol.Basis // the latest in any answer
 
 	// logEnd is where the book would stand after the log that ends with the entry triedUpTo.
 	logEnd    bookEnd
@@ -78,11 +82,11 @@ func (s *Sequencer) consultWitnesses() {
 }
 
 // handleWitnessAnswer keeps an answer that has come straight from a witness, and passes it on to the other replicas.
-func (s *Sequencer) handleWitnessAnswer(witness int, sequence promise.Sequence) {
+func (s *Sequencer) handleWitnessAnswer(witness int, highest protocol.HighestSequence) {
 	if s.witnesses.askingSince.IsZero() {
 		return
 	}
-	testimony := &protocol.Testimony{Witness: uint8(witness), Sequence: sequence}
+	testimony := &protocol.Testimony{Witness: uint8(witness), HighestSequence: highest}
 	s.keepTestimony(testimony)
 	for _, peer := range s.peers {
 		s.host.Send(peer, testimony)
@@ -95,6 +99,7 @@ func (s *Sequencer) keepTestimony(m *protocol.Testimony) {
 	w := &s.witnesses
 	if !w.askingSince.IsZero() && int(m.Witness) < len(w.answeredAt) && s.isCredible(m.Sequence) {
 		w.answeredAt[m.Witness] = s.now
+		w.basis = w.basis.Max(m.Basis)
 		s.Replica.RaiseWatermark(uint64(m.Sequence))
 	}
 }
@@ -148,28 +153,31 @@ func (s *Sequencer) isClosedSinceBook(witness int) bool {
 }
 
 // lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.
-func (s *Sequencer) lacksPromises() bool { return s.fallsShort(endOf(s.book)) }
+func (s *Sequencer) lacksPromises() bool { return s.fallsShort(endOf(s.book), false) }
 
 // logLacksPromises is fallsShort for the whole log, as the winner of an election would decide it.
 func (s *Sequencer) logLacksPromises() bool {
-	if s.highestKnown() < s.book.NextSequence {
+	w := &s.witnesses
+	last := s.Replica.Last()
+	lacksBasis := w.basis.Max(protocol.Basis(last)) != protocol.Basis(last)
+	if s.highestKnown() < s.book.NextSequence && !lacksBasis {
 		return false
 	}
-	w := &s.witnesses
-	if last := s.Replica.Last(); w.logEnd.next == 0 || w.triedUpTo != last {
+	if w.logEnd.next == 0 || w.triedUpTo != last {
 		w.logEnd, w.triedUpTo = s.tryUndecided(), last
 	}
-	return s.fallsShort(w.logEnd)
+	return s.fallsShort(w.logEnd, lacksBasis)
 }
 
-// fallsShort reports whether a witness knows of a promise beyond a book's end, and logs a warning if so. To serve would
-// give the lost promise's position away again, unless an override is still to come.
-func (s *Sequencer) fallsShort(end bookEnd) bool {
-	if s.highestKnown() < end.next || s.isInEraAfter(end.overriddenIn) {
+// fallsShort reports whether a witness knows of a promise beyond a book's end, or of one whose basis is lost, and logs
+// a warning if so. To serve would give that promise's number away again, unless an override is still to come.
+func (s *Sequencer) fallsShort(end bookEnd, lacksBasis bool) bool {
+	holdsAll := s.highestKnown() < end.next && !lacksBasis
+	if holdsAll || s.isInEraAfter(end.overriddenIn) {
 		return false
 	}
 	s.warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
-		"known", s.highestKnown(), "own", end.next-1)
+		"known", s.highestKnown(), "own", end.next-1, "logEndsEarly", lacksBasis)
 	return true
 }
 

@@ -41,7 +41,8 @@ import (
 const (
 	// formatVersion is the first field of checkpoints, and of the oldest entries that can be read.
 	formatVersion = 2
-	// entryVersion is the first field of new entries. Since version 3, a jump may come without statements.
+	// entryVersion is the first field of new entries. Since version 3, a jump may come without statements, and
+	// statements come with their basis.
 	entryVersion = 3
 )
 
@@ -59,8 +60,9 @@ type entry struct {
 type statements struct {
 	First promise.Sequence
 	// Jump is true if the promise log skips from the number that was asked for to First, after an override.
-	Jump bool
-	Data []byte
+	Jump  bool
+	Data  []byte
+	Basis protocol.Basis `rlp:"optional"`
 }
 
 // A piece is a part of a rollup block. A whole rollup block can take a megabyte. If three members wrote that much at
@@ -130,6 +132,7 @@ type state struct {
 	Open           record.Body // the open block
 	Hashes         uint64      // how many positions the rollup blocks in Open have
 	Chains         []chainEnd
+	Basis          protocol.Basis `rlp:"optional"` // the latest that came with an accepted statement
 }
 
 // A chainEnd is a chain's last accepted block, and the pieces of its next block that have arrived so far.
@@ -170,6 +173,7 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	}
 	if _, count, encoded := m.acceptableStatements(&e.Statements); count > 0 {
 		m.Open.Count += count
+		m.Basis = m.Basis.Max(e.Statements.Basis)
 		// OfStatements in place of a rollup block's index marks the copied bytes as statements.
 		copied := recordstore.Copy{
 			Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(encoded),

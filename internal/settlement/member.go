@@ -198,7 +198,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock)}
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.acceptableStatements(s); count > 0 || m.machine.mayJump(s) {
-			e.Statements = statements{First: first, Jump: s.Jump, Data: run}
+			e.Statements = statements{First: first, Jump: s.Jump, Data: run, Basis: s.Basis}
 		}
 		m.statements = nil
 		if len(e.Statements.Data) >= fullAnswerBytes {
@@ -239,7 +239,9 @@ func (m *Member) takeStatements(answer *protocol.Statements) {
 		m.completeness.note(answer.End, m.machine.next())
 	}
 	if m.statements == nil && (len(answer.Runs) > 0 || answer.Jump) {
-		m.statements = &statements{First: answer.First, Jump: answer.Jump, Data: slices.Concat(answer.Runs...)}
+		m.statements = &statements{
+			First: answer.First, Jump: answer.Jump, Data: slices.Concat(answer.Runs...), Basis: answer.Basis,
+		}
 	}
 }
 
@@ -337,6 +339,7 @@ func (m *Member) nextChain(queues [][]record.Rollup, taken []uint64) int {
 func (m *Member) status(known []promise.BlockNumber) *protocol.SettlementStatus {
 	status := *m.machine.writer.SettlementStatus()
 	status.Accepted = m.machine.next() - 1
+	status.Basis = m.machine.Basis
 	status.Chains = slices.Clone(status.Chains)
 	for chain := range status.Chains {
 		c := &status.Chains[chain]

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 247 bugs, 211 are fixed, 26 are partly fixed and 10 are open. The README's [known
+Of 248 bugs, 212 are fixed, 26 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -257,3 +257,4 @@ issues](../../README.md#known-issues) say what remains.
 | 245 | [Promises that break in a long outage raise no alert](245-losses-in-an-outage-raise-no-alert.md) | fixed |
 | 246 | [Anyone who asks for a pruned block can hold up a member's next block](246-record-reader-holds-up-blocks.md) | fixed |
 | 247 | [A disk of a lost history can be elected, and then stops the healthy replicas](247-foreign-disk-stops-the-majority.md) | fixed |
+| 255 | [Sequencers restored from a backup sign the last sequence numbers again, for other blocks](255-restore-signs-same-numbers-again.md) | fixed |

@@ -123,11 +123,24 @@ type Decided struct {
 	ClockMs uint64
 }
 
-// Testimony passes on the highest sequence number that a witness has just reported, so that a sequencer need not reach
-// every witness itself. A witness is a chain's index, or the number of chains for settlement.
+// A Basis names a committed entry of the sequencers' log, and comes with promises that no later entry has changed. A
+// log that ends before it may reach the same sequence numbers, but with other promises: it may hold their requests, and
+// lack the entry that placed those anew.
+type Basis struct{ Index, Term uint64 }
+
+// Max returns the later of two entries.
+func (b Basis) Max(other Basis) Basis {
+	if cmp.Or(cmp.Compare(b.Term, other.Term), cmp.Compare(b.Index, other.Index)) < 0 {
+		return other
+	}
+	return b
+}
+
+// Testimony passes on what a witness has just reported, so that a sequencer need not reach every witness itself. A
+// witness is a chain's index, or the number of chains for settlement.
 type Testimony struct {
-	Witness  uint8
-	Sequence promise.Sequence
+	Witness uint8
+	HighestSequence
 }
 
 // Resigned comes from a sequencer that led in Term and has stepped down. That sequencer decided no entry after Decided,
@@ -262,8 +275,11 @@ type Ping struct {
 // they elect a leader. Unlike a Ping, it is answered at once, even by a chain that is not ready.
 type WantHighestSequence struct{}
 
-// HighestSequence gives the same number as Pong.Sequence.
-type HighestSequence struct{ Sequence promise.Sequence }
+// HighestSequence says how far the promises go that a witness has received.
+type HighestSequence struct {
+	Sequence promise.Sequence // as in Pong
+	Basis    Basis            // the latest that came with a promise
+}
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
 type Pong struct {
@@ -297,7 +313,8 @@ type Legs struct {
 	Block    promise.BlockNumber
 	First    promise.Position
 	Sequence promise.Sequence // the promise of the last transaction
-	Leading  bool             // the sender is the leader
+	Basis    Basis
+	Leading  bool // the sender is the leader
 	Txs      [][]byte
 }
 
@@ -355,8 +372,9 @@ type Statements struct {
 	Jump  bool
 	// Runs are byte slices that each hold some whole statements, as wire.AppendStatement encodes them. The slices are
 	// in order, and are kept apart so that the sender's event loop need not copy them.
-	Runs [][]byte
-	End  *PromiseLogEnd `rlp:"nil"`
+	Runs  [][]byte
+	Basis Basis
+	End   *PromiseLogEnd `rlp:"nil"`
 }
 
 // A PromiseLogEnd says that every promise beyond Last is made with a settlement status of at least Height, and so
@@ -428,6 +446,15 @@ type SettlementStatus struct {
 	Signers  []common.Address `rlp:"optional"` // the active signers: added and not retired
 	// Withdrawing is whether an announced withdrawal has yet to be carried out.
 	Withdrawing bool `rlp:"optional"`
+
+	// Basis is the latest that came with an accepted statement.
+	Basis Basis `rlp:"optional"`
+}
+
+// ForBook returns a copy for the sequencers' log, whose format has only the fields up to Withdrawing.
+func (s SettlementStatus) ForBook() *SettlementStatus {
+	s.Basis = Basis{}
+	return &s
 }
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to

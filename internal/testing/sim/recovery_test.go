@@ -87,6 +87,46 @@ func TestRestoredSequencersWaitForTheOnlyChainThatKnowsALostPromise(t *testing.T
 	s.expect("request bob", "refused: unavailable")
 }
 
+// The backup has Alice's request, and lacks the entry that placed it anew. So its log reaches the same sequence number
+// as the lost one, with another block.
+func TestABackupThatWouldGiveTheLastNumbersToOtherBlocksDoesNotServe(t *testing.T) {
+	for _, onlyWitness := range []string{"settlement", "ferrow"} {
+		t.Run(onlyWitness, func(t *testing.T) {
+			s := newStory(t)
+			sequencers, members, ferrow := s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), s.byName["ferrow"]
+			for _, follower := range sequencers[1:] {
+				s.stallDisk(follower, 1600)
+			}
+			s.do("send alice chains=(ferrow)")
+			s.runFor(100)
+			s.expect("disks alice", "on the disks of: [sequencer-1]")
+			s.stallDisk(sequencers[0], 1500)
+			backup := s.backUp()
+			s.runFor(1400)
+			if onlyWitness == "ferrow" {
+				s.disconnect(sequencers, members, 4000)
+			}
+			s.expect("answer alice", "promise 1,")
+			s.runFor(2000)
+
+			for _, n := range append(members, ferrow) {
+				n.kill(true)
+			}
+			if onlyWitness == "settlement" {
+				s.do("wipe ferrow")
+			}
+			for _, n := range append(members, ferrow) {
+				n.revive()
+			}
+			s.restartFrom(backup...)
+			s.runFor(6000)
+			if leader := s.leader(config.Sequencer); leader != nil {
+				t.Fatalf("%s leads", leader.Name)
+			}
+		})
+	}
+}
+
 func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
 	for name, othersRestart := range map[string]bool{"while the others run": false, "with all restarted": true} {
 		t.Run(name, func(t *testing.T) {
