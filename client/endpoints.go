@@ -113,6 +113,12 @@ type rpcCall struct {
 	ruledOut []string
 }
 
+// isAnswered reports whether the latest attempt got a result or a refusal, which shows that the node works.
+func (c *rpcCall) isAnswered() bool {
+	refusal, ok := errors.AsType[*Error](c.err)
+	return c.err == nil || (ok && refusal.Reason != "" && !c.isTurnedAway)
+}
+
 // decodeInto returns an accept function that sets the variable to which result points, unless result is nil.
 func decodeInto(result any) func(json.RawMessage) error {
 	return func(text json.RawMessage) error {
@@ -152,11 +158,18 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	retrying, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	isRetry := false
-	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) (done bool) {
+	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) rpcclient.Attempt {
 		m.attempt(ctx, node, pending, isRetry)
 		isRetry = true
+		nodeWorks := slices.ContainsFunc(pending, (*rpcCall).isAnswered)
 		pending = e.dropHopeless(m, m.toSendAgain(pending), node)
-		return len(pending) == 0
+		switch {
+		case len(pending) == 0:
+			return rpcclient.Done
+		case nodeWorks:
+			return rpcclient.Inconclusive
+		}
+		return rpcclient.Failed
 	})
 	for _, c := range pending {
 		m.giveUp(c, retrying.Err())

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -115,5 +116,87 @@ func TestAStreamFindsItsStartWithinARateLimit(t *testing.T) {
 	}))
 	if _, err := record.positionAt(t.Context(), "verdicts", time.Now().Add(-time.Hour)); err != nil {
 		t.Errorf("after an outage of an hour: %v", err)
+	}
+}
+
+func TestAnInconclusiveAnswerSendsNoLaterCallToADeadNode(t *testing.T) {
+	t.Parallel()
+	// The first call goes from the dead node to the working one and back. While it waits there, a second call starts.
+	var deadCalls atomic.Int64
+	isBack, release := make(chan struct{}), make(chan struct{})
+	dead := serve(t, jsonrpc.Methods{"keelhaul_getBalance": func(context.Context, jsonrpc.Params) (any, error) {
+		if deadCalls.Add(1) == 2 {
+			close(isBack)
+			<-release
+		}
+		return nil, errors.New("dead")
+	}})
+	record := NewRecord(dead, gateway(t, "keelhaul_getBalance", refusal.Unavailable, "0x1"))
+	first := make(chan error)
+	go func() {
+		_, err := record.Balance(t.Context(), common.Address{})
+		first <- err
+	}()
+	<-isBack
+	_, err := record.Balance(t.Context(), common.Address{})
+	close(release)
+	if err := errors.Join(err, <-first); err != nil || deadCalls.Load() != 2 {
+		t.Errorf("the dead node got %d calls, want 2: %v", deadCalls.Load(), err)
+	}
+}
+
+// verdictsFrom fakes keelhaul_getEvents at a node that has had block 12 for ageMs. A page has one verdict, of the
+// block at which it starts.
+func verdictsFrom(ageMs hexutil.Uint64) jsonrpc.Method {
+	return func(_ context.Context, p jsonrpc.Params) (any, error) {
+		cursor := struct{ From hexutil.Uint64 }{13}
+		err := p.Bind(new(string), &cursor)
+		verdict := object{"status": "honored", "settlementBlock": cursor.From}
+		return object{"items": []object{verdict}, "next": object{"from": cursor.From + 1}, "ageMs": ageMs}, err
+	}
+}
+
+func TestAStreamGoesBackOnlyForABlockThatMayHaveComeSinceItWasOpened(t *testing.T) {
+	for ageMs, want := range map[hexutil.Uint64]uint64{0: 11, 3_600_000: 13} {
+		record := NewRecord(serve(t, jsonrpc.Methods{
+			"keelhaul_getEvents": verdictsFrom(ageMs),
+			"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+				number := hexutil.Uint64(12)
+				_ = p.Bind(&number) // The tag "latest" is not a number.
+				return object{"number": number, "settlementBlockMs": hexutil.Uint64(1e6)}, nil
+			},
+		}))
+		for judged, err := range record.Verdicts(t.Context(), Filter{}) {
+			if err != nil || judged.SettlementBlock != want {
+				t.Errorf("after a block of age %d, the first verdict is from block %d: %v",
+					ageMs, judged.SettlementBlock, err)
+			}
+			break
+		}
+	}
+}
+
+func TestAStreamThatWaitedThroughAnOutageIsPrunedOnlyIfItMissedBlocks(t *testing.T) {
+	// The stream has waited for an hour. Settlement went down before that, after block 5,000, and has just made 5,001.
+	const lastBefore = 5000
+	now := time.Now()
+	for oldest, want := range map[hexutil.Uint64]error{4990: nil, lastBefore: nil, lastBefore + 1: ErrPruned} {
+		record := NewRecord(serve(t, jsonrpc.Methods{
+			"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+				number, made := hexutil.Uint64(lastBefore+1), now
+				_ = p.Bind(&number) // The tag "latest" is not a number.
+				if number < oldest {
+					return nil, refusal.Pruned
+				}
+				if number <= lastBefore {
+					made = now.Add(-2 * time.Hour)
+				}
+				return object{"number": number, "timeMs": hexutil.Uint64(made.UnixMilli())}, nil
+			},
+		}))
+		from, err := record.positionAt(t.Context(), "verdicts", now.Add(-time.Hour))
+		if !errors.Is(err, want) || from > lastBefore+1 {
+			t.Errorf("with blocks from %d on, the stream starts at %d: %v", oldest, from, err)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -24,8 +25,8 @@ const (
 	spareBlocks = 2
 )
 
-// A Filter restricts a subscription. The zero value asks for all events from the call of Promises or Verdicts on. If
-// no node answers at once, some events from before that call may come too.
+// A Filter restricts a subscription. The zero value asks for all events from the call of Promises or Verdicts on.
+// Some events from before that call may come too.
 type Filter struct {
 	// From is where to start: a sequence number for promises, and a settlement block for verdicts. Both are counted
 	// from 1.
@@ -101,8 +102,8 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 			var page eventPage[T]
 			err := r.nodes.callOne(ctx, method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable}, page.accept,
 				topic, cursor)
-			if err == nil && !hasPosition && time.Since(opened) > recordPollInterval {
-				// The node has started the stream at its own present, which is too late.
+			if err == nil && !hasPosition && time.Since(opened) > time.Duration(page.AgeMs)*time.Millisecond {
+				// The node has started the stream after its newest block, which may have come since the opening.
 				var from uint64
 				from, err = r.positionAt(ctx, topic, opened)
 				page = eventPage[T]{Next: filter.cursor(from), More: true}
@@ -143,6 +144,8 @@ type eventPage[T any] struct {
 	Items []T
 	Next  json.RawMessage
 	More  bool
+	// AgeMs is for how long the node had had its newest block.
+	AgeMs hexutil.Uint64
 }
 
 // accept decodes a page. It rejects one without a cursor, after which the stream would skip to the present.
@@ -156,20 +159,57 @@ func (p *eventPage[T]) accept(text json.RawMessage) error {
 	return nil
 }
 
+// A blockSummary is the part of a settlement block that says where a stream starts.
+type blockSummary struct{ Number, TimeMs, FirstSequence, StatementCount, SettlementBlockMs hexutil.Uint64 }
+
+func (r *Record) readBlock(ctx context.Context, tag any) (block blockSummary, err error) {
+	err = r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", tag)
+	return block, err
+}
+
 // positionAt returns a position in a topic that misses no event since a moment in the past. It counts blocks, because
 // settlement never makes them faster than its interval. So no clock needs to be right, or free of steps.
 func (r *Record) positionAt(ctx context.Context, topic string, moment time.Time) (from uint64, err error) {
-	var block struct{ Number, FirstSequence, StatementCount, SettlementBlockMs hexutil.Uint64 }
-	if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", "latest"); err != nil {
+	latest, err := r.readBlock(ctx, "latest")
+	if err != nil {
 		return 0, err
 	}
-	intervals := hexutil.Uint64(time.Since(moment).Milliseconds()) / cmp.Or(block.SettlementBlockMs, defaultBlockMs)
-	number := block.Number - min(block.Number, intervals+spareBlocks)
-	if err := r.nodes.read(ctx, &block, "keelhaul_getSettlementBlock", number); err != nil {
+	intervals := hexutil.Uint64(time.Since(moment).Milliseconds()) / cmp.Or(latest.SettlementBlockMs, defaultBlockMs)
+	number := latest.Number - min(latest.Number, intervals+spareBlocks)
+	block, err := r.readBlock(ctx, number)
+	if errors.Is(err, ErrPruned) {
+		block, err = r.keptBlockBefore(ctx, moment, number, latest)
+	}
+	if err != nil {
 		return 0, err
 	}
 	if topic == "promises" {
 		return uint64(block.FirstSequence + block.StatementCount), nil
 	}
 	return uint64(block.Number) + 1, nil
+}
+
+// keptBlockBefore bisects the blocks between a pruned one and the latest, for one from before a moment. Counting goes
+// too far back if settlement was down and made no blocks. Only the blocks' times can show that, so they must show it
+// twice: against this machine's clock, and against the latest block's time.
+func (r *Record) keptBlockBefore(
+	ctx context.Context, moment time.Time, pruned hexutil.Uint64, latest blockSummary,
+) (blockSummary, error) {
+	if int64(latest.TimeMs) <= moment.UnixMilli() {
+		return blockSummary{}, fmt.Errorf("%w: settlement has made no block since the stream was opened", ErrUnavailable)
+	}
+	beforeMs := min(moment.UnixMilli(), int64(latest.TimeMs)-time.Since(moment).Milliseconds())
+	for tooNew := latest.Number; pruned+1 < tooNew; {
+		middle := (pruned + tooNew) / 2
+		block, err := r.readBlock(ctx, middle)
+		switch {
+		case errors.Is(err, ErrPruned):
+			pruned = middle
+		case err != nil || int64(block.TimeMs) <= beforeMs:
+			return block, err
+		default:
+			tooNew = middle
+		}
+	}
+	return blockSummary{}, fmt.Errorf("%w: the record no longer reaches back to the stream's opening", ErrPruned)
 }

@@ -66,7 +66,10 @@ async function aWalletsTransactionIsFound() {
   const post = async () => (await (await page.request.post(`${gateway}/chain/ferrow`, { data })).json()).result;
   let hash;
   while (!(hash = await post())) await isHealthy();
+  // Without "latest", the page would show the first promise of a transaction that has landed under a later one.
+  const asksForLatest = page.waitForRequest((request) => /keelhaul_getReceipt.*"latest"/.test(request.postData()));
   await lookUp(hash);
+  await asksForLatest;
   await shows("#trace li", new RegExp(`Ferrow leg${hash.slice(0, 10)}.*landed`));
 }
 

@@ -6,7 +6,8 @@
 - **Cause:** A stream had no position until its first page came, and a node starts at its own present.
 - **Fix:** If the first page comes over 200 ms after the stream was opened, both clients go back through the settlement
   blocks by the time that has passed, and start there. A page without a cursor is rejected.
-  A step of settlement's clock could still make a stream skip: see bug 212.
+  A step of settlement's clock could still make a stream skip: see bug 212. So could a block within the 200 ms: see
+  bug 252.
 - **Cost:** Such a stream may begin with events from a block or two before it was opened, and reads one block for each
   second of the delay.
 - **Test:** `TestAStreamStartsWhereItWasOpened` and its counterpart in the SDK, which fail without the fix. The tester's

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 248 bugs, 212 are fixed, 26 are partly fixed and 10 are open. The README's [known
+Of 256 bugs, 220 are fixed, 26 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -257,4 +257,12 @@ issues](../../README.md#known-issues) say what remains.
 | 245 | [Promises that break in a long outage raise no alert](245-losses-in-an-outage-raise-no-alert.md) | fixed |
 | 246 | [Anyone who asks for a pruned block can hold up a member's next block](246-record-reader-holds-up-blocks.md) | fixed |
 | 247 | [A disk of a lost history can be elected, and then stops the healthy replicas](247-foreign-disk-stops-the-majority.md) | fixed |
+| 248 | [While a chain restarts or pauses, ethers says "not admitted" of a payment that is made](248-ethers-told-not-admitted-but-paid.md) | fixed |
+| 249 | [A promised leg of a bundle gets "nonce too low" when a wallet sends it again](249-bundle-leg-resend-not-already-known.md) | fixed |
+| 250 | [The dashboard says "missed" of a transaction that has landed under a new promise](250-dashboard-shows-old-broken-promise.md) | fixed |
+| 251 | [After one gateway dies, both clients keep going back to it](251-client-returns-to-dead-gateway.md) | fixed |
+| 252 | [With no fault, a new stream can skip the events of its first 200 ms](252-stream-skips-first-200ms.md) | fixed |
+| 253 | [A stream that is opened during a long outage of settlement ends in `pruned`, though it has missed nothing](253-new-stream-pruned-after-outage.md) | fixed |
+| 254 | [`eth_getTransactionCount` at `{"blockNumber": "pending"}` leaves out promised transactions](254-pending-object-nonce.md) | fixed |
 | 255 | [Sequencers restored from a backup sign the last sequence numbers again, for other blocks](255-restore-signs-same-numbers-again.md) | fixed |
+| 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |

@@ -73,7 +73,11 @@ type Answer = {
  * goes to the next node.
  */
 export class EndpointPool {
-  /** The index of the node to try first, which is the one after the last that failed. */
+  /**
+   * The index of the node to try first. It moves on from a node that does not answer, and to one that settles a call
+   * which another could not. An inconclusive answer leaves it, or one call that no node can settle would keep sending
+   * all others to a dead node.
+   */
   private preferred = 0
 
   /** The given URLs, followed by those of the gateways that the network lists. */
@@ -115,9 +119,13 @@ export class EndpointPool {
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
       const node = (first + attempt) % this.urls.length
       await send(this.urls[node] as string, method, pending, attempt > 0)
+      const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
-      if (pending.length === 0) break
-      this.preferred = (node + 1) % this.urls.length
+      if (pending.length === 0) {
+        if (attempt > 0) this.preferred = node
+        break
+      }
+      if (!nodeWorks && this.preferred % this.urls.length === node) this.preferred = (node + 1) % this.urls.length
       if ((attempt + 1) % this.urls.length !== 0) continue
       if (method.brief) break
       await sleep(roundBackoffMs)
@@ -137,6 +145,15 @@ export class EndpointPool {
   }
 }
 
+function isRefusal(error: Error): boolean {
+  return error instanceof KeelhaulError && !(error instanceof InvalidReceiptError)
+}
+
+/** Reports whether a call's latest attempt got a result or a refusal, which shows that the node works. */
+function isAnswered<T>({ outcome, isTurnedAway }: RpcCall<T>): boolean {
+  return !outcome.error || (isRefusal(outcome.error) && !isTurnedAway)
+}
+
 /** Sets the error of a call that got no conclusive answer. */
 function giveUp<T>(method: Method, call: RpcCall<T>) {
   const reason = call.mayHaveRun ? 'outcome_unknown' : 'unavailable'
@@ -150,9 +167,8 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   for (const call of calls) {
     const { error } = call.outcome
     if (!error) continue
-    const isRefusal = error instanceof KeelhaulError && !(error instanceof InvalidReceiptError)
     // Browsers do not tell whether a request that failed had been sent.
-    const unanswered = !isRefusal || isReason(error, 'outcome_unknown')
+    const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
     call.mayHaveRun ||= unanswered && method.writes === true
     const nodeFailed = unanswered || call.isTurnedAway || isReason(error, 'unavailable', 'pruned')
     // The cause of a refusal may pass before an earlier attempt arrives. Whether a nonce that is too low stays so is

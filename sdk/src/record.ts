@@ -1,5 +1,5 @@
 import type { Address, Hash, Hex } from 'viem'
-import { isTransient, isReason } from './errors.js'
+import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import type { EndpointPool } from './endpoint-pool.js'
 import { sleep } from './pacing.js'
@@ -40,7 +40,7 @@ export type Filter = {
   /**
    * Where to start: a sequence number for promises, a settlement block for verdicts.
    *
-   * @default the moment of the call. If no node answers at once, some events from before it may come too.
+   * @default the moment of the call. Some events from before it may come too.
    */
   from?: bigint
   beneficiary?: Address
@@ -48,6 +48,9 @@ export type Filter = {
 }
 
 type Topic = 'promises' | 'verdicts'
+
+/** The part of a settlement block that says where a stream starts. */
+type BlockSummary = { number: bigint; timeMs: number; nextSequence: bigint; intervalMs: bigint }
 
 /** Gives access to the settlement chain's published blocks, through gateways or settlement members. */
 export class SettlementRecord {
@@ -124,16 +127,17 @@ export class SettlementRecord {
 
   private async *subscribe<T>(topic: Topic, filter: Filter, openedMs: number, parse: (item: Wire<T>) => T) {
     const { signal, ...start } = filter
-    const accept = ({ items, next, more }: { items: Wire<T>[]; next: { from: Hex }; more: boolean }) => {
+    type Page = { items: Wire<T>[]; next: { from: Hex }; more: boolean; ageMs?: Hex }
+    const accept = ({ items, next, more, ageMs = '0x0' }: Page) => {
       parseQuantity(next.from) // Without a cursor, the stream would skip to the present.
-      return { items: items.map(parse), next: next as object, more }
+      return { items: items.map(parse), next: next as object, more, ageMs: parseQuantity(ageMs) }
     }
     let cursor: object = start
     let hasPosition = start.from !== undefined
     const nextPage = async () => {
       const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, topic, cursor)
-      if (hasPosition || performance.now() - openedMs <= pollIntervalMs) return page
-      // The node has started the stream at its own present, which is too late.
+      if (hasPosition || performance.now() - openedMs <= page.ageMs) return page
+      // The node has started the stream after its newest block, which may have come since the opening.
       return { items: [], next: { ...start, from: await this.positionAt(topic, openedMs) }, more: true }
     }
     for (;;) {
@@ -151,18 +155,48 @@ export class SettlementRecord {
    * never makes them faster than its interval. So no clock needs to be right, or free of steps.
    */
   private async positionAt(topic: Topic, momentMs: number): Promise<bigint> {
-    type Block = { number: Hex; firstSequence: Hex; statementCount: Hex; settlementBlockMs?: Hex }
+    const latest = await this.readBlock('latest')
+    const back = BigInt(Math.floor(performance.now() - momentMs)) / latest.intervalMs + spareBlocks
+    const number = latest.number > back ? latest.number - back : 0n
+    let block = await this.readBlock(number).catch(ignoreIfPruned)
+    block ??= await this.keptBlockBefore(momentMs, number, latest)
+    return topic === 'promises' ? block.nextSequence : block.number + 1n
+  }
+
+  /**
+   * Bisects the blocks between a pruned one and the latest, for one from before a moment. Counting goes too far back if
+   * settlement was down and made no blocks. Only the blocks' times can show that, so they must show it twice: against
+   * this machine's clock, and against the latest block's time.
+   */
+  private async keptBlockBefore(momentMs: number, pruned: bigint, latest: BlockSummary): Promise<BlockSummary> {
+    const elapsedMs = performance.now() - momentMs
+    if (latest.timeMs <= Date.now() - elapsedMs)
+      throw new KeelhaulError('unavailable', 'unavailable: settlement has made no block since the stream was opened')
+    const beforeMs = Math.min(Date.now(), latest.timeMs) - elapsedMs
+    for (let tooNew = latest.number; pruned + 1n < tooNew; ) {
+      const middle = (pruned + tooNew) / 2n
+      const block = await this.readBlock(middle).catch(ignoreIfPruned)
+      if (!block) pruned = middle
+      else if (block.timeMs <= beforeMs) return block
+      else tooNew = middle
+    }
+    throw new KeelhaulError('pruned', "pruned: the record no longer reaches back to the stream's opening")
+  }
+
+  private readBlock(tag: bigint | 'latest'): Promise<BlockSummary> {
+    type Block = { number: Hex; timeMs: Hex; firstSequence: Hex; statementCount: Hex; settlementBlockMs?: Hex }
     const accept = (block: Block) => ({
       number: parseQuantity(block.number),
+      timeMs: Number(parseQuantity(block.timeMs)),
       nextSequence: parseQuantity(block.firstSequence) + parseQuantity(block.statementCount),
       intervalMs: block.settlementBlockMs ? parseQuantity(block.settlementBlockMs) : defaultBlockMs,
     })
-    const read = (tag: bigint | 'latest') => this.pool.call({ name: 'keelhaul_getSettlementBlock' }, accept, tag)
-    const latest = await read('latest')
-    const back = BigInt(Math.floor(performance.now() - momentMs)) / latest.intervalMs + spareBlocks
-    const block = await read(latest.number > back ? latest.number - back : 0n)
-    return topic === 'promises' ? block.nextSequence : block.number + 1n
+    return this.pool.call({ name: 'keelhaul_getSettlementBlock' }, accept, tag)
   }
+}
+
+function ignoreIfPruned(error: unknown): undefined {
+  if (!isReason(error, 'pruned')) throw error
 }
 
 function ignoreIfTransient(error: unknown): undefined {

@@ -3,7 +3,7 @@ import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createClient, http, zeroHash } from 'viem'
-import { serve } from './support.js'
+import { scripted, serve, serveMethods } from './support.js'
 
 test('a client turns to a listed gateway, with its API key, when its own has gone', async (t) => {
   const asked: (string | undefined)[] = []
@@ -50,4 +50,17 @@ test('a slow link is not taken for silence', async (t) => {
     response.end('[{"id":0,"result":[]}]')
   })
   assert.deepEqual(await createClient({ transport: http(link) }).extend(keelhaulActions()).keelhaul.getSlots(), [])
+})
+
+test('an inconclusive answer sends no later call to a dead node', async (t) => {
+  // The first call goes from the dead node to the working one and back. While it waits there, a second call is made.
+  let deadCalls = 0
+  const dead = await serve(t, async (_, response) => {
+    if (++deadCalls === 2) await keelhaul.getSlots()
+    response.destroy()
+  })
+  const gateways = [dead, await serveMethods(t, { keelhaul_slots: scripted('unavailable', []) })]
+  const { keelhaul } = createClient({ transport: http(dead) }).extend(keelhaulActions({ gateways }))
+  await keelhaul.getSlots()
+  assert.equal(deadCalls, 2)
 })

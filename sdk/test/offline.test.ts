@@ -342,6 +342,41 @@ describe('the record', { concurrency: true }, () => {
     })
     assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, 11n)
   })
+
+  /** Fakes `keelhaul_getEvents` at a node that has had block 12 for `ageMs`. */
+  const verdictsFrom =
+    (ageMs: bigint) =>
+    (_: string, { from = '0xd' }) => {
+      return { items: [{ ...honored, sequence: 1n, settlementBlock: from }], next: { from: BigInt(from) + 1n }, ageMs }
+    }
+  const emptyBlock = { timeMs: 0n, firstSequence: 1n, statementCount: 0n, settlementBlockMs: 1_000_000n }
+
+  test('a stream goes back only for a block that may have come since it was opened', async (t) => {
+    for (const [ageMs, first] of [[0n, 11n] as const, [3_600_000n, 13n] as const]) {
+      const keelhaul = await clientOf(t, {
+        keelhaul_getEvents: verdictsFrom(ageMs),
+        keelhaul_getSettlementBlock: (tag: string) => ({ ...emptyBlock, number: tag === 'latest' ? 12n : BigInt(tag) }),
+      })
+      assert.equal((await keelhaul.watchVerdicts().next()).value.settlementBlock, first)
+    }
+  })
+
+  test('a stream that waited through an outage is pruned only if it missed blocks', async (t) => {
+    // Settlement went down an hour ago, after block 11, and has just made block 12.
+    for (const oldest of [11n, 12n]) {
+      const keelhaul = await clientOf(t, {
+        keelhaul_getEvents: verdictsFrom(0n),
+        keelhaul_getSettlementBlock(tag: string) {
+          const number = tag === 'latest' ? 12n : BigInt(tag)
+          const timeMs = BigInt(Date.now() - (number < 12n ? 3_600_000 : 0))
+          return number < oldest ? 'pruned' : { ...emptyBlock, number, timeMs }
+        },
+      })
+      const first = keelhaul.watchVerdicts().next()
+      if (oldest === 12n) await assert.rejects(first, { reason: 'pruned' })
+      else assert.equal((await first).value.settlementBlock, 12n)
+    }
+  })
 })
 
 describe('a receipt that looks too late to claim', { concurrency: true }, () => {

@@ -42,6 +42,9 @@ type Events struct {
 	More bool
 	// SettlementBlock is the newest block that the answering node had judged.
 	SettlementBlock hexutil.Uint64
+	// AgeMs is for how long the answering node had had SettlementBlock, by its monotonic clock. It tells a client
+	// whether a stream that starts after that block can have missed anything since the client opened it.
+	AgeMs hexutil.Uint64
 }
 
 // envelopeBytes is enough room for the JSON of a page without its items.
@@ -55,7 +58,8 @@ func (e *Events) Encode() []byte {
 		size += len(item) + len(",")
 	}
 	text := make([]byte, 0, size)
-	text = fmt.Appendf(text, `{"next":%s,"more":%t,"settlementBlock":"%s","items":[`, next, e.More, e.SettlementBlock)
+	text = fmt.Appendf(text, `{"next":%s,"more":%t,"settlementBlock":"%s","ageMs":"%s","items":[`,
+		next, e.More, e.SettlementBlock, e.AgeMs)
 	for i, item := range e.Items {
 		if i > 0 {
 			text = append(text, ',')
@@ -85,5 +89,6 @@ func (e *Events) Decode(text []byte) error {
 	return errors.Join(
 		json.Unmarshal(page.Get("next").MarshalTo(nil), &e.Next),
 		e.SettlementBlock.UnmarshalText(page.GetStringBytes("settlementBlock")),
+		e.AgeMs.UnmarshalText(page.GetStringBytes("ageMs")), // An older oracle leaves it out, which reads as 0.
 	)
 }

@@ -7,7 +7,7 @@
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
 // eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high. subscribe.go implements
-// eth_subscribe.
+// eth_subscribe, and blocknumber.go implements eth_blockNumber.
 package ethrpc
 
 import (
@@ -47,7 +47,7 @@ const (
 
 // relayedMethods lists the methods that are passed on to the chain's node.
 var relayedMethods = []string{
-	"eth_blockNumber", "eth_call", "eth_chainId", "eth_createAccessList", "eth_estimateGas", "eth_feeHistory",
+	"eth_call", "eth_createAccessList", "eth_estimateGas", "eth_feeHistory",
 	"eth_gasPrice", "eth_getBalance", "eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
 	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
 	"eth_getFilterChanges", "eth_getFilterLogs", "eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
@@ -90,6 +90,8 @@ type endpoint struct {
 	gaps                     gapKeeper
 	// sends counts the sends that have started.
 	sends atomic.Uint64
+	// lastUnrefusedSend is when watchSend last noted a send that may have a promise.
+	lastUnrefusedSend atomic.Pointer[time.Time]
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
 	// These enforce maxSending, maxResending and maxOracleCalls.
@@ -125,12 +127,17 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 	e := newEndpoint(net, chain, backend)
 	methods := jsonrpc.Methods{
+		"eth_blockNumber":          e.blockNumber,
 		"eth_getTransactionCount":  e.transactionCount,
 		"eth_getTransactionByHash": e.transactionByHash,
 		"eth_subscribe":            e.subscribe,
 		"eth_unsubscribe":          jsonrpc.Unsubscribe,
 		"eth_accounts": func(context.Context, jsonrpc.Params) (any, error) {
 			return []common.Address{}, nil
+		},
+		// ethers asks for the chain ID along with every send, so this answer must not depend on the chain's node.
+		"eth_chainId": func(context.Context, jsonrpc.Params) (any, error) {
+			return hexutil.Uint64(net.Genesis.Chains[chain].ChainID), nil
 		},
 	}
 	for _, name := range relayedMethods {
@@ -215,9 +222,8 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 // promisedBlock returns the block for which a transaction is promised, or 0. The leader finds a promise by a hash only
 // if the transaction is its one leg. The chain knows the legs of bundles too, but only those that have reached it.
 func (e *endpoint) promisedBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
-	var block *hexutil.Uint64
-	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", hash); err == nil && block != nil {
-		return promise.BlockNumber(*block), nil
+	if block := e.legBlock(ctx, hash); block != 0 {
+		return block, nil
 	}
 	receipt, err := e.backend.LatestReceipt(ctx, hash)
 	if err != nil || receipt == nil || receipt.Promise.Legs[0].ChainID != e.genesis.Chains[e.chain].ChainID {
@@ -226,14 +232,33 @@ func (e *endpoint) promisedBlock(ctx context.Context, hash common.Hash) (promise
 	return receipt.Promise.Legs[0].BlockNumber, nil
 }
 
+// legBlock returns the block, sealed or not, in which the chain holds a transaction, or 0 if the chain names none.
+func (e *endpoint) legBlock(ctx context.Context, hash common.Hash) promise.BlockNumber {
+	var block *hexutil.Uint64
+	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", hash); err != nil || block == nil {
+		return 0
+	}
+	return promise.BlockNumber(*block)
+}
+
 // transactionCount implements eth_getTransactionCount. The leader answers for the tag "pending", because only the
 // leader knows the open promises. The chain answers for every other tag.
 func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var sender common.Address
-	var tag string
-	if err := p.Bind(&sender, &tag); err != nil || tag != "pending" {
+	var tag json.RawMessage
+	if err := p.Bind(&sender, &tag); err != nil || !isPending(tag) {
 		return e.relay(ctx, "eth_getTransactionCount", p)
 	}
 	nonce, err := e.backend.Nonce(ctx, e.chain, sender)
 	return hexutil.Uint64(nonce), err
+}
+
+// isPending reports whether a block parameter is the tag "pending", by itself or in the object of EIP-1898.
+func isPending(parameter json.RawMessage) bool {
+	var block struct {
+		BlockNumber string
+		BlockHash   *common.Hash
+	}
+	isValid := json.Unmarshal(parameter, &block.BlockNumber) == nil || json.Unmarshal(parameter, &block) == nil
+	return isValid && block.BlockNumber == "pending" && block.BlockHash == nil
 }

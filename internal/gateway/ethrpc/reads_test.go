@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -38,6 +39,12 @@ type readRig struct {
 	polls    atomic.Uint64
 	balance  atomic.Uint64
 	requests atomic.Int64
+	// isCatchingUp makes the chain refuse eth_blockNumber.
+	isCatchingUp atomic.Bool
+	// spentNonces makes the leader refuse every request as nonce_too_low.
+	spentNonces atomic.Bool
+	// openLeg is optional. It is the hash of a transaction that the chain holds for a block far ahead.
+	openLeg atomic.Pointer[common.Hash]
 	// whileLeaderIsSilent is optional. If it is set, LatestReceipt calls it and fails.
 	whileLeaderIsSilent atomic.Pointer[func()]
 }
@@ -49,12 +56,22 @@ func newReadRig(t *testing.T) *readRig {
 		return func(context.Context, jsonrpc.Params) (any, error) { return result(), nil }
 	}
 	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"eth_blockNumber":       answer(func() any { return hexutil.Uint64(r.latest.Load()) }),
-		"eth_getBalance":        answer(func() any { return hexutil.Uint64(r.balance.Load()) }),
-		"eth_getHeaderByNumber": r.header,
+		"eth_blockNumber": func(context.Context, jsonrpc.Params) (any, error) {
+			if r.isCatchingUp.Load() {
+				return nil, refusal.Unavailable
+			}
+			return hexutil.Uint64(r.latest.Load()), nil
+		},
+		"eth_getTransactionReceipt": answer(func() any { return nil }),
+		"eth_getBalance":            answer(func() any { return hexutil.Uint64(r.balance.Load()) }),
+		"eth_getHeaderByNumber":     r.header,
 		"keelhaul_getLegBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var hash common.Hash
-			if err := p.Bind(&hash); err != nil || hash != bundleLeg {
+			err := p.Bind(&hash)
+			if open := r.openLeg.Load(); open != nil && *open == hash {
+				return hexutil.Uint64(1 << 30), nil
+			}
+			if err != nil || hash != bundleLeg {
 				return nil, err
 			}
 			return hexutil.Uint64(promisedBlock), nil
@@ -100,12 +117,19 @@ func (r *readRig) LatestReceipt(_ context.Context, hash common.Hash) (*promise.R
 
 // Promise refuses the first request for lack of funds, and gives a later one a block far ahead.
 func (r *readRig) Promise(_ context.Context, _ *protocol.Request, reply func(*promise.Receipt, error)) {
+	if r.spentNonces.Load() {
+		reply(nil, refusal.NonceTooLow)
+		return
+	}
 	if r.requests.Add(1) == 1 {
 		reply(nil, refusal.InsufficientFunds)
 		return
 	}
 	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: 1 << 30}}}}, nil)
 }
+
+// Nonce counts three promised transactions for every sender.
+func (r *readRig) Nonce(context.Context, int, common.Address) (uint64, error) { return 3, nil }
 
 func TestASubscriberGetsEveryNewHeadInOrder(t *testing.T) {
 	r := newReadRig(t)
@@ -176,5 +200,62 @@ func TestATransactionIsNotDeniedWhileTheLeaderIsSilent(t *testing.T) {
 	err = jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", common.Hash{1})
 	if err != nil || got != "included" {
 		t.Errorf("after it has landed during the call: got %v, %v", got, err)
+	}
+}
+
+func TestTheReadsThatGoWithAPromisedSendDoNotDenyIt(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	blockNumber := func() error { return jsonrpc.Call(t.Context(), r.url, nil, "eth_blockNumber") }
+	if err := blockNumber(); !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("with no send, the block number got %v", err)
+	}
+	var chainID hexutil.Uint64
+	if err := jsonrpc.Call(t.Context(), r.url, &chainID, "eth_chainId"); err != nil || uint64(chainID) != r.chainID {
+		t.Errorf("the chain ID is %d: %v", chainID, err)
+	}
+
+	r.requests.Store(1)
+	afterASend := func() error {
+		err := jsonrpc.Call(t.Context(), r.url, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return blockNumber()
+	}
+	if err := afterASend(); !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("from a chain that stays away, the block number got %v", err)
+	}
+	time.AfterFunc(2*companionWindow, func() { r.isCatchingUp.Store(false) })
+	if err := afterASend(); err != nil {
+		t.Errorf("from a chain that returns, the block number got %v", err)
+	}
+}
+
+func TestAPromisedLegOfABundleIsAlreadyKnown(t *testing.T) {
+	r := newReadRig(t)
+	r.spentNonces.Store(true)
+	leg := sign(r.chainID, 0, 21_000)
+	r.openLeg.Store(new(crypto.Keccak256Hash(leg)))
+	for _, method := range []string{"eth_sendRawTransaction", "eth_sendRawTransactionSync"} {
+		if err := jsonrpc.Call(t.Context(), r.url, nil, method, leg); !errors.Is(err, refusal.AlreadyKnown) {
+			t.Errorf("the leg got %v from %s", err, method)
+		}
+		err := jsonrpc.Call(t.Context(), r.url, nil, method, sign(r.chainID, 0, 22_000))
+		if !errors.Is(err, refusal.NonceTooLow) {
+			t.Errorf("another transaction got %v from %s", err, method)
+		}
+	}
+}
+
+func TestBothFormsOfPendingCountPromisedTransactions(t *testing.T) {
+	r := newReadRig(t)
+	for _, tag := range []any{"pending", map[string]string{"blockNumber": "pending"}} {
+		var count hexutil.Uint64
+		err := jsonrpc.Call(t.Context(), r.url, &count, "eth_getTransactionCount", common.Address{}, tag)
+		if err != nil || count != 3 {
+			t.Errorf("the count at %v is %d: %v", tag, count, err)
+		}
 	}
 }

@@ -81,8 +81,10 @@ func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Rec
 		return
 	}
 	s := e.startSend(ctx, tx, e.sendTimeout)
+	answered := e.watchSend()
 	go func() {
 		a := s.finish()
+		answered(a.err)
 		e.sending.Release(1)
 		done(a.receipt, withGethMessage(a.err))
 	}()
@@ -233,13 +235,25 @@ func (s *pendingSend) awaitCredit() bool {
 }
 
 // explainSpentNonce returns the error for a nonce that was refused as too low. The refusal advises signing again, which
-// would pay twice if the transaction itself spent the nonce, longer ago than the leader remembers promises.
+// would pay twice if the transaction itself has the nonce: as a bundle's leg, which the leader does not find by its
+// hash, or from longer ago than the leader remembers promises.
 func (s *pendingSend) explainSpentNonce(refused error) error {
-	landed, err := s.chainReceipt(s.ctx, s.tx.Hash)
+	// If the chain names no block, the leg has block 0, which is always shown. The receipt then decides.
+	leg := promise.Leg{TxHash: s.tx.Hash, BlockNumber: s.legBlock(s.ctx, s.tx.Hash)}
+	missing, err := s.hasMissedOnChain(s.ctx, &leg)
+	switch {
+	case err == errNotShown && time.Now().UnixMilli() < s.genesis.SealMs(s.chain, leg.BlockNumber):
+		return refusal.AlreadyKnown.Because("the transaction is promised for block %d", leg.BlockNumber)
+	case err == errNotShown:
+		// "Already known" would end the wallet's resends, so it needs proof once the block is due.
+		if _, err = s.awaitHeader(s.ctx, leg.BlockNumber); err == nil {
+			missing, err = s.hasMissedOnChain(s.ctx, &leg)
+		}
+	}
 	switch {
 	case err != nil:
 		return refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
-	case landed != nil:
+	case !missing:
 		return refusal.AlreadyKnown.Because("the transaction is in a block")
 	}
 	return refused

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -59,7 +60,7 @@ func Mount(mux *http.ServeMux, network *config.Network, testNetwork TestNetwork)
 		files.ServeHTTP(w, r)
 	})
 	mux.HandleFunc("GET "+Path+"/overview", d.serveOverview)
-	mux.Handle("POST "+Path+"/rpc", jsonrpc.Handler(jsonrpc.Methods{"requestId": requestID, "inspect": d.inspect}))
+	mux.Handle("POST "+Path+"/rpc", jsonrpc.Handler(jsonrpc.Methods{"requestId": requestID, "inspect": inspect}))
 	if network.Genesis.Testing {
 		buttons := &controls{genesis: network.Genesis, network: testNetwork}
 		buttons.mount(mux)
@@ -98,14 +99,15 @@ func requestID(_ context.Context, p jsonrpc.Params) (any, error) {
 	return promise.RequestID([]common.Hash{tx}, common.Hash{}), nil
 }
 
-// inspect verifies a receipt against a list of signers, and returns the hash by which the oracles know its promise.
-func (d *dashboard) inspect(_ context.Context, p jsonrpc.Params) (any, error) {
+// inspect verifies a receipt against the result of keelhaul_network, and returns the hash by which the oracles know its
+// promise.
+func inspect(_ context.Context, p jsonrpc.Params) (any, error) {
 	var receipt promise.Receipt
-	var signers []common.Address
-	if err := p.Bind(&receipt, &signers); err != nil {
+	var network client.Network
+	if err := p.Bind(&receipt, &network); err != nil {
 		return nil, err
 	}
-	if err := receipt.Verify(d.network.Genesis.Domain(), signers); err != nil {
+	if err := network.Verify(&receipt); err != nil {
 		return nil, refusal.InvalidReceipt.Because("%v", err)
 	}
 	return receipt.Promise.Hash(), nil

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -92,5 +95,28 @@ func TestViewersShareAPollAndSeeNoAddress(t *testing.T) {
 	viewers.Wait()
 	if maxPolls := 1 + int64(time.Since(start)/overviewMaxAge); polls.Load() > maxPolls {
 		t.Errorf("the oracle was polled %d times, want at most %d", polls.Load(), maxPolls)
+	}
+}
+
+func TestARetiredKeysReceiptIsValidUpToItsLastDeadline(t *testing.T) {
+	g := rulestest.SmallGenesis()
+	game := rulestest.NewGame(t, g, t.TempDir())
+	receipt := game.Receipt(game.Promise(0, 40, game.Leg(rulestest.Ferrow, 1, 0, 1)), rulestest.SignerKey)
+	retired := rulestest.AddressOf(rulestest.SignerKey)
+	for lastDeadline, isValid := range map[string]bool{"0x28": true, "0x27": false} {
+		type object = map[string]any
+		network := object{
+			"domain": g.Domain(), "slotMs": "0x7d0", "settlementBlockMs": "0x3e8",
+			"chains":         []object{{"chainId": fmt.Sprintf("%#x", g.Chains[0].ChainID)}},
+			"retiredSigners": []object{{"address": retired, "lastDeadline": lastDeadline}},
+		}
+		var params jsonrpc.Params
+		text, _ := json.Marshal([]any{receipt, network})
+		if err := json.Unmarshal(text, &params); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := inspect(t.Context(), params); (err == nil) != isValid {
+			t.Errorf("with the last deadline %s: %v", lastDeadline, err)
+		}
 	}
 }

@@ -83,11 +83,12 @@ func (store *Store) eventsPage(
 	ctx context.Context, topic string, cursor *api.Cursor, selected map[common.Address]bool,
 ) (*pager, error) {
 	head := store.Head()
+	age := time.Since(head.published)
 	page := &pager{
 		store:    store.blocks,
 		task:     fairqueue.Of(ctx),
 		selected: selected,
-		Events:   api.Events{SettlementBlock: quantity(head.Height)},
+		Events:   api.Events{SettlementBlock: quantity(head.Height), AgeMs: quantity(age.Milliseconds())},
 	}
 	if cursor != nil {
 		page.Next = *cursor

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -185,5 +186,21 @@ func TestAPageCanBeLimitedToSeveralBeneficiaries(t *testing.T) {
 		if len(page.Items) != 2 || page.Items[0].Beneficiary[0] != 0 || page.Items[1].Beneficiary[0] != 2 {
 			t.Errorf("the %s are those of %v", topic, page.Items)
 		}
+	}
+}
+
+func TestAPageSaysForHowLongTheStoreHasHadItsBlock(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.EndBlock()
+	began := time.Now()
+	f := readyStoreOf(t, g, 1)
+	const least = 20 * time.Millisecond
+	time.Sleep(least)
+	result, err := f.getEvents(t.Context(), jsonrpc.Params{mustJSON(t, "verdicts")})
+	must(t, err)
+	var page api.Events
+	must(t, page.Decode(result.(jsonrpc.Encoded)))
+	if age := time.Duration(page.AgeMs) * time.Millisecond; age < least || age > time.Since(began) {
+		t.Errorf("after %v, the block's age is %v", time.Since(began), age)
 	}
 }

@@ -106,6 +106,7 @@ type Head struct {
 	rules.Tally
 	Collateral ledger.Totals
 	Superseded chan struct{} // closed when the Store has a newer Head
+	published  time.Time
 }
 
 // Open opens the Store of the named node in dir. If damage has left no checkpoint that fits the blocks, the Store
@@ -182,7 +183,7 @@ func (store *Store) MarkContradicted(head *Head) { store.contradicted.Store(head
 // publishHead replaces the Head with one of the current state, and wakes the goroutines that wait for a new Head.
 func (store *Store) publishHead() {
 	s := store.state
-	head := &Head{s.SettlementStatus(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{})}
+	head := &Head{s.SettlementStatus(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{}), time.Now()}
 	if old := store.head.Swap(head); old != nil {
 		close(old.Superseded)
 	}

@@ -24,7 +24,7 @@ export async function follow(getReceipt) {
     draw(step("", "Asking…"));
     const receipt = await getReceipt();
     const network = await callGateway("keelhaul_network");
-    const hash = await call("rpc", "inspect", receipt, network.signers);
+    const hash = await call("rpc", "inspect", receipt, network);
     let judged = false;
     while (!judged && isLatest()) {
       const { promise } = receipt;
@@ -51,7 +51,8 @@ export async function findReceipt(query) {
     throw new Error("Give a receipt as JSON, or a request id or transaction hash as 0x and 64 hex digits.");
   }
   let receipt = await callGateway("keelhaul_getReceipt", query);
-  receipt ??= await callGateway("keelhaul_getReceipt", await call("rpc", "requestId", query));
+  // A transaction whose promise broke may have a newer one, with another salt.
+  receipt ??= await callGateway("keelhaul_getReceipt", await call("rpc", "requestId", query), "latest");
   if (receipt) return receipt;
   throw new Error("The sequencers find a request for about a minute, by its id or by the hash of its only transaction. A bundle's leg or an older request may have a promise all the same: paste the receipt.");
 }

@@ -36,17 +36,38 @@ type Backoff struct {
 	AfterRound time.Duration
 }
 
-// Retry calls attempt with one endpoint after another, until attempt reports that it is done or ctx ends. Retry
-// reports whether an attempt was done. After a failed attempt, the pool prefers the next endpoint.
-func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url string) (done bool)) bool {
+// An Attempt says how one of Retry's attempts ended.
+type Attempt int
+
+const (
+	// Failed means that the endpoint gave no usable answer.
+	Failed Attempt = iota
+	// Inconclusive means that the endpoint works, but that its answer does not settle the call.
+	Inconclusive
+	// Done means that the call is settled.
+	Done
+)
+
+// Retry calls attempt with one endpoint after another, until an attempt is Done or ctx ends. Retry reports whether an
+// attempt was Done. The pool prefers the next endpoint once the preferred one has Failed, and any endpoint that settles
+// a call which another could not. An Inconclusive attempt changes nothing, or one call that no endpoint can settle
+// would keep sending all others to a dead one.
+func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url string) Attempt) bool {
 	urls := p.urls()
 	first := int(p.preferred.Load())
 	for tried := 0; ctx.Err() == nil; tried++ {
 		endpoint := (first + tried) % len(urls)
-		if attempt(urls[endpoint]) {
+		switch attempt(urls[endpoint]) {
+		case Done:
+			if tried > 0 {
+				p.preferred.Store(int32(endpoint))
+			}
 			return true
+		case Failed:
+			if preferred := p.preferred.Load(); int(preferred)%len(urls) == endpoint {
+				p.preferred.CompareAndSwap(preferred, int32((endpoint+1)%len(urls)))
+			}
 		}
-		p.preferred.Store(int32((endpoint + 1) % len(urls)))
 		pause := backoff.AfterAttempt
 		if (tried+1)%len(urls) == 0 {
 			pause += backoff.AfterRound

@@ -16,9 +16,12 @@ func TestRetryBacksOffAndStaysWithTheEndpointThatWorks(t *testing.T) {
 		backoff := Backoff{AfterAttempt: time.Second, AfterRound: 10 * time.Second}
 		began := time.Now()
 		var attempts []string
-		succeedFromTheFourth := func(url string) bool {
+		succeedFromTheFourth := func(url string) Attempt {
 			attempts = append(attempts, fmt.Sprint(url, " at ", time.Since(began)))
-			return len(attempts) >= 4
+			if len(attempts) < 4 {
+				return Failed
+			}
+			return Done
 		}
 		for range 2 {
 			if !pool.Retry(t.Context(), backoff, succeedFromTheFourth) {
@@ -32,7 +35,7 @@ func TestRetryBacksOffAndStaysWithTheEndpointThatWorks(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if pool.Retry(ctx, backoff, func(string) bool { return false }) {
+		if pool.Retry(ctx, backoff, func(string) Attempt { return Failed }) {
 			t.Fatal("Retry succeeded, although every attempt failed")
 		}
 	})

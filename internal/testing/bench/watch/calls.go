@@ -25,12 +25,12 @@ var errNotYet = errors.New("the node does not have it yet")
 // attempt go to one node, so that they see one state, and a node that is merely behind counts as failed.
 func retry(ctx context.Context, pool *rpcclient.Pool, attempt func(url string) error) error {
 	var lastFailure error
-	succeeded := pool.Retry(ctx, rpcclient.Backoff{AfterAttempt: retryDelay}, func(url string) bool {
-		err := attempt(url)
-		if err != nil {
+	succeeded := pool.Retry(ctx, rpcclient.Backoff{AfterAttempt: retryDelay}, func(url string) rpcclient.Attempt {
+		if err := attempt(url); err != nil {
 			lastFailure = fmt.Errorf("%s: %w", url, err)
+			return rpcclient.Failed
 		}
-		return err == nil
+		return rpcclient.Done
 	})
 	if succeeded {
 		return nil
