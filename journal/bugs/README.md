@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 256 bugs, 220 are fixed, 26 are partly fixed and 10 are open. The README's [known
+Of 257 bugs, 221 are fixed, 26 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -266,3 +266,4 @@ issues](../../README.md#known-issues) say what remains.
 | 254 | [`eth_getTransactionCount` at `{"blockNumber": "pending"}` leaves out promised transactions](254-pending-object-nonce.md) | fixed |
 | 255 | [Sequencers restored from a backup sign the last sequence numbers again, for other blocks](255-restore-signs-same-numbers-again.md) | fixed |
 | 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |
+| 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |

@@ -3,6 +3,7 @@ import { asKeelhaulError, KeelhaulError } from './errors.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
 import type { Network, Slot } from './network.js'
+import { Turns } from './pacing.js'
 import { type Call, Pipeline } from './pipeline.js'
 import type { Receipt } from './receipt.js'
 import { type Filter, type Judged, type Recorded, SettlementRecord, type Verdict } from './record.js'
@@ -27,7 +28,8 @@ export type KeelhaulConfig = {
 /**
  * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
  * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
- * next gateway, for up to ten seconds.
+ * next gateway, for up to ten seconds. Of the calls of `promise` and `getReceipt`, and the batches of `send`, 64 are
+ * under way at once. The others wait for their turn, and their ten seconds start then.
  */
 export type KeelhaulActions = {
   /**
@@ -96,24 +98,25 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
     const gateways = new Gateways(pool, record)
     const fees = new Fees(gateways)
+    const turns = new Turns()
     const pipelines = new Map<Address, Pipeline>()
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => gateways.slots(),
       promise: withReason(async (request) => {
         const clone = { ...cloneOptions(request), txs: [...request.txs] }
-        const [outcome] = (await gateways.promiseAll([clone])) as [Outcome<Receipt>]
+        const [outcome] = (await turns.take(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result
       }),
       send: withReason(async ({ calls, account = client.account, ...options }) => {
         const advice = 'send needs a local account; with any other, use sendTransaction and getReceipt'
         if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
-        const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, account)
+        const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, turns, account)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       }),
-      getReceipt: withReason(({ requestId }) => gateways.receipt(requestId)),
+      getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId))),
       getVerdict: withReason(({ receipt }) => record.verdict(receipt)),
       waitForVerdict: ({ receipt, signal }) => record.waitForVerdict(receipt, signal),
       claim: withReason(({ receipt }) => record.claim(receipt)),

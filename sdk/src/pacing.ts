@@ -1,5 +1,10 @@
 /** How long a loop may compute before it lets the event loop run. */
 const sliceMs = 10
+/**
+ * How many batches of requests a client works on at once. That many slices take well under the time for which a node
+ * may be silent, and that many connections are within what a gateway allows one address.
+ */
+const maxBatches = 64
 
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms))
@@ -15,5 +20,27 @@ export function pacer(): () => Promise<void> {
     if (performance.now() - resumedMs < sliceMs) return
     await sleep(0)
     resumedMs = performance.now()
+  }
+}
+
+/**
+ * Lets a client's batches take turns, oldest first. A batch's timeouts start only with its turn, so that they measure
+ * the network, and not the client's own backlog of signatures.
+ */
+export class Turns {
+  private running = 0
+  private readonly waiting: (() => void)[] = []
+
+  /** Runs `work` in its turn. The work must not wait for another turn. */
+  async take<T>(work: () => Promise<T>): Promise<T> {
+    if (this.running < maxBatches) this.running++
+    else await new Promise<void>((resolve) => this.waiting.push(resolve))
+    try {
+      return await work()
+    } finally {
+      const next = this.waiting.shift()
+      if (next) next()
+      else this.running--
+    }
   }
 }

@@ -3,7 +3,7 @@ import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { type Fees, max, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
-import { pacer } from './pacing.js'
+import { pacer, type Turns } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
 import { cloneOptions, type Options } from './verify.js'
 
@@ -63,6 +63,7 @@ export class Pipeline {
   constructor(
     private readonly gateways: Gateways,
     private readonly fees: Fees,
+    private readonly turns: Turns,
     private readonly account: LocalAccount,
   ) {}
 
@@ -80,7 +81,8 @@ export class Pipeline {
     this.outdated = new Set(this.nonces.keys())
     while (this.queue.length > 0) {
       const batch = this.takeBatch()
-      await this.sendBatch(batch).catch((error) => {
+      const sent = this.turns.take(() => this.sendBatch(batch))
+      await sent.catch((error) => {
         this.nonces.clear()
         for (const queued of batch) queued.reject(error)
       })

@@ -202,6 +202,24 @@ async function clientOf(t: TestContext, methods: Methods) {
   return createClient({ transport: http(url) }).extend(keelhaulActions()).keelhaul
 }
 
+test('a burst from many accounts takes turns', async (t) => {
+  let [signing, most] = [0, 0]
+  const keelhaul = await clientOf(t, { eth_getTransactionCount: () => 0n })
+  const sends = Array.from({ length: 100 }, () => {
+    const account = privateKeyToAccount(generatePrivateKey())
+    account.signTransaction = async () => {
+      most = Math.max(most, ++signing)
+      await new Promise((resolve) => setTimeout(resolve, 1000))
+      signing--
+      throw new Error('the signer declines')
+    }
+    const call = { chain: network.chains[0]?.name as string, to: account.address, tip: 0n }
+    return assert.rejects(keelhaul.send({ account, calls: [call] }), /the signer declines/)
+  })
+  await Promise.all(sends)
+  assert.ok(most <= 64, `${most} accounts signed at once`)
+})
+
 describe('unknown outcomes', { concurrency: true }, () => {
   const mayBeHeld = ['outcome_unknown', 'nonce_too_low']
   const cases: [string, string[], Hex, unknown, Reason][] = [
