@@ -38,6 +38,7 @@ package chain
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -167,7 +168,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.onSettlementStatus(now, from, m)
 		return
 	case *protocol.RelayedSettlementStatus:
-		c.finality.relay, c.finality.relayedAt = from, now
+		c.finality.noteRelay(now, from, m.Status)
 		c.onSettlementStatus(now, from, m.Status)
 		return
 	}
@@ -286,14 +287,12 @@ func (c *Chain) awaitsLegs(now time.Time) bool {
 }
 
 // hasTimeToWait reports whether a chain that has started can go on waiting, without making the legs that it does hold
-// miss their deadlines. A block that is a whole grace period overdue has missed them already, unless settlement was
-// down too, and then most of the grace period is left.
+// miss their deadlines. No clock can tell how near those are, because settlement may have been down too.
 func (c *Chain) hasTimeToWait(now time.Time) bool {
-	s := c.state
-	grace := time.Duration(s.genesis.GraceBlocks) * time.Duration(s.genesis.SettlementBlockMs) * time.Millisecond
-	overdue := c.overdue(now)
-	deadlineIsNear := overdue > grace*2/3 && overdue < grace
-	return now.Sub(c.catchUpStart) < grace/2 && !deadlineIsNear
+	g, height := c.state.genesis, c.finality.height
+	grace := time.Duration(g.GraceBlocks) * time.Duration(g.SettlementBlockMs) * time.Millisecond
+	deadlineIsNear := func(b *block) bool { return height < b.deadline && b.deadline <= height+g.GraceBlocks/3 }
+	return now.Sub(c.catchUpStart) < grace/2 && !slices.ContainsFunc(c.state.unsealed, deadlineIsNear)
 }
 
 // overdue returns how long ago the next seal was due. It is negative if that seal is still to come.

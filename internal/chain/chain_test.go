@@ -441,7 +441,8 @@ func TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers(t *testing.
 	r.finality.members = []string{"l1", "l2"}
 	r.seal()
 	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
-	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: &protocol.SettlementStatus{Chains: noneFinal}})
+	status := &protocol.SettlementStatus{Chains: noneFinal, AskedMs: uint64(r.now.UnixMilli())}
+	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: status})
 	r.run(repostTimeout + tick)
 	var asked, posted bool
 	for _, s := range r.outbox {
@@ -455,6 +456,36 @@ func TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers(t *testing.
 	chains := []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}
 	r.deliver("l2", &protocol.RelayedSettlementStatus{Status: &protocol.SettlementStatus{Chains: chains}})
 	want(t, "final", r.state.final, 1)
+}
+
+func TestAChainPostsOverTheLinkToSettlementThatLagsLeast(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		leaderLag, l2Lag, l3Lag time.Duration
+		receiver                string
+	}{
+		{33 * time.Second, 10 * ms, 20 * time.Second, "l2"},
+		{33 * time.Second, 20 * time.Second, 700 * ms, "l3"},
+		{700 * ms, time.Second, time.Second, "l1"},
+	} {
+		r := newReadyRig(t)
+		r.finality.members = []string{"l1", "l2", "l3"}
+		r.seal()
+		answer := func(lag time.Duration) *protocol.SettlementStatus {
+			noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+			return &protocol.SettlementStatus{Chains: noneFinal, AskedMs: uint64(r.now.Add(-lag).UnixMilli())}
+		}
+		r.outbox = nil
+		for range 10 {
+			r.deliver("l1", answer(c.leaderLag))
+			r.deliver("l2", &protocol.RelayedSettlementStatus{Status: answer(c.l2Lag)})
+			r.deliver("l3", &protocol.RelayedSettlementStatus{Status: answer(c.l3Lag)})
+			r.run(statusInterval)
+		}
+		receivers, _ := drain[protocol.PostBlocks](r)
+		want(t, "receivers", fmt.Sprint(slices.Compact(receivers)), "["+c.receiver+"]")
+		want(t, "asks through the followers", !r.finality.hearsLeader(r.now), true)
+	}
 }
 
 func TestAChainPostsThroughNoFollowerThatPassesOnNoStatus(t *testing.T) {

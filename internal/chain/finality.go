@@ -28,15 +28,16 @@ type finality struct {
 	members  []string            // the names of the settlement members
 	askedAt  time.Time           // when the chain last asked for the settlement status
 	leader   string              // the member that last answered as settlement's leader
-	heardAt  time.Time           // when it did
+	heardAt  time.Time           // when the chain asked the question that it answered
 	height   uint64              // the settlement height in the last status, which a follower may have passed on
 	statuses uint64              // how many statuses have come, stale ones aside
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
 
-	relay     string    // the follower that last passed on a status
-	relayedAt time.Time // when it did
+	relay        string    // the follower that passed on the answer to the newest question
+	relayedAt    time.Time // when it did
+	relayAskedAt time.Time // when the chain asked that question
 }
 
 // A RebuildTarget names the final block that a rebuild must reach, and the nodes to fetch it from.
@@ -74,24 +75,37 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 		return
 	}
 	f.askedAt = now
+	want := &protocol.WantSettlementStatus{ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli())}
 	for _, member := range f.members {
-		c.net.Send(member, &protocol.WantSettlementStatus{ViaFollowers: !f.hearsLeader(now)})
+		c.net.Send(member, want)
 	}
 }
 
-// hearsLeader reports whether the chain's own link to settlement's leader works.
+// hearsLeader reports whether the chain's own link to settlement's leader works, and does not lag.
 func (f *finality) hearsLeader(now time.Time) bool {
 	return now.Sub(f.heardAt).Abs() < protocol.RelayAfter
 }
 
-// receiver returns the member to post to: the leader, unless only a follower's way to it is known to work. A post
-// through a follower shares a link with settlement's Raft messages. The relayed statuses come over that link too, so
-// such posts stop as soon as they hold it up.
+// receiver returns the member to post to: the leader, unless the link to it fails and a follower's way is quicker. A
+// post through a follower shares a link with settlement's Raft messages. The relayed statuses come over that link too,
+// so such posts stop as soon as they hold it up.
 func (f *finality) receiver(now time.Time) string {
-	if !f.hearsLeader(now) && now.Sub(f.relayedAt).Abs() < protocol.RelayAfter {
+	if !f.hearsLeader(now) && f.hearsRelay(now) && f.relayAskedAt.After(f.heardAt) {
 		return f.relay
 	}
 	return f.leader
+}
+
+// hearsRelay reports whether the follower f.relay still passes on statuses.
+func (f *finality) hearsRelay(now time.Time) bool {
+	return now.Sub(f.relayedAt).Abs() < protocol.RelayAfter
+}
+
+// noteRelay notes a status that a follower has passed on, unless another follower is quicker.
+func (f *finality) noteRelay(now time.Time, from string, status *protocol.SettlementStatus) {
+	if askedAt := status.AskedAt(now); !f.hearsRelay(now) || !askedAt.Before(f.relayAskedAt) {
+		f.relay, f.relayedAt, f.relayAskedAt = from, now, askedAt
+	}
 }
 
 // noteLeader notes a status that came from settlement's leader itself, unless a newer one has overtaken it.
@@ -103,7 +117,7 @@ func (f *finality) noteLeader(now time.Time, from string, status *protocol.Settl
 		f.posted = 0 // The new leader may not have received what was posted to the old one.
 	}
 	f.leader = from
-	f.heardAt = now
+	f.heardAt = status.AskedAt(now)
 }
 
 // onSettlementStatus checks the chain's blocks against settlement's final block, and sets the chain's phase by the

@@ -64,8 +64,9 @@ type legRun struct {
 	sequence  promise.Sequence // the highest sequence number that the chain had received
 	digest    common.Hash      // the digest of the accounts after the last leg
 	legs      []storedLeg
-	// basis is the latest that had come with legs. The log records of earlier versions end before it.
-	basis protocol.Basis
+	// The log records of earlier versions end before these fields.
+	basis    protocol.Basis // the latest that had come with legs
+	deadline uint64         // as in protocol.Legs
 }
 
 // A storedLeg is a leg as the log holds it. The zero storedLeg stands for a void position.
@@ -99,7 +100,8 @@ func (r *legRun) appendTo(b []byte) []byte {
 		b = append(b, r.legs[i].from[:]...)
 		b = wire.AppendBytes(b, r.legs[i].raw)
 	}
-	return wire.AppendUint(wire.AppendUint(b, r.basis.Index), r.basis.Term)
+	b = wire.AppendUint(wire.AppendUint(b, r.basis.Index), r.basis.Term)
+	return wire.AppendUint(b, r.deadline)
 }
 
 // decodeRun decodes a run record. The transaction bodies of the result point into record.
@@ -114,6 +116,7 @@ func decodeRun(record []byte) (*legRun, error) {
 	}
 	if in.More() {
 		r.basis = protocol.Basis{Index: in.Uint(), Term: in.Uint()}
+		r.deadline = in.Uint()
 	}
 	if h.kind != runRecord || len(r.legs) == 0 || in.More() {
 		in.Fail()

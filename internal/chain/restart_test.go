@@ -75,10 +75,19 @@ func TestALostLegIsSealedHoweverLongTheSequencersAreAway(t *testing.T) {
 	}
 }
 
+// heldDeadline is the deadline of the leg in newRigThatHoldsALeg.
+const heldDeadline = 32
+
 // newRigThatHoldsALeg returns a chain that has started with one leg of block 1, and whose sequencers are away.
+// Settlement is at height 0.
 func newRigThatHoldsALeg(t *testing.T, overdue time.Duration) *rig {
 	r := newRig(t)
-	r.state.acceptLegs(&VerifiedLegs{Legs: &protocol.Legs{Block: 1, Txs: [][]byte{alice.pay(0)}}}, r, new(Counts))
+	legs := &protocol.Legs{Block: 1, Deadline: heldDeadline, Txs: [][]byte{alice.pay(0)}}
+	r.state.acceptLegs(&VerifiedLegs{Legs: legs}, r, new(Counts))
+	var err error
+	if r.state, err = r.restore(nil); err != nil {
+		t.Fatal(err)
+	}
 	r.now = r.now.Add(slot + overdue)
 	r.settlementStatus(0, 0)
 	return r
@@ -122,9 +131,28 @@ func TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers(t *testing.T) {
 }
 
 func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T) {
-	r := newRigThatHoldsALeg(t, 18*time.Second)
-	r.run(2*time.Second + tick)
-	want(t, "sealed", r.sealed(), 1)
+	for _, outage := range []time.Duration{0, 35 * time.Second} { // how long settlement was down too
+		r := newRigThatHoldsALeg(t, outage+18*time.Second)
+		for blocksLeft := uint64(12); blocksLeft >= 10; blocksLeft-- {
+			want(t, "sealed early", r.sealed(), 0)
+			noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+			r.deliver("l1", &protocol.SettlementStatus{Height: heldDeadline - blocksLeft, Chains: noneFinal})
+			r.run(tick)
+		}
+		want(t, "sealed", r.sealed(), 1)
+	}
+}
+
+func TestARestartedChainWaitsForItsLostLegsHoweverLongSettlementWasDownToo(t *testing.T) {
+	for _, outage := range []time.Duration{8 * time.Second, 18 * time.Second, 22 * time.Second, time.Minute} {
+		r := newRigThatHoldsALeg(t, outage)
+		r.run(restartWait - time.Second)
+		r.pingAll(protocol.Cursor{Block: 1, Next: 2})
+		r.run(tick)
+		r.legs(1, 1, alice.pay(1))
+		r.run(catchUpLimit)
+		wantHashes(t, r.state.block(1).Hashes, alice.pay(0), alice.pay(1))
+	}
 }
 
 func TestLegsForLaterBlocksDoNotProlongTheWaitOfARestartedChain(t *testing.T) {

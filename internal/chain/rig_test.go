@@ -161,7 +161,7 @@ func (r *rig) settlementStatusWithHash(final promise.BlockNumber, hash common.Ha
 	if b := r.state.block(accepted); b != nil {
 		chains[0].AcceptedHash = b.hash
 	}
-	r.deliver("l1", &protocol.SettlementStatus{Chains: chains})
+	r.deliver("l1", &protocol.SettlementStatus{Chains: chains, AskedMs: uint64(r.now.UnixMilli())})
 }
 
 // run advances the clock by d, one tick at a time.

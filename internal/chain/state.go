@@ -49,6 +49,7 @@ type block struct {
 	hash        common.Hash  // set at the seal
 	transfers   transferList // what the block's legs did to the accounts
 	bytes       uint64       // the total size of the block's transactions
+	deadline    uint64       // the settlement height by which the block must be final; 0 if unknown
 	firstRecord uint64       // the number of the block's first log record
 	resume      uint64       // the first log record that later blocks need; set at the seal
 }
@@ -167,7 +168,7 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	}
 	txs := legs.txsFrom(repeats, s.rules())
 	r := legRun{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, basis: s.basis}
-	r.legs = s.legBuffer[:0]
+	r.deadline, r.legs = legs.Deadline, s.legBuffer[:0]
 	for group := range slices.Chunk(txs, prefetchGroup) {
 		s.prefetchAccounts(group)
 		for i := range group {
@@ -266,6 +267,7 @@ func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 // to the state.
 func (s *State) endRun(b *block, r *legRun, record uint64) {
 	b.Header.StateDigest = r.digest
+	b.deadline = r.deadline
 	if r.start.Next == 0 {
 		b.firstRecord = record
 		s.unsealed = append(s.unsealed, b)

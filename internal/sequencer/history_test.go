@@ -174,3 +174,18 @@ func TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive(t *testing.T) {
 		t.Fatal("the leader hands over to a replica that cannot sign")
 	}
 }
+
+func TestASequencerWhoseLinkToSettlementsLeaderLagsAsksThroughTheFollowers(t *testing.T) {
+	for lag, wantsRelay := range map[time.Duration]bool{time.Millisecond: false, 20 * time.Second: true} {
+		c := newCluster(t)
+		leader := c.leader()
+		status := *leader.settlement
+		status.AskedMs = uint64(c.now.Add(-lag).UnixMilli())
+		leader.Receive(c.now, "settlement", &status)
+		c.inFlight = nil
+		leader.askForSettlementStatus()
+		if got := c.inFlight[0].message.(*protocol.WantSettlementStatus).ViaFollowers; got != wantsRelay {
+			t.Errorf("after an answer that took %v, it asks through the followers: %t", lag, got)
+		}
+	}
+}

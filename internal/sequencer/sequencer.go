@@ -75,7 +75,7 @@ type Sequencer struct {
 
 	settlement   *protocol.SettlementStatus // the newest settlement status, or nil before the first
 	settlementAt time.Time                  // when the height of that status was first seen
-	// directStatusAt is when settlement's leader itself last sent a status that this replica kept.
+	// directStatusAt is when this replica asked for the last status that it kept from settlement's leader itself.
 	directStatusAt time.Time
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
 	awaited    awaitedStatement

@@ -10,7 +10,10 @@ import (
 
 // askForSettlementStatus asks every settlement member for what has become final since the book's final blocks.
 func (s *Sequencer) askForSettlementStatus() {
-	want := &protocol.WantSettlementStatus{ViaFollowers: s.now.Sub(s.directStatusAt) >= protocol.RelayAfter}
+	want := &protocol.WantSettlementStatus{
+		ViaFollowers: s.now.Sub(s.directStatusAt) >= protocol.RelayAfter,
+		SentMs:       uint64(s.now.UnixMilli()),
+	}
 	for i := range s.chains {
 		want.Final = append(want.Final, s.book.Final(i))
 	}
@@ -40,7 +43,7 @@ func (s *Sequencer) sendStatements(member string, want *protocol.WantStatements)
 func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
 	s.shareSettlementStatus(status)
 	if s.settlement == status {
-		s.directStatusAt = s.now
+		s.directStatusAt = status.AskedAt(s.now)
 	}
 }
 

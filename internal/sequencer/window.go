@@ -5,6 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -34,12 +35,8 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 		return admission.BlockWindow{}
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
-	window := admission.BlockWindow{HeldAfter: status.Final, Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
-	for _, held := range status.Held {
-		if held.Block <= window.Due {
-			window.Held = append(window.Held, held)
-		}
-	}
+	window := admission.BlockWindow{Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
+	window.HeldAfter, window.Held = s.heldLegs(chain, &status, window.Due)
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
 	firstUnfinal := s.settlement.Chains[chain].Final + 1
 	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
@@ -83,6 +80,30 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
 	return window
+}
+
+// heldLegs returns BlockWindow.HeldAfter and BlockWindow.Held. After a long stall, the chain has forgotten blocks that
+// the book does not know to be final, and the book learns that only after it has decided the held entries. So the
+// settlement status stands in for the chain. One that lacks those blocks is stale, or is about to be replaced.
+func (s *Sequencer) heldLegs(
+	chain int, status *protocol.ChainStatus, due promise.BlockNumber,
+) (after promise.BlockNumber, held []protocol.Cursor) {
+	after = status.Final
+	finality := &s.settlement.Chains[chain]
+	if finality.Final >= after {
+		after = min(after, s.book.Final(chain))
+	}
+	for _, inclusion := range finality.Inclusions {
+		if after < inclusion.Block && inclusion.Block <= status.Final {
+			held = append(held, protocol.Cursor{Block: inclusion.Block, Next: inclusion.End})
+		}
+	}
+	for _, cursor := range status.Held {
+		if cursor.Block <= due {
+			held = append(held, cursor)
+		}
+	}
+	return after, held
 }
 
 // marginForCatchUp returns the least time from a cut-off to its seal, on account of a follower that is or was behind.

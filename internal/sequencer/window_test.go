@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
 func TestNoBlockIsOpenBeforeTheGenesisTime(t *testing.T) {
@@ -92,4 +93,37 @@ func TestNoBlockIsOpenWhileTheBookHasClosedBlocksAheadOfTheChainsClock(t *testin
 	r.run(8 * time.Second)
 	r.answerPings()
 	r.expectWindow(t, "once the clock has reached the closed blocks", true, false) // No block is final in this rig.
+}
+
+// The chain has forgotten the block by the end of the stall, and the book has not learned that it is final.
+func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T) {
+	for included, want := range []refusal.Reason{refusal.SenderRecovering, refusal.None} {
+		c := newCluster(t)
+		block := c.propose()
+		c.run(50 * time.Millisecond)
+		c.stalled = true
+		c.propose()
+		c.heldLegs = nil
+		c.loses = func(sent envelope) bool {
+			switch m := sent.message.(type) {
+			case *protocol.Pong:
+				m.Forgotten = max(m.Sealed, 8) - 8
+			case *protocol.SettlementStatus:
+				m.Accepted = 1
+				m.Height = uint64(c.now.UnixMilli()-c.network.Genesis.TimeMs) / 1000
+				m.Chains[0].Final = c.network.Genesis.BlockAt(0, c.now.UnixMilli())
+				if m.Chains[0].Final >= block && included > 0 {
+					m.Chains[0].Inclusions = []protocol.Inclusion{{Block: block, End: 1}}
+				}
+			}
+			return false
+		}
+		c.run(24 * time.Second)
+		c.stalled = false
+		c.run(time.Second)
+		reply := c.parts[len(c.parts)-1]
+		if got := reply.Decisions.List[0].Refusal; reply.Submit.Frame != 1 || got != want {
+			t.Errorf("with %d legs in the block, frame %d got %v, want %v", included, reply.Submit.Frame, got, want)
+		}
+	}
 }

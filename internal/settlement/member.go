@@ -14,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -136,7 +135,7 @@ func (m *Member) gather(now time.Time, from string, message any) {
 		}
 	case *protocol.WantSettlementStatus:
 		if m.ready {
-			m.net.Send(from, m.status(message.Final))
+			m.net.Send(from, m.status(message))
 		}
 	}
 }
@@ -335,9 +334,10 @@ func (m *Member) nextChain(queues [][]record.Rollup, taken []uint64) int {
 }
 
 // status returns the writer's settlement status, with what the machine has accepted since. It leaves out the inclusions
-// up to each chain's block in known, which the asker has, and all those of a chain that known lacks.
-func (m *Member) status(known []promise.BlockNumber) *protocol.SettlementStatus {
+// up to each chain's block in want.Final, which the asker has, and all those of a chain that want.Final lacks.
+func (m *Member) status(want *protocol.WantSettlementStatus) *protocol.SettlementStatus {
 	status := *m.machine.writer.SettlementStatus()
+	status.AskedMs = want.SentMs
 	status.Accepted = m.machine.next() - 1
 	status.Basis = m.machine.Basis
 	status.Chains = slices.Clone(status.Chains)
@@ -345,8 +345,8 @@ func (m *Member) status(known []promise.BlockNumber) *protocol.SettlementStatus 
 		c := &status.Chains[chain]
 		c.Accepted, c.AcceptedHash = m.machine.Chains[chain].Number, m.machine.Chains[chain].Hash
 		c.After = math.MaxUint64
-		if chain < len(known) {
-			c.After = known[chain]
+		if chain < len(want.Final) {
+			c.After = want.Final[chain]
 		}
 		firstNew := sort.Search(len(c.Inclusions), func(i int) bool { return c.Inclusions[i].Block > c.After })
 		c.Inclusions = c.Inclusions[firstNew:]

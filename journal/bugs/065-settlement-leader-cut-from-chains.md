@@ -8,6 +8,7 @@
 - **Fix:** Followers relay. A chain that does not hear the leader posts through one (bug 215). A chain or sequencer that
   has had no status from the leader for 500 ms asks through the followers, and the leader asks such a sequencer for
   statements the same way. Handing over the lead would not help if each member were cut from another chain.
+  A link that only lags was left; see bug 256.
 - **Cost:** A new message and a new field on the wire.
 - **Test:** `TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower` and
   `TestAChainThatSettlementsLeaderDoesNotAnswerTurnsToTheFollowers`, which fail without the fix. The tester's script now

@@ -6,7 +6,8 @@
 - **Cause:** The chain took any majority's Pings as proof that it lacked no leg. A restarted sequencer's book lacks the
   last entries until a new leader has decided them again.
 - **Fix:** A Ping says whether its replica is behind, which includes having inherited entries that are undecided. A
-  restarted chain waits for a majority that is not, within the limit of bug 4.
+  restarted chain waits for a majority that is not, within the limit of bug 4. That limit was wrong after a long outage;
+  see bug 258.
 - **Cost:** A new field in `Ping`, within wire version 7. A chain that starts while the sequencers have no leader seals
   nothing for up to 15 s.
 - **Test:** `TestARestartedChainDoesNotTrustSequencersThatHaveRestartedToo` and

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 257 bugs, 221 are fixed, 26 are partly fixed and 10 are open. The README's [known
+Of 261 bugs, 225 are fixed, 26 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -265,5 +265,9 @@ issues](../../README.md#known-issues) say what remains.
 | 253 | [A stream that is opened during a long outage of settlement ends in `pruned`, though it has missed nothing](253-new-stream-pruned-after-outage.md) | fixed |
 | 254 | [`eth_getTransactionCount` at `{"blockNumber": "pending"}` leaves out promised transactions](254-pending-object-nonce.md) | fixed |
 | 255 | [Sequencers restored from a backup sign the last sequence numbers again, for other blocks](255-restore-signs-same-numbers-again.md) | fixed |
+| 256 | [If only settlement's leader has a lagging link from the chains, kept promises are paid as broken](256-lagging-link-to-settlement-leader.md) | fixed |
+| 257 | [After a long outage, a chain that has every leg waits for the sequencers until the deadline has passed](257-restarted-chain-waits-past-deadline.md) | fixed |
+| 258 | [After a power cut of 20 to 30 s, a chain does not wait for the sequencers, and held receipts break](258-power-cut-of-22s.md) | fixed |
+| 259 | [After a disk stall of over 18 s, senders whose leg missed its block get promises that must break](259-long-stall-sells-behind-missed-leg.md) | fixed |
 | 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |
 | 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |

@@ -314,7 +314,8 @@ type Legs struct {
 	First    promise.Position
 	Sequence promise.Sequence // the promise of the last transaction
 	Basis    Basis
-	Leading  bool // the sender is the leader
+	Deadline uint64 // the earliest of the promises in Block
+	Leading  bool   // the sender is the leader
 	Txs      [][]byte
 }
 
@@ -412,8 +413,9 @@ type WantSettlementStatus struct {
 	// Inclusions.
 	Final []promise.BlockNumber
 	// ViaFollowers asks a member that does not lead to pass the question on, and the leader's answer back. The sender
-	// sets it once it has had no status from the leader itself for RelayAfter.
+	// sets it unless the leader itself has answered a question of the last RelayAfter.
 	ViaFollowers bool
+	SentMs       uint64 // the sender's clock
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
@@ -449,11 +451,19 @@ type SettlementStatus struct {
 
 	// Basis is the latest that came with an accepted statement.
 	Basis Basis `rlp:"optional"`
+	// AskedMs is the SentMs of the question.
+	AskedMs uint64 `rlp:"optional"`
+}
+
+// AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
+// steady flow of answers, and only this time shows how late they are.
+func (s *SettlementStatus) AskedAt(now time.Time) time.Time {
+	return now.Add(-now.Sub(time.UnixMilli(int64(s.AskedMs))).Abs())
 }
 
 // ForBook returns a copy for the sequencers' log, whose format has only the fields up to Withdrawing.
 func (s SettlementStatus) ForBook() *SettlementStatus {
-	s.Basis = Basis{}
+	s.Basis, s.AskedMs = Basis{}, 0
 	return &s
 }
 

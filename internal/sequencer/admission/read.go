@@ -132,7 +132,7 @@ func (b *Book) CommitCursor(chain int) protocol.Cursor {
 func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Legs {
 	c := b.chains[chain]
 	for _, block := range c.blocks {
-		m := protocol.Legs{After: after, Block: block.Number}
+		m := protocol.Legs{After: after, Block: block.Number, Deadline: block.Deadline}
 		if block.Number == after.Block {
 			m.First = after.Next
 		}
