@@ -320,6 +320,8 @@ func (s *Sequencer) placeAnew() {
 	}
 	entry := s.newEntry()
 	entry.PlacesAnew = true
+	// Until an override has skipped them, the next numbers may be those of lost promises. So the requests are refused.
+	entry.Stale = entry.Stale || s.overridePending()
 	s.proposeEntry(entry)
 	s.leadership.placingAnew = true
 	s.placeAnewCount++

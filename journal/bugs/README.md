@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 261 bugs, 225 are fixed, 26 are partly fixed and 10 are open. The README's [known
+Of 262 bugs, 225 are fixed, 27 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -271,3 +271,4 @@ issues](../../README.md#known-issues) say what remains.
 | 259 | [After a disk stall of over 18 s, senders whose leg missed its block get promises that must break](259-long-stall-sells-behind-missed-leg.md) | fixed |
 | 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |
 | 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |
+| 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | partly fixed |

@@ -582,3 +582,42 @@ func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
 		}
 	}
 }
+
+// overrideFromDeposedLeader loses a promise, and goes on from a deposed leader whose log ends with another attempt
+// at the same number. It returns an error if the record then holds a promise that conflicts with the lost one.
+func overrideFromDeposedLeader(t *testing.T, survivorRestarts bool) error {
+	s := newStory(t)
+	backup := s.backUp()
+	sequencers := s.nodesOf(config.Sequencer)
+	s.disconnect(sequencers, s.nodesOf(config.Settlement), 600)
+	s.disconnect(sequencers[:1], sequencers[1:], 600)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	if survivorRestarts {
+		s.restartFrom(func() {})
+	}
+	for i, lost := range s.sequencers[1:] {
+		lost.kill(true)
+		backup[i+1]()
+		lost.revive()
+	}
+	s.judge.forgetLog()
+	s.overrideFirst(2)
+	s.runFor(5000)
+	for _, violation := range s.violations {
+		if violation.Rule == Unique {
+			return errors.New(violation.Detail)
+		}
+	}
+	return nil
+}
+
+func TestAnOverrideMakesNoNewPromiseUnderALostNumber(t *testing.T) {
+	if err := overrideFromDeposedLeader(t, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// After its restart, the survivor must assume that it has signed the last entries of its log.
+func TestAnOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	knownbug.Expect(t, 262, func() error { return overrideFromDeposedLeader(t, true) })
+}
