@@ -296,6 +296,17 @@ func (c *cluster) propose() (open promise.BlockNumber) {
 // proposeOn is like propose, for any chain and nonce.
 func (c *cluster) proposeOn(chain int, nonce uint64) (open promise.BlockNumber) {
 	c.t.Helper()
+	c.submitOn(chain, nonce)
+	leader := c.leader()
+	if len(leader.serving.queue) > 0 {
+		c.t.Fatal("the leader has not proposed the frame")
+	}
+	return leader.blockWindow(chain, 0).First
+}
+
+// submitOn gives the leader a frame with one transfer, which the leader may queue.
+func (c *cluster) submitOn(chain int, nonce uint64) {
+	c.t.Helper()
 	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[chain].ChainID, nonce)))
 	if err != nil {
 		c.t.Fatal(err)
@@ -311,10 +322,6 @@ func (c *cluster) proposeOn(chain int, nonce uint64) (open promise.BlockNumber) 
 	})
 	c.frames++
 	leader.Flush(c.now)
-	if len(leader.serving.queue) > 0 {
-		c.t.Fatal("the leader has not proposed the frame")
-	}
-	return leader.blockWindow(chain, 0).First
 }
 
 // promisedBlocks returns the block of each promise that a leader has passed on to be signed.

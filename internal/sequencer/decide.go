@@ -48,7 +48,9 @@ const (
 	commitAllowance = 50 * time.Millisecond
 	// maxCommitMargin bounds the commit margin, which is the time by which cut-offs are moved earlier while commits are
 	// slow. The rest of maxExtraMargin is left for a chain's backlog.
-	maxCommitMargin = 1500 * time.Millisecond
+	maxCommitMargin = 1800 * time.Millisecond
+	// verySlowCommit is the time of a commit, or the commit margin, above which the disks count as very slow.
+	verySlowCommit = time.Second
 	// closingCommitMargin exceeds maxExtraMargin, so as a commit margin it closes every block window, and requests are
 	// refused.
 	closingCommitMargin = maxExtraMargin + time.Millisecond
@@ -100,7 +102,12 @@ type leadership struct {
 
 	// commitMargin is how much earlier blocks close because commits are slow. It is zero while commits are fast.
 	commitMargin time.Duration
+	// verySlowAt is when a very slow commit last ended.
+	verySlowAt time.Time
 }
+
+// disksAreVerySlow reports whether commit after commit takes over verySlowCommit.
+func (leader *leadership) disksAreVerySlow() bool { return leader.commitMargin > verySlowCommit }
 
 // Apply is part of raftlog.StateMachine. Apply holds a committed entry, and decides the earlier entries that the new
 // entry declares to be decided.
@@ -178,12 +185,12 @@ func (s *Sequencer) confirmNext() {
 			s.resolveInherited()
 		}
 	case s.isLate(source):
-		leader.adjustCommitMargin(source, elapsed(source.proposal.at, s.now), true)
+		leader.adjustCommitMargin(source, s.now, true)
 		s.placeAnew()
 	default:
 		s.askForPermits(s.lastOnTime())
 		if s.hasPermit(source.at.Index) {
-			leader.adjustCommitMargin(source, elapsed(source.proposal.at, s.now), false)
+			leader.adjustCommitMargin(source, s.now, false)
 			leader.confirmed = source.at.Index
 		}
 	}
@@ -296,12 +303,27 @@ func (s *Sequencer) isLate(source *heldEntry) bool {
 
 // adjustCommitMargin makes the commit margin follow the time that commits take. One stall says nothing about the next
 // commit, so one late entry never raises the margin. But if the entry that places others anew is late too, the disks
-// are slow, and without a margin no entry would ever be on time.
-func (leader *leadership) adjustCommitMargin(source *heldEntry, took time.Duration, late bool) {
+// are slow, and without a margin no entry would ever be on time. The same holds if one very slow commit follows
+// another, even with quick ones between them.
+func (leader *leadership) adjustCommitMargin(source *heldEntry, now time.Time, late bool) {
+	took := elapsed(source.proposal.at, now)
+	pause := source.proposal.at.Sub(leader.verySlowAt)
+	followsVerySlow := pause >= 0 && pause < verySlowCommit
+	isVerySlow := took > verySlowCommit
+	if isVerySlow {
+		leader.verySlowAt = now
+	}
+	staysSlow := source.PlacesAnew || (isVerySlow && followsVerySlow)
 	allowedCommit := took * 3 / 2 // The next commit may take 1.5 times as long as this one.
 	enough := max(allowedCommit-commitAllowance, 0)
+	if took <= maxCommitMargin {
+		enough = min(enough, maxCommitMargin) // Block windows that were closed open again.
+	}
 	switch {
-	case !late || !source.PlacesAnew:
+	case !isVerySlow && followsVerySlow && leader.disksAreVerySlow():
+		// One quick commit does not show that the disks have recovered.
+		leader.commitMargin = min(leader.commitMargin, maxCommitMargin)
+	case !late || !staysSlow:
 		// The commit was on time, or was a single stall, so the margin can only shrink.
 		leader.commitMargin = min(leader.commitMargin, enough)
 	case source.proposal.commitMargin < maxCommitMargin:

@@ -354,6 +354,37 @@ func TestALeaderThatIsShortOfCoresKeepsTheLead(t *testing.T) {
 	})
 }
 
+func TestDisksThatStayVerySlowServeAfterTheFirstCommits(t *testing.T) {
+	c := newCluster(t)
+	c.writeTime = 1600 * time.Millisecond
+	submitFor := func(d time.Duration) {
+		for end := c.now.Add(d); c.now.Before(end); c.run(100 * time.Millisecond) {
+			c.submitOn(0, c.frames)
+		}
+	}
+	submitFor(8 * time.Second)
+	sent := int(c.frames)
+	submitFor(3500 * time.Millisecond)
+	if promised := int(c.leader().book.NextSequence - 1); promised < sent {
+		t.Errorf("%d of %d requests have a promise 3.5 s after the last of them", promised, sent)
+	}
+}
+
+func TestALeaderWhoseStallEndsAMomentLaterKeepsTheLead(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.stalled, leader.slow = true, true
+	c.propose()
+	c.run(1600 * time.Millisecond)
+	c.stalled = false
+	c.run(100 * time.Millisecond)
+	leader.slow = false
+	c.run(recoveryTime)
+	if c.leader() != leader {
+		t.Errorf("%s has handed over", leader.name)
+	}
+}
+
 func TestDisksThatTakeSecondsServeNothingInTime(t *testing.T) {
 	c := newCluster(t)
 	c.writeTime = 1600 * time.Millisecond

@@ -15,6 +15,8 @@ const (
 	entrySpacing = 600 * time.Microsecond
 	// fullEntryBytes is the size of a full entry, which takes no further frame.
 	fullEntryBytes = 256 << 10
+	// loneEntryBytes replaces fullEntryBytes while the disks are so slow that only one entry is in flight.
+	loneEntryBytes = 1 << 20
 	// joinedFrameBytes bounds a frame that is made by joining others. It is about a hundred ordinary requests.
 	joinedFrameBytes = 64 << 10
 	// maxEntriesInFlight bounds the entries that are proposed and not yet decided.
@@ -125,7 +127,11 @@ func (s *Sequencer) proposeNext() bool {
 		entry.Settlement = s.settlement.ForBook()
 		serving.nextSettlementHeight = s.settlement.Height + 1
 	}
-	entry.Frames = serving.dequeue(s.now, s.Replica.Last().Index+1)
+	fullBytes := fullEntryBytes
+	if s.leadership.disksAreVerySlow() {
+		fullBytes = loneEntryBytes
+	}
+	entry.Frames = serving.dequeue(s.now, s.Replica.Last().Index+1, fullBytes)
 	s.chargeLog(entry.Frames)
 	serving.proposedAt = s.now
 	serving.mayProposeCleanup = false
@@ -150,6 +156,9 @@ func (s *Sequencer) logHasRoom() bool {
 	inFlight := s.undecided()
 	if inFlight == 0 {
 		return true
+	}
+	if leader.disksAreVerySlow() {
+		return false // An entry that waited for the write before it would take twice as long, and be late.
 	}
 	pipelineFull := inFlight >= maxEntriesInFlight || serving.proposedBytes >= maxBytesInFlight
 	gathered := serving.queuedBytes >= fullEntryBytes || s.now.Sub(serving.proposedAt) >= entrySpacing
@@ -214,9 +223,9 @@ type loggedFrame struct {
 
 // dequeue returns the frames for the entry that will get the given index. The frames' replies wait in
 // serving.proposed until the entry is decided.
-func (serving *servingState) dequeue(now time.Time, entry uint64) (frames [][]byte) {
+func (serving *servingState) dequeue(now time.Time, entry uint64, fullBytes int) (frames [][]byte) {
 	entryBytes := 0
-	for len(serving.queue) > 0 && entryBytes < fullEntryBytes {
+	for len(serving.queue) > 0 && entryBytes < fullBytes {
 		reply := serving.queue[0]
 		serving.queue[0] = nil
 		serving.queue = serving.queue[1:]

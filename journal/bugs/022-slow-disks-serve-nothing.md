@@ -1,15 +1,21 @@
 # 22. On slow disks almost nothing is served
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** With every write of the sequencers taking 1.6 s, there was no new receipt for 19.4 s of 20.
-- **Cause:** A commit then takes 1.6 to 3.2 s, which is more than the largest commit margin. Entries are placed anew, by
-  further slow commits, until their requests have expired.
-- **Fix:** A leader now proposes nothing more once a commit has taken 2 s, so fewer expired frames reach the log. We
-  also tried a commit margin of up to 3.3 s. That shortened the longest gap from 9.7 to 5.4 s, but as many requests
-  failed, so we did not keep it.
-- **Cost:** none
-- **Test:** `TestDisksThatTakeSecondsServeNothingInTime` is expected to fail. The tester's script still fails, with
-  5,614 `outcome_unknown`.
-- **Known issue:** If every write of the sequencers' disks takes over about 1.5 s, many requests get no receipt within 5
-  s.
+- **Cause:** An entry waited for the write before it, so a commit took 1.6 to 3.2 s, which is more than the largest
+  commit margin. Entries were placed anew, by further slow commits, until their requests had expired. And the leader
+  handed over whenever another disk finished a moment sooner, which cost seconds each time.
+- **Fix:** Once commit after commit takes over 1 s, the leader keeps one larger entry in flight, with a commit margin of
+  up to 1.8 s that one quick commit does not end. A leader hands over only if its disk has trailed the others for half a
+  second. It proposes nothing more once a commit has taken 2 s. The first requests still fail: the leader needs three
+  slow commits to tell slow disks from a stall. A request also waits for the write in progress and for its own, so with
+  writes of over 2.5 s no fix can answer every request in 5 s.
+- **Cost:** After two stalls of over 1 s in a row, blocks close up to 1.8 s earlier for a second. A hand-over for a slow
+  disk can come half a second later, in settlement too.
+- **Test:** `TestDisksThatStayVerySlowServeAfterTheFirstCommits` and
+  `TestALeaderWhoseStallEndsAMomentLaterKeepsTheLead`, which fail without the fix.
+  `TestDisksThatTakeSecondsServeNothingInTime` is expected to fail. The tester's script still fails: 1,151 to 3,292 of
+  about 20,000 requests got `outcome_unknown` or `unavailable`, against 9,356 before.
+- **Known issue:** When every write of the sequencers' disks begins to take over about 1.5 s, the requests of the first
+  seconds get no receipt within 5 s, and some later ones too. With writes of over 1.8 s, few do.

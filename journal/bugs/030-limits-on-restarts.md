@@ -6,7 +6,11 @@
   empty one. Service took 3.8 s to return after a power cut, and 1.4 s after a stall.
 - **Cause:** After a stall, a late entry needs a second commit, on disks that may still be slow. The times of the
   restarts were not investigated.
-- **Fix:** Not attempted. The figures came from separate machines, and were not measured again.
+- **Fix:** A leader no longer hands over because its disk's stall ends a moment after the others' (bug 22), which saves
+  an election after a stall. The second commit cannot be avoided: a late entry's blocks are gone, and its new ones must
+  be durable before they are signed (G5). So with writes of over 1 s no fix exists, and with 0.6 s, as in the test, the
+  leader would have to place entries anew during the stall, without knowing when it ends. We did not build that. The
+  restarts were not attempted: their figures came from separate machines at full load, and were not measured again.
 - **Cost:** none
 - **Test:** `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail. No test shows the restarts.
 - **Known issue:** Under full load or on slow disks, a restart can take a second or two longer than its limit, and

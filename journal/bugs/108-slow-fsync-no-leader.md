@@ -9,7 +9,9 @@
   without that vote. A pre-vote no longer waits for the disk, and a vote costs one fsync. Settlement has the same code.
   The tester's script now gives gaps of 0.14 s at 20 ms, 0.25 s at 50 ms, 0.83 s at 150 ms and 0.95 s at 200 ms. At 200
   ms no fix can reach the 500 ms of G18 with certainty: the write in progress, the vote and the first commit each need
-  the slow disk, in turn.
+  the slow disk, in turn. At 150 ms those three would just fit. The other two are the new leader's empty entry and the
+  commit of the first request. Sharing one fsync among the last three would mean taking requests before the inherited
+  entries are resolved, and we did not risk that.
 - **Cost:** The wire version is 7.
 - **Test:** `TestAnElectionWaitsForTheVoteOfASlowDisk`, for both roles, and `TestSequencersStartAlthoughOneDiskIsSlow`,
   which fail without the fix. The tester's script asks for 500 ms, so it passes at 20 and 50 ms, and still fails at 150

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 262 bugs, 225 are fixed, 27 are partly fixed and 10 are open. The README's [known
+Of 262 bugs, 225 are fixed, 28 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -31,7 +31,7 @@ issues](../../README.md#known-issues) say what remains.
 | 19 | [Promises are born broken after a leader dies in a stall, or all die](019-born-broken-after-a-death.md) | partly fixed |
 | 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | partly fixed |
 | 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
-| 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | open |
+| 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | partly fixed |
 | 23 | [Deciding many late entries at once holds the event loop](023-late-entries-hold-the-event-loop.md) | fixed |
 | 24 | [Service waits although a majority of the sequencers is up](024-majority-waits.md) | partly fixed |
 | 25 | [`outcome_unknown` comes later than G16's 5 s](025-outcome-unknown-after-5s.md) | fixed |

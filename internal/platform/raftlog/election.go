@@ -45,6 +45,7 @@ const (
 type timers struct {
 	lastTick      time.Time     // lastTick is when Tick last ran.
 	lastHeartbeat time.Time     // lastHeartbeat is when the current heartbeat interval began.
+	keptUpAt      time.Time     // keptUpAt is when this replica, as the leader, last had every committed entry on its disk.
 	lastLeader    uint64        // lastLeader is the raft ID of the most recent leader, or 0.
 	leaderCommit  uint64        // leaderCommit is the leader's commit index, which may lie far beyond this log.
 	silence       time.Duration // silence is the time since the last message from the leader.
@@ -148,7 +149,11 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		r.stepDown()
 		return
 	}
-	othersAreFaster := r.diskIsSlow() && s.GetCommit() > r.durableIndex()
+	if s.GetCommit() <= r.durableIndex() {
+		r.keptUpAt = r.now
+	}
+	// Of disks that are all slow, another may well finish a moment sooner. An election on such disks takes seconds.
+	othersAreFaster := r.diskIsSlow() && r.now.Sub(r.keptUpAt) > slowDiskThreshold/2
 	if !othersAreFaster || s.LeadTransferee != raft.None {
 		return
 	}
