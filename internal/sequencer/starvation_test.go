@@ -38,7 +38,7 @@ func TestALeaderWhoseHostWithholdsItsCoresHandsOver(t *testing.T) {
 				term++
 			}
 			if leader := c.leader(); (leader != first) != test.handsOver || leader.Replica.Term() != term {
-				t.Errorf("%s leads in term %d, after %s; want term %d", leader.name, leader.Replica.Term(), first.name, term)
+				t.Errorf("%s leads in term %d, want term %d", leader.name, leader.Replica.Term(), term)
 			}
 		})
 	}

@@ -45,7 +45,7 @@ const (
 type timers struct {
 	lastTick      time.Time     // lastTick is when Tick last ran.
 	lastHeartbeat time.Time     // lastHeartbeat is when the current heartbeat interval began.
-	keptUpAt      time.Time     // keptUpAt is when this replica, as the leader, last had every committed entry on its disk.
+	keptUpAt      time.Time     // keptUpAt is when this leader last had every committed entry on its disk.
 	lastLeader    uint64        // lastLeader is the raft ID of the most recent leader, or 0.
 	leaderCommit  uint64        // leaderCommit is the leader's commit index, which may lie far beyond this log.
 	silence       time.Duration // silence is the time since the last message from the leader.
