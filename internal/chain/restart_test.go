@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -176,4 +177,27 @@ func TestARestartedChainDoesNotTrustSequencersThatHaveRestartedToo(t *testing.T)
 	r.legs(1, 0, alice.pay(0))
 	r.run(catchUpLimit)
 	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+}
+
+func TestTheBasisOfLegsOutlivesTheirLogRecords(t *testing.T) {
+	r := newReadyRig(t)
+	basis := protocol.Basis{Index: 7, Term: 2}
+	r.deliver("b", &protocol.Legs{Block: 1, Basis: basis, Txs: [][]byte{alice.pay(0)}})
+	r.seal()
+	r.settlementStatus(1, 1)
+	var checkpoint bytes.Buffer
+	want(t, "error", r.state.Checkpoint(r.Next()).Write(&checkpoint), nil)
+	state, err := r.restore(checkpoint.Bytes())
+	want(t, "error", err, nil)
+	want(t, "basis", state.basis, basis)
+}
+
+func TestLegsThatWereStoredWithoutBasisAndDeadlineAreRead(t *testing.T) {
+	r := newReadyRig(t)
+	r.legs(1, 0, alice.pay(0))
+	const zeroFields = 3
+	r.records[0] = r.records[0][:len(r.records[0])-zeroFields]
+	state, err := r.restore(nil)
+	want(t, "error", err, nil)
+	wantHashes(t, state.unsealed[0].Hashes, alice.pay(0))
 }

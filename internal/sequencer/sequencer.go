@@ -137,7 +137,8 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 		peers:             slices.DeleteFunc(network.Names(config.Sequencer), isSelf),
 	}
 	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
-	s.reach = gatewayReach{heardAt: map[string]uint64{}, ofPeers: make([]reachReport, len(s.peers))}
+	s.reach = gatewayReach{heardAt: map[string]uint64{}, lagging: map[string]bool{}}
+	s.reach.ofPeers = make([]reachReport, len(s.peers))
 	s.starvation.ofPeers = map[string]uint64{}
 	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
 	for _, c := range network.Genesis.Chains {
@@ -208,7 +209,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.reach.hear(from)
 		s.handleSubmit(from, m)
 	case *protocol.HeartbeatAck:
-		s.reach.hear(from)
+		s.reach.hearAck(from, m)
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].handlePong(now, m)
 	case *protocol.HighestSequence:

@@ -71,9 +71,10 @@ func (s *Sequencer) hasFirstStatuses() bool {
 func (s *Sequencer) sendGatewayHeartbeats() {
 	s.heartbeatsSent++
 	heartbeat := protocol.Heartbeat{
-		Epoch:   promise.Epoch(s.Replica.Term()),
-		Counter: s.heartbeatsSent,
-		Leading: s.Serving(),
+		Epoch:    promise.Epoch(s.Replica.Term()),
+		Counter:  s.heartbeatsSent,
+		Leading:  s.Serving(),
+		Interval: s.reach.heartbeat,
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {

@@ -11,4 +11,5 @@
 - **Cost:** A new field in `Legs`, and in a chain's log. Legs that an earlier version stored have no deadline, and get
   the whole wait of 15 s.
 - **Test:** `TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline`, which now has the outage too, and fails
-  without the fix. The tester's script now passes.
+  without the fix. The tester's script waited for the chain to be ready without sequencers, which it no longer is. It
+  passes when it keeps them down until after the deadline instead.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 262 bugs, 225 are fixed, 28 are partly fixed and 9 are open. The README's [known
+Of 263 bugs, 226 are fixed, 28 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -272,3 +272,4 @@ issues](../../README.md#known-issues) say what remains.
 | 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |
 | 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |
 | 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | partly fixed |
+| 263 | [A leader whose link from the gateways lags keeps the lead, and no request is answered](263-leader-with-lagging-gateways-keeps-lead.md) | fixed |

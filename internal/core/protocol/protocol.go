@@ -167,10 +167,16 @@ type Heartbeat struct {
 	// OldestWaiting is this gateway's oldest frame that still waits for the log, if any. That frame is delayed, not
 	// lost.
 	OldestWaiting FrameID
+	// Interval is the sender's time, in heartbeat intervals.
+	Interval uint64
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
-type HeartbeatAck struct{}
+// It repeats two fields of the Heartbeat.
+type HeartbeatAck struct {
+	Interval uint64
+	Leading  bool
+}
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
 type FrameID struct{ Incarnation, Session, Frame uint64 }

@@ -201,7 +201,7 @@ func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
-		f.sender.Send(from, &protocol.HeartbeatAck{})
+		f.sender.Send(from, &protocol.HeartbeatAck{Interval: m.Interval, Leading: m.Leading})
 		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:
 		f.receiveAnswer(now, m)

@@ -197,6 +197,42 @@ func TestALeaderThatIsCutOffFromTheGatewaysHandsOver(t *testing.T) {
 	}
 }
 
+func TestASuccessorWhoseLinksFromTheGatewaysLagHandsOver(t *testing.T) {
+	s := newStory(t)
+	leader, successor := s.sequencers[0], s.sequencers[1]
+	for _, gateway := range s.gateways {
+		gateway.links[successor.index].lag = 6000
+	}
+	s.runFor(7000)
+	term := leader.log.Term()
+	leader.after(1, func() { _ = leader.log.HandOver(successor.Name) })
+	s.runFor(450)
+	if leader.log.Term() == term {
+		t.Fatal("the successor never led")
+	}
+	start := s.now
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	if took := s.now - start; took > 50 {
+		t.Errorf("a receipt took another %v", took.duration())
+	}
+}
+
+// An overloaded leader reads its gateways' messages later and later.
+func TestTheLeadStaysWhenTheLeadersOwnLoadDelaysTheGateways(t *testing.T) {
+	s := newStory(t)
+	leader := s.sequencers[0]
+	term := leader.log.Term()
+	for range 100 {
+		for _, gateway := range s.gateways {
+			gateway.links[leader.index].lag += 20
+		}
+		s.runFor(100)
+	}
+	if now := leader.log.Term(); now != term {
+		t.Fatalf("the term went from %d to %d", term, now)
+	}
+}
+
 func TestTheLeadStaysWhenAGatewayDiesAndReturns(t *testing.T) {
 	s := newStory(t)
 	term := s.sequencers[0].log.Term()
