@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 263 bugs, 226 are fixed, 28 are partly fixed and 9 are open. The README's [known
+Of 264 bugs, 227 are fixed, 28 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -273,3 +273,4 @@ issues](../../README.md#known-issues) say what remains.
 | 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |
 | 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | partly fixed |
 | 263 | [A leader whose link from the gateways lags keeps the lead, and no request is answered](263-leader-with-lagging-gateways-keeps-lead.md) | fixed |
+| 264 | [While its chain is paused, the resend of a payment that is in a block is reported as refused](264-landed-resend-not-already-known.md) | fixed |

@@ -10,6 +10,12 @@ import { type Filter, type Judged, type Recorded, SettlementRecord, type Verdict
 import { type Outcome, EndpointPool } from './endpoint-pool.js'
 import { cloneOptions, type Options, type Request } from './verify.js'
 
+/**
+ * How many batches of requests a client works on at once. A slice of computing for each takes well under the time for
+ * which a node may be silent.
+ */
+const maxBatches = 64
+
 export type KeelhaulConfig = {
   /**
    * The gateways to call. A URL has the form `http://host:port`, and may end in `?key=API_KEY`.
@@ -29,7 +35,8 @@ export type KeelhaulConfig = {
  * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
  * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
  * next gateway, for up to ten seconds. Of the calls of `promise` and `getReceipt`, and the batches of `send`, 64 are
- * under way at once. The others wait for their turn, and their ten seconds start then.
+ * under way at once, and so are 32 claims and reads of verdicts. The others wait for their turn, and their ten seconds
+ * start then.
  */
 export type KeelhaulActions = {
   /**
@@ -98,7 +105,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
     const gateways = new Gateways(pool, record)
     const fees = new Fees(gateways)
-    const turns = new Turns()
+    const turns = new Turns(maxBatches)
     const pipelines = new Map<Address, Pipeline>()
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),

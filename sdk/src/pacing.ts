@@ -1,10 +1,5 @@
 /** How long a loop may compute before it lets the event loop run. */
 const sliceMs = 10
-/**
- * How many batches of requests a client works on at once. That many slices take well under the time for which a node
- * may be silent, and that many connections are within what a gateway allows one address.
- */
-const maxBatches = 64
 
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms))
@@ -24,16 +19,18 @@ export function pacer(): () => Promise<void> {
 }
 
 /**
- * Lets a client's batches take turns, oldest first. A batch's timeouts start only with its turn, so that they measure
- * the network, and not the client's own backlog of signatures.
+ * Lets a client's calls take turns, oldest first, with at most `limit` under way. A call's timeouts start only with its
+ * turn, so that they measure the network, and not the client's own backlog.
  */
 export class Turns {
   private running = 0
   private readonly waiting: (() => void)[] = []
 
+  constructor(private readonly limit: number) {}
+
   /** Runs `work` in its turn. The work must not wait for another turn. */
   async take<T>(work: () => Promise<T>): Promise<T> {
-    if (this.running < maxBatches) this.running++
+    if (this.running < this.limit) this.running++
     else await new Promise<void>((resolve) => this.waiting.push(resolve))
     try {
       return await work()

@@ -2,7 +2,7 @@ import type { Address, Hash, Hex } from 'viem'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import type { EndpointPool } from './endpoint-pool.js'
-import { sleep } from './pacing.js'
+import { sleep, Turns } from './pacing.js'
 
 const pollIntervalMs = 200
 /** The interval of settlement blocks at a node that is too old to state it. */
@@ -17,6 +17,11 @@ const spareBlocks = 2n
  * within a settlement block or two, and claiming a published promise does no harm.
  */
 const claimDelayMs = 3_000
+/**
+ * How many claims and reads of verdicts are under way at once. With the client's batches of requests, they stay within
+ * the 100 connections that a gateway allows one address.
+ */
+const maxCalls = 32
 
 /** The oracle's judgment of a promise. The status `unknown` means that the promise is not in the record yet. */
 export type Verdict = {
@@ -54,16 +59,26 @@ type BlockSummary = { number: bigint; timeMs: number; nextSequence: bigint; inte
 
 /** Gives access to the settlement chain's published blocks, through gateways or settlement members. */
 export class SettlementRecord {
+  /** These are not the turns of requests, which an outage of settlement must not hold up. */
+  private readonly turns = new Turns(maxCalls)
+
   constructor(private readonly pool: EndpointPool) {}
 
-  async verdict({ promise }: Receipt, { brief = false } = {}): Promise<Verdict> {
+  verdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
+    return this.turns.take(() => {
+      signal?.throwIfAborted()
+      return this.readVerdict(receipt)
+    })
+  }
+
+  private async readVerdict({ promise }: Receipt, { brief = false } = {}): Promise<Verdict> {
     return this.pool.call({ name: 'keelhaul_getVerdict', brief }, parseVerdict, promise.sequence, hashPromise(promise))
   }
 
   /** Reports whether the receipt's promise is in the record, or enters it within `claimDelayMs`. */
   async isRecordedSoon(receipt: Receipt): Promise<boolean> {
     for (const end = Date.now() + claimDelayMs; Date.now() < end; await sleep(pollIntervalMs)) {
-      const verdict = await this.verdict(receipt, { brief: true }).catch(() => undefined)
+      const verdict = await this.readVerdict(receipt, { brief: true }).catch(() => undefined)
       if (verdict && verdict.status !== 'unknown') return true
     }
     return false
@@ -75,7 +90,7 @@ export class SettlementRecord {
       if (claimed !== hash) throw new Error('the answer to the claim names another promise')
       return hash
     }
-    return this.pool.call({ name: 'keelhaul_claim', writes: true }, accept, receipt)
+    return this.turns.take(() => this.pool.call({ name: 'keelhaul_claim', writes: true }, accept, receipt))
   }
 
   balance(address: Address): Promise<bigint> {
@@ -88,7 +103,7 @@ export class SettlementRecord {
     for (;;) {
       signal?.throwIfAborted()
       let pruned: unknown
-      const verdict = await this.verdict(receipt).catch((error) => {
+      const verdict = await this.verdict(receipt, signal).catch((error) => {
         if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
         // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
         // final only after the promise has been claimed, and the claim has had time to take effect.

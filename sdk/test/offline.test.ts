@@ -342,6 +342,20 @@ describe('the record', { concurrency: true }, () => {
     assert.deepEqual(await keelhaul.waitForVerdict({ receipt }), honored)
   })
 
+  test('a burst of reads of verdicts takes turns', async (t) => {
+    let [open, most] = [0, 0]
+    const url = await serve(t, (_, response) => {
+      most = Math.max(most, ++open)
+      setTimeout(() => {
+        open--
+        response.end('[{"id":0,"result":{"status":"pending","paid":"0x0","missedLegs":[],"settlementBlock":null}}]')
+      }, 500)
+    })
+    const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
+    await Promise.all(Array.from({ length: 64 }, () => keelhaul.getVerdict({ receipt: parseReceipt(good) })))
+    assert.ok(most < 64, `${most} reads were open at once`)
+  })
+
   test('a stream starts where it was opened', async (t) => {
     // The stream opens after block 10. No node answers until blocks 11 and 12 have followed, and the clock has
     // stepped ahead before both. The stated interval is so long that the speed of this machine does not matter.

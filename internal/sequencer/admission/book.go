@@ -261,6 +261,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		if decision.Refusal == refusal.None {
 			return b.admit(r, batch)
 		}
+		decision = b.preferSpentNonce(r.Txs, decision)
 	}
 	decision.Earlier = new(r.ID)
 	decision.AnySalt = r.AnySalt

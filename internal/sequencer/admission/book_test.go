@@ -616,3 +616,16 @@ func TestFullAccountTablesRefuseOnlyWhatWouldAddAnAccount(t *testing.T) {
 		t.Errorf("the book has %d accounts", r.Accounts())
 	}
 }
+
+func TestASpentNonceIsNamedBeforeOtherReasons(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 1})
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
+	spent := spend{from: 1, to: 1}
+	r.refused(refusal.NonceTooLow, r.request(spend{chain: quay, from: 2, nonce: 7}, spent))
+	r.windows[ferrow].First = 0
+	if d := r.refused(refusal.NonceTooLow, r.request(spent)); d.Chain != ferrow || d.Number != 1 {
+		t.Errorf("the refusal names nonce %d on chain %d", d.Number, d.Chain)
+	}
+	r.refused(refusal.ChainLagging, r.request(spend{from: 1, nonce: 1}))
+}

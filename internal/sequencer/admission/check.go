@@ -90,6 +90,26 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	return refused
 }
 
+// preferSpentNonce replaces a refusal with NonceTooLow if a final block has used the nonce of one of txs. No wait can
+// mend that, and it is the refusal after which gateways and clients look whether the payment has been made already.
+// It changes only the reason, and so no promise depends on it.
+func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
+	if refused.Refusal == refusal.UnknownChain || refused.Refusal == refusal.NonceTooLow {
+		return refused
+	}
+	for i := range txs {
+		tx, index := &txs[i], b.genesis.ChainByID(txs[i].ChainID)
+		if index < 0 || b.chains[index].Importing { // During an import the book's accounts may be wrong.
+			continue
+		}
+		if c := b.chains[index]; tx.Nonce < c.accounts.Get(tx.From).Nonce {
+			next := c.nextNonce(tx.From)
+			return Decision{Refusal: refusal.NonceTooLow, Chain: uint8(index), Leg: uint8(i), Number: next}
+		}
+	}
+	return refused
+}
+
 // checkPenalty checks the planned penalty against the escrow, and against each chain's budget for penalties.
 func (b *Book) checkPenalty(e *Entry, legs int) Decision {
 	if reason := b.collateral.check(&b.limits, &b.plan.promise); reason != refusal.None {
