@@ -415,12 +415,15 @@ func TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower(t *testing.T)
 				follower.Receive(leader.now, "sequencer-1", statementsFrom(leader.genesis, message.From, 10))
 			case *protocol.RelayedSettlementStatus:
 				statuses++
+				if message.Status.AskedMs != 7 {
+					t.Fatal("the status does not repeat the time of its question")
+				}
 			}
 		}
 	}
 	follower.post("ferrow", leader.backlog(0, 2, 1)...)
 	for range 20 {
-		follower.Receive(leader.now, "sequencer-1", &protocol.WantSettlementStatus{ViaFollowers: true})
+		follower.Receive(leader.now, "sequencer-1", &protocol.WantSettlementStatus{ViaFollowers: true, SentMs: 7})
 		leader.advance(100*time.Millisecond, func(message any) {
 			if relay, ok := message.(*protocol.Relay); ok {
 				follower.Receive(leader.now, "settlement-3", relay)
