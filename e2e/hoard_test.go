@@ -289,6 +289,7 @@ func (v *honestClient) useGateway(g *gateway, receipt *promise.Receipt) {
 	v.call(g.url, nil, "keelhaul_slots")
 	v.call(g.url, nil, "keelhaul_collateral")
 	v.call(g.chainURL(ferrow), nil, "eth_chainId")
+	v.call(g.chainURL(ferrow), nil, "eth_gasPrice")
 	v.call(g.chainURL(ferrow), nil, "eth_getTransactionCount", sender.address, "pending")
 
 	var large []*types.Transaction
