@@ -44,7 +44,7 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 | --- | --- | --- |
 | `recordstore.Open`: `Reset(1)` | nothing | The log is new. |
 | `Store.save` | the old checkpoint | It is replaced atomically, after its blocks are durable. |
-| `saveAndPrune`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
+| `saveAndPrune`, `shrink`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
 | `refill`: `reset` | the checkpoint and all blocks | They are set aside first. The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
 | `applyAndAppend`: `reset` | blocks that have lost their checkpoint | They are set aside first. Block 1 has arrived, so its source has the whole record. |
 | `writeArchiveFile` | the file `unfinished` | It is the rest of a run that failed. A finished file gets a name that starts after the archive's end. |
@@ -56,7 +56,7 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 | --- | --- | --- |
 | `writeCheckpoint` | the old checkpoint | It is replaced atomically, after the log is synced. It carries the highest sequence number on. |
 | `writeCheckpoint`: `RemoveTree` | the records that were set aside | The chain agrees with settlement, so a rebuild has copied those that belong to final blocks. |
-| `indexAndPrune`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. What a restart needs stays. |
+| `indexAndPrune`, `shrink`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. What a restart needs stays. |
 
 A rebuild has no such call: it only appends. Gateways store nothing. Every node writes two empty files, whose names say
 who owns the data directory, and only after it has checked the names that are there.

@@ -301,6 +301,21 @@ func newPrunableStore(t *testing.T) (*diskRig, *diskStore) {
 	return r, d
 }
 
+func TestAStartFreesTheBlocksThatALoweredLimitMakesSurplus(t *testing.T) {
+	r, d := newPrunableStore(t)
+	r.state.finalize(finalBlocks)
+	want(t, "error", d.writeCheckpoint(t.Context(), r.state.Checkpoint(d.log.Next()), checkpointRate), nil)
+	want(t, "error", d.log.Close(), nil)
+	d.node.Net.Tuning.RetainMiB = 0 // Every block is surplus.
+	d, _, err := openStore(d.node, 0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	spare, err := disk.List(filepath.Join(r.dir, logDir), disk.RecycledSuffix)
+	want(t, "error", err, nil)
+	want(t, "pruned", d.log.First() > 0, true)
+	want(t, "spare files", len(spare), 0)
+}
+
 func TestBlocksAgeByTheSettlementHeightAlsoAcrossRestarts(t *testing.T) {
 	r, d := newPrunableStore(t)
 	const finalAt = 1 << 30

@@ -85,7 +85,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		return err
 	}
 	log, err := disk.Open(filepath.Join(n.DataDir, logDir), disk.Options{
-		SegmentBytes: min(n.Net.Tuning.RetainMiB<<20/8, 32<<20),
+		SegmentBytes: d.segmentBytes(),
 		Check:        restore,
 		SetAside:     d.setAsidePath(),
 	})
@@ -107,7 +107,26 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	d.noteCheckpoint(state.final)
 	d.history.setCheckpointBlock(state.final)
+	if err := d.shrink(); err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
 	return d, state, nil
+}
+
+// segmentBytes returns the size of the log's files, which are the unit of pruning.
+func (d *diskStore) segmentBytes() int64 { return min(d.node.Net.Tuning.RetainMiB<<20/8, 32<<20) }
+
+// shrink frees the space that a lowered RetainMiB makes surplus, before anything is written to a disk that may be full.
+// It has to index the history first, so it leaves a log of the usual size alone, and does not slow that start.
+func (d *diskStore) shrink() error {
+	maxBytes := d.node.Net.Tuning.RetainMiB << 20
+	if d.log.Size() <= maxBytes+d.segmentBytes() {
+		return nil
+	}
+	if err := d.history.indexAndPrune(0, maxBytes); err != nil {
+		return err
+	}
+	return d.log.FreeRecycled()
 }
 
 // restore returns the state that follows from the checkpoint and the log. It does without a checkpoint that is missing

@@ -234,19 +234,20 @@ func (s *Store) Prune(keep uint64, maxBytes int64, maxAge uint64) error {
 	return nil
 }
 
+// Shrink is Prune by size alone, and gives the space back to the file system at once.
+func (s *Store) Shrink(keep uint64, maxBytes int64) error {
+	first, last := s.Range()
+	if err := s.Prune(keep, maxBytes, last); err != nil || s.log.First() == first {
+		return err
+	}
+	return s.log.FreeRecycled()
+}
+
 // firstToKeep returns the oldest block that Prune must keep.
 func (s *Store) firstToKeep(keep uint64, maxBytes int64, maxAge uint64) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	first, size := s.first, s.log.Size()
-	for i := range s.indexes {
-		isRecent := uint64(len(s.indexes)-1-i) <= maxAge
-		withinLimits := size <= maxBytes && isRecent
-		if first >= keep || withinLimits {
-			break
-		}
-		size -= int64(s.log.Len(first))
-		first++
-	}
-	return first
+	count := uint64(len(s.indexes))
+	tooOld := count - min(count, maxAge+1)
+	return min(keep, max(s.first+tooOld, s.log.FirstWithin(maxBytes)))
 }

@@ -87,6 +87,28 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 	check()
 }
 
+// The linked files hold more than the blocks' bytes, as a Raft log does.
+func TestALoweredLimitKeepsAsMuchAsItAllowsOfBlocksWithCopies(t *testing.T) {
+	source, err := disk.Open(t.TempDir(), disk.Options{})
+	must(t, err)
+	defer source.Close()
+	s, err := Open(t.TempDir(), disk.Options{SegmentBytes: 64 << 10})
+	must(t, err)
+	defer s.Close()
+	const blocks = 100
+	for number := uint64(1); number <= blocks; number++ {
+		b, statements := blockAt(t, number, 50), Copy{Rollup: OfStatements, Length: 100}
+		must(t, source.Append(make([]byte, 16<<10), statements.BytesIn(b)))
+		statements.Location = source.Locate(number-1, nil, statements.BytesIn(b))
+		must(t, s.Append(b, new(record.BlockVerdicts), statements))
+	}
+	limit := s.log.Size() / 3
+	must(t, s.Prune(blocks, limit, blocks))
+	if size := s.log.Size(); size < limit || size > limit+128<<10 {
+		t.Fatalf("%d bytes are left under a limit of %d", size, limit)
+	}
+}
+
 // checkBlock checks every kind of lookup in one block that blockAt made.
 func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 	hash, finalAt, positionErr := s.Position(7, promise.BlockNumber(2*number), 1)

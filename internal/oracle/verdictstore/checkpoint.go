@@ -72,6 +72,18 @@ func (store *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
 	return store.blocks.Prune(keep, store.tuning.RetainMiB<<20, maxAge)
 }
 
+// shrink frees the space of the blocks that RetainMiB does not allow and the saved checkpoint does not need. It is for
+// a start with a lowered limit on a full disk, where saveAndPrune would need space before it could free any.
+func (store *Store) shrink() error {
+	if store.savedAt == 0 {
+		return nil
+	}
+	if err := store.markNetwork(); err != nil {
+		return err
+	}
+	return store.blocks.Shrink(store.state.OldestNeededAt(store.savedAt), store.tuning.RetainMiB<<20)
+}
+
 // save writes a checkpoint, after it has made the blocks behind that checkpoint durable. A checkpoint allows
 // block 1 to be pruned, so the record must name its network from then on.
 func (store *Store) save(checkpoint []byte) error {

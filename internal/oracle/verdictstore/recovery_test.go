@@ -220,6 +220,20 @@ func wantSetAside(t *testing.T, f *Store, digests ...common.Hash) {
 	}
 }
 
+func TestAStartFreesTheBlocksThatALoweredLimitMakesSurplus(t *testing.T) {
+	g, dir := longGame(t), t.TempDir()
+	fill(t, g, dir, 8, g.Height)
+	for range 2 {
+		f := openStore(t, g, dir, 1)
+		first, _ := f.blocks.Range()
+		spare, err := disk.List(filepath.Join(dir, recordDir), disk.RecycledSuffix)
+		must(t, errors.Join(err, f.Close()))
+		if first < 100 || len(spare) > 0 || f.Head().Digest != g.Digest {
+			t.Fatalf("it holds blocks %d to %d, and %d spare files", first, f.Head().Height, len(spare))
+		}
+	}
+}
+
 func TestBlocksOutliveTheirCheckpoint(t *testing.T) {
 	g, dir := longGame(t), t.TempDir()
 	fill(t, g, dir, 3, 190)

@@ -139,6 +139,9 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		log.Warn("keeping the blocks, and fetching their state from settlement", "reason", err)
 		store.state, err = rules.NewState(store.genesis), nil
 	}
+	if err == nil {
+		err = store.shrink()
+	}
 	if err != nil {
 		return nil, errors.Join(err, blocks.Close())
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,28 @@ func TestAKeyIsEncryptedOnceThereIsAPassword(t *testing.T) {
 	}
 	if _, err := n.ReplaceSigningKey(OperatorName); err == nil {
 		t.Error("the operator's key, which the genesis fixes, was replaced")
+	}
+}
+
+func TestASettingThatWouldBeMisreadIsRefused(t *testing.T) {
+	dir := smallNetwork(t).Dir
+	path := filepath.Join(dir, TopologyFile)
+	original := must(os.ReadFile(path))
+	for line, isValid := range map[string]bool{
+		`retain_for = "2592000s"`:                    true,
+		`retain_for = 2592000`:                       false,
+		`Retain_For = 2592000`:                       false,
+		`silence_limit = 80`:                         false,
+		`retain_mib = 9999999999`:                    true,
+		`retain_mib = 10000000000000`:                false,
+		`log_mib = 9223372036854775807`:              false,
+		`chain_mib_per_second = 9223372036854775807`: false,
+	} {
+		setting := regexp.MustCompile(`(?i)\b` + strings.Fields(line)[0] + ` = .*`)
+		must(0, os.WriteFile(path, setting.ReplaceAll(original, []byte(line)), 0o644))
+		if _, err := Load(dir); (err == nil) != isValid {
+			t.Errorf("%s gives the error %v", line, err)
+		}
 	}
 }
 

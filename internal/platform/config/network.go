@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -57,7 +58,7 @@ func Load(dir string) (*Network, error) {
 		err = fmt.Errorf("unknown setting %s; remove or correct it", meta.Undecoded()[0])
 	}
 	if err == nil {
-		err = n.Topology.Validate(n.Genesis)
+		err = cmp.Or(checkUnits(meta), n.Topology.Validate(n.Genesis))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

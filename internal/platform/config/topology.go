@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/BurntSushi/toml"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/role"
@@ -190,6 +194,24 @@ func (n Node) validate(g *genesis.Genesis) error {
 	return nil
 }
 
+// maxMiB bounds every setting in MiB, so that its number of bytes fits an int64 several times over.
+const maxMiB = 1 << 40
+
+// checkUnits refuses a duration that is written as a bare number, which the decoder would take for nanoseconds.
+func checkUnits(meta toml.MetaData) error {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Tuning]()) {
+		name := "tuning." + field.Tag.Get("toml")
+		// The decoder ignores the case of a key.
+		isBare := func(key toml.Key) bool {
+			return strings.EqualFold(key.String(), name) && meta.Type(key...) != "String"
+		}
+		if field.Type == reflect.TypeFor[time.Duration]() && slices.ContainsFunc(meta.Keys(), isBare) {
+			return fmt.Errorf(`give %s a unit, as in "80ms", "2s" or "720h"`, name)
+		}
+	}
+	return nil
+}
+
 func (t *Tuning) validate() error {
 	switch {
 	case t.Election < 20*time.Millisecond:
@@ -204,6 +226,8 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
 	case t.LogMiB < 1 || t.MaxAccounts < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
 		return errors.New("set tuning.log_mib, max_accounts, retain_mib and retain_for above zero")
+	case max(t.LogMiB, t.RetainMiB, t.ChainMiBPerSecond) > maxMiB:
+		return fmt.Errorf("set tuning.log_mib, retain_mib and chain_mib_per_second to at most %d", int64(maxMiB))
 	}
 	return nil
 }

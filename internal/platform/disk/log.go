@@ -219,9 +219,23 @@ func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
-		bytes += s.bytes + s.referencedBytes()
+		bytes += s.size()
 	}
 	return bytes
+}
+
+// FirstWithin returns the first record of the fewest newest segments that take at least maxBytes, as Size counts them.
+// Pruning up to that record leaves at most one segment more than maxBytes.
+func (l *Log) FirstWithin(maxBytes int64) (first uint64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range slices.Backward(l.segments) {
+		first = s.first
+		if maxBytes -= s.size(); maxBytes <= 0 {
+			break
+		}
+	}
+	return first
 }
 
 // Append adds one record, which is the concatenation of parts. The record can be read at once, and is durable after the

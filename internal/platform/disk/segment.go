@@ -77,6 +77,9 @@ func (s *segment) add(r record) {
 	}
 }
 
+// size returns the bytes that the segment's records take, in its own file and in the linked ones.
+func (s *segment) size() int64 { return s.bytes + s.referencedBytes() }
+
 // referencedBytes returns the total size of the ranges of linked files that the segment's records refer to. The parts
 // of those files before and after each range are not counted.
 func (s *segment) referencedBytes() (bytes int64) {
