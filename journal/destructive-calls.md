@@ -45,7 +45,7 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 | `recordstore.Open`: `Reset(1)` | nothing | The log is new. |
 | `Store.save` | the old checkpoint | It is replaced atomically, after its blocks are durable. |
 | `saveAndPrune`, `shrink`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
-| `refill`: `reset` | the checkpoint and all blocks | They are set aside first. The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
+| `refill`: `reset` | the checkpoint and all blocks | They are set aside first, unless half of the members confirm that they have pruned the last of them. The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
 | `applyAndAppend`: `reset` | blocks that have lost their checkpoint | They are set aside first. Block 1 has arrived, so its source has the whole record. |
 | `writeArchiveFile` | the file `unfinished` | It is the rest of a run that failed. A finished file gets a name that starts after the archive's end. |
 | `Replay.fromArchive`: `Prune`, `RemoveAll` | a temporary store | The call made it. |

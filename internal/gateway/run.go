@@ -30,9 +30,12 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		n.Mux.Handle("/chain/"+chain.Name, server)
 		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
 	}
+	ports := startProbing(ctx, n)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()
-		return leader != "", map[string]any{"following": leader, "epoch": epoch, "backlog": g.Backlog()}
+		return leader != "", map[string]any{
+			"following": leader, "epoch": epoch, "backlog": g.Backlog(), "unreachable": ports.unreachable(),
+		}
 	}
 	return n.Run(ctx, g)
 }

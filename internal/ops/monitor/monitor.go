@@ -48,6 +48,10 @@ type nodeStatus struct {
 	Genesis         common.Hash
 	Addresses       string
 	Moved           bool
+	BadCertificates bool
+
+	// Unreachable comes from a gateway.
+	Unreachable []string
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64

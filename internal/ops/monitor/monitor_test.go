@@ -17,7 +17,7 @@ import (
 
 func TestProblems(t *testing.T) {
 	// These constants are the indexes of the nodes.
-	const first, second, quay, member, oracle = 0, 1, 2, 3, 4
+	const first, second, quay, member, oracle, gateway = 0, 1, 2, 3, 4, 5
 	network := &config.Network{
 		Genesis: &genesis.Genesis{Chains: []genesis.Chain{{Name: "quay"}}, Bond: genesis.Ether(100)},
 		Topology: config.Topology{Tuning: config.DefaultTuning(), Nodes: []config.Node{
@@ -26,6 +26,7 @@ func TestProblems(t *testing.T) {
 			{Name: "quay", Role: config.ChainRole},
 			{Name: "member", Role: config.Settlement},
 			{Name: "oracle", Role: config.Oracle},
+			{Name: "gateway", Role: config.Gateway},
 		}},
 	}
 	lagLimitMs := uint64(network.Tuning.LagLimit.Milliseconds())
@@ -81,6 +82,13 @@ func TestProblems(t *testing.T) {
 		},
 		"quay is down": func(s []*nodeStatus) {
 			s[quay] = nil
+			s[gateway].Unreachable = []string{"quay"}
+		},
+		"gateway cannot reach the HTTP port of quay, oracle": func(s []*nodeStatus) {
+			s[gateway].Unreachable = []string{"quay", "oracle"}
+		},
+		"quay could not restart, because a TLS key or certificate of its is missing or does not fit": func(s []*nodeStatus) {
+			s[quay].BadCertificates = true
 		},
 		"oracle is not ready": func(s []*nodeStatus) {
 			s[oracle].Ready = false

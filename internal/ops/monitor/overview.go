@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -124,6 +125,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 		o.addNode(node, statuses[i])
 	}
 	o.checkTopologies(network, statuses)
+	o.checkReach(byRole[config.Gateway])
 	return o
 }
 
@@ -152,6 +154,21 @@ func (o *Overview) checkTopologies(network *config.Network, statuses []*nodeStat
 		}
 		if s != nil && s.Addresses != addresses {
 			o.report("%s has other addresses in its %s, and so may not reach every node", s.Name, config.TopologyFile)
+		}
+	}
+}
+
+// checkReach reports each gateway that cannot connect to nodes which are ready. Other nodes have been reported already.
+func (o *Overview) checkReach(gateways []*nodeStatus) {
+	for _, s := range gateways {
+		var names []string
+		for _, n := range o.Nodes {
+			if n.State == Ready && slices.Contains(s.Unreachable, n.Name) {
+				names = append(names, n.Name)
+			}
+		}
+		if len(names) > 0 {
+			o.report("%s cannot reach the HTTP port of %s", s.Name, strings.Join(names, ", "))
 		}
 	}
 }
@@ -253,6 +270,9 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 		o.report("%s cannot lead until settlement confirms its signing key", n.Name)
 	case s.StoredSigner != nil && !slices.Contains(s.ActiveSigners, *s.StoredSigner):
 		o.report("%s could not lead after a restart, because its key file holds no active signing key", n.Name)
+	}
+	if s != nil && s.BadCertificates {
+		o.report("%s could not restart, because a TLS key or certificate of its is missing or does not fit", n.Name)
 	}
 	o.Nodes = append(o.Nodes, n)
 }

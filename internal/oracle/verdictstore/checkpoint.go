@@ -87,7 +87,8 @@ func (store *Store) shrink() error {
 // save writes a checkpoint, after it has made the blocks behind that checkpoint durable. A checkpoint allows
 // block 1 to be pruned, so the record must name its network from then on.
 func (store *Store) save(checkpoint []byte) error {
-	if err := errors.Join(store.blocks.Sync(), store.markNetwork()); err != nil {
+	err := errors.Join(store.blocks.Sync(), store.withFingerprints((*os.File).Sync), store.markNetwork())
+	if err != nil {
 		return err
 	}
 	return disk.WriteFile(filepath.Join(store.dir, checkpointFile), func(w io.Writer) error {
@@ -96,14 +97,17 @@ func (store *Store) save(checkpoint []byte) error {
 	})
 }
 
-// reset sets the checkpoint and all blocks aside, and makes first the next block. The checkpoint goes first, so that a
-// crash never leaves it together with blocks that it does not belong to.
-func (store *Store) reset(first uint64) error {
+// reset drops the checkpoint and all blocks, and makes first the next block. It sets them aside, unless they are
+// confirmed to be of the history that replaces them. The checkpoint goes first, so that a crash never leaves it
+// together with blocks that it does not belong to.
+func (store *Store) reset(first uint64, isConfirmed bool) error {
 	if err := store.awaitSave(); err != nil {
 		return err
 	}
-	if err := store.setAside(); err != nil {
-		return err
+	if !isConfirmed {
+		if err := errors.Join(store.setAside(), store.forgetFingerprints()); err != nil {
+			return err
+		}
 	}
 	store.unsaved, store.unsavedAt, store.savedAt = nil, 0, 0
 	if err := os.Remove(filepath.Join(store.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {

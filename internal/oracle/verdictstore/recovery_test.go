@@ -1,6 +1,7 @@
 package verdictstore
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -28,6 +29,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // filesIn returns the content of each regular file under dir, by its path.
@@ -198,10 +200,58 @@ func TestEveryRecordThatIsGivenUpIsSetAsideWithItsCheckpoint(t *testing.T) {
 	var digests []common.Hash
 	for _, height := range []uint64{200, 400} {
 		digests = append(digests, f.Head().Digest)
-		_, err := f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, height), intact), time.Minute)
+		source := filledStore(t, g, 1, height)
+		must(t, source.forgetFingerprints()) // Like a source of another history, it cannot confirm the Store's blocks.
+		_, err := f.Pull(t.Context(), sourceOf(source, intact), time.Minute)
 		must(t, err)
 	}
 	wantSetAside(t, f, digests...)
+}
+
+func TestARecordThatHalfOfTheMembersConfirmIsNotSetAside(t *testing.T) {
+	g := longGame(t)
+	member := sourceOf(filledStore(t, g, 1, g.Height), intact)
+	down := func(context.Context, uint64, func(*bufio.Reader) error) error { return errors.New("down") }
+	f := filledStore(t, g, 1, 20)
+	_, err := f.Pull(t.Context(), member, time.Minute, member, down)
+	must(t, err)
+	wantSetAside(t, f)
+
+	f = filledStore(t, g, 1, 20)
+	own := f.Head()
+	_, err = f.Pull(t.Context(), member, time.Minute, down, down)
+	must(t, err)
+	wantSetAside(t, f, own.Digest)
+}
+
+func TestANodeThatHasGivenUpALostHistoryDoesNotConfirmIt(t *testing.T) {
+	g := longGame(t)
+	source := filledStore(t, g, 1, g.Height)
+	for range 2 {
+		f := lostStore(t, g)
+		lost := f.Head()
+		_, err := f.Pull(t.Context(), sourceOf(source, intact), time.Minute)
+		must(t, err)
+		wantSetAside(t, f, lost.Digest)
+		source = f
+	}
+}
+
+func TestNothingIsSetAsideAfterAnOutageInWhichTheMembersGotNewDisks(t *testing.T) {
+	g := longGame(t)
+	member, f := filledStore(t, g, 1, 0), filledStore(t, g, 1, 20)
+	_, err := member.Pull(t.Context(), sourceOf(filledStore(t, g, 1, g.Height), intact), time.Minute)
+	must(t, err)
+	_, err = f.Pull(t.Context(), sourceOf(member, intact), time.Minute)
+	must(t, err)
+	dirs, err := disk.ListDirs(disk.OS, filepath.Join(f.dir, setAsideDir))
+	must(t, err)
+	knownbug.Expect(t, 272, func() error {
+		if len(dirs) > 0 {
+			return errors.New("blocks of the network's own history stay on the disk for good")
+		}
+		return nil
+	})
 }
 
 // wantSetAside checks that the records which a Store has set aside can be replayed, and give these digests.

@@ -5,6 +5,7 @@
 //   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
 //   - aside.go and marks.go: the blocks that a Store has given up, and the marks that say whose record a disk holds and
 //     where it ends.
+//   - fingerprints.go: what a Store remembers of its pruned blocks.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - current.go: the proof that a Store has every block that any node has.
 //   - rpc.go, pages.go, events.go and status.go: the methods of "Reading the record" in docs/record.md, and the
@@ -15,7 +16,7 @@
 // Invariants:
 //   - The stored blocks reach back a whole look-back from the saved checkpoint, or to block 1.
 //   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest, and
-//     are then set aside.
+//     are then set aside, unless the peers confirm that they are of the same history.
 //   - A query sees the state and the stored blocks at the same height.
 //   - A Store that has not caught up answers no query. An answer that can still change needs proof that the Store is
 //     current.
@@ -219,13 +220,13 @@ func asDiskError(err error) error {
 func (store *Store) applyAndAppend(b *record.Block, copies []recordstore.Copy) error {
 	if _, last := store.blocks.Range(); last != store.state.Height {
 		// These blocks lost their checkpoint, and the whole record is arriving again from block 1.
-		if err := store.reset(1); err != nil {
+		if err := store.reset(1, false); err != nil {
 			return err
 		}
 	}
 	write, err := store.applyAndStage(b, copies)
 	if err == nil {
-		err = write()
+		err = errors.Join(store.remember(b), write())
 	}
 	if err != nil {
 		store.setState(nil)

@@ -22,6 +22,9 @@ type StreamHeader struct {
 	// Rebuild is 0 unless the block that was asked for is pruned. In that case a checkpoint at Height comes first, the
 	// blocks start at Rebuild, which is the sender's oldest, and each block is followed by its verdicts.
 	Rebuild uint64
+	// Parent comes only with Rebuild. It is what the sender recalls as the fingerprint of the block before the one that
+	// was asked for.
+	Parent uint64 `rlp:"optional"`
 }
 
 // A Source opens a record stream that starts at block from, and passes it to read.
@@ -33,6 +36,7 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	header := StreamHeader{Ready: store.Ready() && !store.Stale()}
 	var checkpoint func() []byte
 	from = max(from, 1)
+	parent := from - 1
 	err := store.withState(func(s *rules.State) error {
 		header.Height = min(s.Height, store.Head().Height) // The state's last block may not be on the disk yet.
 		first, _ := store.blocks.Range()
@@ -46,6 +50,9 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 		}
 		return nil
 	})
+	if header.Rebuild > 0 {
+		header.Parent = store.recall(parent)
+	}
 	if err == nil {
 		err = record.WriteChunk(w, record.Encode(&header))
 	}
@@ -92,12 +99,15 @@ func (store *Store) Pull(
 			if store.contradicted.Load() == store.Head() {
 				return ErrOtherRecord
 			}
+			headers := []StreamHeader{header}
 			for _, other := range others {
-				if store.startsBefore(ctx, other, timeout, header.Rebuild) {
+				offer := store.headerOf(ctx, other, timeout)
+				if offer.Rebuild < header.Rebuild && offer.Height >= header.Rebuild {
 					return fmt.Errorf("its record starts at block %d, and another's earlier", header.Rebuild)
 				}
+				headers = append(headers, offer)
 			}
-			return store.rebuild(in, header)
+			return store.rebuild(in, header, store.isConfirmed(headers))
 		}
 		for store.state.Height < header.Height {
 			b, err := in.block()
@@ -140,16 +150,17 @@ func (store *Store) openStream(
 	})
 }
 
-// startsBefore reports whether a source answers, and can take the Store beyond a block from an earlier one.
-func (store *Store) startsBefore(ctx context.Context, source Source, timeout time.Duration, block uint64) bool {
-	var header StreamHeader
-	err := store.openStream(ctx, source, timeout, &header, func(streamReader) error { return nil })
-	return err == nil && header.Rebuild < block && header.Height >= block
+// headerOf returns the header that a source sends for the blocks beyond the Store's head, or a zero one if it fails.
+func (store *Store) headerOf(ctx context.Context, source Source, timeout time.Duration) (header StreamHeader) {
+	if store.openStream(ctx, source, timeout, &header, func(streamReader) error { return nil }) != nil {
+		return StreamHeader{}
+	}
+	return header
 }
 
 // rebuild replaces the Store's state with a checkpoint, and stores the blocks behind it. After a failure the Store
 // keeps the blocks that have arrived, and is at the genesis unless there were none.
-func (store *Store) rebuild(in streamReader, header StreamHeader) error {
+func (store *Store) rebuild(in streamReader, header StreamHeader, isConfirmed bool) error {
 	checkpoint, err := in.chunk()
 	if err != nil {
 		return err
@@ -165,7 +176,7 @@ func (store *Store) rebuild(in streamReader, header StreamHeader) error {
 			record.ErrDamaged, state.Height, last)
 	}
 	store.setState(nil)
-	if err = store.refill(in, header.Rebuild, state, checkpoint); err != nil {
+	if err = store.refill(in, header.Rebuild, state, checkpoint, isConfirmed); err != nil {
 		state = rules.NewState(store.genesis)
 		if _, lastNow := store.blocks.Range(); lastNow == last {
 			state = previous
@@ -178,7 +189,7 @@ func (store *Store) rebuild(in streamReader, header StreamHeader) error {
 
 // refill stores the blocks and verdicts from start up to a received checkpoint, and then the checkpoint. It stores a
 // block only once the next block, or the checkpoint, has confirmed its hash.
-func (store *Store) refill(in streamReader, start uint64, state *rules.State, checkpoint []byte) error {
+func (store *Store) refill(in streamReader, start uint64, state *rules.State, checkpoint []byte, isConfirmed bool) error {
 	first, last := store.blocks.Range()
 	continuesOwn := first <= min(last, state.OldestNeeded()) && start <= last+1
 	var own *record.Block // the last of the Store's own blocks, if they are kept
@@ -191,14 +202,14 @@ func (store *Store) refill(in streamReader, start uint64, state *rules.State, ch
 	keep := func(b judgedBlock) (err error) {
 		switch {
 		case own == nil && b.Number == start:
-			err = store.reset(start)
+			err = store.reset(start, isConfirmed)
 		case own != nil && contradicts(b.Block, own):
 			return fmt.Errorf("%w: its block %d is not the one on this disk", record.ErrDamaged, last)
 		case own != nil && b.Number <= last:
 			return nil
 		}
 		if err == nil {
-			err = store.blocks.Append(b.Block, b.verdicts)
+			err = errors.Join(store.remember(b.Block), store.blocks.Append(b.Block, b.verdicts))
 		}
 		return asDiskError(err)
 	}

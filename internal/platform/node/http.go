@@ -137,6 +137,9 @@ func (n *Node) takeStatus() (status, error) {
 	if n.StoredSigner != nil {
 		fields["storedSigner"] = n.StoredSigner.Address()
 	}
+	if !n.canLoadCertificates() {
+		fields["badCertificates"] = true
+	}
 	var ready bool
 	var extra map[string]any
 	if n.Status != nil {
@@ -154,4 +157,13 @@ func (n *Node) takeStatus() (status, error) {
 	}
 	text, err := json.Marshal(fields)
 	return status{ready: fields["ready"] == true, text: append(text, '\n')}, err
+}
+
+// canLoadCertificates reports whether the files that claimPorts read would still let the node start.
+func (n *Node) canLoadCertificates() bool {
+	_, err := n.Net.PublicTLS(n.Node)
+	if err == nil && n.Role != config.Oracle {
+		_, err = n.Net.Identity(n.Name)
+	}
+	return err == nil
 }

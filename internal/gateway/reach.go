@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+)
+
+const (
+	// probeTimeout allows for one lost packet, which Linux sends again after a second.
+	probeTimeout = 1500 * time.Millisecond
+	// probeInterval is the pause after a probe that succeeded. The pause after a failure is short, so that a node which
+	// has just started is not reported as unreachable.
+	probeInterval      = 5 * time.Second
+	probeRetryInterval = 100 * time.Millisecond
+)
+
+// A portProber finds out which of the HTTP ports that a gateway relays to it can connect to. A gateway that reaches
+// only the peer ports follows a leader, and yet no client can use it.
+type portProber struct {
+	names   []string
+	reached sync.Map // reached says for each name whether its last probe succeeded.
+}
+
+// startProbing probes the ports of the chains, the settlement members and the oracles until ctx ends.
+func startProbing(ctx context.Context, n *node.Node) *portProber {
+	p := new(portProber)
+	for _, role := range []config.Role{config.ChainRole, config.Settlement, config.Oracle} {
+		p.names = append(p.names, n.Net.Names(role)...)
+	}
+	for _, name := range p.names {
+		go p.probe(ctx, n.Net, name)
+	}
+	return p
+}
+
+func (p *portProber) probe(ctx context.Context, network *config.Network, name string) {
+	dialer := net.Dialer{Timeout: probeTimeout}
+	for {
+		pause := probeRetryInterval
+		conn, err := dialer.DialContext(ctx, "tcp", network.Locate(name).HTTP)
+		if err == nil {
+			conn.Close()
+			pause = probeInterval
+		}
+		p.reached.Store(name, err == nil)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// unreachable returns the nodes whose last probe failed, or whose first has not ended.
+func (p *portProber) unreachable() []string {
+	names := []string{}
+	for _, name := range p.names {
+		if reached, _ := p.reached.Load(name); reached != true {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+type gatewayStatus struct {
+	Unreachable     []string
+	BadCertificates bool
+}
+
+// awaitStatus waits until the gateway's /status is as wanted.
+func (s *testNetwork) awaitStatus(isWanted func(gatewayStatus) bool) {
+	s.t.Helper()
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		var status gatewayStatus
+		response := must(http.Get(s.url + "/status"))
+		must(0, json.NewDecoder(response.Body).Decode(&status))
+		response.Body.Close()
+		if isWanted(status) {
+			return
+		}
+		if time.Since(began) > 20*time.Second {
+			s.t.Fatalf("the status is %+v", status)
+		}
+	}
+}
+
+func TestTheStatusNamesTheHTTPPortsThatCannotBeReached(t *testing.T) {
+	s := newTestNetwork(t)
+	s.awaitStatus(func(got gatewayStatus) bool { return slices.Contains(got.Unreachable, "ferrow") })
+	s.serve("ferrow", nil)
+	s.awaitStatus(func(got gatewayStatus) bool {
+		return !slices.Contains(got.Unreachable, "ferrow") && slices.Contains(got.Unreachable, "oracle-1")
+	})
+}
+
+func TestTheStatusSaysThatAMissingTLSKeyWouldStopARestart(t *testing.T) {
+	s := newTestNetwork(t)
+	s.awaitStatus(func(got gatewayStatus) bool { return !got.BadCertificates })
+	must(0, os.Remove(filepath.Join(s.Dir, "keys", "gateway-1.key")))
+	s.awaitStatus(func(got gatewayStatus) bool { return got.BadCertificates })
+}

@@ -1,0 +1,73 @@
+package verdictstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+)
+
+// A Store remembers the fingerprints of its blocks long after it has pruned them. With those, a node that was away
+// learns that its own blocks are of the same history, and need not set them aside.
+//
+// The file is a ring, in which a block's number gives its place. It has no checksums, because an entry that is damaged,
+// missing or of another block merely fails to match.
+const (
+	fingerprintsFile = "record.fingerprints"
+	fingerprintBytes = 8
+	// fingerprintCount covers 48 days at a block a second, in 32 MiB.
+	fingerprintCount = 1 << 22
+)
+
+func fingerprintOf(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:fingerprintBytes]) }
+
+func fingerprintOffset(block uint64) int64 { return int64(block%fingerprintCount) * fingerprintBytes }
+
+// withFingerprints opens the file, which it creates if need be, for one call of use.
+func (store *Store) withFingerprints(use func(*os.File) error) error {
+	f, err := os.OpenFile(filepath.Join(store.dir, fingerprintsFile), os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(f), f.Close())
+}
+
+// remember notes a block's fingerprint, which is durable from the next saved checkpoint on.
+func (store *Store) remember(b *record.Block) error {
+	return store.withFingerprints(func(f *os.File) error {
+		_, err := f.WriteAt(binary.BigEndian.AppendUint64(nil, fingerprintOf(b.Hash)), fingerprintOffset(b.Number))
+		return err
+	})
+}
+
+// recall returns a block's fingerprint. If the Store does not know it, the result is 0 or another block's.
+func (store *Store) recall(block uint64) uint64 {
+	var entry [fingerprintBytes]byte
+	_ = store.withFingerprints(func(f *os.File) error {
+		_, err := f.ReadAt(entry[:], fingerprintOffset(block))
+		return err
+	})
+	return binary.BigEndian.Uint64(entry[:])
+}
+
+// forgetFingerprints durably forgets all fingerprints, for a Store that may be changing to another history.
+func (store *Store) forgetFingerprints() error {
+	return store.withFingerprints(func(f *os.File) error { return errors.Join(f.Truncate(0), f.Sync()) })
+}
+
+// isConfirmed reports whether the Store's blocks all belong to the history that the sources of these headers have. It
+// takes half of the sources, so that one member which lies cannot make an oracle erase its blocks.
+func (store *Store) isConfirmed(headers []StreamHeader) bool {
+	confirmations := 0
+	for _, header := range headers {
+		if header.Parent == fingerprintOf(store.state.Hash) {
+			confirmations++
+		}
+	}
+	_, last := store.blocks.Range()
+	return last > 0 && last == store.state.Height && 2*confirmations >= len(headers)
+}
